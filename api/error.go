@@ -1,0 +1,94 @@
+// Package api holds Waybill's public gRPC services and their error type.
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// Limits on what one request may hold.
+const (
+	MaxKeyBytes   = 4 << 10
+	MaxValueBytes = 1 << 20
+	MaxTxnBytes   = 16 << 20
+)
+
+// Errorf returns an error with the given code.
+func Errorf(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Is makes errors with the same code equal for errors.Is.
+func (e *Error) Is(target error) bool {
+	other, ok := target.(*Error)
+	return ok && other.Code == e.Code
+}
+
+// Name returns the code as users see it, such as "not_covered".
+func (c Code) Name() string { return strings.ToLower(c.String()) }
+
+// HasCode reports whether err is a failure with the given code.
+func HasCode(err error, code Code) bool { return err != nil && AsError(err).Code == code }
+
+// AsError classifies a non-nil error, whether it arose here or came over gRPC. The message keeps
+// whatever context was wrapped around it.
+func AsError(err error) *Error {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return &Error{Code: e.Code, Message: err.Error(), Windows: e.Windows}
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return &Error{Code: Code_UNAVAILABLE, Message: err.Error()}
+	}
+	s := status.Convert(err)
+	for _, detail := range s.Details() {
+		if e, ok := detail.(*Error); ok {
+			return e
+		}
+	}
+	switch s.Code() {
+	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
+		return &Error{Code: Code_UNAVAILABLE, Message: s.Message()}
+	default:
+		return &Error{Code: Code_INTERNAL, Message: s.Message()}
+	}
+}
+
+var grpcCodes = map[Code]codes.Code{
+	Code_INTERNAL:          codes.Internal,
+	Code_INVALID:           codes.InvalidArgument,
+	Code_NOT_FOUND:         codes.NotFound,
+	Code_CONDITION_FAILED:  codes.FailedPrecondition,
+	Code_CONFLICT:          codes.Aborted,
+	Code_NOT_COVERED:       codes.OutOfRange,
+	Code_OUTCOME_UNKNOWN:   codes.Unknown,
+	Code_UNAVAILABLE:       codes.Unavailable,
+	Code_OVERLOADED:        codes.ResourceExhausted,
+	Code_DISK_FULL:         codes.ResourceExhausted,
+	Code_SPAN_BUSY:         codes.FailedPrecondition,
+	Code_ALREADY_EXISTS:    codes.AlreadyExists,
+	Code_ABORTED:           codes.Aborted,
+	Code_TOO_OLD:           codes.OutOfRange,
+	Code_ID_REUSED:         codes.AlreadyExists,
+	Code_DAMAGED:           codes.DataLoss,
+	Code_PERMISSION_DENIED: codes.PermissionDenied,
+	Code_REFUSED:           codes.FailedPrecondition,
+}
+
+// GRPCStatus lets a handler return the error as it is.
+func (e *Error) GRPCStatus() *status.Status {
+	// Messages quote users' keys, and protobuf strings must be UTF-8.
+	detail := &Error{Code: e.Code, Message: strings.ToValidUTF8(e.Message, "\uFFFD"), Windows: e.Windows}
+	plain := status.New(grpcCodes[e.Code], detail.Message)
+	detailed, err := plain.WithDetails(detail)
+	if err != nil {
+		return plain
+	}
+	return detailed
+}

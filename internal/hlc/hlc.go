@@ -1,0 +1,82 @@
+// Package hlc provides timestamps and the clock that they come from.
+//
+// No safety rule depends on this clock: ranges order reads and writes by their own marks. The clock
+// keeps timestamps near real time, which makes reads across ranges fresh.
+package hlc
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+// Timestamp is Unix nanoseconds, raised by one where two events need an order. Zero means none.
+type Timestamp = uint64
+
+// Max is above every real timestamp.
+const Max Timestamp = math.MaxInt64
+
+// MaxOffset is how far any two nodes' wall clocks may differ before reads across ranges can be stale.
+const MaxOffset = 250 * time.Millisecond
+
+// Add returns t moved by d.
+func Add(t Timestamp, d time.Duration) Timestamp { return Timestamp(max(int64(t)+int64(d), 0)) }
+
+// Time converts t to calendar time.
+func Time(t Timestamp) time.Time { return time.Unix(0, int64(t)).UTC() }
+
+// Clock is a wall clock that never reads below a timestamp it has observed. Reading it leaves no
+// trace, so a wall clock that jumps ahead and returns does no lasting harm. It is safe for
+// concurrent use.
+type Clock struct {
+	wall     func() time.Time
+	observed atomic.Uint64
+}
+
+// NewClock returns a clock over the given wall clock, usually time.Now.
+func NewClock(wall func() time.Time) *Clock { return &Clock{wall: wall} }
+
+// Wall returns the wall clock's reading alone.
+func (c *Clock) Wall() Timestamp { return Timestamp(c.wall().UnixNano()) }
+
+// Now returns the current timestamp. Two calls may return the same one.
+func (c *Clock) Now() Timestamp { return max(c.Wall(), c.observed.Load()) }
+
+// Observe raises the clock to a timestamp from another node or from a commit. It refuses, and
+// returns false for, one that is more than MaxOffset ahead of the wall clock.
+func (c *Clock) Observe(t Timestamp) bool {
+	for {
+		seen := c.observed.Load()
+		if t <= seen {
+			return true
+		}
+		if t > Add(c.Wall(), MaxOffset) {
+			return false
+		}
+		if c.observed.CompareAndSwap(seen, t) {
+			return true
+		}
+	}
+}
+
+// Await returns once the clock has reached t.
+func (c *Clock) Await(ctx context.Context, t Timestamp) error {
+	for now := c.Now(); now < t; now = c.Now() {
+		select {
+		case <-time.After(min(time.Duration(min(t, Max)-now), 5*time.Millisecond)):
+		case <-ctx.Done():
+			return api.Errorf(api.Code_UNAVAILABLE, "waiting for the clock to reach %d: %v", t, ctx.Err())
+		}
+	}
+	return nil
+}
+
+// Settled returns a timestamp at or above every commit acknowledged before the call, on any node
+// whose clock is within MaxOffset of this one. It takes that long.
+func (c *Clock) Settled(ctx context.Context) (Timestamp, error) {
+	t := max(c.Now(), Add(c.Wall(), MaxOffset))
+	return t, c.Await(ctx, t)
+}

@@ -1,0 +1,71 @@
+// Package rows packs many versions into one byte slice, for imports and exports.
+//
+// A block is a sequence of entries. Each is four unsigned varints (the key's length; the value's
+// length times two, plus one for a deletion; the timestamp; the import), then the key and the value.
+package rows
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/hlc"
+)
+
+// Entry is one version of a key.
+type Entry struct {
+	Key, Value []byte
+	Timestamp  hlc.Timestamp
+	// Import is the job that ingested the version, or zero for a transaction's write.
+	Import  uint64
+	Deleted bool
+}
+
+// Append adds e to a block.
+func Append(block []byte, e Entry) []byte {
+	size := uint64(len(e.Value)) << 1
+	if e.Deleted {
+		size |= 1
+	}
+	block = binary.AppendUvarint(block, uint64(len(e.Key)))
+	block = binary.AppendUvarint(block, size)
+	block = binary.AppendUvarint(block, e.Timestamp)
+	block = binary.AppendUvarint(block, e.Import)
+	return append(append(block, e.Key...), e.Value...)
+}
+
+var errMalformed = api.Errorf(api.Code_DAMAGED, "a block of rows is malformed")
+
+// Cut returns a block's first entry, which points into the block, and the entries after it.
+func Cut(block []byte) (first Entry, rest []byte, err error) {
+	var head [4]uint64
+	for i := range head {
+		value, n := binary.Uvarint(block)
+		if n <= 0 {
+			return Entry{}, nil, errMalformed
+		}
+		head[i], block = value, block[n:]
+	}
+	keyEnd, valueSize := head[0], head[1]>>1
+	if keyEnd > uint64(len(block)) || valueSize > uint64(len(block))-keyEnd {
+		return Entry{}, nil, errMalformed
+	}
+	end := keyEnd + valueSize
+	return Entry{
+		Key: block[:keyEnd:keyEnd], Value: block[keyEnd:end:end],
+		Timestamp: head[2], Import: head[3], Deleted: head[1]&1 != 0,
+	}, block[end:], nil
+}
+
+// All yields a block's entries. It ends after yielding an error.
+func All(block []byte) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for len(block) > 0 {
+			e, rest, err := Cut(block)
+			if !yield(e, err) {
+				return
+			}
+			block = rest
+		}
+	}
+}
