@@ -1,0 +1,127 @@
+package blob
+
+import (
+	"net/url"
+	"path"
+	"strings"
+
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+// Location is a parsed blob URL.
+type Location struct {
+	Bucket string
+	// Path has no slash at either end. It is empty for the top of the bucket.
+	Path string
+	// Endpoint is http[s]://HOST[:PORT], or empty for Amazon's servers.
+	Endpoint string
+	// Region is empty unless the URL names one.
+	Region string
+}
+
+// IsURL reports whether s is meant as a blob URL rather than a local file name.
+func IsURL(s string) bool { return strings.HasPrefix(s, "s3://") }
+
+// ParseURL parses s3://BUCKET/PATH[?endpoint=http[s]://HOST:PORT][&region=R]. Its errors never
+// repeat the URL, which may hold a secret by mistake.
+func ParseURL(raw string) (Location, error) {
+	u, err := url.Parse(raw)
+	if err != nil || u.Scheme != "s3" || u.Opaque != "" || u.Fragment != "" {
+		return Location{}, badURL("write it as s3://BUCKET/PATH, and add ?endpoint=http://HOST:PORT for a server other than Amazon's")
+	}
+	if u.User != nil {
+		return Location{}, errCredentialsInURL()
+	}
+	if u.Port() != "" {
+		return Location{}, badURL("s3:// is followed by the bucket; name the server with ?endpoint=http://HOST:PORT")
+	}
+	if s3utils.CheckValidBucketNameStrict(u.Host) != nil {
+		return Location{}, badURL("a bucket name has 3 to 63 lower-case letters, digits, dots and hyphens")
+	}
+	loc := Location{Bucket: u.Host, Path: strings.Trim(u.Path, "/")}
+	if loc.Path != "" && CheckName(loc.Path) != nil {
+		return Location{}, badURL(`its path must be UTF-8 and have no empty, "." or ".." part`)
+	}
+	if err := loc.setOptions(u.RawQuery); err != nil {
+		return Location{}, err
+	}
+	return loc, nil
+}
+
+func (l *Location) setOptions(query string) error {
+	options, err := url.ParseQuery(query)
+	if err != nil {
+		return badURL("write its options as ?NAME=VALUE&NAME=VALUE")
+	}
+	for name, values := range options {
+		switch {
+		case namesCredential(name):
+			return errCredentialsInURL()
+		case name != "endpoint" && name != "region":
+			return badURL("its only options are endpoint and region")
+		case len(values) > 1:
+			return badURL("this version takes one " + name)
+		}
+	}
+	l.Region = options.Get("region")
+	if options.Has("endpoint") {
+		l.Endpoint, err = parseEndpoint(options.Get("endpoint"))
+	}
+	return err
+}
+
+func namesCredential(option string) bool {
+	option = strings.ToLower(option)
+	return strings.Contains(option, "key") || strings.Contains(option, "secret") ||
+		strings.Contains(option, "token") || strings.Contains(option, "password")
+}
+
+func parseEndpoint(raw string) (string, error) {
+	u, err := url.Parse(raw)
+	if err == nil && u.User != nil {
+		return "", errCredentialsInURL()
+	}
+	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Hostname() == "" ||
+		strings.Trim(u.Path, "/") != "" || u.RawQuery != "" {
+		return "", badURL("write its endpoint as http://HOST:PORT or https://HOST:PORT")
+	}
+	return u.Scheme + "://" + u.Host, nil
+}
+
+func badURL(advice string) error {
+	return api.Errorf(api.Code_INVALID, "invalid blob URL: %s", advice)
+}
+
+func errCredentialsInURL() error {
+	return badURL("it must not hold credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or use ~/.aws/credentials")
+}
+
+// String returns the URL in one canonical form.
+func (l Location) String() string {
+	var options []string
+	if l.Endpoint != "" {
+		options = append(options, "endpoint="+l.Endpoint)
+	}
+	if l.Region != "" {
+		options = append(options, "region="+url.QueryEscape(l.Region))
+	}
+	u := url.URL{Scheme: "s3", Host: l.Bucket, Path: l.Path, RawQuery: strings.Join(options, "&")}
+	return u.String()
+}
+
+// Key returns the path in the bucket of the object, or name prefix, called name.
+func (l Location) Key(name string) string {
+	if l.Path == "" {
+		return name
+	}
+	return l.Path + "/" + name
+}
+
+// Split takes the location of one object apart into its directory and its name there.
+func (l Location) Split() (dir Location, name string) {
+	parent, name := path.Split(l.Path)
+	l.Path = strings.TrimSuffix(parent, "/")
+	return l, name
+}
