@@ -1,0 +1,106 @@
+// Package rpc sets up gRPC in the same way for every client and server in Waybill.
+//
+// Messages are standard protobuf on the wire. Any error that a handler returns reaches the caller as
+// an *api.Error, as do the failures of the connection itself, which are UNAVAILABLE. The end of a
+// stream is still io.EOF.
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+// MaxMessageBytes bounds one gRPC message. It leaves room for a transaction of the largest size
+// that is made of tiny rows.
+const MaxMessageBytes = 128 << 20
+
+const (
+	// Fixed windows spare each exchange the pings with which gRPC would size them.
+	streamWindow = 8 << 20
+	connWindow   = 32 << 20
+	bufferBytes  = 64 << 10
+
+	keepaliveEvery   = 10 * time.Second
+	keepaliveTimeout = 10 * time.Second
+)
+
+// Dialer opens a connection to a node.
+type Dialer func(ctx context.Context, addr string) (net.Conn, error)
+
+// Options say how to connect. The zero Options use TCP without TLS.
+type Options struct {
+	// Dial replaces the operating system's network. Servers ignore it.
+	Dial Dialer
+	TLS  *tls.Config
+}
+
+func (o Options) credentials() credentials.TransportCredentials {
+	if o.TLS == nil {
+		return insecure.NewCredentials()
+	}
+	return credentials.NewTLS(o.TLS)
+}
+
+// Dial returns a connection to HOST:PORT without waiting for it. While the node is away, calls fail
+// at once, and the connection is tried again a few times a second.
+func Dial(addr string, o Options) (*grpc.ClientConn, error) {
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(o.credentials()),
+		grpc.WithNoProxy(),
+		grpc.WithDisableServiceConfig(),
+		grpc.WithIdleTimeout(0),
+		grpc.WithStaticStreamWindowSize(streamWindow),
+		grpc.WithStaticConnWindowSize(connWindow),
+		grpc.WithReadBufferSize(bufferBytes),
+		grpc.WithWriteBufferSize(bufferBytes),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveEvery, Timeout: keepaliveTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
+			MinConnectTimeout: 3 * time.Second,
+		}),
+		grpc.WithDefaultCallOptions(
+			grpc.ForceCodecV2(codec{}),
+			grpc.MaxCallRecvMsgSize(MaxMessageBytes),
+			grpc.MaxCallSendMsgSize(MaxMessageBytes),
+		),
+		grpc.WithUnaryInterceptor(classifyCall),
+		grpc.WithStreamInterceptor(classifyStream),
+	}
+	if o.Dial != nil {
+		options = append(options, grpc.WithContextDialer(o.Dial))
+	}
+	conn, err := grpc.NewClient("passthrough:///"+addr, options...)
+	if err != nil {
+		return nil, api.Errorf(api.Code_INVALID, "%q is not an address of the form HOST:PORT: %v", addr, err)
+	}
+	return conn, nil
+}
+
+// NewServer returns a server with no services. Its Stop waits for the handlers to return.
+func NewServer(o Options) *grpc.Server {
+	return grpc.NewServer(
+		grpc.Creds(o.credentials()),
+		grpc.ForceServerCodecV2(codec{}),
+		grpc.StaticStreamWindowSize(streamWindow),
+		grpc.StaticConnWindowSize(connWindow),
+		grpc.ReadBufferSize(bufferBytes),
+		grpc.WriteBufferSize(bufferBytes),
+		grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.MaxSendMsgSize(MaxMessageBytes),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveEvery, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.WaitForHandlers(true),
+		grpc.UnaryInterceptor(classifyHandler),
+		grpc.StreamInterceptor(classifyStreamHandler),
+	)
+}
