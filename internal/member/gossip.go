@@ -1,0 +1,209 @@
+package member
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+const (
+	// partners is how many peers a node calls. About as many call it.
+	partners = 3
+	// round is the time between two exchanges with a partner when nothing is urgent.
+	round = 500 * time.Millisecond
+	// breath is the least time between them, in which a burst of changes gathers.
+	breath = 20 * time.Millisecond
+	// tenure is how long a partner is kept, so that no accident of choice lasts.
+	tenure          = time.Minute
+	exchangeTimeout = 2 * time.Second
+	savePause       = 250 * time.Millisecond
+)
+
+// Config is what gossip needs.
+type Config struct {
+	Table *Table
+	// Seeds are addresses to try while members are missing, in case all known ones have moved.
+	Seeds []string
+	Dial  func(address string) (*grpc.ClientConn, error)
+	// FS and Path say where the table is saved.
+	FS     vfs.FS
+	Path   string
+	Logger *slog.Logger
+}
+
+// Gossip keeps a table in step with other nodes'. It serves wire.Members.
+type Gossip struct {
+	wire.UnimplementedMembersServer
+	cfg Config
+
+	mu     sync.Mutex
+	called map[string]bool
+}
+
+// NewGossip returns gossip that answers at once, and calls others once it runs.
+func NewGossip(cfg Config) *Gossip { return &Gossip{cfg: cfg, called: map[string]bool{}} }
+
+// Run gossips and saves the table until ctx ends.
+func (g *Gossip) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	for range partners {
+		wg.Go(func() { g.keepPartner(ctx) })
+	}
+	wg.Go(func() { g.seek(ctx) })
+	wg.Go(func() { g.keepSaved(ctx) })
+	for ctx.Err() == nil {
+		wait(ctx, g.cfg.Table.beat(), nil)
+	}
+	wg.Wait()
+}
+
+// Exchange answers another node's gossip.
+func (g *Gossip) Exchange(_ context.Context, news *wire.Gossip) (*wire.Gossip, error) {
+	t := g.cfg.Table
+	if news.Cluster != t.cluster {
+		return nil, api.Errorf(api.Code_REFUSED, "this node belongs to cluster %016x, not %016x", t.cluster, news.Cluster)
+	}
+	t.Merge(news)
+	if news.Session != t.session {
+		return t.Since(0), nil
+	}
+	return t.Since(news.Sequence), nil
+}
+
+// keepPartner talks to one member after another, live ones for choice.
+func (g *Gossip) keepPartner(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed := g.cfg.Table.Changed()
+		live, silent := g.addresses()
+		if !g.call(ctx, live, tenure+rand.N(tenure)) && !g.call(ctx, silent, 0) {
+			wait(ctx, round, changed)
+		}
+		wait(ctx, breath, nil)
+	}
+}
+
+// seek tries silent members and seeds, which joins the halves of a cluster after a partition.
+func (g *Gossip) seek(ctx context.Context) {
+	for ctx.Err() == nil {
+		if live, silent := g.addresses(); len(silent) > 0 || len(live) == 0 {
+			g.call(ctx, append(silent, g.cfg.Seeds...), 0)
+		}
+		wait(ctx, round, nil)
+	}
+}
+
+func (g *Gossip) addresses() (live, silent []string) {
+	t := g.cfg.Table
+	for _, m := range t.Members() {
+		switch {
+		case m.Store == t.self:
+		case t.Live(m.Store):
+			live = append(live, m.Address)
+		default:
+			silent = append(silent, m.Address)
+		}
+	}
+	return live, silent
+}
+
+// call talks for the given time to one of the addresses that is not being called already. It
+// reports whether that one answered.
+func (g *Gossip) call(ctx context.Context, addresses []string, period time.Duration) (answered bool) {
+	address, ok := g.claim(addresses)
+	if !ok {
+		return false
+	}
+	defer g.release(address)
+	conn, err := g.cfg.Dial(address)
+	if err != nil {
+		g.cfg.Logger.Debug("cannot gossip", "address", address, "error", err)
+		return false
+	}
+	defer conn.Close()
+	p := partner{table: g.cfg.Table, client: wire.NewMembersClient(conn)}
+	for began := time.Now(); ; answered = true {
+		changed := g.cfg.Table.Changed()
+		if err := p.exchange(ctx); err != nil {
+			g.cfg.Logger.Debug("cannot gossip", "address", address, "error", err)
+			return answered
+		}
+		if time.Since(began) >= period {
+			return true
+		}
+		wait(ctx, breath, nil)
+		wait(ctx, round-breath, changed)
+	}
+}
+
+func (g *Gossip) claim(addresses []string) (string, bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, i := range rand.Perm(len(addresses)) {
+		if address := addresses[i]; !g.called[address] {
+			g.called[address] = true
+			return address, true
+		}
+	}
+	return "", false
+}
+
+func (g *Gossip) release(address string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.called, address)
+}
+
+// partner remembers how much of each other's table two nodes have.
+type partner struct {
+	table           *Table
+	client          wire.MembersClient
+	session         uint64
+	given, received uint64
+}
+
+func (p *partner) exchange(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	news := p.table.Since(p.given)
+	given := news.Sequence
+	news.Session, news.Sequence = p.session, p.received
+	reply, err := p.client.Exchange(ctx, news)
+	if err != nil {
+		return err
+	}
+	if p.session != 0 && reply.Session != p.session {
+		given = 0 // The partner restarted, and may have forgotten.
+	}
+	p.session, p.given, p.received = reply.Session, given, reply.Sequence
+	p.table.Merge(reply)
+	return nil
+}
+
+func (g *Gossip) keepSaved(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed := g.cfg.Table.Changed()
+		err := Save(g.cfg.FS, g.cfg.Path, g.cfg.Table.Since(0))
+		if err != nil {
+			g.cfg.Logger.Warn("cannot save the member table", "error", err)
+		}
+		wait(ctx, savePause, nil)
+		wait(ctx, tenure, changed)
+	}
+}
+
+// wait returns after d, or sooner when ctx ends or early is closed.
+func wait(ctx context.Context, d time.Duration, early <-chan struct{}) {
+	select {
+	case <-time.After(d):
+	case <-early:
+	case <-ctx.Done():
+	}
+}

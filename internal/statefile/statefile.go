@@ -1,0 +1,80 @@
+// Package statefile keeps small files that are replaced whole. A crash leaves the old content or
+// the new. A file is a 4-byte CRC-32C of the rest, a version byte, and the content.
+package statefile
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+const checksumBytes = 4
+
+func checksum(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) }
+
+func encode(version byte, content []byte) []byte {
+	body := append([]byte{version}, content...)
+	return append(binary.BigEndian.AppendUint32(nil, checksum(body)), body...)
+}
+
+func decode(path string, version byte, data []byte) ([]byte, error) {
+	if len(data) <= checksumBytes || binary.BigEndian.Uint32(data) != checksum(data[checksumBytes:]) {
+		return nil, api.Errorf(api.Code_DAMAGED, "%s fails its checksum", path)
+	}
+	if got := data[checksumBytes]; got != version {
+		return nil, api.Errorf(api.Code_REFUSED,
+			"%s has format version %d, and this build reads version %d: run the release that wrote it", path, got, version)
+	}
+	return data[checksumBytes+1:], nil
+}
+
+// Read returns a file's content. It fails with an error that is fs.ErrNotExist if there is no such
+// file, with DAMAGED, or with REFUSED if the file has another version.
+func Read(fs vfs.FS, path string, version byte) ([]byte, error) {
+	f, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(f)
+	if err != nil {
+		return nil, err
+	}
+	return decode(path, version, data)
+}
+
+// Write replaces a file durably. Calls for one path must not overlap.
+func Write(fs vfs.FS, path string, version byte, content []byte) error {
+	temp := path + ".tmp"
+	f, err := fs.Create(temp, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(encode(version, content))
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return Rename(fs, temp, path)
+}
+
+// Rename durably gives a file or a directory another name in the same directory.
+func Rename(fs vfs.FS, from, to string) error {
+	if err := fs.Rename(from, to); err != nil {
+		return err
+	}
+	return SyncDir(fs, fs.PathDir(to))
+}
+
+// SyncDir makes a directory's list of names durable.
+func SyncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
