@@ -1,0 +1,26 @@
+package api
+
+import (
+	"math/rand/v2"
+	"strings"
+	"time"
+)
+
+// NewJobID returns an ID for a new job. IDs sort by the time at which they were made.
+func NewJobID() uint64 {
+	const randomBits = 22
+	return uint64(time.Now().UnixMilli())<<randomBits | rand.Uint64N(1<<randomBits)
+}
+
+// Name returns the state as users see it, such as "running".
+func (s Job_State) Name() string { return strings.ToLower(s.String()) }
+
+// Finished reports whether the state is one that never changes.
+func (s Job_State) Finished() bool { return s != Job_RUNNING && s != Job_HELD }
+
+// The phases of an import, in order. From PhaseCommitting on, it no longer depends on any one node.
+const (
+	PhaseReading    = "reading"
+	PhaseIngesting  = "ingesting"
+	PhaseCommitting = "committing"
+)
