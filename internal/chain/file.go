@@ -1,0 +1,101 @@
+// Package chain decides what a backup's manifests mean: which links can be trusted, which times they
+// cover, and what to merge to get the state at one of those times. It does no I/O.
+//
+// A URL holds chains, and a chain holds links. Link 0 is a full backup; each later link starts where
+// the one before it ends, and names that one's hash. A [Catalog] keeps the links of each chain up to
+// the first that fails a check, so whatever it plans is exact.
+package chain
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+// Version is the version of the backup format. It governs a link's blocks as well as its manifest.
+const Version = 1
+
+const (
+	magic      = "WAYBILLB"
+	headerSize = len(magic) + 4
+)
+
+// Names under a backup's URL.
+const (
+	OwnerName   = "owner"
+	LinksPrefix = "links/"
+	HeadsPrefix = "heads/"
+)
+
+// ID is a link's place under a URL.
+type ID struct{ Chain, Link uint32 }
+
+func (id ID) String() string { return fmt.Sprintf("link %d of chain %d", id.Link, id.Chain) }
+
+// ManifestName returns the name of the link's manifest. Rivals for one place collide on it.
+func (id ID) ManifestName() string {
+	return fmt.Sprintf("%s%06d-%06d.manifest", LinksPrefix, id.Chain, id.Link)
+}
+
+// HeadName returns the name of the marker that says that the link was published.
+func (id ID) HeadName() string { return fmt.Sprintf("%s%06d-%06d", HeadsPrefix, id.Chain, id.Link) }
+
+// DataPrefix returns what the names of a job's objects for the link start with.
+func (id ID) DataPrefix(job uint64) string {
+	return fmt.Sprintf("data/%06d-%06d/%d-", id.Chain, id.Link, job)
+}
+
+// ParseName returns the link whose manifest or head marker has the name.
+func ParseName(name string) (ID, bool) {
+	for _, prefix := range []string{LinksPrefix, HeadsPrefix} {
+		var id ID
+		_, err := fmt.Sscanf(name, prefix+"%d-%d", &id.Chain, &id.Link)
+		if err == nil && (name == id.ManifestName() || name == id.HeadName()) {
+			return id, true
+		}
+	}
+	return ID{}, false
+}
+
+// Message is what a sealed file holds.
+type Message interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+// Seal returns the file that holds m: a header with the version, m, and the hash of both.
+func Seal(m Message) []byte {
+	body, err := m.MarshalVT()
+	if err != nil {
+		panic(err) // the generated encoders have no failing path
+	}
+	file := append(binary.BigEndian.AppendUint32([]byte(magic), Version), body...)
+	sum := sha256.Sum256(file)
+	return append(file, sum[:]...)
+}
+
+// Hash returns the hash of a sealed file. That of its manifest identifies a link.
+func Hash(file []byte) []byte { return bytes.Clone(file[len(file)-sha256.Size:]) }
+
+// Unseal checks a file and decodes it into m. Its errors read on from the file's name.
+func Unseal(file []byte, m Message) error {
+	end := len(file) - sha256.Size
+	if end < headerSize || string(file[:len(magic)]) != magic {
+		return damaged("is cut off or is no backup file")
+	}
+	if sum := sha256.Sum256(file[:end]); !bytes.Equal(sum[:], file[end:]) {
+		return damaged("fails its checksum")
+	}
+	if version := binary.BigEndian.Uint32(file[len(magic):]); version != Version {
+		return api.Errorf(api.Code_REFUSED, "has format version %d, and this program reads version %d: use a newer one", version, Version)
+	}
+	if err := m.UnmarshalVT(file[headerSize:end]); err != nil {
+		return damaged("is malformed: %v", err)
+	}
+	return nil
+}
+
+func damaged(format string, args ...any) error { return api.Errorf(api.Code_DAMAGED, format, args...) }

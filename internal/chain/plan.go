@@ -1,0 +1,149 @@
+package chain
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/span"
+)
+
+// Latest stands for the end of the newest link.
+const Latest = hlc.Max
+
+// wanted returns the keys that a caller means. Naming none means all that the chain has come to hold.
+func (c Chain) wanted(want span.Set) span.Set {
+	if want == nil && len(c.Links) > 0 {
+		return chainpb.Set(c.Last().Scope)
+	}
+	return want
+}
+
+// holding returns the links whose scope covers want. Scopes only grow, so these are the newest.
+func (c Chain) holding(want span.Set) []Link {
+	first := slices.IndexFunc(c.Links, func(l Link) bool { return len(Minus(want, chainpb.Set(l.Scope))) == 0 })
+	if first < 0 {
+		return nil
+	}
+	return c.Links[first:]
+}
+
+// Windows returns, in order, the periods in which want can be restored. Nil wants each chain's scope.
+func (c Catalog) Windows(want span.Set) []*api.Window {
+	var all, joined []*api.Window
+	for _, chain := range c {
+		if links := chain.holding(chain.wanted(want)); len(links) > 0 {
+			all = append(all, &api.Window{Start: links[0].Start, End: chain.Last().End})
+		}
+	}
+	slices.SortFunc(all, func(a, b *api.Window) int { return cmp.Compare(a.Start, b.Start) })
+	for _, w := range all {
+		if last := len(joined) - 1; last >= 0 && w.Start <= joined[last].End {
+			joined[last].End = max(joined[last].End, w.End)
+		} else {
+			joined = append(joined, w)
+		}
+	}
+	return joined
+}
+
+// Plan returns what to merge to get the state of want as of a time, which may be [Latest] (B7).
+// Nil wants the chain's scope. It never answers for another time or for fewer keys.
+func (c Catalog) Plan(asOf hlc.Timestamp, want span.Set) (*chainpb.Plan, error) {
+	if asOf == Latest && len(c) > 0 {
+		if damage := c[len(c)-1].Damage; damage != nil {
+			return nil, c.refusal(api.AsError(damage).Code, want, "the latest backup cannot be read")
+		}
+		asOf = slices.MaxFunc(c.Links(), func(a, b Link) int { return cmp.Compare(a.End, b.End) }).End
+	}
+	// At the moment where two links meet, the older one is the shorter way.
+	for _, chain := range c {
+		spans := chain.wanted(want)
+		for _, l := range chain.holding(spans) {
+			if l.Start <= asOf && asOf <= l.End {
+				return plan(chain.Links[:l.Link+1], asOf, spans), nil
+			}
+		}
+	}
+	if len(c) == 0 {
+		return nil, NoBackup()
+	}
+	what := "the time " + describeTime(asOf)
+	if want != nil {
+		what = Describe(want) + " at " + what
+	}
+	return nil, c.refusal(api.Code_NOT_COVERED, want, "the backup does not cover "+what)
+}
+
+// plan takes each key from its last introduction onward. Links after the given ones, and their
+// introductions, have no say.
+func plan(links []Link, asOf hlc.Timestamp, want span.Set) *chainpb.Plan {
+	p := &chainpb.Plan{AsOf: asOf, Spans: chainpb.Spans(want), Ledger: links[len(links)-1].Ledger}
+	live := p.Spans
+	for _, l := range slices.Backward(links) {
+		if len(want) == 0 {
+			break
+		}
+		p.Layers = append(p.Layers, &chainpb.Layer{Start: l.Start, Spans: live, Root: l.Root})
+		if len(l.Introduced) > 0 {
+			want = Minus(want, chainpb.Set(l.Introduced))
+			live = chainpb.Spans(want)
+		}
+	}
+	return p
+}
+
+// Clip returns the part of a plan that lies in s.
+func Clip(p *chainpb.Plan, s span.Span) *chainpb.Plan {
+	part := &chainpb.Plan{AsOf: p.AsOf, Spans: clipSpans(p.Spans, s), Ledger: p.Ledger}
+	for _, layer := range p.Layers {
+		spans := clipSpans(layer.Spans, s)
+		root := slices.DeleteFunc(slices.Clone(layer.Root), func(r *chainpb.Ref) bool { return !r.Span().Overlaps(s) })
+		if len(spans) > 0 && len(root) > 0 {
+			part.Layers = append(part.Layers, &chainpb.Layer{Start: layer.Start, Spans: spans, Root: root})
+		}
+	}
+	return part
+}
+
+func clipSpans(spans []*chainpb.Span, to span.Span) []*chainpb.Span {
+	var kept span.Set
+	for _, s := range spans {
+		if part := s.Span().Intersect(to); !part.Empty() {
+			kept = append(kept, part)
+		}
+	}
+	return chainpb.Spans(kept)
+}
+
+// refusal explains what the catalog can do instead.
+func (c Catalog) refusal(code api.Code, want span.Set, problem string) error {
+	parts, windows := []string{problem}, c.Windows(want)
+	for _, damage := range c.Damage() {
+		parts = append(parts, damage.Error())
+	}
+	for _, w := range windows {
+		parts = append(parts, fmt.Sprintf("it covers %s to %s", describeTime(w.Start), describeTime(w.End)))
+	}
+	for _, chain := range c {
+		if len(chain.Links) > 0 && len(chain.holding(chain.wanted(want))) < len(chain.Links) {
+			first := chain.Links[0]
+			parts = append(parts, fmt.Sprintf("from %s it covers %s", describeTime(first.Start), Describe(chainpb.Set(first.Scope))))
+		}
+	}
+	return &api.Error{Code: code, Message: strings.Join(parts, "; "), Windows: windows}
+}
+
+func describeTime(t hlc.Timestamp) string {
+	return fmt.Sprintf("%d (%s)", t, hlc.Time(t).Format(time.RFC3339))
+}
+
+// NoBackup is the error for reading a URL that holds no chain.
+func NoBackup() error {
+	return api.Errorf(api.Code_NOT_COVERED, "there is no backup at this URL: check it, or make one with `waybill backup create`")
+}
