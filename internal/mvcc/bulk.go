@@ -1,0 +1,200 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/rows"
+	"github.com/tallowmere/waybill/internal/span"
+)
+
+// Ingest adds a block's rows, which are in key order, at ts and marked with the import. It is atomic
+// with the locals.
+func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals ...Local) error {
+	if ts == 0 || importID == 0 {
+		return api.Errorf(api.Code_INVALID, "an ingest needs a timestamp and an import")
+	}
+	if _, err := blockSpan(block); err != nil {
+		return err
+	}
+	b := e.newBulk()
+	defer b.close()
+	if len(block) >= e.opts.BulkBytes {
+		b.spill()
+	}
+	var key, value []byte
+	for row := range rows.All(block) {
+		row.Import = importID
+		key, value = appendVersionKey(key[:0], row.Key, ts), appendVersionValue(value[:0], row)
+		b.write(pebble.InternalKeyKindSet, key, value)
+	}
+	if err := b.commit(locals); err != nil {
+		return err
+	}
+	for row := range rows.All(block) {
+		e.newest.wrote(rows.Entry{Key: row.Key, Timestamp: ts, Import: importID})
+	}
+	return nil
+}
+
+// blockSpan checks that a block is well formed and in key order, and returns the span of its keys.
+func blockSpan(block []byte) (span.Span, error) {
+	var first, last []byte
+	for row, err := range rows.All(block) {
+		if err != nil {
+			return span.Span{}, err
+		}
+		if first == nil {
+			first = row.Key
+		} else if bytes.Compare(last, row.Key) >= 0 {
+			return span.Span{}, api.Errorf(api.Code_INVALID, "a block's key %q is repeated or out of order", row.Key)
+		}
+		last = row.Key
+	}
+	return span.Span{Start: first, End: span.Next(last)}, nil
+}
+
+// longRun is how many neighbouring rows ClearImport deletes singly before it deletes the rest of
+// them as a range, which later reads skip in one step.
+const longRun = 32
+
+// ClearImport physically removes the rows in s of an import that did not commit (I1), atomically
+// with the locals. Nothing else may write to s meanwhile.
+func (e *Engine) ClearImport(s span.Span, importID uint64, locals ...Local) error {
+	if importID == 0 {
+		return api.Errorf(api.Code_INVALID, "clearing needs an import")
+	}
+	b := e.newBulk()
+	defer b.close()
+	c := e.spanCursor(s)
+	for c.first(); c.valid; {
+		if c.Import == importID {
+			clearRun(c, b, s)
+		} else {
+			c.next()
+		}
+	}
+	if err := c.close(); err != nil {
+		return err
+	}
+	return b.commit(locals)
+}
+
+// clearRun deletes versions from the cursor on, for as long as they are of the same import.
+func clearRun(c *cursor, b *bulk, s span.Span) {
+	importID := c.Import
+	var rest []byte
+	for n := 0; c.valid && c.Import == importID; n++ {
+		if n < longRun {
+			b.write(pebble.InternalKeyKindDelete, c.it.Key(), nil)
+		} else if n == longRun {
+			rest = bytes.Clone(c.it.Key())
+		}
+		c.next()
+	}
+	if rest == nil {
+		return
+	}
+	end := bound(s.End)
+	if c.valid {
+		end = bytes.Clone(c.it.Key())
+	}
+	b.write(pebble.InternalKeyKindRangeDelete, rest, end)
+}
+
+// Collect physically removes the versions in s that no read at or above threshold can see, whatever
+// the outcome of imports that are not committed by then. It is atomic with the locals, and reads all
+// of s, which PageEnd can bound. Writes above threshold may go on meanwhile.
+func (e *Engine) Collect(s span.Span, threshold hlc.Timestamp, outcomes Outcomes, locals ...Local) error {
+	b := e.newBulk()
+	defer b.close()
+	c := e.spanCursor(s)
+	for c.first(); c.valid; {
+		c.hold()
+		if c.findVisible(threshold, outcomes) != 0 && !c.Deleted {
+			c.next()
+		}
+		for ; c.onHeld(); c.next() {
+			b.write(pebble.InternalKeyKindDelete, c.it.Key(), nil)
+		}
+	}
+	if err := c.close(); err != nil {
+		return err
+	}
+	return b.commit(locals)
+}
+
+// bulk is one atomic change of any size, written in key order. It starts as a batch, and moves to a
+// file if it outgrows Options.BulkBytes. Its first error is kept for commit.
+type bulk struct {
+	batch *Batch
+	files fileSet
+	file  *sstable.Writer
+	err   error
+}
+
+func (e *Engine) newBulk() *bulk { return &bulk{batch: e.NewBatch(), files: fileSet{e: e}} }
+
+func (b *bulk) close() {
+	b.batch.Close()
+	b.files.discard()
+}
+
+// write adds an operation. A range deletion's value is its end, and its slices must not be reused.
+func (b *bulk) write(kind pebble.InternalKeyKind, key, value []byte) {
+	switch {
+	case b.err != nil:
+	case b.file == nil:
+		b.err = b.writeBatch(kind, key, value)
+		if b.err == nil && b.batch.b.Len() >= b.files.e.opts.BulkBytes {
+			b.spill()
+		}
+	case kind == pebble.InternalKeyKindSet:
+		b.err = b.file.Set(key, value)
+	case kind == pebble.InternalKeyKindDelete:
+		b.err = b.file.Delete(key)
+	default:
+		b.err = b.file.DeleteRange(key, value)
+	}
+}
+
+func (b *bulk) writeBatch(kind pebble.InternalKeyKind, key, value []byte) error {
+	switch kind {
+	case pebble.InternalKeyKindSet:
+		return b.batch.b.Set(key, value, nil)
+	case pebble.InternalKeyKindDelete:
+		return b.batch.b.Delete(key, nil)
+	default:
+		return b.batch.b.DeleteRange(key, value, nil)
+	}
+}
+
+// spill moves the change to a file.
+func (b *bulk) spill() {
+	b.file, b.err = b.files.create()
+	for r := b.batch.b.Reader(); b.err == nil; {
+		kind, key, value, ok, err := r.Next()
+		if !ok {
+			b.err = err
+			return
+		}
+		b.write(kind, key, value)
+	}
+}
+
+func (b *bulk) commit(locals []Local) error {
+	if b.err != nil {
+		return diskError("writing to the store", b.err)
+	}
+	if b.file != nil {
+		return diskError("ingesting a file", b.files.ingest(pebble.KeyRange{}, locals))
+	}
+	for _, l := range locals {
+		b.batch.SetLocal(l)
+	}
+	return b.batch.Commit()
+}

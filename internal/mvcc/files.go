@@ -1,0 +1,115 @@
+package mvcc
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// smallFlush is how many bytes of memtable other writers can be asked to wait for.
+const smallFlush = 1 << 20
+
+func (e *Engine) scratchDir() string { return e.opts.FS.PathJoin(e.opts.Dir, "scratch") }
+
+func (e *Engine) emptyScratch() error {
+	if err := e.opts.FS.RemoveAll(e.scratchDir()); err != nil {
+		return err
+	}
+	return e.opts.FS.MkdirAll(e.scratchDir(), 0o755)
+}
+
+// fileSet is table files that are built in the scratch directory and then ingested together. They
+// must not overlap.
+type fileSet struct {
+	e     *Engine
+	paths []string
+	open  []*sstable.Writer
+}
+
+// create starts a file. It is finished by finish or, at the latest, by ingest.
+func (f *fileSet) create() (*sstable.Writer, error) {
+	path := f.e.opts.FS.PathJoin(f.e.scratchDir(), fmt.Sprintf("%d.sst", f.e.scratchFiles.Add(1)))
+	file, err := f.e.opts.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	// Syncing as it goes keeps one large sync from holding up the Raft log's.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: f.e.tuning.BytesPerSync})
+	w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), f.e.tuning.MakeWriterOptions(0, f.e.db.TableFormat()))
+	f.paths, f.open = append(f.paths, path), append(f.open, w)
+	return w, nil
+}
+
+func (f *fileSet) finish(w *sstable.Writer) error {
+	f.open = slices.DeleteFunc(f.open, func(other *sstable.Writer) bool { return other == w })
+	return w.Close()
+}
+
+// discard removes the files, unless they were ingested. What it cannot remove, the next Open does.
+func (f *fileSet) discard() {
+	for _, w := range f.open {
+		_ = w.Close()
+	}
+	for _, path := range f.paths {
+		_ = f.e.opts.FS.Remove(path)
+	}
+	f.paths, f.open = nil, nil
+}
+
+// ingest durably adds the files and the locals, and removes what was in excise if that is valid.
+//
+// Pebble flushes any memtable that overlaps an ingested file before it ingests, and flushes in
+// order. The locals' file thus puts the ingest behind every earlier batch that wrote them (R2).
+func (f *fileSet) ingest(excise pebble.KeyRange, locals []Local) error {
+	err := f.addLocals(locals)
+	for err == nil && len(f.open) > 0 {
+		err = f.finish(f.open[0])
+	}
+	// All writers wait for a flush inside the ingest, but not for this one.
+	if err == nil && f.e.unflushed.Load() > smallFlush {
+		err = f.e.Flush()
+	}
+	if err != nil {
+		return err
+	}
+	if excise.Valid() {
+		_, err = f.e.db.IngestAndExcise(context.Background(), f.paths, nil, nil, excise)
+	} else {
+		err = f.e.db.Ingest(context.Background(), f.paths)
+	}
+	if err == nil {
+		f.paths = nil // Pebble has moved them
+	}
+	return err
+}
+
+func (f *fileSet) addLocals(locals []Local) error {
+	if len(locals) == 0 {
+		return nil
+	}
+	w, err := f.create()
+	if err != nil {
+		return err
+	}
+	// As in a batch, the last write to a name wins.
+	locals = slices.Clone(locals)
+	slices.Reverse(locals)
+	slices.SortStableFunc(locals, func(a, b Local) int { return bytes.Compare(a.Name, b.Name) })
+	for _, l := range slices.CompactFunc(locals, func(a, b Local) bool { return bytes.Equal(a.Name, b.Name) }) {
+		if key := appendLocalKey(nil, l.Name); l.Value == nil {
+			err = w.Delete(key)
+		} else {
+			err = w.Set(key, l.Value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

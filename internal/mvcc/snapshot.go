@@ -1,0 +1,228 @@
+package mvcc
+
+import (
+	"bytes"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/span"
+)
+
+// View is the engine's state at one moment. It is an open iterator, because a Pebble snapshot loses
+// what is excised later (R3). It keeps files and memtables alive until it is closed.
+type View struct {
+	it         *pebble.Iterator
+	frameBytes int
+	// torn is the spans that were being replaced. Pebble drops their old data a moment before it
+	// shows the new data and locals.
+	torn []*span.Span
+}
+
+// Pin returns a view of the present. It does not wait for the disk.
+func (e *Engine) Pin() (*View, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	it, err := e.db.NewIter(nil)
+	if err != nil {
+		return nil, diskError("reading the store", err)
+	}
+	return &View{it: it, frameBytes: e.opts.BulkBytes, torn: slices.Clone(e.replacing)}, nil
+}
+
+// Local returns a local's value, or nil if it does not exist.
+func (v *View) Local(name []byte) ([]byte, error) {
+	v.it.SetBounds(nil, nil)
+	value, err := valueAt(v.it, appendLocalKey(nil, name))
+	return value, diskError("reading the store", err)
+}
+
+// WriteSnapshot writes the records and versions of s, for Stage to read.
+func (v *View) WriteSnapshot(w io.Writer, s span.Span) error {
+	if slices.ContainsFunc(v.torn, func(torn *span.Span) bool { return torn.Overlaps(s) }) {
+		return api.Errorf(api.Code_UNAVAILABLE, "%v was being replaced when it was pinned; pin it again", s)
+	}
+	kinds, err := recordKinds(v.it, s)
+	if err != nil {
+		return err
+	}
+	frames, err := newFrameWriter(w, s, v.frameBytes)
+	if err != nil {
+		return err
+	}
+	for _, kind := range kinds {
+		from, to := recordBounds(kind, s)
+		if err := walk(v.it, from, to, frames.add); err != nil {
+			return err
+		}
+	}
+	if err := walk(v.it, bound(s.Start), bound(s.End), frames.add); err != nil {
+		return err
+	}
+	return frames.end()
+}
+
+// Close releases the view. It may be called again.
+func (v *View) Close() {
+	if v.it != nil {
+		_ = v.it.Close() // repeats an error that a read has returned
+		v.it = nil
+	}
+}
+
+// Staged is a checked snapshot in files that are not yet part of the store.
+type Staged struct {
+	span  span.Span
+	files fileSet
+	// records stays open until Apply, which adds the deletion of the old records.
+	records  *sstable.Writer
+	versions *sstable.Writer
+	// versionBytes is how much the versions file holds, and last is the stored key added last.
+	versionBytes int64
+	last         []byte
+	spent        bool
+}
+
+// Stage reads a snapshot of s up to its end. The caller must Apply or Discard it.
+func (e *Engine) Stage(r io.Reader, s span.Span) (*Staged, error) {
+	st := &Staged{span: s, files: fileSet{e: e}}
+	err := readFrames(r, s, st.add)
+	if err == nil {
+		err = st.finishVersions()
+	}
+	if err != nil {
+		st.Discard()
+		return nil, diskError("staging a snapshot", err)
+	}
+	return st, nil
+}
+
+func (st *Staged) add(stored, value []byte) error {
+	isRecord := len(stored) > 0 && stored[0] == recordSpace
+	key, err := keyOf(stored, value, isRecord)
+	if err != nil {
+		return err
+	}
+	if !st.span.Contains(key) || st.files.e.tuning.Comparer.Compare(st.last, stored) >= 0 {
+		return errBadSnapshot("has a key out of place")
+	}
+	var w *sstable.Writer
+	if isRecord {
+		w, err = st.recordsFile()
+	} else {
+		w, err = st.versionsFile(key)
+		st.versionBytes += int64(len(stored) + len(value))
+	}
+	if err != nil {
+		return err
+	}
+	st.last = append(st.last[:0], stored...)
+	return w.Set(stored, value)
+}
+
+// keyOf checks a stored record or version, and returns the key that it belongs to.
+func keyOf(stored, value []byte, isRecord bool) ([]byte, error) {
+	if isRecord {
+		key, _, err := decodeRecordKey(nil, stored)
+		return key, err
+	}
+	v, err := decodeVersion(stored, value)
+	return v.Key, err
+}
+
+func (st *Staged) recordsFile() (w *sstable.Writer, err error) {
+	if st.records == nil {
+		st.records, err = st.files.create()
+	}
+	return st.records, err
+}
+
+// versionsFile returns the file for a version of key. A full one is finished between two keys.
+func (st *Staged) versionsFile(key []byte) (w *sstable.Writer, err error) {
+	if st.versionBytes >= st.files.e.opts.MemTableBytes {
+		if last, _, _ := decodeVersionKey(st.last); !bytes.Equal(last, key) {
+			err = st.finishVersions()
+		}
+	}
+	if err == nil && st.versions == nil {
+		st.versions, err = st.files.create()
+	}
+	return st.versions, err
+}
+
+func (st *Staged) finishVersions() error {
+	w := st.versions
+	if w == nil {
+		return nil
+	}
+	st.versions, st.versionBytes = nil, 0
+	return st.files.finish(w)
+}
+
+// Discard removes the staged files. It does nothing after Apply.
+func (st *Staged) Discard() {
+	st.spent = true
+	st.files.discard()
+}
+
+// Apply replaces all versions and records in `replaced`, which must cover the staged span, and
+// writes the locals. It does so atomically and durably, after all earlier writes. Nothing else may
+// write to `replaced` meanwhile.
+func (st *Staged) Apply(replaced span.Span, locals ...Local) error {
+	defer st.Discard()
+	if st.spent || !replaced.Covers(st.span) {
+		return api.Errorf(api.Code_INTERNAL, "a snapshot of %v applies once, to a span that covers it, not to %v", st.span, replaced)
+	}
+	e := st.files.e
+	var excise pebble.KeyRange
+	if !replaced.Empty() {
+		excise = pebble.KeyRange{Start: bound(replaced.Start), End: bound(replaced.End)}
+	}
+	err := e.withIterator(func(it *pebble.Iterator) error { return st.deleteRecords(it, replaced) })
+	if err == nil {
+		err = e.Flush()
+	}
+	if err == nil {
+		defer e.markReplacing(&replaced)()
+		defer e.newest.forgetAll()
+		err = st.files.ingest(excise, locals)
+	}
+	return diskError("replacing a range's data", err)
+}
+
+// deleteRecords deletes the records that s has now. A file's deletions spare its own entries.
+func (st *Staged) deleteRecords(it *pebble.Iterator, s span.Span) error {
+	kinds, err := recordKinds(it, s)
+	if err != nil {
+		return err
+	}
+	for _, kind := range kinds {
+		w, err := st.recordsFile()
+		if err != nil {
+			return err
+		}
+		if err := w.DeleteRange(recordBounds(kind, s)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *Engine) markReplacing(s *span.Span) (unmark func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.replacing = append(e.replacing, s)
+	return func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.replacing = slices.DeleteFunc(e.replacing, func(other *span.Span) bool { return other == s })
+	}
+}
+
+// Remove deletes all versions and records in s and writes the locals, as Apply does.
+func (e *Engine) Remove(s span.Span, locals ...Local) error {
+	return (&Staged{span: s, files: fileSet{e: e}}).Apply(s, locals...)
+}
