@@ -80,6 +80,15 @@ func (t *Table) Members() []*wire.Member {
 	return members
 }
 
+// Stores returns the stores of Members.
+func (t *Table) Stores() []wire.StoreID {
+	var stores []wire.StoreID
+	for _, m := range t.Members() {
+		stores = append(stores, m.Store)
+	}
+	return stores
+}
+
 // Node returns the latest life of the node with the given number, or nil.
 func (t *Table) Node(number uint32) *wire.Member {
 	t.mu.RLock()

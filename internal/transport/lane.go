@@ -1,0 +1,154 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/probe"
+)
+
+var probeSilent = probe.New("transport_connection_went_silent")
+
+const (
+	// A lane gives its connection up when a ping has had no answer for this long. TCP would keep it,
+	// and after a partition would wait out a back-off as long as the partition itself.
+	heartbeatPatience = time.Second
+	rangePatience     = 10 * time.Second
+	pingEvery         = 500 * time.Millisecond
+	// A lane closes its connection after between one and two such periods without use.
+	idlePeriod = time.Minute
+)
+
+var errSilent = errors.New("the peer stopped answering")
+
+// lane sends one queue to one peer, connecting whenever there is something to send.
+type lane struct {
+	t        *Transport
+	to       wire.StoreID
+	queue    queue
+	patience time.Duration
+	// dependent reconnects when this lane goes silent.
+	dependent *lane
+	current   atomic.Pointer[session]
+}
+
+func (t *Transport) newLane(to wire.StoreID, patience time.Duration) *lane {
+	return &lane{t: t, to: to, patience: patience, queue: queue{limits: t.cfg.Limits, ready: make(chan struct{}, 1)}}
+}
+
+func (l *lane) run() {
+	ctx := l.t.ctx
+	for receive(ctx, l.t.started) && receive(ctx, l.queue.ready) {
+		s, err := l.t.connect(ctx, l.to, wire.PeerClient.Messages)
+		if err != nil {
+			l.queue.discard()
+		} else {
+			signal(l.queue.ready)
+			err = l.serve(s)
+		}
+		if err != nil && ctx.Err() == nil {
+			l.t.cfg.Logger.Debug("no stream to peer", "node", wire.NodeOf(l.to), "error", err)
+		}
+	}
+}
+
+// receive waits for c, and reports false if ctx ends first.
+func receive(ctx context.Context, c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// serve uses a session until it fails or falls idle.
+func (l *lane) serve(s *session) error {
+	l.current.Store(s)
+	watch := newWatch(l.patience, func() { l.wentSilent(s) })
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for {
+			if err := s.awaitAck(); err != nil {
+				s.cancel(err)
+				return
+			}
+			watch.answered()
+		}
+	})
+	err := l.pump(s, watch)
+	s.close()
+	reader.Wait()
+	watch.timer.Stop()
+	return err
+}
+
+func (l *lane) wentSilent(s *session) {
+	probeSilent.Hit()
+	s.cancel(errSilent)
+	if l.dependent != nil {
+		if other := l.dependent.current.Load(); other != nil {
+			other.cancel(errSilent)
+		}
+	}
+}
+
+func (l *lane) pump(s *session, watch *watch) error {
+	idle := time.NewTicker(idlePeriod)
+	defer idle.Stop()
+	batch, used := &wire.PeerBatch{}, false
+	for {
+		select {
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
+		case <-idle.C:
+			if !used {
+				return nil
+			}
+			used = false
+		case <-l.queue.ready:
+			if !l.queue.take(batch) {
+				continue
+			}
+			batch.Ping, used = watch.pingDue(), true
+			if err := s.Send(l.t.stamp(batch)); err != nil {
+				return err
+			}
+			clear(batch.Messages)
+		}
+	}
+}
+
+// watch notices a ping that goes unanswered. At most one is outstanding.
+type watch struct {
+	patience time.Duration
+	timer    *time.Timer
+	lastPing time.Time
+	waiting  atomic.Bool
+}
+
+func newWatch(patience time.Duration, silent func()) *watch {
+	w := &watch{patience: patience, timer: time.AfterFunc(patience, silent)}
+	w.timer.Stop()
+	return w
+}
+
+// pingDue reports whether the next batch should be a ping and, if so, starts to wait for its answer.
+func (w *watch) pingDue() bool {
+	if w.waiting.Load() || time.Since(w.lastPing) < pingEvery {
+		return false
+	}
+	w.lastPing = time.Now()
+	w.waiting.Store(true)
+	w.timer.Reset(w.patience)
+	return true
+}
+
+func (w *watch) answered() {
+	w.timer.Stop()
+	w.waiting.Store(false)
+}

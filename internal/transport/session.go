@@ -1,0 +1,133 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+const (
+	// A new attempt to connect starts this often, without waiting for earlier ones, whose first
+	// packets may have been lost in a partition that has since healed.
+	attemptEvery = 250 * time.Millisecond
+	attempts     = 8
+	// attemptTimeout bounds one attempt, from dialling to the answer to its hello.
+	attemptTimeout = 2 * time.Second
+)
+
+// session is an outgoing stream whose hello was accepted, on a connection of its own.
+type session struct {
+	grpc.BidiStreamingClient[wire.PeerBatch, wire.Ack]
+	t      *Transport
+	conn   *grpc.ClientConn
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+}
+
+// method is a stream of the Peer service.
+type method func(wire.PeerClient, context.Context, ...grpc.CallOption) (grpc.BidiStreamingClient[wire.PeerBatch, wire.Ack], error)
+
+func (s *session) close() {
+	s.cancel(nil)
+	s.conn.Close()
+}
+
+func (s *session) awaitAck() error {
+	ack, err := s.Recv()
+	if ack.GetSuperseded() {
+		s.t.cfg.Superseded()
+		return api.Errorf(api.Code_REFUSED, "this store has been superseded")
+	}
+	return err
+}
+
+// send is Send, with the peer's reason when the peer has ended the stream.
+func (s *session) send(b *wire.PeerBatch) error {
+	err := s.Send(b)
+	if errors.Is(err, io.EOF) {
+		if reason := s.awaitAck(); reason != nil {
+			return reason
+		}
+	}
+	return err
+}
+
+// connect returns the first of several overlapping attempts to succeed. The session ends with ctx.
+func (t *Transport) connect(ctx context.Context, to wire.StoreID, open method) (winner *session, err error) {
+	type result struct {
+		s   *session
+		err error
+	}
+	racing, decided := context.WithCancel(ctx)
+	results := make(chan result, attempts)
+	var wg sync.WaitGroup
+	for i := range attempts {
+		wg.Go(func() {
+			select {
+			case <-time.After(time.Duration(i) * attemptEvery):
+				s, err := t.attempt(ctx, racing, to, open)
+				results <- result{s, err}
+			case <-racing.Done():
+				results <- result{err: racing.Err()}
+			}
+		})
+	}
+	for range attempts {
+		switch r := <-results; {
+		case winner == nil:
+			winner, err = r.s, r.err
+			if winner != nil {
+				decided()
+			}
+		case r.s != nil:
+			r.s.close()
+		}
+	}
+	decided()
+	wg.Wait()
+	return winner, err
+}
+
+// attempt dials and greets a peer, giving up when racing ends.
+func (t *Transport) attempt(ctx, racing context.Context, to wire.StoreID, open method) (*session, error) {
+	address, ok := t.cfg.Members.Address(to)
+	if !ok {
+		return nil, api.Errorf(api.Code_UNAVAILABLE, "life %d of node %d has no known address", wire.LifeOf(to), wire.NodeOf(to))
+	}
+	conn, err := t.cfg.Dial(address)
+	if err != nil {
+		return nil, err
+	}
+	s := &session{t: t, conn: conn}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	racing, release := context.WithTimeout(racing, attemptTimeout)
+	defer release()
+	stop := context.AfterFunc(racing, func() { s.cancel(errSilent) })
+	err = s.greet(to, open)
+	if !stop() {
+		err = api.Errorf(api.Code_UNAVAILABLE, "node %d at %s does not answer", wire.NodeOf(to), address)
+	}
+	if err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *session) greet(to wire.StoreID, open method) (err error) {
+	if s.BidiStreamingClient, err = open(wire.NewPeerClient(s.conn), s.ctx); err != nil {
+		return err
+	}
+	hello := &wire.Hello{WireVersion: WireVersion, Cluster: s.t.cfg.Cluster, From: s.t.cfg.Self, To: to}
+	if err := s.send(&wire.PeerBatch{Hello: hello}); err != nil {
+		return err
+	}
+	return s.awaitAck()
+}
