@@ -1,0 +1,245 @@
+// Package raftlog keeps the Raft logs of all a node's ranges in one append-only log, so that one
+// fsync serves every range that wrote since the last.
+//
+// Writes are visible as soon as Append returns and durable when its callback runs. After a crash
+// the log holds a prefix of the writes, each whole or absent, which includes all whose callback ran
+// (save those that only raised a commit index). Open refuses a log whose synced part is damaged.
+// Besides entries, the log keeps small named notes for others that need a cheap durable write.
+//
+// All methods are safe for concurrent use. docs/log-format.md describes the files.
+package raftlog
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Options configures a log. Only FS and Dir are required.
+type Options struct {
+	FS  vfs.FS
+	Dir string
+	// SegmentBytes is the size at which a new file is begun. The default is 32 MiB.
+	SegmentBytes int64
+	// KeepBytes is how much recent log Cut leaves for followers that lag. The default is 512 MiB.
+	KeepBytes int64
+	// CacheBytes bounds the recent entries kept in memory. The default is 64 MiB.
+	CacheBytes int64
+	Logger     *slog.Logger
+	// Fatal is called once if the disk fails for any reason but being full. Nothing becomes durable
+	// afterwards, so the node must stop. The default panics.
+	Fatal func(error)
+}
+
+func (o Options) withDefaults() Options {
+	o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<20)
+	o.KeepBytes = cmp.Or(o.KeepBytes, 512<<20)
+	o.CacheBytes = cmp.Or(o.CacheBytes, 64<<20)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.Fatal == nil {
+		o.Fatal = func(err error) { panic(err) }
+	}
+	return o
+}
+
+// GroupID names one replica of a range.
+type GroupID struct {
+	Range  uint64
+	Serial uint32
+}
+
+// HardState is what Raft must remember besides entries.
+type HardState struct{ Term, Vote, Commit uint64 }
+
+// Position names an entry in a group's log.
+type Position struct{ Index, Term uint64 }
+
+// Write is one atomic change to a group. Its parts take effect in the order listed.
+type Write struct {
+	Group *Group
+	// Reset forgets all entries. The group's log then starts after this position.
+	Reset *Position
+	State *HardState
+	// Entries replace any from the same index on. They must leave no gap.
+	Entries []*raftpb.Entry
+	// Drop forgets the group.
+	Drop bool
+}
+
+// Log is a node's shared log.
+type Log struct {
+	opts   Options
+	disk   *disk
+	synced atomic.Uint64
+
+	wake    chan struct{}
+	cutting chan struct{} // held by the one Cut that may run
+	closing chan struct{}
+	stopped chan struct{} // closed when the writer has ended
+	err     error         // why it ended; set before stopped is closed
+
+	mu       sync.Mutex // taken before any Group.mu
+	contents contents
+	tail     tail
+	segments []*segment // oldest first; changed only by the writer
+	waiters  []waiter
+	closed   bool
+}
+
+// A waiter is a callback due once the log is synced up to a position.
+type waiter struct {
+	position uint64
+	done     func()
+	// step, if set, is the log's own work, run in place of done. Its failure stops the log.
+	step func() error
+}
+
+// Open recovers the log in opts.Dir, or creates one. It fails with code DAMAGED if anything known to
+// have been synced is missing or altered.
+func Open(opts Options) (*Log, error) {
+	l := &Log{
+		opts:    opts.withDefaults(),
+		wake:    make(chan struct{}, 1),
+		cutting: make(chan struct{}, 1),
+		closing: make(chan struct{}),
+		stopped: make(chan struct{}),
+	}
+	l.disk = &disk{Options: l.opts, closing: l.closing}
+	l.contents = contents{log: l, groups: map[GroupID]*Group{}, notes: map[string][]byte{}}
+	if err := l.recover(); err != nil {
+		l.releaseSegments(len(l.segments))
+		return nil, err
+	}
+	go l.run()
+	return l, nil
+}
+
+// Close syncs what was appended, runs its callbacks and closes the files. Later writes are ignored.
+func (l *Log) Close() error {
+	l.mu.Lock()
+	first := !l.closed
+	l.closed = true
+	l.mu.Unlock()
+	if first {
+		close(l.closing)
+	}
+	<-l.stopped
+	return l.err
+}
+
+// Group returns a group's log, which is empty if nothing was written to it.
+func (l *Log) Group(id GroupID) *Group {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.contents.group(id)
+}
+
+// Groups lists, in order, the groups that were written to and not dropped.
+func (l *Log) Groups() []GroupID {
+	l.mu.Lock()
+	ids := slices.Collect(maps.Keys(l.contents.groups))
+	ids = slices.DeleteFunc(ids, func(id GroupID) bool { return !l.contents.groups[id].stored })
+	l.mu.Unlock()
+	slices.SortFunc(ids, func(a, b GroupID) int {
+		return cmp.Or(cmp.Compare(a.Range, b.Range), cmp.Compare(a.Serial, b.Serial))
+	})
+	return ids
+}
+
+// Append adds writes to the log. It copies them and never waits for the disk.
+//
+// If done is not nil, it runs on the log's goroutine, in order, once these and all earlier writes are
+// synced. Writes that only change Commit force no sync, and done does not wait for them.
+func (l *Log) Append(writes []Write, done func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return
+	}
+	for i := range writes {
+		l.write(&writes[i])
+	}
+	l.await(done)
+}
+
+func (l *Log) write(w *Write) {
+	g := w.Group
+	if !g.stored {
+		g = l.contents.group(g.id) // the handle may have outlived a drop
+	}
+	r := record{group: g.id}
+	if w.Drop {
+		r.flags = flagDrop
+		l.add(&r, nil, true)
+		return
+	}
+	if w.Reset != nil {
+		r.flags |= flagReset
+		r.base = *w.Reset
+	}
+	force := w.Reset != nil
+	if w.State != nil {
+		r.flags |= flagState
+		r.state = *w.State
+		force = force || r.state.Term != g.state.Term || r.state.Vote != g.state.Vote
+	}
+	entries := g.admissible(w)
+	if r.flags != 0 || len(entries) > 0 {
+		l.add(&r, entries, force || len(entries) > 0)
+	}
+}
+
+// add puts a record in the open frame and applies it, by the same path as recovery will.
+func (l *Log) add(r *record, entries []*raftpb.Entry, force bool) {
+	f := l.tail.open(l.opts.SegmentBytes)
+	start := len(f.data)
+	f.data = appendRecord(f.data, r, entries)
+	f.hasEntries = f.hasEntries || len(entries) > 0
+	if err := l.contents.apply(f.address+uint64(start), f.data[start:]); err != nil {
+		panic(err)
+	}
+	if force {
+		l.tail.forced = f.position
+	}
+}
+
+// await arranges for the forced frames to be synced, and for done to run after that.
+func (l *Log) await(done func()) {
+	if done != nil {
+		l.waiters = append(l.waiters, waiter{position: l.tail.forced, done: done})
+	} else if l.tail.forced <= l.synced.Load() {
+		return
+	}
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Position counts the syncs in the log's whole history. It never falls, not even across a crash, so
+// a disk that shows less than it once reported has lost data.
+func (l *Log) Position() uint64 { return l.synced.Load() }
+
+// SetNote stores a small value under a name. It forces a sync; done is as for Append.
+func (l *Log) SetNote(name string, value []byte, done func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return
+	}
+	l.add(&record{flags: flagNote, name: []byte(name), value: value}, nil, true)
+	l.await(done)
+}
+
+// Note returns a copy of the last value set under a name, or nil.
+func (l *Log) Note(name string) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.contents.notes[name])
+}
