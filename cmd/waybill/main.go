@@ -1,0 +1,10 @@
+// Command waybill is Waybill's one binary: the server, the client and the tools around them.
+package main
+
+import (
+	"os"
+
+	"github.com/tallowmere/waybill/internal/cli"
+)
+
+func main() { os.Exit(cli.Main()) }

@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/waybill"
+)
+
+const (
+	defaultEndpoint       = "127.0.0.1:7400"
+	defaultRequestTimeout = 30 * time.Second
+)
+
+// app is what all commands share during one run.
+type app struct {
+	stdin          io.Reader
+	stdout, stderr io.Writer
+
+	endpointList string
+	timeout      time.Duration // zero if --timeout was not given
+	json         bool
+
+	running bool // the command line parsed, and the command has begun
+}
+
+type (
+	runFunc     = func(cmd *cobra.Command, args []string) error
+	clusterFunc = func(ctx context.Context, db *waybill.DB, args []string) error
+)
+
+func (a *app) addGlobalFlags(root *cobra.Command) {
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.endpointList, "endpoints", "",
+		"nodes to connect to, as `HOST:PORT,...` (default $WAYBILL_ENDPOINTS, or "+defaultEndpoint+")")
+	flags.Var((*positiveDuration)(&a.timeout), "timeout", "how long to wait (default 30s for a request, none for a job)")
+	flags.BoolVar(&a.json, "json", false, "print JSON: one object, or one object a line")
+}
+
+// request makes the RunE of a command that asks the cluster something, within 30 s by default.
+func (a *app) request(run clusterFunc) runFunc {
+	return func(cmd *cobra.Command, args []string) error {
+		ctx, cancel := context.WithTimeout(cmd.Context(), a.requestTimeout())
+		defer cancel()
+		return a.connected(ctx, args, run)
+	}
+}
+
+// job makes the RunE of a command that waits for long work, by default without limit.
+func (a *app) job(run clusterFunc) runFunc {
+	return a.local(func(ctx context.Context, args []string) error { return a.connected(ctx, args, run) })
+}
+
+// local makes the RunE of a command that needs no connection. Only --timeout limits it.
+func (a *app) local(run func(ctx context.Context, args []string) error) runFunc {
+	return func(cmd *cobra.Command, args []string) error {
+		if a.timeout == 0 {
+			return run(cmd.Context(), args)
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), a.timeout)
+		defer cancel()
+		return run(ctx, args)
+	}
+}
+
+func (a *app) requestTimeout() time.Duration {
+	if a.timeout == 0 {
+		return defaultRequestTimeout
+	}
+	return a.timeout
+}
+
+func (a *app) connected(ctx context.Context, args []string, run clusterFunc) error {
+	db, err := a.open(ctx)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	return run(ctx, db, args)
+}
+
+// open connects to the cluster. The caller closes the result.
+func (a *app) open(ctx context.Context) (*waybill.DB, error) {
+	endpoints, err := a.endpoints()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, a.requestTimeout())
+	defer cancel()
+	return waybill.Open(ctx, endpoints, waybill.WithPageTimeout(a.requestTimeout()))
+}
+
+// endpoints returns the addresses from the flag, else the environment, else the default.
+func (a *app) endpoints() ([]string, error) {
+	list := a.endpointList
+	if list == "" {
+		list = os.Getenv("WAYBILL_ENDPOINTS")
+	}
+	if list == "" {
+		list = defaultEndpoint
+	}
+	var endpoints []string
+	for endpoint := range strings.SplitSeq(list, ",") {
+		endpoint = strings.TrimSpace(endpoint)
+		if _, port, err := net.SplitHostPort(endpoint); err != nil || port == "" || strings.Contains(endpoint, "/") {
+			return nil, usagef("the endpoint %q is not HOST:PORT", endpoint)
+		}
+		endpoints = append(endpoints, endpoint)
+	}
+	return endpoints, nil
+}

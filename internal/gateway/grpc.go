@@ -1,0 +1,111 @@
+// Package gateway serves clients that do not route: the public KV service over gRPC, and the same
+// calls as JSON over HTTP. Any node answers for the whole cluster by acting as a client itself.
+//
+// It keeps no state between calls. It reaches only users' keys, because it adds their tag itself.
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/kv"
+)
+
+const (
+	// defaultTimeout bounds a call that has no deadline, and each page of a scan.
+	defaultTimeout = 30 * time.Second
+	// maxMessageBytes keeps a scan's messages, even with one more row of the largest size, under the
+	// 4 MiB that gRPC libraries accept by default.
+	maxMessageBytes = 1 << 20
+	rowOverhead     = 24
+)
+
+type service struct {
+	api.UnimplementedKVServer
+	db *kv.DB
+}
+
+func newService(db *kv.DB) *service {
+	own := kv.New(db.Router())
+	own.PageTimeout = defaultTimeout
+	return &service{db: own}
+}
+
+// Register adds the KV service to a server.
+func Register(server grpc.ServiceRegistrar, db *kv.DB) { api.RegisterKVServer(server, newService(db)) }
+
+func bounded(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, ok := ctx.Deadline(); ok {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, defaultTimeout)
+}
+
+func (s *service) Get(ctx context.Context, req *api.GetRequest) (*api.GetResponse, error) {
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	row, at, err := s.db.Read(ctx, keys.User(req.Key), req.AsOf)
+	if err != nil {
+		return nil, err
+	}
+	return &api.GetResponse{Row: kv.PublicRow(row), ReadTimestamp: at}, nil
+}
+
+func (s *service) Scan(req *api.ScanRequest, stream grpc.ServerStreamingServer[api.ScanResponse]) error {
+	return s.scan(stream.Context(), req, stream.Send)
+}
+
+// scan calls send at least once, unless it fails first.
+func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api.ScanResponse) error) error {
+	span := keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo())
+	first := true
+	for page, err := range s.db.Pages(ctx, span, kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse}) {
+		if err != nil {
+			return err
+		}
+		for rest := page.Rows; first || len(rest) > 0; first = false {
+			rows := oneMessage(rest)
+			rest = rest[len(rows):]
+			if err := send(&api.ScanResponse{Rows: rows, ReadTimestamp: page.At}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// oneMessage returns as many of the first rows as fit a message.
+func oneMessage(rows []*wire.Row) (public []*api.KeyValue) {
+	for size := 0; len(rows) > 0 && size < maxMessageBytes; rows = rows[1:] {
+		public = append(public, kv.PublicRow(rows[0]))
+		size += len(rows[0].Key) + len(rows[0].Value) + rowOverhead
+	}
+	return public
+}
+
+func (s *service) Txn(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	return s.db.Exec(ctx, req)
+}
+
+func (s *service) TxnStatus(ctx context.Context, req *api.TxnStatusRequest) (*api.TxnStatusResponse, error) {
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	return s.db.Status(ctx, req.Id)
+}
+
+func (s *service) Now(ctx context.Context, _ *api.NowRequest) (*api.NowResponse, error) {
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	now, err := s.db.Router().Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &api.NowResponse{Timestamp: now}, nil
+}

@@ -1,0 +1,126 @@
+package kv
+
+import (
+	"context"
+	"iter"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/probe"
+)
+
+var getManyReread = probe.New("get_many_read_again")
+
+// Get returns a key's value as of at, or at present if that is zero. An absent key is NOT_FOUND.
+func (db *DB) Get(ctx context.Context, key []byte, at hlc.Timestamp) (*wire.Row, error) {
+	row, _, err := db.Read(ctx, key, at)
+	if err != nil {
+		return nil, err
+	}
+	return live(row)
+}
+
+// Read is like Get, but returns an absent key as a deleted row, and also the read's timestamp.
+func (db *DB) Read(ctx context.Context, key []byte, at hlc.Timestamp) (*wire.Row, hlc.Timestamp, error) {
+	if err := checkKey(key); err != nil {
+		return nil, 0, err
+	}
+	resp, err := db.router.Do(ctx, getRequest(key, at, 0, 0))
+	if err != nil {
+		return nil, 0, err
+	}
+	return rowOf(key, resp), resp.Timestamp, nil
+}
+
+func getRequest(key []byte, at, uncertainUntil hlc.Timestamp, lockOwner uint64) *wire.Request {
+	both := &struct { // one allocation
+		req wire.Request
+		get wire.Get
+	}{}
+	both.get.Timestamp, both.get.UncertainUntil, both.get.LockOwner = at, uncertainUntil, lockOwner
+	both.req.Key, both.req.Get = key, &both.get
+	return &both.req
+}
+
+func rowOf(key []byte, resp *wire.Response) *wire.Row {
+	if len(resp.Rows) == 0 {
+		return &wire.Row{Key: key, Deleted: true}
+	}
+	resp.Rows[0].Key = key
+	return resp.Rows[0]
+}
+
+func live(row *wire.Row) (*wire.Row, error) {
+	if row.Deleted {
+		return nil, NotFound(row.Key)
+	}
+	return row, nil
+}
+
+// NotFound returns the error for an absent key.
+func NotFound(key []byte) error {
+	return api.Errorf(api.Code_NOT_FOUND, "key %.256q not found", keys.Bare(key))
+}
+
+// GetMany reads keys in one snapshot, and returns a row for each: a deleted one if it is absent.
+func (db *DB) GetMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([]*wire.Row, error) {
+	for _, key := range wanted {
+		if err := checkKey(key); err != nil {
+			return nil, err
+		}
+	}
+	rows, readAt := make([]*wire.Row, len(wanted)), make([]hlc.Timestamp, len(wanted))
+	err := inParallel(ctx, len(wanted), fanOut, func(ctx context.Context, i int) (err error) {
+		rows[i], readAt[i], err = db.Read(ctx, wanted[i], at)
+		return err
+	})
+	if err != nil || at != 0 {
+		return rows, err
+	}
+
+	// Each row holds from its own timestamp up to its read's. So at the newest row's timestamp, all
+	// are right but those that were read below it.
+	for _, row := range rows {
+		at = max(at, row.Timestamp)
+	}
+	var behind []int
+	for i := range rows {
+		if readAt[i] < at {
+			getManyReread.Hit()
+			behind = append(behind, i)
+		}
+	}
+	return rows, inParallel(ctx, len(behind), fanOut, func(ctx context.Context, i int) (err error) {
+		rows[behind[i]], _, err = db.Read(ctx, wanted[behind[i]], at)
+		return err
+	})
+}
+
+// History yields a key's kept versions up to at, deletions included, newest first.
+func (db *DB) History(ctx context.Context, key []byte, at hlc.Timestamp) iter.Seq2[*wire.Row, error] {
+	return func(yield func(*wire.Row, error) bool) {
+		if err := checkKey(key); err != nil {
+			yield(nil, err)
+			return
+		}
+		for next := (&wire.History{Timestamp: at}); next != nil; {
+			resp, err := db.page(ctx, &wire.Request{Key: key, History: next})
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, row := range resp.Rows {
+				row.Key = key
+				if !yield(row, nil) {
+					return
+				}
+			}
+			next = nil
+			if resp.ResumeBelow != 0 {
+				next = &wire.History{Timestamp: resp.Timestamp, Below: resp.ResumeBelow}
+			}
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package waybill
+
+import (
+	"context"
+	"iter"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/kv"
+)
+
+// Row is one version of a key.
+type Row struct {
+	Key, Value []byte
+	// Timestamp is when the version was committed. It is zero for a transaction's own write.
+	Timestamp Timestamp
+	// Deleted marks a deletion in a history, and an absent key among those asked for by name.
+	Deleted bool
+}
+
+// Fingerprint is a checksum of keys and values alone, so equal data has equal fingerprints in any
+// cluster or backup.
+type Fingerprint struct {
+	Rows uint64 `json:"rows"`
+	Sum  string `json:"fingerprint"`
+}
+
+// ScanOption shapes a scan.
+type ScanOption struct {
+	limit   int
+	reverse bool
+}
+
+// Limit ends a scan after n rows. Zero means no limit.
+func Limit(n int) ScanOption { return ScanOption{limit: n} }
+
+// Reverse scans from the span's end to its start.
+func Reverse() ScanOption { return ScanOption{reverse: true} }
+
+func scanOptions(at Timestamp, opts []ScanOption) kv.ScanOptions {
+	o := kv.ScanOptions{At: uint64(at)}
+	for _, opt := range opts {
+		o.Reverse = o.Reverse || opt.reverse
+		if opt.limit != 0 {
+			o.Limit = opt.limit
+		}
+	}
+	return o
+}
+
+// Snapshot reads the database as of one timestamp, commits at that timestamp included. If the
+// cluster does not cover it, reads fail with [ErrNotCovered].
+type Snapshot struct {
+	db *DB
+	at Timestamp
+}
+
+// AsOf returns the database as of a timestamp. With zero, each call on the result reads the present.
+func (db *DB) AsOf(at Timestamp) Snapshot { return Snapshot{db, at} }
+
+// Get returns a key's value, or [ErrNotFound].
+func (db *DB) Get(ctx context.Context, key []byte) ([]byte, error) { return db.AsOf(0).Get(ctx, key) }
+
+// GetRow is like Get, but also tells when the value was written.
+func (db *DB) GetRow(ctx context.Context, key []byte) (Row, error) {
+	return db.AsOf(0).GetRow(ctx, key)
+}
+
+// GetMany reads keys in parallel from one snapshot. It returns a row for each, in the same order.
+func (db *DB) GetMany(ctx context.Context, keys [][]byte) ([]Row, error) {
+	return db.AsOf(0).GetMany(ctx, keys)
+}
+
+// Scan streams a span's rows from one snapshot, in key order. An error is the last thing it yields.
+func (db *DB) Scan(ctx context.Context, s Span, opts ...ScanOption) iter.Seq2[Row, error] {
+	return db.AsOf(0).Scan(ctx, s, opts...)
+}
+
+// History streams a key's kept versions, deletions included, newest first.
+func (db *DB) History(ctx context.Context, key []byte) iter.Seq2[Row, error] {
+	return db.AsOf(0).History(ctx, key)
+}
+
+// Fingerprint checksums a span's rows in one snapshot.
+func (db *DB) Fingerprint(ctx context.Context, s Span) (Fingerprint, error) {
+	return db.AsOf(0).Fingerprint(ctx, s)
+}
+
+// Get is [DB.Get] as of the snapshot.
+func (s Snapshot) Get(ctx context.Context, key []byte) ([]byte, error) {
+	row, err := s.GetRow(ctx, key)
+	return row.Value, err
+}
+
+// GetRow is [DB.GetRow] as of the snapshot.
+func (s Snapshot) GetRow(ctx context.Context, key []byte) (Row, error) {
+	return userRow(s.db.kv.Get(ctx, keys.User(key), uint64(s.at)))
+}
+
+// GetMany is [DB.GetMany] as of the snapshot.
+func (s Snapshot) GetMany(ctx context.Context, wanted [][]byte) ([]Row, error) {
+	tagged := make([][]byte, len(wanted))
+	for i, key := range wanted {
+		tagged[i] = keys.User(key)
+	}
+	found, err := s.db.kv.GetMany(ctx, tagged, uint64(s.at))
+	if err != nil {
+		return nil, err
+	}
+	rows := make([]Row, len(found))
+	for i, row := range found {
+		rows[i], _ = userRow(row, nil)
+	}
+	return rows, nil
+}
+
+// Scan is [DB.Scan] as of the snapshot.
+func (s Snapshot) Scan(ctx context.Context, span Span, opts ...ScanOption) iter.Seq2[Row, error] {
+	return userRows(s.db.kv.Scan(ctx, span.tagged(), scanOptions(s.at, opts)))
+}
+
+// History is [DB.History] up to the snapshot.
+func (s Snapshot) History(ctx context.Context, key []byte) iter.Seq2[Row, error] {
+	return userRows(s.db.kv.History(ctx, keys.User(key), uint64(s.at)))
+}
+
+// Fingerprint is [DB.Fingerprint] as of the snapshot.
+func (s Snapshot) Fingerprint(ctx context.Context, span Span) (Fingerprint, error) {
+	sum, err := s.db.kv.Fingerprint(ctx, span.tagged(), uint64(s.at))
+	if err != nil {
+		return Fingerprint{}, err
+	}
+	return Fingerprint{Rows: sum.Rows, Sum: sum.String()}, nil
+}
+
+func userRow(row *wire.Row, err error) (Row, error) {
+	if err != nil {
+		return Row{}, err
+	}
+	return Row{Key: keys.Bare(row.Key), Value: row.Value, Timestamp: Timestamp(row.Timestamp), Deleted: row.Deleted}, nil
+}
+
+func userRows(rows iter.Seq2[*wire.Row, error]) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		rows(func(row *wire.Row, err error) bool { return yield(userRow(row, err)) })
+	}
+}

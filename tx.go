@@ -1,0 +1,104 @@
+package waybill
+
+import (
+	"bytes"
+	"context"
+	"iter"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/kv"
+)
+
+// Tx is a serializable transaction. Its reads come from one snapshot, with its own writes on top,
+// and the writes stay in the client until it commits. It is not safe for concurrent use.
+//
+// A read that cannot be made consistent with the earlier ones fails with [ErrConflict]. That, or a
+// refused write, fails every later call too, the commit included.
+type Tx kv.Tx
+
+// Update runs fn in a transaction and commits it. It returns the commit's timestamp.
+//
+// If fn returns an error, nothing is applied and Update returns that error. After a conflict, fn runs
+// again until ctx ends, so it should have no effects outside tx. It never runs again while an earlier
+// run might still commit.
+func (db *DB) Update(ctx context.Context, fn func(tx *Tx) error) (Timestamp, error) {
+	return stamped(db.kv.Update(ctx, func(tx *kv.Tx) error { return fn((*Tx)(tx)) }))
+}
+
+// View runs fn in a transaction that only reads, and returns the timestamp of what it saw. As with
+// Update, fn may run again, but only a few times however busy the keys are.
+func (db *DB) View(ctx context.Context, fn func(tx *Tx) error) (Timestamp, error) {
+	return stamped(db.kv.View(ctx, func(tx *kv.Tx) error { return fn((*Tx)(tx)) }))
+}
+
+// Begin starts a transaction whose calls all run under ctx. End it with Commit or Rollback.
+func (db *DB) Begin(ctx context.Context) *Tx { return (*Tx)(db.kv.Begin(ctx)) }
+
+// Put sets one key's value, and returns the commit's timestamp.
+func (db *DB) Put(ctx context.Context, key, value []byte) (Timestamp, error) {
+	return stamped(db.kv.Put(ctx, keys.User(key), bytes.Clone(value)))
+}
+
+// Delete removes one key, whether or not it exists, and returns the commit's timestamp.
+func (db *DB) Delete(ctx context.Context, key []byte) (Timestamp, error) {
+	return stamped(db.kv.Delete(ctx, keys.User(key)))
+}
+
+func (tx *Tx) inner() *kv.Tx { return (*kv.Tx)(tx) }
+
+// Get returns a key's value, or [ErrNotFound]. An absent key counts as read too.
+func (tx *Tx) Get(key []byte) ([]byte, error) {
+	row, err := tx.inner().Get(keys.User(key))
+	return row.GetValue(), err
+}
+
+// GetForUpdate is Get for a key that the transaction is going to write. Transactions that read a hot
+// key this way take turns instead of conflicting. It is never needed for correctness.
+func (tx *Tx) GetForUpdate(key []byte) ([]byte, error) {
+	row, err := tx.inner().GetForUpdate(keys.User(key))
+	return row.GetValue(), err
+}
+
+// GetRow is like Get, but also tells when the value was written.
+func (tx *Tx) GetRow(key []byte) (Row, error) { return ownRow(tx.inner().Get(keys.User(key))) }
+
+// GetRowForUpdate is like GetForUpdate, but also tells when the value was written.
+func (tx *Tx) GetRowForUpdate(key []byte) (Row, error) {
+	return ownRow(tx.inner().GetForUpdate(keys.User(key)))
+}
+
+// Scan streams a span's rows, with the writes that the transaction made before the loop began. If it
+// stops early, by a limit or a break, only the keys that it passed can cause a conflict.
+func (tx *Tx) Scan(s Span, opts ...ScanOption) iter.Seq2[Row, error] {
+	return userRows(tx.inner().Scan(s.tagged(), scanOptions(0, opts)))
+}
+
+// Put sets a key's value.
+func (tx *Tx) Put(key, value []byte) error {
+	return tx.inner().Put(keys.User(key), bytes.Clone(value))
+}
+
+// Delete removes a key, whether or not it exists.
+func (tx *Tx) Delete(key []byte) error { return tx.inner().Delete(keys.User(key)) }
+
+// Commit ends a transaction from [DB.Begin] and returns its timestamp. After [ErrConflict] or
+// [ErrAborted] nothing was applied, and a new transaction may succeed.
+func (tx *Tx) Commit() (Timestamp, error) { return stamped(tx.inner().Commit()) }
+
+// Rollback ends a transaction from [DB.Begin] without applying it. After Commit it does nothing.
+func (tx *Tx) Rollback() { tx.inner().Rollback() }
+
+// ID returns the transaction's ID for [DB.TxnStatus]. It is empty until the first write.
+func (tx *Tx) ID() string { return tx.inner().ID() }
+
+// ReadTimestamp returns the timestamp at which all reads so far hold. It is zero before the first
+// read, and a later one may raise it.
+func (tx *Tx) ReadTimestamp() Timestamp { return Timestamp(tx.inner().ReadTimestamp()) }
+
+// ownRow is userRow for a row whose key the transaction still holds among its reads.
+func ownRow(found *wire.Row, err error) (Row, error) {
+	row, err := userRow(found, err)
+	row.Key = bytes.Clone(row.Key)
+	return row, err
+}

@@ -1,0 +1,93 @@
+// Package waybill is the Go client of Waybill, a replicated, transactional key-value store that
+// keeps every version and restores any moment exactly.
+//
+// [Open] connects to a cluster. A [DB] learns where each range is served and goes straight there,
+// and calls from all goroutines share its connections, so a program needs only one.
+//
+// # Transactions
+//
+// [DB.Update] runs a function in a serializable transaction, again after a conflict. [DB.View] does
+// so for one that only reads, [DB.Begin] leaves retries to the caller, and [DB.Exec] sends conditions
+// and writes in one round trip.
+//
+// # Reads
+//
+// A read sees every commit that was acknowledged before it began. [DB.AsOf] reads the past, and such
+// a read never changes its answer.
+//
+// # Failures
+//
+// Calls ride out lease moves, failovers and lost replies until their context ends, so give it a
+// deadline. A write that fails applied nothing, unless the error is [ErrOutcomeUnknown]; then
+// [TxnIDOf] and [DB.TxnStatus] tell what became of it.
+//
+// The package keeps none of the slices passed to it, and those that it returns are the caller's.
+package waybill
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/kv"
+	"github.com/tallowmere/waybill/internal/route"
+	"github.com/tallowmere/waybill/internal/rpc"
+)
+
+// DB is a connection to a cluster. It is safe for concurrent use.
+type DB struct {
+	kv     *kv.DB
+	router *route.Router
+}
+
+// Option changes how [Open] connects.
+type Option func(*options)
+
+type options struct {
+	rpc         rpc.Options
+	pageTimeout time.Duration
+}
+
+// WithDialer makes every connection through dial instead of TCP.
+func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) Option {
+	return func(o *options) { o.rpc.Dial = dial }
+}
+
+// WithTLS protects every connection with TLS.
+func WithTLS(config *tls.Config) Option { return func(o *options) { o.rpc.TLS = config } }
+
+// WithPageTimeout bounds each step of a scan, history, fingerprint or revert outside a transaction.
+// Unlike a deadline, it ends one that is stuck and spares one that is merely long.
+func WithPageTimeout(d time.Duration) Option { return func(o *options) { o.pageTimeout = d } }
+
+// Open connects to the cluster that has a node at any of the endpoints, each HOST:PORT. It returns
+// once one has answered. The context bounds only that wait.
+func Open(ctx context.Context, endpoints []string, opts ...Option) (*DB, error) {
+	if len(endpoints) == 0 {
+		return nil, api.Errorf(api.Code_INVALID, "no endpoint was given; name at least one node as HOST:PORT")
+	}
+	var o options
+	for _, opt := range opts {
+		opt(&o)
+	}
+	router, err := route.Open(ctx, endpoints, o.rpc)
+	if err != nil {
+		return nil, err
+	}
+	db := &DB{kv: kv.New(router), router: router}
+	db.kv.PageTimeout = o.pageTimeout
+	return db, nil
+}
+
+// Close ends the connections, and fails the calls in progress.
+func (db *DB) Close() error {
+	db.router.Close()
+	return nil
+}
+
+// Now returns a timestamp at or above every commit acknowledged before the call.
+func (db *DB) Now(ctx context.Context) (Timestamp, error) { return stamped(db.router.Now(ctx)) }
+
+func stamped(t uint64, err error) (Timestamp, error) { return Timestamp(t), err }
