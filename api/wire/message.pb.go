@@ -33,6 +33,8 @@ const (
 	RangeMessage_MISSING RangeMessage_Kind = 3
 	// The receiver is no longer a member of the range.
 	RangeMessage_REMOVED RangeMessage_Kind = 4
+	// The sender no longer serves, and never again will, in term or any earlier one.
+	RangeMessage_RELEASE RangeMessage_Kind = 5
 )
 
 // Enum value maps for RangeMessage_Kind.
@@ -43,6 +45,7 @@ var (
 		2: "BACKING",
 		3: "MISSING",
 		4: "REMOVED",
+		5: "RELEASE",
 	}
 	RangeMessage_Kind_value = map[string]int32{
 		"RAFT":    0,
@@ -50,6 +53,7 @@ var (
 		"BACKING": 2,
 		"MISSING": 3,
 		"REMOVED": 4,
+		"RELEASE": 5,
 	}
 )
 
@@ -99,13 +103,16 @@ type RangeMessage struct {
 	RejectHint uint64   `protobuf:"varint,12,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context    []byte   `protobuf:"bytes,13,opt,name=context,proto3" json:"context,omitempty"`
 	// CLAIM and BACKING: the earlier lease whose reads the leader asks about, if any.
+	// RELEASE: the sender's last lease, if any, whose read summary is in ceiling.
 	PriorHolder uint32 `protobuf:"varint,14,opt,name=prior_holder,json=priorHolder,proto3" json:"prior_holder,omitempty"`
 	PriorTerm   uint64 `protobuf:"varint,15,opt,name=prior_term,json=priorTerm,proto3" json:"prior_term,omitempty"`
 	// BACKING: the follower's support epoch, and a bound on the reads that it allowed that lease.
 	Epoch   uint64 `protobuf:"varint,16,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Ceiling uint64 `protobuf:"fixed64,17,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
-	// BACKING: the sender held that lease, and ceiling is its read summary.
-	Exact         bool `protobuf:"varint,18,opt,name=exact,proto3" json:"exact,omitempty"`
+	// BACKING: ceiling is that lease's read summary.
+	Exact bool `protobuf:"varint,18,opt,name=exact,proto3" json:"exact,omitempty"`
+	// BACKING: the generation of the descriptor that the follower has applied.
+	Generation    uint64 `protobuf:"varint,19,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +271,13 @@ func (x *RangeMessage) GetExact() bool {
 		return x.Exact
 	}
 	return false
+}
+
+func (x *RangeMessage) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // Entry is a Raft log entry.
@@ -427,7 +441,7 @@ var File_api_wire_message_proto protoreflect.FileDescriptor
 
 const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\xbc\x04\n" +
+	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\xe9\x04\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -449,13 +463,17 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"prior_term\x18\x0f \x01(\x04R\tpriorTerm\x12\x14\n" +
 	"\x05epoch\x18\x10 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aceiling\x18\x11 \x01(\x06R\aceiling\x12\x14\n" +
-	"\x05exact\x18\x12 \x01(\bR\x05exact\"B\n" +
+	"\x05exact\x18\x12 \x01(\bR\x05exact\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x13 \x01(\x04R\n" +
+	"generation\"O\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +
 	"\x05CLAIM\x10\x01\x12\v\n" +
 	"\aBACKING\x10\x02\x12\v\n" +
 	"\aMISSING\x10\x03\x12\v\n" +
-	"\aREMOVED\x10\x04\"Y\n" +
+	"\aREMOVED\x10\x04\x12\v\n" +
+	"\aRELEASE\x10\x05\"Y\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

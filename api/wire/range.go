@@ -35,6 +35,16 @@ func (d *Descriptor) ReplicaOn(store StoreID) *Replica {
 	return nil
 }
 
+// Joint reports whether the range is between two sets of voters.
+func (d *Descriptor) Joint() bool {
+	for _, r := range d.Replicas {
+		if r.Role == Replica_INCOMING || r.Role == Replica_OUTGOING {
+			return true
+		}
+	}
+	return false
+}
+
 // NewSpan converts s to its message.
 func NewSpan(s span.Span) *Span { return &Span{Start: s.Start, End: s.End} }
 

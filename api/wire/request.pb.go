@@ -1832,8 +1832,10 @@ func (x *Split) GetPinned() bool {
 // TransferLease is answered, once the target has been told to take over, with a redirect to it.
 // It succeeds at the target, when that serves.
 type TransferLease struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	// The balancer asks, not an operator. It leaves alone for a while a lease that an operator placed.
+	Automatic     bool `protobuf:"varint,2,opt,name=automatic,proto3" json:"automatic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1873,6 +1875,13 @@ func (x *TransferLease) GetStore() uint32 {
 		return x.Store
 	}
 	return 0
+}
+
+func (x *TransferLease) GetAutomatic() bool {
+	if x != nil {
+		return x.Automatic
+	}
+	return false
 }
 
 // ChangeReplicas adds a voter, removes one other than the holder, or does both at once.
@@ -2131,9 +2140,10 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aREPLACE\x10\x02\"5\n" +
 	"\x05Split\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x16\n" +
-	"\x06pinned\x18\x02 \x01(\bR\x06pinned\"%\n" +
+	"\x06pinned\x18\x02 \x01(\bR\x06pinned\"C\n" +
 	"\rTransferLease\x12\x14\n" +
-	"\x05store\x18\x01 \x01(\rR\x05store\"Z\n" +
+	"\x05store\x18\x01 \x01(\rR\x05store\x12\x1c\n" +
+	"\tautomatic\x18\x02 \x01(\bR\tautomatic\"Z\n" +
 	"\x0eChangeReplicas\x12\x10\n" +
 	"\x03add\x18\x01 \x01(\rR\x03add\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\rR\x06remove\x12\x1e\n" +

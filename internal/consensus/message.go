@@ -1,0 +1,70 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+// Purpose is what a Raft message means for leases.
+type Purpose int
+
+const (
+	// Replication has no bearing on who leads.
+	Replication Purpose = iota
+	// Ballot asks for a vote, or answers such a request.
+	Ballot
+	// HandoffOrder is a leader's order to campaign.
+	HandoffOrder
+	// HandoffBallot asks for a vote on such an order.
+	HandoffBallot
+)
+
+// PurposeOf classifies a Raft message.
+func PurposeOf(m *wire.RangeMessage) Purpose {
+	switch raftpb.MessageType(m.Type) {
+	case raftpb.MsgTimeoutNow:
+		return HandoffOrder
+	case raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		if string(m.Context) == "CampaignTransfer" {
+			return HandoffBallot
+		}
+		return Ballot
+	default:
+		return Replication
+	}
+}
+
+// AsksForVote reports whether a Raft message comes from a candidate.
+func AsksForVote(m *wire.RangeMessage) bool {
+	t := raftpb.MessageType(m.Type)
+	return t == raftpb.MsgVote || t == raftpb.MsgPreVote
+}
+
+func toWire(rangeID uint64, m *raftpb.Message) *wire.RangeMessage {
+	out := &wire.RangeMessage{
+		Range: rangeID, From: uint32(m.GetFrom()), To: uint32(m.GetTo()), Type: int32(m.GetType()),
+		Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
+		Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context,
+	}
+	for _, e := range m.Entries {
+		out.Entries = append(out.Entries, &wire.Entry{Term: e.GetTerm(), Index: e.GetIndex(), Type: int32(e.GetType()), Data: e.Data})
+	}
+	return out
+}
+
+// fromWire points into m, which saves an allocation for each field.
+func fromWire(m *wire.RangeMessage) *raftpb.Message {
+	out := &struct {
+		message  raftpb.Message
+		from, to uint64
+	}{from: uint64(m.From), to: uint64(m.To)}
+	msg := &out.message
+	msg.Type, msg.From, msg.To = (*raftpb.MessageType)(&m.Type), &out.from, &out.to
+	msg.Term, msg.LogTerm, msg.Index, msg.Commit = &m.Term, &m.LogTerm, &m.Index, &m.Commit
+	msg.Reject, msg.RejectHint, msg.Context = &m.Reject, &m.RejectHint, m.Context
+	for _, e := range m.Entries {
+		msg.Entries = append(msg.Entries, &raftpb.Entry{Term: &e.Term, Index: &e.Index, Type: (*raftpb.EntryType)(&e.Type), Data: e.Data})
+	}
+	return msg
+}

@@ -1,0 +1,175 @@
+package holder
+
+import (
+	"bytes"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/command"
+	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/probe"
+	"github.com/tallowmere/waybill/internal/txn"
+)
+
+var (
+	commitRepeated = probe.New("commit_repeated")
+	commitBarred   = probe.New("commit_met_bar")
+)
+
+var (
+	errBarred    = api.Errorf(api.Code_ABORTED, "the transaction was given up before it committed")
+	errTooOld    = api.Errorf(api.Code_TOO_OLD, "the transaction is too old for its outcome to be known")
+	errElsewhere = api.Errorf(api.Code_CONDITION_FAILED, "a condition of the transaction is not met")
+)
+
+// commit decides a transaction, in one log entry that also stores its outcome (X4).
+func (h *Holder) commit(c *Call) Wait {
+	plan, err := txn.NewPlan(c.Request.Commit.Txn)
+	if err != nil {
+		return c.fail(err)
+	}
+	h.evaluating.Lock()
+	v := h.decide(c, plan)
+	h.evaluating.Unlock()
+	return c.conclude(v)
+}
+
+func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
+	req := c.Request.Commit
+	var e evaluation
+	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) (v verdict) {
+		if in := h.intents.Deciding(req.Id); in != nil {
+			return waitFor(Until(in.Gone()))
+		}
+		if v = h.adopt(req.MinTimestamp); v.stops() {
+			return v
+		}
+		e, v = h.enter(plan, req.Attempt, now)
+		return v
+	}); v.stops() {
+		return v
+	}
+	if earlier := h.earlierAnswer(e.state, req); earlier != nil {
+		return h.leave(c, e, func(*Call, hlc.Timestamp) verdict { return respond(earlier) })
+	}
+	results, err := h.run(e)
+	if req.ConditionFailed {
+		err = errElsewhere
+	}
+	return h.leave(c, e, func(c *Call, now hlc.Timestamp) verdict {
+		ts := max(h.mark.Next(now), req.MinTimestamp)
+		outcome := &command.Outcome{Timestamp: ts, Digest: req.Digest}
+		switch {
+		case err == nil:
+			outcome.Attempt, outcome.Parts = req.Attempt.GetNonce(), req.Parts
+			return h.store(c, req.Id, command.OutcomeRecord(req.Id), outcome, plan.Writes, &wire.Response{Timestamp: ts, Rows: results})
+		case req.Id.Born == 0 && api.HasCode(err, api.Code_CONDITION_FAILED):
+			// A caller's own ID keeps its first outcome, even this one.
+			outcome.Refusal = api.AsError(err)
+			return h.store(c, req.Id, command.OutcomeRecord(req.Id), outcome, nil, wire.Failure(err))
+		default:
+			return h.report(c, e, err)
+		}
+	})
+}
+
+// store proposes an outcome, with the writes that go with it.
+func (h *Holder) store(c *Call, id *wire.TxnID, record *command.Record, outcome *command.Outcome, writes []*command.Version, response *wire.Response) verdict {
+	record.Value = command.Encode(outcome)
+	in := &txn.Intent{Timestamp: outcome.Timestamp, Writes: writes, Decides: id}
+	h.intents.Add(in)
+	return h.propose(&proposal{
+		command: &command.Command{Timestamp: outcome.Timestamp, Fresh: true, Writes: writes, Records: []*command.Record{record}},
+		intent:  in, call: c, response: response,
+	})
+}
+
+// earlierAnswer returns the response to a commit that must not be evaluated, or nil.
+func (h *Holder) earlierAnswer(state *command.State, req *wire.Commit) *wire.Response {
+	outcome, err := h.outcome(state, req.Id, req.Attempt)
+	switch {
+	case err != nil:
+		return wire.Failure(err)
+	case outcome == nil:
+		return nil
+	case len(outcome.Digest) > 0 && !bytes.Equal(outcome.Digest, req.Digest):
+		return wire.Failure(api.Errorf(api.Code_ID_REUSED, "this ID was already used for a transaction with other content"))
+	case outcome.Refusal != nil:
+		commitBarred.Hit()
+		return &wire.Response{Error: outcome.Refusal}
+	default:
+		commitRepeated.Hit()
+		return &wire.Response{Timestamp: outcome.Timestamp, Repeated: true}
+	}
+}
+
+// outcome returns what is stored about a transaction or, failing that, about one attempt of it. It
+// returns nil if they can still commit.
+func (h *Holder) outcome(state *command.State, id *wire.TxnID, attempt *wire.Attempt) (*command.Outcome, error) {
+	outcome, err := h.readOutcome(command.OutcomeRecord(id))
+	switch {
+	case outcome != nil || err != nil:
+		return outcome, err
+	case id.Born != 0 && id.Born < state.Horizon:
+		return &command.Outcome{Refusal: errTooOld}, nil
+	case attempt == nil:
+		return nil, nil
+	case attempt.Born < state.Horizon:
+		return &command.Outcome{Refusal: errBarred}, nil
+	}
+	return h.readOutcome(command.BarRecord(id, attempt))
+}
+
+func (h *Holder) readOutcome(name *command.Record) (*command.Outcome, error) {
+	value, err := h.env.Engine.Record(byte(name.Kind), name.Key, name.Id)
+	if value == nil || err != nil {
+		return nil, err
+	}
+	outcome := &command.Outcome{}
+	return outcome, outcome.UnmarshalVT(value)
+}
+
+// settle reports an outcome, after making one if asked to (X2).
+func (h *Holder) settle(c *Call) Wait {
+	h.evaluating.Lock()
+	v := h.findOrBar(c)
+	h.evaluating.Unlock()
+	return c.conclude(v)
+}
+
+func (h *Holder) findOrBar(c *Call) verdict {
+	req := c.Request.Settle
+	var r reading
+	if v := h.admitted(c, func(c *Call, _ hlc.Timestamp) verdict {
+		if in := h.intents.Deciding(req.Id); in != nil {
+			return waitFor(Until(in.Gone()))
+		}
+		r = h.begin(c.Request, 0)
+		return verdict{}
+	}); v.stops() {
+		return v
+	}
+	outcome, err := h.outcome(r.state, req.Id, req.Attempt)
+	return h.admitted(c, func(c *Call, now hlc.Timestamp) verdict {
+		switch {
+		case h.version.Load() != r.version:
+			return waitFor(again)
+		case err != nil:
+			return refuse(err)
+		case outcome == nil && !req.Bar:
+			return refuse(api.Errorf(api.Code_NOT_FOUND, "the transaction has not committed"))
+		case outcome == nil:
+			record := command.OutcomeRecord(req.Id)
+			if req.Attempt != nil {
+				record = command.BarRecord(req.Id, req.Attempt)
+			}
+			bar := &command.Outcome{Timestamp: h.mark.Next(now), Refusal: errBarred}
+			return h.store(c, req.Id, record, bar, nil, wire.Failure(errBarred))
+		case req.Attempt != nil && outcome.Attempt != req.Attempt.Nonce:
+			return refuse(errBarred)
+		case outcome.Refusal != nil:
+			return refuse(outcome.Refusal)
+		}
+		return respond(&wire.Response{Timestamp: outcome.Timestamp})
+	})
+}

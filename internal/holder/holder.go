@@ -1,0 +1,252 @@
+// Package holder serves one range's requests for the length of one lease.
+//
+// A Holder is made when its lease record applies and is dropped when the lease ends, so nothing in it
+// has to be reset, and whatever it must pass on goes through the log. Requests run on their callers'
+// goroutines and never block: one that cannot go on returns a Wait and is tried again from the top.
+// Writes become proposals, which the replica takes to Raft and reports back in the same order.
+//
+// There are two locks. evaluating is held across a write's disk reads, so that writes are evaluated
+// one at a time without holding up reads. mu guards everything else and is never held across I/O.
+package holder
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/command"
+	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/lease"
+	"github.com/tallowmere/waybill/internal/mvcc"
+	"github.com/tallowmere/waybill/internal/probe"
+	"github.com/tallowmere/waybill/internal/readtrack"
+	"github.com/tallowmere/waybill/internal/span"
+	"github.com/tallowmere/waybill/internal/txn"
+)
+
+var (
+	metHandoff  = probe.New("request_met_handoff")
+	metPause    = probe.New("request_met_range_change")
+	metFloor    = probe.New("request_waited_for_floor")
+	metNoCover  = probe.New("request_met_lapsed_lease")
+	writeRaced  = probe.New("write_raced_handoff")
+	readRetried = probe.New("read_overtaken_by_range_change")
+)
+
+// Env is what all holders of a store share.
+type Env struct {
+	Store    wire.StoreID
+	Engine   *mvcc.Engine
+	Clock    *hlc.Clock
+	Mono     func() time.Duration
+	DiskFull func() bool
+	// PageBytes and PageScanned bound the work of one scan, export or clear.
+	PageBytes, PageScanned int
+}
+
+// Holder serves one range under one lease. It is safe for concurrent use.
+type Holder struct {
+	env  *Env
+	term uint64
+	// wake asks the replica to call Take and Tick.
+	wake func()
+	// start is the floor at which the lease began. Nothing is served until the clock has passed it.
+	start hlc.Timestamp
+	// version rises whenever the state changes or the lease ends.
+	version atomic.Uint64
+
+	evaluating sync.Mutex
+
+	mu      sync.Mutex
+	state   *command.State
+	stopped bool
+	quorum  lease.Quorum
+	cover   lease.Cover
+	mark    readtrack.Mark
+	// written is at or above every version, applied or proposed.
+	written hlc.Timestamp
+	intents txn.Table
+	locks   txn.Locks
+	log     pipeline
+	roster  roster
+	placed  time.Time
+}
+
+// New returns the holder of a lease whose record has just applied, leaving the range in state m.
+func New(env *Env, m command.Machine, quorum lease.Quorum, wake func()) (*Holder, error) {
+	floor := m.Progress.Floor
+	h := &Holder{
+		env: env, term: m.Progress.LeaseTerm, wake: wake, start: floor,
+		state: m.State, quorum: quorum, mark: readtrack.From(floor), written: floor,
+	}
+	h.roster.wanted = env.Mono()
+	return h, h.loadParts()
+}
+
+// Serve makes one try at a call.
+func (h *Holder) Serve(c *Call) Wait {
+	switch req := c.Request; {
+	case req.Get != nil:
+		return h.get(c)
+	case req.Commit != nil:
+		return h.commit(c)
+	case req.Scan != nil:
+		return h.scan(c)
+	case req.Prepare != nil:
+		return h.prepare(c)
+	case req.Resolve != nil:
+		return h.locked(c, h.resolve)
+	case req.Settle != nil:
+		return h.settle(c)
+	case req.Unlock != nil:
+		return h.locked(c, h.unlock)
+	case req.Observe != nil:
+		return h.observe(c)
+	case req.Refresh != nil:
+		return h.refresh(c)
+	case req.History != nil:
+		return h.history(c)
+	case req.Export != nil:
+		return h.export(c)
+	case req.ImportStep != nil:
+		return h.importStep(c)
+	case req.Split != nil:
+		return h.locked(c, h.split)
+	case req.TransferLease != nil:
+		return h.locked(c, h.transferLease)
+	case req.ChangeReplicas != nil:
+		return h.locked(c, h.changeReplicas)
+	case req.Describe != nil:
+		return h.locked(c, func(*Call, hlc.Timestamp) verdict { return h.describe() })
+	default:
+		return c.fail(api.Errorf(api.Code_INVALID, "the request names no operation that this node knows"))
+	}
+}
+
+// step is a part of a request that runs under mu, once the lease is known to cover the clock's
+// reading and the next write.
+type step func(c *Call, now hlc.Timestamp) verdict
+
+func (h *Holder) locked(c *Call, run step) Wait { return c.conclude(h.admitted(c, run)) }
+
+func (h *Holder) admitted(c *Call, run step) verdict {
+	now, mono := h.env.Clock.Now(), h.env.Mono()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if wait := h.admit(c.Request, now, mono); wait.Pending() {
+		return waitFor(wait)
+	}
+	return run(c, now)
+}
+
+func (h *Holder) admit(req *wire.Request, now hlc.Timestamp, mono time.Duration) Wait {
+	switch {
+	case h.stopped:
+		metHandoff.Hit()
+		return Wait{For: longestWait, Unserved: true}
+	case h.log.pause != nil:
+		metPause.Hit()
+		return Until(h.log.pause.ended())
+	case !Addresses(req, h.state.Range.Span()):
+		return soon
+	case now < h.start:
+		metFloor.Hit()
+		return waitForClock(now, h.start)
+	case !h.covered(mono, h.mark.Next(now)):
+		metNoCover.Hit()
+		h.wake()
+		return Wait{For: 5 * time.Millisecond, Unserved: true}
+	}
+	return answered
+}
+
+// covered reports whether a majority's support allows serving at ts (L4). A grant is a promise, so
+// the last one seen is good until it runs out.
+func (h *Holder) covered(mono time.Duration, ts hlc.Timestamp) bool {
+	if !h.cover.Allows(mono, ts) {
+		h.cover = h.quorum.Cover()
+	}
+	return h.cover.Allows(mono, ts)
+}
+
+// Addresses reports whether a request is for the range with the given bounds (R5).
+func Addresses(req *wire.Request, bounds span.Span) bool {
+	if req.Reverse() {
+		return string(bounds.Start) < string(req.End) && string(req.End) <= string(bounds.End)
+	}
+	return bounds.Contains(req.Key)
+}
+
+func waitForClock(now, ts hlc.Timestamp) Wait {
+	return Wait{For: time.Duration(min(ts-now, hlc.Timestamp(5*time.Millisecond)))}
+}
+
+// reach lets a request go on at a timestamp that a client named, once the range has got there by
+// itself. A client can thus neither raise a clock nor push writes into the future (T1).
+func (h *Holder) reach(ts, now hlc.Timestamp) verdict {
+	if ts < h.state.Oldest || ts > hlc.Add(h.mark.Present(now), hlc.MaxOffset) {
+		err := api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: the cluster covers %s to %s",
+			showTime(ts), showTime(h.state.Oldest), showTime(now))
+		err.Windows = []*api.Window{{Start: h.state.Oldest, End: now}}
+		return refuse(err)
+	}
+	if ts > h.mark.Present(now) {
+		return waitFor(waitForClock(now, ts))
+	}
+	return verdict{}
+}
+
+// adopt lets a request go on with a timestamp that another holder chose.
+func (h *Holder) adopt(ts hlc.Timestamp) verdict {
+	if !h.env.Clock.Observe(ts) || !h.covered(h.env.Mono(), ts) {
+		return waitFor(Wait{For: 10 * time.Millisecond})
+	}
+	return verdict{}
+}
+
+func showTime(ts hlc.Timestamp) string { return hlc.Time(min(ts, hlc.Max)).Format(time.RFC3339Nano) }
+
+func (h *Holder) describe() verdict {
+	route := &wire.Route{Range: h.state.Range, Holder: h.env.Store, Term: h.term}
+	return respond(&wire.Response{Routes: []*wire.Route{route}})
+}
+
+// SetQuorum tells the holder of new backers.
+func (h *Holder) SetQuorum(q lease.Quorum) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.quorum = q
+}
+
+// Stop ends serving for good, and returns the read summary.
+func (h *Holder) Stop() hlc.Timestamp {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.stop()
+	return h.mark.Summary()
+}
+
+func (h *Holder) stop() {
+	h.stopped = true
+	h.version.Add(1)
+	h.locks.Clear()
+	h.intents.Remove(func(*txn.Intent) bool { return true })
+}
+
+// Tick does the holder's upkeep. It returns the parts that the caller should try to settle, and
+// whether the holder needs further ticks.
+func (h *Holder) Tick(followers Followers) (abandoned []*command.Part, busy bool) {
+	now, mono := h.env.Clock.Now(), h.env.Mono()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.roster.Followers = followers
+	if h.stopped {
+		return nil, true
+	}
+	if h.log.pause == nil && now >= h.start && h.covered(mono, h.mark.Next(now)) {
+		h.finishReplicaChange(mono)
+	}
+	return h.abandonedParts(mono), len(h.log.waiting) > 0 || h.unsettled() || !h.intents.Empty()
+}

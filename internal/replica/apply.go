@@ -1,0 +1,252 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/command"
+	"github.com/tallowmere/waybill/internal/consensus"
+	"github.com/tallowmere/waybill/internal/lease"
+	"github.com/tallowmere/waybill/internal/mvcc"
+	"github.com/tallowmere/waybill/internal/probe"
+)
+
+var (
+	commandRejected = probe.New("command_rejected_at_apply")
+	proposalsLost   = probe.New("proposals_lost_to_new_term")
+)
+
+// stagedEntry is an entry whose effects are on their way into the engine.
+type stagedEntry struct {
+	term     uint64
+	command  *command.Command
+	accepted bool
+	// before is the state that the command replaced, if it did.
+	before *command.State
+}
+
+// Stage adds the effects of committed entries to a batch that the loop shares among its replicas.
+// Once that is committed, Applied must be called.
+//
+// It stops after an entry that changes the lease or the state, so that Applied finds the range just as
+// that entry left it, and before a bulk command.
+func (r *Replica) Stage(batch *mvcc.Batch) {
+	if r.busy || r.group == nil {
+		return
+	}
+	for _, e := range r.committed {
+		c, err := consensus.Decode(e)
+		if err != nil {
+			r.env.Host.Fatal(fmt.Errorf("entry %d of range %d: %w", e.GetIndex(), r.id.Range, err))
+			break
+		}
+		if c.BulkSpan() != nil {
+			break
+		}
+		if r.expels(e, c) {
+			r.Remove()
+			break
+		}
+		if r.advance(e.GetIndex(), e.GetTerm(), c).accepted {
+			write(batch, c)
+		}
+		if c.GetState() != nil || c.GetAcquire() != nil {
+			break
+		}
+	}
+	if len(r.staged) > 0 {
+		batch.SetLocal(progressLocal(r.machine))
+	}
+}
+
+// expels reports whether an entry takes this replica out of its range. Such an entry is never applied,
+// so a stored descriptor always lists the store that holds it.
+func (r *Replica) expels(e *raftpb.Entry, c *command.Command) bool {
+	if c.GetState() == nil || c.State.Range.ReplicaOn(r.env.Store) != nil {
+		return false
+	}
+	trial := command.Machine{State: r.machine.State, Progress: r.machine.Progress.CloneVT()}
+	return trial.Apply(e.GetIndex(), e.GetTerm(), c)
+}
+
+func (r *Replica) advance(index, term uint64, c *command.Command) stagedEntry {
+	staged := stagedEntry{term: term, command: c, before: r.machine.State}
+	staged.accepted = r.machine.Apply(index, term, c)
+	r.staged = append(r.staged, staged)
+	return staged
+}
+
+func write(batch *mvcc.Batch, c *command.Command) {
+	for _, w := range c.Writes {
+		if w.Deleted {
+			batch.Delete(w.Key, c.Timestamp)
+		} else {
+			batch.Put(w.Key, c.Timestamp, w.Value)
+		}
+	}
+	for _, record := range c.Records {
+		if len(record.Value) == 0 {
+			batch.DeleteRecord(byte(record.Kind), record.Key, record.Id)
+		} else {
+			batch.SetRecord(byte(record.Kind), record.Key, record.Id, record.Value)
+		}
+	}
+	if c.State != nil {
+		batch.SetLocal(stateLocal(c.State))
+	}
+	if c.Right != nil {
+		for _, local := range Locals(command.NewMachine(c.Right, c.Timestamp)) {
+			batch.SetLocal(local)
+		}
+	}
+}
+
+// Applied acts on the staged entries, whose effects can now be read, and starts whatever bulk work is
+// next. It reports whether the replica should be polled again.
+func (r *Replica) Applied() bool {
+	if r.busy {
+		return false
+	}
+	n := len(r.staged)
+	if n > 0 {
+		r.applied.Store(r.machine.Progress.Index)
+		r.group.Applied(r.committed[:n:n])
+		r.committed = slices.Delete(r.committed, 0, n)
+		for _, staged := range r.staged {
+			r.announce(staged)
+		}
+		r.staged = slices.Delete(r.staged, 0, n)
+	}
+	switch {
+	case len(r.chores) > 0:
+		chore := r.chores[0]
+		r.chores = r.chores[1:]
+		chore()
+		return true
+	case n == 0 && len(r.committed) > 0 && r.group != nil:
+		r.startBulk()
+	}
+	return n > 0
+}
+
+func (r *Replica) announce(staged stagedEntry) {
+	c := staged.command
+	if r.holder != nil && staged.term > r.holderTerm {
+		if r.holder.Waiting() {
+			proposalsLost.Hit()
+		}
+		r.noteRole()
+		r.dropHolder(true)
+	}
+	own := r.holder != nil && staged.term == r.holderTerm
+	switch {
+	case c == nil:
+	case c.Acquire != nil:
+		if staged.accepted {
+			r.backing.Superseded(staged.term)
+		}
+		if r.lead != nil && r.lead.Term == staged.term && !own {
+			r.leaseRecord(c, staged.accepted, r.machine)
+		}
+	case !staged.accepted:
+		commandRejected.Hit()
+		if own && r.lead != nil {
+			r.stepDown()
+		}
+		if own {
+			r.dropHolder(true)
+		}
+	case c.State != nil && c.State.Range.Generation != staged.before.Range.Generation:
+		r.reshape(staged.before.Range, c, own)
+	case own:
+		r.holder.Applied(r.quorum)
+	}
+}
+
+// reshape acts on a new descriptor. The holder learns first, since it must not serve keys that have
+// left the range once they can be served, or removed, elsewhere.
+func (r *Replica) reshape(old *wire.Descriptor, c *command.Command, own bool) {
+	d := r.desc()
+	r.group.Reconfigure(old, d)
+	r.strangers = nil
+	if own {
+		r.holder.Applied(r.quorum)
+		r.env.Host.Publish(d)
+	}
+	r.publish()
+	var right *Replica
+	if c.Right != nil {
+		right = r.openRight(c, own)
+	}
+	r.env.Host.Reshaped(r, right)
+	r.backAgain()
+	for _, was := range old.Replicas {
+		if own && d.ReplicaOn(was.Store) == nil {
+			r.tell(was, &wire.RangeMessage{Kind: wire.RangeMessage_REMOVED})
+		}
+	}
+}
+
+// openRight makes the replica of a split's new range, whose first holder should be this range's.
+func (r *Replica) openRight(c *command.Command, own bool) *Replica {
+	right, err := Open(r.env, command.NewMachine(c.Right, c.Timestamp))
+	var buried bool
+	if err == nil {
+		buried, err = Buried(r.env.Engine, right.id)
+	}
+	if err != nil {
+		r.env.Host.Fatal(err)
+		return nil
+	}
+	now := r.env.Mono()
+	switch {
+	case buried:
+		right.Remove()
+	case own && right.mayVote():
+		right.campaign(now)
+	default:
+		right.election.due = now + 3*campaignGap
+		right.setHint(lease.ID{Holder: r.hint.Holder})
+	}
+	return right
+}
+
+// startBulk applies the next entry, an ingest or a clear, off the loop. Later entries wait for it.
+func (r *Replica) startBulk() {
+	e := r.committed[0]
+	c, err := consensus.Decode(e)
+	if err != nil || c.BulkSpan() == nil {
+		return
+	}
+	staged := r.advance(e.GetIndex(), e.GetTerm(), c)
+	engine, locals := r.env.Engine, Locals(r.machine)
+	r.offload(func() error {
+		switch {
+		case !staged.accepted:
+			return CommitLocals(engine, locals)
+		case c.Ingest != nil:
+			return engine.Ingest(c.Ingest.Block, c.Timestamp, c.Ingest.Import, locals...)
+		default:
+			return engine.ClearImport(c.Clear.Span.Span(), c.Clear.Import, locals...)
+		}
+	}, func() { r.Applied() })
+}
+
+// offload runs work that writes the range's data off the loop, and then calls done on it.
+func (r *Replica) offload(work func() error, done func()) {
+	r.busy = true
+	r.env.Host.Go(func(context.Context) {
+		if err := work(); err != nil {
+			r.env.Host.Fatal(fmt.Errorf("writing range %d: %w", r.id.Range, err))
+			return
+		}
+		r.env.Host.Post(r, func() {
+			r.busy = false
+			done()
+		})
+	})
+}

@@ -1,0 +1,206 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/consensus"
+	"github.com/tallowmere/waybill/internal/lease"
+	"github.com/tallowmere/waybill/internal/probe"
+)
+
+var (
+	voteWithheld = probe.New("vote_withheld_while_backing")
+	campaigned   = probe.New("campaign_without_handoff")
+)
+
+const (
+	// firstCampaign leaves time for the other followers' support to lapse too.
+	firstCampaign = 30 * time.Millisecond
+	// campaignGap separates the replicas' first campaigns, so that they seldom split the vote.
+	campaignGap = 120 * time.Millisecond
+	// longestBackoff must exceed the time that a slow disk takes over a vote.
+	longestBackoff = 3 * time.Second
+	// fateTime is how long a deposed holder's commits wait to learn whether they applied.
+	fateTime = 500 * time.Millisecond
+)
+
+// election paces the campaigns of a replica that backs nobody.
+type election struct {
+	// due is when to campaign next, or zero if that has not been decided.
+	due     time.Duration
+	backoff time.Duration
+	// ledTerm is the last term that this replica led, and resigned is when that ended.
+	ledTerm  uint64
+	resigned time.Duration
+	// releaseDue is when to repeat the release of that term.
+	releaseDue time.Duration
+	// auditDue is when to doubt that the replica is still a member, or zero.
+	auditDue time.Duration
+}
+
+func (e *election) postpone(now time.Duration) {
+	e.backoff = min(max(e.backoff*3/2, campaignGap), longestBackoff)
+	e.due = now + e.backoff + rand.N(e.backoff/2)
+}
+
+// mayVote reports whether the store can stand by its votes in this range: it has outlived whatever it
+// promised before a restart (L3), and a majority has seen that its disk is not an old one (R4).
+func (r *Replica) mayVote() bool {
+	live := r.env.Liveness
+	return live.Settled() && lease.Majority(r.desc(), func(store wire.StoreID) bool {
+		return store == r.env.Store || live.Peer(store).Checked()
+	})
+}
+
+// admits decides whether Raft may see a message. This is where backing keeps a lease safe (L2).
+func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
+	switch consensus.PurposeOf(m) {
+	case consensus.Replication:
+		return true
+	case consensus.HandoffOrder:
+		r.backing.Superseded(m.Term + 1)
+		if m.Term >= r.hint.Term {
+			r.election.due = r.env.Mono() + handoffTime
+			r.setHint(lease.ID{Holder: r.env.Store, Term: m.Term + 1})
+		}
+		return r.mayVote()
+	case consensus.HandoffBallot:
+		r.backing.Superseded(m.Term)
+		if m.Term > r.hint.Term {
+			r.election.due = r.env.Mono() + handoffTime
+			r.setHint(sender)
+		}
+		return r.mayVote()
+	}
+	r.noteRole()
+	if r.lead != nil {
+		// The sender may just have missed the claim.
+		r.lead.claimDue = 0
+		return !consensus.AsksForVote(m)
+	}
+	if _, bound := r.backing.Bound(); bound {
+		voteWithheld.Hit()
+		return false
+	}
+	return r.mayVote()
+}
+
+// claimed answers a leader that asks for backing.
+func (r *Replica) claimed(leader *wire.Replica, m *wire.RangeMessage) {
+	if status := r.group.Status(); status.Term != m.Term || status.Leader != leader.Serial {
+		r.group.Follow(leader.Serial, m.Term)
+		r.noteRole()
+	}
+	r.back(leader, m.Term, lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm})
+}
+
+// back promises backing to the leader of a term, unless this replica has moved on to a later one, and
+// reports on an earlier lease if one is named.
+func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
+	if status := r.group.Status(); status.Term != term || status.Leader != leader.Serial {
+		return
+	}
+	id := lease.ID{Holder: leader.Store, Term: term}
+	epoch := r.backing.Back(id)
+	if epoch == 0 {
+		return
+	}
+	r.election.due, r.election.backoff, r.election.auditDue = 0, 0, 0
+	r.setHint(id)
+	answer := &wire.RangeMessage{Kind: wire.RangeMessage_BACKING, Term: term, Epoch: epoch, Generation: r.desc().Generation}
+	if prior.Term != 0 {
+		report := r.backing.Report(prior)
+		answer.PriorHolder, answer.PriorTerm, answer.Ceiling, answer.Exact = prior.Holder, prior.Term, report.Ceiling, report.Exact
+	}
+	r.tell(leader, answer)
+}
+
+// backAgain tells the leader that this replica has applied a new descriptor.
+func (r *Replica) backAgain() {
+	if id, bound := r.backing.Bound(); bound && r.lead == nil {
+		if leader := r.desc().ReplicaOn(id.Holder); leader != nil {
+			r.back(leader, id.Term, lease.ID{})
+		}
+	}
+}
+
+func (r *Replica) released(by *wire.Replica, m *wire.RangeMessage) {
+	r.backing.Released(lease.ID{Holder: by.Store, Term: m.Term})
+	r.backing.Summarised(lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm}, m.Ceiling)
+}
+
+// release frees the followers of the last term that this replica led, and passes on its read summary
+// so that the next holder need not wait out a ceiling (L10).
+func (r *Replica) release() {
+	summary := r.backing.Summary()
+	for _, to := range r.desc().Replicas {
+		if to.Store != r.env.Store {
+			r.tell(to, &wire.RangeMessage{
+				Kind: wire.RangeMessage_RELEASE, Term: r.election.ledTerm,
+				PriorHolder: summary.Lease.Holder, PriorTerm: summary.Lease.Term, Ceiling: summary.Ceiling,
+			})
+		}
+	}
+}
+
+func (r *Replica) followTick(now time.Duration) bool {
+	e := &r.election
+	if r.holder != nil && (now >= e.resigned+fateTime || !r.holder.Waiting()) {
+		r.dropHolder(false)
+	}
+	if _, bound := r.backing.Bound(); bound {
+		return r.holder != nil
+	}
+	if e.due == 0 {
+		e.due = now + firstCampaign + time.Duration(r.rank())*campaignGap
+		r.setHint(lease.ID{})
+	}
+	if e.ledTerm != 0 && now >= e.releaseDue {
+		e.releaseDue = now + max(e.backoff, campaignGap)
+		r.release()
+	}
+	r.auditIfLonely(now)
+	if now < e.due {
+		return true
+	}
+	r.setHint(lease.ID{})
+	if !r.mayVote() || !r.env.Liveness.ClockOK() || !lease.Majority(r.desc(), r.inTouch) {
+		e.due, e.backoff = 0, 0
+		return true
+	}
+	r.campaign(now)
+	return true
+}
+
+func (r *Replica) campaign(now time.Duration) {
+	campaigned.Hit()
+	r.election.postpone(now)
+	r.group.Campaign()
+}
+
+// inTouch reports whether this store and another support each other.
+func (r *Replica) inTouch(store wire.StoreID) bool {
+	peer := r.peer(store)
+	return peer.Supported() != 0 && r.env.Mono() < peer.Grant().Until
+}
+
+// rank is this replica's place in the order of campaigns. The order differs from range to range, which
+// spreads a lost node's leases, and a leader that gave up comes last.
+func (r *Replica) rank() (rank int) {
+	replicas := r.desc().Replicas
+	if e := r.election; e.ledTerm != 0 && e.ledTerm+1 >= r.group.Status().Term {
+		return len(replicas)
+	}
+	for i := range replicas {
+		other := replicas[(uint64(i)+r.id.Range)%uint64(len(replicas))]
+		if other.Store == r.env.Store {
+			break
+		}
+		if other.Role != wire.Replica_LEARNER && r.inTouch(other.Store) {
+			rank++
+		}
+	}
+	return rank
+}

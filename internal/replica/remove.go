@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/lease"
+	"github.com/tallowmere/waybill/internal/probe"
+	"github.com/tallowmere/waybill/internal/raftlog"
+)
+
+var removedByAudit = probe.New("replica_removed_by_audit")
+
+const (
+	// lonelyTime is how often a replica without a leader asks whether it is still a member.
+	lonelyTime = 10 * time.Second
+	// auditPause is the least time between two such questions.
+	auditPause = time.Second
+)
+
+// Remove deletes the data of a replica that is known to be no member of its range any more.
+func (r *Replica) Remove() {
+	if r.removed {
+		return
+	}
+	r.removed = true
+	r.chores = append(r.chores, func() {
+		r.suspend()
+		r.setHint(lease.ID{})
+		keys := r.desc().Span()
+		r.offload(func() error { return r.env.Engine.Remove(keys, graveLocals(r.id)...) }, func() {
+			r.env.Log.Append([]raftlog.Write{{Group: r.env.Log.Group(r.id), Drop: true}}, nil)
+			r.env.Host.Removed(r)
+		})
+	})
+}
+
+func (r *Replica) auditIfLonely(now time.Duration) {
+	e := &r.election
+	if e.auditDue != 0 && now >= e.auditDue {
+		r.Audit()
+	}
+	if now >= e.auditDue {
+		e.auditDue = now + lonelyTime
+	}
+}
+
+// Audit asks the range's holder whether this replica is still a member, and removes it if not. Word of
+// a removal can get lost, and nobody repeats it.
+func (r *Replica) Audit() {
+	now, d := r.env.Mono(), r.desc()
+	if r.lead != nil || r.removed || now < r.audited+auditPause {
+		return
+	}
+	r.audited = now
+	r.env.Host.Go(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, lonelyTime/2)
+		defer cancel()
+		response, err := r.env.Host.Ask(ctx, &wire.Request{Key: d.Start, Describe: &wire.Describe{}})
+		if err != nil || len(response.Routes) == 0 {
+			return
+		}
+		current := response.Routes[0].Range
+		if current.Id == d.Id && current.NextSerial > r.id.Serial && current.ReplicaOn(r.env.Store).GetSerial() != r.id.Serial {
+			removedByAudit.Hit()
+			r.env.Host.Post(r, r.Remove)
+		}
+	})
+}

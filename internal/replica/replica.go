@@ -1,0 +1,195 @@
+// Package replica is one copy of one range. It composes a Raft group (package consensus), the
+// replicated state (command), the lease rules (lease) and, while it serves, a holder.
+//
+// A Replica belongs to one of its store's event loops, and apart from the methods that say otherwise
+// is used only there. It never blocks that loop: slow work runs elsewhere and posts its result back.
+// Requests do not pass through the loop; they find the holder through a published view.
+package replica
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/command"
+	"github.com/tallowmere/waybill/internal/consensus"
+	"github.com/tallowmere/waybill/internal/holder"
+	"github.com/tallowmere/waybill/internal/lease"
+	"github.com/tallowmere/waybill/internal/liveness"
+	"github.com/tallowmere/waybill/internal/raftlog"
+)
+
+// Env is what all replicas of a store share.
+type Env struct {
+	holder.Env
+	Log      *raftlog.Log
+	Liveness *liveness.Table
+	Host     Host
+}
+
+// Host is what a replica needs from its store. No method blocks but Ask and SendCopy.
+type Host interface {
+	// Post runs fn, if not nil, on the replica's loop, and then has the loop poll the replica.
+	Post(r *Replica, fn func())
+	// Go runs fn in the background, with a context that ends when the store closes.
+	Go(fn func(context.Context))
+	Send(to wire.StoreID, m *wire.RangeMessage)
+	// Ask sends a request to whichever store serves it.
+	Ask(ctx context.Context, req *wire.Request) (*wire.Response, error)
+	// SendCopy sends a snapshot of the range, and returns the index as of which the receiver has it.
+	SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wire.Replica, leaderTerm uint64) (uint64, error)
+	// Reshaped says that the replica's descriptor changed, and gives the other half if it split.
+	Reshaped(r *Replica, right *Replica)
+	// Removed says that the replica's data is gone.
+	Removed(r *Replica)
+	// Publish asks for a descriptor to be put in the directory.
+	Publish(d *wire.Descriptor)
+	// Moved says where a lease went from here.
+	Moved(m *wire.Move)
+	// Fatal ends the node, after a failure that leaves its state in doubt.
+	Fatal(err error)
+}
+
+// Replica is one copy of one range.
+type Replica struct {
+	env *Env
+	id  raftlog.GroupID
+
+	view     atomic.Pointer[view]
+	applied  atomic.Uint64
+	requests atomic.Uint64
+
+	machine command.Machine
+	// group is nil while the replica's data is being replaced or removed.
+	group *consensus.Group
+	// strangers holds the stores of replicas that the descriptor here does not list yet.
+	strangers map[uint32]wire.StoreID
+
+	// committed holds the entries that are still to apply, and staged those in the loop's batch.
+	committed []*raftpb.Entry
+	staged    []stagedEntry
+	// busy says that bulk work is running, and chores holds more that must wait for it.
+	busy    bool
+	chores  []func()
+	removed bool
+
+	backing  lease.Backing
+	election election
+	// lead is set while the replica is its group's leader.
+	lead *leadership
+	// holder may have stopped. It stays until the fate of its proposals is known.
+	holder     *holder.Holder
+	holderTerm uint64
+	// hint names the store that is thought to serve.
+	hint   lease.ID
+	copies copies
+	// unpublished says that the descriptor may be missing from the directory.
+	unpublished bool
+	// audited is when the replica last made sure that it is still a member.
+	audited time.Duration
+}
+
+// view is what other goroutines see of a replica. It never changes once published.
+type view struct {
+	route  *wire.Route
+	holder *holder.Holder
+	// changed is closed when the next view is published.
+	changed chan struct{}
+}
+
+// Open returns the replica whose applied state is m. It may be called on any goroutine.
+func Open(env *Env, m command.Machine) (*Replica, error) {
+	d := m.State.Range
+	r := &Replica{env: env, machine: m, id: raftlog.GroupID{Range: d.Id, Serial: d.ReplicaOn(env.Store).Serial}}
+	r.backing = lease.NewBacking(r.peer)
+	r.audited, r.unpublished = env.Mono(), true
+	r.applied.Store(m.Progress.Index)
+	r.publish()
+	var err error
+	r.group, err = consensus.Open(env.Log, r.id, &r.machine)
+	return r, err
+}
+
+func (r *Replica) peer(store wire.StoreID) lease.Peer { return r.env.Liveness.Peer(store) }
+
+func (r *Replica) desc() *wire.Descriptor { return r.machine.State.Range }
+
+func (r *Replica) publish() {
+	next := &view{
+		route:   &wire.Route{Range: r.desc(), Holder: r.hint.Holder, Term: r.hint.Term},
+		changed: make(chan struct{}),
+	}
+	if r.lead != nil && r.holderTerm == r.lead.Term {
+		next.holder = r.holder
+	}
+	if old := r.view.Swap(next); old != nil {
+		close(old.changed)
+	}
+}
+
+func (r *Replica) setHint(hint lease.ID) {
+	if hint == r.hint {
+		return
+	}
+	if hint.Holder != 0 && hint.Holder != r.env.Store && hint.Term == r.election.ledTerm+1 && r.election.ledTerm != 0 {
+		r.env.Host.Moved(&wire.Move{Range: r.id.Range, Holder: hint.Holder, Term: hint.Term})
+	}
+	r.hint = hint
+	r.publish()
+}
+
+// ID names the replica in the log. It may be called on any goroutine.
+func (r *Replica) ID() raftlog.GroupID { return r.id }
+
+// Route returns what the replica knows of its range. It may be called on any goroutine.
+func (r *Replica) Route() *wire.Route { return r.view.Load().route }
+
+// Holder returns the holder if the lease is here, or nil. It may be called on any goroutine.
+func (r *Replica) Holder() *holder.Holder { return r.view.Load().holder }
+
+// AppliedIndex returns the last entry whose effects are in the engine. It may be called on any goroutine.
+func (r *Replica) AppliedIndex() uint64 { return r.applied.Load() }
+
+// Requests counts the requests served here. It may be called on any goroutine.
+func (r *Replica) Requests() uint64 { return r.requests.Load() }
+
+// Serve makes one try at a call. It may be called on any goroutine. A call that meets a handoff or an
+// election is held until the replica knows where to send it (L7).
+func (r *Replica) Serve(c *holder.Call) holder.Wait {
+	v := r.view.Load()
+	wait := holder.Until(nil)
+	if v.holder != nil {
+		if wait = v.holder.Serve(c); !wait.Pending() {
+			r.requests.Add(1)
+		}
+		if !wait.Unserved {
+			return wait
+		}
+	} else if v.route.Holder != 0 && v.route.Holder != r.env.Store {
+		c.Done(&wire.Response{Redirect: true, Routes: []*wire.Route{v.route}})
+		return holder.Wait{}
+	}
+	wait.On, wait.Unserved = v.changed, true
+	return wait
+}
+
+// Tick does what is due at the monotonic time now, and reports whether more ticks are needed. A
+// replica that says no needs none until something is posted to it or support between stores changes.
+func (r *Replica) Tick(now time.Duration) bool {
+	if r.group == nil {
+		return false
+	}
+	if r.lead != nil {
+		return r.leadTick(now)
+	}
+	return r.followTick(now)
+}
+
+// Close answers the calls that still wait for the replica. Its loop must have ended.
+func (r *Replica) Close() {
+	r.resign()
+	r.dropHolder(false)
+}

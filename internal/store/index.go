@@ -1,0 +1,161 @@
+package store
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidwall/btree"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/replica"
+	"github.com/tallowmere/waybill/internal/span"
+)
+
+// index finds a store's replicas, whose spans never overlap. Lookups by key take no lock.
+type index struct {
+	self wire.StoreID
+	// onPeers is told which stores share ranges with this one.
+	onPeers func([]wire.StoreID)
+	// byKey is a copy of tree that is never modified.
+	byKey atomic.Pointer[btree.BTreeG[*slot]]
+
+	mu   sync.RWMutex
+	tree *btree.BTreeG[*slot]
+	byID map[uint64]*slot
+	// arriving holds the spans of replicas that are being created from snapshots.
+	arriving map[uint64]span.Span
+	// shared counts the ranges that each other store has in common with this one.
+	shared map[wire.StoreID]int
+}
+
+type slot struct {
+	start   []byte
+	desc    *wire.Descriptor
+	replica *replica.Replica
+}
+
+func (x *index) init(self wire.StoreID, onPeers func([]wire.StoreID)) {
+	x.self, x.onPeers = self, onPeers
+	x.tree = btree.NewBTreeGOptions(func(a, b *slot) bool { return bytes.Compare(a.start, b.start) < 0 }, btree.Options{NoLocks: true})
+	x.byID, x.arriving, x.shared = map[uint64]*slot{}, map[uint64]span.Span{}, map[wire.StoreID]int{}
+	x.byKey.Store(x.tree.Copy())
+}
+
+// below returns the last slot that starts before key or, if inclusive, at it.
+func below(tree *btree.BTreeG[*slot], key []byte, inclusive bool) (found *slot) {
+	tree.Descend(&slot{start: key}, func(s *slot) bool {
+		if inclusive || !bytes.Equal(s.start, key) {
+			found = s
+		}
+		return found == nil
+	})
+	return found
+}
+
+func (x *index) find(key []byte, reverse bool) *replica.Replica {
+	s := below(x.byKey.Load(), key, !reverse)
+	if s == nil {
+		return nil
+	}
+	if order := bytes.Compare(key, s.desc.End); order < 0 || order == 0 && reverse {
+		return s.replica
+	}
+	return nil
+}
+
+func (x *index) get(id uint64) *replica.Replica {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if s := x.byID[id]; s != nil {
+		return s.replica
+	}
+	return nil
+}
+
+func (x *index) all() []*replica.Replica {
+	var replicas []*replica.Replica
+	x.byKey.Load().Scan(func(s *slot) bool {
+		replicas = append(replicas, s.replica)
+		return true
+	})
+	return replicas
+}
+
+// put files replicas, all at once, under their present descriptors.
+func (x *index) put(replicas ...*replica.Replica) {
+	x.change(func() (peersChanged bool) {
+		for _, r := range replicas {
+			d := r.Route().Range
+			old, s := x.byID[d.Id], &slot{start: d.Start, desc: d, replica: r}
+			peersChanged = x.count(d, 1) || peersChanged
+			if old != nil {
+				peersChanged = x.count(old.desc, -1) || peersChanged
+			}
+			x.byID[d.Id] = s
+			x.tree.Set(s)
+		}
+		return peersChanged
+	})
+}
+
+func (x *index) remove(r *replica.Replica) {
+	x.change(func() bool {
+		s := x.byID[r.ID().Range]
+		delete(x.byID, s.desc.Id)
+		x.tree.Delete(s)
+		return x.count(s.desc, -1)
+	})
+}
+
+func (x *index) want() { x.change(func() bool { return true }) }
+
+func (x *index) change(edit func() (peersChanged bool)) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if edit() {
+		x.onPeers(slices.Sorted(maps.Keys(x.shared)))
+	}
+	x.byKey.Store(x.tree.Copy())
+}
+
+func (x *index) count(d *wire.Descriptor, delta int) (peersChanged bool) {
+	for _, r := range d.Replicas {
+		if r.Store == x.self {
+			continue
+		}
+		x.shared[r.Store] += delta
+		n := x.shared[r.Store]
+		if n == 0 {
+			delete(x.shared, r.Store)
+		}
+		peersChanged = peersChanged || n == 0 || n == delta
+	}
+	return peersChanged
+}
+
+// reserve keeps a new replica's span for it until release is called. If something is in the way it
+// fails, and returns that if it is a replica.
+func (x *index) reserve(d *wire.Descriptor) (release func(), obstacle *replica.Replica) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if s := x.byID[d.Id]; s != nil {
+		return nil, s.replica
+	}
+	if s := below(x.tree, d.End, false); s != nil && s.desc.Span().Overlaps(d.Span()) {
+		return nil, s.replica
+	}
+	for id, s := range x.arriving {
+		if id == d.Id || s.Overlaps(d.Span()) {
+			return nil, nil
+		}
+	}
+	x.arriving[d.Id] = d.Span()
+	return func() {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		delete(x.arriving, d.Id)
+	}, nil
+}

@@ -1,0 +1,83 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/replica"
+)
+
+// Deliver hands messages from another store to their replicas. It keeps the messages, and does not wait.
+func (s *Store) Deliver(from wire.StoreID, messages []*wire.RangeMessage) {
+	events := make([]event, 0, len(messages))
+	for _, m := range messages {
+		if r := s.index.get(m.Range); r != nil {
+			events = append(events, event{replica: r, from: from, message: m})
+		} else {
+			s.undeliverable(from, m)
+		}
+	}
+	if len(s.loops) > 1 {
+		slices.SortStableFunc(events, func(a, b event) int {
+			n := uint64(len(s.loops))
+			return int(a.message.Range%n) - int(b.message.Range%n)
+		})
+	}
+	for len(events) > 0 {
+		l, n := s.loopOf(events[0].replica), 1
+		for n < len(events) && s.loopOf(events[n].replica) == l {
+			n++
+		}
+		l.post(events[:n]...)
+		events = events[n:]
+	}
+}
+
+func (s *Store) undeliverable(from wire.StoreID, m *wire.RangeMessage) {
+	if m.Kind != wire.RangeMessage_RAFT && m.Kind != wire.RangeMessage_CLAIM {
+		return
+	}
+	s.early.keep(from, m)
+	// The replica may have started, and looked for its messages, just before this one was kept.
+	if r := s.index.get(m.Range); r != nil {
+		s.loopOf(r).post(s.early.take(r)...)
+		return
+	}
+	s.cfg.Network.Send(from, &wire.RangeMessage{Range: m.Range, From: m.To, To: m.From, Kind: wire.RangeMessage_MISSING})
+}
+
+// earlyMessages keeps the latest messages for ranges that have no replica here. The first election
+// after a split usually arrives just before this store has applied that split.
+type earlyMessages struct {
+	mu     sync.Mutex
+	events []event
+}
+
+const maxEarlyMessages = 256
+
+func (e *earlyMessages) keep(from wire.StoreID, m *wire.RangeMessage) {
+	if m.SizeVT() > 1<<10 {
+		return
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if len(e.events) == maxEarlyMessages {
+		e.events = slices.Delete(e.events, 0, maxEarlyMessages/4)
+	}
+	e.events = append(e.events, event{from: from, message: m.CloneVT()})
+}
+
+func (e *earlyMessages) take(r *replica.Replica) (taken []event) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.events = slices.DeleteFunc(e.events, func(early event) bool {
+		if early.message.Range != r.ID().Range {
+			return false
+		}
+		early.replica = r
+		taken = append(taken, early)
+		return true
+	})
+	return taken
+}

@@ -1,0 +1,71 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+// keptMoves is how many lease moves a store remembers for its clients.
+const keptMoves = 256
+
+// news holds what the store has to tell the directory and its clients.
+type news struct {
+	signal chan struct{}
+	// moveCount is the number of moves so far.
+	moveCount atomic.Uint64
+
+	mu          sync.Mutex
+	moves       [keptMoves]*wire.Move
+	descriptors map[uint64]*wire.Descriptor
+}
+
+func (n *news) moved(m *wire.Move) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.moves[n.moveCount.Load()%keptMoves] = m
+	n.moveCount.Add(1)
+}
+
+func (n *news) changed(d *wire.Descriptor) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.descriptors == nil {
+		n.descriptors = map[uint64]*wire.Descriptor{}
+	}
+	n.descriptors[d.Id] = d
+	select {
+	case n.signal <- struct{}{}:
+	default:
+	}
+}
+
+// MovesSince returns the latest leases that left the store, and the value of seq for the next call.
+func (s *Store) MovesSince(seq uint64) (moves []*wire.Move, next uint64) {
+	n := &s.news
+	if n.moveCount.Load() == seq {
+		return nil, seq
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	next = n.moveCount.Load()
+	for i := max(seq, max(next, keptMoves)-keptMoves); i < next; i++ {
+		moves = append(moves, n.moves[i%keptMoves])
+	}
+	return moves, next
+}
+
+// Changed is signalled when TakeChanged has something to return.
+func (s *Store) Changed() <-chan struct{} { return s.news.signal }
+
+// TakeChanged returns the descriptors that should be put in the directory, once each.
+func (s *Store) TakeChanged() []*wire.Descriptor {
+	s.news.mu.Lock()
+	defer s.news.mu.Unlock()
+	descriptors := slices.Collect(maps.Values(s.news.descriptors))
+	s.news.descriptors = nil
+	return descriptors
+}

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/holder"
+)
+
+// How long a request is held before it is sent back to its router.
+const (
+	holdTime = time.Second
+	// unservedHoldTime is short, since this store may be the one that is cut off.
+	unservedHoldTime = 250 * time.Millisecond
+	// importHoldTime saves sending a large block again.
+	importHoldTime = 10 * time.Second
+)
+
+// Submit starts a request, which it does not modify. It may read the disk, but never waits. done is
+// called once with a response that it may keep and change, perhaps before Submit returns and perhaps on
+// an event loop, so it must not block.
+func (s *Store) Submit(req *wire.Request, done func(*wire.Response)) {
+	if !s.enter() {
+		done(&wire.Response{Redirect: true})
+		return
+	}
+	c := &holder.Call{Request: req, Done: done}
+	if wait := s.try(c); wait.Pending() {
+		go s.hold(c, wait)
+		return
+	}
+	s.tasks.Done()
+}
+
+func routingKey(req *wire.Request) ([]byte, bool) {
+	if req.Reverse() {
+		return req.End, true
+	}
+	return req.Key, false
+}
+
+func (s *Store) try(c *holder.Call) holder.Wait {
+	r := s.index.find(routingKey(c.Request))
+	if r == nil || s.ctx.Err() != nil {
+		c.Done(&wire.Response{Redirect: true})
+		return holder.Wait{}
+	}
+	return r.Serve(c)
+}
+
+// hold tries a call again and again, until it is answered or its time is up.
+func (s *Store) hold(c *holder.Call, wait holder.Wait) {
+	defer s.tasks.Done()
+	began := time.Now()
+	timer := time.NewTimer(wait.For)
+	defer timer.Stop()
+	for ; wait.Pending(); wait = s.try(c) {
+		if time.Since(began) > holdLimit(c.Request, wait) {
+			s.sendBack(c, wait)
+			return
+		}
+		timer.Reset(wait.For)
+		select {
+		case <-wait.On:
+		case <-timer.C:
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+func holdLimit(req *wire.Request, wait holder.Wait) time.Duration {
+	switch {
+	case wait.Unserved:
+		return unservedHoldTime
+	case req.ImportStep != nil:
+		return importHoldTime
+	}
+	return holdTime
+}
+
+func (s *Store) sendBack(c *holder.Call, wait holder.Wait) {
+	response := &wire.Response{Redirect: true}
+	if route := s.Lookup(routingKey(c.Request)); route != nil && wait.Unserved {
+		response.Routes = []*wire.Route{{Range: route.Range}}
+	} else if route != nil {
+		response.Routes = []*wire.Route{route}
+	}
+	c.Done(response)
+}

@@ -1,0 +1,171 @@
+// Package store runs all the replicas of one node, over one engine and one log.
+//
+// A few event loops share the replicas among them. Each turn of a loop makes one write to the log and
+// one to the engine, for all of its replicas that have something to do. Requests run on their callers'
+// goroutines, and get one of their own only if they must wait.
+package store
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/holder"
+	"github.com/tallowmere/waybill/internal/liveness"
+	"github.com/tallowmere/waybill/internal/mvcc"
+	"github.com/tallowmere/waybill/internal/raftlog"
+	"github.com/tallowmere/waybill/internal/replica"
+)
+
+// Network carries messages to other stores.
+type Network interface {
+	// Send never blocks, and may drop the message.
+	Send(to wire.StoreID, m *wire.RangeMessage)
+	// SendSnapshot returns once the other store's ReceiveSnapshot has.
+	SendSnapshot(ctx context.Context, to wire.StoreID, h *wire.SnapshotHeader, write func(io.Writer) error) error
+}
+
+// Cluster sends a request to whichever store serves it.
+type Cluster interface {
+	Do(ctx context.Context, req *wire.Request) (*wire.Response, error)
+}
+
+// Config is what a store is made of. The caller closes the parts, after the store.
+type Config struct {
+	ID       wire.StoreID
+	Engine   *mvcc.Engine
+	Log      *raftlog.Log
+	Clock    *hlc.Clock
+	Liveness *liveness.Table
+	Network  Network
+	Cluster  Cluster
+	DiskFull func() bool
+	Logger   *slog.Logger
+	// Fatal is told of a failure that leaves the store's state in doubt, after which the store does
+	// nothing more. It must not block. The default is to panic.
+	Fatal func(error)
+	// PageBytes and PageScanned bound the work of one scan, export or clear. Zero means the default.
+	PageBytes, PageScanned int
+}
+
+// Store is a node's replicas. It is safe for concurrent use.
+type Store struct {
+	cfg   Config
+	env   replica.Env
+	loops []*loop
+	index index
+	early earlyMessages
+	news  news
+	// copying holds a token for each snapshot that is being sent.
+	copying chan struct{}
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	// gate is held for reading by whoever may use the engine, and for writing to close it.
+	gate   sync.RWMutex
+	closed bool
+	tasks  sync.WaitGroup
+}
+
+// Open starts the replicas that the engine holds.
+func Open(cfg Config) (*Store, error) {
+	if err := checkFormat(cfg.Engine); err != nil {
+		return nil, err
+	}
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	if cfg.DiskFull == nil {
+		cfg.DiskFull = func() bool { return false }
+	}
+	s := &Store{cfg: cfg, copying: make(chan struct{}, maxCopies)}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.news.signal = make(chan struct{}, 1)
+	s.index.init(cfg.ID, cfg.Liveness.Want)
+	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, Env: holder.Env{
+		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, DiskFull: cfg.DiskFull,
+		PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
+	}}
+	for range min(max(runtime.GOMAXPROCS(0)/4, 1), 4) {
+		s.loops = append(s.loops, newLoop(s))
+	}
+	if err := s.load(); err != nil {
+		s.cancel()
+		return nil, err
+	}
+	for _, l := range s.loops {
+		s.tasks.Go(l.run)
+	}
+	s.tasks.Go(s.maintain)
+	return s, nil
+}
+
+// Close stops the store, and answers the calls that wait in it.
+func (s *Store) Close() {
+	s.cancel()
+	s.gate.Lock()
+	s.closed = true
+	s.gate.Unlock()
+	s.tasks.Wait()
+	for _, r := range s.index.all() {
+		r.Close()
+	}
+}
+
+// enter reports whether the store is open, and if so keeps it open until tasks.Done is called.
+func (s *Store) enter() bool {
+	s.gate.RLock()
+	defer s.gate.RUnlock()
+	if !s.closed {
+		s.tasks.Add(1)
+	}
+	return !s.closed
+}
+
+func (s *Store) fatal(err error) {
+	if s.ctx.Err() != nil {
+		return
+	}
+	s.cancel()
+	if s.cfg.Fatal == nil {
+		panic(err)
+	}
+	s.cfg.Fatal(err)
+}
+
+// RangeInfo describes one replica.
+type RangeInfo struct {
+	Route *wire.Route
+	// Held says that the replica holds the lease.
+	Held bool
+	// Requests counts those that it has served.
+	Requests uint64
+	// Placed is when an operator last asked for the lease to be here, if ever.
+	Placed time.Time
+}
+
+// Ranges describes the store's replicas, in key order.
+func (s *Store) Ranges() []RangeInfo {
+	var infos []RangeInfo
+	for _, r := range s.index.all() {
+		info := RangeInfo{Route: r.Route(), Requests: r.Requests()}
+		if h := r.Holder(); h != nil {
+			info.Held, info.Placed = true, h.Placed()
+		}
+		infos = append(infos, info)
+	}
+	return infos
+}
+
+// Lookup returns what a replica here knows of the range that holds key or, if reverse, the keys just
+// below it. It returns nil if there is none.
+func (s *Store) Lookup(key []byte, reverse bool) *wire.Route {
+	if r := s.index.find(key, reverse); r != nil {
+		return r.Route()
+	}
+	return nil
+}

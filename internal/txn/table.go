@@ -1,0 +1,150 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/command"
+	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/span"
+)
+
+// Intent is a write that readers cannot find in the versioned data yet: a commit on its way through
+// the log, or a prepared part.
+type Intent struct {
+	// Timestamp is the commit's or, for a part, the lowest at which it can commit.
+	Timestamp hlc.Timestamp
+	Writes    []*command.Version
+	// Decides names the transaction whose outcome, or one of whose bars, comes with the commit.
+	Decides *wire.TxnID
+
+	Part *command.Part
+	// Durable says that the part's record has applied, and Resolving that its removal is proposed.
+	Durable, Resolving bool
+	// Due is the monotonic time at which the part counts as abandoned.
+	Due time.Duration
+
+	gone chan struct{}
+}
+
+// Gone returns a channel that is closed when the intent leaves its table.
+func (in *Intent) Gone() <-chan struct{} {
+	if in.gone == nil {
+		in.gone = make(chan struct{})
+	}
+	return in.gone
+}
+
+// Within reports whether all keys of a part lie in bounds.
+func (in *Intent) Within(bounds span.Span) bool {
+	return bounds.Contains(in.Part.Key) && within(bounds, in.Part.Reads, in.Writes)
+}
+
+// Table holds a range's intents. Those that write the same key are in timestamp order.
+type Table struct{ intents []*Intent }
+
+// Add puts in a new intent.
+func (t *Table) Add(in *Intent) { t.intents = append(t.intents, in) }
+
+// Empty reports whether the table has no intent.
+func (t *Table) Empty() bool { return len(t.intents) == 0 }
+
+// Remove takes out the intents for which leave is true, and wakes whoever waits for them.
+func (t *Table) Remove(leave func(*Intent) bool) {
+	t.intents = slices.DeleteFunc(t.intents, func(in *Intent) bool {
+		if !leave(in) {
+			return false
+		}
+		if in.gone != nil {
+			close(in.gone)
+		}
+		return true
+	})
+}
+
+// Find returns the first intent that matches, or nil.
+func (t *Table) Find(match func(*Intent) bool) *Intent {
+	if i := slices.IndexFunc(t.intents, match); i >= 0 {
+		return t.intents[i]
+	}
+	return nil
+}
+
+// Writer returns the first intent that may write in [start, end) at or below ts, or nil (X3).
+func (t *Table) Writer(start, end []byte, ts hlc.Timestamp) *Intent {
+	return t.Find(func(in *Intent) bool { return in.Timestamp <= ts && find(in.Writes, start, end) != nil })
+}
+
+// PreparedWriter is Writer for parts alone. Unlike a commit in flight, a part may belong to a
+// transaction that was already acknowledged.
+func (t *Table) PreparedWriter(start, end []byte, ts hlc.Timestamp) *Intent {
+	return t.Find(func(in *Intent) bool {
+		return in.Part != nil && in.Timestamp <= ts && find(in.Writes, start, end) != nil
+	})
+}
+
+// PartIn returns a part that reads or writes in s, or nil.
+func (t *Table) PartIn(s span.Span) *Intent {
+	return t.Find(func(in *Intent) bool {
+		return in.Part != nil && (find(in.Writes, s.Start, s.End) != nil ||
+			slices.ContainsFunc(in.Part.Reads, func(read *wire.Span) bool { return read.Span().Overlaps(s) }))
+	})
+}
+
+// Part returns the part that an attempt prepared under key, or nil.
+func (t *Table) Part(key []byte, attempt uint64) *Intent {
+	return t.Find(func(in *Intent) bool {
+		return in.Part != nil && in.Part.Attempt.Nonce == attempt && bytes.Equal(in.Part.Key, key)
+	})
+}
+
+// Deciding returns the intent that is about to decide or bar a transaction, or nil (X4).
+func (t *Table) Deciding(id *wire.TxnID) *Intent {
+	return t.Find(func(in *Intent) bool {
+		d := in.Decides
+		return d != nil && d.Nonce == id.Nonce && d.Born == id.Born && bytes.Equal(d.Anchor, id.Anchor)
+	})
+}
+
+// Blocker returns an intent that must be gone before p can be evaluated, or nil. A part locks all
+// that it read and wrote (X1). A commit in flight only holds up the validation of reads: writes and
+// lookups may follow it through the log (X5).
+func (t *Table) Blocker(p *Plan) *Intent {
+	return t.Find(func(in *Intent) bool {
+		if in.Part == nil {
+			return readsAny(p.Txn.Reads, in.Writes)
+		}
+		return readsAny(p.Reads, in.Writes) || readsAny(in.Part.Reads, p.Writes) ||
+			slices.ContainsFunc(p.Writes, func(w *command.Version) bool { return find(in.Writes, w.Key, nil) != nil })
+	})
+}
+
+// Unapplied returns, by key, the newest versions in flight among those that p looks up.
+func (t *Table) Unapplied(p *Plan) map[string]*wire.Row {
+	var newest map[string]*wire.Row
+	for _, lookup := range p.Lookups() {
+		for _, in := range slices.Backward(t.intents) {
+			if w := find(in.Writes, lookup.Start, nil); w != nil {
+				if newest == nil {
+					newest = map[string]*wire.Row{}
+				}
+				newest[string(w.Key)] = &wire.Row{Key: w.Key, Value: w.Value, Deleted: w.Deleted, Timestamp: in.Timestamp}
+				break
+			}
+		}
+	}
+	return newest
+}
+
+// Yields reports whether an attempt must give up rather than wait for a part. Since only the older
+// of two waits, attempts never wait for each other in a circle. A transaction in one range has no
+// attempt and holds nothing, so it always waits.
+func Yields(a *wire.Attempt, to *Intent) bool {
+	if a == nil || to.Part == nil || to.Resolving {
+		return false
+	}
+	other := to.Part.Attempt
+	return a.Priority > other.Priority || a.Priority == other.Priority && a.Nonce > other.Nonce
+}
