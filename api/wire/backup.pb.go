@@ -337,28 +337,30 @@ func (x *RestoreUnitRequest) GetImport() uint64 {
 	return 0
 }
 
-type RestoreUnitResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The fingerprint of the rows, as package fingerprint encodes it.
-	Sum           []byte `protobuf:"bytes,1,opt,name=sum,proto3" json:"sum,omitempty"`
+// RestoreSum is a fingerprint.Sum.
+type RestoreSum struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	High          uint64                 `protobuf:"fixed64,2,opt,name=high,proto3" json:"high,omitempty"`
+	Low           uint64                 `protobuf:"fixed64,3,opt,name=low,proto3" json:"low,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RestoreUnitResponse) Reset() {
-	*x = RestoreUnitResponse{}
+func (x *RestoreSum) Reset() {
+	*x = RestoreSum{}
 	mi := &file_api_wire_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RestoreUnitResponse) String() string {
+func (x *RestoreSum) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RestoreUnitResponse) ProtoMessage() {}
+func (*RestoreSum) ProtoMessage() {}
 
-func (x *RestoreUnitResponse) ProtoReflect() protoreflect.Message {
+func (x *RestoreSum) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -370,12 +372,105 @@ func (x *RestoreUnitResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RestoreUnitResponse.ProtoReflect.Descriptor instead.
-func (*RestoreUnitResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use RestoreSum.ProtoReflect.Descriptor instead.
+func (*RestoreSum) Descriptor() ([]byte, []int) {
 	return file_api_wire_backup_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *RestoreUnitResponse) GetSum() []byte {
+func (x *RestoreSum) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *RestoreSum) GetHigh() uint64 {
+	if x != nil {
+		return x.High
+	}
+	return 0
+}
+
+func (x *RestoreSum) GetLow() uint64 {
+	if x != nil {
+		return x.Low
+	}
+	return 0
+}
+
+// RestoreCheckpoint is how far a restore has come.
+type RestoreCheckpoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the request's time and span came to mean when the job began, and the hash of their plan.
+	AsOf  uint64          `protobuf:"fixed64,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Spans []*chainpb.Span `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	Plan  []byte          `protobuf:"bytes,3,opt,name=plan,proto3" json:"plan,omitempty"`
+	// The keys that are ingested, as the chain names them, and their fingerprint.
+	Done          []*chainpb.Span `protobuf:"bytes,4,rep,name=done,proto3" json:"done,omitempty"`
+	Sum           *RestoreSum     `protobuf:"bytes,5,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreCheckpoint) Reset() {
+	*x = RestoreCheckpoint{}
+	mi := &file_api_wire_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreCheckpoint) ProtoMessage() {}
+
+func (x *RestoreCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreCheckpoint.ProtoReflect.Descriptor instead.
+func (*RestoreCheckpoint) Descriptor() ([]byte, []int) {
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RestoreCheckpoint) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *RestoreCheckpoint) GetSpans() []*chainpb.Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *RestoreCheckpoint) GetPlan() []byte {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *RestoreCheckpoint) GetDone() []*chainpb.Span {
+	if x != nil {
+		return x.Done
+	}
+	return nil
+}
+
+func (x *RestoreCheckpoint) GetSum() *RestoreSum {
 	if x != nil {
 		return x.Sum
 	}
@@ -385,16 +480,17 @@ func (x *RestoreUnitResponse) GetSum() []byte {
 // Protection is a row of the system table of chains: the history that a URL's next link will need.
 type Protection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Chain         uint32                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
-	Scope         []*chainpb.Span        `protobuf:"bytes,2,rep,name=scope,proto3" json:"scope,omitempty"`
-	End           uint64                 `protobuf:"fixed64,3,opt,name=end,proto3" json:"end,omitempty"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Chain         uint32                 `protobuf:"varint,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	Scope         []*chainpb.Span        `protobuf:"bytes,3,rep,name=scope,proto3" json:"scope,omitempty"`
+	End           uint64                 `protobuf:"fixed64,4,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Protection) Reset() {
 	*x = Protection{}
-	mi := &file_api_wire_backup_proto_msgTypes[6]
+	mi := &file_api_wire_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +502,7 @@ func (x *Protection) String() string {
 func (*Protection) ProtoMessage() {}
 
 func (x *Protection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[6]
+	mi := &file_api_wire_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +515,14 @@ func (x *Protection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Protection.ProtoReflect.Descriptor instead.
 func (*Protection) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Protection) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 func (x *Protection) GetChain() uint32 {
@@ -472,18 +575,28 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x04plan\x18\x02 \x01(\v2\x13.waybill.chain.PlanR\x04plan\x12\x1f\n" +
 	"\vinto_prefix\x18\x03 \x01(\fR\n" +
 	"intoPrefix\x12\x16\n" +
-	"\x06import\x18\x04 \x01(\x06R\x06import\"'\n" +
-	"\x13RestoreUnitResponse\x12\x10\n" +
-	"\x03sum\x18\x01 \x01(\fR\x03sum\"_\n" +
+	"\x06import\x18\x04 \x01(\x06R\x06import\"F\n" +
 	"\n" +
-	"Protection\x12\x14\n" +
-	"\x05chain\x18\x01 \x01(\rR\x05chain\x12)\n" +
-	"\x05scope\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05scope\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x06R\x03end2b\n" +
+	"RestoreSum\x12\x12\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x12\n" +
+	"\x04high\x18\x02 \x01(\x06R\x04high\x12\x10\n" +
+	"\x03low\x18\x03 \x01(\x06R\x03low\"\xbc\x01\n" +
+	"\x11RestoreCheckpoint\x12\x13\n" +
+	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12)\n" +
+	"\x05spans\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05spans\x12\x12\n" +
+	"\x04plan\x18\x03 \x01(\fR\x04plan\x12'\n" +
+	"\x04done\x18\x04 \x03(\v2\x13.waybill.chain.SpanR\x04done\x12*\n" +
+	"\x03sum\x18\x05 \x01(\v2\x18.waybill.wire.RestoreSumR\x03sum\"y\n" +
+	"\n" +
+	"Protection\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
+	"\x05chain\x18\x02 \x01(\rR\x05chain\x12)\n" +
+	"\x05scope\x18\x03 \x03(\v2\x13.waybill.chain.SpanR\x05scope\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\x06R\x03end2b\n" +
 	"\fBackupWorker\x12R\n" +
-	"\vExportSpans\x12 .waybill.wire.ExportSpansRequest\x1a!.waybill.wire.ExportSpansResponse2c\n" +
-	"\rRestoreWorker\x12R\n" +
-	"\vRestoreUnit\x12 .waybill.wire.RestoreUnitRequest\x1a!.waybill.wire.RestoreUnitResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\vExportSpans\x12 .waybill.wire.ExportSpansRequest\x1a!.waybill.wire.ExportSpansResponse2Z\n" +
+	"\rRestoreWorker\x12I\n" +
+	"\vRestoreUnit\x12 .waybill.wire.RestoreUnitRequest\x1a\x18.waybill.wire.RestoreSumB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_backup_proto_rawDescOnce sync.Once
@@ -497,37 +610,41 @@ func file_api_wire_backup_proto_rawDescGZIP() []byte {
 	return file_api_wire_backup_proto_rawDescData
 }
 
-var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_wire_backup_proto_goTypes = []any{
 	(*ExportSpansRequest)(nil),  // 0: waybill.wire.ExportSpansRequest
 	(*ExportSpan)(nil),          // 1: waybill.wire.ExportSpan
 	(*ExportSpansResponse)(nil), // 2: waybill.wire.ExportSpansResponse
 	(*ExportReceipt)(nil),       // 3: waybill.wire.ExportReceipt
 	(*RestoreUnitRequest)(nil),  // 4: waybill.wire.RestoreUnitRequest
-	(*RestoreUnitResponse)(nil), // 5: waybill.wire.RestoreUnitResponse
-	(*Protection)(nil),          // 6: waybill.wire.Protection
-	(*chainpb.Span)(nil),        // 7: waybill.chain.Span
-	(*chainpb.Ref)(nil),         // 8: waybill.chain.Ref
-	(*chainpb.Plan)(nil),        // 9: waybill.chain.Plan
+	(*RestoreSum)(nil),          // 5: waybill.wire.RestoreSum
+	(*RestoreCheckpoint)(nil),   // 6: waybill.wire.RestoreCheckpoint
+	(*Protection)(nil),          // 7: waybill.wire.Protection
+	(*chainpb.Span)(nil),        // 8: waybill.chain.Span
+	(*chainpb.Ref)(nil),         // 9: waybill.chain.Ref
+	(*chainpb.Plan)(nil),        // 10: waybill.chain.Plan
 }
 var file_api_wire_backup_proto_depIdxs = []int32{
 	1,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
-	7,  // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
+	8,  // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
 	3,  // 2: waybill.wire.ExportSpansResponse.receipts:type_name -> waybill.wire.ExportReceipt
-	7,  // 3: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
-	7,  // 4: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
-	8,  // 5: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
-	9,  // 6: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
-	7,  // 7: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
-	0,  // 8: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
-	4,  // 9: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
-	2,  // 10: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
-	5,  // 11: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreUnitResponse
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 3: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
+	8,  // 4: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
+	9,  // 5: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
+	10, // 6: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
+	8,  // 7: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
+	8,  // 8: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
+	5,  // 9: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
+	8,  // 10: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
+	0,  // 11: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
+	4,  // 12: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
+	2,  // 13: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
+	5,  // 14: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
+	13, // [13:15] is the sub-list for method output_type
+	11, // [11:13] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_backup_proto_init() }
@@ -541,7 +658,7 @@ func file_api_wire_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_backup_proto_rawDesc), len(file_api_wire_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -137,7 +137,7 @@ const (
 // RestoreWorker does part of a restore for the node that runs the job. Any node can do any part.
 type RestoreWorkerClient interface {
 	// RestoreUnit merges a plan and ingests the rows. Doing it again does no harm.
-	RestoreUnit(ctx context.Context, in *RestoreUnitRequest, opts ...grpc.CallOption) (*RestoreUnitResponse, error)
+	RestoreUnit(ctx context.Context, in *RestoreUnitRequest, opts ...grpc.CallOption) (*RestoreSum, error)
 }
 
 type restoreWorkerClient struct {
@@ -148,9 +148,9 @@ func NewRestoreWorkerClient(cc grpc.ClientConnInterface) RestoreWorkerClient {
 	return &restoreWorkerClient{cc}
 }
 
-func (c *restoreWorkerClient) RestoreUnit(ctx context.Context, in *RestoreUnitRequest, opts ...grpc.CallOption) (*RestoreUnitResponse, error) {
+func (c *restoreWorkerClient) RestoreUnit(ctx context.Context, in *RestoreUnitRequest, opts ...grpc.CallOption) (*RestoreSum, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RestoreUnitResponse)
+	out := new(RestoreSum)
 	err := c.cc.Invoke(ctx, RestoreWorker_RestoreUnit_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -165,7 +165,7 @@ func (c *restoreWorkerClient) RestoreUnit(ctx context.Context, in *RestoreUnitRe
 // RestoreWorker does part of a restore for the node that runs the job. Any node can do any part.
 type RestoreWorkerServer interface {
 	// RestoreUnit merges a plan and ingests the rows. Doing it again does no harm.
-	RestoreUnit(context.Context, *RestoreUnitRequest) (*RestoreUnitResponse, error)
+	RestoreUnit(context.Context, *RestoreUnitRequest) (*RestoreSum, error)
 	mustEmbedUnimplementedRestoreWorkerServer()
 }
 
@@ -176,7 +176,7 @@ type RestoreWorkerServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRestoreWorkerServer struct{}
 
-func (UnimplementedRestoreWorkerServer) RestoreUnit(context.Context, *RestoreUnitRequest) (*RestoreUnitResponse, error) {
+func (UnimplementedRestoreWorkerServer) RestoreUnit(context.Context, *RestoreUnitRequest) (*RestoreSum, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestoreUnit not implemented")
 }
 func (UnimplementedRestoreWorkerServer) mustEmbedUnimplementedRestoreWorkerServer() {}

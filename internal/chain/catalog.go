@@ -149,3 +149,13 @@ func (c Catalog) Damage() []error {
 	}
 	return all
 }
+
+// ByJob returns the link that a job published.
+func (c Catalog) ByJob(job uint64) (Link, bool) {
+	for _, link := range c.Links() {
+		if link.Job == job {
+			return link, true
+		}
+	}
+	return Link{}, false
+}

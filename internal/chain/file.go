@@ -43,10 +43,8 @@ func (id ID) ManifestName() string {
 // HeadName returns the name of the marker that says that the link was published.
 func (id ID) HeadName() string { return fmt.Sprintf("%s%06d-%06d", HeadsPrefix, id.Chain, id.Link) }
 
-// DataPrefix returns what the names of a job's objects for the link start with.
-func (id ID) DataPrefix(job uint64) string {
-	return fmt.Sprintf("data/%06d-%06d/%d-", id.Chain, id.Link, job)
-}
+// DataPrefix returns what the names of all of a job's objects start with.
+func DataPrefix(job uint64) string { return fmt.Sprintf("data/%d/", job) }
 
 // ParseName returns the link whose manifest or head marker has the name.
 func ParseName(name string) (ID, bool) {

@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -13,8 +14,8 @@ import (
 	"github.com/tallowmere/waybill/internal/span"
 )
 
-// Latest stands for the end of the newest link.
-const Latest = hlc.Max
+// Latest stands for the end of the newest link. It is no timestamp, however far ahead.
+const Latest hlc.Timestamp = math.MaxUint64
 
 // wanted returns the keys that a caller means. Naming none means all that the chain has come to hold.
 func (c Chain) wanted(want span.Set) span.Set {
@@ -140,7 +141,7 @@ func (c Catalog) refusal(code api.Code, want span.Set, problem string) error {
 }
 
 func describeTime(t hlc.Timestamp) string {
-	return fmt.Sprintf("%d (%s)", t, hlc.Time(t).Format(time.RFC3339))
+	return fmt.Sprintf("%d (%s)", t, hlc.Time(min(t, hlc.Max)).Format(time.RFC3339))
 }
 
 // NoBackup is the error for reading a URL that holds no chain.

@@ -1,0 +1,36 @@
+package backup
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/chain"
+	"github.com/tallowmere/waybill/internal/span"
+)
+
+// tally checks that receipts tile the draft's scope exactly, and introduce all that is new to the chain
+// (B3). It returns their blocks in key order, and everything that they introduce.
+func tally(draft *chainpb.Manifest, receipts []*wire.ExportReceipt) ([]*chainpb.Ref, span.Set, error) {
+	slices.SortFunc(receipts, func(a, b *wire.ExportReceipt) int { return bytes.Compare(a.Span.Start, b.Span.Start) })
+	var (
+		refs                 []*chainpb.Ref
+		received, introduced []*chainpb.Span
+	)
+	for i, r := range receipts {
+		if i > 0 && bytes.Compare(r.Span.Start, receipts[i-1].Span.End) < 0 {
+			return nil, nil, api.Errorf(api.Code_INTERNAL, "two receipts of the backup hold the key %q", r.Span.Start)
+		}
+		refs, received, introduced = append(refs, r.Refs...), append(received, r.Span), append(introduced, r.Introduced...)
+	}
+	if got, scope := chainpb.Set(received), chainpb.Set(draft.Scope); !slices.EqualFunc(got, scope, span.Span.Equal) {
+		return nil, nil, api.Errorf(api.Code_INTERNAL, "the backup's receipts are for %s, not %s", chain.Describe(got), chain.Describe(scope))
+	}
+	all := chainpb.Set(introduced)
+	if missed := chain.Minus(chainpb.Set(draft.Introduced), all); len(missed) > 0 {
+		return nil, nil, api.Errorf(api.Code_INTERNAL, "the backup did not introduce %s", chain.Describe(missed))
+	}
+	return refs, all, nil
+}

@@ -1,0 +1,104 @@
+// Package backup is the job that adds a link to a chain.
+//
+// The node that owns the job picks the link's times and hands its scope out in pieces, each to the node
+// that holds it. Those nodes page through the ranges' exports, write objects straight to blob storage,
+// and answer with receipts. Once the receipts tile the scope, the owner writes the manifest, and only
+// that makes the link exist. An attempt that stops earlier leaves nothing that a reader would look at.
+package backup
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/blob"
+	"github.com/tallowmere/waybill/internal/chain"
+	"github.com/tallowmere/waybill/internal/ingest"
+	"github.com/tallowmere/waybill/internal/job"
+	"github.com/tallowmere/waybill/internal/kv"
+	"github.com/tallowmere/waybill/internal/pack"
+)
+
+const kind = "backup"
+
+// Limits bound a node's exports. A zero field means its default.
+type Limits struct {
+	// BufferBytes is what all of the node's exports may hold together. The default is 64 MiB.
+	BufferBytes int
+	// PageBytes and PageScanned end a page of an export. The defaults are 1 MiB and the holder's own.
+	PageBytes, PageScanned int
+	Pack                   pack.Limits
+	// Patience is how long a failing piece is tried on other nodes before the job fails.
+	Patience time.Duration
+}
+
+func (l Limits) pageBytes() int { return cmp.Or(l.PageBytes, 1<<20) }
+
+// exports returns how many exports fit the budget. Each holds a writer and one page, which may overrun
+// by a value and is copied once on its way. An export waits for the blob server with those, and no more.
+func (l Limits) exports() int {
+	each := l.Pack.BufferBytes() + 2*(l.pageBytes()+api.MaxValueBytes)
+	return max(cmp.Or(l.BufferBytes, 64<<20)/each, 1)
+}
+
+// Config is what a Service needs.
+type Config struct {
+	// Cluster is the cluster's ID as users see it.
+	Cluster  string
+	DB       *kv.DB
+	Jobs     *job.Manager
+	Protocol *ingest.Protocol
+	Blobs    blob.Opener
+	Limits   Limits
+	Logger   *slog.Logger
+}
+
+// Service is one node's api.BackupsServer and wire.BackupWorkerServer.
+type Service struct {
+	api.UnimplementedBackupsServer
+	wire.UnimplementedBackupWorkerServer
+
+	cfg   Config
+	slots *semaphore.Weighted
+}
+
+// New returns the service, and registers its runner with cfg.Jobs.
+func New(cfg Config) *Service {
+	s := &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.exports()))}
+	cfg.Jobs.Register(kind, runner{cfg})
+	return s
+}
+
+// StartBackup implements api.BackupsServer.
+func (s *Service) StartBackup(ctx context.Context, req *api.StartBackupRequest) (*api.Job, error) {
+	location, err := blob.ParseURL(req.Url)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := chain.Wanted(req.Span); err != nil {
+		return nil, err
+	}
+	spec, err := req.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	return s.cfg.Jobs.Submit(ctx, job.Request{ID: req.Job, Kind: kind, Description: "to " + location.String(), Spec: spec})
+}
+
+// ExportSpans implements wire.BackupWorkerServer.
+func (s *Service) ExportSpans(ctx context.Context, req *wire.ExportSpansRequest) (*wire.ExportSpansResponse, error) {
+	if err := s.slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.slots.Release(1)
+	store, err := s.cfg.Blobs(ctx, req.Url)
+	if err != nil {
+		return nil, err
+	}
+	return exportSpans(ctx, s.cfg.DB.Router(), store, s.cfg.Limits, req)
+}
