@@ -594,7 +594,9 @@ func (x *RunImportRequest_Start) GetSpec() *ImportSpec {
 type RunImportRequest_End struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many rows were sent, as a check.
-	Rows          uint64 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	Rows uint64 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	// The caller could not read its input. The import fails with this error.
+	Failure       *Error `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +636,13 @@ func (x *RunImportRequest_End) GetRows() uint64 {
 		return x.Rows
 	}
 	return 0
+}
+
+func (x *RunImportRequest_End) GetFailure() *Error {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
 }
 
 type ImportSpec_Input struct {
@@ -695,16 +704,17 @@ var File_api_import_proto protoreflect.FileDescriptor
 const file_api_import_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/import.proto\x12\n" +
-	"waybill.v1\x1a\rapi/job.proto\"\x8e\x02\n" +
+	"waybill.v1\x1a\x0fapi/error.proto\x1a\rapi/job.proto\"\xbb\x02\n" +
 	"\x10RunImportRequest\x128\n" +
 	"\x05start\x18\x01 \x01(\v2\".waybill.v1.RunImportRequest.StartR\x05start\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.waybill.v1.ImportRowsR\x04rows\x122\n" +
 	"\x03end\x18\x03 \x01(\v2 .waybill.v1.RunImportRequest.EndR\x03end\x1aE\n" +
 	"\x05Start\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12*\n" +
-	"\x04spec\x18\x02 \x01(\v2\x16.waybill.v1.ImportSpecR\x04spec\x1a\x19\n" +
+	"\x04spec\x18\x02 \x01(\v2\x16.waybill.v1.ImportSpecR\x04spec\x1aF\n" +
 	"\x03End\x12\x12\n" +
-	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\xfb\x03\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12+\n" +
+	"\afailure\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\afailure\"\xfb\x03\n" +
 	"\n" +
 	"ImportSpec\x124\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x1c.waybill.v1.ImportSpec.InputR\x06inputs\x120\n" +
@@ -778,7 +788,8 @@ var file_api_import_proto_goTypes = []any{
 	(*RunImportRequest_Start)(nil), // 8: waybill.v1.RunImportRequest.Start
 	(*RunImportRequest_End)(nil),   // 9: waybill.v1.RunImportRequest.End
 	(*ImportSpec_Input)(nil),       // 10: waybill.v1.ImportSpec.Input
-	(*Job)(nil),                    // 11: waybill.v1.Job
+	(*Error)(nil),                  // 11: waybill.v1.Error
+	(*Job)(nil),                    // 12: waybill.v1.Job
 }
 var file_api_import_proto_depIdxs = []int32{
 	8,  // 0: waybill.v1.RunImportRequest.start:type_name -> waybill.v1.RunImportRequest.Start
@@ -789,15 +800,16 @@ var file_api_import_proto_depIdxs = []int32{
 	0,  // 5: waybill.v1.ImportSpec.on_existing:type_name -> waybill.v1.ImportSpec.OnExisting
 	1,  // 6: waybill.v1.ImportSpec.on_duplicate:type_name -> waybill.v1.ImportSpec.OnDuplicate
 	3,  // 7: waybill.v1.RunImportRequest.Start.spec:type_name -> waybill.v1.ImportSpec
-	2,  // 8: waybill.v1.Imports.RunImport:input_type -> waybill.v1.RunImportRequest
-	7,  // 9: waybill.v1.Imports.CommitImport:input_type -> waybill.v1.CommitImportRequest
-	11, // 10: waybill.v1.Imports.RunImport:output_type -> waybill.v1.Job
-	11, // 11: waybill.v1.Imports.CommitImport:output_type -> waybill.v1.Job
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 8: waybill.v1.RunImportRequest.End.failure:type_name -> waybill.v1.Error
+	2,  // 9: waybill.v1.Imports.RunImport:input_type -> waybill.v1.RunImportRequest
+	7,  // 10: waybill.v1.Imports.CommitImport:input_type -> waybill.v1.CommitImportRequest
+	12, // 11: waybill.v1.Imports.RunImport:output_type -> waybill.v1.Job
+	12, // 12: waybill.v1.Imports.CommitImport:output_type -> waybill.v1.Job
+	11, // [11:13] is the sub-list for method output_type
+	9,  // [9:11] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_import_proto_init() }
@@ -805,6 +817,7 @@ func file_api_import_proto_init() {
 	if File_api_import_proto != nil {
 		return
 	}
+	file_api_error_proto_init()
 	file_api_job_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -24,3 +24,14 @@ const (
 	PhaseIngesting  = "ingesting"
 	PhaseCommitting = "committing"
 )
+
+// KindImport is the Job.Kind of imports.
+const KindImport = "import"
+
+// CheckKind refuses a job of any other kind.
+func (j *Job) CheckKind(kind string) error {
+	if j.Kind != kind {
+		return Errorf(Code_REFUSED, "job %d is of kind %s, not %s", j.Id, j.Kind, kind)
+	}
+	return nil
+}

@@ -307,6 +307,78 @@ func (x *ImportEntry) GetTimestamp() uint64 {
 	return 0
 }
 
+// ImportCheckpoint is how far an import job has come.
+type ImportCheckpoint struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// A checksum of each input that the cluster reads itself, so that a resumed job notices a change.
+	Checksums []uint32 `protobuf:"fixed32,2,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	// Set once every row is ingested.
+	Ingested *api.ImportResult `protobuf:"bytes,3,opt,name=ingested,proto3" json:"ingested,omitempty"`
+	// The inputs had no rows, so nothing was reserved.
+	Empty         bool `protobuf:"varint,4,opt,name=empty,proto3" json:"empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportCheckpoint) Reset() {
+	*x = ImportCheckpoint{}
+	mi := &file_api_wire_job_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportCheckpoint) ProtoMessage() {}
+
+func (x *ImportCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_job_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportCheckpoint.ProtoReflect.Descriptor instead.
+func (*ImportCheckpoint) Descriptor() ([]byte, []int) {
+	return file_api_wire_job_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ImportCheckpoint) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ImportCheckpoint) GetChecksums() []uint32 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+func (x *ImportCheckpoint) GetIngested() *api.ImportResult {
+	if x != nil {
+		return x.Ingested
+	}
+	return nil
+}
+
+func (x *ImportCheckpoint) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
+	}
+	return false
+}
+
 type JobRoster_Claim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -325,7 +397,7 @@ type JobRoster_Claim struct {
 
 func (x *JobRoster_Claim) Reset() {
 	*x = JobRoster_Claim{}
-	mi := &file_api_wire_job_proto_msgTypes[3]
+	mi := &file_api_wire_job_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +409,7 @@ func (x *JobRoster_Claim) String() string {
 func (*JobRoster_Claim) ProtoMessage() {}
 
 func (x *JobRoster_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[3]
+	mi := &file_api_wire_job_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +478,7 @@ var File_api_wire_job_proto protoreflect.FileDescriptor
 
 const file_api_wire_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/wire/job.proto\x12\fwaybill.wire\x1a\rapi/job.proto\"\xd8\x01\n" +
+	"\x12api/wire/job.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\rapi/job.proto\"\xd8\x01\n" +
 	"\tJobRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
 	"\x03job\x18\x02 \x01(\v2\x0f.waybill.v1.JobR\x03job\x12\x12\n" +
@@ -438,7 +510,12 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\aOutcome\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +
-	"\aABORTED\x10\x02B(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\aABORTED\x10\x02\"\x96\x01\n" +
+	"\x10ImportCheckpoint\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
+	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x124\n" +
+	"\bingested\x18\x03 \x01(\v2\x18.waybill.v1.ImportResultR\bingested\x12\x14\n" +
+	"\x05empty\x18\x04 \x01(\bR\x05emptyB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_job_proto_rawDescOnce sync.Once
@@ -453,26 +530,29 @@ func file_api_wire_job_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_job_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_wire_job_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_api_wire_job_proto_goTypes = []any{
 	(ImportEntry_Outcome)(0), // 0: waybill.wire.ImportEntry.Outcome
 	(*JobRecord)(nil),        // 1: waybill.wire.JobRecord
 	(*JobRoster)(nil),        // 2: waybill.wire.JobRoster
 	(*ImportEntry)(nil),      // 3: waybill.wire.ImportEntry
-	(*JobRoster_Claim)(nil),  // 4: waybill.wire.JobRoster.Claim
-	(*api.Job)(nil),          // 5: waybill.v1.Job
-	(*api.Progress)(nil),     // 6: waybill.v1.Progress
+	(*ImportCheckpoint)(nil), // 4: waybill.wire.ImportCheckpoint
+	(*JobRoster_Claim)(nil),  // 5: waybill.wire.JobRoster.Claim
+	(*api.Job)(nil),          // 6: waybill.v1.Job
+	(*api.ImportResult)(nil), // 7: waybill.v1.ImportResult
+	(*api.Progress)(nil),     // 8: waybill.v1.Progress
 }
 var file_api_wire_job_proto_depIdxs = []int32{
-	5, // 0: waybill.wire.JobRecord.job:type_name -> waybill.v1.Job
-	4, // 1: waybill.wire.JobRoster.claims:type_name -> waybill.wire.JobRoster.Claim
+	6, // 0: waybill.wire.JobRecord.job:type_name -> waybill.v1.Job
+	5, // 1: waybill.wire.JobRoster.claims:type_name -> waybill.wire.JobRoster.Claim
 	0, // 2: waybill.wire.ImportEntry.outcome:type_name -> waybill.wire.ImportEntry.Outcome
-	6, // 3: waybill.wire.JobRoster.Claim.progress:type_name -> waybill.v1.Progress
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 3: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
+	8, // 4: waybill.wire.JobRoster.Claim.progress:type_name -> waybill.v1.Progress
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_job_proto_init() }
@@ -486,7 +566,7 @@ func file_api_wire_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_job_proto_rawDesc), len(file_api_wire_job_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,6 +20,8 @@ func commandGroups() []func(*app) []*cobra.Command {
 	return []func(*app) []*cobra.Command{
 		writeCommands,
 		readCommands,
+		importCommands,
+		jobCommands,
 		versionCommands,
 	}
 }

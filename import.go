@@ -1,0 +1,179 @@
+package waybill
+
+import (
+	"context"
+	"iter"
+	"os"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/importer/source"
+)
+
+// OnExisting says what an import does about a key that has a live row.
+type OnExisting int
+
+// The rules for keys that exist.
+const (
+	FailExisting    = OnExisting(api.ImportSpec_EXISTING_FAIL)
+	SkipExisting    = OnExisting(api.ImportSpec_EXISTING_SKIP)
+	ReplaceExisting = OnExisting(api.ImportSpec_EXISTING_REPLACE)
+)
+
+// OnDuplicate says what an import does about a key that its input holds more than once.
+type OnDuplicate int
+
+// The rules for duplicates. First and last follow the order of the input, file by file.
+const (
+	FailDuplicate = OnDuplicate(api.ImportSpec_DUPLICATE_FAIL)
+	KeepFirst     = OnDuplicate(api.ImportSpec_DUPLICATE_FIRST)
+	KeepLast      = OnDuplicate(api.ImportSpec_DUPLICATE_LAST)
+)
+
+// ImportOptions adjusts an import. The zero value commits, and fails on existing or duplicate keys.
+type ImportOptions struct {
+	OnExisting  OnExisting
+	OnDuplicate OnDuplicate
+	// Hold leaves the import undecided once its rows are ingested, for a day at most. Decide it with
+	// [DB.CommitImport] or [DB.AbortImport].
+	Hold bool
+	// DryRun checks the input and counts its rows, and changes nothing.
+	DryRun bool
+	// Detach returns, with only the job's ID, as soon as the loss of any one node cannot lose the input.
+	Detach bool
+	// Watch is shown the running job about twice a second.
+	Watch func(Job)
+
+	// Repeatable says that the iterator given to [DB.ImportRows] yields all its rows each time. The
+	// import then starts over if its node is lost, where it would fail with [ErrUnavailable].
+	Repeatable bool
+
+	// KeyTemplate makes each key of [DB.ImportFiles] from a record's fields, as in "shipment/{id}",
+	// and the value is then the record as a JSON object. Without it, files have the fields key and value.
+	KeyTemplate string
+	// Format is "csv" or "jsonl", Delimiter is the character between CSV fields, and Encoding is a
+	// name such as "windows-1252". Files in UTF-8 seldom need any of them.
+	Format, Delimiter, Encoding string
+}
+
+// ImportResult says what an import did.
+type ImportResult struct {
+	Job JobID
+	// Rows were written. Skipped had keys that exist, and Duplicates lost to another row of the input.
+	Rows, Skipped, Duplicates uint64
+	// Timestamp is when all the rows appeared. It is zero until the import has committed.
+	Timestamp Timestamp
+}
+
+func (o ImportOptions) spec(inputs ...*api.ImportSpec_Input) *api.ImportSpec {
+	return &api.ImportSpec{
+		Inputs: inputs, Hold: o.Hold, DryRun: o.DryRun,
+		OnExisting: api.ImportSpec_OnExisting(o.OnExisting), OnDuplicate: api.ImportSpec_OnDuplicate(o.OnDuplicate),
+		Format: &api.ImportFormat{Syntax: o.Format, KeyTemplate: o.KeyTemplate, Delimiter: o.Delimiter, Encoding: o.Encoding},
+	}
+}
+
+// ImportRows imports rows, in any order and of any total size, as one transaction. It uses their keys
+// and values, which it copies. From when all are sorted until the import is decided, writes between
+// its lowest and highest key fail with [ErrSpanBusy].
+func (db *DB) ImportRows(ctx context.Context, rows iter.Seq2[Row, error], opts ImportOptions) (ImportResult, error) {
+	const name = "rows"
+	spec := opts.spec(&api.ImportSpec_Input{Name: name, Streamed: true})
+	return db.runImport(ctx, spec, opts, func(_ context.Context, emit emitRows) error {
+		batcher := source.NewBatcher(source.Input{Name: name, Emit: emit})
+		var number uint64
+		for row, err := range rows {
+			if number++; err == nil {
+				err = batcher.Add(row.Key, row.Value, number)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return batcher.Flush()
+	})
+}
+
+// ImportFiles is [DB.ImportRows] for CSV and JSON Lines files, plain or gzip. This program reads
+// local files, and the cluster reads those named by an s3:// URL, with its own credentials.
+func (db *DB) ImportFiles(ctx context.Context, files []string, opts ImportOptions) (ImportResult, error) {
+	spec := opts.spec()
+	format, err := source.NewFormat(spec.Format)
+	if err != nil {
+		return ImportResult{}, err
+	}
+	var read produceRows
+	opts.Repeatable = true
+	for _, name := range files {
+		local := !strings.Contains(name, "://")
+		spec.Inputs = append(spec.Inputs, &api.ImportSpec_Input{Name: strings.ToValidUTF8(name, "\uFFFD"), Streamed: local})
+		if !local {
+			continue
+		}
+		info, err := os.Stat(name)
+		if err != nil {
+			return ImportResult{}, api.Errorf(api.Code_INVALID, "%v", err)
+		}
+		// A pipe cannot be read twice.
+		opts.Repeatable = opts.Repeatable && info.Mode().IsRegular() && !strings.HasPrefix(name, "/dev/")
+		read = func(ctx context.Context, emit emitRows) error { return readFiles(ctx, files, spec, format, emit) }
+	}
+	return db.runImport(ctx, spec, opts, read)
+}
+
+func readFiles(ctx context.Context, files []string, spec *api.ImportSpec, format *source.Format, emit emitRows) error {
+	const filesAtOnce = 4
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(filesAtOnce)
+	for i, in := range spec.Inputs {
+		if !in.Streamed {
+			continue
+		}
+		group.Go(func() error {
+			file, err := os.Open(files[i])
+			if err != nil {
+				return api.Errorf(api.Code_INVALID, "%v", err)
+			}
+			defer file.Close()
+			defer context.AfterFunc(ctx, func() { file.Close() })()
+			return format.Read(source.Input{Index: uint32(i), Name: in.Name, Emit: emit}, file)
+		})
+	}
+	return group.Wait()
+}
+
+// CommitImport commits a held import, and returns when its rows appeared. It does the same for one
+// that has committed, and fails with [ErrRefused] for one that was aborted or has failed.
+func (db *DB) CommitImport(ctx context.Context, id JobID) (Timestamp, error) {
+	j, err := db.decideJob(ctx, id, func(ctx context.Context, conn grpc.ClientConnInterface) (*api.Job, error) {
+		return api.NewImportsClient(conn).CommitImport(ctx, &api.CommitImportRequest{Job: uint64(id)})
+	})
+	if err != nil {
+		return 0, err
+	}
+	var result api.ImportResult
+	if err := resultOf(j, &result); err != nil {
+		return 0, api.Errorf(api.Code_REFUSED, "import %d can no longer commit, and none of its rows remain: %v", id, err)
+	}
+	if result.Timestamp == 0 {
+		return 0, api.Errorf(api.Code_REFUSED, "import %d was a dry run, and has nothing to commit", id)
+	}
+	return Timestamp(result.Timestamp), nil
+}
+
+// AbortImport aborts a running or held import, and returns once its rows are cleared. It succeeds for
+// one that was aborted before, and fails with [ErrRefused] for one that has committed.
+func (db *DB) AbortImport(ctx context.Context, id JobID) error {
+	j, err := db.getJob(ctx, id, false)
+	if err != nil {
+		return err
+	}
+	if err := j.CheckKind(api.KindImport); err != nil {
+		return err
+	}
+	_, err = db.CancelJob(ctx, id)
+	return err
+}

@@ -1,0 +1,133 @@
+package waybill
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+type (
+	emitRows = func(*api.ImportRows) error
+	// produceRows emits the rows of all streamed inputs, maybe from several goroutines.
+	produceRows = func(context.Context, emitRows) error
+)
+
+// runImport runs an import to its end, as a new job each time that a lost node takes the input with
+// it. produce is nil if no input is streamed.
+func (db *DB) runImport(ctx context.Context, spec *api.ImportSpec, opts ImportOptions, produce produceRows) (ImportResult, error) {
+	const maxJobs = 3
+	for jobs := 1; ; jobs++ {
+		var j *api.Job
+		var err error
+		if produce == nil {
+			j, err = db.importBlobs(ctx, spec, opts)
+		} else {
+			j, err = db.importStream(ctx, spec, opts, produce)
+		}
+		if err != nil {
+			return ImportResult{}, err
+		}
+		if j.Error.GetCode() == api.Code_UNAVAILABLE && produce != nil && opts.Repeatable && jobs < maxJobs {
+			continue
+		}
+		var r api.ImportResult
+		err = resultOf(j, &r)
+		return ImportResult{JobID(j.Id), r.Rows, r.Skipped, r.Duplicates, Timestamp(r.Timestamp)}, err
+	}
+}
+
+func startImport(ctx context.Context, conn grpc.ClientConnInterface, id uint64, spec *api.ImportSpec) (api.Imports_RunImportClient, *api.Job, error) {
+	stream, err := api.NewImportsClient(conn).RunImport(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	// If the request cannot be sent, Recv says why.
+	_ = stream.Send(&api.RunImportRequest{Start: &api.RunImportRequest_Start{Job: id, Spec: spec}})
+	j, err := stream.Recv()
+	return stream, j, err
+}
+
+func (db *DB) importBlobs(ctx context.Context, spec *api.ImportSpec, opts ImportOptions) (j *api.Job, err error) {
+	id := api.NewJobID()
+	if err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+		_, j, err = startImport(ctx, conn, id, spec)
+		return err
+	}); err != nil {
+		return nil, unknownIfUnanswered(JobID(id), err)
+	}
+	if opts.Detach && j.Error == nil {
+		return j, nil
+	}
+	return db.awaitJob(ctx, JobID(id), opts.Watch, stopped)
+}
+
+// importStream sends the rows while it follows the job, which alone knows how the import ended.
+func (db *DB) importStream(ctx context.Context, spec *api.ImportSpec, opts ImportOptions, produce produceRows) (*api.Job, error) {
+	sending, stopSending := context.WithCancel(ctx)
+	defer stopSending()
+	up := new(upload)
+	var id uint64
+	if err := db.callAnyNode(ctx, func(try context.Context, conn grpc.ClientConnInterface) (err error) {
+		// The stream outlives this try only if it has started in time. A job left behind gets no rows.
+		streamCtx, abandon := context.WithCancel(sending)
+		keep := context.AfterFunc(try, abandon)
+		id = api.NewJobID()
+		if up.stream, _, err = startImport(streamCtx, conn, id, spec); err == nil && !keep() {
+			return try.Err()
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	group.Go(func() error { return up.run(sending, produce) })
+	j, err := db.awaitJob(ctx, JobID(id), opts.Watch, func(j *api.Job) bool {
+		return stopped(j) || opts.Detach && j.Error == nil && j.Progress.GetPhase() == api.PhaseCommitting
+	})
+	stopSending()
+	if inputErr := group.Wait(); inputErr != nil {
+		return nil, inputErr
+	}
+	if err != nil && !up.complete {
+		return nil, api.Errorf(api.Code_UNAVAILABLE, "import %d was given up before its input was sent, and nothing was imported: %v", id, context.Cause(sending))
+	}
+	return j, err
+}
+
+// upload is the sending side of one import's stream.
+type upload struct {
+	stream api.Imports_RunImportClient
+	// complete is set once the job may have all its input.
+	complete bool
+}
+
+var errStreamBroke = errors.New("the import's stream has ended")
+
+// run sends the rows and the end. It returns an error only if the input is at fault.
+func (u *upload) run(ctx context.Context, produce produceRows) error {
+	end := new(api.RunImportRequest_End)
+	turn := make(chan struct{}, 1) // A stream takes one sender at a time.
+	err := produce(ctx, func(batch *api.ImportRows) error {
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		end.Rows += uint64(len(batch.Lines))
+		if u.stream.Send(&api.RunImportRequest{Rows: batch}) != nil {
+			return errStreamBroke
+		}
+		return nil
+	})
+	if errors.Is(err, errStreamBroke) || ctx.Err() != nil {
+		return nil //nolint:nilerr // The job, or the wait for it, reports why the stream ended.
+	}
+	if err != nil {
+		end.Failure = api.Errorf(api.AsError(err).Code, "%s", strings.ToValidUTF8(err.Error(), "\uFFFD"))
+	}
+	u.complete = err == nil
+	_ = u.stream.Send(&api.RunImportRequest{End: end}) // The job fails if this is lost.
+	return err
+}

@@ -1,0 +1,99 @@
+package extsort
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+)
+
+// A record, in a buffer or a run, is the key's size, the value's size and the order, and then the
+// key and the value.
+const recordHead = 4 + 4 + 8
+
+func appendRecord(to []byte, row *Row) []byte {
+	to = binary.LittleEndian.AppendUint32(to, uint32(len(row.Key)))
+	to = binary.LittleEndian.AppendUint32(to, uint32(len(row.Value)))
+	to = binary.LittleEndian.AppendUint64(to, row.Order)
+	return append(append(to, row.Key...), row.Value...)
+}
+
+// recordSize returns the size of the record that has this head.
+func recordSize(head []byte) int {
+	return recordHead + int(binary.LittleEndian.Uint32(head)) + int(binary.LittleEndian.Uint32(head[4:]))
+}
+
+func rowOf(record []byte) Row {
+	keyEnd := recordHead + int(binary.LittleEndian.Uint32(record))
+	return Row{record[recordHead:keyEnd], record[keyEnd:recordSize(record)], binary.LittleEndian.Uint64(record[8:])}
+}
+
+// buffer holds records in the order they came, and slots that are sorted in their place.
+type buffer struct {
+	data  []byte
+	slots []slot
+}
+
+type slot struct {
+	// short is the first eight bytes of the key after those that all keys share. Most comparisons
+	// need nothing else, and so do not miss the cache.
+	short  uint64
+	offset int
+}
+
+const slotBytes = 16
+
+func (b *buffer) add(row Row) {
+	b.slots = append(b.slots, slot{offset: len(b.data)})
+	b.data = appendRecord(b.data, &row)
+}
+
+func (b *buffer) size() int      { return len(b.data) + slotBytes*len(b.slots) }
+func (b *buffer) reset()         { b.data, b.slots = b.data[:0], b.slots[:0] }
+func (b *buffer) row(s slot) Row { return rowOf(b.data[s.offset:]) }
+
+func (b *buffer) sort() {
+	shared := b.sharedPrefix()
+	for i, s := range b.slots {
+		var short [8]byte
+		copy(short[:], b.row(s).Key[shared:])
+		b.slots[i].short = binary.BigEndian.Uint64(short[:])
+	}
+	slices.SortFunc(b.slots, func(x, y slot) int {
+		if x.short != y.short {
+			return cmp.Compare(x.short, y.short)
+		}
+		xRow, yRow := b.row(x), b.row(y)
+		return compareRows(&xRow, &yRow)
+	})
+}
+
+func (b *buffer) sharedPrefix() int {
+	if len(b.slots) == 0 {
+		return 0
+	}
+	shared := b.row(b.slots[0]).Key
+	for _, s := range b.slots {
+		key, n := b.row(s).Key, 0
+		for n < len(shared) && n < len(key) && shared[n] == key[n] {
+			n++
+		}
+		shared = shared[:n]
+	}
+	return len(shared)
+}
+
+func (b *buffer) cursor() cursor { return &bufferCursor{buffer: b, rest: b.slots} }
+
+type bufferCursor struct {
+	buffer *buffer
+	rest   []slot
+	row    Row
+}
+
+func (c *bufferCursor) next() (*Row, error) {
+	if len(c.rest) == 0 {
+		return nil, nil
+	}
+	c.row, c.rest = c.buffer.row(c.rest[0]), c.rest[1:]
+	return &c.row, nil
+}

@@ -1,0 +1,82 @@
+package extsort
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+// frameBytes is the unit of compression, and about half of what an open run holds in memory.
+const frameBytes = 64 << 10
+
+// run is a file of sorted records. Its frames have checksums, and its length is checked by rows.
+type run struct {
+	fs   vfs.FS
+	path string
+	rows uint64
+}
+
+func (r run) write(rows cursor) error {
+	if err := r.fs.MkdirAll(r.fs.PathDir(r.path), 0o700); err != nil {
+		return err
+	}
+	file, err := r.fs.Create(r.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	frames := s2.NewWriter(file, s2.WriterConcurrency(1), s2.WriterBlockSize(frameBytes))
+	var record []byte
+	err = drain(rows, func(row *Row) error {
+		record = appendRecord(record[:0], row)
+		_, err := frames.Write(record)
+		return err
+	})
+	if err = cmp.Or(err, frames.Close(), file.Close()); err != nil {
+		return fmt.Errorf("writing a sort's scratch file: %w", err)
+	}
+	return nil
+}
+
+type runCursor struct {
+	file   vfs.File
+	frames *s2.Reader
+	path   string
+	left   uint64
+	record []byte
+	row    Row
+}
+
+func (r run) open() (*runCursor, error) {
+	file, err := r.fs.Open(r.path)
+	if err != nil {
+		return nil, err
+	}
+	return &runCursor{
+		file: file, frames: s2.NewReader(file, s2.ReaderMaxBlockSize(frameBytes)),
+		path: r.path, left: r.rows, record: make([]byte, recordHead),
+	}, nil
+}
+
+func (c *runCursor) next() (*Row, error) {
+	if c.left == 0 {
+		return nil, nil
+	}
+	_, err := io.ReadFull(c.frames, c.record[:recordHead])
+	if err == nil {
+		size := recordSize(c.record)
+		c.record = slices.Grow(c.record[:recordHead], size-recordHead)[:size]
+		_, err = io.ReadFull(c.frames, c.record[recordHead:])
+	}
+	if err != nil {
+		return nil, api.Errorf(api.Code_DAMAGED, "the sort's scratch file %s cannot be read, with %d rows to go: %v", c.path, c.left, err)
+	}
+	c.left--
+	c.row = rowOf(c.record)
+	return &c.row, nil
+}

@@ -1,0 +1,170 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/importer/extsort"
+	"github.com/tallowmere/waybill/internal/ingest"
+	"github.com/tallowmere/waybill/internal/job"
+	"github.com/tallowmere/waybill/internal/systable"
+)
+
+const checkpointVersion = 1
+
+// runner is the job.Runner of imports.
+type runner struct{ *Service }
+
+// task is one node's work on one import.
+type task struct {
+	*Service
+	job  *job.Handle
+	spec *api.ImportSpec
+	// saved is the job's checkpoint, or nil.
+	saved *wire.ImportCheckpoint
+}
+
+func (r runner) Undo(ctx context.Context, h *job.Handle) error {
+	// The checkpoint is saved before a span is reserved, and the save is fenced.
+	if h.Checkpoint() == nil {
+		return nil
+	}
+	return r.cfg.Protocol.Undo(ctx, h)
+}
+
+func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
+	t, err := r.resume(h)
+	if err != nil {
+		return nil, err
+	}
+	result := t.saved.GetIngested()
+	if result == nil {
+		if result, err = t.load(ctx); err != nil {
+			return nil, err
+		}
+	}
+	var hold error
+	switch {
+	case t.spec.DryRun:
+	case t.spec.Hold && !h.Released():
+		hold = job.Hold(r.cfg.HoldLimit)
+	default:
+		if result.Timestamp, err = t.commit(ctx); err != nil {
+			return nil, err
+		}
+	}
+	packed, err := result.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	return packed, hold
+}
+
+func (r runner) resume(h *job.Handle) (*task, error) {
+	t := &task{Service: r.Service, job: h, spec: new(api.ImportSpec)}
+	err := t.spec.UnmarshalVT(h.Spec())
+	if err == nil && h.Checkpoint() != nil {
+		t.saved, err = systable.Unmarshal[wire.ImportCheckpoint](h.Checkpoint(), checkpointVersion)
+	}
+	return t, err
+}
+
+func (t *task) save(ctx context.Context, checkpoint *wire.ImportCheckpoint) error {
+	checkpoint.Version = checkpointVersion
+	packed, err := checkpoint.MarshalVT()
+	if err != nil {
+		return err
+	}
+	t.saved = checkpoint
+	return t.job.Save(ctx, packed)
+}
+
+func (t *task) commit(ctx context.Context) (uint64, error) {
+	t.job.Report(api.PhaseCommitting, 0, 0, "")
+	if t.saved.Empty {
+		return t.cfg.DB.Router().Now(ctx)
+	}
+	return t.cfg.Protocol.Commit(ctx, t.job.ID())
+}
+
+// load reads and sorts the input, and ingests it unless this is a dry run.
+func (t *task) load(ctx context.Context) (*api.ImportResult, error) {
+	// An earlier turn at the same job may still be at work on this node, so the ID is not enough.
+	dir := t.cfg.FS.PathJoin(t.cfg.Dir, fmt.Sprintf("%d-%x", t.job.ID(), rand.Uint32()))
+	if err := t.sorts.Acquire(ctx, 1); err != nil {
+		return nil, t.refuseUpload(err)
+	}
+	defer t.sorts.Release(1)
+	in := &input{spec: t.spec, sorter: extsort.New(ctx, t.cfg.FS, dir, t.cfg.Sort)}
+	defer in.sorter.Close()
+	checksums, err := t.gather(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	if err := in.sorter.Finish(); err != nil {
+		return nil, err
+	}
+	if t.spec.DryRun {
+		return t.preview(ctx, in)
+	}
+	if t.saved != nil && !slices.Equal(t.saved.Checksums, checksums) {
+		return nil, api.Errorf(api.Code_REFUSED, "an input changed while the import ran; run it again")
+	}
+	result := new(api.ImportResult)
+	if in.rows > 0 {
+		if err := t.save(ctx, &wire.ImportCheckpoint{Checksums: checksums}); err != nil {
+			return nil, err
+		}
+		if result, err = t.ingest(ctx, in); err != nil {
+			return nil, err
+		}
+	}
+	return result, t.save(ctx, &wire.ImportCheckpoint{Ingested: result, Empty: in.rows == 0})
+}
+
+func onExisting(rule api.ImportSpec_OnExisting) (_ wire.ImportStep_OnExisting, known bool) {
+	step, known := map[api.ImportSpec_OnExisting]wire.ImportStep_OnExisting{
+		api.ImportSpec_EXISTING_FAIL:    wire.ImportStep_FAIL,
+		api.ImportSpec_EXISTING_SKIP:    wire.ImportStep_SKIP,
+		api.ImportSpec_EXISTING_REPLACE: wire.ImportStep_REPLACE,
+	}[rule]
+	return step, known
+}
+
+func (t *task) ingest(ctx context.Context, in *input) (*api.ImportResult, error) {
+	protocol := t.cfg.Protocol
+	t.job.Report(api.PhaseIngesting, 0, in.rows, "rows")
+	if err := protocol.Presplit(ctx, in.samples.sorted()); err != nil {
+		return nil, err
+	}
+	if err := protocol.Begin(ctx, t.job.ID(), in.span(), false); err != nil {
+		return nil, err
+	}
+	var done atomic.Uint64
+	rule, _ := onExisting(t.spec.OnExisting)
+	w := protocol.NewWriter(ctx, t.job.ID(), rule, func(rows uint64) {
+		t.job.Report(api.PhaseIngesting, done.Add(rows), in.rows, "rows")
+	})
+	duplicates, err := in.distinct(func(row *extsort.Row) error { return w.Add(row.Key, row.Value) })
+	counts, closeErr := w.Close()
+	if err == nil {
+		err = closeErr
+	}
+	if exists, ok := errors.AsType[*ingest.ExistsError](err); ok {
+		return nil, in.locateExisting(exists.Key)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if counts.Written+counts.Skipped+duplicates != in.rows {
+		return nil, api.Errorf(api.Code_INTERNAL, "%d rows were read, but %d were written, %d skipped and %d duplicates",
+			in.rows, counts.Written, counts.Skipped, duplicates)
+	}
+	return &api.ImportResult{Rows: counts.Written, Skipped: counts.Skipped, Duplicates: duplicates}, nil
+}

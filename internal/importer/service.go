@@ -1,0 +1,181 @@
+// Package importer is the import job and its service.
+//
+// A job first takes in all of its input, from the caller's stream or from blobs, and sorts it. Only
+// then does it reserve a span, so input that does not parse changes nothing. It ingests the sorted
+// rows and commits through package ingest.
+//
+// The sorted input lives on one node. If that node is lost before all rows are ingested, a job that
+// reads only blobs starts over on another, and one with streamed input fails.
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/blob"
+	"github.com/tallowmere/waybill/internal/importer/extsort"
+	"github.com/tallowmere/waybill/internal/importer/source"
+	"github.com/tallowmere/waybill/internal/ingest"
+	"github.com/tallowmere/waybill/internal/job"
+	"github.com/tallowmere/waybill/internal/kv"
+)
+
+// sortsAtOnce bounds the memory that a node gives to imports. Further ones wait.
+const sortsAtOnce = 4
+
+// Config is what a Service needs.
+type Config struct {
+	DB       *kv.DB
+	Jobs     *job.Manager
+	Protocol *ingest.Protocol
+	// Dir, in FS, is for sorts' scratch files alone. New empties it.
+	FS    vfs.FS
+	Dir   string
+	Blobs blob.Opener
+	Sort  extsort.Limits
+	// IdleLimit is how long a stream may be silent, and HoldLimit how long an import may be held.
+	// Zero means a minute and a day.
+	IdleLimit, HoldLimit time.Duration
+}
+
+// Service is a node's api.ImportsServer.
+type Service struct {
+	api.UnimplementedImportsServer
+	cfg   Config
+	sorts *semaphore.Weighted
+	// uploads maps a job's ID to its *upload, until the job takes it.
+	uploads sync.Map
+}
+
+// upload hands a caller's stream to its job.
+type upload struct {
+	stream api.Imports_RunImportServer
+	// done gets the outcome of reading the stream.
+	done chan error
+}
+
+// New returns the service, and registers the runner of its jobs.
+func New(cfg Config) *Service {
+	cfg.IdleLimit, cfg.HoldLimit = cmp.Or(cfg.IdleLimit, time.Minute), cmp.Or(cfg.HoldLimit, 24*time.Hour)
+	_ = cfg.FS.RemoveAll(cfg.Dir) // What a crash left there only takes up space.
+	s := &Service{cfg: cfg, sorts: semaphore.NewWeighted(sortsAtOnce)}
+	cfg.Jobs.Register(api.KindImport, runner{s})
+	return s
+}
+
+// RunImport implements api.ImportsServer.
+func (s *Service) RunImport(stream api.Imports_RunImportServer) error {
+	ctx := stream.Context()
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	id, spec := first.Start.GetJob(), first.Start.GetSpec()
+	if err := checkSpec(spec); err != nil {
+		return err
+	}
+	if !streamed(spec) {
+		return s.submit(stream, id, spec)
+	}
+	up := &upload{stream, make(chan error, 1)}
+	if err := s.offer(ctx, id, up); err != nil {
+		return err
+	}
+	defer s.uploads.CompareAndDelete(id, up)
+	if err := s.submit(stream, id, spec); err != nil {
+		return err
+	}
+	select {
+	case err := <-up.done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// offer leaves a stream for its job to take, provided that the job is new.
+func (s *Service) offer(ctx context.Context, id uint64, up *upload) error {
+	_, err := s.cfg.Jobs.Get(ctx, id)
+	if api.HasCode(err, api.Code_NOT_FOUND) {
+		if _, taken := s.uploads.LoadOrStore(id, up); !taken {
+			return nil
+		}
+	} else if err != nil {
+		return err
+	}
+	return api.Errorf(api.Code_ID_REUSED, "job %d exists, and a job's rows can be streamed only once; pick a new ID", id)
+}
+
+func (s *Service) submit(stream api.Imports_RunImportServer, id uint64, spec *api.ImportSpec) error {
+	packed, err := spec.MarshalVT()
+	if err != nil {
+		return err
+	}
+	started, err := s.cfg.Jobs.Submit(stream.Context(), job.Request{ID: id, Kind: api.KindImport, Description: describe(spec), Spec: packed})
+	if err != nil {
+		return err
+	}
+	return stream.Send(started)
+}
+
+// CommitImport implements api.ImportsServer.
+func (s *Service) CommitImport(ctx context.Context, req *api.CommitImportRequest) (*api.Job, error) {
+	found, err := s.cfg.Jobs.Get(ctx, req.Job)
+	if err != nil {
+		return nil, err
+	}
+	if err := found.CheckKind(api.KindImport); err != nil {
+		return nil, err
+	}
+	return s.cfg.Jobs.Release(ctx, req.Job)
+}
+
+func streamed(spec *api.ImportSpec) bool {
+	return slices.ContainsFunc(spec.Inputs, (*api.ImportSpec_Input).GetStreamed)
+}
+
+func checkSpec(spec *api.ImportSpec) error {
+	if n := len(spec.GetInputs()); n == 0 || n > maxInputs {
+		return api.Errorf(api.Code_INVALID, "an import starts with its spec, which names 1 to %d inputs, not %d", maxInputs, n)
+	}
+	_, knownExisting := onExisting(spec.OnExisting)
+	if _, known := api.ImportSpec_OnDuplicate_name[int32(spec.OnDuplicate)]; !known || !knownExisting {
+		return api.Errorf(api.Code_INVALID, "the rule for existing or duplicate keys is unknown")
+	}
+	for _, in := range spec.Inputs {
+		if in.Streamed {
+			continue
+		}
+		// This also keeps a URL with credentials out of the job's record.
+		if _, err := blob.ParseURL(in.Name); err != nil {
+			return err
+		}
+	}
+	_, err := source.NewFormat(spec.Format)
+	return err
+}
+
+func describe(spec *api.ImportSpec) string {
+	const shown = 3
+	var names []string
+	for _, in := range spec.Inputs[:min(len(spec.Inputs), shown)] {
+		names = append(names, in.Name)
+	}
+	text := strings.Join(names, ", ")
+	if more := len(spec.Inputs) - shown; more > 0 {
+		text += fmt.Sprintf(" and %d more", more)
+	}
+	if spec.DryRun {
+		text += " (dry run)"
+	}
+	return text
+}

@@ -1,0 +1,127 @@
+package source
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// maxLinesBeforeHeader bounds the title and blank lines above a header.
+const maxLinesBeforeHeader = 50
+
+// header is a CSV file's row of column names.
+type header struct {
+	offset    int
+	line      uint64
+	delimiter rune
+	// names has no spaces around a name, and no unnamed columns at its end.
+	names []string
+	// columns has the column of each of the mapping's names, or -1.
+	columns []int
+}
+
+// newCSVReader returns a reader that is set up for a header, whose names may follow spaces.
+func newCSVReader(text io.Reader, delimiter rune) *csv.Reader {
+	r := csv.NewReader(text)
+	r.Comma, r.FieldsPerRecord, r.ReuseRecord = delimiter, -1, true
+	r.TrimLeadingSpace = !unicode.IsSpace(delimiter)
+	return r
+}
+
+// firstRecord returns the cells that text starts with, or nil if it is malformed.
+func firstRecord(text []byte, delimiter rune) []string {
+	r := newCSVReader(bytes.NewReader(text), delimiter)
+	cells, err := r.Read()
+	if err != nil {
+		return nil
+	}
+	return cells
+}
+
+// findHeader returns the first line that, with one of the delimiters, names the columns that the
+// mapping needs. So neither the delimiter nor the header is ever guessed from the data.
+func findHeader(in Input, head []byte, delimiters []rune, m mapping) (header, error) {
+	var widest header
+	at := header{line: 1}
+	for line := range bytes.Lines(head) {
+		if at.line > maxLinesBeforeHeader {
+			break
+		}
+		if len(bytes.TrimSpace(line)) > 0 {
+			for _, at.delimiter = range delimiters {
+				at.setNames(firstRecord(head[at.offset:], at.delimiter), m)
+				if m.check(at.fields()) == nil {
+					return at, at.check(in, head)
+				}
+				if len(at.names) > len(widest.names) {
+					widest = at
+				}
+			}
+		}
+		at.offset, at.line = at.offset+len(line), at.line+1
+	}
+	first, _, _ := bytes.Cut(head, []byte("\n"))
+	if cause := explainForeign(first); cause != nil {
+		return at, in.errorAt(1, cause)
+	}
+	widest.setNames(widest.names, m)
+	const shown = 12
+	return at, in.errorAt(cmp.Or(widest.line, 1),
+		fmt.Errorf("taken as the header, it has the columns %.40q, so %w", widest.names[:min(len(widest.names), shown)], m.check(widest.fields())))
+}
+
+func (h *header) setNames(cells []string, m mapping) {
+	h.names, h.columns = nil, nil
+	for _, cell := range cells {
+		h.names = append(h.names, strings.TrimSpace(cell))
+	}
+	for len(h.names) > 0 && h.names[len(h.names)-1] == "" {
+		h.names = h.names[:len(h.names)-1]
+	}
+	for _, wanted := range m.names {
+		h.columns = append(h.columns, slices.IndexFunc(h.names, func(name string) bool { return sameName(name, wanted) }))
+	}
+}
+
+func (h *header) fields() []field {
+	fields := make([]field, len(h.columns))
+	for i, column := range h.columns {
+		fields[i].present = column >= 0
+	}
+	return fields
+}
+
+// check refuses a header that repeats a name, or that has what may be data above it.
+func (h *header) check(in Input, head []byte) error {
+	for i, name := range h.names {
+		if cause := explainForeign([]byte(name)); cause != nil {
+			return in.errorAt(h.line, cause)
+		}
+		if name != "" && slices.ContainsFunc(h.names[:i], func(other string) bool { return sameName(other, name) }) {
+			return in.errorAt(h.line, fmt.Errorf("two columns are named %q; rename one", name))
+		}
+	}
+	var number uint64
+	for line := range bytes.Lines(head[:h.offset]) {
+		number++
+		if filled(firstRecord(line, h.delimiter)) >= filled(h.names) {
+			return in.errorAt(number, fmt.Errorf("this looks like data, but the header is on line %d; remove the line, or move it below the header", h.line))
+		}
+	}
+	return nil
+}
+
+// filled counts the cells that hold more than spaces.
+func filled(cells []string) (count int) {
+	for _, cell := range cells {
+		if strings.TrimSpace(cell) != "" {
+			count++
+		}
+	}
+	return count
+}

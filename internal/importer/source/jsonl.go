@@ -1,0 +1,166 @@
+package source
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"strings"
+	"time"
+	"unicode/utf8"
+)
+
+// readJSONLines parses chunks of lines in parallel, and reports the error on the earliest line.
+func readJSONLines(in Input, text io.Reader, m mapping) error {
+	const maxParsers = 8
+	var pending []chan error
+	// drain waits until at most keep chunks are being parsed, or all are done after an error.
+	drain := func(keep int) (first error) {
+		for ; len(pending) > keep || (first != nil && len(pending) > 0); pending = pending[1:] {
+			first = cmp.Or(first, <-pending[0])
+		}
+		return first
+	}
+	lines := bufio.NewScanner(text)
+	lines.Buffer(make([]byte, headBytes), maxRecordBytes)
+	next := uint64(1)
+	for {
+		chunk, count := nextChunk(lines)
+		if count == 0 {
+			break
+		}
+		first, done := next, make(chan error, 1)
+		go func() { done <- parseChunk(newRowMaker(in, m), chunk, first) }()
+		pending, next = append(pending, done), next+count
+		if err := drain(min(runtime.GOMAXPROCS(0), maxParsers)); err != nil {
+			return cmp.Or(scanError(in, lines, next), err)
+		}
+	}
+	// A failed read explains a last line that does not parse.
+	err := drain(0)
+	return cmp.Or(scanError(in, lines, next), err)
+}
+
+func scanError(in Input, lines *bufio.Scanner, line uint64) error {
+	switch err := lines.Err(); {
+	case err == nil:
+		return nil
+	case errors.Is(err, bufio.ErrTooLong):
+		return in.errorAt(line, errTooLong)
+	default:
+		return in.readError(err)
+	}
+}
+
+func nextChunk(lines *bufio.Scanner) (chunk []byte, count uint64) {
+	start := time.Now()
+	for len(chunk) < batchBytes && time.Since(start) < batchAge && lines.Err() == nil && lines.Scan() {
+		chunk, count = append(append(chunk, lines.Bytes()...), '\n'), count+1
+	}
+	return chunk, count
+}
+
+func parseChunk(r *rowMaker, chunk []byte, number uint64) error {
+	object := map[string]json.RawMessage{}
+	for line := range bytes.Lines(chunk) {
+		if line = bytes.TrimSpace(line); len(line) > 0 {
+			clear(object)
+			if err := parseObject(line, object); err != nil {
+				return r.in.errorAt(number, err)
+			}
+			if err := r.pickFields(object); err != nil {
+				return r.in.errorAt(number, err)
+			}
+			if err := r.addRecord(number, line); err != nil {
+				return err
+			}
+		}
+		number++
+	}
+	return r.Flush()
+}
+
+func parseObject(line []byte, into map[string]json.RawMessage) error {
+	if !utf8.Valid(line) {
+		return explainForeign(line)
+	}
+	if line[0] == '[' {
+		return errors.New("this is a JSON array, and JSON Lines has one object on each line; convert it with jq -c '.[]'")
+	}
+	if err := json.Unmarshal(line, &into); err != nil || line[0] != '{' {
+		return cmp.Or(explainForeign(line), fmt.Errorf("%.40q is not one whole JSON object, which each line must be%s", line, syntaxDetail(err)))
+	}
+	return nil
+}
+
+func syntaxDetail(err error) string {
+	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Sprintf(": %v, at byte %d", syntax, syntax.Offset)
+	}
+	return ""
+}
+
+func (r *rowMaker) pickFields(object map[string]json.RawMessage) error {
+	for i, name := range r.names {
+		raw, err := member(object, name)
+		if err != nil {
+			return err
+		}
+		r.fields[i] = field{}
+		if raw == nil || string(raw) == "null" {
+			continue
+		}
+		if isValue := !r.templated() && name == "value"; !isValue && (raw[0] == '{' || raw[0] == '[') {
+			return fmt.Errorf("the field %q must be a string or a number", name)
+		}
+		text, err := textOf(raw)
+		if err != nil {
+			return fmt.Errorf("the field %q %w", name, err)
+		}
+		r.fields[i] = field{text, true}
+	}
+	return nil
+}
+
+// member returns the member of that exact name or, failing that, the only one like it.
+func member(object map[string]json.RawMessage, name string) (json.RawMessage, error) {
+	found, exact := object[name]
+	if exact {
+		return found, nil
+	}
+	for written, raw := range object {
+		if sameName(written, name) {
+			if found != nil {
+				return nil, fmt.Errorf("two fields could be meant by %q", name)
+			}
+			found = raw
+		}
+	}
+	return found, nil
+}
+
+// textOf returns a string's content, and any other value as it is written.
+func textOf(raw json.RawMessage) (string, error) {
+	if raw[0] != '"' {
+		return string(raw), nil
+	}
+	if bytes.IndexByte(raw, '\\') < 0 {
+		return string(raw[1 : len(raw)-1]), nil
+	}
+	var text string
+	if err := json.Unmarshal(raw, &text); err != nil {
+		return "", fmt.Errorf("is malformed: %w", err)
+	}
+	// The decoder puts U+FFFD in place of half a surrogate pair, which would change the data.
+	if got := strings.Count(text, "\uFFFD"); got > 0 {
+		written := strings.ToLower(string(raw))
+		if got > strings.Count(written, "\uFFFD")+strings.Count(written, `\ufffd`) {
+			return "", errors.New("has half of a UTF-16 surrogate pair; give binary data as key_base64 or value_base64")
+		}
+	}
+	return text, nil
+}

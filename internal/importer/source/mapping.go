@@ -1,0 +1,141 @@
+package source
+
+import (
+	"encoding/base64"
+	"fmt"
+	"strings"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+// field is what a record holds under one of a mapping's names.
+type field struct {
+	text    string
+	present bool
+}
+
+// mapping says how a record's fields make a row.
+type mapping struct {
+	// names are the fields that it reads. Without a template they are key, key_base64, value and
+	// value_base64.
+	names []string
+	// literals is the template's text before each name and after the last, or nil without one.
+	literals []string
+}
+
+func newMapping(template string) (mapping, error) {
+	if template == "" {
+		return mapping{names: []string{"key", "key_base64", "value", "value_base64"}}, nil
+	}
+	var m mapping
+	var literal strings.Builder
+	for rest := template; rest != ""; {
+		switch {
+		case strings.HasPrefix(rest, "{{"), strings.HasPrefix(rest, "}}"):
+			literal.WriteByte(rest[0])
+			rest = rest[2:]
+		case rest[0] == '{' || rest[0] == '}':
+			name, after, closed := strings.Cut(rest[1:], "}")
+			if name = strings.TrimSpace(name); rest[0] == '}' || !closed || name == "" || strings.Contains(name, "{") {
+				return m, api.Errorf(api.Code_INVALID, "the key template %q has a stray brace; write {field} for a field, and {{ or }} for a brace", template)
+			}
+			m.names, m.literals, rest = append(m.names, name), append(m.literals, literal.String()), after
+			literal.Reset()
+		default:
+			literal.WriteByte(rest[0])
+			rest = rest[1:]
+		}
+	}
+	if len(m.names) == 0 {
+		return m, api.Errorf(api.Code_INVALID, "the key template %q names no field, so every row would have the same key; write it like shipment/{id}", template)
+	}
+	m.literals = append(m.literals, literal.String())
+	return m, nil
+}
+
+func (m mapping) templated() bool { return m.literals != nil }
+
+// sameName reports whether a name in a file stands for a wanted one.
+func sameName(written, wanted string) bool {
+	return strings.EqualFold(strings.TrimSpace(written), wanted)
+}
+
+// check fails if a needed field is absent.
+func (m mapping) check(fields []field) error {
+	if m.templated() {
+		for i, name := range m.names {
+			if !fields[i].present {
+				return fmt.Errorf("there is no field %q, which the key template needs", name)
+			}
+		}
+		return nil
+	}
+	for i := 0; i < len(fields); i += 2 {
+		if !fields[i].present && !fields[i+1].present {
+			return fmt.Errorf("there is no field %q or %q; give the fields key and value, or build keys with --key 'prefix/{field}'", m.names[i], m.names[i+1])
+		}
+	}
+	return nil
+}
+
+// rowMaker turns records into rows. One goroutine uses it.
+type rowMaker struct {
+	mapping
+	*Batcher
+	// fields is filled in for each record, in the order of mapping.names.
+	fields     []field
+	key, value []byte
+}
+
+func newRowMaker(in Input, m mapping) *rowMaker {
+	return &rowMaker{mapping: m, Batcher: NewBatcher(in), fields: make([]field, len(m.names))}
+}
+
+// addRecord adds the row that r.fields make. With a template, object is its value.
+func (r *rowMaker) addRecord(line uint64, object []byte) error {
+	if err := r.check(r.fields); err != nil {
+		return r.in.errorAt(line, err)
+	}
+	if r.templated() {
+		if err := r.fillTemplate(); err != nil {
+			return r.in.errorAt(line, err)
+		}
+		return r.Add(r.key, object, line)
+	}
+	var err error
+	if r.key, err = r.textOrBase64(r.key[:0], 0); err != nil {
+		return r.in.errorAt(line, err)
+	}
+	if r.value, err = r.textOrBase64(r.value[:0], 2); err != nil {
+		return r.in.errorAt(line, fmt.Errorf("key %q: %w", r.key, err))
+	}
+	return r.Add(r.key, r.value, line)
+}
+
+func (r *rowMaker) fillTemplate() error {
+	r.key = r.key[:0]
+	for i, f := range r.fields {
+		if f.text == "" {
+			return fmt.Errorf("the field %q is empty, and the key template needs it", r.names[i])
+		}
+		r.key = append(append(r.key, r.literals[i]...), f.text...)
+	}
+	r.key = append(r.key, r.literals[len(r.fields)]...)
+	return nil
+}
+
+// textOrBase64 appends field i, or the decoded field after it.
+func (r *rowMaker) textOrBase64(to []byte, i int) ([]byte, error) {
+	text, encoded := r.fields[i].text, r.fields[i+1].text
+	if encoded == "" {
+		return append(to, text...), nil
+	}
+	if text != "" {
+		return nil, fmt.Errorf("both %s and %s are given", r.names[i], r.names[i+1])
+	}
+	to, err := base64.StdEncoding.AppendDecode(to, []byte(encoded))
+	if err != nil {
+		return nil, fmt.Errorf("%s is not standard base64: %w", r.names[i+1], err)
+	}
+	return to, nil
+}

@@ -1,0 +1,165 @@
+// Package source reads import files, CSV or JSON Lines, into batches of rows.
+//
+// The client runs it over local files and nodes run it over blobs, so both read alike. It accepts
+// files as spreadsheets and editors save them, and where it cannot be sure of a file's meaning it
+// fails with INVALID, naming the file, the line and the cause. docs/imports.md has the rules.
+package source
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+const (
+	// headBytes is how much of a file is looked at to find its syntax and header.
+	headBytes = 64 << 10
+	// maxRecordBytes leaves room for the largest value with every byte escaped.
+	maxRecordBytes = 8 * api.MaxValueBytes
+)
+
+// Input is one source of rows and where they go.
+type Input struct {
+	// Index is its place in api.ImportSpec.Inputs.
+	Index uint32
+	Name  string
+	// Emit takes over each batch. It may be called from several goroutines, and not in line order.
+	Emit func(*api.ImportRows) error
+}
+
+// Place names a line of an input in a message.
+func Place(name string, line uint64) string { return fmt.Sprintf("%s line %d", name, line) }
+
+func (in Input) errorAt(line uint64, cause error) error {
+	return api.Errorf(api.Code_INVALID, "%s: %v", Place(in.Name, line), cause)
+}
+
+// readError is for a failure to get at the input's bytes. One with a code of its own keeps it.
+func (in Input) readError(err error) error {
+	if errors.As(err, new(*api.Error)) {
+		return fmt.Errorf("%s: %w", in.Name, err)
+	}
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return api.Errorf(api.Code_INVALID, "%s is cut off: its gzip data ends early", in.Name)
+	}
+	return api.Errorf(api.Code_INVALID, "%s cannot be read: %v", in.Name, err)
+}
+
+// Format reads files of one api.ImportFormat. It is safe for concurrent use.
+type Format struct {
+	syntax     string
+	delimiters []rune
+	encoding   encoding.Encoding
+	mapping    mapping
+}
+
+// NewFormat checks a format, which may be nil.
+func NewFormat(spec *api.ImportFormat) (*Format, error) {
+	f := &Format{syntax: spec.GetSyntax(), delimiters: []rune{',', ';', '\t', '|'}, encoding: encoding.Nop}
+	if f.syntax != "" && f.syntax != "csv" && f.syntax != "jsonl" {
+		return nil, api.Errorf(api.Code_INVALID, "the format %q is neither csv nor jsonl", f.syntax)
+	}
+	if d := spec.GetDelimiter(); d != "" {
+		if utf8.RuneCountInString(d) != 1 || strings.ContainsAny(d, "\"\r\n\x00\uFFFD") {
+			return nil, api.Errorf(api.Code_INVALID, "the delimiter %q is not one character other than a quote or a line end", d)
+		}
+		f.delimiters = []rune(d)
+	}
+	if name := spec.GetEncoding(); name != "" {
+		named, err := htmlindex.Get(name)
+		if err != nil {
+			return nil, api.Errorf(api.Code_INVALID, "the encoding %q is unknown; use a name such as windows-1252 or utf-16le", name)
+		}
+		// The UTF-8 decoder would replace malformed bytes, which are to be refused.
+		if named != unicode.UTF8 {
+			f.encoding = named
+		}
+	}
+	var err error
+	f.mapping, err = newMapping(spec.GetKeyTemplate())
+	return f, err
+}
+
+// Read emits every row of a file.
+func (f *Format) Read(in Input, file io.Reader) error {
+	plain, err := decompress(file)
+	if err != nil {
+		return in.readError(err)
+	}
+	text := bufio.NewReaderSize(transform.NewReader(plain, unicode.BOMOverride(f.encoding.NewDecoder())), headBytes)
+	head, err := text.Peek(headBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return in.readError(err)
+	}
+	if len(bytes.TrimSpace(head)) == 0 && len(head) < headBytes {
+		return nil
+	}
+	if cmp.Or(f.syntax, syntaxOf(in.Name, head)) == "jsonl" {
+		return readJSONLines(in, text, f.mapping)
+	}
+	h, err := findHeader(in, head, f.delimiters, f.mapping)
+	if err != nil {
+		return err
+	}
+	return readCSV(in, text, h, f.mapping)
+}
+
+func decompress(file io.Reader) (io.Reader, error) {
+	buffered := bufio.NewReaderSize(file, headBytes)
+	magic, err := buffered.Peek(2)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if string(magic) == "\x1f\x8b" {
+		return gzip.NewReader(buffered)
+	}
+	return buffered, nil
+}
+
+func syntaxOf(name string, head []byte) string {
+	name, _, _ = strings.Cut(strings.ToLower(name), "?")
+	switch path.Ext(strings.TrimSuffix(name, ".gz")) {
+	case ".csv", ".tsv":
+		return "csv"
+	case ".jsonl", ".ndjson", ".json":
+		return "jsonl"
+	}
+	if bytes.HasPrefix(bytes.TrimSpace(head), []byte("{")) {
+		return "jsonl"
+	}
+	return "csv"
+}
+
+var (
+	errNotUTF8 = errors.New("the text is not UTF-8; name its encoding, as in --encoding windows-1252, or give binary data as key_base64 or value_base64")
+	errTooLong = fmt.Errorf("the record is longer than %d MiB; is a quote or a line end missing?", maxRecordBytes>>20)
+)
+
+// explainForeign says why a first line is not text in lines, or returns nil if it may be.
+func explainForeign(line []byte) error {
+	switch {
+	case bytes.HasPrefix(line, []byte("PK\x03\x04")):
+		return errors.New("this is a zip archive or a workbook; unpack it, or save it as CSV")
+	case bytes.IndexByte(line, 0) >= 0:
+		return errors.New("it has NUL bytes, so it is binary or UTF-16 with no byte-order mark; for the latter, pass --encoding utf-16le or utf-16be")
+	case bytes.IndexByte(bytes.TrimSpace(line), '\r') >= 0:
+		return errors.New("lines end with a bare carriage return; save the file with LF or CRLF line ends")
+	case !utf8.Valid(line):
+		return errNotUTF8
+	}
+	return nil
+}

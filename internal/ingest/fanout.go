@@ -1,0 +1,82 @@
+package ingest
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/span"
+)
+
+const (
+	// rangesAtOnce is how many ranges are asked at the same time.
+	rangesAtOnce = 256
+	// patience is how long one range may keep an outcome from reaching the ranges after it.
+	patience = 2 * time.Second
+)
+
+// ask sends a request to each range of the span, and returns the highest timestamp answered.
+func (p *Protocol) ask(ctx context.Context, s span.Span, build func(span.Span) *wire.Request) (hlc.Timestamp, error) {
+	if s.Empty() {
+		return 0, nil
+	}
+	var highest hlc.Timestamp
+	err := p.router.Each(ctx, s, rangesAtOnce, build, func(_ span.Span, resp *wire.Response) error {
+		highest = max(highest, resp.Timestamp)
+		return nil
+	})
+	return highest, err
+}
+
+// everywhere takes the span through one step.
+func (p *Protocol) everywhere(ctx context.Context, s span.Span, step *wire.ImportStep) (hlc.Timestamp, error) {
+	return p.ask(ctx, s, func(s span.Span) *wire.Request {
+		return &wire.Request{Key: s.Start, End: s.End, ImportStep: step}
+	})
+}
+
+// announce is everywhere for a step that reads may be waiting for. Ranges that fail or are slow are
+// put off until all others have been told.
+func (p *Protocol) announce(ctx context.Context, s span.Span, step *wire.ImportStep) error {
+	if s.Empty() {
+		return nil
+	}
+	var (
+		group errgroup.Group
+		mu    sync.Mutex
+		told  []span.Span
+	)
+	group.SetLimit(rangesAtOnce)
+	for r, err := range p.router.Ranges(ctx, s) {
+		if err != nil {
+			break
+		}
+		piece := s.Intersect(r.Range.Span())
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			if _, err := p.everywhere(ctx, piece, step); err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			told = append(told, piece)
+			return nil
+		})
+	}
+	_ = group.Wait() // What failed is missing from told.
+
+	var rest errgroup.Group
+	rest.SetLimit(rangesAtOnce)
+	for _, gap := range span.NewSet(told...).Gaps(s) {
+		rest.Go(func() error {
+			_, err := p.everywhere(ctx, gap, step)
+			return err
+		})
+	}
+	return rest.Wait()
+}

@@ -1,0 +1,78 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/internal/span"
+)
+
+const (
+	// wantedRanges is how many ranges an import is spread over, if the limits allow.
+	wantedRanges = 32
+	// splitLevelsAtOnce bounds the splits under way to two to this power.
+	splitLevelsAtOnce = 4
+)
+
+// Sample says that about Bytes of rows will land from Key up to the next sample's key.
+type Sample struct {
+	Key   []byte
+	Bytes uint64
+}
+
+// Presplit splits the ranges that would receive much data, so that they ingest it in parallel and
+// stay small. The samples are in key order.
+func (p *Protocol) Presplit(ctx context.Context, samples []Sample) error {
+	var total uint64
+	for _, s := range samples {
+		total += s.Bytes
+	}
+	share := min(max(total/wantedRanges, p.limits.MinSplitBytes), p.limits.MaxSplitBytes)
+	if total <= share {
+		return nil
+	}
+	var points [][]byte
+	sampled := span.Span{Start: samples[0].Key, End: span.Next(samples[len(samples)-1].Key)}
+	for r, err := range p.router.Ranges(ctx, sampled) {
+		if err != nil {
+			return err
+		}
+		n, _ := slices.BinarySearchFunc(samples, r.Range.End, func(s Sample, end []byte) int { return bytes.Compare(s.Key, end) })
+		points = append(points, splitPoints(samples[:n], share)...)
+		samples = samples[n:]
+	}
+	return p.split(ctx, slices.CompactFunc(points, bytes.Equal), splitLevelsAtOnce)
+}
+
+// splitPoints cuts one range's samples into parts of about share bytes.
+func splitPoints(samples []Sample, share uint64) (points [][]byte) {
+	var filled uint64
+	for _, s := range samples {
+		if filled >= share {
+			points, filled = append(points, s.Key), 0
+		}
+		filled += s.Bytes
+	}
+	return points
+}
+
+// split starts from the middle, since a range takes one split at a time but its halves are independent.
+func (p *Protocol) split(ctx context.Context, points [][]byte, levels int) error {
+	if len(points) == 0 {
+		return nil
+	}
+	middle := len(points) / 2
+	if err := p.router.Split(ctx, points[middle], false); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	if levels <= 0 {
+		group.SetLimit(1)
+	}
+	group.Go(func() error { return p.split(ctx, points[:middle], levels-1) })
+	group.Go(func() error { return p.split(ctx, points[middle+1:], levels-1) })
+	return group.Wait()
+}

@@ -1,0 +1,184 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/probe"
+	"github.com/tallowmere/waybill/internal/rows"
+	"github.com/tallowmere/waybill/internal/span"
+)
+
+var probeBlockCut = probe.New("import_block_met_split")
+
+// Counts says what became of a Writer's rows.
+type Counts struct {
+	Written, Skipped uint64
+}
+
+// ExistsError is the failure of a Writer that met a live row.
+type ExistsError struct {
+	Key []byte
+}
+
+// Unwrap gives the error its code.
+func (e *ExistsError) Unwrap() error {
+	return api.Errorf(api.Code_ALREADY_EXISTS, "key %q already exists", keys.Bare(e.Key))
+}
+
+func (e *ExistsError) Error() string { return e.Unwrap().Error() }
+
+// Writer packs rows into blocks, one range's at a time, and ingests them in the background.
+// One goroutine uses it. An import may have many Writers, for different keys.
+type Writer struct {
+	p          *Protocol
+	ctx        context.Context
+	group      *errgroup.Group
+	id         uint64
+	onExisting wire.ImportStep_OnExisting
+	progress   func(rows uint64)
+
+	block    []byte
+	added    uint64
+	last     []byte // the last key added
+	rangeEnd []byte // where its range is thought to end
+
+	delivered, skipped atomic.Uint64
+}
+
+// NewWriter returns a Writer for an import that has begun. Unless it is nil, progress is told of each
+// further number of rows that ranges have taken, from several goroutines.
+func (p *Protocol) NewWriter(ctx context.Context, id uint64, onExisting wire.ImportStep_OnExisting, progress func(rows uint64)) *Writer {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(rangesAtOnce)
+	return &Writer{p: p, ctx: ctx, group: group, id: id, onExisting: onExisting, progress: progress}
+}
+
+// Add copies one row, whose key must be above all earlier ones. It waits while too much is in flight.
+func (w *Writer) Add(key, value []byte) error {
+	if bytes.Compare(key, w.last) <= 0 {
+		return api.Errorf(api.Code_INTERNAL, "rows to ingest are out of order: %q after %q", key, w.last)
+	}
+	if len(w.block) >= w.p.limits.BlockBytes || bytes.Compare(key, w.rangeEnd) >= 0 {
+		if err := w.startBlock(key); err != nil {
+			return err
+		}
+	}
+	w.block = rows.Append(w.block, rows.Entry{Key: key, Value: value})
+	w.added++
+	w.last = append(w.last[:0], key...)
+	return nil
+}
+
+func (w *Writer) startBlock(first []byte) error {
+	// The next block is likely to be as large as this one.
+	size := len(w.block)
+	if err := w.flush(); err != nil {
+		return err
+	}
+	w.block = make([]byte, 0, size+size/8)
+	for r, err := range w.p.router.Ranges(w.ctx, span.Key(bytes.Clone(first))) {
+		if err != nil {
+			return w.failure(err)
+		}
+		w.rangeEnd = r.Range.End
+	}
+	return nil
+}
+
+// failure prefers the error of a block under way, which cancels w.ctx, to the errors that follow from it.
+func (w *Writer) failure(err error) error {
+	if cause := context.Cause(w.ctx); cause != nil {
+		return cause
+	}
+	return err
+}
+
+func (w *Writer) flush() error {
+	if len(w.block) == 0 {
+		return nil
+	}
+	weight := int64(min(len(w.block), w.p.limits.InFlightBytes))
+	if err := w.p.inFlight.Acquire(w.ctx, weight); err != nil {
+		return w.failure(err)
+	}
+	block, end := w.block, span.Next(w.last)
+	w.block = nil
+	w.group.Go(func() error {
+		defer w.p.inFlight.Release(weight)
+		return w.send(block, end)
+	})
+	return nil
+}
+
+// send ingests a block, in several parts if its range has split.
+func (w *Writer) send(block, end []byte) error {
+	for len(block) > 0 {
+		first, _, err := rows.Cut(block)
+		if err != nil {
+			return err
+		}
+		resp, err := w.p.router.Do(w.ctx, &wire.Request{Key: bytes.Clone(first.Key), End: end, ImportStep: &wire.ImportStep{
+			Import: w.id, Step: wire.ImportStep_INGEST, Block: block, OnExisting: w.onExisting,
+		}})
+		if api.HasCode(err, api.Code_ALREADY_EXISTS) && len(resp.GetRows()) > 0 {
+			return &ExistsError{Key: resp.Rows[0].Key}
+		}
+		if err != nil {
+			return err
+		}
+		covered := end
+		if len(resp.Resume) > 0 {
+			probeBlockCut.Hit()
+			covered = resp.Resume
+		}
+		var count uint64
+		if count, block, err = dropBelow(block, covered); err != nil {
+			return err
+		}
+		w.delivered.Add(count)
+		w.skipped.Add(resp.Skipped)
+		if w.progress != nil {
+			w.progress(count)
+		}
+	}
+	return nil
+}
+
+// dropBelow counts a block's rows below a key, and returns the others.
+func dropBelow(block, key []byte) (count uint64, rest []byte, err error) {
+	for len(block) > 0 {
+		entry, after, err := rows.Cut(block)
+		if err != nil {
+			return 0, nil, err
+		}
+		if bytes.Compare(entry.Key, key) >= 0 {
+			break
+		}
+		count, block = count+1, after
+	}
+	return count, block, nil
+}
+
+// Close waits for every block, and must be called even after an error. It succeeds only if ranges
+// have durably taken or skipped every row that was added.
+func (w *Writer) Close() (Counts, error) {
+	unsent := w.flush()
+	if err := w.group.Wait(); err != nil {
+		return Counts{}, err
+	}
+	if unsent != nil {
+		return Counts{}, unsent
+	}
+	added, delivered, skipped := w.added, w.delivered.Load(), w.skipped.Load()
+	if delivered != added || skipped > delivered {
+		return Counts{}, api.Errorf(api.Code_INTERNAL, "of %d rows, ranges took %d and skipped %d of those", added, delivered, skipped)
+	}
+	return Counts{Written: delivered - skipped, Skipped: skipped}, nil
+}

@@ -1,0 +1,235 @@
+package waybill
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strconv"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/route"
+)
+
+// JobID names an import, a backup or a restore. In JSON it is a string of decimal digits.
+type JobID uint64
+
+// ParseJobID reads what [JobID.String] wrote.
+func ParseJobID(text string) (JobID, error) {
+	id, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, api.Errorf(api.Code_INVALID, "%q is not a job's ID, which is a number", text)
+	}
+	return JobID(id), nil
+}
+
+func (id JobID) String() string { return strconv.FormatUint(uint64(id), 10) }
+
+// MarshalText implements [encoding.TextMarshaler].
+func (id JobID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (id *JobID) UnmarshalText(text []byte) (err error) {
+	*id, err = ParseJobID(string(text))
+	return err
+}
+
+// JobState is where a job stands.
+type JobState string
+
+// A job that has failed or was cancelled has left nothing behind.
+const (
+	JobRunning   JobState = "running"
+	JobHeld      JobState = "held"
+	JobSucceeded JobState = "succeeded"
+	JobFailed    JobState = "failed"
+	JobCancelled JobState = "cancelled"
+)
+
+// Job is work that outlives the call that started it, and the loss of any node.
+type Job struct {
+	ID JobID
+	// Kind is "import", "backup" or "restore".
+	Kind        string
+	State       JobState
+	Description string
+	// Finished is zero while the job is running or held.
+	Created, Finished Timestamp
+	// Node runs the job now. It is zero if none does.
+	Node     int
+	Progress Progress
+	// Err says why the job failed or was cancelled or, while it runs, why it is being undone.
+	Err error
+}
+
+// Progress says how far a running job has come.
+type Progress struct {
+	Phase string
+	// Done and Total count Unit, such as "rows" or "bytes". Total is zero while unknown.
+	Done, Total uint64
+	Unit        string
+}
+
+func newJob(j *api.Job) Job {
+	p := j.Progress
+	job := Job{
+		ID: JobID(j.Id), Kind: j.Kind, State: JobState(j.State.Name()), Description: j.Description,
+		Created: Timestamp(j.Created), Finished: Timestamp(j.Finished), Node: int(j.Node),
+		Progress: Progress{p.GetPhase(), p.GetDone(), p.GetTotal(), p.GetUnit()},
+	}
+	if j.Error != nil {
+		job.Err = j.Error
+	}
+	return job
+}
+
+// Job returns one job, or [ErrNotFound].
+func (db *DB) Job(ctx context.Context, id JobID) (Job, error) {
+	j, err := db.getJob(ctx, id, false)
+	if err != nil {
+		return Job{}, err
+	}
+	return newJob(j), nil
+}
+
+// Jobs returns every job, oldest first.
+func (db *DB) Jobs(ctx context.Context) ([]Job, error) {
+	var jobs []Job
+	err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		jobs = nil
+		stream, err := api.NewJobsClient(conn).ListJobs(ctx, &api.ListJobsRequest{})
+		for err == nil {
+			var j *api.Job
+			if j, err = stream.Recv(); err == nil {
+				jobs = append(jobs, newJob(j))
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	})
+	return jobs, err
+}
+
+// WaitJob returns a job once it is held or finished. A job's own failure is in [Job.Err]. Unless it is
+// nil, watch is shown the job about twice a second meanwhile. If ctx ends first the job goes on, and
+// the error is [ErrOutcomeUnknown].
+func (db *DB) WaitJob(ctx context.Context, id JobID, watch func(Job)) (Job, error) {
+	j, err := db.awaitJob(ctx, id, watch, stopped)
+	if err != nil {
+		return Job{}, err
+	}
+	return newJob(j), nil
+}
+
+// CancelJob stops a job, and returns once its work is undone. For a job that has taken effect it
+// changes nothing and fails with [ErrRefused].
+func (db *DB) CancelJob(ctx context.Context, id JobID) (Job, error) {
+	j, err := db.decideJob(ctx, id, func(ctx context.Context, conn grpc.ClientConnInterface) (*api.Job, error) {
+		return api.NewJobsClient(conn).CancelJob(ctx, &api.CancelJobRequest{Id: uint64(id)})
+	})
+	if err != nil {
+		return Job{}, err
+	}
+	if j.State == api.Job_SUCCEEDED {
+		return newJob(j), api.Errorf(api.Code_REFUSED, "%s %d has already succeeded, and stays in effect", j.Kind, id)
+	}
+	return newJob(j), nil
+}
+
+// decideJob sends a decision, and returns the job once it has finished.
+func (db *DB) decideJob(ctx context.Context, id JobID, send func(context.Context, grpc.ClientConnInterface) (*api.Job, error)) (*api.Job, error) {
+	err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		_, err := send(ctx, conn)
+		return err
+	})
+	if err != nil {
+		return nil, unknownIfUnanswered(id, err)
+	}
+	return db.awaitJob(ctx, id, nil, func(j *api.Job) bool { return j.State.Finished() })
+}
+
+func (db *DB) getJob(ctx context.Context, id JobID, wait bool) (j *api.Job, err error) {
+	err = db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+		j, err = api.NewJobsClient(conn).GetJob(ctx, &api.GetJobRequest{Id: uint64(id), Wait: wait})
+		return err
+	})
+	return j, err
+}
+
+func stopped(j *api.Job) bool { return j.State != api.Job_RUNNING }
+
+// awaitJob returns a job once enough says so.
+func (db *DB) awaitJob(ctx context.Context, id JobID, watch func(Job), enough func(*api.Job) bool) (*api.Job, error) {
+	for {
+		j, err := db.getJob(ctx, id, true)
+		if err != nil {
+			return nil, unknownIfUnanswered(id, err)
+		}
+		if enough(j) {
+			return j, nil
+		}
+		if watch != nil {
+			watch(newJob(j))
+		}
+	}
+}
+
+// jobResult waits until a job is held or finished, and returns its result or its failure.
+func (db *DB) jobResult(ctx context.Context, id JobID, watch func(Job), into proto.Message) error {
+	j, err := db.awaitJob(ctx, id, watch, stopped)
+	if err != nil {
+		return err
+	}
+	return resultOf(j, into)
+}
+
+func resultOf(j *api.Job, into proto.Message) error {
+	if j.Error != nil {
+		return j.Error
+	}
+	return proto.Unmarshal(j.Result, into)
+}
+
+// unknownIfUnanswered keeps a lack of news about a job from passing for its failure.
+func unknownIfUnanswered(id JobID, err error) error {
+	if !api.HasCode(err, api.Code_UNAVAILABLE) {
+		return err
+	}
+	return api.Errorf(api.Code_OUTCOME_UNKNOWN, "job %d may still be running; follow it with `waybill job wait %[1]d`: %v", id, err)
+}
+
+// callAnyNode makes a short call that is safe to repeat, at one node after another until one answers
+// or ctx ends. It fails with UNAVAILABLE in that case, whether or not the call took effect.
+func (db *DB) callAnyNode(ctx context.Context, call func(context.Context, grpc.ClientConnInterface) error) error {
+	const firstPatience, longestPatience = 3 * time.Second, 30 * time.Second
+	for try := 0; ; try++ {
+		limited, cancel := context.WithTimeout(ctx, min(firstPatience+time.Duration(try)*time.Second, longestPatience))
+		conn, err := db.nodeForTry(limited, try)
+		if err == nil {
+			err = call(limited, conn)
+		}
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if !api.HasCode(err, api.Code_UNAVAILABLE) && !api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
+			return api.AsError(err)
+		}
+		if !route.Backoff(ctx, try+1) {
+			return api.Errorf(api.Code_UNAVAILABLE, "no node answered: %v", api.AsError(err))
+		}
+	}
+}
+
+// nodeForTry varies the node, since one that this client reaches may be cut off from the others.
+func (db *DB) nodeForTry(ctx context.Context, try int) (grpc.ClientConnInterface, error) {
+	if stores := db.router.Stores(); try > 0 && len(stores) > 0 {
+		return db.router.Conn(ctx, stores[try%len(stores)])
+	}
+	return db.router.AnyConn(ctx)
+}
