@@ -21,6 +21,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Source says how far the node goes for an answer.
+type LookupRequest_Source int32
+
+const (
+	// Its replicas and its cache. If they do not know the key, as DIRECTORY.
+	LookupRequest_CACHE LookupRequest_Source = 0
+	// The directory too. If that does not know the key, as MEMBERS.
+	LookupRequest_DIRECTORY LookupRequest_Source = 1
+	// Every member's replicas too.
+	LookupRequest_MEMBERS LookupRequest_Source = 2
+	// Its own replicas alone.
+	LookupRequest_REPLICAS LookupRequest_Source = 3
+)
+
+// Enum value maps for LookupRequest_Source.
+var (
+	LookupRequest_Source_name = map[int32]string{
+		0: "CACHE",
+		1: "DIRECTORY",
+		2: "MEMBERS",
+		3: "REPLICAS",
+	}
+	LookupRequest_Source_value = map[string]int32{
+		"CACHE":     0,
+		"DIRECTORY": 1,
+		"MEMBERS":   2,
+		"REPLICAS":  3,
+	}
+)
+
+func (x LookupRequest_Source) Enum() *LookupRequest_Source {
+	p := new(LookupRequest_Source)
+	*p = x
+	return p
+}
+
+func (x LookupRequest_Source) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LookupRequest_Source) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_wire_route_proto_enumTypes[0].Descriptor()
+}
+
+func (LookupRequest_Source) Type() protoreflect.EnumType {
+	return &file_api_wire_route_proto_enumTypes[0]
+}
+
+func (x LookupRequest_Source) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LookupRequest_Source.Descriptor instead.
+func (LookupRequest_Source) EnumDescriptor() ([]byte, []int) {
+	return file_api_wire_route_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // RequestBatch is whatever a router had queued for one node.
 type RequestBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -168,13 +225,12 @@ func (x *ResponseBatch) GetStore() uint32 {
 type LookupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first route holds key or, in reverse, the keys just below it.
-	Key     []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Reverse bool   `protobuf:"varint,2,opt,name=reverse,proto3" json:"reverse,omitempty"`
-	Limit   uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	// The asker's route led nowhere, so the node's cache is not to be trusted.
-	Fresh bool `protobuf:"varint,4,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	// Answer from the node's own replicas alone.
-	ReplicasOnly  bool `protobuf:"varint,5,opt,name=replicas_only,json=replicasOnly,proto3" json:"replicas_only,omitempty"`
+	Key     []byte               `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Reverse bool                 `protobuf:"varint,2,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	Limit   uint32               `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Source  LookupRequest_Source `protobuf:"varint,4,opt,name=source,proto3,enum=waybill.wire.LookupRequest_Source" json:"source,omitempty"`
+	// If set, and not in reverse, no routes are needed from this key on.
+	End           []byte `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,18 +286,18 @@ func (x *LookupRequest) GetLimit() uint32 {
 	return 0
 }
 
-func (x *LookupRequest) GetFresh() bool {
+func (x *LookupRequest) GetSource() LookupRequest_Source {
 	if x != nil {
-		return x.Fresh
+		return x.Source
 	}
-	return false
+	return LookupRequest_CACHE
 }
 
-func (x *LookupRequest) GetReplicasOnly() bool {
+func (x *LookupRequest) GetEnd() []byte {
 	if x != nil {
-		return x.ReplicasOnly
+		return x.End
 	}
-	return false
+	return nil
 }
 
 // LookupResponse has no routes if the node could not find the first.
@@ -478,7 +534,6 @@ type NodesResponse_Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Live          bool                   `protobuf:"varint,3,opt,name=live,proto3" json:"live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,13 +582,6 @@ func (x *NodesResponse_Node) GetAddress() string {
 	return ""
 }
 
-func (x *NodesResponse_Node) GetLive() bool {
-	if x != nil {
-		return x.Live
-	}
-	return false
-}
-
 var File_api_wire_route_proto protoreflect.FileDescriptor
 
 const file_api_wire_route_proto_rawDesc = "" +
@@ -548,25 +596,29 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12(\n" +
 	"\x05moves\x18\x03 \x03(\v2\x12.waybill.wire.MoveR\x05moves\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x14\n" +
-	"\x05store\x18\x05 \x01(\rR\x05store\"\x8c\x01\n" +
+	"\x05store\x18\x05 \x01(\rR\x05store\"\xde\x01\n" +
 	"\rLookupRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\areverse\x18\x02 \x01(\bR\areverse\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x14\n" +
-	"\x05fresh\x18\x04 \x01(\bR\x05fresh\x12#\n" +
-	"\rreplicas_only\x18\x05 \x01(\bR\freplicasOnly\"=\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12:\n" +
+	"\x06source\x18\x04 \x01(\x0e2\".waybill.wire.LookupRequest.SourceR\x06source\x12\x10\n" +
+	"\x03end\x18\x05 \x01(\fR\x03end\"=\n" +
+	"\x06Source\x12\t\n" +
+	"\x05CACHE\x10\x00\x12\r\n" +
+	"\tDIRECTORY\x10\x01\x12\v\n" +
+	"\aMEMBERS\x10\x02\x12\f\n" +
+	"\bREPLICAS\x10\x03\"=\n" +
 	"\x0eLookupResponse\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.waybill.wire.RouteR\x06routes\"\x0e\n" +
-	"\fNodesRequest\"\xd9\x01\n" +
+	"\fNodesRequest\"\xc5\x01\n" +
 	"\rNodesResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x06R\x05clock\x126\n" +
-	"\x05nodes\x18\x04 \x03(\v2 .waybill.wire.NodesResponse.NodeR\x05nodes\x1aJ\n" +
+	"\x05nodes\x18\x04 \x03(\v2 .waybill.wire.NodesResponse.NodeR\x05nodes\x1a6\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04live\x18\x03 \x01(\bR\x04live\"\f\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\f\n" +
 	"\n" +
 	"NowRequest\"+\n" +
 	"\vNowResponse\x12\x1c\n" +
@@ -591,44 +643,47 @@ func file_api_wire_route_proto_rawDescGZIP() []byte {
 	return file_api_wire_route_proto_rawDescData
 }
 
+var file_api_wire_route_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_api_wire_route_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_wire_route_proto_goTypes = []any{
-	(*RequestBatch)(nil),       // 0: waybill.wire.RequestBatch
-	(*ResponseBatch)(nil),      // 1: waybill.wire.ResponseBatch
-	(*LookupRequest)(nil),      // 2: waybill.wire.LookupRequest
-	(*LookupResponse)(nil),     // 3: waybill.wire.LookupResponse
-	(*NodesRequest)(nil),       // 4: waybill.wire.NodesRequest
-	(*NodesResponse)(nil),      // 5: waybill.wire.NodesResponse
-	(*NowRequest)(nil),         // 6: waybill.wire.NowRequest
-	(*NowResponse)(nil),        // 7: waybill.wire.NowResponse
-	(*NodesResponse_Node)(nil), // 8: waybill.wire.NodesResponse.Node
-	(*Request)(nil),            // 9: waybill.wire.Request
-	(*Response)(nil),           // 10: waybill.wire.Response
-	(*Move)(nil),               // 11: waybill.wire.Move
-	(*Route)(nil),              // 12: waybill.wire.Route
+	(LookupRequest_Source)(0),  // 0: waybill.wire.LookupRequest.Source
+	(*RequestBatch)(nil),       // 1: waybill.wire.RequestBatch
+	(*ResponseBatch)(nil),      // 2: waybill.wire.ResponseBatch
+	(*LookupRequest)(nil),      // 3: waybill.wire.LookupRequest
+	(*LookupResponse)(nil),     // 4: waybill.wire.LookupResponse
+	(*NodesRequest)(nil),       // 5: waybill.wire.NodesRequest
+	(*NodesResponse)(nil),      // 6: waybill.wire.NodesResponse
+	(*NowRequest)(nil),         // 7: waybill.wire.NowRequest
+	(*NowResponse)(nil),        // 8: waybill.wire.NowResponse
+	(*NodesResponse_Node)(nil), // 9: waybill.wire.NodesResponse.Node
+	(*Request)(nil),            // 10: waybill.wire.Request
+	(*Response)(nil),           // 11: waybill.wire.Response
+	(*Move)(nil),               // 12: waybill.wire.Move
+	(*Route)(nil),              // 13: waybill.wire.Route
 }
 var file_api_wire_route_proto_depIdxs = []int32{
-	9,  // 0: waybill.wire.RequestBatch.requests:type_name -> waybill.wire.Request
-	9,  // 1: waybill.wire.RequestBatch.forwarded:type_name -> waybill.wire.Request
-	10, // 2: waybill.wire.ResponseBatch.responses:type_name -> waybill.wire.Response
-	11, // 3: waybill.wire.ResponseBatch.moves:type_name -> waybill.wire.Move
-	12, // 4: waybill.wire.LookupResponse.routes:type_name -> waybill.wire.Route
-	8,  // 5: waybill.wire.NodesResponse.nodes:type_name -> waybill.wire.NodesResponse.Node
-	0,  // 6: waybill.wire.Routing.Requests:input_type -> waybill.wire.RequestBatch
-	2,  // 7: waybill.wire.Routing.Lookup:input_type -> waybill.wire.LookupRequest
-	4,  // 8: waybill.wire.Routing.Nodes:input_type -> waybill.wire.NodesRequest
-	6,  // 9: waybill.wire.Routing.Now:input_type -> waybill.wire.NowRequest
-	0,  // 10: waybill.wire.NodeRouting.Requests:input_type -> waybill.wire.RequestBatch
-	1,  // 11: waybill.wire.Routing.Requests:output_type -> waybill.wire.ResponseBatch
-	3,  // 12: waybill.wire.Routing.Lookup:output_type -> waybill.wire.LookupResponse
-	5,  // 13: waybill.wire.Routing.Nodes:output_type -> waybill.wire.NodesResponse
-	7,  // 14: waybill.wire.Routing.Now:output_type -> waybill.wire.NowResponse
-	1,  // 15: waybill.wire.NodeRouting.Requests:output_type -> waybill.wire.ResponseBatch
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	10, // 0: waybill.wire.RequestBatch.requests:type_name -> waybill.wire.Request
+	10, // 1: waybill.wire.RequestBatch.forwarded:type_name -> waybill.wire.Request
+	11, // 2: waybill.wire.ResponseBatch.responses:type_name -> waybill.wire.Response
+	12, // 3: waybill.wire.ResponseBatch.moves:type_name -> waybill.wire.Move
+	0,  // 4: waybill.wire.LookupRequest.source:type_name -> waybill.wire.LookupRequest.Source
+	13, // 5: waybill.wire.LookupResponse.routes:type_name -> waybill.wire.Route
+	9,  // 6: waybill.wire.NodesResponse.nodes:type_name -> waybill.wire.NodesResponse.Node
+	1,  // 7: waybill.wire.Routing.Requests:input_type -> waybill.wire.RequestBatch
+	3,  // 8: waybill.wire.Routing.Lookup:input_type -> waybill.wire.LookupRequest
+	5,  // 9: waybill.wire.Routing.Nodes:input_type -> waybill.wire.NodesRequest
+	7,  // 10: waybill.wire.Routing.Now:input_type -> waybill.wire.NowRequest
+	1,  // 11: waybill.wire.NodeRouting.Requests:input_type -> waybill.wire.RequestBatch
+	2,  // 12: waybill.wire.Routing.Requests:output_type -> waybill.wire.ResponseBatch
+	4,  // 13: waybill.wire.Routing.Lookup:output_type -> waybill.wire.LookupResponse
+	6,  // 14: waybill.wire.Routing.Nodes:output_type -> waybill.wire.NodesResponse
+	8,  // 15: waybill.wire.Routing.Now:output_type -> waybill.wire.NowResponse
+	2,  // 16: waybill.wire.NodeRouting.Requests:output_type -> waybill.wire.ResponseBatch
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_route_proto_init() }
@@ -643,13 +698,14 @@ func file_api_wire_route_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_route_proto_rawDesc), len(file_api_wire_route_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
 		GoTypes:           file_api_wire_route_proto_goTypes,
 		DependencyIndexes: file_api_wire_route_proto_depIdxs,
+		EnumInfos:         file_api_wire_route_proto_enumTypes,
 		MessageInfos:      file_api_wire_route_proto_msgTypes,
 	}.Build()
 	File_api_wire_route_proto = out.File

@@ -87,8 +87,8 @@ func Dial(addr string, o Options) (*grpc.ClientConn, error) {
 }
 
 // NewServer returns a server with no services. Its Stop waits for the handlers to return.
-func NewServer(o Options) *grpc.Server {
-	return grpc.NewServer(
+func NewServer(o Options, extra ...grpc.ServerOption) *grpc.Server {
+	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(o.credentials()),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.StaticStreamWindowSize(streamWindow),
@@ -102,5 +102,5 @@ func NewServer(o Options) *grpc.Server {
 		grpc.WaitForHandlers(true),
 		grpc.UnaryInterceptor(classifyHandler),
 		grpc.StreamInterceptor(classifyStreamHandler),
-	)
+	}, extra...)...)
 }

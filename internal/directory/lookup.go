@@ -1,0 +1,188 @@
+package directory
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/probe"
+	"github.com/tallowmere/waybill/internal/span"
+)
+
+const (
+	maxRoutes = 1024
+	// A lookup waits readTimeout for the rows. If that fails, lookups do without them for readPause.
+	readTimeout = time.Second
+	readPause   = time.Second
+
+	maxSurveys     = 4
+	surveyParallel = 32
+	surveyTimeout  = time.Second // for each member
+)
+
+var (
+	probeSurveyed = probe.New("lookup_asked_members")
+	probeHealed   = probe.New("directory_row_healed")
+)
+
+// Lookup returns the routes of consecutive ranges, starting with the one that holds the request's
+// key, or none if that cannot be found now.
+func (d *Directory) Lookup(ctx context.Context, req *wire.LookupRequest) []*wire.Route {
+	switch req.Source {
+	case wire.LookupRequest_REPLICAS:
+		return walk(req, d.store.Lookup)
+	case wire.LookupRequest_CACHE:
+		if routes := walk(req, d.known); len(routes) > 0 {
+			return routes
+		}
+	}
+	rows, read := d.read(ctx, req)
+	routes := walk(req, d.known)
+	if len(routes) == 0 || req.Source == wire.LookupRequest_MEMBERS {
+		d.survey(ctx, req, len(routes) == 0)
+		routes = walk(req, d.known)
+	}
+	if read {
+		d.heal(routes, rows)
+	}
+	return routes
+}
+
+func limit(req *wire.LookupRequest) uint32 { return min(max(req.Limit, 1), maxRoutes) }
+
+// walk collects consecutive routes until one is missing.
+func walk(req *wire.LookupRequest, find func(key []byte, reverse bool) *wire.Route) (routes []*wire.Route) {
+	for key := req.Key; len(routes) < int(limit(req)); {
+		route := find(key, req.Reverse)
+		if route == nil {
+			break
+		}
+		routes = append(routes, route)
+		if req.Reverse {
+			key = route.Range.Start
+		} else if key = route.Range.End; len(req.End) > 0 && bytes.Compare(key, req.End) >= 0 {
+			break
+		}
+	}
+	return routes
+}
+
+// known returns the newest route that this node has heard of.
+func (d *Directory) known(key []byte, reverse bool) *wire.Route {
+	if local := d.store.Lookup(key, reverse); local != nil {
+		d.router.Learn(local)
+	}
+	if inDirectory(key, reverse) {
+		d.router.Learn(&wire.Route{Range: d.node.Members.DirectoryRange()})
+	}
+	return d.router.Cached(key, reverse)
+}
+
+func inDirectory(key []byte, reverse bool) bool {
+	order := bytes.Compare(key, keys.Directory.End)
+	return order < 0 || reverse && order == 0
+}
+
+// read puts the rows around a key in the cache. It returns their generations by range ID, and whether
+// it could read them.
+func (d *Directory) read(ctx context.Context, req *wire.LookupRequest) (map[uint64]uint64, bool) {
+	if failed := d.readFailed.Load(); inDirectory(req.Key, req.Reverse) || failed != nil && time.Since(*failed) < readPause {
+		return nil, false
+	}
+	readCtx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	descs, err := d.rowsFor(readCtx, req)
+	if err != nil {
+		if ctx.Err() == nil {
+			d.readFailed.Store(new(time.Now()))
+		}
+		return nil, false
+	}
+	generations := make(map[uint64]uint64, len(descs))
+	routes := make([]*wire.Route, len(descs))
+	for i, desc := range descs {
+		generations[desc.Id], routes[i] = desc.Generation, &wire.Route{Range: desc}
+	}
+	d.router.Learn(routes...)
+	return generations, true
+}
+
+func (d *Directory) rowsFor(ctx context.Context, req *wire.LookupRequest) ([]*wire.Descriptor, error) {
+	if !req.Reverse {
+		rows := rowsAfter(req.Key)
+		descs, err := d.scan(ctx, rows, &wire.Scan{Limit: 1}, nil)
+		if err != nil || len(descs) == 0 || len(req.End) > 0 && bytes.Compare(descs[0].End, req.End) >= 0 {
+			return descs, err // a short span needs no page of rows
+		}
+		return d.scan(ctx, rows, &wire.Scan{Limit: limit(req)}, nil)
+	}
+	at := rowKey(req.Key)
+	first, err := d.scan(ctx, span.Span{Start: at, End: keys.Directory.End}, &wire.Scan{Limit: 1}, nil)
+	if err != nil {
+		return nil, err
+	}
+	below, err := d.scan(ctx, span.Span{Start: keys.Directory.Start, End: at}, &wire.Scan{Limit: limit(req), Reverse: true}, nil)
+	return append(first, below...), err
+}
+
+// heal publishes the routes that are newer than their rows. A holder that dies just after a split
+// may never have published it.
+func (d *Directory) heal(routes []*wire.Route, rows map[uint64]uint64) {
+	for _, route := range routes {
+		if generation, ok := rows[route.Range.Id]; !ok || generation < route.Range.Generation {
+			probeHealed.Hit()
+			d.enqueue(route.Range)
+		}
+	}
+}
+
+// survey puts in the cache what the other members' replicas know of a key. If any answer will do, it
+// ends with the first.
+func (d *Directory) survey(ctx context.Context, req *wire.LookupRequest, anyAnswer bool) {
+	select {
+	case d.surveys <- struct{}{}:
+		defer func() { <-d.surveys }()
+	case <-ctx.Done():
+		return
+	}
+	ctx, enough := context.WithCancel(ctx)
+	defer enough()
+	answered := func() bool { return anyAnswer && d.router.Cached(req.Key, req.Reverse) != nil }
+	probeSurveyed.Hit()
+	ask := req.CloneVT()
+	ask.Source = wire.LookupRequest_REPLICAS
+	var members errgroup.Group
+	members.SetLimit(surveyParallel)
+	for _, store := range d.node.Members.Stores() {
+		if ctx.Err() != nil || answered() {
+			enough()
+			break
+		}
+		if store == d.node.Self {
+			continue
+		}
+		members.Go(func() error {
+			if d.router.Learn(d.ask(ctx, store, ask)...); answered() {
+				enough()
+			}
+			return nil
+		})
+	}
+	_ = members.Wait()
+}
+
+// ask returns nothing if the member cannot be asked.
+func (d *Directory) ask(ctx context.Context, store wire.StoreID, req *wire.LookupRequest) []*wire.Route {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	conn, err := d.router.Conn(ctx, store)
+	if err != nil {
+		return nil
+	}
+	resp, _ := wire.NewRoutingClient(conn).Lookup(ctx, req)
+	return resp.GetRoutes()
+}

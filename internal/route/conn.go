@@ -1,0 +1,85 @@
+package route
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+// connTries is how often Conn waits for a link that is down, which comes to about half a second.
+const connTries = 12
+
+// Conn returns a connection to a store's node, for other gRPC services. It fails with UNAVAILABLE if
+// the node does not answer soon. The connection outlives the node's restarts, and needs no closing.
+// Calls on it fail if the node stays silent for some seconds.
+func (r *Router) Conn(ctx context.Context, store wire.StoreID) (grpc.ClientConnInterface, error) {
+	conn := nodeConn{r.link(store)}
+	if _, err := conn.current(ctx); err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+// AnyConn returns a connection, as Conn does, to a node that answers. It waits until one does.
+func (r *Router) AnyConn(ctx context.Context) (grpc.ClientConnInterface, error) {
+	if r.node != nil {
+		return r.Conn(ctx, r.node.Self)
+	}
+	for turn := 0; ; turn++ {
+		l, err := r.anyLink(turn)
+		if err == nil {
+			return nodeConn{l}, nil
+		}
+		if r.ended(ctx) != nil || !Backoff(ctx, turn+1) {
+			return nil, err
+		}
+	}
+}
+
+// nodeConn makes each call on its link's current connection.
+type nodeConn struct{ link *link }
+
+func (c nodeConn) current(ctx context.Context) (*grpc.ClientConn, error) {
+	for tries := 1; ; tries++ {
+		s, err := c.link.await(ctx)
+		if err == nil {
+			return s.conn, nil
+		}
+		if tries == connTries || !Backoff(ctx, tries) {
+			return nil, err
+		}
+	}
+}
+
+func (c nodeConn) Invoke(ctx context.Context, method string, req, resp any, options ...grpc.CallOption) error {
+	conn, err := c.current(ctx)
+	if err != nil {
+		return err
+	}
+	return conn.Invoke(ctx, method, req, resp, options...)
+}
+
+func (c nodeConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	conn, err := c.current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return conn.NewStream(ctx, desc, method, options...)
+}
+
+// askAny makes one call to the routing service of some node, and gives up if that node falls silent.
+func (r *Router) askAny(ctx context.Context, turn int, ask func(context.Context, wire.RoutingClient) error) error {
+	l, err := r.anyLink(turn)
+	if err != nil {
+		return err
+	}
+	s, err := l.await(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, release := s.watch(ctx)
+	defer release()
+	return ask(ctx, wire.NewRoutingClient(s.conn))
+}

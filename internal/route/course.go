@@ -1,0 +1,113 @@
+package route
+
+import (
+	"slices"
+
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+const (
+	// shunRounds is how long a call avoids a holder that has said it holds nothing. Such a node is
+	// often on the small side of a partition, and would keep the call for a second each time.
+	shunRounds = 12
+	// refreshRounds is how often a call that stays unserved doubts its route.
+	refreshRounds = 12
+)
+
+// course decides where one call goes next. It does no I/O.
+//
+// A call goes in rounds. A round asks the holder, then each other replica, and has one node pass the
+// request on if the holder is out of reach. News of a later term or generation starts the round anew.
+// The caller pauses between rounds, so stale nodes that point at each other cannot make it spin.
+type course struct {
+	route *wire.Route
+	first int // where in the replicas to start, so that calls spread over them
+
+	round     int
+	asked     []wire.StoreID
+	informant wire.StoreID // the last store in this round that knew the range
+	forwarded bool
+	lost      int // rounds in a row in which no store knew the range
+
+	shunned   wire.StoreID
+	shunUntil int
+}
+
+// hop is one step of a course.
+type hop struct {
+	// store is zero in a forwarding hop if any node will do.
+	store   wire.StoreID
+	forward bool
+}
+
+// next returns false when the round is over.
+func (c *course) next(reachable func(wire.StoreID) bool) (hop, bool) {
+	holder := c.route.Holder
+	if c.hasHolder(reachable) && !slices.Contains(c.asked, holder) {
+		return hop{store: holder}, true
+	}
+	cutOff := holder != 0 && !reachable(holder)
+	if cutOff && c.informant != 0 && !c.forwarded {
+		return hop{store: c.informant, forward: true}, true
+	}
+	replicas := c.route.Range.Replicas
+	for i := range replicas {
+		store := replicas[(c.first+c.round+i)%len(replicas)].Store
+		if !slices.Contains(c.asked, store) && !c.shuns(store) && reachable(store) {
+			return hop{store: store}, true
+		}
+	}
+	return hop{forward: true}, c.informant == 0 && !c.forwarded
+}
+
+func (c *course) hasHolder(reachable func(wire.StoreID) bool) bool {
+	return c.route.Holder != 0 && !c.shuns(c.route.Holder) && reachable(c.route.Holder)
+}
+
+func (c *course) shuns(store wire.StoreID) bool { return store == c.shunned && c.round < c.shunUntil }
+
+// failed notes a hop that brought no answer.
+func (c *course) failed(h hop) {
+	if h.forward {
+		c.forwarded = true
+	} else {
+		c.asked = append(c.asked, h.store)
+	}
+}
+
+// redirected notes a hop's redirect, with the route that it gave for the call's key, if any.
+func (c *course) redirected(h hop, heard *wire.Route) {
+	wasHolder := !h.forward && h.store == c.route.Holder
+	if heard != nil {
+		c.hear(heard)
+	}
+	c.failed(h)
+	if heard != nil && !h.forward {
+		c.informant = h.store
+	}
+	if wasHolder && heard.GetHolder() == 0 && len(c.route.Range.Replicas) > 1 {
+		c.shunned, c.shunUntil = h.store, c.round+shunRounds
+	}
+}
+
+// hear takes in a route for the call's key.
+func (c *course) hear(heard *wire.Route) {
+	known := c.route
+	c.route = newest(known, heard)
+	if c.route.Range.Generation > known.Range.Generation || c.route.Term > known.Term || known.Holder == 0 && c.route.Holder != 0 {
+		c.asked, c.shunned = c.asked[:0], 0
+	}
+}
+
+// endRound starts the next round, and says whether and how far to look for a better route.
+func (c *course) endRound() (source wire.LookupRequest_Source, lookUp bool) {
+	if c.lost++; c.informant != 0 {
+		c.lost = 0
+	}
+	c.round++
+	c.asked, c.informant, c.forwarded = c.asked[:0], 0, false
+	if c.lost%refreshRounds == 4 || c.round%(4*refreshRounds) == 0 {
+		return wire.LookupRequest_MEMBERS, true
+	}
+	return wire.LookupRequest_DIRECTORY, c.lost == 1 || c.round%refreshRounds == 0
+}
