@@ -1,0 +1,175 @@
+// Package balance decides which replicas and leases should move. It does no I/O.
+//
+// There is no master. Each store runs a Planner over its own replicas and a gossiped, slightly stale
+// view of the others. A range's holder repairs it. Balancing is done by giving alone: a store knows
+// its own counts exactly, gives away only what it has above the mean, and picks receivers at random
+// in proportion to what they lack. So stores that act at once on the same stale view do not
+// overshoot together.
+//
+// Stores are grouped into cells of about twelve, and a range keeps all its replicas in one cell.
+// That bounds the peers of each store, however large the cluster. Cells even out by passing on whole
+// ranges.
+//
+// No promise rests on these decisions: a range checks every change that it is asked for.
+package balance
+
+import (
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+const (
+	// Replicas is how many voters each range should have.
+	Replicas = 3
+
+	cellSize    = 12
+	minCellSize = cellSize / 2
+)
+
+// Store is what is known of one node's latest store.
+type Store struct {
+	ID   wire.StoreID
+	Zone string
+	// Live stores were heard from lately. Gone ones are not expected back, so their replicas are replaced.
+	Live, Gone bool
+	// A Draining store gives up its leases and takes nothing. A Full one takes no replicas.
+	Draining, Full   bool
+	Replicas, Leases int
+}
+
+type store struct {
+	Store
+	cell *cell
+}
+
+func (s *store) takesLeases() bool   { return s.Live && !s.Gone && !s.Draining }
+func (s *store) takesReplicas() bool { return s.takesLeases() && !s.Full }
+
+// cell is stores that share ranges with each other.
+type cell struct {
+	stores []*store
+	// open counts the stores that take replicas, and mean is their mean number of replicas.
+	open int
+	mean float64
+}
+
+// Cluster is a view of all stores. It does not change, and can be shared.
+type Cluster struct {
+	all    cell
+	byNode map[uint32]*store
+	cells  []*cell
+	// zones is how many zones a range can be spread over.
+	zones int
+}
+
+// NewCluster takes every node that ever joined, in order of node number.
+func NewCluster(stores []Store) *Cluster {
+	c := &Cluster{byNode: make(map[uint32]*store, len(stores))}
+	for _, s := range stores {
+		c.byNode[wire.NodeOf(s.ID)] = &store{Store: s}
+		c.all.stores = append(c.all.stores, c.byNode[wire.NodeOf(s.ID)])
+	}
+	_, c.zones = remaining(c.all.stores)
+	c.cells = c.dissolveWeak(fillCells(c.all.stores))
+	c.all.measure()
+	for _, cell := range c.cells {
+		cell.measure()
+		for _, s := range cell.stores {
+			s.cell = cell
+		}
+	}
+	return c
+}
+
+// fillCells puts each store in the first cell with room for its zone. Every node works out the same
+// cells, and a node that joins or dies moves no other.
+func fillCells(stores []*store) (cells []*cell) {
+	firstWithRoom := map[string]int{}
+	for _, s := range stores {
+		firstWithRoom[s.Zone] = 0
+	}
+	perZone := cellSize / min(max(len(firstWithRoom), 1), Replicas)
+	for _, s := range stores {
+		i := firstWithRoom[s.Zone]
+		for i < len(cells) && (len(cells[i].stores) == cellSize || inZone(cells[i].stores, s.Zone) == perZone) {
+			i++
+		}
+		if firstWithRoom[s.Zone] = i; i == len(cells) {
+			cells = append(cells, &cell{})
+		}
+		cells[i].stores = append(cells[i].stores, s)
+	}
+	return cells
+}
+
+// dissolveWeak shares out the stores of cells that are too small, or lack a zone, among the others.
+func (c *Cluster) dissolveWeak(cells []*cell) (sound []*cell) {
+	var spare []*store
+	for _, cell := range cells {
+		if stores, zones := remaining(cell.stores); stores >= minCellSize && zones == c.zones {
+			sound = append(sound, cell)
+		} else {
+			spare = append(spare, cell.stores...)
+		}
+	}
+	if len(sound) == 0 {
+		sound = []*cell{{}}
+	}
+	for _, s := range spare {
+		host := sound[int(wire.NodeOf(s.ID))%len(sound)]
+		host.stores = append(host.stores, s)
+	}
+	return sound
+}
+
+// remaining counts the stores that are not gone, and their zones up to Replicas.
+func remaining(stores []*store) (count, zones int) {
+	var distinct []*store
+	for _, s := range stores {
+		if s.Gone {
+			continue
+		}
+		if count++; len(distinct) < Replicas && inZone(distinct, s.Zone) == 0 {
+			distinct = append(distinct, s)
+		}
+	}
+	return count, len(distinct)
+}
+
+func inZone(stores []*store, zone string) (count int) {
+	for _, s := range stores {
+		if s.Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *cell) measure() {
+	replicas := 0
+	for _, s := range c.stores {
+		if s.takesReplicas() {
+			c.open++
+			replicas += s.Replicas
+		}
+	}
+	c.mean = float64(replicas) / float64(max(c.open, 1))
+}
+
+// find returns a store. One that is not listed is silent, and gone if its node has a later life.
+func (c *Cluster) find(id wire.StoreID) *store {
+	s := c.byNode[wire.NodeOf(id)]
+	switch {
+	case s == nil || s.ID < id:
+		return &store{Store: Store{ID: id}}
+	case s.ID > id:
+		return &store{Store: Store{ID: id, Zone: s.Zone, Gone: true}, cell: s.cell}
+	}
+	return s
+}
+
+// lag is how long gossip takes to show the effect of a move.
+func (c *Cluster) lag() time.Duration {
+	return 3*time.Second + time.Duration(len(c.all.stores))*15*time.Millisecond
+}

@@ -1,0 +1,128 @@
+package balance
+
+import (
+	"math"
+	"slices"
+)
+
+// How far from the mean a store may be within its cell, and a cell within the cluster, before
+// anything moves.
+const (
+	storeTolerance = 0.05
+	cellTolerance  = 0.03
+)
+
+// level is a count's mean over the stores or cells that could share it, and the lowest among them.
+type level struct{ mean, lowest, tolerance float64 }
+
+func levelOf(stores []*store, count func(*store) int) level {
+	l := level{lowest: math.Inf(1), tolerance: storeTolerance}
+	for _, s := range stores {
+		l.mean += float64(count(s)) / float64(len(stores))
+		l.lowest = min(l.lowest, float64(count(s)))
+	}
+	return l
+}
+
+// overfull reports whether the owner of count should give: it is above the mean, and either it or
+// another is outside the tolerance.
+func (l level) overfull(count float64) bool {
+	slack := max(l.mean*l.tolerance, 1)
+	return count > l.mean && (count > l.mean+slack || l.lowest < l.mean-slack)
+}
+
+// lack weighs a receiver. It is not above zero if giving would only swap the two counts.
+func (l level) lack(receiver, giver int) float64 {
+	if giver-receiver < 2 {
+		return 0
+	}
+	return l.mean - float64(receiver)
+}
+
+// givable reports whether this store may give its replica of the range away. A holder cannot be
+// removed, but with its share of leases a store has twice as many followers to choose from.
+func (c *candidate) givable() bool { return !c.taken && !c.Held && c.healthy() && c.atHome() }
+
+// giveReplicas levels replicas among the stores of this cell that could stand in for each other.
+func (r *round) giveReplicas() {
+	// A store that has a surplus but nowhere to put it gives up after this many ranges.
+	tries := 8 * maxReplicaMoves
+	for i := 0; i < len(r.idle) && tries > 0 && r.mayMoveReplica(); i++ {
+		c := &r.idle[i]
+		if !c.givable() {
+			continue
+		}
+		tries--
+		kept := without(c.voters, r.self)
+		peers := filter(r.self.cell.stores, func(s *store) bool {
+			return s.takesReplicas() && inZone(kept, s.Zone) <= inZone(kept, r.self.Zone)
+		})
+		l := levelOf(peers, func(s *store) int { return s.Replicas })
+		if !l.overfull(float64(r.replicas)) {
+			continue
+		}
+		if to := draw(r.rand, peers, func(s *store) float64 {
+			if slices.Contains(c.voters, s) {
+				return 0
+			}
+			return l.lack(r.replicasOn(s), r.replicas)
+		}); to != nil {
+			r.start(c, Move{Add: to.ID, Remove: r.self.ID, Why: "this node has more than its share of replicas"})
+		}
+	}
+}
+
+// giveLeases levels leases within this cell.
+func (r *round) giveLeases() {
+	peers := filter(r.self.cell.stores, (*store).takesLeases)
+	l := levelOf(peers, func(s *store) int { return s.Leases })
+	for len(peers) > 0 && r.mayMoveLease() && l.overfull(float64(r.leases)) {
+		to := draw(r.rand, peers, func(s *store) float64 { return l.lack(r.leasesOn(s), r.leases) })
+		if to == nil {
+			return
+		}
+		i := slices.IndexFunc(r.idle, func(c candidate) bool {
+			return c.Held && !c.Placed && !c.taken && slices.Contains(c.voters, to)
+		})
+		if i < 0 || to == r.self {
+			peers = without(peers, to)
+			continue
+		}
+		r.start(&r.idle[i], Move{LeaseTo: to.ID, Why: "this node has more than its share of leases"})
+	}
+}
+
+// passRanges levels cells, by moving the first replica of some ranges to a lighter cell.
+func (r *round) passRanges() {
+	own, l := r.self.cell, level{mean: r.cluster.all.mean, lowest: math.Inf(1), tolerance: cellTolerance}
+	for _, c := range r.cluster.cells {
+		if c.open >= Replicas {
+			l.lowest = min(l.lowest, c.mean)
+		}
+	}
+	if !l.overfull(own.mean) {
+		return
+	}
+	// No store knows its cell's count exactly. So each passes on half of its part of the surplus,
+	// and then waits for gossip to show the result.
+	if r.now >= r.passesEnd {
+		r.passes = int((own.mean-l.mean)/Replicas/2 + r.rand.Float64())
+		r.passesEnd = r.now + 2*r.cluster.lag()
+	}
+	for i := 0; i < len(r.idle) && r.passes > 0 && r.mayMoveReplica(); i++ {
+		c := &r.idle[i]
+		if !c.givable() {
+			continue
+		}
+		r.passes--
+		lighter := draw(r.rand, r.cluster.cells, func(other *cell) float64 {
+			if other.open < Replicas {
+				return 0
+			}
+			return (l.mean - other.mean) * float64(other.open)
+		})
+		if to := r.replacement(lighter, c, r.self); to != nil {
+			r.start(c, Move{Add: to.ID, Remove: r.self.ID, Why: "this cell has more than its share of ranges"})
+		}
+	}
+}

@@ -1,0 +1,238 @@
+package balance
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+const (
+	// How many moves of each kind one store may have under way.
+	maxReplicaMoves = 8
+	maxLeaseMoves   = 32
+	// failureRest is how long a range is left alone after a move of it failed.
+	failureRest = 500 * time.Millisecond
+)
+
+// Range is one of the store's own replicas.
+type Range struct {
+	Descriptor *wire.Descriptor
+	// Held is whether the store has the lease, and Placed whether an operator put it there lately.
+	Held, Placed bool
+}
+
+// Move is a change to one range: of its lease if LeaseTo is set, and otherwise of its replicas.
+type Move struct {
+	Range                *wire.Descriptor
+	LeaseTo, Add, Remove wire.StoreID
+	// Why is for the log.
+	Why string
+}
+
+// Planner decides one store's moves. It is not safe for concurrent use. Times may be on any
+// monotonic scale.
+type Planner struct {
+	self wire.StoreID
+	rand *rand.Rand
+
+	moving  map[uint64]Move
+	resting map[uint64]time.Duration
+	// finished is the moves that gossip may not show yet, oldest first.
+	finished []finishedMove
+	// passes is how many ranges may still be sent to other cells before passesEnd.
+	passes    int
+	passesEnd time.Duration
+}
+
+type finishedMove struct {
+	Move
+	at time.Duration
+}
+
+// NewPlanner returns a store's planner.
+func NewPlanner(self wire.StoreID, rand *rand.Rand) *Planner {
+	return &Planner{self: self, rand: rand, moving: map[uint64]Move{}, resting: map[uint64]time.Duration{}}
+}
+
+// Plan returns the moves to start now. Each must be reported to Done.
+func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range) []Move {
+	r := p.newRound(now, c, ranges)
+	if r.self.cell == nil {
+		return nil
+	}
+	// In order of urgency, since they share the limits on moves.
+	r.drain()
+	r.eachHeld(r.repair)
+	r.eachHeld(r.tidy)
+	r.passRanges()
+	r.giveReplicas()
+	r.giveLeases()
+	return r.moves
+}
+
+// Done ends a move.
+func (p *Planner) Done(now time.Duration, m Move, succeeded bool) {
+	delete(p.moving, m.Range.Id)
+	if succeeded {
+		p.finished = append(p.finished, finishedMove{m, now})
+	} else {
+		p.resting[m.Range.Id] = now + failureRest
+	}
+}
+
+// round is the state of one call of Plan.
+type round struct {
+	*Planner
+	now     time.Duration
+	cluster *Cluster
+	self    *store
+	// idle is the ranges that may be moved, in random order.
+	idle  []candidate
+	moves []Move
+
+	// replicas and leases are this store's counts once the moves under way have ended.
+	replicas, leases int
+	// These are what it lately gave to others.
+	gaveReplicas, gaveLeases map[*store]int
+	replicaMoves, leaseMoves int
+}
+
+// candidate is a range with no change of replicas under way.
+type candidate struct {
+	Range
+	voters []*store
+	// home is the cell of its newest replica. Adding a replica in another cell thus moves its home,
+	// and whoever holds the range brings the other replicas after.
+	home  *cell
+	taken bool
+}
+
+func (p *Planner) newRound(now time.Duration, c *Cluster, ranges []Range) *round {
+	r := &round{
+		Planner: p, now: now, cluster: c, self: c.find(p.self), idle: make([]candidate, 0, len(ranges)),
+		gaveReplicas: map[*store]int{}, gaveLeases: map[*store]int{},
+	}
+	p.finished = slices.DeleteFunc(p.finished, func(f finishedMove) bool { return now-f.at > c.lag() })
+	for _, f := range p.finished {
+		r.countGift(f.Move)
+	}
+	for _, m := range p.moving {
+		r.countMove(m)
+	}
+	for id, until := range p.resting {
+		if now >= until {
+			delete(p.resting, id)
+		}
+	}
+	voters := make([]*store, 0, Replicas*len(ranges))
+	for _, own := range ranges {
+		voters = r.consider(own, voters)
+	}
+	p.rand.Shuffle(len(r.idle), func(i, j int) { r.idle[i], r.idle[j] = r.idle[j], r.idle[i] })
+	return r
+}
+
+// consider counts a range and, if it is idle, makes it a candidate. Its voters are appended to buffer.
+func (r *round) consider(own Range, buffer []*store) []*store {
+	d := own.Descriptor
+	m, moving := r.moving[d.Id]
+	if self := d.ReplicaOn(r.self.ID); self == nil || self.Role == wire.Replica_LEARNER || self.Role == wire.Replica_OUTGOING {
+		return buffer
+	}
+	if m.Remove != r.self.ID {
+		r.replicas++
+	}
+	if own.Held && m.LeaseTo == 0 {
+		r.leases++
+	}
+	if _, resting := r.resting[d.Id]; moving || resting {
+		return buffer
+	}
+	c := candidate{Range: own}
+	start, newest := len(buffer), uint32(0)
+	for _, replica := range d.Replicas {
+		if replica.Role != wire.Replica_VOTER {
+			return buffer[:start]
+		}
+		s := r.cluster.find(replica.Store)
+		if buffer = append(buffer, s); replica.Serial >= newest {
+			newest, c.home = replica.Serial, s.cell
+		}
+	}
+	c.voters = slices.Clip(buffer[start:])
+	r.idle = append(r.idle, c)
+	return buffer
+}
+
+func (r *round) countGift(m Move) {
+	if m.LeaseTo != 0 {
+		r.gaveLeases[r.cluster.find(m.LeaseTo)]++
+	} else if m.Add != 0 {
+		r.gaveReplicas[r.cluster.find(m.Add)]++
+	}
+}
+
+func (r *round) countMove(m Move) {
+	if r.countGift(m); m.LeaseTo != 0 {
+		r.leaseMoves++
+	} else {
+		r.replicaMoves++
+	}
+}
+
+func (r *round) replicasOn(s *store) int { return s.Replicas + r.gaveReplicas[s] }
+func (r *round) leasesOn(s *store) int   { return s.Leases + r.gaveLeases[s] }
+
+func (r *round) mayMoveReplica() bool { return r.replicaMoves < maxReplicaMoves }
+func (r *round) mayMoveLease() bool   { return r.leaseMoves < maxLeaseMoves }
+
+// start plans a move, unless too many of its kind are under way.
+func (r *round) start(c *candidate, m Move) {
+	if m.LeaseTo != 0 && !r.mayMoveLease() || m.LeaseTo == 0 && !r.mayMoveReplica() {
+		return
+	}
+	m.Range, c.taken = c.Descriptor, true
+	r.moves, r.moving[m.Range.Id] = append(r.moves, m), m
+	r.countMove(m)
+	if m.LeaseTo != 0 {
+		r.leases--
+	} else if m.Remove == r.self.ID {
+		r.replicas--
+	}
+}
+
+func (r *round) eachHeld(plan func(*candidate)) {
+	for i := range r.idle {
+		if c := &r.idle[i]; c.Held && !c.taken {
+			plan(c)
+		}
+	}
+}
+
+// draw picks an item with a chance in proportion to its weight. It returns nil if none is above zero.
+func draw[T any](rand *rand.Rand, items []*T, weight func(*T) float64) (picked *T) {
+	total := 0.0
+	for _, item := range items {
+		if w := weight(item); w > 0 {
+			if total += w; rand.Float64()*total < w {
+				picked = item
+			}
+		}
+	}
+	return picked
+}
+
+func without(stores []*store, s *store) []*store {
+	return slices.DeleteFunc(slices.Clone(stores), func(other *store) bool { return other == s })
+}
+
+func filter(stores []*store, keep func(*store) bool) (kept []*store) {
+	for _, s := range stores {
+		if keep(s) {
+			kept = append(kept, s)
+		}
+	}
+	return kept
+}

@@ -1,0 +1,130 @@
+package balance
+
+import (
+	"cmp"
+	"slices"
+)
+
+// drain hands every lease away while this store is draining.
+func (r *round) drain() {
+	if r.self.Draining {
+		r.eachHeld(func(c *candidate) { r.handOver(c, "this node is draining") })
+	}
+}
+
+// handOver gives the lease to another voter, at home if possible.
+func (r *round) handOver(c *candidate, why string) {
+	others := filter(c.voters, func(s *store) bool { return s != r.self && s.takesLeases() })
+	if atHome := filter(others, func(s *store) bool { return s.cell == c.home }); len(atHome) > 0 {
+		others = atHome
+	}
+	if to := r.drawLight(others, r.leasesOn); to != nil {
+		r.start(c, Move{LeaseTo: to.ID, Why: why})
+	}
+}
+
+// repair brings a range to Replicas voters, none of them gone.
+func (r *round) repair(c *candidate) {
+	if !r.mayMoveReplica() {
+		return
+	}
+	gone := slices.IndexFunc(c.voters, func(s *store) bool { return s.Gone && s != r.self })
+	switch {
+	case len(c.voters) > Replicas:
+		r.start(c, Move{Remove: r.leastNeeded(c).ID, Why: "too many replicas"})
+	case gone >= 0:
+		if to := r.bestPlace(c, without(c.voters, c.voters[gone])); to != nil {
+			r.start(c, Move{Add: to.ID, Remove: c.voters[gone].ID, Why: "a replica's store is gone"})
+		}
+	case len(c.voters) < Replicas:
+		if to := r.bestPlace(c, c.voters); to != nil {
+			r.start(c, Move{Add: to.ID, Why: "too few replicas"})
+		}
+	}
+}
+
+// leastNeeded returns the follower to do without: a silent one, or else one that shares its zone.
+func (r *round) leastNeeded(c *candidate) *store {
+	excess := func(s *store) int {
+		if !s.Live || s.Gone {
+			return len(c.voters) + 1
+		}
+		return inZone(c.voters, s.Zone)
+	}
+	return slices.MaxFunc(without(c.voters, r.self), func(a, b *store) int {
+		return cmp.Or(cmp.Compare(excess(a), excess(b)), cmp.Compare(a.Replicas, b.Replicas))
+	})
+}
+
+// bestPlace returns a store to join the voters that are kept. Zones count for more than cells.
+func (r *round) bestPlace(c *candidate, kept []*store) *store {
+	for sharing := range len(kept) + 1 {
+		for _, among := range []*cell{c.home, &r.cluster.all} {
+			if to := r.placeIn(among, c, kept, sharing); to != nil {
+				return to
+			}
+		}
+	}
+	return nil
+}
+
+// placeIn returns a store of the cell that can take a replica, and shares its zone with no more than
+// that many of the voters that are kept.
+func (r *round) placeIn(among *cell, c *candidate, kept []*store, sharing int) *store {
+	if among == nil {
+		return nil
+	}
+	return r.drawLight(filter(among.stores, func(s *store) bool {
+		return s.takesReplicas() && !slices.Contains(c.voters, s) && inZone(kept, s.Zone) <= sharing
+	}), r.replicasOn)
+}
+
+// drawLight picks any of the stores, favouring those with low counts.
+func (r *round) drawLight(stores []*store, count func(*store) int) *store {
+	most := 0
+	for _, s := range stores {
+		most = max(most, count(s))
+	}
+	return draw(r.rand, stores, func(s *store) float64 { return float64(most + 1 - count(s)) })
+}
+
+// healthy reports whether a range can afford a move that it does not need.
+func (c *candidate) healthy() bool {
+	return len(c.voters) == Replicas && !slices.ContainsFunc(c.voters, func(s *store) bool { return !s.Live || s.Gone })
+}
+
+func (c *candidate) atHome() bool {
+	return !slices.ContainsFunc(c.voters, func(s *store) bool { return s.cell != c.home })
+}
+
+// tidy spreads a healthy range over more zones, or brings a replica to its home cell.
+func (r *round) tidy(c *candidate) {
+	if !r.mayMoveReplica() || !c.healthy() {
+		return
+	}
+	if _, zones := remaining(c.voters); zones < r.cluster.zones {
+		from := r.leastNeeded(c)
+		if to := r.placeIn(c.home, c, c.voters, 0); to != nil {
+			r.start(c, Move{Add: to.ID, Remove: from.ID, Why: "two replicas share a zone"})
+			return
+		}
+	}
+	for _, from := range c.voters {
+		if from.cell == c.home || from == r.self {
+			continue
+		}
+		if to := r.replacement(c.home, c, from); to != nil {
+			r.start(c, Move{Add: to.ID, Remove: from.ID, Why: "the range is changing cells"})
+			return
+		}
+	}
+	if r.self.cell != c.home && !c.Placed && r.replacement(c.home, c, r.self) != nil {
+		r.handOver(c, "the range is changing cells")
+	}
+}
+
+// replacement returns a store of the cell that can take over from a voter with no loss of zones.
+func (r *round) replacement(among *cell, c *candidate, from *store) *store {
+	kept := without(c.voters, from)
+	return r.placeIn(among, c, kept, inZone(kept, from.Zone))
+}
