@@ -15,6 +15,10 @@ linters:
     generated: lax
     presets:
       - std-error-handling
+    rules:
+      # Scenarios read better with their harness unqualified.
+      - path: _test\.go
+        text: dot-imports
 formatters:
   enable:
     - gofmt

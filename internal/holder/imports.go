@@ -170,7 +170,10 @@ func (h *Holder) newRows(step *wire.ImportStep, r reading) ([]byte, *wire.Respon
 		return nil, exists(existing[0]), nil
 	}
 	var kept []byte
-	for e := range rows.All(block) {
+	for e, err := range rows.All(block) {
+		if err != nil {
+			return nil, nil, err
+		}
 		if _, skip := slices.BinarySearchFunc(existing, e.Key, bytes.Compare); !skip {
 			kept = rows.Append(kept, e)
 		}

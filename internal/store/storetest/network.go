@@ -1,0 +1,84 @@
+package storetest
+
+import (
+	"bytes"
+	"context"
+	"io"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+// Filter sees each range message, and returns false to drop it. A snapshot shows as a message with
+// only its range set and the type Snapshot.
+type Filter func(from, to wire.StoreID, m *wire.RangeMessage) bool
+
+// Snapshot is the Raft message type that stands for a snapshot in a Filter.
+const Snapshot = 7
+
+// SetFilter replaces the filter. A nil one passes everything.
+func (c *Cluster) SetFilter(f Filter) { c.filter.Store(&f) }
+
+func (c *Cluster) passes(from, to wire.StoreID, m *wire.RangeMessage) bool {
+	f := c.filter.Load()
+	return f == nil || *f == nil || (*f)(from, to, m)
+}
+
+// network is one process's view of the others.
+type network struct {
+	cluster *Cluster
+	node    *node
+	process *process
+}
+
+func (n network) reach(to wire.StoreID) *process {
+	other := n.cluster.node(to)
+	if n.node.running.Load() != n.process || n.node.cut.Load() || other.cut.Load() {
+		return nil
+	}
+	return other.running.Load()
+}
+
+func (n network) deliver(to wire.StoreID, receive func(p *process, admitted bool)) {
+	p := n.reach(to)
+	if p == nil {
+		return
+	}
+	position := n.process.log.Position()
+	select {
+	case p.inbox <- func() { receive(p, p.live.Admit(n.node.id, n.process.live.Incarnation(), position)) }:
+	default:
+	}
+}
+
+func (n network) heartbeat(to wire.StoreID, h *wire.Heartbeat) {
+	h = h.CloneVT()
+	n.deliver(to, func(p *process, _ bool) { p.live.Receive(n.node.id, h) })
+}
+
+func (n network) Send(to wire.StoreID, m *wire.RangeMessage) {
+	m = m.CloneVT()
+	if n.cluster.passes(n.node.id, to, m) {
+		n.deliver(to, func(p *process, admitted bool) {
+			if admitted {
+				p.store.Deliver(n.node.id, []*wire.RangeMessage{m})
+			}
+		})
+	}
+}
+
+func (n network) SendSnapshot(ctx context.Context, to wire.StoreID, h *wire.SnapshotHeader, write func(io.Writer) error) error {
+	var body bytes.Buffer
+	if err := write(&body); err != nil {
+		return err
+	}
+	p := n.reach(to)
+	if p == nil || !n.cluster.passes(n.node.id, to, &wire.RangeMessage{Range: h.Range.Id, Type: Snapshot}) {
+		return api.Errorf(api.Code_UNAVAILABLE, "store %d cannot be reached", to)
+	}
+	return p.store.ReceiveSnapshot(ctx, n.node.id, h.CloneVT(), &body)
+}
+
+func (n network) Do(ctx context.Context, req *wire.Request) (*wire.Response, error) {
+	return n.cluster.do(ctx, req, func(to wire.StoreID) bool { return to == n.node.id || n.reach(to) != nil })
+}
