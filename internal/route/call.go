@@ -42,7 +42,7 @@ func (r *Router) Relay(ctx context.Context, req *wire.Request) *wire.Response {
 	switch {
 	case c.doubt && (resp == nil || resp.Error != nil || resp.Yielded || resp.CrossesRanges):
 		// Only the sender can resolve the doubt, so it must hear of it.
-		return wire.Failure(api.Errorf(api.Code_OUTCOME_UNKNOWN, "a forwarded request went unanswered: %v", c.cause))
+		return wire.Failure(api.Errorf(api.Code_OUTCOME_UNKNOWN, "a forwarded request went unanswered"))
 	case resp != nil:
 		return resp
 	case c.route != nil:
@@ -62,7 +62,9 @@ type call struct {
 	doubt    bool
 	cause    error // why the request has not been served yet
 	silences int   // how often it was given up on a silent node
+	// While the call is a range's scout: that range, and the holder that it last had.
 	scouting uint64
+	missed   wire.StoreID
 }
 
 func (c *call) key() []byte {
@@ -100,7 +102,7 @@ func (c *call) goRound(ctx context.Context) *wire.Response {
 		if !ok {
 			break
 		}
-		if !h.forward && h.store == c.route.Holder {
+		if c.scouting != 0 && !h.forward && h.store == c.route.Holder && h.store != c.missed {
 			c.stopScouting()
 		}
 		resp := c.take(ctx, h)
@@ -185,7 +187,7 @@ func (c *call) pause(ctx context.Context) bool {
 			c.endRound()
 			return awaitScout(ctx, found)
 		}
-		c.scouting = c.route.Range.Id
+		c.scouting, c.missed = c.route.Range.Id, c.route.Holder
 	}
 	if source, lookUp := c.endRound(); lookUp {
 		r.refresh(c.key(), c.req.Reverse(), source)
@@ -220,7 +222,7 @@ func (r *Router) whyUnserved(route *wire.Route) error {
 
 // ended returns why a call cannot go on, or nil.
 func (r *Router) ended(ctx context.Context) error {
-	if r.tasks.ctx.Err() != nil {
+	if r.Closed() {
 		return errClosed
 	}
 	return ctx.Err()

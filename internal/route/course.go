@@ -6,13 +6,8 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 )
 
-const (
-	// shunRounds is how long a call avoids a holder that has said it holds nothing. Such a node is
-	// often on the small side of a partition, and would keep the call for a second each time.
-	shunRounds = 12
-	// refreshRounds is how often a call that stays unserved doubts its route.
-	refreshRounds = 12
-)
+// refreshRounds is how often a call that stays unserved doubts its route.
+const refreshRounds = 12
 
 // course decides where one call goes next. It does no I/O.
 //
@@ -27,10 +22,8 @@ type course struct {
 	asked     []wire.StoreID
 	informant wire.StoreID // the last store in this round that knew the range
 	forwarded bool
-	lost      int // rounds in a row in which no store knew the range
-
-	shunned   wire.StoreID
-	shunUntil int
+	lost      int  // rounds in a row in which no store knew the range
+	disowned  bool // in this round, the holder has said that nobody holds the range
 }
 
 // hop is one step of a course.
@@ -53,7 +46,7 @@ func (c *course) next(reachable func(wire.StoreID) bool) (hop, bool) {
 	replicas := c.route.Range.Replicas
 	for i := range replicas {
 		store := replicas[(c.first+c.round+i)%len(replicas)].Store
-		if !slices.Contains(c.asked, store) && !c.shuns(store) && reachable(store) {
+		if !slices.Contains(c.asked, store) && reachable(store) {
 			return hop{store: store}, true
 		}
 	}
@@ -61,10 +54,8 @@ func (c *course) next(reachable func(wire.StoreID) bool) (hop, bool) {
 }
 
 func (c *course) hasHolder(reachable func(wire.StoreID) bool) bool {
-	return c.route.Holder != 0 && !c.shuns(c.route.Holder) && reachable(c.route.Holder)
+	return c.route.Holder != 0 && !c.disowned && reachable(c.route.Holder)
 }
-
-func (c *course) shuns(store wire.StoreID) bool { return store == c.shunned && c.round < c.shunUntil }
 
 // failed notes a hop that brought no answer.
 func (c *course) failed(h hop) {
@@ -85,8 +76,8 @@ func (c *course) redirected(h hop, heard *wire.Route) {
 	if heard != nil && !h.forward {
 		c.informant = h.store
 	}
-	if wasHolder && heard.GetHolder() == 0 && len(c.route.Range.Replicas) > 1 {
-		c.shunned, c.shunUntil = h.store, c.round+shunRounds
+	if wasHolder && heard.GetHolder() == 0 {
+		c.disowned = true
 	}
 }
 
@@ -95,7 +86,7 @@ func (c *course) hear(heard *wire.Route) {
 	known := c.route
 	c.route = newest(known, heard)
 	if c.route.Range.Generation > known.Range.Generation || c.route.Term > known.Term || known.Holder == 0 && c.route.Holder != 0 {
-		c.asked, c.shunned = c.asked[:0], 0
+		c.asked, c.disowned = c.asked[:0], false
 	}
 }
 
@@ -105,7 +96,7 @@ func (c *course) endRound() (source wire.LookupRequest_Source, lookUp bool) {
 		c.lost = 0
 	}
 	c.round++
-	c.asked, c.informant, c.forwarded = c.asked[:0], 0, false
+	c.asked, c.informant, c.forwarded, c.disowned = c.asked[:0], 0, false, false
 	if c.lost%refreshRounds == 4 || c.round%(4*refreshRounds) == 0 {
 		return wire.LookupRequest_MEMBERS, true
 	}

@@ -113,6 +113,9 @@ func (r *Router) Node() *NodeConfig { return r.node }
 // Close fails the calls in progress and ends the router's goroutines.
 func (r *Router) Close() { r.tasks.Close() }
 
+// Closed reports whether Close has been called.
+func (r *Router) Closed() bool { return r.tasks.ctx.Err() != nil }
+
 // Stores lists the cluster's stores. A client's list may be some seconds old.
 func (r *Router) Stores() []wire.StoreID {
 	if r.node != nil {

@@ -1,7 +1,6 @@
 package route
 
 import (
-	"bytes"
 	"context"
 
 	"github.com/tallowmere/waybill/api"
@@ -22,15 +21,17 @@ func (r *Router) Split(ctx context.Context, key []byte, pinned bool) error {
 	if err != nil {
 		return err
 	}
-	resp, err := r.Do(ctx, &wire.Request{Key: key, Split: &wire.Split{Range: id, Pinned: pinned}})
-	if err != nil {
+	if _, err := r.Do(ctx, &wire.Request{Key: key, Split: &wire.Split{Range: id, Pinned: pinned}}); err != nil {
 		return err
 	}
 	starts := [][]byte{key}
-	for _, route := range resp.Routes {
-		if !bytes.Equal(route.Range.Start, key) {
-			starts = append(starts, route.Range.Start)
+	if tag := key[:1]; len(key) > len(tag) {
+		// Only a reverse scan is addressed to the range below a key.
+		below, err := r.Do(ctx, &wire.Request{Key: tag, End: key, Scan: &wire.Scan{Limit: 1, Reverse: true}})
+		if err != nil {
+			return err
 		}
+		starts = append(starts, below.Bound)
 	}
 	var halves []*wire.Descriptor
 	for _, start := range starts {
@@ -38,9 +39,7 @@ func (r *Router) Split(ctx context.Context, key []byte, pinned bool) error {
 		if err != nil {
 			return err
 		}
-		for _, route := range resp.Routes {
-			halves = append(halves, route.Range)
-		}
+		halves = append(halves, resp.Routes[0].Range)
 	}
 	return local.Publish(ctx, halves...)
 }

@@ -125,9 +125,7 @@ func (s *Server) submit(req *wire.Request, done func(*wire.Response)) {
 			done(resp)
 			return
 		}
-		if cached := s.router.Cached(req.Key, false); len(resp.Routes) > 0 && cached.GetRange() != resp.Routes[0].Range {
-			s.router.Learn(resp.Routes...)
-		}
+		s.router.Learn(resp.Routes...)
 		s.coordinator.Commit(req.Commit, done)
 	})
 }
