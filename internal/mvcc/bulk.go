@@ -191,7 +191,7 @@ func (b *bulk) commit(locals []Local) error {
 		return diskError("writing to the store", b.err)
 	}
 	if b.file != nil {
-		return diskError("ingesting a file", b.files.ingest(pebble.KeyRange{}, locals))
+		return diskError("ingesting a file", b.files.ingest(noExcise, locals))
 	}
 	for _, l := range locals {
 		b.batch.SetLocal(l)

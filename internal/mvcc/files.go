@@ -15,6 +15,9 @@ import (
 // smallFlush is how many bytes of memtable other writers can be asked to wait for.
 const smallFlush = 1 << 20
 
+// noExcise is the span of an ingest that removes nothing.
+var noExcise pebble.KeyRange
+
 func (e *Engine) scratchDir() string { return e.opts.FS.PathJoin(e.opts.Dir, "scratch") }
 
 func (e *Engine) emptyScratch() error {

@@ -177,7 +177,7 @@ func (st *Staged) Apply(replaced span.Span, locals ...Local) error {
 		return api.Errorf(api.Code_INTERNAL, "a snapshot of %v applies once, to a span that covers it, not to %v", st.span, replaced)
 	}
 	e := st.files.e
-	var excise pebble.KeyRange
+	excise := noExcise
 	if !replaced.Empty() {
 		excise = pebble.KeyRange{Start: bound(replaced.Start), End: bound(replaced.End)}
 	}
