@@ -22,6 +22,10 @@ func commandGroups() []func(*app) []*cobra.Command {
 		readCommands,
 		importCommands,
 		jobCommands,
+		startCommands,
+		clusterCommands,
+		rangeCommands,
+		backupCommands,
 		versionCommands,
 	}
 }

@@ -88,5 +88,5 @@ func taggedReads(req *api.TxnRequest) ([]*wire.Span, error) {
 			read.reads = append(read.reads, wire.NewSpan(s))
 		}
 	}
-	return read.distinctReads(), nil
+	return read.compactReads(), nil
 }

@@ -32,9 +32,12 @@ func (s *snapshot) isFresh(read *wire.Span) bool {
 	return len(s.fresh) > 0 && len(s.fresh.Gaps(read.Span())) == 0
 }
 
-// distinctReads returns the reads with overlaps merged.
-func (s *snapshot) distinctReads() []*wire.Span {
-	if len(s.reads) < 2 {
+// fewReads is the most reads that are cheaper to check twice than to merge.
+const fewReads = 4
+
+// compactReads returns the reads, with overlaps and a scan's pages merged if there are many.
+func (s *snapshot) compactReads() []*wire.Span {
+	if len(s.reads) <= fewReads {
 		return s.reads
 	}
 	set := s.set()
@@ -94,7 +97,7 @@ func (tx *Tx) read(wanted *wire.Span, fresh bool, build func(at, uncertainUntil 
 func (tx *Tx) moveUp(to hlc.Timestamp) error {
 	s := &tx.snapshot
 	if len(s.reads) > 0 && to > s.at {
-		reads, refresh := s.distinctReads(), &wire.Refresh{From: s.at, To: to}
+		reads, refresh := s.compactReads(), &wire.Refresh{From: s.at, To: to}
 		err := inParallel(tx.ctx, len(reads), fanOut, func(ctx context.Context, i int) error {
 			return tx.db.refresh(ctx, reads[i], refresh)
 		})

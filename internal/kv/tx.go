@@ -129,9 +129,16 @@ func (tx *Tx) Commit() (hlc.Timestamp, error) {
 	if len(tx.writes.list) == 0 {
 		return tx.snapshot.at, nil
 	}
+	reads := tx.snapshot.compactReads()
+	if len(reads) < len(tx.snapshot.reads) {
+		// A commit gives back the locks that its reads name, and these may have been merged into spans.
+		for _, key := range tx.locked {
+			reads = append(reads, &wire.Span{Start: key})
+		}
+	}
 	resp, err := tx.db.commit(tx.ctx, "", &wire.Commit{Id: tx.txnID(), Txn: &wire.Txn{
 		ReadTimestamp: tx.snapshot.at,
-		Reads:         tx.snapshot.distinctReads(),
+		Reads:         reads,
 		Writes:        tx.writes.list,
 		LockOwner:     tx.lockOwner,
 	}})

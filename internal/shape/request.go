@@ -1,54 +1,14 @@
 package shape
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
 	"io"
-	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/span"
 )
-
-// maxRequestBytes leaves room for the largest transaction with every byte escaped.
-const maxRequestBytes = 8 * api.MaxTxnBytes
-
-func invalid(format string, args ...any) error { return api.Errorf(api.Code_INVALID, format, args...) }
-
-// decode reads exactly one JSON object. A misspelt field is refused, since ignoring it could drop a
-// condition. So are bytes that are not UTF-8, which package json would replace without a word.
-func decode(r io.Reader, into any) error {
-	text, err := io.ReadAll(io.LimitReader(r, maxRequestBytes+1))
-	text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\uFEFF")))
-	switch {
-	case err != nil:
-		return invalid("reading the request: %v", err)
-	case len(text) > maxRequestBytes:
-		return invalid("the request is over the limit of %d bytes of JSON; a transaction holds at most 16 MiB", maxRequestBytes)
-	case !utf8.Valid(text):
-		return invalid("the request is not UTF-8; put other bytes in key_base64 or value_base64")
-	case !bytes.HasPrefix(text, []byte("{")):
-		return invalid("the request must be a JSON object")
-	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	err = decoder.Decode(into)
-	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return invalid("the request's field %q cannot be a JSON %s", wrong.Field[strings.LastIndexByte(wrong.Field, '.')+1:], wrong.Value)
-	}
-	if err != nil {
-		return invalid("the request is not valid: %s", strings.TrimPrefix(err.Error(), "json: "))
-	}
-	if decoder.InputOffset() != int64(len(text)) {
-		return invalid("the request has more after its one JSON object")
-	}
-	return nil
-}
 
 // parser converts the fields of a decoded request, and keeps the first error.
 type parser struct{ err error }

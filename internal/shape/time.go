@@ -1,8 +1,8 @@
 package shape
 
 import (
-	"errors"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -14,7 +14,8 @@ import (
 // It never returns zero, which stands for the present. A time outside what a timestamp can hold
 // becomes the nearest one that it can, and is then refused as not covered like any other.
 func ParseTime(text string, now time.Time) (hlc.Timestamp, error) {
-	if n, err := strconv.ParseUint(text, 10, 64); err == nil || errors.Is(err, strconv.ErrRange) {
+	if text != "" && strings.Trim(text, "0123456789") == "" {
+		n, _ := strconv.ParseUint(text, 10, 64) // On overflow, the largest value.
 		return min(max(n, 1), hlc.Max), nil
 	}
 	if t, err := time.Parse(time.RFC3339Nano, text); err == nil {
