@@ -26,6 +26,7 @@ func commandGroups() []func(*app) []*cobra.Command {
 		clusterCommands,
 		rangeCommands,
 		backupCommands,
+		blobCommands,
 		versionCommands,
 	}
 }

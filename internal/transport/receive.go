@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"time"
+
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
@@ -12,6 +14,11 @@ var (
 	probeOtherLife   = probe.New("transport_stream_for_another_life")
 	probeSuperseded  = probe.New("transport_sender_superseded")
 	probeNotAdmitted = probe.New("transport_batch_not_admitted")
+)
+
+const (
+	admitGrace = 500 * time.Millisecond
+	admitPoll  = 2 * time.Millisecond
 )
 
 type inbound = grpc.BidiStreamingServer[wire.PeerBatch, wire.Ack]
@@ -31,69 +38,87 @@ func CheckVersion(version uint32) error {
 }
 
 // accept checks a stream's hello, and returns the sender.
-func (r receiver) accept(stream inbound) (wire.StoreID, error) {
+func (r receiver) accept(stream inbound) (*sender, error) {
 	first, err := stream.Recv()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	hello, cfg := first.Hello, &r.t.cfg
 	if err := CheckVersion(hello.GetWireVersion()); err != nil {
-		return 0, err
+		return nil, err
 	}
 	if hello.Cluster != cfg.Cluster {
-		return 0, api.Errorf(api.Code_REFUSED, "this node belongs to cluster %016x, not %016x", cfg.Cluster, hello.Cluster)
+		return nil, api.Errorf(api.Code_REFUSED, "this node belongs to cluster %016x, not %016x", cfg.Cluster, hello.Cluster)
 	}
 	if hello.To != cfg.Self {
 		probeOtherLife.Hit()
-		return 0, api.Errorf(api.Code_REFUSED, "this is life %d of node %d, not life %d of node %d",
+		return nil, api.Errorf(api.Code_REFUSED, "this is life %d of node %d, not life %d of node %d",
 			wire.LifeOf(cfg.Self), wire.NodeOf(cfg.Self), wire.LifeOf(hello.To), wire.NodeOf(hello.To))
 	}
-	return hello.From, r.acknowledge(stream, hello.From)
+	from := &sender{receiver: r, stream: stream, id: hello.From}
+	return from, from.acknowledge()
 }
 
 // acknowledge answers a hello or a ping, and fails if the sender must stop.
-func (r receiver) acknowledge(stream inbound, from wire.StoreID) error {
-	superseded := r.t.cfg.Members.Superseded(from)
-	if err := stream.Send(&wire.Ack{Superseded: superseded}); err != nil || !superseded {
+func (s *sender) acknowledge() error {
+	superseded := s.t.cfg.Members.Superseded(s.id)
+	if err := s.stream.Send(&wire.Ack{Superseded: superseded}); err != nil || !superseded {
 		return err
 	}
 	probeSuperseded.Hit()
-	return api.Errorf(api.Code_REFUSED, "life %d of node %d has been superseded", wire.LifeOf(from), wire.NodeOf(from))
+	return api.Errorf(api.Code_REFUSED, "life %d of node %d has been superseded", wire.LifeOf(s.id), wire.NodeOf(s.id))
+}
+
+// sender is the other end of one stream.
+type sender struct {
+	receiver
+	stream inbound
+	id     wire.StoreID
+	waited time.Duration
 }
 
 // admit notes a batch's stamp, and reports whether its sender may take part in ranges.
-func (r receiver) admit(from wire.StoreID, b *wire.PeerBatch) bool {
-	r.t.cfg.Clock.Observe(b.Clock)
-	return r.t.liveness.Admit(from, b.Incarnation, b.Position)
+//
+// A store's first range messages race, on another connection, with the heartbeat that completes its
+// check. So each stream may wait a little for that, rather than lose them.
+func (s *sender) admit(b *wire.PeerBatch) bool {
+	s.t.cfg.Clock.Observe(b.Clock)
+	for !s.t.liveness.Admit(s.id, b.Incarnation, b.Position) {
+		if len(b.Heartbeats) > 0 || s.waited >= admitGrace || s.stream.Context().Err() != nil {
+			return false
+		}
+		time.Sleep(admitPoll)
+		s.waited += admitPoll
+	}
+	return true
 }
 
 // Messages delivers a peer's batches.
 func (r receiver) Messages(stream inbound) error {
 	from, err := r.accept(stream)
 	for err == nil {
-		err = r.deliverNext(stream, from)
+		err = from.deliverNext()
 	}
 	return err
 }
 
-func (r receiver) deliverNext(stream inbound, from wire.StoreID) error {
-	b, err := stream.Recv()
+func (s *sender) deliverNext() error {
+	b, err := s.stream.Recv()
 	if err != nil {
 		return err
 	}
 	if b.Ping {
-		if err := r.acknowledge(stream, from); err != nil {
+		if err := s.acknowledge(); err != nil {
 			return err
 		}
 	}
-	admitted := r.admit(from, b)
 	for _, h := range b.Heartbeats {
-		r.t.liveness.Receive(from, h)
+		s.t.liveness.Receive(s.id, h)
 	}
-	switch {
+	switch admitted := s.admit(b); {
 	case len(b.Messages) == 0:
 	case admitted:
-		r.t.store.Deliver(from, b.Messages)
+		s.t.store.Deliver(s.id, b.Messages)
 	default:
 		probeNotAdmitted.Hit()
 	}

@@ -100,15 +100,15 @@ func (r receiver) Snapshot(stream inbound) error {
 	if first.Header.GetRange() == nil {
 		return api.Errorf(api.Code_INVALID, "a snapshot must start with a header that names its range")
 	}
-	if !r.admit(from, first) {
-		return api.Errorf(api.Code_UNAVAILABLE, "node %d's disk has not been checked since it started", wire.NodeOf(from))
+	if !from.admit(first) {
+		return api.Errorf(api.Code_UNAVAILABLE, "node %d's disk has not been checked since it started", wire.NodeOf(from.id))
 	}
 	if err := acquire(stream.Context(), r.t.receiving); err != nil {
 		return err
 	}
 	defer func() { <-r.t.receiving }()
 	body := &chunkReader{stream: stream}
-	if err := r.t.store.ReceiveSnapshot(stream.Context(), from, first.Header, body); err != nil {
+	if err := r.t.store.ReceiveSnapshot(stream.Context(), from.id, first.Header, body); err != nil {
 		return err
 	}
 	// The store may have had no use for the rest, but the sender listens only after its end.

@@ -1,0 +1,209 @@
+package waybill
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/rpc"
+)
+
+// Node is one member of a cluster.
+type Node struct {
+	ID      int    `json:"id"`
+	Address string `json:"address"`
+	// Live says that the node answered just now. If not, its counts are the last that it reported.
+	Live bool `json:"live"`
+	// Replicas and Leases include the cluster's own ranges.
+	Replicas int    `json:"replicas"`
+	Leases   int    `json:"leases"`
+	Zone     string `json:"zone"`
+	// Life is how often the node has started again from an empty disk.
+	Life           int    `json:"life"`
+	Draining       bool   `json:"draining"`
+	DiskUsedBytes  uint64 `json:"disk_used_bytes"`
+	DiskTotalBytes uint64 `json:"disk_total_bytes"`
+	// CPUSeconds is the CPU time of the node's process since it started, or zero unless it is live.
+	CPUSeconds float64 `json:"cpu_seconds"`
+}
+
+// Range is a part of the key space, and where it is kept.
+type Range struct {
+	ID   uint64
+	Span Span
+	// Leaseholder is the node that serves the range, or zero if none does.
+	Leaseholder int
+	Replicas    []int
+}
+
+// Status describes a cluster's health. Its counts include the cluster's own ranges.
+type Status struct {
+	Cluster string `json:"cluster"`
+	Healthy bool   `json:"healthy"`
+	// Problems says what is wrong, and Notes what else is worth knowing, a sentence each.
+	Problems              []string `json:"problems"`
+	Notes                 []string `json:"notes"`
+	Nodes                 []Node   `json:"nodes"`
+	Ranges                int      `json:"ranges"`
+	UnavailableRanges     int      `json:"unavailable_ranges"`
+	UnderReplicatedRanges int      `json:"under_replicated_ranges"`
+}
+
+// Init founds a cluster on the first endpoint that answers, and returns the cluster's ID. It waits
+// for one to listen, and then until the ranges are replicated. It is refused if that node, or any
+// node of its join list that answers, already has a cluster.
+func Init(ctx context.Context, endpoints []string, opts ...Option) (cluster string, err error) {
+	if len(endpoints) == 0 {
+		return "", api.Errorf(api.Code_INVALID, "no endpoint was given; name the node to initialise as HOST:PORT")
+	}
+	var o options
+	for _, opt := range opts {
+		opt(&o)
+	}
+	next := 0
+	err = whileUnavailable(ctx, func() error {
+		conn, err := rpc.Dial(endpoints[next%len(endpoints)], o.rpc)
+		if next++; err != nil {
+			return err
+		}
+		defer conn.Close()
+		resp, err := api.NewSetupClient(conn).Init(ctx, &api.InitRequest{})
+		cluster = resp.GetCluster()
+		return err
+	})
+	return cluster, err
+}
+
+// whileUnavailable repeats a call until it gets an answer or ctx ends.
+func whileUnavailable(ctx context.Context, call func() error) error {
+	var last error
+	for {
+		err := call()
+		if !api.HasCode(err, api.Code_UNAVAILABLE) {
+			return err
+		}
+		if last == nil || ctx.Err() == nil {
+			last = err // It says more than that time ran out.
+		}
+		select {
+		case <-ctx.Done():
+			return last
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}
+
+// administer makes a call that is safe to repeat, on whichever node answers.
+func (db *DB) administer(ctx context.Context, call func(api.AdminClient) error) error {
+	return whileUnavailable(ctx, func() error {
+		conn, err := db.router.AnyConn(ctx)
+		if err != nil {
+			return err
+		}
+		return call(api.NewAdminClient(conn))
+	})
+}
+
+// Nodes lists the cluster's members in order of ID, asking each one.
+func (db *DB) Nodes(ctx context.Context) (nodes []Node, err error) {
+	err = db.administer(ctx, func(admin api.AdminClient) error {
+		resp, err := admin.ListNodes(ctx, &api.ListNodesRequest{})
+		nodes = publicNodes(resp.GetNodes())
+		return err
+	})
+	return nodes, err
+}
+
+func publicNodes(list []*api.Node) (nodes []Node) {
+	for _, n := range list {
+		nodes = append(nodes, Node{
+			ID: int(n.Id), Address: n.Address, Live: n.Live, Replicas: int(n.Replicas), Leases: int(n.Leases),
+			Zone: n.Zone, Life: int(n.Life), Draining: n.Draining,
+			DiskUsedBytes: n.DiskUsedBytes, DiskTotalBytes: n.DiskTotalBytes, CPUSeconds: n.CpuSeconds,
+		})
+	}
+	return nodes
+}
+
+// Status asks every node and every range. An unhealthy cluster is not an error.
+func (db *DB) Status(ctx context.Context) (Status, error) {
+	var s *api.StatusResponse
+	err := db.administer(ctx, func(admin api.AdminClient) (err error) {
+		s, err = admin.Status(ctx, &api.StatusRequest{})
+		return err
+	})
+	if err != nil {
+		return Status{}, err
+	}
+	return Status{
+		Cluster: s.Cluster, Healthy: len(s.Problems) == 0, Nodes: publicNodes(s.Nodes),
+		Problems: append([]string{}, s.Problems...), Notes: append([]string{}, s.Notes...), Ranges: int(s.Ranges),
+		UnavailableRanges: int(s.UnavailableRanges), UnderReplicatedRanges: int(s.UnderReplicatedRanges),
+	}, nil
+}
+
+// Ranges yields the ranges that overlap a span, in key order, each as its leaseholder describes it.
+func (db *DB) Ranges(ctx context.Context, s Span) iter.Seq2[Range, error] {
+	return db.listRanges(ctx, s, false)
+}
+
+// UnavailableRanges yields those of [DB.Ranges] that no node serves within a few seconds.
+func (db *DB) UnavailableRanges(ctx context.Context, s Span) iter.Seq2[Range, error] {
+	return db.listRanges(ctx, s, true)
+}
+
+func (db *DB) listRanges(ctx context.Context, s Span, onlyUnavailable bool) iter.Seq2[Range, error] {
+	return func(yield func(Range, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		req := &api.ListRangesRequest{From: s.From, To: s.To, OnlyUnavailable: onlyUnavailable}
+		err := db.administer(ctx, func(admin api.AdminClient) error {
+			stream, err := admin.ListRanges(ctx, req)
+			if err != nil {
+				return err
+			}
+			for {
+				r, err := stream.Recv()
+				if err != nil || !yield(publicRange(r), nil) || len(r.To) == 0 {
+					return err
+				}
+				req.From = r.To // Another node can go on from here.
+			}
+		})
+		if err != nil && !errors.Is(err, io.EOF) {
+			yield(Range{}, err)
+		}
+	}
+}
+
+func publicRange(r *api.Range) Range {
+	out := Range{ID: r.Id, Span: Between(r.From, r.To), Leaseholder: int(r.Leaseholder)}
+	for _, node := range r.Replicas {
+		out.Replicas = append(out.Replicas, int(node))
+	}
+	return out
+}
+
+// Split starts a range at each key, and returns once all serve. Such a bound is never merged away.
+// After a failure some of the splits may stand, and the call can be repeated.
+func (db *DB) Split(ctx context.Context, keys ...[]byte) error {
+	return db.administer(ctx, func(admin api.AdminClient) error {
+		_, err := admin.SplitRanges(ctx, &api.SplitRangesRequest{Keys: keys})
+		return err
+	})
+}
+
+// TransferLease returns once the node serves the range that holds key. If the node has no replica of
+// that range, one is moved there first.
+func (db *DB) TransferLease(ctx context.Context, key []byte, node int) error {
+	if node < 1 || node != int(uint32(node)) {
+		return api.Errorf(api.Code_INVALID, "%d is not a node's number", node)
+	}
+	return db.administer(ctx, func(admin api.AdminClient) error {
+		_, err := admin.TransferLease(ctx, &api.TransferLeaseRequest{Key: key, Node: uint32(node)})
+		return err
+	})
+}

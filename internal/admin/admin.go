@@ -1,0 +1,59 @@
+// Package admin serves the operator's view of the cluster, and moves leases and range bounds on
+// request. It keeps no state: each answer comes from the nodes and leaseholders that it concerns, so
+// any node gives the same one.
+package admin
+
+import (
+	"context"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/member"
+	"github.com/tallowmere/waybill/internal/route"
+)
+
+// Replication is how many replicas a range should have, given that many nodes.
+const Replication = 3
+
+// Config is what the service needs from its node.
+type Config struct {
+	Router  *route.Router
+	Members *member.Table
+	// Measure returns this node's own record with its present load.
+	Measure func() *wire.Member
+	// Held returns the ranges that this node serves.
+	Held func() []*wire.Descriptor
+	// Unfinished returns the cluster's jobs that are running or held.
+	Unfinished func(context.Context) ([]*api.Job, error)
+	// Chains returns how far each backup chain reaches, by URL.
+	Chains func(context.Context) (map[string]*wire.Protection, error)
+}
+
+// Service serves api.Admin.
+type Service struct {
+	api.UnimplementedAdminServer
+	cfg Config
+}
+
+// New returns a node's service.
+func New(cfg Config) *Service { return &Service{cfg: cfg} }
+
+// userKey checks and tags a key that an operator named.
+func userKey(key []byte) ([]byte, error) {
+	if len(key) == 0 || len(key) > api.MaxKeyBytes {
+		return nil, api.Errorf(api.Code_INVALID, "a key must have 1 to %d bytes, and this one has %d", api.MaxKeyBytes, len(key))
+	}
+	return keys.User(key), nil
+}
+
+// voters returns the stores whose replicas count, leaving out those on their way in.
+func voters(d *wire.Descriptor) []wire.StoreID {
+	var stores []wire.StoreID
+	for _, r := range d.Replicas {
+		if r.Role == wire.Replica_VOTER || r.Role == wire.Replica_OUTGOING {
+			stores = append(stores, r.Store)
+		}
+	}
+	return stores
+}

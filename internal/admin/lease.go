@@ -1,0 +1,116 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+const (
+	// transferTries bounds the tries of a transfer that meets other changes to its range.
+	transferTries  = 40
+	drainsAtOnce   = 256
+	drainRoundTime = time.Second
+)
+
+// TransferLease implements api.Admin.
+func (s *Service) TransferLease(ctx context.Context, req *api.TransferLeaseRequest) (*api.TransferLeaseResponse, error) {
+	key, err := userKey(req.Key)
+	if err != nil {
+		return nil, err
+	}
+	target := s.cfg.Members.Node(req.Node)
+	switch {
+	case target == nil:
+		return nil, api.Errorf(api.Code_INVALID, "the cluster has no node %d: see 'waybill node list'", req.Node)
+	case target.State == wire.Member_DRAINING:
+		return nil, api.Errorf(api.Code_REFUSED, "node %d is draining, and takes no leases", req.Node)
+	case !s.cfg.Members.Live(target.Store) && s.ask(ctx, target.Store) == nil:
+		return nil, api.Errorf(api.Code_REFUSED, "node %d is not live", req.Node)
+	}
+	for range transferTries {
+		if err = s.transfer(ctx, key, target); !api.HasCode(err, api.Code_REFUSED) || !pause(ctx) {
+			break
+		}
+	}
+	return &api.TransferLeaseResponse{}, err
+}
+
+func (s *Service) transfer(ctx context.Context, key []byte, target *wire.Member) error {
+	r, err := s.describe(ctx, key)
+	if err != nil || r.Holder == target.Store {
+		return err
+	}
+	if !slices.Contains(voters(r.Range), target.Store) {
+		change := &wire.ChangeReplicas{Add: target.Store, Remove: s.displaced(r, target), Generation: r.Range.Generation}
+		if _, err := s.cfg.Router.Do(ctx, &wire.Request{Key: key, ChangeReplicas: change}); err != nil {
+			return err
+		}
+	}
+	return s.handOff(ctx, key, target.Store)
+}
+
+func (s *Service) handOff(ctx context.Context, key []byte, to wire.StoreID) error {
+	_, err := s.cfg.Router.Do(ctx, &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: to}})
+	return err
+}
+
+// displaced picks the replica that makes way for one on target: the target's own earlier life, a
+// silent one, one in the target's zone, or that of the fullest node. It is zero if there is room.
+func (s *Service) displaced(r *wire.Route, target *wire.Member) wire.StoreID {
+	stores := voters(r.Range)
+	if i := slices.IndexFunc(stores, func(v wire.StoreID) bool { return wire.NodeOf(v) == wire.NodeOf(target.Store) }); i >= 0 {
+		return stores[i]
+	}
+	if len(stores) < Replication {
+		return 0
+	}
+	rank := func(store wire.StoreID) uint64 {
+		m := s.cfg.Members.Node(wire.NodeOf(store))
+		switch {
+		case !s.cfg.Members.Live(store):
+			return 2 << 32
+		case m.Zone == target.Zone:
+			return 1<<32 + uint64(m.Replicas)
+		default:
+			return uint64(m.Replicas)
+		}
+	}
+	others := slices.DeleteFunc(stores, func(v wire.StoreID) bool { return v == r.Holder })
+	return slices.MaxFunc(others, func(a, b wire.StoreID) int { return cmp.Compare(rank(a), rank(b)) })
+}
+
+// Drain marks this node as draining and hands its leases to others. It returns when no lease that
+// is left has anywhere to go, or when ctx ends.
+func (s *Service) Drain(ctx context.Context) {
+	s.cfg.Members.Update(func(m *wire.Member) { m.State = wire.Member_DRAINING })
+	for round := 0; s.drainOnce(ctx, round) && pause(ctx); {
+		round++
+	}
+}
+
+// drainOnce tries to hand off each lease, and reports whether there was any to try. Each round tries
+// other targets, since one that looks live may have just stopped.
+func (s *Service) drainOnce(ctx context.Context, round int) (tried bool) {
+	ctx, cancel := context.WithTimeout(ctx, drainRoundTime)
+	defer cancel()
+	var g errgroup.Group
+	g.SetLimit(drainsAtOnce)
+	for _, d := range s.cfg.Held() {
+		targets := slices.DeleteFunc(voters(d), func(v wire.StoreID) bool {
+			return !s.cfg.Members.Live(v) || s.cfg.Members.Node(wire.NodeOf(v)).State != wire.Member_ACTIVE
+		})
+		if len(targets) > 0 {
+			tried = true
+			g.Go(func() error { return s.handOff(ctx, d.Start, targets[(int(d.Id)+round)%len(targets)]) })
+		}
+	}
+	_ = g.Wait() // A lease that did not move is still held in the next round.
+	return tried
+}

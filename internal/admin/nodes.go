@@ -1,0 +1,99 @@
+package admin
+
+import (
+	"context"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+const (
+	// How long a node has to describe itself, if gossip has heard from it lately and if not.
+	liveNodeTimeout   = 2 * time.Second
+	silentNodeTimeout = 300 * time.Millisecond
+	nodesAtOnce       = 128
+)
+
+// CPUSeconds returns the CPU time that this process has used.
+func CPUSeconds() float64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on a bad argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+}
+
+func nodeOf(m *wire.Member) *api.Node {
+	return &api.Node{
+		Id: wire.NodeOf(m.Store), Life: wire.LifeOf(m.Store), Address: m.Address, Zone: m.Zone,
+		Draining: m.State == wire.Member_DRAINING, Replicas: m.Replicas, Leases: m.Leases,
+		DiskUsedBytes: m.DiskUsedBytes, DiskTotalBytes: m.DiskTotalBytes, DiskFull: m.DiskFull, ClockBad: m.ClockBad,
+	}
+}
+
+// DescribeNode implements api.Admin.
+func (s *Service) DescribeNode(context.Context, *api.DescribeNodeRequest) (*api.Node, error) {
+	node := nodeOf(s.cfg.Measure())
+	node.Live, node.CpuSeconds = true, CPUSeconds()
+	return node, nil
+}
+
+// ListNodes implements api.Admin.
+func (s *Service) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*api.ListNodesResponse, error) {
+	nodes := s.nodes(ctx)
+	return &api.ListNodesResponse{Nodes: nodes}, ctx.Err()
+}
+
+func (s *Service) nodes(ctx context.Context) []*api.Node {
+	members := s.cfg.Members.Members()
+	nodes := make([]*api.Node, len(members))
+	var g errgroup.Group
+	g.SetLimit(nodesAtOnce)
+	for i, m := range members {
+		g.Go(func() error {
+			if nodes[i] = s.ask(ctx, m.Store); nodes[i].GetId() != wire.NodeOf(m.Store) {
+				nodes[i] = nodeOf(m)
+			}
+			return nil
+		})
+	}
+	_ = g.Wait()
+	return nodes
+}
+
+// ask returns a node's description of itself, or nil if it gives none in time.
+func (s *Service) ask(ctx context.Context, store wire.StoreID) *api.Node {
+	if store == s.cfg.Members.Self() {
+		node, _ := s.DescribeNode(ctx, nil)
+		return node
+	}
+	timeout := silentNodeTimeout
+	if s.cfg.Members.Live(store) {
+		timeout = liveNodeTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	// A connection that is backing off after the node's restart fails at once, so ask until the end.
+	for {
+		if conn, err := s.cfg.Router.Conn(ctx, store); err == nil {
+			if node, err := api.NewAdminClient(conn).DescribeNode(ctx, &api.DescribeNodeRequest{}); err == nil {
+				return node
+			}
+		}
+		if !pause(ctx) {
+			return nil
+		}
+	}
+}
+
+// pause waits a little before another try, and reports false if ctx ends.
+func pause(ctx context.Context) bool {
+	select {
+	case <-time.After(50 * time.Millisecond):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

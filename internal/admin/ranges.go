@@ -1,0 +1,122 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/span"
+)
+
+const (
+	// describeTimeout outlasts a failover, so that only a range that stays away is unavailable.
+	describeTimeout = 4 * time.Second
+	rangesAtOnce    = 2048
+)
+
+// describe asks the holder of key's range for its route.
+func (s *Service) describe(ctx context.Context, key []byte) (*wire.Route, error) {
+	resp, err := s.cfg.Router.Do(ctx, &wire.Request{Key: key, Describe: &wire.Describe{}})
+	if err != nil {
+		return nil, err
+	}
+	if len(resp.Routes) == 0 {
+		return nil, api.Errorf(api.Code_INTERNAL, "the holder of %q described no range", keys.Bare(key))
+	}
+	return resp.Routes[0], nil
+}
+
+// describeOr is describe within a bounded time. Failing that, it gives the hint without a holder.
+func (s *Service) describeOr(ctx context.Context, key []byte, hint *wire.Descriptor) *wire.Route {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	if r, err := s.describe(ctx, key); err == nil {
+		return r
+	}
+	return &wire.Route{Range: hint}
+}
+
+// survey visits the ranges that overlap a span, in key order. An unavailable one has no holder.
+func (s *Service) survey(ctx context.Context, rest span.Span, visit func(*wire.Route) error) error {
+	for !rest.Empty() {
+		hints, err := s.hints(ctx, rest)
+		if err != nil {
+			return err
+		}
+		routes := make([]*wire.Route, len(hints))
+		var wg sync.WaitGroup
+		for i, hint := range hints {
+			wg.Go(func() { routes[i] = s.describeOr(ctx, hint.Span().Intersect(rest).Start, hint) })
+		}
+		wg.Wait()
+		for i, r := range routes {
+			// A hint may have split since, or have been covered by the range before it.
+			for !rest.Empty() && bytes.Compare(rest.Start, hints[i].End) < 0 {
+				if !r.Range.Span().Contains(rest.Start) {
+					r = s.describeOr(ctx, rest.Start, hints[i])
+				}
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				if err := visit(r); err != nil {
+					return err
+				}
+				rest.Start = r.Range.End
+			}
+		}
+	}
+	return nil
+}
+
+// hints returns what the directory says of the first ranges in a span: at least one.
+func (s *Service) hints(ctx context.Context, in span.Span) (hints []*wire.Descriptor, err error) {
+	lookup, cancel := context.WithTimeout(ctx, 2*describeTimeout)
+	defer cancel()
+	for r, failure := range s.cfg.Router.Ranges(lookup, in) {
+		if err = failure; err != nil || len(hints) == rangesAtOnce {
+			break
+		}
+		hints = append(hints, r.Range)
+	}
+	if len(hints) == 0 {
+		return nil, api.Errorf(api.Code_UNAVAILABLE, "the range at %q cannot be found: %v", keys.Bare(in.Start), err)
+	}
+	return hints, nil
+}
+
+// ListRanges implements api.Admin.
+func (s *Service) ListRanges(req *api.ListRangesRequest, stream grpc.ServerStreamingServer[api.Range]) error {
+	return s.survey(stream.Context(), keys.UserSpan(req.From, req.To), func(r *wire.Route) error {
+		if req.OnlyUnavailable && r.Holder != 0 {
+			return nil
+		}
+		out := &api.Range{Id: r.Range.Id, From: keys.Bare(r.Range.Start), To: keys.Bare(r.Range.End), Leaseholder: wire.NodeOf(r.Holder)}
+		for _, store := range voters(r.Range) {
+			out.Replicas = append(out.Replicas, wire.NodeOf(store))
+		}
+		slices.Sort(out.Replicas)
+		return stream.Send(out)
+	})
+}
+
+// AwaitReplicas returns once every range is served and has settled on that many voters.
+func (s *Service) AwaitReplicas(ctx context.Context, want int) error {
+	for {
+		err := s.survey(ctx, keys.All, func(r *wire.Route) error {
+			if have := len(voters(r.Range)); r.Holder == 0 || have < want || have != len(r.Range.Replicas) {
+				return api.Errorf(api.Code_UNAVAILABLE, "range %d has %d of %d replicas", r.Range.Id, have, want)
+			}
+			return nil
+		})
+		if err == nil || !pause(ctx) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/keys"
+)
+
+// maxExamples bounds the ranges that one problem names.
+const maxExamples = 3
+
+// findings is what Status learned, before it is put into words.
+type findings struct {
+	nodes     []*api.Node
+	ranges    []*wire.Route
+	rangesErr error
+	jobs      []*api.Job
+	chains    map[string]*wire.Protection
+	tablesErr error
+	now       hlc.Timestamp
+}
+
+// Status implements api.Admin.
+func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	f := findings{now: s.cfg.Router.Time()}
+	var wg sync.WaitGroup
+	wg.Go(func() { f.nodes = s.nodes(ctx) })
+	wg.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+		defer cancel()
+		if f.jobs, f.tablesErr = s.cfg.Unfinished(ctx); f.tablesErr == nil {
+			f.chains, f.tablesErr = s.cfg.Chains(ctx)
+		}
+	})
+	f.rangesErr = s.survey(ctx, keys.All, func(r *wire.Route) error {
+		f.ranges = append(f.ranges, r)
+		return nil
+	})
+	wg.Wait()
+	status := f.judge()
+	status.Cluster = ClusterName(s.cfg.Members.Cluster())
+	return status, ctx.Err()
+}
+
+// ClusterName returns a cluster's ID as users see it.
+func ClusterName(id uint64) string { return fmt.Sprintf("%016x", id) }
+
+// report collects sentences.
+type report struct{ *api.StatusResponse }
+
+func (r report) problem(format string, args ...any) {
+	r.Problems = append(r.Problems, fmt.Sprintf(format, args...))
+}
+
+func (r report) note(format string, args ...any) {
+	r.Notes = append(r.Notes, fmt.Sprintf(format, args...))
+}
+
+func (f findings) judge() *api.StatusResponse {
+	r := report{&api.StatusResponse{Nodes: f.nodes, Ranges: uint32(len(f.ranges))}}
+	f.judgeNodes(r)
+	f.judgeRanges(r)
+	f.judgeJobs(r)
+	return r.StatusResponse
+}
+
+func (f findings) judgeNodes(r report) {
+	for _, n := range f.nodes {
+		if !n.Live {
+			r.problem("Node %d at %s does not answer. Start it again, with an empty store if its disk is lost.", n.Id, n.Address)
+			continue
+		}
+		if n.DiskFull {
+			r.problem("Node %d's disk is %d%% full, so it refuses writes and imports. Free some space.",
+				n.Id, 100*n.DiskUsedBytes/max(n.DiskTotalBytes, 1))
+		}
+		if n.ClockBad {
+			r.problem("Node %d's clock is too far from the others', so it does not serve. Bring it within %v.", n.Id, hlc.MaxOffset)
+		}
+		if n.Draining {
+			r.note("Node %d is draining.", n.Id)
+		}
+	}
+	if len(f.nodes) < Replication {
+		r.note("With %s, the cluster cannot survive the loss of one. It takes %d.", count(len(f.nodes), "node"), Replication)
+	}
+}
+
+func (f findings) judgeRanges(r report) {
+	live := map[wire.StoreID]bool{}
+	for _, n := range f.nodes {
+		live[wire.NewStoreID(n.Id, n.Life)] = n.Live
+	}
+	want := min(Replication, len(f.nodes))
+	var unavailable, short []*wire.Descriptor
+	for _, route := range f.ranges {
+		working := slices.DeleteFunc(voters(route.Range), func(v wire.StoreID) bool { return !live[v] })
+		if route.Holder == 0 {
+			unavailable = append(unavailable, route.Range)
+		} else if len(working) < want {
+			short = append(short, route.Range)
+		}
+	}
+	r.UnavailableRanges, r.UnderReplicatedRanges = uint32(len(unavailable)), uint32(len(short))
+	if len(unavailable) > 0 {
+		r.problem("No node serves %s: %s. A range needs a majority of its replicas; see 'waybill range list --unavailable'.",
+			count(len(unavailable), "range"), examples(unavailable))
+	}
+	if len(short) > 0 {
+		r.problem("Fewer than %d live nodes hold %s: %s.", want, count(len(short), "range"), examples(short))
+	}
+	if f.rangesErr != nil {
+		r.problem("Not all ranges could be checked: %v.", f.rangesErr)
+	}
+}
+
+func (f findings) judgeJobs(r report) {
+	if f.tablesErr != nil {
+		r.problem("The cluster's own tables cannot be read, so its imports and backups are unknown.")
+	} else if len(f.chains) == 0 {
+		r.note("There is no backup.")
+	}
+	for _, url := range slices.Sorted(maps.Keys(f.chains)) {
+		age := max(hlc.Time(f.now).Sub(hlc.Time(f.chains[url].End)), 0)
+		r.note("The backup at %s is %v old.", url, age.Round(time.Second))
+	}
+	for _, j := range f.jobs {
+		if j.State == api.Job_HELD {
+			r.note("Import %d is undecided. Run 'waybill import commit %[1]d' or 'waybill import abort %[1]d'.", j.Id)
+		} else {
+			r.note("Job %d (%s) is running.", j.Id, j.Kind)
+		}
+	}
+}
+
+func count(n int, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}
+
+func examples(ranges []*wire.Descriptor) string {
+	var names []string
+	for _, d := range ranges[:min(len(ranges), maxExamples)] {
+		if keys.Users.Contains(d.Start) {
+			names = append(names, fmt.Sprintf("range %d from %q", d.Id, keys.Bare(d.Start)))
+		} else {
+			names = append(names, fmt.Sprintf("the cluster's own range %d", d.Id))
+		}
+	}
+	if len(ranges) > maxExamples {
+		names = append(names, "and others")
+	}
+	return strings.Join(names, ", ")
+}

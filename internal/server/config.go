@@ -1,0 +1,121 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/backup"
+	"github.com/tallowmere/waybill/internal/blob"
+	"github.com/tallowmere/waybill/internal/importer/extsort"
+	"github.com/tallowmere/waybill/internal/ingest"
+	"github.com/tallowmere/waybill/internal/restore"
+	"github.com/tallowmere/waybill/internal/rpc"
+	"github.com/tallowmere/waybill/internal/transport"
+)
+
+// DefaultCacheBytes lets several nodes share a laptop.
+const DefaultCacheBytes = 256 << 20
+
+// Config describes a node. Only Dir and Listener are required.
+type Config struct {
+	// FS is the disk, by default the operating system's.
+	FS  vfs.FS
+	Dir string
+	// Listener takes clients and other nodes, and HTTP the monitoring pages and the JSON API. The
+	// node closes both, even if it fails to start.
+	Listener, HTTP net.Listener
+	// Advertise is where others reach Listener, by default its own address.
+	Advertise string
+	// Join names nodes through which to find the cluster. It may include this one.
+	Join []string
+	Zone string
+	// Insecure allows listeners beyond loopback.
+	Insecure bool
+
+	// Dial, Wall and Blobs default to TCP, the system's clock and S3.
+	Dial  rpc.Dialer
+	Wall  func() time.Time
+	Blobs blob.Opener
+	// Fatal is told of a failed write to the store, and must stop the node. The default panics.
+	Fatal  func(error)
+	Logger *slog.Logger
+	Limits Limits
+}
+
+// Limits sizes the node's parts. A zero field takes the default of the part that it goes to.
+type Limits struct {
+	// CacheBytes, MemTableBytes and BulkBytes go to the engine.
+	CacheBytes, MemTableBytes int64
+	BulkBytes                 int
+	// SegmentBytes, LogKeepBytes and LogCacheBytes go to the Raft log.
+	SegmentBytes, LogKeepBytes, LogCacheBytes int64
+	// PageBytes and PageScanned bound the work of one scan, export or clear.
+	PageBytes, PageScanned int
+	// MaxInFlight bounds the clients' requests that the node works on at once.
+	MaxInFlight int
+
+	Transport transport.Limits
+	Ingest    ingest.Limits
+	Sort      extsort.Limits
+	Backup    backup.Limits
+	Restore   restore.Limits
+}
+
+func (c *Config) setDefaults() {
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.Advertise == "" {
+		c.Advertise = c.Listener.Addr().String()
+	}
+	if c.Wall == nil {
+		c.Wall = time.Now
+	}
+	if c.Blobs == nil {
+		c.Blobs = blob.Open
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.Limits.CacheBytes == 0 {
+		c.Limits.CacheBytes = DefaultCacheBytes
+	}
+}
+
+func (c *Config) check() error {
+	for _, l := range []net.Listener{c.Listener, c.HTTP} {
+		if l == nil || c.Insecure {
+			continue
+		}
+		if address, ok := l.Addr().(*net.TCPAddr); ok && !address.IP.IsLoopback() {
+			return api.Errorf(api.Code_REFUSED, "%s is not a loopback address, and whoever reaches it could read and "+
+				"change all data: listen on 127.0.0.1, or pass --insecure on a network that you trust", address)
+		}
+	}
+	if host, _, err := net.SplitHostPort(c.Advertise); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return api.Errorf(api.Code_INVALID, "other nodes cannot connect to %s: pass --advertise HOST:PORT", c.Advertise)
+	}
+	return nil
+}
+
+func (c *Config) rpcOptions() rpc.Options { return rpc.Options{Dial: c.Dial} }
+
+func (c *Config) dial(address string) (*grpc.ClientConn, error) {
+	return rpc.Dial(address, c.rpcOptions())
+}
+
+// sleep waits for d, and reports false if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,50 @@
+package server
+
+import (
+	"context"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/admin"
+	"github.com/tallowmere/waybill/internal/backup"
+	"github.com/tallowmere/waybill/internal/gateway"
+	"github.com/tallowmere/waybill/internal/importer"
+	"github.com/tallowmere/waybill/internal/ingest"
+	"github.com/tallowmere/waybill/internal/job"
+	"github.com/tallowmere/waybill/internal/restore"
+)
+
+// startServices starts the parts that reach the ranges as clients do, through the node's router.
+func (l *life) startServices() {
+	gateway.Register(l.server, l.db)
+	l.api = gateway.Handler(l.db)
+
+	jobs := job.New(job.Config{DB: l.db, Node: wire.NodeOf(l.identity.Store), Logger: l.log})
+	api.RegisterJobsServer(l.server, jobs)
+	protocol := ingest.New(l.db, l.cfg.Limits.Ingest)
+	api.RegisterImportsServer(l.server, importer.New(importer.Config{
+		DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: l.cfg.Blobs,
+		FS: l.cfg.FS, Dir: l.cfg.FS.PathJoin(l.cfg.Dir, "sort"), Sort: l.cfg.Limits.Sort,
+	}))
+	backups := backup.New(backup.Config{
+		Cluster: admin.ClusterName(l.identity.Cluster), DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: l.cfg.Blobs,
+		Limits: l.cfg.Limits.Backup, Logger: l.log,
+	})
+	api.RegisterBackupsServer(l.server, backups)
+	wire.RegisterBackupWorkerServer(l.server, backups)
+	restores := restore.New(restore.Config{DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: l.cfg.Blobs, Limits: l.cfg.Limits.Restore})
+	api.RegisterRestoresServer(l.server, restores)
+	wire.RegisterRestoreWorkerServer(l.server, restores)
+	jobs.Start()
+	l.onClose(jobs.Close)
+
+	l.admin = admin.New(admin.Config{
+		Router: l.db.Router(), Members: l.members, Held: l.held, Unfinished: jobs.Unfinished,
+		Chains: func(ctx context.Context) (map[string]*wire.Protection, error) { return backup.Protections(ctx, l.db) },
+		Measure: func() *wire.Member {
+			own, _ := l.measure()
+			return own
+		},
+	})
+	api.RegisterAdminServer(l.server, l.admin)
+}
