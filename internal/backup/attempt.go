@@ -25,8 +25,6 @@ import (
 const (
 	// maxSpansPerCall bounds the work that is lost with a node.
 	maxSpansPerCall = 128
-	// maxRootRefs keeps manifests small, since a reader loads all of them.
-	maxRootRefs = 32
 	// observeAtOnce is how many ranges are asked for their oldest time together.
 	observeAtOnce = 256
 )
@@ -56,24 +54,14 @@ func (a *attempt) write(ctx context.Context) error {
 		}
 		return err
 	}
-	refs, introduced, err := tally(a.link, a.receipts)
-	if err != nil {
-		return err
-	}
 	// Only now does the ledger list every import that the exports met, and every commit at or below the
 	// link's end: such a commit may be recorded after that end, but the exports waited for it (B1).
 	outcomes, err := a.Protocol.Outcomes(ctx)
 	if err != nil {
 		return err
 	}
-	a.link.Introduced, a.link.Ledger = chainpb.Spans(introduced), chain.NewLedger(outcomes)
-	index := pack.NewWriter(a.store, a.prefix+"index-", a.Limits.Pack)
-	if a.link.Root, err = index.Fold(ctx, refs, maxRootRefs); err != nil {
-		return err
-	}
-	size, err := index.Close(ctx)
-	a.link.Bytes += size
-	return err
+	a.link.Ledger = chain.NewLedger(outcomes)
+	return complete(ctx, a.link, a.receipts, pack.NewWriter(a.store, a.prefix+"index-", a.Limits.Pack))
 }
 
 func (a *attempt) chooseTimes(ctx context.Context) error {

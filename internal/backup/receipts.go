@@ -2,14 +2,33 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/chain"
+	"github.com/tallowmere/waybill/internal/pack"
 	"github.com/tallowmere/waybill/internal/span"
 )
+
+// maxRootRefs keeps manifests small, since a reader loads all of them.
+const maxRootRefs = 32
+
+// complete turns a draft into the manifest of the receipts' blocks, whose index it stores.
+func complete(ctx context.Context, draft *chainpb.Manifest, receipts []*wire.ExportReceipt, index *pack.Writer) error {
+	refs, introduced, err := tally(draft, receipts)
+	if err != nil {
+		return err
+	}
+	if draft.Root, err = index.Fold(ctx, refs, maxRootRefs); err != nil {
+		return err
+	}
+	size, err := index.Close(ctx)
+	draft.Introduced, draft.Bytes = chainpb.Spans(introduced), draft.Bytes+size
+	return err
+}
 
 // tally checks that receipts tile the draft's scope exactly, and introduce all that is new to the chain
 // (B3). It returns their blocks in key order, and everything that they introduce.

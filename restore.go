@@ -1,0 +1,69 @@
+package waybill
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/chain"
+)
+
+// Latest stands for the end of the newest link, wherever a backup is read as of a time.
+const Latest = Timestamp(chain.Latest)
+
+// RestoreOptions say what to restore, and where to.
+type RestoreOptions struct {
+	// AsOf is the time to restore, or Latest. It is required.
+	AsOf Timestamp
+	// Span is the keys to restore. Nil means the chain's scope.
+	Span *Span
+	// IntoPrefix is put before each key.
+	IntoPrefix []byte
+	// DryRun reads and checks everything, and writes nothing.
+	DryRun bool
+	// Watch, if set, is told of the job's progress.
+	Watch func(Job)
+}
+
+// Restored is the result of a restore.
+type Restored struct {
+	Job  JobID
+	AsOf Timestamp
+	// Fingerprint is that of the rows as restored, with IntoPrefix before their keys.
+	Fingerprint
+	// Timestamp is when the rows appeared. It is zero after a dry run.
+	Timestamp Timestamp
+}
+
+// Restore writes the state that a backup holds for one time, without its history, into key space that
+// has no live rows. All rows appear at once or, if it fails, none does. A time that the backup does not
+// cover gives ErrNotCovered, and damage gives ErrDamaged. If ctx ends first, the job goes on.
+func (db *DB) Restore(ctx context.Context, url string, o RestoreOptions) (Restored, error) {
+	id, err := db.StartRestore(ctx, url, o)
+	if err != nil {
+		return Restored{}, err
+	}
+	return db.WaitRestore(ctx, id, o.Watch)
+}
+
+// StartRestore is Restore without the wait.
+func (db *DB) StartRestore(ctx context.Context, url string, o RestoreOptions) (JobID, error) {
+	req := &api.StartRestoreRequest{
+		Job: api.NewJobID(), Url: url, AsOf: uint64(o.AsOf), Span: o.Span.message(), IntoPrefix: o.IntoPrefix, DryRun: o.DryRun,
+	}
+	err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		_, err := api.NewRestoresClient(conn).StartRestore(ctx, req)
+		return err
+	})
+	return JobID(req.Job), unknownIfUnanswered(JobID(req.Job), err)
+}
+
+// WaitRestore waits for a restore job and returns its result. watch may be nil.
+func (db *DB) WaitRestore(ctx context.Context, id JobID, watch func(Job)) (Restored, error) {
+	var r api.RestoreResult
+	if err := db.jobResult(ctx, id, watch, &r); err != nil {
+		return Restored{Job: id}, err
+	}
+	return Restored{id, Timestamp(r.AsOf), Fingerprint{Rows: r.Rows, Sum: r.Fingerprint}, Timestamp(r.Timestamp)}, nil
+}
