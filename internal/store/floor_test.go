@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/waybill/api/wire"
 	. "github.com/tallowmere/waybill/internal/store/storetest"
@@ -80,24 +81,24 @@ func TestNoWriteBeneathPredecessorsRead(t *testing.T) {
 	}
 }
 
-// L6: a replica that learns of a succession by snapshot has the same floor as one that read the log.
+// L6: a replica that learns of a succession by snapshot has the same floor as one that read the log. Here
+// it is the first holder of a split's new range, so nothing else can tell it of the read.
 func TestSnapshotCarriesFloor(t *testing.T) {
-	for _, how := range []string{"handoff", "split"} {
-		t.Run(how, func(t *testing.T) {
-			t.Parallel()
-			Run(t, 3, func(c *Cluster) {
-				time.Sleep(-setBack)
-				c.Crash(3)
-				at := readLate(c, reads["get"]())
-				c.Skew(setBack, 1, 2, 3)
-				successions[how](c)
-				c.Outrun()
-				c.Restart(3)
-				c.Transfer("m", 3)
-				requireWriteAbove(c, at)
-			})
+	Run(t, 3, func(c *Cluster) {
+		const right = 100
+		time.Sleep(-setBack)
+		c.Crash(3)
+		at := readLate(c, reads["get"]())
+		c.Skew(setBack, 1, 2, 3)
+		c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool {
+			return m.Range != right || to == 3 || !isRaft(m, raftpb.MsgPreVoteResp)
 		})
-	}
+		<-c.Start(1, &wire.Request{Key: Key("k"), Split: &wire.Split{Range: right}})
+		c.Outrun()
+		c.Restart(3)
+		requireWriteAbove(c, at)
+		require.Equal(t, wire.StoreID(3), c.Route("m").Holder)
+	})
 }
 
 // L8: the ceilings under which a read was served may leave the range with the replicas that granted them.

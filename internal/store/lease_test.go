@@ -42,6 +42,7 @@ func TestLostHoldersRangesServeWithinThreeSeconds(t *testing.T) {
 // L2, P5: a holder that is cut off has stopped by the time its successor acknowledges a write.
 func TestCutOffHolderServesNoStaleRead(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
+		time.Sleep(2 * time.Minute)
 		c.Must(Put("k", "old"))
 		// With its wall clock falling behind, no ceiling stops the holder: only the lapse of support does.
 		c.Cut(1, true)
@@ -55,6 +56,7 @@ func TestCutOffHolderServesNoStaleRead(t *testing.T) {
 func TestBackerWithholdsItsVote(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
 		before := c.Route("k")
+		time.Sleep(time.Second)
 		c.SetFilter(func(from, to wire.StoreID, _ *wire.RangeMessage) bool { return from+to != 1+3 })
 		c.Crash(3)
 		c.Restart(3)

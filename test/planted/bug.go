@@ -1,0 +1,98 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+)
+
+// bug is a breach of one rule, and the test that must catch it.
+type bug struct {
+	rule, name string
+	edits      []edit
+	// pkg is the test's package, and test an argument for go test -run.
+	pkg, test string
+}
+
+// edit replaces the one occurrence of old in a file, which is named from the module's root.
+type edit struct{ file, old, new string }
+
+func (b bug) String() string { return b.rule + " " + b.name }
+
+func moduleRoot() (string, error) {
+	goMod, err := exec.Command("go", "env", "GOMOD").Output()
+	return filepath.Dir(strings.TrimSpace(string(goMod))), err
+}
+
+// sources returns the edited files' contents, by path.
+func (b bug) sources(root string) (map[string]string, error) {
+	sources := map[string]string{}
+	for _, e := range b.edits {
+		path := filepath.Join(root, e.file)
+		if _, read := sources[path]; !read {
+			data, err := os.ReadFile(path)
+			if err != nil {
+				return nil, err
+			}
+			sources[path] = string(data)
+		}
+		if n := strings.Count(sources[path], e.old); n != 1 {
+			return nil, fmt.Errorf("%s has %q %d times, not once", e.file, e.old, n)
+		}
+		sources[path] = strings.Replace(sources[path], e.old, e.new, 1)
+	}
+	return sources, nil
+}
+
+// writeOverlay puts the edited files in dir, and returns the file that tells go about them.
+func (b bug) writeOverlay(root, dir string) (string, error) {
+	sources, err := b.sources(root)
+	if err != nil {
+		return "", err
+	}
+	replace := map[string]string{}
+	for path, source := range sources {
+		edited := filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
+		replace[path] = edited
+		if err := os.WriteFile(edited, []byte(source), 0o600); err != nil {
+			return "", err
+		}
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(dir, "overlay.json")
+	return path, os.WriteFile(path, overlay, 0o600)
+}
+
+// try runs the bug's test with the bug in place. It succeeds if a test fails, and returns what it printed.
+func (b bug) try() (output string, err error) {
+	root, err := moduleRoot()
+	if err != nil {
+		return "", err
+	}
+	dir, err := os.MkdirTemp("", "waybill-planted")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(dir)
+	overlay, err := b.writeOverlay(root, dir)
+	if err != nil {
+		return "", err
+	}
+	cmd := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-failfast", "-run", b.test, b.pkg)
+	cmd.Dir, cmd.Env = root, append(os.Environ(), "AWS_EC2_METADATA_DISABLED=true")
+	printed, err := cmd.CombinedOutput()
+	switch output = string(printed); {
+	case err == nil:
+		return output, errors.New("the test passed")
+	case !strings.Contains(output, "--- FAIL"):
+		return output, errors.New("no test failed, but the run did")
+	}
+	return output, nil
+}

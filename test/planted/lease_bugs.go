@@ -1,0 +1,64 @@
+package main
+
+const storeTests = "./internal/store"
+
+// successorWritesBeneathRead is one of the failures that bite at scale.
+var successorWritesBeneathRead = bug{
+	"L7", "a handoff leaves out the read summary",
+	[]edit{{"internal/holder/reshape.go", "Timestamp: h.mark.Summary(), ReleaseTo: to", "ReleaseTo: to"}},
+	storeTests, "TestNoWriteBeneathPredecessorsRead/^handoff$",
+}
+
+var leaseBugs = []bug{
+	successorWritesBeneathRead,
+	{
+		"L5", "reads are not recorded",
+		[]edit{{"internal/holder/read.go", "	h.mark.Record(r.at)\n", ""}},
+		storeTests, "TestNoWriteBeneathPredecessorsRead",
+	},
+	{
+		"L6", "a snapshot leaves out the floor",
+		[]edit{{"internal/store/snapshot.go", "	header := ", "	m.Progress.Floor = 0\n	header := "}},
+		storeTests, "TestSnapshotCarriesFloor",
+	},
+	{
+		"L8", "a split or replica change does not raise the floor",
+		[]edit{{"internal/holder/pipeline.go", "max(c.Timestamp, h.mark.Summary())", "max(c.Timestamp, h.written)"}},
+		storeTests, "TestNoWriteBeneathPredecessorsRead/split",
+	},
+	{
+		"L9", "a failover ignores the reported ceilings",
+		[]edit{{"internal/replica/lead.go", "Timestamp: floor, Acquire", "Timestamp: min(floor, 1), Acquire"}},
+		storeTests, "TestNoWriteBeneathPredecessorsRead/^failover$",
+	},
+	{
+		"L2", "a holder goes on serving after its support has lapsed",
+		[]edit{{"internal/lease/tenure.go", "return now < c.Until && ts <= c.Ceiling", "return ts <= c.Ceiling"}},
+		storeTests, "TestCutOffHolderServesNoStaleRead",
+	},
+	{
+		"L2", "a follower votes while it backs the leader",
+		[]edit{{"internal/replica/follow.go", "voteWithheld.Hit()\n\t\treturn false", "voteWithheld.Hit()"}},
+		storeTests, "TestBackerWithholdsItsVote",
+	},
+	{
+		"L7", "a handoff does not check its target",
+		[]edit{{"internal/holder/reshape.go", "if !h.ready(to) {", "if false {"}},
+		storeTests, "TestNoHandoffToLaggingReplica",
+	},
+	{
+		"L10", "a leader whose handoff failed keeps its followers",
+		[]edit{{"internal/replica/follow.go", "		r.release()\n", ""}},
+		storeTests, "TestFailedHandoffEndsTheTerm",
+	},
+	{
+		"T1", "a client's timestamp may run ahead of the clock",
+		[]edit{{"internal/holder/holder.go", "if ts > h.mark.Present(now) {", "if false {"}},
+		storeTests, "TestUncoveredTimesAreRefused",
+	},
+	{
+		"R1", "the log is cut ahead of the engine's flush",
+		[]edit{{"internal/store/maintain.go", "err := s.cfg.Engine.Flush()", "var err error"}},
+		storeTests, "TestAcknowledgedWritesSurviveACrashOfAllStores",
+	},
+}

@@ -1,0 +1,60 @@
+// Command planted shows that the tests catch a breach of each rule of the design.
+//
+// For each bug it compiles the tests against an edited copy of the source, through go's -overlay flag,
+// and requires the named ones to fail. The tree is never changed, and the product has no switch for any
+// of the bugs.
+//
+//	go run ./test/planted [-only REGEXP] [-v]
+package main
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"regexp"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+func main() {
+	only := flag.String("only", "", "plant only the bugs whose rule or name matches this expression")
+	verbose := flag.Bool("v", false, "show how each test failed")
+	flag.Parse()
+	wanted, err := regexp.Compile(*only)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(2)
+	}
+	var caught, missed atomic.Int32
+	var group errgroup.Group
+	group.SetLimit(max(runtime.NumCPU()/4, 1))
+	for _, b := range allBugs() {
+		if !wanted.MatchString(b.String()) {
+			continue
+		}
+		group.Go(func() error {
+			output, err := b.try()
+			if err != nil {
+				missed.Add(1)
+				fmt.Printf("MISSED  %s: %v\n%s", b, err, output)
+				return nil
+			}
+			caught.Add(1)
+			if !*verbose {
+				output = ""
+			}
+			fmt.Printf("caught  %s, by %s\n%s", b, b.test, output)
+			return nil
+		})
+	}
+	_ = group.Wait()
+	fmt.Printf("%d planted bugs caught, %d missed\n", caught.Load(), missed.Load())
+	if missed.Load() > 0 || caught.Load() == 0 {
+		os.Exit(1)
+	}
+}
+
+func allBugs() []bug { return slices.Concat(leaseBugs, txnBugs, importBugs) }

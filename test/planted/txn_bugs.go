@@ -1,0 +1,44 @@
+package main
+
+var txnBugs = []bug{
+	{
+		"X1", "a commit does not validate its reads",
+		[]edit{{"internal/holder/evaluate.go", "t.ReadTimestamp < e.written {", "t.ReadTimestamp == 0 {"}},
+		storeTests, "TestChangedReadsConflict",
+	},
+	{
+		"X1", "a part does not lock what it read",
+		[]edit{{"internal/txn/table.go", "readsAny(in.Part.Reads, p.Writes) ||", ""}},
+		storeTests, "TestPartProtectsItsReads",
+	},
+	{
+		"X2", "an abandoned attempt is dropped without being barred",
+		[]edit{{"internal/holder/commit.go", "return h.readOutcome(command.BarRecord(id, attempt))", "return nil, nil"}},
+		storeTests, "TestAbandonedPartFollowsItsAnchor",
+	},
+	{
+		"X3", "a new holder does not load the prepared parts",
+		[]edit{{"internal/holder/holder.go", "return h, h.loadParts()", "return h, nil"}},
+		storeTests, "TestAbandonedPartFollowsItsAnchor",
+	},
+	{
+		"X4", "a resent commit is evaluated again",
+		[]edit{{"internal/holder/commit.go", "h.earlierAnswer(e.state, req); earlier != nil", "h.earlierAnswer(e.state, req); false"}},
+		storeTests, "TestResentCommitAppliesOnce",
+	},
+	{
+		"X4", "a delayed prepare is committed a second time",
+		[]edit{{"internal/holder/part.go", "if req.Timestamp >= in.Part.Vote {", "if req.Timestamp != 0 {"}},
+		storeTests, "TestDelayedPrepareAppliesNothing",
+	},
+	{
+		"X5", "a condition that failed on an unapplied write is reported at once",
+		[]edit{{"internal/holder/evaluate.go", "if len(e.unapplied) == 0 {", "if true {"}},
+		storeTests, "TestFailureFromLostWriteIsNotReported",
+	},
+	{
+		"X5", "a read at a fixed timestamp passes a write in flight",
+		[]edit{{"internal/holder/read.go", "h.intents.Writer(r.span.Start, r.span.End, r.at)", "h.intents.Writer(r.span.Start, r.span.End, 0)"}},
+		storeTests, "TestReadsAndWritesInFlight",
+	},
+}
