@@ -13,9 +13,6 @@ import (
 	"github.com/tallowmere/waybill/internal/route"
 )
 
-// Replication is how many replicas a range should have, given that many nodes.
-const Replication = 3
-
 // Config is what the service needs from its node.
 type Config struct {
 	Router  *route.Router

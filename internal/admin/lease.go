@@ -4,20 +4,14 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/balance"
 )
 
-const (
-	// transferTries bounds the tries of a transfer that meets other changes to its range.
-	transferTries  = 40
-	drainsAtOnce   = 256
-	drainRoundTime = time.Second
-)
+// transferTries bounds the tries of a transfer that meets other changes to its range.
+const transferTries = 40
 
 // TransferLease implements api.Admin.
 func (s *Service) TransferLease(ctx context.Context, req *api.TransferLeaseRequest) (*api.TransferLeaseResponse, error) {
@@ -53,11 +47,7 @@ func (s *Service) transfer(ctx context.Context, key []byte, target *wire.Member)
 			return err
 		}
 	}
-	return s.handOff(ctx, key, target.Store)
-}
-
-func (s *Service) handOff(ctx context.Context, key []byte, to wire.StoreID) error {
-	_, err := s.cfg.Router.Do(ctx, &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: to}})
+	_, err = s.cfg.Router.Do(ctx, &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: target.Store}})
 	return err
 }
 
@@ -68,7 +58,7 @@ func (s *Service) displaced(r *wire.Route, target *wire.Member) wire.StoreID {
 	if i := slices.IndexFunc(stores, func(v wire.StoreID) bool { return wire.NodeOf(v) == wire.NodeOf(target.Store) }); i >= 0 {
 		return stores[i]
 	}
-	if len(stores) < Replication {
+	if len(stores) < balance.Replicas {
 		return 0
 	}
 	rank := func(store wire.StoreID) uint64 {
@@ -86,31 +76,17 @@ func (s *Service) displaced(r *wire.Route, target *wire.Member) wire.StoreID {
 	return slices.MaxFunc(others, func(a, b wire.StoreID) int { return cmp.Compare(rank(a), rank(b)) })
 }
 
-// Drain marks this node as draining and hands its leases to others. It returns when no lease that
-// is left has anywhere to go, or when ctx ends.
+// Drain marks this node as draining, at which upkeep hands its leases to others. It returns when no
+// lease that is left has anywhere to go, or when ctx ends.
 func (s *Service) Drain(ctx context.Context) {
 	s.cfg.Members.Update(func(m *wire.Member) { m.State = wire.Member_DRAINING })
-	for round := 0; s.drainOnce(ctx, round) && pause(ctx); {
-		round++
+	takesLeases := func(v wire.StoreID) bool {
+		return s.cfg.Members.Live(v) && s.cfg.Members.Node(wire.NodeOf(v)).State == wire.Member_ACTIVE
 	}
-}
-
-// drainOnce tries to hand off each lease, and reports whether there was any to try. Each round tries
-// other targets, since one that looks live may have just stopped.
-func (s *Service) drainOnce(ctx context.Context, round int) (tried bool) {
-	ctx, cancel := context.WithTimeout(ctx, drainRoundTime)
-	defer cancel()
-	var g errgroup.Group
-	g.SetLimit(drainsAtOnce)
-	for _, d := range s.cfg.Held() {
-		targets := slices.DeleteFunc(voters(d), func(v wire.StoreID) bool {
-			return !s.cfg.Members.Live(v) || s.cfg.Members.Node(wire.NodeOf(v)).State != wire.Member_ACTIVE
-		})
-		if len(targets) > 0 {
-			tried = true
-			g.Go(func() error { return s.handOff(ctx, d.Start, targets[(int(d.Id)+round)%len(targets)]) })
+	movable := func(d *wire.Descriptor) bool { return slices.ContainsFunc(voters(d), takesLeases) }
+	for slices.ContainsFunc(s.cfg.Held(), movable) {
+		if !pause(ctx) {
+			return
 		}
 	}
-	_ = g.Wait() // A lease that did not move is still held in the next round.
-	return tried
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/balance"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/keys"
 )
@@ -90,8 +91,8 @@ func (f findings) judgeNodes(r report) {
 			r.note("Node %d is draining.", n.Id)
 		}
 	}
-	if len(f.nodes) < Replication {
-		r.note("With %s, the cluster cannot survive the loss of one. It takes %d.", count(len(f.nodes), "node"), Replication)
+	if len(f.nodes) < balance.Replicas {
+		r.note("With %s, the cluster cannot survive the loss of one. It takes %d.", count(len(f.nodes), "node"), balance.Replicas)
 	}
 }
 
@@ -100,7 +101,7 @@ func (f findings) judgeRanges(r report) {
 	for _, n := range f.nodes {
 		live[wire.NewStoreID(n.Id, n.Life)] = n.Live
 	}
-	want := min(Replication, len(f.nodes))
+	want := min(balance.Replicas, len(f.nodes))
 	var unavailable, short []*wire.Descriptor
 	for _, route := range f.ranges {
 		working := slices.DeleteFunc(voters(route.Range), func(v wire.StoreID) bool { return !live[v] })

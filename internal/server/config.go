@@ -57,6 +57,9 @@ type Limits struct {
 	SegmentBytes, LogKeepBytes, LogCacheBytes int64
 	// PageBytes and PageScanned bound the work of one scan, export or clear.
 	PageBytes, PageScanned int
+	// SplitBytes and DeadAfter go to upkeep.
+	SplitBytes uint64
+	DeadAfter  time.Duration
 	// MaxInFlight bounds the clients' requests that the node works on at once.
 	MaxInFlight int
 

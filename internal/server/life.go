@@ -105,7 +105,9 @@ func (l *life) startRanges(n *Node) (err error) {
 		router.Close()
 		return err
 	}
-	requests := serve.Start(serve.Config{Store: l.store, Router: router, Logger: l.log, MaxInFlight: l.cfg.Limits.MaxInFlight})
+	requests := serve.Start(serve.Config{
+		Store: l.store, Router: router, ClockOK: l.liveness.ClockOK, Logger: l.log, MaxInFlight: l.cfg.Limits.MaxInFlight,
+	})
 	serve.Register(l.server).Open(requests)
 	network.Start(l.server, l.liveness, l.store)
 	l.db = kv.New(router)

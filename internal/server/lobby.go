@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/admin"
+	"github.com/tallowmere/waybill/internal/balance"
 	"github.com/tallowmere/waybill/internal/datadir"
 	"github.com/tallowmere/waybill/internal/enrol"
 	"github.com/tallowmere/waybill/internal/member"
@@ -95,7 +96,7 @@ func (n *Node) found(call initRequest) error {
 		return nil
 	}
 	err = n.adopt(&wire.Identity{Cluster: rand.Uint64() | 1, Store: enrol.Founder}, &wire.Gossip{})
-	call.reply <- initReply{life: n.current(), replicas: min(listed, admin.Replication), err: err}
+	call.reply <- initReply{life: n.current(), replicas: min(listed, balance.Replicas), err: err}
 	return err
 }
 

@@ -12,10 +12,18 @@ import (
 	"github.com/tallowmere/waybill/internal/ingest"
 	"github.com/tallowmere/waybill/internal/job"
 	"github.com/tallowmere/waybill/internal/restore"
+	"github.com/tallowmere/waybill/internal/upkeep"
 )
 
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
 func (l *life) startServices() {
+	l.background(func(ctx context.Context) {
+		upkeep.Run(ctx, upkeep.Config{
+			Members: l.members, Ranges: l.store.Ranges, Router: l.db.Router(), Engine: l.storage.engine, Logger: l.log,
+			SplitBytes: l.cfg.Limits.SplitBytes, DeadAfter: l.cfg.Limits.DeadAfter,
+		})
+	})
+
 	gateway.Register(l.server, l.db)
 	l.api = gateway.Handler(l.db)
 

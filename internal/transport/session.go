@@ -17,7 +17,8 @@ const (
 	// A new attempt to connect starts this often, without waiting for earlier ones, whose first
 	// packets may have been lost in a partition that has since healed.
 	attemptEvery = 250 * time.Millisecond
-	attempts     = 8
+	// After this many failures, what was waiting to be sent is given up.
+	maxFailures = 4
 	// attemptTimeout bounds one attempt, from dialling to the answer to its hello.
 	attemptTimeout = 2 * time.Second
 )
@@ -60,39 +61,47 @@ func (s *session) send(b *wire.PeerBatch) error {
 }
 
 // connect returns the first of several overlapping attempts to succeed. The session ends with ctx.
-func (t *Transport) connect(ctx context.Context, to wire.StoreID, open method) (winner *session, err error) {
-	type result struct {
-		s   *session
-		err error
-	}
-	racing, decided := context.WithCancel(ctx)
-	results := make(chan result, attempts)
+func (t *Transport) connect(ctx context.Context, to wire.StoreID, open method) (*session, error) {
 	var wg sync.WaitGroup
-	for i := range attempts {
-		wg.Go(func() {
-			select {
-			case <-time.After(time.Duration(i) * attemptEvery):
-				s, err := t.attempt(ctx, racing, to, open)
-				results <- result{s, err}
-			case <-racing.Done():
-				results <- result{err: racing.Err()}
-			}
-		})
-	}
-	for range attempts {
-		switch r := <-results; {
-		case winner == nil:
-			winner, err = r.s, r.err
-			if winner != nil {
-				decided()
-			}
-		case r.s != nil:
-			r.s.close()
+	defer wg.Wait()
+	racing, decided := context.WithCancel(ctx)
+	defer decided()
+	won, failed := make(chan *session), make(chan error)
+	try := func() {
+		s, err := t.attempt(ctx, racing, to, open)
+		if err != nil {
+			offer(racing, failed, err)
+		} else if !offer(racing, won, s) {
+			s.close()
 		}
 	}
-	decided()
-	wg.Wait()
-	return winner, err
+	ticker := time.NewTicker(attemptEvery)
+	defer ticker.Stop()
+	wg.Go(try)
+	for failures := 0; ; {
+		select {
+		case <-ticker.C:
+			wg.Go(try)
+		case s := <-won:
+			return s, nil
+		case err := <-failed:
+			if failures++; failures == maxFailures {
+				return nil, err
+			}
+		case <-ctx.Done():
+			return nil, api.AsError(ctx.Err())
+		}
+	}
+}
+
+// offer sends v on c, and reports false if ctx ends first.
+func offer[T any](ctx context.Context, c chan<- T, v T) bool {
+	select {
+	case c <- v:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // attempt dials and greets a peer, giving up when racing ends.

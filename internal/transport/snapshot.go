@@ -59,12 +59,10 @@ func (t *Transport) SendSnapshot(ctx context.Context, to wire.StoreID, h *wire.S
 }
 
 func acquire(ctx context.Context, tokens chan<- struct{}) error {
-	select {
-	case tokens <- struct{}{}:
-		return nil
-	case <-ctx.Done():
+	if !offer(ctx, tokens, struct{}{}) {
 		return api.AsError(ctx.Err())
 	}
+	return nil
 }
 
 // chunkWriter sends a snapshot's body in paced pieces.

@@ -1,0 +1,100 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+func (e *end) sendSnapshot(to wire.StoreID, body []byte, failure error) error {
+	return e.SendSnapshot(e.ctx, to, &wire.SnapshotHeader{Range: &wire.Descriptor{Id: 1}}, func(w io.Writer) error {
+		_, err := w.Write(body)
+		return errors.Join(err, failure)
+	})
+}
+
+func TestSnapshotArrivesWholeAndPaced(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		a := w.start(1, func(c *Config) { c.Limits.ChunkBytes, c.Limits.SnapshotBytesPerSecond = 1000, 10_000 })
+		b, body, began := w.start(2), bytes.Repeat([]byte("0123456"), 10_000), time.Now()
+		var got []byte
+		b.snapshot = func(r io.Reader) (err error) {
+			got, err = io.ReadAll(r)
+			return err
+		}
+		require.NoError(t, a.sendSnapshot(2, body, nil))
+		require.Equal(t, body, got)
+		require.InDelta(t, 7, time.Since(began).Seconds(), 0.2)
+	})
+}
+
+func TestSnapshotThatItsSenderAbandonsHasNoEnd(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		a, b := w.start(1, func(c *Config) { c.Limits.ChunkBytes, c.Limits.SnapshotBytesPerSecond = 10, 100 }), w.start(2)
+		read := make(chan error, 1)
+		b.snapshot = func(r io.Reader) error {
+			_, err := io.ReadAll(r)
+			read <- err
+			return err
+		}
+		require.ErrorIs(t, a.sendSnapshot(2, make([]byte, 100), io.ErrClosedPipe), io.ErrClosedPipe)
+		require.Error(t, <-read)
+	})
+}
+
+func TestSnapshotEndsAsItsReceiverSays(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		a, b, body := w.start(1), w.start(2), make([]byte, 20<<20)
+		b.snapshot = func(io.Reader) error { return api.Errorf(api.Code_REFUSED, "no room") }
+		require.ErrorContains(t, a.sendSnapshot(2, body, nil), "no room")
+		b.snapshot = func(io.Reader) error { return nil }
+		require.NoError(t, a.sendSnapshot(2, body, nil), "the receiver needed none of it")
+		b.unchecked.Store(true)
+		require.ErrorContains(t, a.sendSnapshot(2, body, nil), "not been checked")
+	})
+}
+
+func TestSnapshotsTakeTurnsButNotBehindAnAbsentPeer(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		a, b := w.start(1, func(c *Config) { c.Limits.Snapshots = 2 }), w.start(2)
+		var arrived atomic.Int32
+		b.snapshot = func(io.Reader) error {
+			arrived.Add(1)
+			time.Sleep(time.Second)
+			return nil
+		}
+		var wg sync.WaitGroup
+		for _, to := range []wire.StoreID{3, 3, 3, 2, 2, 2, 2, 2} {
+			wg.Go(func() { assert.Equal(t, to == 2, a.sendSnapshot(to, nil, nil) == nil) })
+			synctest.Wait()
+		}
+		require.EqualValues(t, 2, arrived.Load())
+		wg.Wait()
+		require.EqualValues(t, 5, arrived.Load())
+	})
+}
+
+func TestSnapshotGivesUpOnASilentPeer(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		a, b := w.start(1), w.start(2)
+		b.snapshot = func(r io.Reader) error {
+			w.cut.Store(true)
+			_, err := io.ReadAll(r)
+			return err
+		}
+		began := time.Now()
+		require.Error(t, a.sendSnapshot(2, make([]byte, 20<<20), nil))
+		require.Less(t, time.Since(began), snapshotPatience+time.Second)
+	})
+}
