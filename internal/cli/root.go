@@ -26,6 +26,8 @@ func commandGroups() []func(*app) []*cobra.Command {
 		clusterCommands,
 		rangeCommands,
 		backupCommands,
+		devCommands,
+		workloadCommands,
 		blobCommands,
 		versionCommands,
 	}

@@ -1,0 +1,299 @@
+// Package dev runs a cluster of real processes on one machine: nodes and a blob server, all on
+// loopback. The dev command, the workload and the fault tests use it.
+//
+// A [Cluster] never restarts anything by itself. It ends only processes that it started, and on
+// Linux the kernel ends them if the program that holds the Cluster dies.
+package dev
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
+)
+
+const (
+	startLimit = 2 * time.Minute
+	pollEvery  = 50 * time.Millisecond
+	replicas   = 3
+)
+
+// Config describes a cluster.
+type Config struct {
+	// Binary is the waybill program.
+	Binary string
+	// Dir holds the stores, the blobs and the logs. If it has a cluster, that one is reopened.
+	Dir   string
+	Nodes int
+	// Port is the first node's. Zero picks free ports.
+	Port int
+	// Partitionable routes the traffic between nodes through proxies, for [Cluster.CutOff].
+	Partitionable bool
+	// CPUs pins the nodes to a list of cores such as "0-11", with taskset.
+	CPUs string
+	// Cache is each node's --cache, if not the default.
+	Cache string
+}
+
+// Cluster is a set of running processes. Its methods are safe for concurrent use.
+type Cluster struct {
+	// Nodes are in the order of their ports.
+	Nodes []*Node
+	Blob  *Process
+
+	dir         string
+	blobAddress string
+	lock        io.Closer
+	network     *network // nil unless partitionable
+}
+
+// Node is one node's process.
+type Node struct {
+	*Process
+	// ID is the node's number in the cluster.
+	ID int
+	// Address is the one that the node advertises.
+	Address string
+	HTTP    string
+	Store   string
+
+	listen string
+}
+
+// Start returns once the cluster serves with all its replicas and Dir/cluster.json describes it.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	c, err := plan(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(c.dir, 0o700); err != nil {
+		return nil, err
+	}
+	if c.lock, err = vfs.Default.Lock(filepath.Join(c.dir, "dev.lock")); err != nil {
+		return nil, api.Errorf(api.Code_REFUSED, "cannot lock %s (%v); is another cluster running in it?", c.dir, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, startLimit)
+	defer cancel()
+	if err := c.start(ctx, config); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) start(ctx context.Context, config Config) (err error) {
+	if err := c.unpublish(); err != nil {
+		return err
+	}
+	if err := c.checkFit(); err != nil {
+		return err
+	}
+	if config.Partitionable {
+		if c.network, err = startNetwork(c.Nodes); err != nil {
+			return err
+		}
+	}
+	for _, p := range c.processes() {
+		if err := p.Start(); err != nil {
+			return err
+		}
+	}
+	// A process that ends now is the cause of whatever fails next.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	for _, p := range c.processes() {
+		go p.reportExit(ctx, cancel)
+	}
+	if err := c.bringUp(ctx); err != nil {
+		if exit, ok := errors.AsType[*exitError](context.Cause(ctx)); ok {
+			return exit
+		}
+		return fmt.Errorf("the cluster in %s did not come up: %w", c.dir, err)
+	}
+	return c.publish()
+}
+
+// checkFit refuses to leave out nodes that the directory has, or to start on a port in use.
+func (c *Cluster) checkFit() error {
+	if _, err := os.Stat(storeDir(c.dir, len(c.Nodes))); err == nil {
+		return api.Errorf(api.Code_REFUSED, "%s holds a cluster of more than %d nodes; start them all, or use another directory", c.dir, len(c.Nodes))
+	}
+	addresses := []string{c.blobAddress}
+	for _, n := range c.Nodes {
+		addresses = append(addresses, n.listen, n.HTTP)
+	}
+	for _, address := range addresses {
+		if err := checkFree(address); err != nil {
+			return api.Errorf(api.Code_REFUSED, "%v; stop what uses that port, or choose another --port", err)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) bringUp(ctx context.Context) error {
+	if err := c.initOnce(ctx); err != nil {
+		return err
+	}
+	for _, n := range c.Nodes {
+		if err := n.AwaitReady(ctx); err != nil {
+			return err
+		}
+	}
+	db, err := c.Open(ctx)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	return poll(ctx, func() error {
+		return errors.Join(c.learnIDs(ctx, db), c.checkReplicas(ctx, db), checkAnswers(ctx, "http://"+c.blobAddress+"/"+bucket))
+	})
+}
+
+// initOnce founds the cluster. The marker keeps a first node that lost its store from founding a
+// second cluster before the others are up to object.
+func (c *Cluster) initOnce(ctx context.Context) error {
+	marker := filepath.Join(c.dir, "initialised")
+	if _, err := os.Stat(marker); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if _, err := waybill.Init(ctx, []string{c.Nodes[0].listen}); err != nil && !errors.Is(err, waybill.ErrRefused) {
+		return err
+	}
+	return os.WriteFile(marker, nil, 0o600)
+}
+
+func (c *Cluster) learnIDs(ctx context.Context, db *waybill.DB) error {
+	members, err := db.Nodes(ctx)
+	if err != nil {
+		return err
+	}
+	for _, n := range c.Nodes {
+		i := slices.IndexFunc(members, func(m waybill.Node) bool { return m.Address == n.Address && m.Live })
+		if i < 0 {
+			return fmt.Errorf("the node at %s has not joined", n.Address)
+		}
+		n.ID = members[i].ID
+	}
+	return nil
+}
+
+func (c *Cluster) checkReplicas(ctx context.Context, db *waybill.DB) error {
+	for r, err := range db.Ranges(ctx, waybill.Span{}) {
+		if err != nil {
+			return err
+		}
+		if r.Leaseholder == 0 || len(r.Replicas) < min(replicas, len(c.Nodes)) {
+			return fmt.Errorf("range %d has the replicas %v and the leaseholder %d", r.ID, r.Replicas, r.Leaseholder)
+		}
+	}
+	return nil
+}
+
+// AwaitReady returns once the node serves.
+func (n *Node) AwaitReady(ctx context.Context) error {
+	return poll(ctx, func() error { return checkAnswers(ctx, "http://"+n.HTTP+"/ready") })
+}
+
+func checkAnswers(ctx context.Context, url string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, url, nil)
+	if err != nil {
+		return err
+	}
+	request.Close = true
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s answers %s", url, reply.Status)
+	}
+	return nil
+}
+
+// poll repeats check until it passes, and returns its last error if ctx ends first.
+func poll(ctx context.Context, check func() error) error {
+	for {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
+			return err
+		}
+	}
+}
+
+// Endpoints returns the nodes' advertised addresses.
+func (c *Cluster) Endpoints() []string {
+	endpoints := make([]string, len(c.Nodes))
+	for i, n := range c.Nodes {
+		endpoints[i] = n.Address
+	}
+	return endpoints
+}
+
+// BackupURL returns a place on the cluster's blob server. It needs no credentials.
+func (c *Cluster) BackupURL() string {
+	return "s3://" + bucket + "/dev?endpoint=http://" + c.blobAddress
+}
+
+// Open connects a client. It goes around the proxies, so it pays nothing for them, and it still
+// reaches a node that is cut off: such a node must refuse, rather than answer from old data.
+func (c *Cluster) Open(ctx context.Context) (*waybill.DB, error) {
+	return waybill.Open(ctx, c.Endpoints(), waybill.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		if i := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Address == address }); i >= 0 {
+			address = c.Nodes[i].listen
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}))
+}
+
+// CutOff holds all traffic between a node and the others until heal is called. Connections stay
+// open and silent, as when a cable is pulled. One node can be cut off at a time.
+func (c *Cluster) CutOff(n *Node) (heal func(), err error) {
+	if c.network == nil {
+		return nil, api.Errorf(api.Code_INVALID, "the cluster was not started as partitionable")
+	}
+	return c.network.cutOff(n)
+}
+
+// Shutdown asks every process to stop, kills those that take longer than grace, and closes c.
+func (c *Cluster) Shutdown(grace time.Duration) {
+	_ = c.unpublish() // the next start reports it, if it still fails
+	var stopping sync.WaitGroup
+	for _, p := range c.processes() {
+		stopping.Go(func() { p.Stop(grace) })
+	}
+	stopping.Wait()
+	if c.network != nil {
+		c.network.close()
+	}
+	c.lock.Close()
+}
+
+// Close kills every process and waits for them. The directory stays. Call it, or Shutdown, once.
+func (c *Cluster) Close() { c.Shutdown(0) }
+
+func (c *Cluster) processes() []*Process {
+	processes := []*Process{c.Blob}
+	for _, n := range c.Nodes {
+		processes = append(processes, n.Process)
+	}
+	return processes
+}

@@ -1,0 +1,108 @@
+package dev
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+// network is a TCP proxy at each node's advertised address. Cutting a node off needs no root: the
+// proxies stop copying on the connections into that node, and on those that its process opened.
+type network struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	cut     atomic.Pointer[cut]
+}
+
+// cut is one period in which a node is cut off.
+type cut struct {
+	node   *Node
+	healed chan struct{}
+}
+
+func startNetwork(nodes []*Node) (*network, error) {
+	w := &network{}
+	w.ctx, w.cancel = context.WithCancel(context.Background())
+	for _, n := range nodes {
+		listener, err := net.Listen("tcp", n.Address)
+		if err != nil {
+			w.close()
+			return nil, err
+		}
+		context.AfterFunc(w.ctx, func() { listener.Close() })
+		w.running.Go(func() { w.accept(listener, n) })
+	}
+	return w, nil
+}
+
+func (w *network) close() {
+	w.cancel()
+	w.running.Wait()
+}
+
+func (w *network) cutOff(n *Node) (heal func(), err error) {
+	c := &cut{node: n, healed: make(chan struct{})}
+	if !w.cut.CompareAndSwap(nil, c) {
+		return nil, api.Errorf(api.Code_INVALID, "a node is already cut off; heal it first")
+	}
+	return sync.OnceFunc(func() {
+		w.cut.Store(nil)
+		close(c.healed)
+	}), nil
+}
+
+func (w *network) accept(listener net.Listener, target *Node) {
+	for {
+		caller, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		w.running.Go(func() { w.connect(caller, target) })
+	}
+}
+
+func (w *network) connect(caller net.Conn, target *Node) {
+	defer caller.Close()
+	callee, err := new(net.Dialer).DialContext(w.ctx, "tcp", target.listen)
+	if err != nil {
+		return
+	}
+	ctx, hangUp := context.WithCancel(w.ctx)
+	defer hangUp()
+	defer callee.Close()
+	for _, ends := range [][2]net.Conn{{caller, callee}, {callee, caller}} {
+		w.running.Go(func() {
+			defer hangUp()
+			w.copy(ends[0], ends[1], func(n *Node) bool {
+				return n == target || n.dialled(port(caller.RemoteAddr()), port(caller.LocalAddr()))
+			})
+		})
+	}
+	<-ctx.Done()
+}
+
+// copy passes bytes on in one direction, and holds them while a node of this connection is cut off.
+func (w *network) copy(from, to net.Conn, involves func(*Node) bool) {
+	buffer := make([]byte, 128<<10)
+	var passed *cut // the last cut found not to concern this connection
+	for {
+		n, readErr := from.Read(buffer)
+		if c := w.cut.Load(); c != nil && c != passed {
+			if passed = c; involves(c.node) {
+				select {
+				case <-c.healed:
+				case <-w.ctx.Done():
+				}
+			}
+		}
+		if _, err := to.Write(buffer[:n]); err != nil || readErr != nil {
+			return
+		}
+	}
+}
+
+func port(address net.Addr) int { return address.(*net.TCPAddr).Port }

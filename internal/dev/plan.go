@@ -1,0 +1,129 @@
+package dev
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"strings"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+const (
+	bucket = "backups"
+	// minPortBlock keeps every port of up to 30 nodes within a hundred of the first.
+	minPortBlock = 30
+	maxPort      = 65535
+)
+
+// ports lays out a cluster's ports in blocks: the nodes' own, their HTTP servers, and what the nodes
+// listen on behind proxies. The blob server's comes last.
+type ports struct{ first, nodes int }
+
+func (p ports) port(block, i int) int { return p.first + block*max(p.nodes, minPortBlock) + i }
+
+func (p ports) address(block, i int) string { return fmt.Sprintf("127.0.0.1:%d", p.port(block, i)) }
+
+const (
+	nodeBlock = iota
+	httpBlock
+	proxiedBlock
+	blobBlock
+)
+
+// freePorts looks below the ports that systems hand to outgoing connections, one of which could
+// otherwise take the port of a node while it is down.
+func freePorts(nodes int) (ports, error) {
+	var err error
+	for range 100 {
+		p := ports{first: 10_000 + 100*rand.IntN(100), nodes: nodes}
+		err = checkFree(p.address(blobBlock, 0))
+		for i := range blobBlock * nodes {
+			err = errors.Join(err, checkFree(p.address(i/nodes, i%nodes)))
+		}
+		if err == nil {
+			return p, nil
+		}
+	}
+	return ports{}, fmt.Errorf("find free ports: %w", err)
+}
+
+func checkFree(address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+// Validate refuses a number of nodes or a port that cannot work.
+func (c Config) Validate() error {
+	switch room := (ports{nodes: c.Nodes}).port(blobBlock, 0); {
+	case c.Nodes < 1 || c.Nodes > 1000:
+		return api.Errorf(api.Code_INVALID, "--nodes must be between 1 and 1000")
+	case c.Port < 0 || c.Port > maxPort-room:
+		return api.Errorf(api.Code_INVALID, "--port must be between 1 and %d, or 0 for any", maxPort-room)
+	default:
+		return nil
+	}
+}
+
+func choosePorts(config Config) (ports, error) {
+	if err := config.Validate(); err != nil {
+		return ports{}, err
+	}
+	if config.Port == 0 {
+		return freePorts(config.Nodes)
+	}
+	return ports{first: config.Port, nodes: config.Nodes}, nil
+}
+
+// plan works out every address and command, and starts nothing.
+func plan(config Config) (*Cluster, error) {
+	p, err := choosePorts(config)
+	if err != nil {
+		return nil, err
+	}
+	dir, err := filepath.Abs(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{dir: dir, blobAddress: p.address(blobBlock, 0)}
+	c.Blob = &Process{
+		Command: []string{config.Binary, "blob", "serve", "--dir", c.blobDir(), "--listen", c.blobAddress},
+		Log:     c.blobDir() + ".log",
+	}
+	for i := range config.Nodes {
+		n := &Node{Address: p.address(nodeBlock, i), HTTP: p.address(httpBlock, i), Store: storeDir(dir, i)}
+		if n.listen = n.Address; config.Partitionable {
+			n.listen = p.address(proxiedBlock, i)
+		}
+		c.Nodes = append(c.Nodes, n)
+	}
+	join := strings.Join(c.Endpoints()[:min(replicas, config.Nodes)], ",")
+	for _, n := range c.Nodes {
+		n.Process = &Process{Command: n.command(config, join), Log: n.Store + ".log"}
+	}
+	return c, nil
+}
+
+func (n *Node) command(config Config, join string) []string {
+	var command []string
+	if config.CPUs != "" {
+		command = []string{"taskset", "-c", config.CPUs}
+	}
+	command = append(command, config.Binary, "start", "--store", n.Store, "--listen", n.listen, "--http", n.HTTP, "--join", join)
+	if n.listen != n.Address {
+		command = append(command, "--advertise", n.Address)
+	}
+	if config.Cache != "" {
+		command = append(command, "--cache", config.Cache)
+	}
+	return command
+}
+
+func storeDir(dir string, i int) string { return filepath.Join(dir, fmt.Sprintf("node%d", i+1)) }
+
+func (c *Cluster) blobDir() string { return filepath.Join(c.dir, "blob") }

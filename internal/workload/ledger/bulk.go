@@ -1,0 +1,143 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+)
+
+const (
+	importedRows   = 4 // for each shipment in the import's band
+	purgeBatchRows = 256
+)
+
+// indexRanges is how many ranges the depot index gets: about its share of the writes' bytes.
+func (l *Ledger) indexRanges() int {
+	if l.config.Mix.HeadersOnly {
+		return 0
+	}
+	return min(max(l.config.Ranges/12, 1), depots)
+}
+
+// boundary returns the first shipment of the i-th range of shipments.
+func (l *Ledger) boundary(i int) uint32 {
+	return uint32(uint64(l.config.Shipments) * uint64(i) / uint64(l.config.Ranges-l.indexRanges()))
+}
+
+// SplitKeys returns the bounds of the run's ranges, in order, its first and last included.
+func (l *Ledger) SplitKeys() [][]byte {
+	var keys [][]byte
+	for i := range l.indexRanges() {
+		keys = append(keys, l.depotKey(nil, uint16(i*depots/l.indexRanges())))
+	}
+	for i := range l.config.Ranges - l.indexRanges() {
+		keys = append(keys, l.shipmentKey(nil, l.boundary(i)))
+	}
+	keys[0] = []byte(l.prefix)
+	return append(keys, l.end())
+}
+
+// importBand lies in the middle, so that both of its neighbours take writes.
+func (l *Ledger) importBand() (from, to uint32) {
+	first := l.config.Ranges / 3
+	return l.boundary(first), l.boundary(first + l.config.Ranges/6)
+}
+
+// AbortedImport returns, unsorted, the rows of an import that must never commit. Some are new, some
+// have the keys of the later [Ledger.CommittedImport], and some replace live headers.
+func (l *Ledger) AbortedImport() iter.Seq2[[]byte, []byte] {
+	return l.importRows(func(shipment, number uint32) Row {
+		row := l.row(stamp{kind: kindAborted, shipment: shipment, number: 2 * number})
+		if number == 0 && shipment%2 == 0 {
+			row.Key = l.key(nil, stamp{kind: kindHeader, shipment: shipment})
+		}
+		return row
+	})
+}
+
+// CommittedImport returns, unsorted, the rows of an import that all have new keys. Report its commit
+// with [Ledger.Imported].
+func (l *Ledger) CommittedImport() iter.Seq2[[]byte, []byte] {
+	return l.importRows(func(shipment, number uint32) Row {
+		return l.row(stamp{kind: kindImported, shipment: shipment, number: number})
+	})
+}
+
+// Imported records when the rows of [Ledger.CommittedImport] appeared.
+func (l *Ledger) Imported(timestamp uint64) { l.imported.Store(timestamp) }
+
+func (l *Ledger) importRows(build func(shipment, number uint32) Row) iter.Seq2[[]byte, []byte] {
+	count := (l.importTo - l.importFrom) * importedRows
+	return func(yield func(key, value []byte) bool) {
+		for i := range count {
+			n := scramble(i, count, l.seed)
+			if row := build(l.importFrom+n/importedRows, n%importedRows); !yield(row.Key, row.Value) {
+				return
+			}
+		}
+	}
+}
+
+// Purge deletes, key by key, nine in ten of the events that no timeline shows any more, and returns
+// how many it deleted. Traffic may go on, but no other purge.
+func (l *Ledger) Purge(ctx context.Context) (int, error) {
+	var total int
+	batch := purgeBatch{below: map[uint32]uint32{}}
+	flush := func() error {
+		total += len(batch.keys)
+		err := l.purge(ctx, batch)
+		batch = purgeBatch{below: map[uint32]uint32{}}
+		return err
+	}
+	for shipment := range l.config.Shipments {
+		commits, purged := l.histories[shipment].Load().asOf(newestVersion)
+		for event := purged; event+timelineEvents < l.firstEvents+uint32(len(commits)); event++ {
+			if l.survives(shipment, event) {
+				continue
+			}
+			if len(batch.keys) == purgeBatchRows {
+				if err := flush(); err != nil {
+					return 0, err
+				}
+			}
+			batch.keys = append(batch.keys, l.key(nil, stamp{kind: kindEvent, shipment: shipment, number: event}))
+			batch.below[shipment] = event + 1
+		}
+	}
+	err := flush()
+	return total, err
+}
+
+// purgeBatch is one transaction of a purge.
+type purgeBatch struct {
+	keys  [][]byte
+	below map[uint32]uint32 // how far it takes each shipment's purge
+}
+
+func (l *Ledger) purge(ctx context.Context, batch purgeBatch) error {
+	if len(batch.keys) == 0 {
+		return nil
+	}
+	timestamp, err := l.store.Update(ctx, func(tx Txn) error {
+		for _, key := range batch.keys {
+			if err := tx.Delete(key); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if unknown, ok := errors.AsType[*Unknown](err); ok {
+		var committed bool
+		if committed, timestamp, err = unknown.Settle(ctx); err == nil && !committed {
+			return l.purge(ctx, batch)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("purge old events: %w", err)
+	}
+	for shipment, below := range batch.below {
+		l.history(shipment).recordPurge(purge{below: below, timestamp: timestamp})
+	}
+	return nil
+}

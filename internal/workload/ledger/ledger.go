@@ -1,0 +1,163 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	readSkew      = 0.99
+	writeSkew     = 0.8
+	hotSetLife    = 30 * time.Second
+	keptFindings  = 20
+	newestVersion = ^uint64(0)
+)
+
+// Mix gives the share of each request. The rest are tracks.
+type Mix struct {
+	Name                     string
+	Timeline, Post, HandOver float64
+	// HeadersOnly leaves out the first events and the index, which no request of the mix reads.
+	HeadersOnly bool
+}
+
+// Mixes returns the mixes of the main job, the default first.
+func Mixes() []Mix {
+	return []Mix{
+		{Name: "ledger", Timeline: 0.04, Post: 0.055, HandOver: 0.015},
+		{Name: "simple", Post: 0.07, HeadersOnly: true},
+	}
+}
+
+// Config describes a run's data.
+type Config struct {
+	// Prefix starts every key. It ends with a slash, and the store holds nothing under it.
+	Prefix    string
+	Seed      uint64
+	Shipments uint32
+	Mix       Mix
+	// Ranges is how many pieces [Ledger.SplitKeys] cuts the data into.
+	Ranges int
+	// Imports keeps writes away from the shipments of a sixth of the ranges, for imports to land among.
+	Imports bool
+}
+
+// Ledger is one run. Its methods are safe for concurrent use, except where they say otherwise.
+type Ledger struct {
+	data
+	config        Config
+	store         Store
+	firstEvents   uint32
+	reads, writes *zipf
+	started       time.Time
+	runs          atomic.Uint64
+
+	// Shipments in [importFrom, importTo) are never written by traffic.
+	importFrom, importTo uint32
+
+	histories []atomic.Pointer[history]
+	imported  atomic.Uint64 // when the import committed; zero if it has not
+
+	mu         sync.Mutex
+	violations int
+	findings   []string
+	unsettled  []unsettled
+	settled    int
+}
+
+// unsettled is an attempt whose outcome was unknown when its request ended.
+type unsettled struct {
+	shipment uint32
+	offer    offer
+	outcome  *Unknown
+}
+
+// New returns a ledger with nothing loaded yet.
+func New(store Store, config Config) *Ledger {
+	l := &Ledger{
+		data:      data{prefix: config.Prefix, seed: config.Seed},
+		config:    config,
+		store:     store,
+		reads:     newZipf(config.Shipments, readSkew),
+		writes:    newZipf(config.Shipments, writeSkew),
+		started:   time.Now(),
+		histories: make([]atomic.Pointer[history], config.Shipments),
+	}
+	if !config.Mix.HeadersOnly {
+		l.firstEvents = timelineEvents
+	}
+	if config.Imports {
+		l.importFrom, l.importTo = l.importBand()
+	}
+	return l
+}
+
+// Violations returns how many answers were wrong, and describes the first few.
+func (l *Ledger) Violations() (count int, findings []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.violations, slices.Clone(l.findings)
+}
+
+// Violatef records a wrong answer.
+func (l *Ledger) Violatef(format string, args ...any) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.violations++
+	if len(l.findings) < keptFindings {
+		l.findings = append(l.findings, fmt.Sprintf(format, args...))
+	}
+}
+
+// judge records err, if there is one, as a wrong answer about a shipment.
+func (l *Ledger) judge(request string, shipment uint32, err error) {
+	if err != nil {
+		l.Violatef("%s of %s: %v", request, l.shipmentKey(nil, shipment), err)
+	}
+}
+
+// Settle learns the outcome of every commit that ended unknown, and returns how many there have
+// been. Call it when traffic has stopped, before an audit.
+func (l *Ledger) Settle(ctx context.Context) (int, error) {
+	for ; l.settled < len(l.unsettled); l.settled++ {
+		u := l.unsettled[l.settled]
+		committed, timestamp, err := u.outcome.Settle(ctx)
+		if err != nil {
+			return 0, fmt.Errorf("settle a commit to shipment %d: %w", u.shipment, err)
+		}
+		l.conclude(u.shipment, u.offer, committed, timestamp)
+	}
+	return l.settled, nil
+}
+
+func (l *Ledger) conclude(shipment uint32, o offer, committed bool, timestamp uint64) {
+	if h := l.history(shipment); committed {
+		l.judge("commit", shipment, h.confirm(o.version, o.writer, timestamp))
+	} else {
+		l.judge("refused commit", shipment, h.withdraw(o))
+	}
+}
+
+// history returns a shipment's record, which takes memory only once the shipment is written to.
+func (l *Ledger) history(shipment uint32) *history {
+	slot := &l.histories[shipment]
+	if slot.Load() == nil {
+		slot.CompareAndSwap(nil, &history{})
+	}
+	return slot.Load()
+}
+
+// shipment returns the shipment that has a rank of popularity at a time.
+func (l *Ledger) shipment(rank uint32, at time.Time) uint32 {
+	hotSet := uint64(at.Sub(l.started) / hotSetLife)
+	return scramble(rank, l.config.Shipments, mix(l.seed+golden*(hotSet+1)))
+}
+
+// HotKey returns the header key of the shipment that now has a rank of popularity, from 0.
+func (l *Ledger) HotKey(rank uint32) []byte {
+	return l.key(nil, stamp{kind: kindHeader, shipment: l.shipment(rank%l.config.Shipments, time.Now())})
+}

@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// The latency limits of the main job, at the 99th percentile.
+const (
+	ReadLimit = 10 * time.Millisecond
+	TxnLimit  = 50 * time.Millisecond
+)
+
+// missLatency is what a request without an answer counts as, so that refusals cannot improve a tail.
+const missLatency = time.Minute
+
+var errNeverSent = errors.New("the run ended while the request was queued behind unanswered ones")
+
+// Result is what a stretch of traffic came to.
+type Result struct {
+	Duration time.Duration
+	// Disturbed has the requests that met a fault, and Calm all the others.
+	Calm, Disturbed *Tally
+}
+
+// Tally counts requests.
+type Tally struct {
+	// Answered requests, and the rows that they read and wrote.
+	Requests, RowOps int64
+	// Misses were refused or never answered. FirstMiss says why one was.
+	Misses    int64
+	FirstMiss error
+
+	reads, txns *hdrhistogram.Histogram // in microseconds
+}
+
+func newTally() *Tally {
+	return &Tally{
+		reads: hdrhistogram.New(1, missLatency.Microseconds(), 2),
+		txns:  hdrhistogram.New(1, missLatency.Microseconds(), 2),
+	}
+}
+
+func (t *Tally) add(kind requestKind, latency time.Duration, err error) {
+	if err == nil {
+		t.Requests++
+		t.RowOps += rowOps[kind]
+	} else {
+		t.Misses++
+		t.FirstMiss = cmp.Or(t.FirstMiss, err)
+		latency = missLatency
+	}
+	histogram := t.reads
+	if kind >= post {
+		histogram = t.txns
+	}
+	_ = histogram.RecordValue(min(latency, missLatency).Microseconds()) // fails only out of range
+}
+
+func (t *Tally) merge(other *Tally) {
+	t.Requests += other.Requests
+	t.RowOps += other.RowOps
+	t.Misses += other.Misses
+	t.FirstMiss = cmp.Or(t.FirstMiss, other.FirstMiss)
+	t.reads.Merge(other.reads)
+	t.txns.Merge(other.txns)
+}
+
+// Read returns a percentile, such as 99.9, of the latency of tracks and timelines.
+func (t *Tally) Read(percentile float64) time.Duration {
+	return time.Duration(t.reads.ValueAtPercentile(percentile)) * time.Microsecond
+}
+
+// Txn returns a percentile of the latency of posts and hand-overs.
+func (t *Tally) Txn(percentile float64) time.Duration {
+	return time.Duration(t.txns.ValueAtPercentile(percentile)) * time.Microsecond
+}
+
+// WithinLimits reports whether some requests were answered, and within the latency limits.
+func (t *Tally) WithinLimits() bool {
+	return t.Requests > 0 && t.Read(99) <= ReadLimit && t.Txn(99) <= TxnLimit
+}

@@ -1,0 +1,143 @@
+package ledger
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// ratePerLane is what one goroutine schedules with ease.
+	ratePerLane = 25_000
+	// clientsPerLane bounds the requests in flight. Later ones queue, and their latency shows it.
+	clientsPerLane = 4096
+	// catchUpLimit is how long after the stop overdue requests are still sent. The rest are misses.
+	catchUpLimit = time.Second
+	// drainLimit is how long after the stop answers are awaited.
+	drainLimit = 15 * time.Second
+
+	never = math.MaxInt64
+)
+
+// Traffic is an open loop: requests fall due at random at a fixed mean rate, however the store copes,
+// and each one's latency counts from when it fell due.
+type Traffic struct {
+	ledger  *Ledger
+	started time.Time
+	lanes   []*lane
+	running sync.WaitGroup
+	cancel  context.CancelFunc
+
+	// Times since the start.
+	stoppedAt atomic.Int64
+	calmSince atomic.Int64
+}
+
+// lane schedules a share of the requests, so that no lock or channel is common to them all.
+type lane struct {
+	*Traffic
+	idle chan request
+
+	mu              sync.Mutex
+	calm, disturbed *Tally
+}
+
+// Start begins to send rate requests a second. The caller must call [Traffic.Stop].
+func (l *Ledger) Start(ctx context.Context, rate float64) *Traffic {
+	t := &Traffic{ledger: l, started: time.Now()}
+	t.stoppedAt.Store(never)
+	ctx, t.cancel = context.WithCancel(ctx)
+	lanes := min(int(math.Ceil(rate/ratePerLane)), runtime.GOMAXPROCS(0))
+	for range lanes {
+		ln := &lane{Traffic: t, idle: make(chan request), calm: newTally(), disturbed: newTally()}
+		t.lanes = append(t.lanes, ln)
+		random := rand.New(rand.NewPCG(l.seed, l.runs.Add(1)))
+		t.running.Go(func() { ln.schedule(ctx, random, rate/float64(lanes)) })
+	}
+	return t
+}
+
+// Disturb counts apart every request that is due or unanswered at some time from now until calm is
+// called. Disturbances must not overlap.
+func (t *Traffic) Disturb() (calm func()) {
+	t.calmSince.Store(never)
+	return func() { t.calmSince.Store(int64(time.Since(t.started))) }
+}
+
+// Stop ends the schedule, waits for the answers and returns the tallies.
+func (t *Traffic) Stop() Result {
+	result := Result{Duration: time.Since(t.started), Calm: newTally(), Disturbed: newTally()}
+	t.stoppedAt.Store(int64(result.Duration))
+	defer t.cancel()
+	defer time.AfterFunc(drainLimit, t.cancel).Stop()
+	t.running.Wait()
+	for _, ln := range t.lanes {
+		result.Calm.merge(ln.calm)
+		result.Disturbed.merge(ln.disturbed)
+	}
+	return result
+}
+
+func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
+	defer close(ln.idle)
+	var due time.Duration
+	// After the stop, the schedule is played to its end even if ctx is over, so that no miss is lost.
+	for clients := 0; ctx.Err() == nil || ln.stoppedAt.Load() != never; {
+		due += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
+		now := ln.await(due)
+		if due > time.Duration(ln.stoppedAt.Load()) {
+			return
+		}
+		r := ln.ledger.draw(random, ln.started.Add(due))
+		if now-catchUpLimit > time.Duration(ln.stoppedAt.Load()) {
+			ln.count(r, errNeverSent)
+			continue
+		}
+		select {
+		case ln.idle <- r:
+		default:
+			if clients == clientsPerLane {
+				ln.idle <- r
+				continue
+			}
+			clients++
+			ln.running.Go(func() { ln.serve(ctx, r) })
+		}
+	}
+}
+
+// await sleeps until due, or until the traffic stops, and returns the time.
+func (ln *lane) await(due time.Duration) time.Duration {
+	for {
+		now := time.Since(ln.started)
+		if now >= due || ln.stoppedAt.Load() != never {
+			return now
+		}
+		time.Sleep(min(due-now, 100*time.Millisecond))
+	}
+}
+
+func (ln *lane) serve(ctx context.Context, r request) {
+	// A context of its own keeps thousands of waiting clients off one channel's lock.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c := client{Ledger: ln.ledger}
+	for ok := true; ok; r, ok = <-ln.idle {
+		ln.count(r, c.do(ctx, r))
+	}
+}
+
+func (ln *lane) count(r request, err error) {
+	latency := time.Since(r.due)
+	tally := ln.calm
+	if int64(r.due.Sub(ln.started)) < ln.calmSince.Load() {
+		tally = ln.disturbed
+	}
+	ln.mu.Lock()
+	defer ln.mu.Unlock()
+	tally.add(r.kind, latency, err)
+}
