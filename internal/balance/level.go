@@ -76,6 +76,16 @@ func (r *round) giveReplicas() {
 func (r *round) giveLeases() {
 	peers := filter(r.self.cell.stores, (*store).takesLeases)
 	l := levelOf(peers, func(s *store) int { return s.Leases })
+	r.giveLeasesDownTo(l, peers)
+	// The stores below the mean may share no range with this one. Then others pass the leases on.
+	if len(r.gaveLeases) == 0 && float64(r.leases) > l.mean {
+		l.mean = (l.mean + float64(r.leases)) / 2
+		l.lowest = l.mean
+		r.giveLeasesDownTo(l, peers)
+	}
+}
+
+func (r *round) giveLeasesDownTo(l level, peers []*store) {
 	for len(peers) > 0 && r.mayMoveLease() && l.overfull(float64(r.leases)) {
 		to := draw(r.rand, peers, func(s *store) float64 { return l.lack(r.leasesOn(s), r.leases) })
 		if to == nil {

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/cockroachkvs"
@@ -124,13 +125,22 @@ func (x *exporter) exportHeld() (finished bool) {
 		if added > 0 && x.full() {
 			return false
 		}
-		x.page.Block = rows.Append(x.page.Block, c.Entry)
+		x.add(c.Entry)
 		if settles {
 			break
 		}
 		c.next()
 	}
 	return true
+}
+
+// add grows the block in a few large steps, since append alone would allocate five times the page.
+func (x *exporter) add(v rows.Entry) {
+	block, size := x.page.Block, rowBytes(v.Key, v.Value)+16
+	if cap(block)-len(block) < size {
+		block = slices.Grow(block, size+max(min(7*len(block), x.MaxBytes-len(block)), 0))
+	}
+	x.page.Block = rows.Append(block, v)
 }
 
 // skipUnchanged moves the cursor to the next key that may have a version in the window.

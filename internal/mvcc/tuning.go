@@ -16,7 +16,7 @@ import (
 const formatName = "waybill.store.v1"
 
 // newestShare is the part of Options.CacheBytes, as a divisor, that goes to newest versions.
-const newestShare = 4
+const newestShare = 2
 
 func pebbleOptions(o Options, flushFailed func(error)) *pebble.Options {
 	comparer := cockroachkvs.Comparer
