@@ -96,6 +96,9 @@ func (db *DB) results(ctx context.Context, id string, txn *wire.Txn, resp *wire.
 	public := make([]*api.KeyValue, len(rows))
 	for i, row := range rows {
 		row.Key = named[i]
+		if i >= len(txn.Gets) {
+			row.Timestamp = resp.Timestamp
+		}
 		public[i] = PublicRow(row)
 	}
 	n := len(txn.Gets)
