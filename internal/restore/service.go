@@ -30,6 +30,8 @@ type Limits struct {
 	Merges int
 	// UnitBytes is how much of the chain a unit reads. By default it follows the restore's size.
 	UnitBytes uint64
+	// SaveEvery spaces out checkpoints. The default is a second.
+	SaveEvery time.Duration
 	// Patience is how long a failing unit is tried on other nodes before the job fails.
 	Patience time.Duration
 }
@@ -55,6 +57,7 @@ type Service struct {
 // New returns the service, and registers its runner with cfg.Jobs.
 func New(cfg Config) *Service {
 	cfg.Limits.Merges = cmp.Or(cfg.Limits.Merges, 4)
+	cfg.Limits.SaveEvery = cmp.Or(cfg.Limits.SaveEvery, time.Second)
 	cfg.Jobs.Register(kind, runner{cfg})
 	return &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.Merges))}
 }

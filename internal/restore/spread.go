@@ -24,8 +24,6 @@ const (
 	minBytesPerLink = 256 << 10
 	// unitsPerMerge lets the nodes finish at about the same time.
 	unitsPerMerge = 3
-	// saveEvery spaces out checkpoints.
-	saveEvery = time.Second
 )
 
 // cut divides a plan into units that keep all nodes busy.
@@ -121,7 +119,7 @@ func (p *progress) finish(unit archive.Unit, unitSum *wire.RestoreSum) *wire.Res
 	p.saved.Done = chainpb.Spans(chain.Union(chainpb.Set(p.saved.Done), span.Set{unit.Span}))
 	p.left -= unit.Weight
 	p.report()
-	if p.saving || time.Since(p.lastSave) < saveEvery {
+	if p.saving || time.Since(p.lastSave) < p.Limits.SaveEvery {
 		return nil
 	}
 	p.saving = true

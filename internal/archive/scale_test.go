@@ -1,0 +1,153 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/blob"
+	"github.com/tallowmere/waybill/internal/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/chain"
+	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/pack"
+	"github.com/tallowmere/waybill/internal/rows"
+	"github.com/tallowmere/waybill/internal/span"
+)
+
+func numbered(i int) string { return fmt.Sprintf("shipment/%012d", i) }
+
+// metered counts reads, and calls sample, if set, at each.
+type metered struct {
+	pack.Source
+	requests, bytes atomic.Int64
+	sample          func(request int64)
+}
+
+func (m *metered) GetRange(ctx context.Context, name string, off, n int64) ([]byte, error) {
+	m.bytes.Add(n)
+	if request := m.requests.Add(1); m.sample != nil {
+		m.sample(request)
+	}
+	return m.Source.GetRange(ctx, name, off, n)
+}
+
+func liveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// planWide cuts a chain in which every link has an entry for every span, and reports the most memory that
+// was live meanwhile. The links share one stored index, which the planner cannot tell.
+func planWide(t testing.TB, links, spans int, unitBytes uint64) (units []Unit, peak, requests int64) {
+	store := blobtest.NewMemory().Store()
+	refs := make([]*chainpb.Ref, spans)
+	for i := range refs {
+		s := span.Prefix(keys.User([]byte(numbered(i))))
+		refs[i] = &chainpb.Ref{Start: s.Start, End: s.End, Object: fmt.Sprint("data/", i), Size: 1, Sha256: make([]byte, 32), Weight: 1 << 20}
+	}
+	w := pack.NewWriter(store, "index-", pack.Limits{})
+	root, err := w.Fold(t.Context(), refs, 32)
+	require.NoError(t, err)
+	_, err = w.Close(t.Context())
+	require.NoError(t, err)
+	for link := range links {
+		m := draft(t, store, pack.Limits{}, hlc.Timestamp(link+1))
+		m.Root = root
+		publish(t, store, m)
+	}
+	before := liveHeap()
+	src := &metered{Source: store, sample: func(request int64) {
+		if request%int64(8*links) == int64(4*links) {
+			peak = max(peak, liveHeap()-before)
+		}
+	}}
+	catalog, err := Load(t.Context(), store)
+	require.NoError(t, err)
+	plan, err := catalog.Plan(chain.Latest, nil)
+	require.NoError(t, err)
+	units, err = Units(t.Context(), src, plan, unitBytes)
+	require.NoError(t, err)
+	return units, peak, src.requests.Load()
+}
+
+// B7: span entries are streamed. Held at once, these would take over 100 MiB.
+func TestPlanningHoldsOnePathOfEachIndex(t *testing.T) {
+	units, peak, _ := planWide(t, 40, 10_000, 400<<20)
+	require.InDelta(t, 1000, len(units), 10)
+	require.Positive(t, peak)
+	require.Less(t, peak, int64(20<<20))
+}
+
+func BenchmarkPlan170LinksOf60000Spans(b *testing.B) {
+	for b.Loop() {
+		units, peak, requests := planWide(b, 170, 60_000, 256<<20)
+		b.ReportMetric(float64(len(units)), "units")
+		b.ReportMetric(float64(peak>>20), "peak-MiB")
+		b.ReportMetric(float64(requests), "requests")
+	}
+}
+
+// longChain holds n rows of 256 bytes, half of them random. Each link after the first overwrites perLink.
+func longChain(t testing.TB, n, links, perLink int) (blob.Store, chain.Catalog) {
+	store, random := blobtest.NewMemory().Store(), rand.NewChaCha8([32]byte{})
+	for link := range links {
+		chosen, at := rand.New(random).Perm(n), hlc.Timestamp(link+1)
+		if link > 0 {
+			chosen = chosen[:perLink]
+		}
+		entries := make([]rows.Entry, len(chosen))
+		for i, k := range chosen {
+			entries[i] = put(numbered(k), at, string(make([]byte, 256)))
+			_, _ = random.Read(entries[i].Value[:128])
+		}
+		publish(t, store, draft(t, store, pack.Limits{}, at, entries...))
+	}
+	catalog, err := Load(t.Context(), store)
+	require.NoError(t, err)
+	return store, catalog
+}
+
+func countRows(t testing.TB, src pack.Source, catalog chain.Catalog, want span.Set) (count int) {
+	plan, err := catalog.Plan(chain.Latest, want)
+	require.NoError(t, err)
+	for _, err := range State(t.Context(), src, plan) {
+		if count++; err != nil {
+			t.Fatal(err)
+		}
+	}
+	return count
+}
+
+func TestGetReadsFewBlocksAndScanFewRequests(t *testing.T) {
+	store, catalog := longChain(t, 20_000, 3, 5_000)
+	get := &metered{Source: store}
+	require.Equal(t, 1, countRows(t, get, catalog, span.Set{span.Key(keys.User([]byte(numbered(777))))}))
+	require.Less(t, get.bytes.Load(), int64(3*64<<10), "a block and an index for each link")
+
+	scan := &metered{Source: store}
+	require.Equal(t, 20_000, countRows(t, scan, catalog, nil))
+	require.LessOrEqual(t, scan.requests.Load(), int64(10), "some 130 blocks, in runs")
+}
+
+func BenchmarkMerge(b *testing.B) {
+	const n = 500_000
+	for _, shape := range []struct{ links, perLink int }{{1, 0}, {2, n}, {18, n / 17}, {170, n / 169}} {
+		b.Run(fmt.Sprint(shape.links, " links"), func(b *testing.B) {
+			store, catalog := longChain(b, n, shape.links, shape.perLink)
+			src := &metered{Source: store}
+			for b.Loop() {
+				require.Equal(b, n, countRows(b, src, catalog, nil))
+			}
+			b.ReportMetric(float64(src.requests.Load())/float64(b.N), "requests/op")
+		})
+	}
+}

@@ -1,0 +1,84 @@
+package dispatch
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+type threeNodes struct{}
+
+type conn struct {
+	grpc.ClientConnInterface
+	store wire.StoreID
+}
+
+func (threeNodes) Stores() []wire.StoreID { return []wire.StoreID{1, 2, 3} }
+
+func (threeNodes) Conn(_ context.Context, store wire.StoreID) (grpc.ClientConnInterface, error) {
+	return conn{store: store}, nil
+}
+
+// spread runs tasks that take a second each, and returns how many succeeded on each store.
+func spread(t *testing.T, near []wire.StoreID, fail func(wire.StoreID) error) (done map[wire.StoreID]int, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		var tasks []Task
+		done = map[wire.StoreID]int{}
+		for _, store := range near {
+			tasks = append(tasks, Task{Near: store, Do: func(_ context.Context, c grpc.ClientConnInterface) error {
+				time.Sleep(time.Second)
+				mu.Lock()
+				defer mu.Unlock()
+				err := fail(c.(conn).store)
+				if err == nil {
+					done[c.(conn).store]++
+				}
+				return err
+			}})
+		}
+		err = Run(t.Context(), threeNodes{}, Limits{PerNode: 2}, tasks)
+	})
+	return done, err
+}
+
+func TestTasksGoToTheirNodesOrSpreadEvenly(t *testing.T) {
+	healthy := func(wire.StoreID) error { return nil }
+	done, err := spread(t, []wire.StoreID{2, 2, 2, 2, 2, 3}, healthy)
+	require.NoError(t, err)
+	require.Equal(t, map[wire.StoreID]int{2: 5, 3: 1}, done)
+	done, err = spread(t, []wire.StoreID{0, 0, 99}, healthy)
+	require.NoError(t, err)
+	require.Equal(t, map[wire.StoreID]int{1: 1, 2: 1, 3: 1}, done)
+}
+
+func TestDeadNodesTasksGoToTheOthers(t *testing.T) {
+	done, err := spread(t, []wire.StoreID{2, 2, 2, 2, 2, 2}, func(store wire.StoreID) error {
+		if store == 2 {
+			return api.Errorf(api.Code_UNAVAILABLE, "down")
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, 6, done[1]+done[3])
+}
+
+func TestLastingFailureEndsTheRun(t *testing.T) {
+	for code, most := range map[api.Code]int{api.Code_DAMAGED: 1, api.Code_UNAVAILABLE: 20} {
+		attempts := 0
+		_, err := spread(t, []wire.StoreID{1}, func(wire.StoreID) error {
+			attempts++
+			return api.Errorf(code, "failed")
+		})
+		require.True(t, api.HasCode(err, code), err)
+		require.LessOrEqual(t, attempts, most)
+	}
+}
