@@ -49,21 +49,7 @@ func RunLocal(ctx context.Context, nodes dev.Config, config Config) (Report, err
 	if config.BackupURL == "" {
 		config.BackupURL = cluster.BackupURL()
 	}
-
-	// The others would carry on without a node that crashed, and so hide the crash.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer background(ctx, func(ctx context.Context) {
-		defer cancel()
-		for cluster.Crashed() == nil && sleep(ctx, 100*time.Millisecond) == nil {
-			continue
-		}
-	})()
-	report, err := execute(ctx, db, cluster, config)
-	if crash := cluster.Crashed(); crash != nil {
-		report.Figures, err = nil, crash
-	}
-	return report, err
+	return execute(ctx, db, cluster, config)
 }
 
 // serveBlobs runs a blob server over a temporary directory, for a cluster on this machine.

@@ -53,6 +53,8 @@ type Figures struct {
 	Service
 	// Disturbed covers the requests around a killed or cut-off node.
 	Disturbed *Service `json:"disturbed,omitempty"`
+	// Slowest has each second's longest wait, which shows when a tail arose.
+	Slowest []float64 `json:"slowest_ms_by_second"`
 
 	NodeCPUSeconds   float64  `json:"node_cpu_s"`
 	ClientCPUSeconds float64  `json:"client_cpu_s"`
@@ -96,13 +98,15 @@ func (r *Report) measured(rate float64, result ledger.Result, cpu cpuSeconds) {
 		ClientCPUSeconds:    rounded(cpu.client),
 		BlobCPUSeconds:      cpu.blob,
 	}
+	for _, latency := range result.Slowest {
+		r.Slowest = append(r.Slowest, ms(latency))
+	}
 	if r.DisturbedSeconds = rounded(r.DisturbedSeconds); r.DisturbedSeconds > 0 {
 		r.Disturbed = new(service(result.Disturbed))
 	}
 }
 
 func service(t *ledger.Tally) Service {
-	ms := func(d time.Duration) float64 { return rounded(d.Seconds() * 1000) }
 	s := Service{
 		Requests: t.Requests, Misses: t.Misses,
 		ReadP50: ms(t.Read(50)), ReadP99: ms(t.Read(99)), ReadP999: ms(t.Read(99.9)), ReadMax: ms(t.Read(100)),
@@ -113,6 +117,8 @@ func service(t *ledger.Tally) Service {
 	}
 	return s
 }
+
+func ms(d time.Duration) float64 { return rounded(d.Seconds() * 1000) }
 
 func rounded(x float64) float64 { return math.Round(x*100) / 100 }
 

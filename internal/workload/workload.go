@@ -111,7 +111,7 @@ func execute(ctx context.Context, db *waybill.DB, cluster *dev.Cluster, config C
 			Mix: config.Mix, Ranges: config.Ranges, Imports: !config.Quiet,
 		}),
 	}
-	err := r.steps(ctx, name)
+	err := r.watched(ctx, func(ctx context.Context) error { return r.steps(ctx, name) })
 	return r.conclude(err), err
 }
 

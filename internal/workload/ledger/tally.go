@@ -24,6 +24,17 @@ type Result struct {
 	Duration time.Duration
 	// Disturbed has the requests that met a fault, and Calm all the others.
 	Calm, Disturbed *Tally
+	// Slowest has, for each second, the longest wait of a request that fell due in it.
+	Slowest []time.Duration
+}
+
+type slowest []time.Duration
+
+func (s *slowest) add(second int, latency time.Duration) {
+	for len(*s) <= second {
+		*s = append(*s, 0)
+	}
+	(*s)[second] = max((*s)[second], latency)
 }
 
 // Tally counts requests.

@@ -44,6 +44,7 @@ type lane struct {
 
 	mu              sync.Mutex
 	calm, disturbed *Tally
+	slowest         slowest
 }
 
 // Start begins to send rate requests a second. The caller must call [Traffic.Stop].
@@ -75,10 +76,15 @@ func (t *Traffic) Stop() Result {
 	defer t.cancel()
 	defer time.AfterFunc(drainLimit, t.cancel).Stop()
 	t.running.Wait()
+	var slowest slowest
 	for _, ln := range t.lanes {
 		result.Calm.merge(ln.calm)
 		result.Disturbed.merge(ln.disturbed)
+		for second, latency := range ln.slowest {
+			slowest.add(second, latency)
+		}
 	}
+	result.Slowest = slowest
 	return result
 }
 
@@ -132,12 +138,13 @@ func (ln *lane) serve(ctx context.Context, r request) {
 }
 
 func (ln *lane) count(r request, err error) {
-	latency := time.Since(r.due)
+	due, latency := r.due.Sub(ln.started), time.Since(r.due)
 	tally := ln.calm
-	if int64(r.due.Sub(ln.started)) < ln.calmSince.Load() {
+	if int64(due) < ln.calmSince.Load() {
 		tally = ln.disturbed
 	}
 	ln.mu.Lock()
 	defer ln.mu.Unlock()
 	tally.add(r.kind, latency, err)
+	ln.slowest.add(int(due/time.Second), latency)
 }
