@@ -88,7 +88,7 @@ func (d *disk) withSpace(op func() error) error {
 			return err
 		}
 		probeDiskFull.Hit()
-		if d.FS.Remove(d.path(reserveName)) == nil {
+		if attempt == 0 && d.FS.Remove(d.path(reserveName)) == nil {
 			d.Logger.Warn("the disk is full; the log is using its reserve", "dir", d.Dir)
 			continue
 		}
