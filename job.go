@@ -220,7 +220,7 @@ func (db *DB) callAnyNode(ctx context.Context, call func(context.Context, grpc.C
 		if !api.HasCode(err, api.Code_UNAVAILABLE) && !api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
 			return api.AsError(err)
 		}
-		if !route.Backoff(ctx, try+1) {
+		if db.router.Closed() || !route.Backoff(ctx, try+1) {
 			return api.Errorf(api.Code_UNAVAILABLE, "no node answered: %v", api.AsError(err))
 		}
 	}

@@ -230,7 +230,9 @@ type ImportEntry struct {
 	End     []byte              `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
 	Outcome ImportEntry_Outcome `protobuf:"varint,5,opt,name=outcome,proto3,enum=waybill.wire.ImportEntry_Outcome" json:"outcome,omitempty"`
 	// The commit timestamp, or zero.
-	Timestamp     uint64 `protobuf:"fixed64,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"fixed64,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// A commit has begun, so ranges may be holding reads for the outcome.
+	Promising     bool `protobuf:"varint,7,opt,name=promising,proto3" json:"promising,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,13 @@ func (x *ImportEntry) GetTimestamp() uint64 {
 		return x.Timestamp
 	}
 	return 0
+}
+
+func (x *ImportEntry) GetPromising() bool {
+	if x != nil {
+		return x.Promising
+	}
+	return false
 }
 
 // ImportCheckpoint is how far an import job has come.
@@ -499,14 +508,15 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\x04node\x18\x04 \x01(\rR\x04node\x12\x10\n" +
 	"\x03due\x18\x05 \x01(\x06R\x03due\x12\x1c\n" +
 	"\tinterrupt\x18\x06 \x01(\bR\tinterrupt\x120\n" +
-	"\bprogress\x18\a \x01(\v2\x14.waybill.v1.ProgressR\bprogress\"\xf0\x01\n" +
+	"\bprogress\x18\a \x01(\v2\x14.waybill.v1.ProgressR\bprogress\"\x8e\x02\n" +
 	"\vImportEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12;\n" +
 	"\aoutcome\x18\x05 \x01(\x0e2!.waybill.wire.ImportEntry.OutcomeR\aoutcome\x12\x1c\n" +
-	"\ttimestamp\x18\x06 \x01(\x06R\ttimestamp\"4\n" +
+	"\ttimestamp\x18\x06 \x01(\x06R\ttimestamp\x12\x1c\n" +
+	"\tpromising\x18\a \x01(\bR\tpromising\"4\n" +
 	"\aOutcome\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +

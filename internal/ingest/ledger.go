@@ -64,6 +64,15 @@ func (l ledger) open(ctx context.Context, id uint64, s span.Span) error {
 
 // decide sets the import's outcome unless it has one, and returns the entry that stands.
 func (l ledger) decide(ctx context.Context, id uint64, outcome wire.ImportEntry_Outcome, at hlc.Timestamp) (*wire.ImportEntry, error) {
+	entry, err := l.whileUndecided(ctx, id, func(e *wire.ImportEntry) { e.Outcome, e.Timestamp = outcome, at })
+	if err == nil && entry.Outcome != outcome {
+		probeLostDecision.Hit()
+	}
+	return entry, err
+}
+
+// whileUndecided is the compare-and-set: it edits an entry, new or old, only if it has no outcome.
+func (l ledger) whileUndecided(ctx context.Context, id uint64, edit func(*wire.ImportEntry)) (*wire.ImportEntry, error) {
 	var entry *wire.ImportEntry
 	_, err := l.db.Update(ctx, func(tx *kv.Tx) (err error) {
 		if entry, err = decodeEntry(tx.Get(entryKey(id))); err != nil {
@@ -75,12 +84,9 @@ func (l ledger) decide(ctx context.Context, id uint64, outcome wire.ImportEntry_
 		if entry.Outcome != wire.ImportEntry_UNDECIDED {
 			return nil
 		}
-		entry.Outcome, entry.Timestamp = outcome, at
+		edit(entry)
 		return systable.Put(tx, entryKey(id), entry)
 	})
-	if err == nil && entry.Outcome != outcome {
-		probeLostDecision.Hit()
-	}
 	return entry, err
 }
 

@@ -84,7 +84,7 @@ func (p *Protocol) Commit(ctx context.Context, id uint64) (hlc.Timestamp, error)
 		return 0, err
 	}
 	if entry.Outcome == wire.ImportEntry_UNDECIDED {
-		at, err := p.promise(ctx, id, spanOf(entry))
+		at, err := p.promise(ctx, entry)
 		if err != nil {
 			return 0, err
 		}
@@ -127,12 +127,18 @@ func (p *Protocol) Undo(ctx context.Context, h *job.Handle) error {
 }
 
 // promise returns the highest vote of the span's ranges.
-func (p *Protocol) promise(ctx context.Context, id uint64, s span.Span) (hlc.Timestamp, error) {
-	// A promise cannot be taken back, so wait out any range that is down before asking for one.
-	if _, err := p.ask(ctx, s, func(s span.Span) *wire.Request {
-		return &wire.Request{Key: s.Start, End: s.End, Observe: &wire.Observe{}}
-	}); err != nil {
-		return 0, err
+func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Timestamp, error) {
+	id, s := entry.Id, spanOf(entry)
+	if !entry.Promising {
+		// A promise cannot be taken back, so wait out any range that is down before asking for one.
+		if _, err := p.ask(ctx, s, func(s span.Span) *wire.Request {
+			return &wire.Request{Key: s.Start, End: s.End, Describe: &wire.Describe{}}
+		}); err != nil {
+			return 0, err
+		}
+		if _, err := p.ledger.whileUndecided(ctx, id, func(e *wire.ImportEntry) { e.Promising = true }); err != nil {
+			return 0, err
+		}
 	}
 	limited, cancel := context.WithTimeout(ctx, p.limits.PromiseWithin)
 	defer cancel()

@@ -1,6 +1,7 @@
 package extsort
 
 import (
+	"bufio"
 	"cmp"
 	"fmt"
 	"io"
@@ -30,14 +31,16 @@ func (r run) write(rows cursor) error {
 	if err != nil {
 		return err
 	}
-	frames := s2.NewWriter(file, s2.WriterConcurrency(1), s2.WriterBlockSize(frameBytes))
+	// A vfs.File may change the bytes it is given, and s2 would give it a header that all writers share.
+	buffered := bufio.NewWriterSize(file, 4*frameBytes)
+	frames := s2.NewWriter(buffered, s2.WriterConcurrency(1), s2.WriterBlockSize(frameBytes))
 	var record []byte
 	err = drain(rows, func(row *Row) error {
 		record = appendRecord(record[:0], row)
 		_, err := frames.Write(record)
 		return err
 	})
-	if err = cmp.Or(err, frames.Close(), file.Close()); err != nil {
+	if err = cmp.Or(err, frames.Close(), buffered.Flush(), file.Close()); err != nil {
 		return fmt.Errorf("writing a sort's scratch file: %w", err)
 	}
 	return nil

@@ -31,7 +31,7 @@ func readCSV(in Input, text *bufio.Reader, h header, m mapping) error {
 	if _, _, err := f.next(); err != nil {
 		return err
 	}
-	f.records.TrimLeadingSpace = false
+	f.records.TrimLeadingSpace = f.records.TrimLeadingSpace && h.spaced
 	for {
 		cells, line, err := f.next()
 		if err != nil {

@@ -23,6 +23,8 @@ type header struct {
 	names []string
 	// columns has the column of each of the mapping's names, or -1.
 	columns []int
+	// spaced says that a space follows each delimiter, and so is part of it throughout the file.
+	spaced bool
 }
 
 // newCSVReader returns a reader that is set up for a header, whose names may follow spaces.
@@ -56,6 +58,8 @@ func findHeader(in Input, head []byte, delimiters []rune, m mapping) (header, er
 			for _, at.delimiter = range delimiters {
 				at.setNames(firstRecord(head[at.offset:], at.delimiter), m)
 				if m.check(at.fields()) == nil {
+					separator := []byte(string(at.delimiter) + " ")
+					at.spaced = len(at.names) > 1 && bytes.Count(line, separator) >= len(at.names)-1
 					return at, at.check(in, head)
 				}
 				if len(at.names) > len(widest.names) {

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"regexp"
 	"strings"
 	"unicode/utf8"
 
@@ -130,6 +131,8 @@ func decompress(file io.Reader) (io.Reader, error) {
 	return buffered, nil
 }
 
+var jsonStart = regexp.MustCompile(`^\s*(\[\s*)?\{`)
+
 func syntaxOf(name string, head []byte) string {
 	name, _, _ = strings.Cut(strings.ToLower(name), "?")
 	switch path.Ext(strings.TrimSuffix(name, ".gz")) {
@@ -138,7 +141,7 @@ func syntaxOf(name string, head []byte) string {
 	case ".jsonl", ".ndjson", ".json":
 		return "jsonl"
 	}
-	if bytes.HasPrefix(bytes.TrimSpace(head), []byte("{")) {
+	if jsonStart.Match(head) {
 		return "jsonl"
 	}
 	return "csv"

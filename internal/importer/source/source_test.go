@@ -1,0 +1,207 @@
+package source
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+type row struct {
+	key, value string
+	line       uint64
+}
+
+func read(file io.Reader, spec *api.ImportFormat) ([]row, error) {
+	format, err := NewFormat(spec)
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	var rows []row
+	err = format.Read(Input{Name: "file", Emit: func(batch *api.ImportRows) error {
+		mu.Lock()
+		defer mu.Unlock()
+		return Unpack(batch, func(key, value []byte, line uint64) error {
+			rows = append(rows, row{string(key), string(value), line})
+			return nil
+		})
+	}}, file)
+	slices.SortFunc(rows, func(a, b row) int { return cmp.Compare(a.line, b.line) })
+	return rows, err
+}
+
+func gzipped(text string) string {
+	var out bytes.Buffer
+	w := gzip.NewWriter(&out)
+	_, _ = io.WriteString(w, text)
+	_ = w.Close()
+	return out.String()
+}
+
+func utf16(order unicode.Endianness, mark unicode.BOMPolicy, text string) string {
+	encoded, _ := unicode.UTF16(order, mark).NewEncoder().String(text)
+	return encoded
+}
+
+func TestFilesAsPeopleSaveThemReadLikeACleanOne(t *testing.T) {
+	const clean = "key,value\n007,\"two\nlines, \"\"quoted\"\"\"\nzürich,\n"
+	crlf := strings.ReplaceAll(clean, "\n", "\r\n")
+	body := strings.TrimPrefix(clean, "key,value\n")
+	const jsonl = `{"key":"007","value":"two\nlines, \"quoted\""}` + "\n" + `{"value":"","key":"z\u00fcrich"}`
+	for name, text := range map[string]string{
+		"clean":            clean,
+		"no last line end": strings.TrimSuffix(clean, "\n"),
+		"CRLF":             crlf,
+		"BOM":              "\ufeff" + crlf,
+		"UTF-16LE":         utf16(unicode.LittleEndian, unicode.UseBOM, crlf),
+		"UTF-16BE":         utf16(unicode.BigEndian, unicode.UseBOM, clean),
+		"gzip":             gzipped("\ufeff" + clean),
+		"joined gzip":      gzipped("key,value\n") + gzipped(body),
+		"header style":     ` Key , "VALUE"` + "\n" + body,
+		"spaced":           "key, value\n" + strings.Replace(body, ",", ", ", 1),
+		"title":            "Night's \"drop\",\n\n,\nkey,value\n" + body + ",\n  \n",
+		"semicolons":       "sep=;\nkey;value\n007;\"two\nlines, \"\"quoted\"\"\"\nzürich;\n",
+		"tabs":             "value\tkey\n\"two\nlines, \"\"quoted\"\"\"\t007\n\tzürich\n",
+		"empty columns":    ",key,value,\n,007,\"two\nlines, \"\"quoted\"\"\",\n,zürich,\n",
+		"JSON Lines":       jsonl,
+		"JSON Lines, BOM":  "\ufeff\r\n" + strings.ReplaceAll(strings.ReplaceAll(jsonl, "\n", "\r\n\r\n"), `"key"`, `"Key"`),
+	} {
+		t.Run(name, func(t *testing.T) {
+			rows, err := read(strings.NewReader(text), nil)
+			require.NoError(t, err)
+			require.Len(t, rows, 2)
+			require.Equal(t, []string{"007", "two\nlines, \"quoted\"", "zürich", ""}, []string{rows[0].key, rows[0].value, rows[1].key, rows[1].value})
+		})
+	}
+}
+
+func TestRecordsBecomeRows(t *testing.T) {
+	template := &api.ImportFormat{KeyTemplate: "s/{id}/{{{seq}}}"}
+	for _, c := range []struct {
+		text   string
+		format *api.ImportFormat
+		want   []row
+	}{
+		{"", nil, nil},
+		{"key,value\n", nil, nil},
+		{"Title\n\nkey,value\na,\"1\n2\"\n\n b , 2 \n", nil, []row{{"a", "1\n2", 4}, {" b ", " 2 ", 7}}},
+		{"key,key_base64,value_base64\n,/wA=,AAE=\na,,\n", nil, []row{{"\xff\x00", "\x00\x01", 2}, {"a", "", 3}}},
+		{"key,value\nb,caf\xe9\n", &api.ImportFormat{Encoding: "windows-1252"}, []row{{"b", "café", 2}}},
+		{"key:value\na:1,2\n", &api.ImportFormat{Delimiter: ":"}, []row{{"a", "1,2", 2}}},
+		{"ID,seq,Note\n007,01,\"<a>\t\"\"b\"\"\"\n", template, []row{{"s/007/{01}", `{"ID":"007","seq":"01","Note":"<a>\t\"b\""}`, 2}}},
+		{`{"id": 12345678901234567890, "seq":"a", "n":[1.50]} `, template, []row{{"s/12345678901234567890/{a}", `{"id": 12345678901234567890, "seq":"a", "n":[1.50]}`, 1}}},
+		{"\n" + `{"key":7,"value":{"a": 1}}` + "\n" + `{"key_base64":"/w==","value":"\ufffd"}`, nil, []row{{"7", `{"a": 1}`, 2}, {"\xff", "\ufffd", 3}}},
+	} {
+		rows, err := read(strings.NewReader(c.text), c.format)
+		require.NoError(t, err, c.text)
+		require.Equal(t, c.want, rows)
+	}
+}
+
+func TestBadFilesGetAMessageWithLineAndCause(t *testing.T) {
+	const ok = `{"key":"a","value":"1"}` + "\n"
+	for _, c := range []struct{ text, template, want string }{
+		{"a,1\nb,2\n", "", `file line 1: taken as the header, it has the columns ["a" "1"], so there is no field "key"`},
+		{"a,1\nkey,value\n", "", "line 1: this looks like data"},
+		{"key,value,Key\n", "", `two columns are named "Key"`},
+		{"key,value\na,1\nb\n", "", `line 3: the header has 2 columns, and this line, which starts "b", has 1`},
+		{"key,value\na,1,5\n", "", "line 2: the header has 2 columns"},
+		{"key,value\na,1\nkey,value\n", "", "line 3: this line repeats the header"},
+		{"key,value\na,1\nb,\"open\nc,3\n", "", "line 3: extraneous or missing \""},
+		{"key,value\na,\"" + strings.Repeat("x\n", maxRecordBytes), "", "line 2: the record is longer than"},
+		{"key,value\n,1\n", "", "line 2: the key is empty"},
+		{"key,value\n" + strings.Repeat("k", 4097) + ",1\n", "", "has 4097 bytes, and the limit is 4096"},
+		{"key,value\nbig," + strings.Repeat("v", 1<<20+1), "", `line 2: the value of key "big" has 1048577 bytes`},
+		{"key,value\na,caf\xe9\n", "", "line 2: the text is not UTF-8"},
+		{"key,value_base64\na,!\n", "", `line 2: key "a": value_base64 is not standard base64`},
+		{"key,value\ra,1\r", "", "bare carriage return"},
+		{"key,value,note\ra,1,x\r", "", "bare carriage return"},
+		{utf16(unicode.LittleEndian, unicode.IgnoreBOM, "key,value\n"), "", "--encoding utf-16le"},
+		{"PK\x03\x04\x00", "", "workbook"},
+		{gzipped("key,value\na,1\n")[:30], "", "is cut off"},
+		{"id,x\n1,2\n,3\n", "{id}", `line 3: the field "id" is empty`},
+		{",id\n0,1\n", "{id}", "line 2: column 1 has data but no name"},
+		{ok + `{"key":"b"}`, "", `line 2: there is no field "value"`},
+		{ok + `{"key":"b","value":null}`, "", `line 2: there is no field "value"`},
+		{ok + `{"key":"b","value":"\ud800"}`, "", "surrogate"},
+		{ok + `{"key":["b"],"value":""}`, "", "must be a string or a number"},
+		{ok + `{"key":"b","key_base64":"Yg==","value":""}`, "", "both key and key_base64"},
+		{ok + "null", "", "line 2: \"null\" is not one whole JSON object"},
+		{"[" + ok + "]", "", "JSON array"},
+		{strings.Repeat(ok, 50_000) + "{\n" + strings.Repeat(ok+"}\n", 50_000), "", "line 50001: "},
+		{ok, "{id", "stray brace"},
+		{ok, "id", "names no field"},
+	} {
+		_, err := read(strings.NewReader(c.text), &api.ImportFormat{KeyTemplate: c.template})
+		require.ErrorContains(t, err, c.want)
+		require.True(t, api.HasCode(err, api.Code_INVALID), err)
+	}
+}
+
+// Other systems have reported success for imports that took a failed read for the end of the file.
+func TestFailedReadIsNotTheEndOfTheFile(t *testing.T) {
+	for _, text := range []string{"key,value\n" + strings.Repeat("a,1\n", 50_000), strings.Repeat(`{"key":"a","value":"1"}`+"\n", 5000)} {
+		for _, size := range []int{5, len(text) - 2, len(text)} {
+			_, err := read(io.MultiReader(strings.NewReader(text[:size]), iotest.ErrReader(errors.New("bad sector"))), nil)
+			require.ErrorContains(t, err, "bad sector")
+		}
+	}
+}
+
+func TestMalformedBatchIsRefused(t *testing.T) {
+	for _, batch := range []*api.ImportRows{
+		{Data: []byte("ab"), KeySizes: []uint32{1}, ValueSizes: []uint32{2}, Lines: []uint64{1}},
+		{Data: []byte("abc"), KeySizes: []uint32{1}, ValueSizes: []uint32{1}, Lines: []uint64{1}},
+		{Data: []byte("ab"), KeySizes: []uint32{1}, Lines: []uint64{1}},
+	} {
+		require.ErrorIs(t, Unpack(batch, func(_, _ []byte, _ uint64) error { return nil }), errMalformedBatch)
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add("key;value\n\"a\";1\n", "")
+	f.Add("x\nid,n\n1,2\n", "p/{id}")
+	f.Add(`{"key":"a","value":[1]}`, "")
+	f.Fuzz(func(t *testing.T, text, template string) {
+		rows, err := read(strings.NewReader(text), &api.ImportFormat{KeyTemplate: template})
+		require.True(t, err == nil || api.HasCode(err, api.Code_INVALID), err)
+		for _, r := range rows {
+			require.NoError(t, CheckRow([]byte(r.key), []byte(r.value)))
+		}
+	})
+}
+
+func BenchmarkRead(b *testing.B) {
+	const rows = 200_000
+	for name, c := range map[string]struct{ head, line, template string }{
+		"csv":          {"key,value\n", "shipment/%012d,%0128d\n", ""},
+		"csv-template": {"id,note\n", "%012d,%0128d\n", "shipment/{id}"},
+		"jsonl":        {"", `{"key":"shipment/%012d","value":"%0128d"}` + "\n", ""},
+	} {
+		b.Run(name, func(b *testing.B) {
+			text := []byte(c.head)
+			for i := range rows {
+				text = fmt.Appendf(text, c.line, i, i)
+			}
+			format, err := NewFormat(&api.ImportFormat{KeyTemplate: c.template})
+			require.NoError(b, err)
+			for b.Loop() {
+				require.NoError(b, format.Read(Input{Emit: func(*api.ImportRows) error { return nil }}, bytes.NewReader(text)))
+			}
+			b.ReportMetric(float64(rows*b.N)/b.Elapsed().Seconds(), "rows/s")
+		})
+	}
+}
