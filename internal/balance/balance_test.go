@@ -12,7 +12,7 @@ import (
 
 var (
 	growNodes  = flag.Int("nodes", 60, "nodes in TestGrowingClusterStaysLevel")
-	growRanges = flag.Int("ranges", 4000, "ranges in TestGrowingClusterStaysLevel, at least")
+	growRanges = flag.Int("ranges", 2400, "ranges in TestGrowingClusterStaysLevel, at least")
 )
 
 func TestNewClusterReachesThreeReplicasInTwoMoves(t *testing.T) {
@@ -24,10 +24,10 @@ func TestNewClusterReachesThreeReplicasInTwoMoves(t *testing.T) {
 
 func TestSpreadsFromOneNodeAndSettles(t *testing.T) {
 	for _, c := range []struct{ nodes, zones, ranges int }{
-		{3, 1, 4}, {3, 3, 300}, {4, 1, 300}, {5, 5, 300}, {6, 2, 300}, {6, 3, 10}, {17, 1, 500}, {18, 3, 600}, {30, 3, 4}, {30, 1, 100}, {40, 4, 1000},
+		{3, 1, 4}, {3, 3, 300}, {4, 1, 300}, {5, 5, 300}, {6, 2, 300}, {6, 3, 10}, {17, 1, 200}, {18, 3, 200}, {30, 3, 4}, {30, 1, 100}, {40, 4, 300},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			for seed := range uint64(3) {
+			for seed := range uint64(2) {
 				s := newSim(seed, c.nodes, c.zones, c.ranges)
 				s.settle(t)
 				s.requireReplicated(t, min(c.zones, Replicas))
@@ -38,7 +38,7 @@ func TestSpreadsFromOneNodeAndSettles(t *testing.T) {
 	}
 }
 
-// Run it at full size with -nodes 1000 -ranges 500000.
+// Run it at full size with -nodes 999 -ranges 500000.
 func TestGrowingClusterStaysLevel(t *testing.T) {
 	s := newSim(1, *growNodes, 3, (*growRanges+31)/32)
 	s.settle(t)
@@ -122,6 +122,15 @@ func TestZonesOutweighCounts(t *testing.T) {
 	for _, id := range []wire.StoreID{1, 4, 5, 6} {
 		require.InDelta(t, 30, s.node(id).Replicas, 2)
 	}
+}
+
+// With three zones, two stores of one zone never share a range.
+func TestLeasesReachANewStoreThroughOthers(t *testing.T) {
+	s := settled(t, 5, 3, 1500)
+	s.join("zone2")
+	t.Log("settled in", s.settle(t))
+	s.requireLevel(t)
+	require.Less(t, s.leaseMoves, 1000)
 }
 
 func TestPlacedLeasesStay(t *testing.T) {

@@ -116,8 +116,11 @@ func (c *Cluster) dissolveWeak(cells []*cell) (sound []*cell) {
 	if len(sound) == 0 {
 		sound = []*cell{{}}
 	}
+	// A cell gets a spare store of each zone, if there is one, so that its zones stay equal.
+	placed := map[string]int{}
 	for _, s := range spare {
-		host := sound[int(wire.NodeOf(s.ID))%len(sound)]
+		host := sound[placed[s.Zone]%len(sound)]
+		placed[s.Zone]++
 		host.stores = append(host.stores, s)
 	}
 	return sound

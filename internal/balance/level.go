@@ -27,9 +27,10 @@ func levelOf(stores []*store, count func(*store) int) level {
 // overfull reports whether the owner of count should give: it is above the mean, and either it or
 // another is outside the tolerance.
 func (l level) overfull(count float64) bool {
-	slack := max(l.mean*l.tolerance, 1)
-	return count > l.mean && (count > l.mean+slack || l.lowest < l.mean-slack)
+	return count > l.mean && (count > l.mean+l.slack() || l.lowest < l.mean-l.slack())
 }
+
+func (l level) slack() float64 { return max(l.mean*l.tolerance, 1) }
 
 // lack weighs a receiver. It is not above zero if giving would only swap the two counts.
 func (l level) lack(receiver, giver int) float64 {
@@ -75,31 +76,39 @@ func (r *round) giveReplicas() {
 // giveLeases levels leases within this cell.
 func (r *round) giveLeases() {
 	peers := filter(r.self.cell.stores, (*store).takesLeases)
-	l := levelOf(peers, func(s *store) int { return s.Leases })
-	r.giveLeasesDownTo(l, peers)
-	// The stores below the mean may share no range with this one. Then others pass the leases on.
-	if len(r.gaveLeases) == 0 && float64(r.leases) > l.mean {
-		l.mean = (l.mean + float64(r.leases)) / 2
-		l.lowest = l.mean
-		r.giveLeasesDownTo(l, peers)
+	leases := func(s *store) int { return s.Leases }
+	l := levelOf(peers, leases)
+	if !l.overfull(float64(r.leases)) {
+		return
 	}
-}
-
-func (r *round) giveLeasesDownTo(l level, peers []*store) {
-	for len(peers) > 0 && r.mayMoveLease() && l.overfull(float64(r.leases)) {
+	peers = filter(peers, func(s *store) bool { return s != r.self && r.leaseFor(s) != nil })
+	// The stores that lack leases may share no range with this one. It then goes halfway to the mean
+	// at the cost of those that do, and they pass the leases on.
+	if levelOf(peers, leases).lowest >= l.mean-l.slack() && float64(r.leases) > l.mean+l.slack() {
+		l.mean = (l.mean + float64(r.leases)) / 2
+		l.lowest = 0
+	}
+	for r.mayMoveLease() && l.overfull(float64(r.leases)) {
 		to := draw(r.rand, peers, func(s *store) float64 { return l.lack(r.leasesOn(s), r.leases) })
 		if to == nil {
 			return
 		}
-		i := slices.IndexFunc(r.idle, func(c candidate) bool {
-			return c.Held && !c.Placed && !c.taken && slices.Contains(c.voters, to)
-		})
-		if i < 0 || to == r.self {
+		if c := r.leaseFor(to); c != nil {
+			r.start(c, Move{LeaseTo: to.ID, Why: "this node has more than its share of leases"})
+		} else {
 			peers = without(peers, to)
-			continue
 		}
-		r.start(&r.idle[i], Move{LeaseTo: to.ID, Why: "this node has more than its share of leases"})
 	}
+}
+
+// leaseFor returns a range whose lease this store could give to another, or nil.
+func (r *round) leaseFor(to *store) *candidate {
+	for i := range r.idle {
+		if c := &r.idle[i]; c.Held && !c.Placed && !c.taken && slices.Contains(c.voters, to) {
+			return c
+		}
+	}
+	return nil
 }
 
 // passRanges levels cells, by moving the first replica of some ranges to a lighter cell.

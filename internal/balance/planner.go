@@ -130,6 +130,9 @@ func (p *Planner) newRound(now time.Duration, c *Cluster, ranges []Range) *round
 	for _, own := range ranges {
 		voters = r.consider(own, voters)
 	}
+	// While ranges multiply, every store's own count is ahead of the gossiped mean. A gain counts
+	// only once gossip shows it too.
+	r.replicas, r.leases = min(r.replicas, r.self.Replicas), min(r.leases, r.self.Leases)
 	p.rand.Shuffle(len(r.idle), func(i, j int) { r.idle[i], r.idle[j] = r.idle[j], r.idle[i] })
 	return r
 }

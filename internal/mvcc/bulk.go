@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"iter"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -27,7 +28,7 @@ func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals 
 		b.spill()
 	}
 	var key, value []byte
-	for row := range rows.All(block) {
+	for row := range checkedRows(block) {
 		row.Import = importID
 		key, value = appendVersionKey(key[:0], row.Key, ts), appendVersionValue(value[:0], row)
 		b.write(pebble.InternalKeyKindSet, key, value)
@@ -35,7 +36,7 @@ func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals 
 	if err := b.commit(locals); err != nil {
 		return err
 	}
-	for row := range rows.All(block) {
+	for row := range checkedRows(block) {
 		e.newest.wrote(rows.Entry{Key: row.Key, Timestamp: ts, Import: importID})
 	}
 	return nil
@@ -56,6 +57,17 @@ func blockSpan(block []byte) (span.Span, error) {
 		last = row.Key
 	}
 	return span.Span{Start: first, End: span.Next(last)}, nil
+}
+
+// checkedRows yields the rows of a block that blockSpan has accepted.
+func checkedRows(block []byte) iter.Seq[rows.Entry] {
+	return func(yield func(rows.Entry) bool) {
+		for row, err := range rows.All(block) {
+			if err != nil || !yield(row) {
+				return
+			}
+		}
+	}
 }
 
 // longRun is how many neighbouring rows ClearImport deletes singly before it deletes the rest of

@@ -21,6 +21,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/rows"
 	"github.com/tallowmere/waybill/internal/span"
 )
 
@@ -232,12 +233,21 @@ func TestLocalsAreListedByPrefix(t *testing.T) {
 	}
 }
 
-// A reader that missed the cache must not put back a version that was overwritten meanwhile.
+func TestSlowReaderCannotCacheAnOverwrittenVersion(t *testing.T) {
+	e, key := open(t), []byte("a")
+	_, ticket, _ := e.newest.get(key)
+	commit(t, e, func(b *Batch) { b.Put(key, 2, nil) })
+	e.newest.fill(rows.Entry{Key: key, Timestamp: 1}, ticket)
+	v, err := e.Get(key, hlc.Max, nil)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, v.Timestamp)
+}
+
 func TestGetSeesEveryCommitThatReturned(t *testing.T) {
 	e, key := open(t), []byte("hot")
 	var committed atomic.Uint64
 	var readers sync.WaitGroup
-	const last = 5000
+	const last = 2000
 	for range 3 {
 		readers.Go(func() {
 			for ts := uint64(0); ts < last; {

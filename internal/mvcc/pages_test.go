@@ -58,6 +58,7 @@ func writePatterns(t *testing.T) (*Engine, *model) {
 // B2. The known bugs: an iterator that advances twice past a tombstone skips its neighbour, and a
 // page cut off at an unlucky place drops what it had buffered. Eight keys take at most 17 moves.
 func TestLiveRowIsNeverLostBesideTombstones(t *testing.T) {
+	t.Parallel()
 	e, all := writePatterns(t)
 	windows := []ExportOptions{{End: 2}, {End: 1}, {Start: 1, End: 2}, {Start: 1, End: 2, Introduce: true}, {Start: 2, End: 2, Introduce: true}}
 	for pattern := range 256 {

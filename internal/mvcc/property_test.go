@@ -191,6 +191,7 @@ func (p *pair) checkExisting(t *rapid.T) {
 
 // Every read agrees with a model, whatever the page sizes and however the data is stored.
 func TestReadsMatchModel(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		bulkBytes := rapid.SampledFrom([]int{1, 60, 0}).Draw(t, "bulk bytes")
 		p := &pair{e: openOn(t, vfs.NewMem(), bulkBytes), m: newModel(), importing: 1}
@@ -222,6 +223,7 @@ func recordsIn(t tester, e *Engine, kind byte, s span.Span) (found []record) {
 
 // A record belongs to the spans that hold its key, whatever bytes its key and ID have.
 func TestRecordsMatchModel(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		e := open(t)
 		var want []record

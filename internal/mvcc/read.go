@@ -99,7 +99,7 @@ func (e *Engine) Existing(block []byte, outcomes Outcomes) (keys [][]byte, err e
 	}
 	c := e.spanCursor(covered)
 	c.first()
-	for row := range rows.All(block) {
+	for row := range checkedRows(block) {
 		if c.valid && bytes.Compare(c.Key, row.Key) < 0 {
 			c.seek(row.Key, latest)
 		}

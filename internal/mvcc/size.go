@@ -77,7 +77,9 @@ func (e *Engine) middleByEstimates(c *cursor, s span.Span, size uint64) (best []
 		return nil
 	}
 	low := bytes.Clone(c.Key)
-	c.last()
+	if !c.last() {
+		return nil
+	}
 	high := bytes.Clone(c.Key)
 	half, bestMiss := size/2, uint64(math.MaxUint64)
 	for round := 0; round < maxRounds && bytes.Compare(low, high) < 0 && bestMiss > size/50; round++ {
