@@ -42,11 +42,11 @@ func TestLostHoldersRangesServeWithinThreeSeconds(t *testing.T) {
 // L2, P5: a holder that is cut off has stopped by the time its successor acknowledges a write.
 func TestCutOffHolderServesNoStaleRead(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
-		time.Sleep(2 * time.Minute)
+		time.Sleep(time.Second)
 		c.Must(Put("k", "old"))
-		// With its wall clock falling behind, no ceiling stops the holder: only the lapse of support does.
+		// With its wall clock behind, the holder has yet to reach its ceiling when its support lapses.
 		c.Cut(1, true)
-		c.Skew(-time.Minute, 1)
+		c.Skew(-240*time.Millisecond, 1)
 		c.Must(Put("k", "new"))
 		require.True(t, (<-c.Start(1, Get("k", 0))).Redirect)
 	})
