@@ -57,7 +57,7 @@ type store struct {
 type promises struct {
 	epoch, lastEnded      uint64
 	ceiling, endedCeiling hlc.Timestamp
-	received              hlc.Timestamp // the peer's view, in its incarnation
+	received              Grant // the peer's view, in its incarnation
 	receiver              *machine
 }
 
@@ -213,8 +213,11 @@ func (w *world) checkReliance(holder, supporter *store) {
 		return
 	}
 	g, p := holder.m.peer(supporter.id).grant, supporter.promised[holder.id]
-	w.check(p.receiver != holder.m || g.Ceiling >= p.received, holder, "L4: a received ceiling fell")
-	p.receiver, p.received = holder.m, g.Ceiling
+	if p.receiver == holder.m {
+		w.check(g.Ceiling >= p.received.Ceiling, holder, "L4: a received ceiling fell")
+		w.check(g.Epoch == 0 || g.Epoch >= p.received.Epoch, holder, "L3: a late answer revived an epoch")
+	}
+	p.receiver, p.received = holder.m, g
 	if supporter.m != nil && g.Epoch != 0 && w.instant(holder).mono < g.Until {
 		bound := supporter.m.peer(holder.id).support.epoch == g.Epoch || !supporter.m.settled
 		w.check(bound, holder, "L2, L3: relies on support that has ended")
