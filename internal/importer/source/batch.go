@@ -23,14 +23,15 @@ type Batcher struct {
 }
 
 // NewBatcher returns a Batcher that emits to in.
-func NewBatcher(in Input) *Batcher {
-	return &Batcher{in: in, batch: &api.ImportRows{Input: in.Index}, since: time.Now()}
-}
+func NewBatcher(in Input) *Batcher { return &Batcher{in: in} }
 
 // Add checks and copies one row.
 func (b *Batcher) Add(key, value []byte, line uint64) error {
 	if err := CheckRow(key, value); err != nil {
 		return b.in.errorAt(line, err)
+	}
+	if b.batch == nil {
+		b.batch, b.since = &api.ImportRows{Input: b.in.Index, Data: make([]byte, 0, batchBytes+batchBytes/16)}, time.Now()
 	}
 	batch := b.batch
 	batch.Data = append(append(batch.Data, key...), value...)
@@ -46,15 +47,10 @@ func (b *Batcher) Add(key, value []byte, line uint64) error {
 // Flush emits the rows gathered so far.
 func (b *Batcher) Flush() error {
 	full := b.batch
-	count := len(full.Lines)
-	if count == 0 {
+	if full == nil {
 		return nil
 	}
-	b.since = time.Now()
-	b.batch = &api.ImportRows{
-		Input: b.in.Index, Data: make([]byte, 0, len(full.Data)+len(full.Data)/16),
-		KeySizes: make([]uint32, 0, count), ValueSizes: make([]uint32, 0, count), Lines: make([]uint64, 0, count),
-	}
+	b.batch = nil
 	return b.in.Emit(full)
 }
 

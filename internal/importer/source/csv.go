@@ -1,7 +1,6 @@
 package source
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/csv"
 	"encoding/json"
@@ -12,69 +11,56 @@ import (
 	"unicode/utf8"
 )
 
-// csvFile reads the records from a header on.
-type csvFile struct {
+// csvParser turns some of the records below a header into rows.
+type csvParser struct {
 	*rowMaker
-	header  header
-	records *csv.Reader
-	// budget keeps an unclosed quote from drawing the rest of the file into memory.
-	budget *io.LimitedReader
+	header header
 	object []byte
 }
 
-func readCSV(in Input, text *bufio.Reader, h header, m mapping) error {
-	if _, err := text.Discard(h.offset); err != nil {
-		return in.readError(err)
+// readCSV reads the text that follows a header.
+func readCSV(in Input, text io.Reader, h header, m mapping) error {
+	c := chunker{in: in, text: text, line: h.nextLine, cut: lastRecordEnd}
+	return c.parseAll(func(chunk []byte, line uint64) error {
+		return (&csvParser{rowMaker: newRowMaker(in, m), header: h}).parse(chunk, line)
+	})
+}
+
+// lastRecordEnd finds the last line end that has an even number of quotes before it. That is a
+// record's end unless an earlier record is malformed, and then that record's error is reported.
+func lastRecordEnd(text []byte) int {
+	quote := []byte(`"`)
+	for quotes := bytes.Count(text, quote); ; {
+		end := bytes.LastIndexByte(text, '\n') + 1
+		if quotes -= bytes.Count(text[end:], quote); quotes%2 == 0 {
+			return end
+		}
+		text = text[:end-1]
 	}
-	f := &csvFile{rowMaker: newRowMaker(in, m), header: h, budget: &io.LimitedReader{R: text}}
-	f.records = newCSVReader(bufio.NewReaderSize(f.budget, headBytes), h.delimiter)
-	if _, _, err := f.next(); err != nil {
-		return err
-	}
-	f.records.TrimLeadingSpace = f.records.TrimLeadingSpace && h.spaced
+}
+
+func (f *csvParser) parse(chunk []byte, firstLine uint64) error {
+	records := newCSVReader(chunk, f.header.delimiter, f.header.spaced)
 	for {
-		cells, line, err := f.next()
+		cells, err := records.Read()
+		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
+			return f.in.errorAt(firstLine+uint64(malformed.StartLine-1),
+				fmt.Errorf("%w; a field with a quote in it must start and end with one, and double those inside", malformed.Err))
+		}
+		if errors.Is(err, io.EOF) {
+			return f.Flush()
+		}
+		if err == nil && filled(cells) > 0 {
+			line, _ := records.FieldPos(0)
+			err = f.addCells(cells, firstLine+uint64(line-1))
+		}
 		if err != nil {
 			return err
 		}
-		if cells == nil {
-			return f.Flush()
-		}
-		if filled(cells) == 0 {
-			continue
-		}
-		if err := f.addCells(cells, line); err != nil {
-			return err
-		}
 	}
 }
 
-// next returns a record and the line that it starts on, or nil at the end.
-func (f *csvFile) next() ([]string, uint64, error) {
-	f.budget.N = maxRecordBytes
-	cells, err := f.records.Read()
-	start := 1
-	malformed, isMalformed := errors.AsType[*csv.ParseError](err)
-	if isMalformed {
-		start = malformed.StartLine
-	} else if len(cells) > 0 {
-		start, _ = f.records.FieldPos(0)
-	}
-	line := f.header.line - 1 + uint64(start)
-	switch {
-	case f.budget.N == 0:
-		return nil, 0, f.in.errorAt(line, errTooLong)
-	case isMalformed:
-		return nil, 0, f.in.errorAt(line, fmt.Errorf("%w; a field with a quote in it must start and end with one, and double those inside", malformed.Err))
-	case errors.Is(err, io.EOF):
-		return nil, 0, nil
-	case err != nil:
-		return nil, 0, f.in.readError(err)
-	}
-	return cells, line, nil
-}
-
-func (f *csvFile) addCells(cells []string, line uint64) error {
+func (f *csvParser) addCells(cells []string, line uint64) error {
 	if err := f.checkCells(cells); err != nil {
 		return f.in.errorAt(line, err)
 	}
@@ -89,7 +75,7 @@ func (f *csvFile) addCells(cells []string, line uint64) error {
 	return f.addRecord(line, f.object)
 }
 
-func (f *csvFile) checkCells(cells []string) error {
+func (f *csvParser) checkCells(cells []string) error {
 	names := f.header.names
 	if len(cells) < len(names) {
 		return fmt.Errorf("the header has %d columns, and this line, which starts %.40q, has %d", len(names), cells[0], len(cells))

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/csv"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"unicode"
@@ -16,9 +15,10 @@ const maxLinesBeforeHeader = 50
 
 // header is a CSV file's row of column names.
 type header struct {
-	offset    int
-	line      uint64
-	delimiter rune
+	// It takes up the bytes from offset to end, and the lines from line up to nextLine.
+	offset, end    int
+	line, nextLine uint64
+	delimiter      rune
 	// names has no spaces around a name, and no unnamed columns at its end.
 	names []string
 	// columns has the column of each of the mapping's names, or -1.
@@ -27,22 +27,21 @@ type header struct {
 	spaced bool
 }
 
-// newCSVReader returns a reader that is set up for a header, whose names may follow spaces.
-func newCSVReader(text io.Reader, delimiter rune) *csv.Reader {
-	r := csv.NewReader(text)
+func newCSVReader(text []byte, delimiter rune, spaced bool) *csv.Reader {
+	r := csv.NewReader(bytes.NewReader(text))
 	r.Comma, r.FieldsPerRecord, r.ReuseRecord = delimiter, -1, true
-	r.TrimLeadingSpace = !unicode.IsSpace(delimiter)
+	r.TrimLeadingSpace = spaced && !unicode.IsSpace(delimiter)
 	return r
 }
 
-// firstRecord returns the cells that text starts with, or nil if it is malformed.
-func firstRecord(text []byte, delimiter rune) []string {
-	r := newCSVReader(bytes.NewReader(text), delimiter)
+// firstRecord returns the cells that text starts with and their size, or nothing if it is malformed.
+func firstRecord(text []byte, delimiter rune) (cells []string, size int) {
+	r := newCSVReader(text, delimiter, true)
 	cells, err := r.Read()
 	if err != nil {
-		return nil
+		return nil, 0
 	}
-	return cells
+	return cells, int(r.InputOffset())
 }
 
 // findHeader returns the first line that, with one of the delimiters, names the columns that the
@@ -56,8 +55,10 @@ func findHeader(in Input, head []byte, delimiters []rune, m mapping) (header, er
 		}
 		if len(bytes.TrimSpace(line)) > 0 {
 			for _, at.delimiter = range delimiters {
-				at.setNames(firstRecord(head[at.offset:], at.delimiter), m)
-				if m.check(at.fields()) == nil {
+				cells, size := firstRecord(head[at.offset:], at.delimiter)
+				at.setNames(cells, m)
+				if at.end = at.offset + size; m.check(at.fields()) == nil {
+					at.nextLine = 1 + uint64(bytes.Count(head[:at.end], []byte("\n")))
 					separator := []byte(string(at.delimiter) + " ")
 					at.spaced = len(at.names) > 1 && bytes.Count(line, separator) >= len(at.names)-1
 					return at, at.check(in, head)
@@ -102,6 +103,9 @@ func (h *header) fields() []field {
 
 // check refuses a header that repeats a name, or that has what may be data above it.
 func (h *header) check(in Input, head []byte) error {
+	if h.end == headBytes {
+		return in.errorAt(h.line, fmt.Errorf("the header must end within the first %d KiB", headBytes>>10))
+	}
 	for i, name := range h.names {
 		if cause := explainForeign([]byte(name)); cause != nil {
 			return in.errorAt(h.line, cause)
@@ -113,7 +117,7 @@ func (h *header) check(in Input, head []byte) error {
 	var number uint64
 	for line := range bytes.Lines(head[:h.offset]) {
 		number++
-		if filled(firstRecord(line, h.delimiter)) >= filled(h.names) {
+		if cells, _ := firstRecord(line, h.delimiter); filled(cells) >= filled(h.names) {
 			return in.errorAt(number, fmt.Errorf("this looks like data, but the header is on line %d; remove the line, or move it below the header", h.line))
 		}
 	}

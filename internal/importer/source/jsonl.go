@@ -1,70 +1,22 @@
 package source
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"strings"
-	"time"
 	"unicode/utf8"
 )
 
-// readJSONLines parses chunks of lines in parallel, and reports the error on the earliest line.
 func readJSONLines(in Input, text io.Reader, m mapping) error {
-	const maxParsers = 8
-	var pending []chan error
-	// drain waits until at most keep chunks are being parsed, or all are done after an error.
-	drain := func(keep int) (first error) {
-		for ; len(pending) > keep || (first != nil && len(pending) > 0); pending = pending[1:] {
-			first = cmp.Or(first, <-pending[0])
-		}
-		return first
-	}
-	lines := bufio.NewScanner(text)
-	lines.Buffer(make([]byte, headBytes), maxRecordBytes)
-	next := uint64(1)
-	for {
-		chunk, count := nextChunk(lines)
-		if count == 0 {
-			break
-		}
-		first, done := next, make(chan error, 1)
-		go func() { done <- parseChunk(newRowMaker(in, m), chunk, first) }()
-		pending, next = append(pending, done), next+count
-		if err := drain(min(runtime.GOMAXPROCS(0), maxParsers)); err != nil {
-			return cmp.Or(scanError(in, lines, next), err)
-		}
-	}
-	// A failed read explains a last line that does not parse.
-	err := drain(0)
-	return cmp.Or(scanError(in, lines, next), err)
+	c := chunker{in: in, text: text, line: 1, cut: func(text []byte) int { return bytes.LastIndexByte(text, '\n') + 1 }}
+	return c.parseAll(func(chunk []byte, line uint64) error { return parseJSONLines(newRowMaker(in, m), chunk, line) })
 }
 
-func scanError(in Input, lines *bufio.Scanner, line uint64) error {
-	switch err := lines.Err(); {
-	case err == nil:
-		return nil
-	case errors.Is(err, bufio.ErrTooLong):
-		return in.errorAt(line, errTooLong)
-	default:
-		return in.readError(err)
-	}
-}
-
-func nextChunk(lines *bufio.Scanner) (chunk []byte, count uint64) {
-	start := time.Now()
-	for len(chunk) < batchBytes && time.Since(start) < batchAge && lines.Err() == nil && lines.Scan() {
-		chunk, count = append(append(chunk, lines.Bytes()...), '\n'), count+1
-	}
-	return chunk, count
-}
-
-func parseChunk(r *rowMaker, chunk []byte, number uint64) error {
+func parseJSONLines(r *rowMaker, chunk []byte, number uint64) error {
 	object := map[string]json.RawMessage{}
 	for line := range bytes.Lines(chunk) {
 		if line = bytes.TrimSpace(line); len(line) > 0 {

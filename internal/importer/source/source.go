@@ -116,6 +116,9 @@ func (f *Format) Read(in Input, file io.Reader) error {
 	if err != nil {
 		return err
 	}
+	if _, err := text.Discard(h.end); err != nil {
+		return in.readError(err)
+	}
 	return readCSV(in, text, h, f.mapping)
 }
 

@@ -151,6 +151,25 @@ func TestBadFilesGetAMessageWithLineAndCause(t *testing.T) {
 	}
 }
 
+func TestRecordsThatSpanChunksKeepTheirLines(t *testing.T) {
+	text, line := []byte("\"key\n\",value\n"), uint64(3)
+	var want []row
+	for i := 0; len(text) < 6*batchBytes; i++ {
+		repeats := i * i % 997
+		if i == 500 {
+			repeats = batchBytes / 3
+		}
+		want = append(want, row{fmt.Sprint(i), strings.Repeat("a,\"\n", repeats), line})
+		text, line = fmt.Appendf(text, "%d,\"%s\"\n", i, strings.Repeat("a,\"\"\n", repeats)), line+uint64(repeats)+1
+	}
+	rows, err := read(bytes.NewReader(text), nil)
+	require.NoError(t, err)
+	require.True(t, slices.Equal(want, rows))
+
+	_, err = read(bytes.NewReader(slices.Concat(text, []byte("bare,5\" disk\n"), text)), nil)
+	require.ErrorContains(t, err, fmt.Sprintf("line %d: bare \"", line))
+}
+
 // Other systems have reported success for imports that took a failed read for the end of the file.
 func TestFailedReadIsNotTheEndOfTheFile(t *testing.T) {
 	for _, text := range []string{"key,value\n" + strings.Repeat("a,1\n", 50_000), strings.Repeat(`{"key":"a","value":"1"}`+"\n", 5000)} {
