@@ -140,31 +140,11 @@ func (b *bank) during(ctx context.Context, t *testing.T, disturb func(progress f
 	}
 }
 
-// awaitReplicas waits until every range has a voter on each of three nodes.
-func awaitReplicas(ctx context.Context, t *testing.T, router *route.Router) {
-	for key := keys.All.Start; keys.All.Contains(key); {
-		resp, err := router.Do(ctx, &wire.Request{Key: key, Describe: &wire.Describe{}})
-		require.NoError(t, err)
-		voters := 0
-		for _, replica := range resp.Routes[0].Range.Replicas {
-			if replica.Role == wire.Replica_VOTER {
-				voters++
-			}
-		}
-		if voters < 3 {
-			time.Sleep(10 * time.Millisecond)
-			continue
-		}
-		key = resp.Routes[0].Range.End
-	}
-}
-
 // P2, P4: transfers across ranges are atomic and apply once while leases move and ranges split.
 func TestTransfersUnderLeaseMovesAndSplits(t *testing.T) {
 	c := servertest.Start(t, 3)
 	admin := c.KV(1).Router()
 	ctx, b := openBank(t, c)
-	awaitReplicas(ctx, t, admin)
 	b.during(ctx, t, func(progress func()) {
 		for i := range 60 {
 			key := account(rand.IntN(accounts))
@@ -184,7 +164,6 @@ func TestTransfersUnderLeaseMovesAndSplits(t *testing.T) {
 func TestTransfersSurviveCrashedCoordinators(t *testing.T) {
 	c := servertest.Start(t, 3)
 	ctx, b := openBank(t, c)
-	awaitReplicas(ctx, t, c.KV(0).Router())
 	b.during(ctx, t, func(progress func()) {
 		for i := range 2 {
 			progress()

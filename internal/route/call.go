@@ -61,7 +61,7 @@ type call struct {
 
 	doubt    bool
 	cause    error // why the request has not been served yet
-	silences int   // how often it was given up on a silent node
+	silences int   // how often it has stopped waiting for a node
 	// While the call is a range's scout: that range, and the holder that it last had.
 	scouting uint64
 	missed   wire.StoreID
@@ -237,21 +237,7 @@ func (r *Router) exchange(ctx context.Context, h hop, req *wire.Request, silence
 	if err != nil {
 		return reply{err: err}
 	}
-	replies := r.replies.Get().(chan reply)
-	defer r.replies.Put(replies)
-	id, err := s.enqueue(req, h.forward, silences, replies)
-	if err != nil {
-		return reply{err: err}
-	}
-	select {
-	case got := <-replies:
-		return got
-	case <-ctx.Done():
-		if !s.abandon(id) {
-			return <-replies
-		}
-		return reply{sent: true, err: s.link.errorf("has not answered")}
-	}
+	return r.exchangeOn(ctx, s, req, h.forward, silences)
 }
 
 func (r *Router) exchangeLocally(ctx context.Context, req *wire.Request) reply {
@@ -259,11 +245,11 @@ func (r *Router) exchangeLocally(ctx context.Context, req *wire.Request) reply {
 	if err != nil {
 		return reply{err: err}
 	}
-	replies := r.replies.Get().(chan reply)
-	local.Submit(req.CloneVT(), func(resp *wire.Response) { replies <- reply{resp: resp} })
+	w := r.waiters.Get().(*waiter)
+	local.Submit(req.CloneVT(), func(resp *wire.Response) { w.replies <- reply{resp: resp} })
 	select {
-	case got := <-replies:
-		r.replies.Put(replies)
+	case got := <-w.replies:
+		r.waiters.Put(w)
 		return got
 	case <-ctx.Done():
 	case <-r.tasks.ctx.Done():

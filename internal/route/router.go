@@ -34,7 +34,7 @@ type Router struct {
 	misses      chan struct{} // one slot for each lookup that calls wait for
 	refreshes   chan struct{} // one slot for each lookup in the background
 	refreshTurn atomic.Uint32 // sends each of those to another node
-	replies     sync.Pool     // of chan reply
+	waiters     sync.Pool
 
 	started     time.Time
 	clockOffset atomic.Int64 // the cluster's time when the router started
@@ -91,7 +91,7 @@ func newRouter(options rpc.Options) *Router {
 		started:   time.Now(),
 		tasks:     NewTasks(),
 	}
-	r.replies.New = func() any { return make(chan reply, 1) }
+	r.waiters.New = newWaiter
 	r.links.Store(&map[wire.StoreID]*link{})
 	r.tasks.Go(r.watchLinks)
 	return r

@@ -2,13 +2,11 @@ package route
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/rpc"
@@ -18,60 +16,39 @@ const (
 	// A batch takes no more requests once it has this many bytes.
 	batchBytes = 256 << 10
 
-	// With at least crowd calls waiting, a batch is kept until the last one has had an answer, or for
-	// maxHold. A packet costs a node as much as several reads, so batches should grow with its load.
-	crowd   = 8
-	maxHold = time.Millisecond
-)
-
-// Field numbers in wire.RequestBatch and wire.Request.
-const (
-	requestsField  = 1
-	forwardedField = 2
-	pingField      = 3
-	idField        = 1
+	// A packet costs a node as much as dozens of reads, so batches must grow with the load. A link with
+	// a crowd of requests unanswered waits for some answer before it sends more. One whose last batch was
+	// itself a crowd lets the next grow as large, which takes no time if the same callers come straight
+	// back. Neither waits until more than maxHold after the last batch.
+	crowd     = 8
+	fullBatch = 256
+	maxHold   = time.Millisecond
 )
 
 type requestStream = grpc.BidiStreamingClient[wire.RequestBatch, wire.ResponseBatch]
-
-// reply is how one copy of a request ended.
-type reply struct {
-	resp *wire.Response
-	// Without a response: why, and whether the node may have got the request.
-	err    error
-	sent   bool
-	silent bool
-}
-
-// waiter is a call that waits for its reply. Whoever removes it from the session sends that.
-type waiter struct {
-	replies  chan<- reply
-	patience int // in ticks of silence
-}
-
-// batch is an encoded wire.RequestBatch.
-type batch struct {
-	data   []byte
-	lastID uint64
-}
 
 // session is one connection to a node, and the request stream on it.
 type session struct {
 	link     *link
 	conn     *grpc.ClientConn
 	queued   chan struct{} // the sender has work
+	filled   chan struct{} // the queue has reached fill
 	answered chan struct{} // a batch has come in
 	heard    atomic.Bool   // since the last tick
 	silent   atomic.Bool
+	ping     atomic.Bool
+
+	// queueMu is the only lock that callers take. It is taken after mu.
+	queueMu sync.Mutex
+	queue   []*waiter
+	fill    int   // the length of the last queue, up to fullBatch
+	err     error // set once the stream has ended
 
 	mu       sync.Mutex
-	err      error // set once the stream has ended
 	lastID   uint64
-	sentID   uint64 // no later request has been given to the stream
-	queue    []batch
-	sizeHint int
-	waiters  map[uint64]waiter
+	sent     map[uint64]*waiter
 	watchers map[uint64]context.CancelFunc
+	ticks    int
 	quiet    int // ticks since a ping that is still unanswered
 	idle     int // ticks with nothing to wait for
 }
@@ -79,121 +56,126 @@ type session struct {
 func newSession(l *link, conn *grpc.ClientConn) *session {
 	return &session{
 		link: l, conn: conn,
-		queued: make(chan struct{}, 1), answered: make(chan struct{}, 1),
-		waiters: map[uint64]waiter{}, watchers: map[uint64]context.CancelFunc{},
+		queued: make(chan struct{}, 1), filled: make(chan struct{}, 1), answered: make(chan struct{}, 1),
+		sent: map[uint64]*waiter{}, watchers: map[uint64]context.CancelFunc{},
 	}
 }
 
-// enqueue encodes the request straight into the next batch, so that the caller has it back at once.
-func (s *session) enqueue(req *wire.Request, forward bool, silences int, replies chan<- reply) (uint64, error) {
-	size := req.SizeVT()
-	s.mu.Lock()
-	if s.err != nil {
-		s.mu.Unlock()
-		return 0, s.err
+func (s *session) enqueue(w *waiter) {
+	s.queueMu.Lock()
+	err := s.err
+	if err == nil {
+		s.queue = append(s.queue, w)
 	}
-	s.lastID++
-	id, wasEmpty := s.lastID, len(s.queue) == 0
-	s.waiters[id] = waiter{replies, patience(size, silences)}
-	b := s.openBatch()
-	b.data, b.lastID = appendRequest(b.data, req, size, id, forward), id
-	if len(b.data) >= batchBytes {
-		b.data = appendPing(b.data) // keeps a node audible while it takes in a long queue
-	}
-	s.mu.Unlock()
-	if wasEmpty {
+	length, fill := len(s.queue), s.fill
+	s.queueMu.Unlock()
+	switch {
+	case err != nil:
+		w.replies <- reply{err: err}
+	case length == 1:
 		signal(s.queued)
+	case length == fill:
+		signal(s.filled)
 	}
-	return id, nil
 }
 
-func (s *session) openBatch() *batch {
-	if n := len(s.queue); n == 0 || len(s.queue[n-1].data) >= batchBytes {
-		s.queue = append(s.queue, batch{data: make([]byte, 0, s.sizeHint), lastID: s.lastID})
+// swapQueue returns the queue, and starts a new one in spare.
+func (s *session) swapQueue(spare []*waiter) []*waiter {
+	s.queueMu.Lock()
+	defer s.queueMu.Unlock()
+	queue := s.queue
+	s.queue, s.fill = spare[:0], min(len(queue), fullBatch)
+	select {
+	case <-s.filled:
+	default:
 	}
-	return &s.queue[len(s.queue)-1]
-}
-
-// appendRequest writes the ID after the request's own fields, where it overrides any that they have.
-func appendRequest(data []byte, req *wire.Request, size int, id uint64, forward bool) []byte {
-	field := protowire.Number(requestsField)
-	if forward {
-		field = forwardedField
-	}
-	data = protowire.AppendTag(data, field, protowire.BytesType)
-	data = protowire.AppendVarint(data, uint64(size+protowire.SizeTag(idField)+protowire.SizeVarint(id)))
-	data = slices.Grow(data, size+32)[:len(data)+size]
-	_, _ = req.MarshalToSizedBufferVT(data) // fails only for messages without generated code
-	return protowire.AppendVarint(protowire.AppendTag(data, idField, protowire.VarintType), id)
-}
-
-func appendPing(data []byte) []byte {
-	return protowire.AppendVarint(protowire.AppendTag(data, pingField, protowire.VarintType), 1)
-}
-
-// abandon returns false if the call's reply is already on its way.
-func (s *session) abandon(id uint64) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	_, waiting := s.waiters[id]
-	delete(s.waiters, id)
-	return waiting
+	return queue
 }
 
 // send writes batches until ctx or the stream ends.
 func (s *session) send(ctx context.Context, stream requestStream) {
 	hold := time.NewTimer(maxHold)
 	defer hold.Stop()
+	var last []*waiter
+	var lastSent time.Time
 	for {
 		select {
 		case <-s.queued:
 		case <-ctx.Done():
 			return
 		}
-		s.awaitTurn(hold)
-		for _, b := range s.takeQueue() {
-			if stream.SendMsg(rpc.Encoded(b.data)) != nil {
+		if until := s.holdUntil(len(last)); until != nil {
+			if left := maxHold - time.Since(lastSent); left > 0 {
+				hold.Reset(left)
+				select {
+				case <-until:
+					hold.Stop()
+				case <-hold.C:
+				}
+			}
+		}
+		var batches [][]byte
+		last, batches = s.takeBatches(last)
+		lastSent = time.Now()
+		for _, batch := range batches {
+			if stream.SendMsg(rpc.Encoded(batch)) != nil {
 				return // receive learns why
 			}
 		}
 	}
 }
 
-// awaitTurn holds the next batch back while a busy node has yet to answer the last.
-func (s *session) awaitTurn(hold *time.Timer) {
-	select {
-	case <-s.answered:
-		return
-	default:
+// holdUntil returns what the next batch should wait for, or nil.
+func (s *session) holdUntil(lastBatch int) <-chan struct{} {
+	if lastBatch >= crowd {
+		return s.filled
 	}
-	s.mu.Lock()
-	crowded := len(s.waiters) >= crowd
-	s.mu.Unlock()
-	if crowded {
-		hold.Reset(maxHold)
-		select {
-		case <-s.answered:
-			hold.Stop()
-		case <-hold.C:
-		}
-	}
-}
-
-func (s *session) takeQueue() []batch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	queue := s.queue
-	s.queue = nil
-	if len(queue) > 0 {
-		s.sentID = queue[len(queue)-1].lastID
-		s.sizeHint = min(len(queue[0].data)*3/2, batchBytes/4)
+	if len(s.sent) >= crowd {
+		return s.answered
 	}
-	return queue
+	return nil
+}
+
+// takeBatches encodes the queue. From here on, its requests may have reached the node.
+func (s *session) takeBatches(spare []*waiter) (taken []*waiter, batches [][]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	taken = s.swapQueue(spare)
+	select {
+	case <-s.answered:
+	default:
+	}
+	size := 0
+	for _, w := range taken {
+		size += w.batchSize()
+	}
+	batch := make([]byte, 0, min(size, batchBytes))
+	for _, w := range taken {
+		if w.claimed.Swap(true) {
+			continue // its caller has left
+		}
+		s.lastID++
+		s.sent[s.lastID], w.sentAt = w, s.ticks
+		if batch = w.appendTo(batch, s.lastID); len(batch) >= batchBytes {
+			// The ping keeps a node audible while it takes in a long queue.
+			batches, batch = append(batches, appendPing(batch)), nil
+		}
+	}
+	if s.ping.Swap(false) {
+		batch = appendPing(batch)
+	}
+	if len(batch) > 0 {
+		batches = append(batches, batch)
+	}
+	clear(taken)
+	return taken, batches
 }
 
 // receive hands out responses until the stream ends.
 func (s *session) receive(stream requestStream) error {
-	var targets []chan<- reply
+	var waiters []*waiter
 	for {
 		in, err := stream.Recv()
 		if err != nil {
@@ -202,34 +184,45 @@ func (s *session) receive(stream requestStream) error {
 		s.heard.Store(true)
 		s.silent.Store(false)
 		s.link.hear(in)
-		targets = s.claim(targets[:0], in.Responses)
-		for i, replies := range targets {
-			if replies != nil {
-				replies <- reply{resp: in.Responses[i]}
+		waiters = s.claim(waiters[:0], in.Responses)
+		for i, w := range waiters {
+			if w != nil {
+				w.replies <- reply{resp: in.Responses[i]}
 			}
 		}
+		clear(waiters)
 		signal(s.answered)
 	}
 }
 
-// claim appends where each response goes, or nil if its call has left.
-func (s *session) claim(targets []chan<- reply, responses []*wire.Response) []chan<- reply {
+// claim appends each response's waiter, or nil if that was given up.
+func (s *session) claim(waiters []*waiter, responses []*wire.Response) []*waiter {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, resp := range responses {
-		targets = append(targets, s.waiters[resp.Id].replies)
-		delete(s.waiters, resp.Id)
+		waiters = append(waiters, s.sent[resp.Id])
+		delete(s.sent, resp.Id)
 	}
-	return targets
+	return waiters
 }
 
-// end fails the waiting calls. Those that never left the queue are known not to have been sent.
+// end fails the waiting calls, and all later ones.
 func (s *session) end(err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.err, s.queue = err, nil
-	for id, w := range s.waiters {
-		w.replies <- reply{err: err, sent: id <= s.sentID}
+	s.queueMu.Lock()
+	s.err = err
+	s.queueMu.Unlock()
+	s.failQueue(err)
+	for _, w := range s.sent {
+		w.replies <- reply{err: err, sent: true}
 	}
-	clear(s.waiters)
+	clear(s.sent)
+}
+
+// failQueue fails the calls that are known not to have been sent.
+func (s *session) failQueue(err error) {
+	for _, w := range s.swapQueue(nil) {
+		w.replies <- reply{err: err}
+	}
 }

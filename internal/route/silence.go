@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/probe"
 )
 
@@ -18,15 +19,35 @@ const (
 	deadTicks = 60
 	// A link with no calls is pinged this often.
 	idleTicks = 20
+	// A node whose disk hangs still answers pings, so a request is also sent again once it is overdue.
+	overdueTicks = 25
+	importTicks  = 600
+	sweepTicks   = 5
 	// A request may take a tick for this many bytes to cross the network.
 	bytesPerTick = 1 << 20
 )
 
-var probeSilent = probe.New("node_fell_silent")
+var (
+	probeSilent  = probe.New("node_fell_silent")
+	probeOverdue = probe.New("request_overdue")
+)
 
-// patience is how many ticks of silence a call bears. It grows each time that the call gives up on a
-// node, so a network that is merely slow cannot keep it from ever finishing.
-func patience(size, silences int) int { return silentTicks<<min(silences, 4) + size/bytesPerTick }
+// patience is how many ticks a call waits for one copy of its request.
+type patience struct {
+	silence int // while the node says nothing
+	answer  int // in any case
+}
+
+// patienceFor doubles each time that the call has given up on a node, so a network or a disk that is
+// merely slow cannot keep it from ever finishing.
+func patienceFor(req *wire.Request, size, silences int) patience {
+	answer := overdueTicks
+	if req.ImportStep != nil {
+		answer = importTicks
+	}
+	doublings, transfer := min(silences, 4), size/bytesPerTick
+	return patience{silence: silentTicks<<doublings + transfer, answer: answer<<doublings + 10*transfer}
+}
 
 // watchLinks is the router's one timer. Calls have none of their own.
 func (r *Router) watchLinks(ctx context.Context) {
@@ -60,6 +81,9 @@ func (r *Router) watchLinks(ctx context.Context) {
 func (s *session) tick() (dead bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.ticks++; s.ticks%sweepTicks == 0 {
+		s.sweep()
+	}
 	switch {
 	case s.heard.Swap(false):
 		s.quiet, s.idle = 0, 0
@@ -68,25 +92,36 @@ func (s *session) tick() (dead bool) {
 		if s.quiet++; s.quiet >= silentTicks {
 			s.giveUp()
 		}
-	case len(s.waiters) > 0 || len(s.watchers) > 0 || s.idle >= idleTicks:
+	case len(s.sent) > 0 || len(s.watchers) > 0 || s.idle >= idleTicks:
 		s.quiet = 1
-		b := s.openBatch()
-		b.data = appendPing(b.data)
+		s.ping.Store(true)
 		signal(s.queued)
 	default:
 		s.idle++
 	}
-	return s.quiet >= deadTicks && len(s.waiters) == 0
+	return s.quiet >= deadTicks && len(s.sent) == 0
+}
+
+func (s *session) sweep() {
+	for id, w := range s.sent {
+		if s.ticks-w.sentAt > w.patience.answer {
+			probeOverdue.Hit()
+			delete(s.sent, id)
+			w.replies <- reply{err: s.link.errorf("has not answered"), sent: true, silent: true}
+		}
+	}
 }
 
 func (s *session) giveUp() {
 	if !s.silent.Swap(true) {
 		probeSilent.Hit()
 	}
-	for id, w := range s.waiters {
-		if s.quiet >= w.patience {
-			delete(s.waiters, id)
-			w.replies <- reply{err: s.link.errorf("does not answer"), sent: true, silent: true}
+	err := s.link.errorf("does not answer")
+	s.failQueue(err)
+	for id, w := range s.sent {
+		if s.quiet >= w.patience.silence {
+			delete(s.sent, id)
+			w.replies <- reply{err: err, sent: true, silent: true}
 		}
 	}
 	for _, cancel := range s.watchers {

@@ -63,13 +63,28 @@ func TestWaitingCallsDoNotEachPoll(t *testing.T) {
 	})
 }
 
-func TestSlowRequestIsNotSilence(t *testing.T) {
+func TestSlowRequestsFinish(t *testing.T) {
 	simulate(t, func(c *cluster) {
-		c.intercept(1, func(_ *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
-			time.AfterFunc(20*time.Second, func() { done(serve()) })
-		})
-		require.Equal(c.t, 20*time.Second, c.mustGet(c.open(1), "a"))
-		require.Equal(c.t, 1, c.takeRequests())
+		delay := func(d time.Duration) {
+			c.intercept(1, func(_ *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+				time.AfterFunc(d, func() { done(serve()) })
+			})
+		}
+		r := c.open(1)
+		delay(2 * time.Second)
+		require.Equal(c.t, 2*time.Second, c.mustGet(r, "a"))
+		require.Equal(c.t, 1, c.takeRequests(), "a node that answers pings is not silent")
+		delay(8 * time.Second)
+		require.Less(c.t, c.mustGet(r, "a"), 20*time.Second)
+	})
+}
+
+func TestNodeWithAHungDiskDoesNotKeepCalls(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		r := c.open(1)
+		c.intercept(1, func(*wire.Request, func() *wire.Response, func(*wire.Response)) {})
+		time.AfterFunc(failover, func() { c.place(key("a"), 3) })
+		require.LessOrEqual(c.t, c.mustGet(r, "a"), 3*time.Second)
 	})
 }
 
@@ -95,7 +110,11 @@ func TestClientThatReachesOneNodeIsForwarded(t *testing.T) {
 			r := c.open(reached)
 			_, err := r.Commit(c.within(2*time.Second), increment("a", 1))
 			require.NoError(c.t, err)
-			require.Zero(c.t, c.mustGet(r, "a"))
+			var total time.Duration
+			for range 100 {
+				total += c.mustGet(r, "a")
+			}
+			require.Less(c.t, total, time.Second, "each node that is out of reach is waited for only once")
 			require.Equal(c.t, "1", c.value("a"))
 		})
 	}
@@ -144,7 +163,7 @@ func TestOverloadIsRefusedAtOnceAndRetried(t *testing.T) {
 				_, err := r.Do(c.t.Context(), get("a"))
 				assert.NoError(c.t, err)
 			})
-			time.Sleep(2 * time.Millisecond)
+			time.Sleep(1100 * time.Microsecond)
 		}
 		_, err := r.Commit(c.within(time.Second), increment("a", 1))
 		requireCode(c.t, api.Code_UNAVAILABLE, err)

@@ -1,0 +1,63 @@
+package route
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+func TestCourseOfOneRound(t *testing.T) {
+	says := func(holder wire.StoreID, term uint64) *wire.Route { return routeOf(1, "a", "z", 1, holder, term) }
+	for name, test := range map[string]struct {
+		down    []wire.StoreID
+		answers map[wire.StoreID]*wire.Route
+		want    []hop
+	}{
+		"a circle asks each store once": {
+			answers: map[wire.StoreID]*wire.Route{1: says(3, 5), 3: says(2, 5), 2: says(1, 5)},
+			want:    []hop{{store: 1}, {store: 3}, {store: 2}},
+		},
+		"a later term is followed back to a store already asked": {
+			answers: map[wire.StoreID]*wire.Route{1: says(2, 6), 2: says(1, 7), 3: says(1, 7)},
+			want:    []hop{{store: 1}, {store: 2}, {store: 1}, {store: 3}},
+		},
+		"a holder that holds nothing is left for the others": {
+			answers: map[wire.StoreID]*wire.Route{1: says(0, 0), 2: says(1, 5), 3: says(1, 5)},
+			want:    []hop{{store: 1}, {store: 2}, {store: 3}},
+		},
+		"a replica that names an unreachable holder forwards": {
+			down:    []wire.StoreID{1},
+			answers: map[wire.StoreID]*wire.Route{2: says(1, 5), 3: says(1, 5)},
+			want:    []hop{{store: 2}, {store: 2, forward: true}, {store: 3}},
+		},
+		"any node forwards if no replica can be reached": {
+			down: []wire.StoreID{1, 2, 3},
+			want: []hop{{forward: true}},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := course{route: says(1, 5)}
+			reachable := func(store wire.StoreID) bool { return !slices.Contains(test.down, store) }
+			var got []hop
+			for h, ok := c.next(reachable); ok && len(got) < 10; h, ok = c.next(reachable) {
+				got = append(got, h)
+				c.redirected(h, test.answers[h.store])
+			}
+			require.Equal(t, test.want, got)
+		})
+	}
+}
+
+func TestLostCourseAsksTheDirectoryThenTheMembers(t *testing.T) {
+	c := course{route: routeOf(1, "a", "z", 1, 1, 1)}
+	var sources []wire.LookupRequest_Source
+	for range refreshRounds - 1 {
+		if source, lookUp := c.endRound(); lookUp {
+			sources = append(sources, source)
+		}
+	}
+	require.Equal(t, []wire.LookupRequest_Source{wire.LookupRequest_DIRECTORY, wire.LookupRequest_MEMBERS}, sources)
+}
