@@ -38,7 +38,7 @@ const (
 func freePorts(nodes int) (ports, error) {
 	var err error
 	for range 100 {
-		p := ports{first: 10_000 + 100*rand.IntN(100), nodes: nodes}
+		p := ports{first: 10_000 + rand.IntN(10_000), nodes: nodes}
 		err = checkFree(p.address(blobBlock, 0))
 		for i := range blobBlock * nodes {
 			err = errors.Join(err, checkFree(p.address(i/nodes, i%nodes)))

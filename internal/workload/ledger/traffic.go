@@ -15,6 +15,12 @@ const (
 	ratePerLane = 25_000
 	// clientsPerLane bounds the requests in flight. Later ones queue, and their latency shows it.
 	clientsPerLane = 4096
+	// idlePerLane is how many clients wait for a request. More would slow every garbage collection
+	// long after the stall that brought them into being.
+	idlePerLane = 256
+	// headroomPerRate is of the order of the garbage that a request leaves in a store's client.
+	headroomPerRate = 512
+	maxHeadroom     = 256 << 20
 	// catchUpLimit is how long after the stop overdue requests are still sent. The rest are misses.
 	catchUpLimit = time.Second
 	// drainLimit is how long after the stop answers are awaited.
@@ -31,6 +37,9 @@ type Traffic struct {
 	lanes   []*lane
 	running sync.WaitGroup
 	cancel  context.CancelFunc
+	// headroom is never touched. It spaces this process's garbage collections out, since their
+	// stalls would count against the store.
+	headroom []byte
 
 	// Times since the start.
 	stoppedAt atomic.Int64
@@ -40,7 +49,10 @@ type Traffic struct {
 // lane schedules a share of the requests, so that no lock or channel is common to them all.
 type lane struct {
 	*Traffic
-	idle chan request
+	requests chan request
+	// clients has a token for each client, and idle counts those without a request.
+	clients chan struct{}
+	idle    atomic.Int32
 
 	mu              sync.Mutex
 	calm, disturbed *Tally
@@ -49,12 +61,16 @@ type lane struct {
 
 // Start begins to send rate requests a second. The caller must call [Traffic.Stop].
 func (l *Ledger) Start(ctx context.Context, rate float64) *Traffic {
-	t := &Traffic{ledger: l, started: time.Now()}
+	t := &Traffic{ledger: l, headroom: make([]byte, int(min(rate*headroomPerRate, maxHeadroom)))}
+	t.started = time.Now()
 	t.stoppedAt.Store(never)
 	ctx, t.cancel = context.WithCancel(ctx)
 	lanes := min(int(math.Ceil(rate/ratePerLane)), runtime.GOMAXPROCS(0))
 	for range lanes {
-		ln := &lane{Traffic: t, idle: make(chan request), calm: newTally(), disturbed: newTally()}
+		ln := &lane{
+			Traffic: t, requests: make(chan request), clients: make(chan struct{}, clientsPerLane),
+			calm: newTally(), disturbed: newTally(),
+		}
 		t.lanes = append(t.lanes, ln)
 		random := rand.New(rand.NewPCG(l.seed, l.runs.Add(1)))
 		t.running.Go(func() { ln.schedule(ctx, random, rate/float64(lanes)) })
@@ -89,10 +105,10 @@ func (t *Traffic) Stop() Result {
 }
 
 func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
-	defer close(ln.idle)
+	defer close(ln.requests)
 	var due time.Duration
 	// After the stop, the schedule is played to its end even if ctx is over, so that no miss is lost.
-	for clients := 0; ctx.Err() == nil || ln.stoppedAt.Load() != never; {
+	for ctx.Err() == nil || ln.stoppedAt.Load() != never {
 		due += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
 		now := ln.await(due)
 		if due > time.Duration(ln.stoppedAt.Load()) {
@@ -103,16 +119,25 @@ func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
 			ln.count(r, errNeverSent)
 			continue
 		}
-		select {
-		case ln.idle <- r:
-		default:
-			if clients == clientsPerLane {
-				ln.idle <- r
-				continue
-			}
-			clients++
-			ln.running.Go(func() { ln.serve(ctx, r) })
-		}
+		ln.dispatch(ctx, r)
+	}
+}
+
+// dispatch gives a request to an idle client if there is one, and otherwise to a new one or to the
+// first that becomes idle.
+func (ln *lane) dispatch(ctx context.Context, r request) {
+	select {
+	case ln.requests <- r:
+		return
+	default:
+	}
+	select {
+	case ln.requests <- r:
+	case ln.clients <- struct{}{}:
+		ln.running.Go(func() {
+			ln.serve(ctx, r)
+			<-ln.clients
+		})
 	}
 }
 
@@ -132,9 +157,17 @@ func (ln *lane) serve(ctx context.Context, r request) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := client{Ledger: ln.ledger}
-	for ok := true; ok; r, ok = <-ln.idle {
+	for ok := true; ok; r, ok = ln.next() {
 		ln.count(r, c.do(ctx, r))
 	}
+}
+
+func (ln *lane) next() (r request, ok bool) {
+	defer ln.idle.Add(-1)
+	if ln.idle.Add(1) <= idlePerLane {
+		r, ok = <-ln.requests
+	}
+	return r, ok
 }
 
 func (ln *lane) count(r request, err error) {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -198,21 +199,23 @@ func TestValuesCompressAboutTwoToOne(t *testing.T) {
 }
 
 // instant answers tracks with no work but making the value.
-type instant struct {
-	Store
-	value []byte
+type instant struct{ Store }
+
+func (instant) Get(_ context.Context, key []byte) (Row, error) {
+	shipment, err := strconv.Atoi(string(key[len("run/s/") : len(key)-len("/h")]))
+	return Row{Value: data{}.value(make([]byte, 0, maxValueBytes), stamp{kind: kindHeader, shipment: uint32(shipment)})}, err
 }
 
-func (s *instant) Get(context.Context, []byte) (Row, error) { return Row{Value: s.value}, nil }
-
-// BenchmarkTrack is the workload's own cost of a read: drawing it, checking it and counting it.
-func BenchmarkTrack(b *testing.B) {
-	store := &instant{}
-	l := New(store, Config{Prefix: "run/", Shipments: 1_000_000, Ranges: 6})
-	c, tally, random := client{Ledger: l}, newTally(), rand.New(rand.NewPCG(1, 2))
+// BenchmarkGenerator shows that the workload is not what limits a run: it schedules, checks and counts
+// a million reads a second against a store that costs nothing.
+func BenchmarkGenerator(b *testing.B) {
+	l := New(instant{}, Config{Prefix: "run/", Shipments: 1_000_000, Ranges: 6})
 	for b.Loop() {
-		r := l.draw(random, time.Now())
-		store.value = l.value(store.value[:0], stamp{kind: kindHeader, shipment: r.shipment})
-		tally.add(r.kind, time.Since(r.due), c.do(b.Context(), r))
+		result := l.Run(b.Context(), 1e6, 3*time.Second)
+		b.ReportMetric(float64(result.Calm.Requests)/result.Duration.Seconds(), "requests/s")
+		b.ReportMetric(result.Calm.Read(50).Seconds()*1000, "p50-ms")
+		b.ReportMetric(result.Calm.Read(99).Seconds()*1000, "p99-ms")
 	}
+	violations, _ := l.Violations()
+	require.Zero(b, violations)
 }
