@@ -152,14 +152,14 @@ func count(n int, noun string) string {
 
 func examples(ranges []*wire.Descriptor) string {
 	var names []string
-	for _, d := range ranges[:min(len(ranges), maxExamples)] {
-		if keys.Users.Contains(d.Start) {
-			names = append(names, fmt.Sprintf("range %d from %q", d.Id, keys.Bare(d.Start)))
-		} else {
-			names = append(names, fmt.Sprintf("the cluster's own range %d", d.Id))
-		}
+	users := slices.DeleteFunc(slices.Clone(ranges), func(d *wire.Descriptor) bool { return !keys.Users.Contains(d.Start) })
+	if own := len(ranges) - len(users); own > 0 {
+		names = append(names, fmt.Sprintf("%d of the cluster's own", own))
 	}
-	if len(ranges) > maxExamples {
+	for _, d := range users[:min(len(users), maxExamples)] {
+		names = append(names, fmt.Sprintf("range %d from %q", d.Id, keys.Bare(d.Start)))
+	}
+	if len(users) > maxExamples {
 		names = append(names, "and others")
 	}
 	return strings.Join(names, ", ")

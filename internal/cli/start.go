@@ -2,11 +2,13 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"os"
 	"runtime/debug"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -134,12 +136,17 @@ func checkAddress(address string) error {
 	return nil
 }
 
+// listenOn waits a moment for an address in use, since a node that was just killed may still hold it.
 func listenOn(flag, address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, api.Errorf(api.Code_REFUSED, "cannot use %s %s: %v", flag, address, err)
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		listener, err := net.Listen("tcp", address)
+		if err == nil {
+			return listener, nil
+		}
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Since(began) > 2*time.Second {
+			return nil, api.Errorf(api.Code_REFUSED, "cannot use %s %s: %v", flag, address, err)
+		}
 	}
-	return listener, nil
 }
 
 func (f *startFlags) logger(a *app) *slog.Logger {

@@ -75,5 +75,10 @@ func (dial Dial) joinAt(ctx context.Context, address string, req *wire.JoinReque
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	return wire.NewEnrolmentClient(conn).Join(ctx, req)
+	began := time.Now()
+	granted, err := wire.NewEnrolmentClient(conn).Join(ctx, req)
+	if err != nil && time.Since(began) > joinTimeout-time.Second {
+		return nil, api.Errorf(api.Code_UNAVAILABLE, "the node at %s could not record the grant, which needs a majority: see 'waybill status'", address)
+	}
+	return granted, err
 }

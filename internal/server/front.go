@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/internal/inlet"
 )
 
 // front hands one listener's connections to one gRPC server after another, since a server's services
@@ -27,33 +29,15 @@ func newFront(listener net.Listener, log *slog.Logger) *front {
 
 // door is the listener that one server sees.
 type door struct {
-	address net.Addr
-	conns   chan net.Conn
-	// closed means that the server has stopped, and replaced that it gets no more connections.
-	closed, replaced chan struct{}
-	once             sync.Once
-}
-
-func (d *door) Addr() net.Addr { return d.address }
-
-func (d *door) Accept() (net.Conn, error) {
-	select {
-	case conn := <-d.conns:
-		return conn, nil
-	case <-d.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (d *door) Close() error {
-	d.once.Do(func() { close(d.closed) })
-	return nil
+	*inlet.Listener
+	// replaced is closed once the server gets no more connections.
+	replaced chan struct{}
 }
 
 // show makes server take the new connections. A lobby's server is stopped by the front once it is
 // replaced, and gracefully, since the call that initialised the node is still running on it.
 func (f *front) show(server *grpc.Server, lobby bool) {
-	d := &door{address: f.listener.Addr(), conns: make(chan net.Conn), closed: make(chan struct{}), replaced: make(chan struct{})}
+	d := &door{inlet.New(f.listener.Addr()), make(chan struct{})}
 	f.wg.Go(func() { _ = server.Serve(d) }) // A door fails only by closing.
 	if lobby {
 		f.wg.Go(func() { f.dismiss(server, d) })
@@ -79,7 +63,7 @@ func (f *front) accept() {
 	for {
 		conn, err := f.listener.Accept()
 		if err == nil {
-			f.pass(conn)
+			f.current.Load().Hand(conn)
 			continue
 		}
 		if !errors.Is(err, net.ErrClosed) {
@@ -90,15 +74,6 @@ func (f *front) accept() {
 			return
 		case <-time.After(100 * time.Millisecond):
 		}
-	}
-}
-
-func (f *front) pass(conn net.Conn) {
-	d := f.current.Load()
-	select {
-	case d.conns <- conn:
-	case <-d.closed:
-		conn.Close()
 	}
 }
 

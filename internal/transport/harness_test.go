@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/inlet"
 	"github.com/tallowmere/waybill/internal/rpc"
 )
 
@@ -52,10 +52,8 @@ func (w *world) dial(ctx context.Context, address string) (net.Conn, error) {
 	if !ok {
 		return nil, errors.New("connection refused")
 	}
-	conn, err := listener.(*bufconn.Listener).DialContext(ctx)
-	if err != nil {
-		return nil, err
-	}
+	conn, far := net.Pipe()
+	listener.(*inlet.Listener).Hand(far)
 	return &cuttable{Conn: conn, w: w}, nil
 }
 
@@ -110,7 +108,7 @@ func (w *world) start(store wire.StoreID, options ...func(*Config)) *end {
 		option(&cfg)
 	}
 	e.Transport = New(cfg)
-	server, listener := rpc.NewServer(rpc.Options{}), bufconn.Listen(1<<20)
+	server, listener := rpc.NewServer(rpc.Options{}), inlet.New(&net.TCPAddr{})
 	e.Start(server, e, e)
 	w.listeners.Store(addressOf(store), listener)
 	go func() { _ = server.Serve(listener) }()

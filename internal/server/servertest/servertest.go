@@ -183,3 +183,17 @@ func (c *Cluster) Wipe(i int) {
 	c.t.Helper()
 	c.SetDisk(i, vfs.NewCrashableMem())
 }
+
+// AwaitExit waits for a node to stop by itself, and returns why it did.
+func (c *Cluster) AwaitExit(i int) error {
+	c.t.Helper()
+	n := c.nodes[i]
+	select {
+	case <-n.running.Done():
+	case <-time.After(Patience):
+		c.t.Fatalf("the node at index %d is still running", i)
+	}
+	err := n.running.Close()
+	n.running = nil
+	return err
+}
