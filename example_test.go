@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log"
 	"log/slog"
 	"net"
 
@@ -21,14 +20,14 @@ func Example() {
 
 	db, err := waybill.Open(ctx, endpoints)
 	if err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	defer db.Close()
 
 	key := []byte("shipment/1")
 	packed, err := db.Put(ctx, key, []byte("packed"))
 	if err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	loaded, err := db.Update(ctx, func(tx *waybill.Tx) error {
 		header, err := tx.GetForUpdate(key)
@@ -38,13 +37,13 @@ func Example() {
 		return tx.Put(key, append(header, ", loaded"...))
 	})
 	if err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 
 	for _, at := range []waybill.Timestamp{packed, loaded} {
 		for row, err := range db.AsOf(at).Scan(ctx, waybill.Prefix("shipment/")) {
 			if err != nil {
-				log.Fatal(err)
+				panic(err)
 			}
 			fmt.Printf("%s: %s\n", row.Key, row.Value)
 		}
@@ -67,7 +66,7 @@ func ExampleDB_Exec() {
 		case errors.Is(err, waybill.ErrConditionFailed):
 			fmt.Println(request, "found that it exists")
 		case err != nil:
-			log.Fatal(err)
+			panic(err)
 		default:
 			fmt.Printf("%s made shipment number %s\n", request, result.Counters[0].Value)
 		}
@@ -84,13 +83,13 @@ func ExampleDB_Scan() {
 	defer stop()
 	for i, event := range []string{"packed", "loaded", "delivered"} {
 		if _, err := db.Put(ctx, fmt.Appendf(nil, "shipment/1/%04d", i), []byte(event)); err != nil {
-			log.Fatal(err)
+			panic(err)
 		}
 	}
 
 	for row, err := range db.Scan(ctx, waybill.Prefix("shipment/1/"), waybill.Reverse(), waybill.Limit(2)) {
 		if err != nil {
-			log.Fatal(err)
+			panic(err)
 		}
 		fmt.Printf("%s: %s\n", row.Key, row.Value)
 	}
@@ -107,16 +106,16 @@ func ExampleDB_Begin() {
 	tx := db.Begin(ctx)
 	defer tx.Rollback()
 	if err := tx.Put([]byte("shipment/1"), []byte("packed")); err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	id := tx.ID() // With this, any process can learn the outcome, even if this one dies.
 	if _, err := tx.Commit(); err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 
 	outcome, err := db.TxnStatus(ctx, id)
 	if err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	fmt.Println(outcome.State)
 	// Output: committed
@@ -126,17 +125,17 @@ func ExampleDB_Begin() {
 func exampleCluster(ctx context.Context) (endpoints []string, stop func()) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	endpoints = []string{listener.Addr().String()}
 	node, err := server.Start(server.Config{
 		FS: vfs.NewMem(), Dir: "/store", Listener: listener, Join: endpoints, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	if _, err := waybill.Init(ctx, endpoints); err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	return endpoints, func() { node.Close() }
 }
@@ -145,7 +144,7 @@ func exampleDB(ctx context.Context) (db *waybill.DB, stop func()) {
 	endpoints, stopCluster := exampleCluster(ctx)
 	db, err := waybill.Open(ctx, endpoints)
 	if err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	return db, func() {
 		db.Close()

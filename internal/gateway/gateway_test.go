@@ -19,6 +19,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/gateway"
+	"github.com/tallowmere/waybill/internal/server"
 	"github.com/tallowmere/waybill/internal/server/servertest"
 )
 
@@ -63,12 +64,12 @@ func TestPlainStubIsSerializable(t *testing.T) {
 
 func TestScanFitsDefaultMessageLimit(t *testing.T) {
 	t.Parallel()
-	ctx, client := t.Context(), stub(t, servertest.Start(t, 1).Endpoints()[0])
-	for i := range 9 {
+	ctx, client := t.Context(), stub(t, servertest.Start(t, 1, func(c *server.Config) { c.Limits.PageBytes = 8 << 20 }).Endpoints()[0])
+	for i := range 5 {
 		_, err := client.Txn(ctx, &api.TxnRequest{Writes: put(strconv.Itoa(i), make([]byte, api.MaxValueBytes))})
 		require.NoError(t, err)
 	}
-	scan, err := client.Scan(ctx, &api.ScanRequest{Reverse: true, Limit: 8})
+	scan, err := client.Scan(ctx, &api.ScanRequest{Reverse: true, Limit: 4})
 	require.NoError(t, err)
 	var got string
 	for resp, err := scan.Recv(); !errors.Is(err, io.EOF); resp, err = scan.Recv() {
@@ -77,7 +78,7 @@ func TestScanFitsDefaultMessageLimit(t *testing.T) {
 			got += string(row.Key)
 		}
 	}
-	require.Equal(t, "87654321", got)
+	require.Equal(t, "4321", got)
 }
 
 type httpAPI struct {
@@ -85,9 +86,9 @@ type httpAPI struct {
 	handler http.Handler
 }
 
-func startHTTP(t *testing.T) httpAPI {
+func startHTTP(t *testing.T, configure ...func(*server.Config)) httpAPI {
 	t.Parallel()
-	return httpAPI{t, gateway.Handler(servertest.Start(t, 1).KV(0))}
+	return httpAPI{t, gateway.Handler(servertest.Start(t, 1, configure...).KV(0))}
 }
 
 func (h httpAPI) post(path, body string, wantStatus int) *httptest.ResponseRecorder {
@@ -141,9 +142,9 @@ func (w cancelOnWrite) Write(b []byte) (int, error) {
 
 // P8: a scan that fails part-way must not look complete.
 func TestBrokenScanIsNotDone(t *testing.T) {
-	h := startHTTP(t)
+	h := startHTTP(t, func(c *server.Config) { c.Limits.PageBytes = 64 })
 	for i := range 9 {
-		h.post("/v1/txn", `{"then":[{"put":{"key":"`+strconv.Itoa(i)+`","value":"`+strings.Repeat("x", api.MaxValueBytes)+`"}}]}`, http.StatusOK)
+		h.post("/v1/txn", `{"then":[{"put":{"key":"`+strconv.Itoa(i)+`","value":"`+strings.Repeat("x", 64)+`"}}]}`, http.StatusOK)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

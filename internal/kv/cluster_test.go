@@ -120,3 +120,16 @@ func (c *lossyConn) Close() error {
 	c.closed.Store(true)
 	return c.Conn.Close()
 }
+
+// distantConn delays what is written to it, while its switch is on.
+type distantConn struct {
+	net.Conn
+	on *atomic.Bool
+}
+
+func (c distantConn) Write(b []byte) (int, error) {
+	if c.on.Load() {
+		time.Sleep(30 * time.Millisecond)
+	}
+	return c.Conn.Write(b)
+}

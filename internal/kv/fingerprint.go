@@ -20,7 +20,9 @@ func (db *DB) Fingerprint(ctx context.Context, s span.Span, at hlc.Timestamp) (t
 	}
 	pieces := []span.Span{s}
 	if !s.Empty() {
-		if pieces, err = db.cut(ctx, s, noLimit); err != nil {
+		listing, cancel := db.pageContext(ctx)
+		defer cancel()
+		if pieces, err = cut(s, db.router.Ranges(listing, s), noLimit); err != nil {
 			return total, err
 		}
 	}

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"context"
+	"iter"
 	"math"
 	"slices"
 
@@ -11,49 +12,55 @@ import (
 )
 
 // maxObservedRanges is the most ranges of one span whose holders are each asked for a timestamp.
-// Beyond it, waiting out the clock offset is cheaper, and does not need every range to be up.
+// Beyond it, the router's Now may wait out the clock offset instead.
 const maxObservedRanges = 256
 
 // observe returns a timestamp at or above every commit acknowledged in the spans (T2).
 func (db *DB) observe(ctx context.Context, spans ...span.Span) (hlc.Timestamp, error) {
 	ctx, cancel := db.pageContext(ctx)
 	defer cancel()
-	seen := make([]hlc.Timestamp, len(spans))
-	err := inParallel(ctx, len(spans), fanOut, func(ctx context.Context, i int) (err error) {
-		seen[i], err = db.observeSpan(ctx, spans[i])
-		return err
-	})
-	return slices.Max(seen), err
+	return highest(ctx, spans, db.observeSpan)
 }
 
-func (db *DB) observeSpan(ctx context.Context, s span.Span) (at hlc.Timestamp, err error) {
-	pieces, err := db.cut(ctx, s, maxObservedRanges+1)
+func (db *DB) observeSpan(ctx context.Context, s span.Span) (hlc.Timestamp, error) {
+	pieces, err := cut(s, db.router.CachedRanges(ctx, s), maxObservedRanges+1)
 	if err != nil {
 		return 0, err
 	}
 	if len(pieces) > maxObservedRanges {
 		return db.router.Now(ctx)
 	}
-	err = db.router.Each(ctx, s, fanOut,
-		func(part span.Span) *wire.Request {
-			return &wire.Request{Key: part.Start, End: part.End, Observe: &wire.Observe{}}
-		},
-		func(_ span.Span, resp *wire.Response) error {
+	return db.ask(ctx, pieces, func(span.Span) *wire.Request { return &wire.Request{Observe: &wire.Observe{}} })
+}
+
+// ask sends a request to every range of the pieces, and returns the highest timestamp answered.
+func (db *DB) ask(ctx context.Context, pieces []span.Span, build func(span.Span) *wire.Request) (hlc.Timestamp, error) {
+	return highest(ctx, pieces, func(ctx context.Context, piece span.Span) (at hlc.Timestamp, err error) {
+		// One at a time, Each only follows resume keys, which keeps the directory off this path.
+		err = db.router.Each(ctx, piece, 1, build, func(_ span.Span, resp *wire.Response) error {
 			at = max(at, resp.Timestamp)
 			return nil
 		})
-	return at, err
+		return at, err
+	})
+}
+
+func highest(ctx context.Context, spans []span.Span, get func(context.Context, span.Span) (hlc.Timestamp, error)) (hlc.Timestamp, error) {
+	seen := make([]hlc.Timestamp, max(len(spans), 1))
+	err := inParallel(ctx, len(spans), fanOut, func(ctx context.Context, i int) (err error) {
+		seen[i], err = get(ctx, spans[i])
+		return err
+	})
+	return slices.Max(seen), err
 }
 
 // noLimit makes cut return every piece.
 const noLimit = math.MaxInt
 
-// cut returns the first pieces of s, at most limit, that its ranges hold as far as the router knows.
-func (db *DB) cut(ctx context.Context, s span.Span, limit int) ([]span.Span, error) {
-	ctx, cancel := db.pageContext(ctx)
-	defer cancel()
+// cut returns the first pieces, at most limit, into which routes divide s.
+func cut(s span.Span, routes iter.Seq2[*wire.Route, error], limit int) ([]span.Span, error) {
 	var pieces []span.Span
-	for route, err := range db.router.Ranges(ctx, s) {
+	for route, err := range routes {
 		if err != nil {
 			return nil, err
 		}

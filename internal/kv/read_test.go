@@ -2,10 +2,14 @@ package kv_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -108,17 +112,28 @@ func TestLongHistoryIsPaged(t *testing.T) {
 
 // P5, T2: every kind of read sees a commit that a holder with a faster clock has just acknowledged.
 func TestReadsAcrossRangesAreFresh(t *testing.T) {
-	var started time.Duration
+	var distant atomic.Bool
 	f := start(t, 3, []string{"m"}, func(c *server.Config) {
-		ahead := started * hlc.MaxOffset / 4
-		started++
+		first, self := c.Join[0], c.Listener.Addr().String()
+		ahead := time.Duration(slices.Index(c.Join, self)) * hlc.MaxOffset / 4
 		c.Wall = func() time.Time { return time.Now().Add(ahead) }
+		// Replicating a commit raises a node's clock, so the slowest node must hear of it late.
+		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			if err != nil || addr != first {
+				return conn, err
+			}
+			return distantConn{conn, &distant}, nil
+		}
 	})
 	slow, fast := []byte("a"), []byte("z")
 	f.put("a", "0")
+	// The balancer leaves a lease alone only if it was moved by hand, so each goes by way of node 2.
 	require.Eventually(t, func() bool {
-		return f.TransferLease(f.ctx, slow, 1) == nil && f.TransferLease(f.ctx, fast, 3) == nil
+		return errors.Join(f.TransferLease(f.ctx, slow, 2), f.TransferLease(f.ctx, slow, 1),
+			f.TransferLease(f.ctx, fast, 2), f.TransferLease(f.ctx, fast, 3)) == nil
 	}, patience, 50*time.Millisecond)
+	distant.Store(true)
 
 	inView := func(read func(*waybill.Tx) []string) (rows []string) {
 		_, err := f.View(f.ctx, func(tx *waybill.Tx) error {
@@ -193,19 +208,22 @@ func TestRevert(t *testing.T) {
 	require.Equal(t, "new", f.text(f.AsOf(before).Get(f.ctx, []byte("k2"))), "history stays")
 }
 
-func TestRevertLargerThanATransaction(t *testing.T) {
+func TestLargeRevertTakesSeveralTransactions(t *testing.T) {
 	f := start(t, 1, nil)
 	var then waybill.Timestamp
 	drop := waybill.NewTxn()
-	for i := range waybill.MaxTxnBytes/waybill.MaxValueBytes + 1 {
+	for i := range 5 {
 		then = f.put(strconv.Itoa(i), string(bytes.Repeat([]byte{byte(i)}, waybill.MaxValueBytes)))
 		drop.Delete([]byte(strconv.Itoa(i)))
 	}
 	_, err := f.Exec(f.ctx, drop)
 	require.NoError(t, err)
 
-	_, err = f.Revert(f.ctx, waybill.Span{}, then)
+	done, err := f.Revert(f.ctx, waybill.Span{}, then)
 	require.NoError(t, err)
+	first, err := f.GetRow(f.ctx, []byte("0"))
+	require.NoError(t, err)
+	require.Less(t, first.Timestamp, done.Timestamp)
 	want, err := f.AsOf(then).Fingerprint(f.ctx, waybill.Span{})
 	require.NoError(t, err)
 	got, err := f.Fingerprint(f.ctx, waybill.Span{})

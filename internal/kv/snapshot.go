@@ -115,9 +115,9 @@ func (db *DB) refresh(ctx context.Context, read *wire.Span, refresh *wire.Refres
 		_, err := db.router.Do(ctx, &wire.Request{Key: read.Start, Refresh: refresh})
 		return err
 	}
-	return db.router.Each(ctx, read.Span(), fanOut,
-		func(part span.Span) *wire.Request {
-			return &wire.Request{Key: part.Start, End: part.End, Refresh: refresh}
-		},
-		func(span.Span, *wire.Response) error { return nil })
+	pieces, err := cut(read.Span(), db.router.CachedRanges(ctx, read.Span()), noLimit)
+	if err == nil {
+		_, err = db.ask(ctx, pieces, func(span.Span) *wire.Request { return &wire.Request{Refresh: refresh} })
+	}
+	return err
 }

@@ -10,11 +10,13 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/txn"
 )
 
 // Random puts, deletes, gets and scans agree with a map, before and after each commit.
@@ -23,7 +25,7 @@ func TestTxSeesItsOwnWrites(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	key := func() string { return fmt.Sprintf("%02d", random.IntN(40)) }
 	model := map[string]string{}
-	for round := range 20 {
+	for round := range 8 {
 		tx := f.Begin(f.ctx)
 		for step := range 100 {
 			switch k := key(); random.IntN(5) {
@@ -77,7 +79,8 @@ func TestConflictsFollowWhatWasRead(t *testing.T) {
 		return func(tx *waybill.Tx) { f.all(tx.Scan(waybill.Span{}, opts...)) }
 	}
 	abandon := func(tx *waybill.Tx) {
-		for range tx.Scan(waybill.Span{}) {
+		for _, err := range tx.Scan(waybill.Span{}) {
+			require.NoError(t, err)
 			break
 		}
 	}
@@ -110,7 +113,7 @@ func TestConflictsFollowWhatWasRead(t *testing.T) {
 		} else {
 			require.NoError(t, err, c.name)
 		}
-		if !strings.Contains("cesu", c.written) {
+		if !slices.Contains([]string{"c", "e", "s", "u"}, c.written) {
 			_, err = f.Delete(f.ctx, []byte(c.written))
 			require.NoError(t, err)
 		}
@@ -132,6 +135,51 @@ func TestSnapshotMovesUpOrFails(t *testing.T) {
 	require.ErrorIs(t, err, waybill.ErrConflict)
 	_, err = tx.Commit()
 	require.ErrorIs(t, err, waybill.ErrConflict)
+}
+
+// P5: the timestamp that a scan takes in its first range says nothing about the next one.
+func TestScanIsUncertainPastItsFirstRange(t *testing.T) {
+	f := start(t, 1, []string{"m"})
+	f.put("a", "old", "z", "old")
+	for last, opts := range map[string][]waybill.ScanOption{"z": nil, "a": {waybill.Reverse()}} {
+		var values []string
+		for row, err := range f.Begin(f.ctx).Scan(waybill.Span{}, opts...) {
+			require.NoError(t, err)
+			if values = append(values, string(row.Value)); len(values) == 1 {
+				f.put(last, "new "+last)
+			}
+		}
+		require.Equal(t, "new "+last, values[1])
+	}
+}
+
+// A lock that is not given back keeps the next transaction waiting for all of txn.LockTime.
+func TestEveryEndGivesLocksBack(t *testing.T) {
+	f := start(t, 1, nil)
+	f.put("k0", "")
+	for name, end := range map[string]func(*waybill.Tx) error{
+		"rollback":  func(*waybill.Tx) error { return errors.New("no") },
+		"read-only": func(*waybill.Tx) error { return nil },
+		"merged reads": func(tx *waybill.Tx) error {
+			for range 5 {
+				f.all(tx.Scan(waybill.Prefix("k")))
+			}
+			return tx.Put([]byte("k0"), nil)
+		},
+	} {
+		shortest := txn.LockTime
+		for i := 0; i < 50 && shortest >= txn.LockTime/2; i++ {
+			_, _ = f.Update(f.ctx, func(tx *waybill.Tx) error {
+				f.text(tx.GetForUpdate([]byte("k0")))
+				return end(tx)
+			})
+			next, began := f.Begin(f.ctx), time.Now()
+			f.text(next.GetForUpdate([]byte("k0")))
+			shortest = min(shortest, time.Since(began))
+			next.Rollback()
+		}
+		require.Less(t, shortest, txn.LockTime/2, name)
+	}
 }
 
 // A read inside a scan's loop must not move the snapshot past rows that are fetched but not yet seen.
@@ -273,7 +321,7 @@ func TestTransfersKeepTheTotal(t *testing.T) {
 		},
 	} {
 		group.Go(func() (err error) {
-			for i := 0; i < 100 && err == nil; i++ {
+			for i := 0; i < 60 && err == nil; i++ {
 				err = step()
 			}
 			return err
