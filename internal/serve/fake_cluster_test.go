@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -43,7 +42,7 @@ type node struct {
 	store    *fakeStore
 	router   *route.Router
 	server   *serve.Server
-	listener *bufconn.Listener
+	listener *pipeListener
 	kill     func()
 }
 
@@ -51,7 +50,7 @@ func simulate(t *testing.T, test func(*cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{ranges: newRanges(), t: t, nodes: map[wire.StoreID]*node{}, stalled: map[[2]wire.StoreID]chan struct{}{}}
 		for _, id := range c.Stores() {
-			c.nodes[id] = &node{store: &fakeStore{ranges: c.ranges, id: id, signal: make(chan struct{}, 1)}, listener: bufconn.Listen(1 << 16)}
+			c.nodes[id] = &node{store: &fakeStore{ranges: c.ranges, id: id, signal: make(chan struct{}, 1)}, listener: newPipeListener()}
 		}
 		for id, n := range c.nodes {
 			n.router = route.NewNode(route.NodeConfig{Cluster: "test", Self: id, Clock: hlc.NewClock(time.Now), Members: c, RPC: c.options(id)})
@@ -87,13 +86,52 @@ func (c *cluster) options(from wire.StoreID) rpc.Options {
 	return rpc.Options{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 		for to, n := range c.nodes {
 			if address(to) == addr {
-				conn, err := n.listener.DialContext(ctx)
+				conn, err := n.listener.dial(ctx)
 				return &stallingConn{Conn: conn, cluster: c, pair: [2]wire.StoreID{from, to}, closed: make(chan struct{})}, err
 			}
 		}
 		return nil, errors.New("no such host")
 	}}
 }
+
+// pipeListener accepts connections in memory.
+type pipeListener struct {
+	conns  chan net.Conn
+	closed chan struct{}
+	once   sync.Once
+}
+
+func newPipeListener() *pipeListener {
+	return &pipeListener{conns: make(chan net.Conn), closed: make(chan struct{})}
+}
+
+func (l *pipeListener) dial(ctx context.Context) (net.Conn, error) {
+	near, far := net.Pipe()
+	select {
+	case l.conns <- far:
+		return near, nil
+	case <-l.closed:
+		return nil, errors.New("connection refused")
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *pipeListener) Close() error {
+	l.once.Do(func() { close(l.closed) })
+	return nil
+}
+
+func (l *pipeListener) Addr() net.Addr { return &net.UnixAddr{Name: "pipe"} }
 
 // stallingConn delivers nothing to its dialler while its pair is stalled. What it sends still arrives.
 type stallingConn struct {
