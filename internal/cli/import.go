@@ -64,7 +64,7 @@ decided, writes between its lowest and highest key are refused. Reads go on.`,
 			result, err := db.ImportFiles(ctx, files, opts)
 			done()
 			if err != nil {
-				return err
+				return jobFailure(err)
 			}
 			return a.printImport(result, opts)
 		}),

@@ -40,18 +40,23 @@ func oneJob(cmd *cobra.Command, args []string) error {
 	return err
 }
 
-// withJob adapts a command whose argument is a job. The exit code for a missing key is not for jobs.
+// withJob adapts a command whose argument is a job.
 func withJob(run func(context.Context, *waybill.DB, waybill.JobID) error) clusterFunc {
 	return func(ctx context.Context, db *waybill.DB, args []string) error {
 		id, err := waybill.ParseJobID(args[0])
 		if err == nil {
 			err = run(ctx, db, id)
 		}
-		if errors.Is(err, waybill.ErrNotFound) {
-			return failure{err}
-		}
-		return err
+		return jobFailure(err)
 	}
+}
+
+// jobFailure keeps a missing job or file from getting the exit code of a missing key.
+func jobFailure(err error) error {
+	if errors.Is(err, waybill.ErrNotFound) {
+		return failure{err}
+	}
+	return err
 }
 
 func (a *app) listJobs(ctx context.Context, db *waybill.DB, _ []string) error {

@@ -140,6 +140,7 @@ func TestProtocol(t *testing.T) {
 		"ingestion that lands after the rollback is fenced":      lateIngestIsFenced,
 		"abort bars an import that has not begun":                abortBeforeBegin,
 		"a read between promise and commit waits":                readWaitsForOutcome,
+		"a commit whose promises take too long gives up":         slowPromise,
 		"existing keys fail or are skipped":                      existingKeys,
 		"a failed rival leaves the span's import alone":          rivalImport,
 		"a block is cut when its range has split":                splitUnderWriter,
@@ -251,6 +252,14 @@ func readWaitsForOutcome(s *scene) {
 	_, err := s.heir.Commit(s.ctx, s.id)
 	require.NoError(s, err)
 	require.NoError(s, <-read)
+}
+
+func slowPromise(s *scene) {
+	s.load(wire.ImportStep_FAIL)
+	_, err := ingest.New(s.db, ingest.Limits{PromiseWithin: time.Nanosecond}).Commit(s.ctx, s.id)
+	require.ErrorContains(s, err, "did not answer within")
+	require.NoError(s, s.heir.Abort(s.ctx, s.id))
+	s.requireAborted()
 }
 
 func existingKeys(s *scene) {

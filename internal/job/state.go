@@ -97,8 +97,12 @@ func (s *state) fail(cause error) bool {
 	if s.record.Irrevocable || s.record.Job.Error != nil {
 		return false
 	}
-	s.record.Job.Error = api.AsError(cause).CloneVT()
-	s.record.Job.Error.Message = printable(s.record.Job.Error.Message)
+	failure := api.AsError(cause).CloneVT()
+	failure.Message = printable(failure.Message)
+	if failure.Code == api.Code_OUTCOME_UNKNOWN {
+		failure.Code = api.Code_UNAVAILABLE // Undoing the job settles whatever was in doubt.
+	}
+	s.record.Job.Error = failure
 	return true
 }
 

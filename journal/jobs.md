@@ -1,0 +1,34 @@
+# Jobs: one roster row, and undo that can say "too late"
+
+**Problem.** Some node must notice an abandoned job within seconds, at a cost that grows neither with
+finished jobs nor with nodes. A cancel must never undo a job that has taken effect.
+
+## Finding abandoned jobs
+
+These were reasoned, not measured.
+
+| Option | Idle cost |
+|---|---|
+| Scan the job table | Grows with every job ever run |
+| Scan a table of unfinished jobs | Grows with its deletions and renewals until they are collected |
+| **One row that lists unfinished jobs** | One point read |
+
+The row also carries progress, so a node renews and reports all its jobs in one transaction a second,
+and a large checkpoint is not rewritten for a progress bar. The price is that all changes to jobs queue
+on one key, and a limit of 256 unfinished jobs.
+
+Each node reads the roster at random gaps around (nodes ÷ 4) seconds, so the cluster reads it four times
+a second at any size. Naming a few watchers would have needed a rule for when those are cut off.
+
+With real processes, a job whose node was stopped with SIGSTOP was adopted and undone within 5.1 s of its
+creation, of which 3 s is the claim.
+
+## Cancel against commit
+
+The first sketch had a "seal" in the job's record, after which cancels were ignored. That makes two
+places decide an import, the record and the ledger, and a paused owner can still reach the ledger after
+its successor has given up. Now only the ledger decides. A cancel or a failure leads to `Undo`, which
+tries the abort's compare-and-set. If the commit won, `Undo` says so, and the job can only succeed.
+
+A cancel is passed to the owner through the roster, which takes up to a second. Taking the job over
+would be quicker, but would run `Undo` beside a `Run` that has not yet heard of it.
