@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
@@ -27,7 +28,7 @@ import (
 
 const (
 	startLimit = 2 * time.Minute
-	pollEvery  = 50 * time.Millisecond
+	pollEvery  = 20 * time.Millisecond
 	replicas   = 3
 )
 
@@ -106,18 +107,17 @@ func (c *Cluster) start(ctx context.Context, config Config) (err error) {
 			return err
 		}
 	}
-	for _, p := range c.processes() {
-		if err := p.Start(); err != nil {
-			return err
-		}
-	}
 	// A process that ends now is the cause of whatever fails next.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	for _, p := range c.processes() {
+	launch := func(p *Process) error {
+		if err := p.Start(); err != nil {
+			return err
+		}
 		go p.reportExit(ctx, cancel)
+		return nil
 	}
-	if err := c.bringUp(ctx); err != nil {
+	if err := c.bringUp(ctx, launch); err != nil {
 		if exit, ok := errors.AsType[*exitError](context.Cause(ctx)); ok {
 			return exit
 		}
@@ -143,8 +143,11 @@ func (c *Cluster) checkFit() error {
 	return nil
 }
 
-func (c *Cluster) bringUp(ctx context.Context) error {
-	if err := c.initOnce(ctx); err != nil {
+func (c *Cluster) bringUp(ctx context.Context, launch func(*Process) error) error {
+	if err := launch(c.Blob); err != nil {
+		return err
+	}
+	if err := c.launchNodes(ctx, launch); err != nil {
 		return err
 	}
 	for _, n := range c.Nodes {
@@ -162,17 +165,39 @@ func (c *Cluster) bringUp(ctx context.Context) error {
 	})
 }
 
-// initOnce founds the cluster. The marker keeps a first node that lost its store from founding a
-// second cluster before the others are up to object.
-func (c *Cluster) initOnce(ctx context.Context) error {
+// launchNodes starts the nodes, and founds the cluster the first time. The marker keeps a first node
+// that lost its store from founding a second cluster before the others are up to object.
+func (c *Cluster) launchNodes(ctx context.Context, launch func(*Process) error) error {
 	marker := filepath.Join(c.dir, "initialised")
-	if _, err := os.Stat(marker); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	_, err := os.Stat(marker)
+	unfounded := errors.Is(err, fs.ErrNotExist)
+	_, err = os.Stat(c.Nodes[0].Store)
+	brandNew := unfounded && errors.Is(err, fs.ErrNotExist)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		for _, n := range c.Nodes {
+			if err := launch(n.Process); err != nil {
+				return err
+			}
+			// Nodes are numbered as they join, so one at a time gives numbers in the order of the ports.
+			if brandNew {
+				if err := n.AwaitReady(ctx); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if unfounded {
+		group.Go(func() error {
+			if _, err := waybill.Init(ctx, []string{c.Nodes[0].listen}); err != nil && !errors.Is(err, waybill.ErrRefused) {
+				return err
+			}
+			return os.WriteFile(marker, nil, 0o600)
+		})
 	}
-	if _, err := waybill.Init(ctx, []string{c.Nodes[0].listen}); err != nil && !errors.Is(err, waybill.ErrRefused) {
-		return err
-	}
-	return os.WriteFile(marker, nil, 0o600)
+	return group.Wait()
 }
 
 func (c *Cluster) learnIDs(ctx context.Context, db *waybill.DB) error {

@@ -21,7 +21,8 @@ func TestDevKeepsItsPromisesToScripts(t *testing.T) {
 	// It serves, with three replicas, as soon as the file exists.
 	var first struct{ Replicas []int }
 	waybill("range", "list", "--json").decode(&first)
-	require.ElementsMatch(t, []int{c.Nodes[0].ID, c.Nodes[1].ID, c.Nodes[2].ID}, first.Replicas)
+	require.ElementsMatch(t, []int{1, 2, 3}, first.Replicas)
+	require.Equal(t, []int{1, 2, 3}, []int{c.Nodes[0].ID, c.Nodes[1].ID, c.Nodes[2].ID})
 	waybill("put", "greeting", "hello")
 	var link struct{ Manifest string }
 	waybill("backup", "create", c.BackupURL)
