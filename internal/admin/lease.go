@@ -38,7 +38,7 @@ func (s *Service) TransferLease(ctx context.Context, req *api.TransferLeaseReque
 
 func (s *Service) transfer(ctx context.Context, key []byte, target *wire.Member) error {
 	r, err := s.describe(ctx, key)
-	if err != nil || r.Holder == target.Store {
+	if err != nil {
 		return err
 	}
 	if !slices.Contains(voters(r.Range), target.Store) {

@@ -108,10 +108,15 @@ func (a *app) endpoints() ([]string, error) {
 	var endpoints []string
 	for endpoint := range strings.SplitSeq(list, ",") {
 		endpoint = strings.TrimSpace(endpoint)
-		if _, port, err := net.SplitHostPort(endpoint); err != nil || port == "" || strings.Contains(endpoint, "/") {
+		if !isHostPort(endpoint) {
 			return nil, usagef("the endpoint %q is not HOST:PORT", endpoint)
 		}
 		endpoints = append(endpoints, endpoint)
 	}
 	return endpoints, nil
+}
+
+func isHostPort(address string) bool {
+	_, port, err := net.SplitHostPort(address)
+	return err == nil && port != "" && !strings.Contains(address, "/")
 }

@@ -122,16 +122,9 @@ func (f *startFlags) checkAddresses() error {
 		}
 	}
 	for _, address := range append(addresses, f.join...) {
-		if err := checkAddress(address); err != nil {
-			return err
+		if !isHostPort(address) {
+			return usagef("the address %q is not HOST:PORT", address)
 		}
-	}
-	return nil
-}
-
-func checkAddress(address string) error {
-	if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.Contains(address, "/") {
-		return usagef("the address %q is not HOST:PORT", address)
 	}
 	return nil
 }

@@ -46,9 +46,9 @@ func TestSplitAndList(t *testing.T) {
 
 func TestTransferLeaseBringsAReplicaAlong(t *testing.T) {
 	c := start(t, 4)
-	c.put("k", "v")
+	c.put("v")
 	for _, node := range []int{4, 1, 2, 3, 4} {
-		c.requireServedBy(node-1, "k", "v")
+		c.requireServedBy(node-1, "v")
 		r := c.ranges(waybill.Span{})[0]
 		require.Equal(t, node, r.Leaseholder)
 		require.Len(t, r.Replicas, 3)
@@ -111,14 +111,14 @@ func TestFullDiskRefusesWritesButNotReadsOrDeletes(t *testing.T) {
 	var percent atomic.Uint64
 	percent.Store(94)
 	c := connect(t, servertest.Start(t, 1, func(cfg *server.Config) { cfg.FS = gauged{cfg.FS, &percent} }))
-	c.put("k", "v")
+	c.put("v")
 	percent.Store(95)
 	c.awaitProblem("disk is 95% full")
 	eventually(t, func(t *assert.CollectT) {
 		_, err := c.db.Put(c.ctx, []byte("other"), nil)
 		require.True(t, api.HasCode(err, api.Code_DISK_FULL), err)
 	})
-	c.requireValue("k", "v")
+	c.requireValue("v")
 	_, err := c.db.Delete(c.ctx, []byte("k"))
 	require.NoError(t, err)
 }

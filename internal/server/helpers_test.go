@@ -13,6 +13,9 @@ import (
 	"github.com/tallowmere/waybill/internal/server/servertest"
 )
 
+// key is the one that these tests write and read.
+const key = "k"
+
 // cluster is a test cluster with a client.
 type cluster struct {
 	*servertest.Cluster
@@ -35,13 +38,13 @@ func connect(t *testing.T, c *servertest.Cluster) cluster {
 	return cluster{c, t, ctx, db}
 }
 
-func (c cluster) put(key, value string) {
+func (c cluster) put(value string) {
 	c.t.Helper()
 	_, err := c.db.Put(c.ctx, []byte(key), []byte(value))
 	require.NoError(c.t, err)
 }
 
-func (c cluster) requireValue(key, want string) {
+func (c cluster) requireValue(want string) {
 	c.t.Helper()
 	got, err := c.db.Get(c.ctx, []byte(key))
 	require.NoError(c.t, err)
@@ -74,11 +77,11 @@ func (c cluster) awaitLife(i int, life uint32) {
 	c.awaitHealthy()
 }
 
-// requireServedBy reads a key from the node at an index.
-func (c cluster) requireServedBy(i int, key, want string) {
+// requireServedBy reads the key from the node at an index.
+func (c cluster) requireServedBy(i int, want string) {
 	c.t.Helper()
 	require.NoError(c.t, c.db.TransferLease(c.ctx, []byte(key), i+1))
-	c.requireValue(key, want)
+	c.requireValue(want)
 }
 
 func (c cluster) ranges(s waybill.Span) (ranges []waybill.Range) {

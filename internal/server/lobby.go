@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -86,17 +87,15 @@ func (n *Node) others(addresses []string) []string {
 }
 
 // found answers a call to Init. It fails only if the node cannot go on.
-func (n *Node) found(call initRequest) error {
+func (n *Node) found(call initRequest) (err error) {
 	// Saying so before looking means that of two nodes that are initialised at once, one sees the other.
 	n.update(func(s *standing) { s.founding = true })
-	listed, err := n.mayFound(call.ctx)
-	if err != nil {
-		n.update(func(s *standing) { s.founding = false })
-		call.reply <- initReply{err: err}
-		return nil
+	listed, refusal := n.mayFound(call.ctx)
+	if refusal == nil {
+		err = n.adopt(&wire.Identity{Cluster: rand.Uint64() | 1, Store: enrol.Founder}, &wire.Gossip{})
 	}
-	err = n.adopt(&wire.Identity{Cluster: rand.Uint64() | 1, Store: enrol.Founder}, &wire.Gossip{})
-	call.reply <- initReply{life: n.current(), replicas: min(listed, balance.Replicas), err: err}
+	n.update(func(s *standing) { s.founding = false })
+	call.reply <- initReply{life: n.current(), replicas: min(listed, balance.Replicas), err: errors.Join(refusal, err)}
 	return err
 }
 

@@ -118,7 +118,7 @@ func (n *Node) enterLife(identity *wire.Identity) error {
 	if err != nil {
 		return err
 	}
-	n.update(func(s *standing) { s.life, s.unusable, s.founding = l, nil, false })
+	n.update(func(s *standing) { s.life, s.unusable = l, nil })
 	n.front.show(l.server, false)
 	l.log.Info("serving", "address", n.cfg.Advertise, "life", wire.LifeOf(identity.Store))
 	return nil

@@ -19,12 +19,12 @@ const data = servertest.Dir + "/data"
 
 func TestRestartKeepsTheStore(t *testing.T) {
 	c := start(t, 3)
-	c.put("k", "before")
+	c.put("before")
 	c.Crash(1)
-	c.put("k", "while away")
+	c.put("while away")
 	c.Restart(1)
 	c.awaitLife(1, 0)
-	c.requireServedBy(1, "k", "while away")
+	c.requireServedBy(1, "while away")
 }
 
 // R4: an intact majority recovers after a whole-cluster crash, from what its disks remember.
@@ -36,47 +36,47 @@ func TestMajorityRecoversAfterAllCrashWithNoJoinList(t *testing.T) {
 			cfg.Join = nil
 		}
 	}))
-	c.put("k", "v")
+	c.put("v")
 	for i := range 3 {
 		c.Crash(i)
 	}
 	forget = true
 	c.Launch(1)
 	c.Launch(2)
-	c.requireValue("k", "v")
-	c.put("k", "again")
+	c.requireValue("v")
+	c.put("again")
 	require.EqualValues(t, 2, c.Node(1).Store())
 }
 
 // R4: a node with an empty disk keeps its number and takes a new life. That goes for the founder too.
 func TestEmptyDiskRejoins(t *testing.T) {
 	c := start(t, 3)
-	c.put("k", "v")
+	c.put("v")
 	c.Wipe(0)
 	c.Launch(0)
 	require.ErrorContains(t, c.Init(0), "already belongs to cluster")
 	c.awaitLife(0, 1)
-	c.requireServedBy(0, "k", "v")
+	c.requireServedBy(0, "v")
 }
 
 // R4: a disk that lacks what its peers saw it sync is set aside, without the process exiting.
 func TestOldDiskIsSetAside(t *testing.T) {
 	c := start(t, 3)
-	c.put("k", "old")
+	c.put("old")
 	old := c.CopyDisk(2)
 	c.Restart(2)
-	c.put("k", "new")
+	c.put("new")
 	c.SetDisk(2, old)
 	c.Launch(2)
 	c.awaitLife(2, 1)
 	require.True(t, c.hasSetAside(2))
-	c.requireServedBy(2, "k", "new")
+	c.requireServedBy(2, "new")
 }
 
 // R4: a superseded life never runs again, although its disk is as it left it.
 func TestSupersededDiskDoesNotComeBack(t *testing.T) {
 	c := start(t, 3)
-	c.put("k", "v")
+	c.put("v")
 	c.Stop(2)
 	first := c.CopyDisk(2)
 	c.Wipe(2)
@@ -91,7 +91,7 @@ func TestSupersededDiskDoesNotComeBack(t *testing.T) {
 	c.SetDisk(2, first)
 	c.Launch(2)
 	c.awaitLife(2, 2)
-	c.requireServedBy(2, "k", "v")
+	c.requireServedBy(2, "v")
 }
 
 // R4: half a store is no store.
@@ -111,20 +111,20 @@ func TestDamagedStoreRejoins(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, 3)
-			c.put("k", "v")
+			c.put("v")
 			c.Stop(2)
 			require.NoError(t, damage(c.Disk(2)))
 			c.Launch(2)
 			c.awaitLife(2, 1)
 			require.True(t, c.hasSetAside(2))
-			c.requireServedBy(2, "k", "v")
+			c.requireServedBy(2, "v")
 		})
 	}
 }
 
 func TestDataStaysUntilTheClusterGrantsANewLife(t *testing.T) {
 	c := start(t, 3)
-	c.put("k", "v")
+	c.put("v")
 	c.Stop(1)
 	c.Stop(2)
 	require.NoError(t, c.Disk(2).RemoveAll(data+"/log"))
@@ -134,7 +134,7 @@ func TestDataStaysUntilTheClusterGrantsANewLife(t *testing.T) {
 	require.ErrorContains(t, c.Node(2).Ready(), "waiting to rejoin")
 	c.Launch(1)
 	eventually(t, func(t *assert.CollectT) { require.EqualValues(t, 1, wire.LifeOf(c.Node(2).Store())) })
-	c.requireValue("k", "v")
+	c.requireValue("v")
 }
 
 func TestLoneDamagedNodeStopsAndKeepsItsData(t *testing.T) {
@@ -152,4 +152,21 @@ func TestStoreOfAnUnknownVersionIsRefused(t *testing.T) {
 	require.NoError(t, statefile.Write(c.Disk(0), data+"/identity", 200, nil))
 	_, err := server.Start(c.Config(0))
 	require.True(t, api.HasCode(err, api.Code_REFUSED), err)
+}
+
+// R4: a disk that was found to be old stays out, even when the peer that knew it is away.
+func TestOldDiskStaysRetiredAcrossARestart(t *testing.T) {
+	c := start(t, 3)
+	old := c.CopyDisk(2)
+	c.Stop(1)
+	c.Restart(2)
+	c.SetDisk(2, old)
+	c.Launch(2)
+	eventually(t, func(t *assert.CollectT) {
+		require.ErrorContains(t, c.Node(2).Ready(), "older than the cluster remembers")
+	})
+	c.Stop(0)
+	c.Crash(2)
+	c.Launch(2)
+	require.Zero(t, c.Node(2).Store())
 }

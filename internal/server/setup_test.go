@@ -75,7 +75,7 @@ func TestNodeOfAnotherClusterIsNotLetIn(t *testing.T) {
 		}
 	}))
 	theirs.Restart(0)
-	theirs.put("k", "theirs")
+	theirs.put("theirs")
 	theirs.Stop(0)
 	require.NoError(t, theirs.Disk(0).RemoveAll(data+"/log"))
 	theirs.Launch(0)
@@ -148,7 +148,7 @@ func TestHTTPBeforeAndAfterInit(t *testing.T) {
 	expect("POST", "/v1/get", `{"key":"k"}`, http.StatusServiceUnavailable, `"unavailable"`)
 	require.NoError(t, c.Init(0))
 	c.AwaitReady(0)
-	connect(t, c).put("k", "stored")
+	connect(t, c).put("stored")
 	expect("GET", "/ready", "", http.StatusOK, "ready")
 	expect("POST", "/v1/get", `{"key":"k"}`, http.StatusOK, "stored")
 	expect("GET", "/metrics", "", http.StatusOK, "waybill_replicas 4")

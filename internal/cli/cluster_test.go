@@ -1,0 +1,75 @@
+package cli_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/cli"
+	"github.com/tallowmere/waybill/internal/server/servertest"
+)
+
+func TestRangeAndNodeCommands(t *testing.T) {
+	cluster := servertest.Start(t, 3)
+	s := shell{t: t, endpoints: strings.Join(cluster.Endpoints(), ",")}
+	s.fails(1, "refused", "init")
+	require.Contains(t, s.ok("status"), "is healthy")
+
+	s.ok("range", "split", "m", "c")
+	s.ok("range", "transfer-lease", "d", "--to", "2")
+	require.Regexp(t, `^{"id":\d+,"from":"c","to":"m","leaseholder":2,"replicas":\[1,2,3\]}\n$`, s.ok("range", "list", "--prefix", "d", "--json"))
+	require.Equal(t, 3, strings.Count(s.ok("range", "list", "--json"), "\n"))
+	require.Empty(t, s.ok("range", "list", "--unavailable", "--json"))
+	s.fails(1, "invalid", "range", "transfer-lease", "d", "--to", "7")
+	s.fails(2, "invalid", "range", "transfer-lease", "d")
+
+	cluster.Stop(2)
+	nodes := s.ok("node", "list", "--json")
+	require.Contains(t, nodes, `{"id":2,"address":"`+cluster.Endpoints()[1]+`","live":true,"replicas":`)
+	require.Contains(t, nodes, `{"id":3,"address":"`+cluster.Endpoints()[2]+`","live":false,`)
+	stdout, _ := s.run(1, "status")
+	require.Contains(t, stdout, "Problem: Node 3")
+}
+
+// startNode runs the start command, and returns what interrupts it and gives its exit code.
+func startNode(t *testing.T, store, address string) (interrupt func() int) {
+	ctx, cancel := context.WithCancel(t.Context())
+	exited := make(chan int, 1)
+	go func() {
+		exited <- cli.Run(ctx, []string{"start", "--store", store, "--listen", address, "--cache", "8MiB"}, nil, io.Discard, io.Discard)
+	}()
+	return func() int {
+		cancel()
+		return <-exited
+	}
+}
+
+func TestStartInitAndRestart(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	s, store := shell{t: t, endpoints: listener.Addr().String()}, filepath.Join(t.TempDir(), "new", "store")
+	interrupt := startNode(t, store, s.endpoints)
+	require.NoError(t, listener.Close())
+	require.Len(t, s.fields("init")["cluster"], 16)
+	s.ok("put", "k", "v")
+	require.Contains(t, s.fails(1, "refused", "start", "--store", store, "--listen", "127.0.0.1:0"), "another node may be running")
+	require.Zero(t, interrupt())
+
+	interrupt = startNode(t, store, s.endpoints)
+	require.Equal(t, "v", s.fields("get", "k")["value"])
+	require.Zero(t, interrupt())
+}
+
+func TestStartChecksItsFlags(t *testing.T) {
+	s, store := silentShell(t), filepath.Join(t.TempDir(), "store")
+	s.fails(2, "invalid", "start")
+	for _, flags := range [][]string{{"--cache", "lots"}, {"--listen", "7400"}, {"--join", "127.0.0.1"}, {"--log-level", "loud"}} {
+		s.fails(2, "invalid", append([]string{"start", "--store", store, "--listen", "127.0.0.1:0"}, flags...)...)
+	}
+	require.NoDirExists(t, store)
+}
