@@ -187,6 +187,72 @@ func (ImportStep_OnExisting) EnumDescriptor() ([]byte, []int) {
 	return file_api_wire_request_proto_rawDescGZIP(), []int{19, 1}
 }
 
+type MergeStep_Step int32
+
+const (
+	// To the left range, which records its intent. It is answered with the joined range's route, or is
+	// REFUSED if the merge cannot be made or was given up.
+	MergeStep_BEGIN MergeStep_Step = 0
+	// To the right range, which stops serving. It answers once all its replicas durably know, with its
+	// state in Response.block and its read summary in Response.timestamp.
+	MergeStep_FREEZE MergeStep_Step = 1
+	// To the left range, which takes over the right one's keys.
+	MergeStep_FINISH MergeStep_Step = 2
+	// To the left range, which gives up unless it has finished.
+	MergeStep_ABORT MergeStep_Step = 3
+	// To the right range, after that. It serves again, and can no longer be frozen for this merge.
+	MergeStep_THAW MergeStep_Step = 4
+	// To the left range, after that. It forgets its intent.
+	MergeStep_END MergeStep_Step = 5
+)
+
+// Enum value maps for MergeStep_Step.
+var (
+	MergeStep_Step_name = map[int32]string{
+		0: "BEGIN",
+		1: "FREEZE",
+		2: "FINISH",
+		3: "ABORT",
+		4: "THAW",
+		5: "END",
+	}
+	MergeStep_Step_value = map[string]int32{
+		"BEGIN":  0,
+		"FREEZE": 1,
+		"FINISH": 2,
+		"ABORT":  3,
+		"THAW":   4,
+		"END":    5,
+	}
+)
+
+func (x MergeStep_Step) Enum() *MergeStep_Step {
+	p := new(MergeStep_Step)
+	*p = x
+	return p
+}
+
+func (x MergeStep_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MergeStep_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_wire_request_proto_enumTypes[3].Descriptor()
+}
+
+func (MergeStep_Step) Type() protoreflect.EnumType {
+	return &file_api_wire_request_proto_enumTypes[3]
+}
+
+func (x MergeStep_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MergeStep_Step.Descriptor instead.
+func (MergeStep_Step) EnumDescriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{24, 0}
+}
+
 // Request is one operation for the holder of one range. All keys carry their key-space tag.
 //
 // Exactly one operation is set. It goes to the range that holds key or, for a reverse scan, the keys
@@ -216,6 +282,7 @@ type Request struct {
 	TransferLease  *TransferLease  `protobuf:"bytes,19,opt,name=transfer_lease,json=transferLease,proto3" json:"transfer_lease,omitempty"`
 	ChangeReplicas *ChangeReplicas `protobuf:"bytes,20,opt,name=change_replicas,json=changeReplicas,proto3" json:"change_replicas,omitempty"`
 	Describe       *Describe       `protobuf:"bytes,21,opt,name=describe,proto3" json:"describe,omitempty"`
+	MergeStep      *MergeStep      `protobuf:"bytes,22,opt,name=merge_step,json=mergeStep,proto3" json:"merge_step,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -379,6 +446,13 @@ func (x *Request) GetChangeReplicas() *ChangeReplicas {
 func (x *Request) GetDescribe() *Describe {
 	if x != nil {
 		return x.Describe
+	}
+	return nil
+}
+
+func (x *Request) GetMergeStep() *MergeStep {
+	if x != nil {
+		return x.MergeStep
 	}
 	return nil
 }
@@ -1779,8 +1853,12 @@ func (x *ImportStep) GetRequireEmpty() bool {
 type Split struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An ID that was never used.
-	Range         uint64 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
-	Pinned        bool   `protobuf:"varint,2,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	Range  uint64 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Pinned bool   `protobuf:"varint,2,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	// The generation of a descriptor that held key. The split is REFUSED if key's range has merged since:
+	// this might be a delayed copy of the request that once made the range that was merged away. The
+	// response then has the present route, and a new try needs a new ID.
+	Generation    uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1827,6 +1905,13 @@ func (x *Split) GetPinned() bool {
 		return x.Pinned
 	}
 	return false
+}
+
+func (x *Split) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // TransferLease is answered, once the target has been told to take over, with a redirect to it.
@@ -1983,11 +2068,92 @@ func (*Describe) Descriptor() ([]byte, []int) {
 	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
 }
 
+// MergeStep joins a range with the one on its right, which must have its voters on the same stores and
+// no other replicas. Only BEGIN comes from outside: the left range's holder sends the other steps.
+type MergeStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  MergeStep_Step         `protobuf:"varint,1,opt,name=step,proto3,enum=waybill.wire.MergeStep_Step" json:"step,omitempty"`
+	// The right range as it was when the merge was planned. With its generation, it names the merge.
+	Right *Descriptor `protobuf:"bytes,2,opt,name=right,proto3" json:"right,omitempty"`
+	// FREEZE: the left range's generation.
+	LeftGeneration uint64 `protobuf:"varint,3,opt,name=left_generation,json=leftGeneration,proto3" json:"left_generation,omitempty"`
+	// FINISH: what FREEZE answered.
+	State         []byte `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	Summary       uint64 `protobuf:"fixed64,5,opt,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeStep) Reset() {
+	*x = MergeStep{}
+	mi := &file_api_wire_request_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeStep) ProtoMessage() {}
+
+func (x *MergeStep) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_request_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeStep.ProtoReflect.Descriptor instead.
+func (*MergeStep) Descriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *MergeStep) GetStep() MergeStep_Step {
+	if x != nil {
+		return x.Step
+	}
+	return MergeStep_BEGIN
+}
+
+func (x *MergeStep) GetRight() *Descriptor {
+	if x != nil {
+		return x.Right
+	}
+	return nil
+}
+
+func (x *MergeStep) GetLeftGeneration() uint64 {
+	if x != nil {
+		return x.LeftGeneration
+	}
+	return 0
+}
+
+func (x *MergeStep) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *MergeStep) GetSummary() uint64 {
+	if x != nil {
+		return x.Summary
+	}
+	return 0
+}
+
 var File_api_wire_request_proto protoreflect.FileDescriptor
 
 const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\xdc\x06\n" +
+	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\x94\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -2009,7 +2175,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05split\x18\x12 \x01(\v2\x13.waybill.wire.SplitR\x05split\x12B\n" +
 	"\x0etransfer_lease\x18\x13 \x01(\v2\x1b.waybill.wire.TransferLeaseR\rtransferLease\x12E\n" +
 	"\x0fchange_replicas\x18\x14 \x01(\v2\x1c.waybill.wire.ChangeReplicasR\x0echangeReplicas\x122\n" +
-	"\bdescribe\x18\x15 \x01(\v2\x16.waybill.wire.DescribeR\bdescribe\"\x85\x04\n" +
+	"\bdescribe\x18\x15 \x01(\v2\x16.waybill.wire.DescribeR\bdescribe\x126\n" +
+	"\n" +
+	"merge_step\x18\x16 \x01(\v2\x17.waybill.wire.MergeStepR\tmergeStep\"\x85\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -2137,10 +2305,13 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"OnExisting\x12\b\n" +
 	"\x04FAIL\x10\x00\x12\b\n" +
 	"\x04SKIP\x10\x01\x12\v\n" +
-	"\aREPLACE\x10\x02\"5\n" +
+	"\aREPLACE\x10\x02\"U\n" +
 	"\x05Split\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x16\n" +
-	"\x06pinned\x18\x02 \x01(\bR\x06pinned\"C\n" +
+	"\x06pinned\x18\x02 \x01(\bR\x06pinned\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\"C\n" +
 	"\rTransferLease\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x1c\n" +
 	"\tautomatic\x18\x02 \x01(\bR\tautomatic\"Z\n" +
@@ -2151,7 +2322,22 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\"\n" +
 	"\n" +
-	"\bDescribeB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\bDescribe\"\x8f\x02\n" +
+	"\tMergeStep\x120\n" +
+	"\x04step\x18\x01 \x01(\x0e2\x1c.waybill.wire.MergeStep.StepR\x04step\x12.\n" +
+	"\x05right\x18\x02 \x01(\v2\x18.waybill.wire.DescriptorR\x05right\x12'\n" +
+	"\x0fleft_generation\x18\x03 \x01(\x04R\x0eleftGeneration\x12\x14\n" +
+	"\x05state\x18\x04 \x01(\fR\x05state\x12\x18\n" +
+	"\asummary\x18\x05 \x01(\x06R\asummary\"G\n" +
+	"\x04Step\x12\t\n" +
+	"\x05BEGIN\x10\x00\x12\n" +
+	"\n" +
+	"\x06FREEZE\x10\x01\x12\n" +
+	"\n" +
+	"\x06FINISH\x10\x02\x12\t\n" +
+	"\x05ABORT\x10\x03\x12\b\n" +
+	"\x04THAW\x10\x04\x12\a\n" +
+	"\x03END\x10\x05B(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_request_proto_rawDescOnce sync.Once
@@ -2165,79 +2351,85 @@ func file_api_wire_request_proto_rawDescGZIP() []byte {
 	return file_api_wire_request_proto_rawDescData
 }
 
-var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_wire_request_proto_goTypes = []any{
 	(Write_Kind)(0),            // 0: waybill.wire.Write.Kind
 	(ImportStep_Step)(0),       // 1: waybill.wire.ImportStep.Step
 	(ImportStep_OnExisting)(0), // 2: waybill.wire.ImportStep.OnExisting
-	(*Request)(nil),            // 3: waybill.wire.Request
-	(*Response)(nil),           // 4: waybill.wire.Response
-	(*Row)(nil),                // 5: waybill.wire.Row
-	(*Get)(nil),                // 6: waybill.wire.Get
-	(*Scan)(nil),               // 7: waybill.wire.Scan
-	(*Observe)(nil),            // 8: waybill.wire.Observe
-	(*Refresh)(nil),            // 9: waybill.wire.Refresh
-	(*Unlock)(nil),             // 10: waybill.wire.Unlock
-	(*History)(nil),            // 11: waybill.wire.History
-	(*TxnID)(nil),              // 12: waybill.wire.TxnID
-	(*Txn)(nil),                // 13: waybill.wire.Txn
-	(*Condition)(nil),          // 14: waybill.wire.Condition
-	(*Write)(nil),              // 15: waybill.wire.Write
-	(*Attempt)(nil),            // 16: waybill.wire.Attempt
-	(*Commit)(nil),             // 17: waybill.wire.Commit
-	(*Prepare)(nil),            // 18: waybill.wire.Prepare
-	(*Resolve)(nil),            // 19: waybill.wire.Resolve
-	(*Settle)(nil),             // 20: waybill.wire.Settle
-	(*Export)(nil),             // 21: waybill.wire.Export
-	(*ImportStep)(nil),         // 22: waybill.wire.ImportStep
-	(*Split)(nil),              // 23: waybill.wire.Split
-	(*TransferLease)(nil),      // 24: waybill.wire.TransferLease
-	(*ChangeReplicas)(nil),     // 25: waybill.wire.ChangeReplicas
-	(*Describe)(nil),           // 26: waybill.wire.Describe
-	(*api.Error)(nil),          // 27: waybill.v1.Error
-	(*Route)(nil),              // 28: waybill.wire.Route
-	(*Span)(nil),               // 29: waybill.wire.Span
+	(MergeStep_Step)(0),        // 3: waybill.wire.MergeStep.Step
+	(*Request)(nil),            // 4: waybill.wire.Request
+	(*Response)(nil),           // 5: waybill.wire.Response
+	(*Row)(nil),                // 6: waybill.wire.Row
+	(*Get)(nil),                // 7: waybill.wire.Get
+	(*Scan)(nil),               // 8: waybill.wire.Scan
+	(*Observe)(nil),            // 9: waybill.wire.Observe
+	(*Refresh)(nil),            // 10: waybill.wire.Refresh
+	(*Unlock)(nil),             // 11: waybill.wire.Unlock
+	(*History)(nil),            // 12: waybill.wire.History
+	(*TxnID)(nil),              // 13: waybill.wire.TxnID
+	(*Txn)(nil),                // 14: waybill.wire.Txn
+	(*Condition)(nil),          // 15: waybill.wire.Condition
+	(*Write)(nil),              // 16: waybill.wire.Write
+	(*Attempt)(nil),            // 17: waybill.wire.Attempt
+	(*Commit)(nil),             // 18: waybill.wire.Commit
+	(*Prepare)(nil),            // 19: waybill.wire.Prepare
+	(*Resolve)(nil),            // 20: waybill.wire.Resolve
+	(*Settle)(nil),             // 21: waybill.wire.Settle
+	(*Export)(nil),             // 22: waybill.wire.Export
+	(*ImportStep)(nil),         // 23: waybill.wire.ImportStep
+	(*Split)(nil),              // 24: waybill.wire.Split
+	(*TransferLease)(nil),      // 25: waybill.wire.TransferLease
+	(*ChangeReplicas)(nil),     // 26: waybill.wire.ChangeReplicas
+	(*Describe)(nil),           // 27: waybill.wire.Describe
+	(*MergeStep)(nil),          // 28: waybill.wire.MergeStep
+	(*api.Error)(nil),          // 29: waybill.v1.Error
+	(*Route)(nil),              // 30: waybill.wire.Route
+	(*Span)(nil),               // 31: waybill.wire.Span
+	(*Descriptor)(nil),         // 32: waybill.wire.Descriptor
 }
 var file_api_wire_request_proto_depIdxs = []int32{
-	6,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
-	7,  // 1: waybill.wire.Request.scan:type_name -> waybill.wire.Scan
-	17, // 2: waybill.wire.Request.commit:type_name -> waybill.wire.Commit
-	20, // 3: waybill.wire.Request.settle:type_name -> waybill.wire.Settle
-	8,  // 4: waybill.wire.Request.observe:type_name -> waybill.wire.Observe
-	9,  // 5: waybill.wire.Request.refresh:type_name -> waybill.wire.Refresh
-	10, // 6: waybill.wire.Request.unlock:type_name -> waybill.wire.Unlock
-	11, // 7: waybill.wire.Request.history:type_name -> waybill.wire.History
-	18, // 8: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
-	19, // 9: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
-	21, // 10: waybill.wire.Request.export:type_name -> waybill.wire.Export
-	22, // 11: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
-	23, // 12: waybill.wire.Request.split:type_name -> waybill.wire.Split
-	24, // 13: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
-	25, // 14: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
-	26, // 15: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
-	27, // 16: waybill.wire.Response.error:type_name -> waybill.v1.Error
-	28, // 17: waybill.wire.Response.routes:type_name -> waybill.wire.Route
-	5,  // 18: waybill.wire.Response.rows:type_name -> waybill.wire.Row
-	29, // 19: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
-	14, // 20: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
-	15, // 21: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
-	0,  // 22: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
-	12, // 23: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
-	13, // 24: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
-	16, // 25: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	12, // 26: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	16, // 27: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	13, // 28: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	12, // 29: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	16, // 30: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	1,  // 31: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	2,  // 32: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	7,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
+	8,  // 1: waybill.wire.Request.scan:type_name -> waybill.wire.Scan
+	18, // 2: waybill.wire.Request.commit:type_name -> waybill.wire.Commit
+	21, // 3: waybill.wire.Request.settle:type_name -> waybill.wire.Settle
+	9,  // 4: waybill.wire.Request.observe:type_name -> waybill.wire.Observe
+	10, // 5: waybill.wire.Request.refresh:type_name -> waybill.wire.Refresh
+	11, // 6: waybill.wire.Request.unlock:type_name -> waybill.wire.Unlock
+	12, // 7: waybill.wire.Request.history:type_name -> waybill.wire.History
+	19, // 8: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
+	20, // 9: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
+	22, // 10: waybill.wire.Request.export:type_name -> waybill.wire.Export
+	23, // 11: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
+	24, // 12: waybill.wire.Request.split:type_name -> waybill.wire.Split
+	25, // 13: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
+	26, // 14: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
+	27, // 15: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
+	28, // 16: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
+	29, // 17: waybill.wire.Response.error:type_name -> waybill.v1.Error
+	30, // 18: waybill.wire.Response.routes:type_name -> waybill.wire.Route
+	6,  // 19: waybill.wire.Response.rows:type_name -> waybill.wire.Row
+	31, // 20: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	15, // 21: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
+	16, // 22: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
+	0,  // 23: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
+	13, // 24: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
+	14, // 25: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
+	17, // 26: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
+	13, // 27: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	17, // 28: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	14, // 29: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	13, // 30: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	17, // 31: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	1,  // 32: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	2,  // 33: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	3,  // 34: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	32, // 35: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }
@@ -2251,8 +2443,8 @@ func file_api_wire_request_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_request_proto_rawDesc), len(file_api_wire_request_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   24,
+			NumEnums:      4,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

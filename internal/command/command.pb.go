@@ -72,7 +72,7 @@ func (x Import_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Import_Phase.Descriptor instead.
 func (Import_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{1, 0}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{2, 0}
 }
 
 type Record_Kind int32
@@ -124,7 +124,7 @@ func (x Record_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Record_Kind.Descriptor instead.
 func (Record_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // State is the part of a range's replicated state that seldom changes.
@@ -134,8 +134,15 @@ type State struct {
 	// The earliest timestamp at which the range can be read.
 	Oldest uint64 `protobuf:"fixed64,2,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	// Outcomes and bars of transactions and attempts born before this may have been removed.
-	Horizon       uint64    `protobuf:"fixed64,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	Imports       []*Import `protobuf:"bytes,4,rep,name=imports,proto3" json:"imports,omitempty"`
+	Horizon uint64    `protobuf:"fixed64,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Imports []*Import `protobuf:"bytes,4,rep,name=imports,proto3" json:"imports,omitempty"`
+	// Set while the range is trying to take over the one on its right.
+	Merge *Merge `protobuf:"bytes,5,opt,name=merge,proto3" json:"merge,omitempty"`
+	// If not zero, the range serves nothing, and waits to be taken over by the range on its left, which has
+	// this generation.
+	FrozenFor uint64 `protobuf:"varint,6,opt,name=frozen_for,json=frozenFor,proto3" json:"frozen_for,omitempty"`
+	// The generation that the latest merge of these keys made.
+	Merged        uint64 `protobuf:"varint,7,opt,name=merged,proto3" json:"merged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +205,80 @@ func (x *State) GetImports() []*Import {
 	return nil
 }
 
+func (x *State) GetMerge() *Merge {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
+func (x *State) GetFrozenFor() uint64 {
+	if x != nil {
+		return x.FrozenFor
+	}
+	return 0
+}
+
+func (x *State) GetMerged() uint64 {
+	if x != nil {
+		return x.Merged
+	}
+	return 0
+}
+
+// Merge is a range's intent to take over its right neighbour.
+type Merge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Right         *wire.Descriptor       `protobuf:"bytes,1,opt,name=right,proto3" json:"right,omitempty"`
+	Aborted       bool                   `protobuf:"varint,2,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Merge) Reset() {
+	*x = Merge{}
+	mi := &file_internal_command_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Merge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Merge) ProtoMessage() {}
+
+func (x *Merge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_command_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Merge.ProtoReflect.Descriptor instead.
+func (*Merge) Descriptor() ([]byte, []int) {
+	return file_internal_command_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Merge) GetRight() *wire.Descriptor {
+	if x != nil {
+		return x.Right
+	}
+	return nil
+}
+
+func (x *Merge) GetAborted() bool {
+	if x != nil {
+		return x.Aborted
+	}
+	return false
+}
+
 // Import is what a range knows of one import.
 type Import struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -215,7 +296,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_command_command_proto_msgTypes[1]
+	mi := &file_internal_command_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +308,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[1]
+	mi := &file_internal_command_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +321,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{1}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Import) GetId() uint64 {
@@ -299,7 +380,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_command_command_proto_msgTypes[2]
+	mi := &file_internal_command_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +392,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[2]
+	mi := &file_internal_command_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +405,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Progress) GetIndex() uint64 {
@@ -395,14 +476,18 @@ type Command struct {
 	Clear   *Clear   `protobuf:"bytes,9,opt,name=clear,proto3" json:"clear,omitempty"`
 	Acquire *Acquire `protobuf:"bytes,10,opt,name=acquire,proto3" json:"acquire,omitempty"`
 	// Ends the lease in favour of this store.
-	ReleaseTo     uint32 `protobuf:"varint,11,opt,name=release_to,json=releaseTo,proto3" json:"release_to,omitempty"`
+	ReleaseTo uint32 `protobuf:"varint,11,opt,name=release_to,json=releaseTo,proto3" json:"release_to,omitempty"`
+	// Takes over the keys of the frozen range with this ID.
+	Absorb uint64 `protobuf:"varint,12,opt,name=absorb,proto3" json:"absorb,omitempty"`
+	// The command counts as applied only once its state is durable in the engine.
+	Flush         bool `protobuf:"varint,13,opt,name=flush,proto3" json:"flush,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_command_command_proto_msgTypes[3]
+	mi := &file_internal_command_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +499,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[3]
+	mi := &file_internal_command_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +512,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Command) GetSequence() uint64 {
@@ -507,6 +592,20 @@ func (x *Command) GetReleaseTo() uint32 {
 	return 0
 }
 
+func (x *Command) GetAbsorb() uint64 {
+	if x != nil {
+		return x.Absorb
+	}
+	return 0
+}
+
+func (x *Command) GetFlush() bool {
+	if x != nil {
+		return x.Flush
+	}
+	return false
+}
+
 // Version is a value or a deletion.
 type Version struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -519,7 +618,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_internal_command_command_proto_msgTypes[4]
+	mi := &file_internal_command_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +630,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[4]
+	mi := &file_internal_command_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +643,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Version) GetKey() []byte {
@@ -581,7 +680,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_command_command_proto_msgTypes[5]
+	mi := &file_internal_command_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +692,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[5]
+	mi := &file_internal_command_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +705,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Record) GetKind() Record_Kind {
@@ -649,7 +748,7 @@ type Ingest struct {
 
 func (x *Ingest) Reset() {
 	*x = Ingest{}
-	mi := &file_internal_command_command_proto_msgTypes[6]
+	mi := &file_internal_command_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +760,7 @@ func (x *Ingest) String() string {
 func (*Ingest) ProtoMessage() {}
 
 func (x *Ingest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[6]
+	mi := &file_internal_command_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +773,7 @@ func (x *Ingest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
 func (*Ingest) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ingest) GetImport() uint64 {
@@ -709,7 +808,7 @@ type Clear struct {
 
 func (x *Clear) Reset() {
 	*x = Clear{}
-	mi := &file_internal_command_command_proto_msgTypes[7]
+	mi := &file_internal_command_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +820,7 @@ func (x *Clear) String() string {
 func (*Clear) ProtoMessage() {}
 
 func (x *Clear) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[7]
+	mi := &file_internal_command_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +833,7 @@ func (x *Clear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clear.ProtoReflect.Descriptor instead.
 func (*Clear) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Clear) GetImport() uint64 {
@@ -764,7 +863,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_internal_command_command_proto_msgTypes[8]
+	mi := &file_internal_command_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +875,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[8]
+	mi := &file_internal_command_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +888,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Acquire) GetHolder() uint32 {
@@ -823,7 +922,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_command_command_proto_msgTypes[9]
+	mi := &file_internal_command_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +934,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[9]
+	mi := &file_internal_command_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +947,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outcome) GetTimestamp() uint64 {
@@ -903,7 +1002,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_command_command_proto_msgTypes[10]
+	mi := &file_internal_command_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1014,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[10]
+	mi := &file_internal_command_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1027,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Part) GetKey() []byte {
@@ -984,12 +1083,19 @@ var File_internal_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_command_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\x9c\x01\n" +
+	"\x1einternal/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\x81\x02\n" +
 	"\x05State\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x06R\ahorizon\x121\n" +
-	"\aimports\x18\x04 \x03(\v2\x17.waybill.command.ImportR\aimports\"\xeb\x01\n" +
+	"\aimports\x18\x04 \x03(\v2\x17.waybill.command.ImportR\aimports\x12,\n" +
+	"\x05merge\x18\x05 \x01(\v2\x16.waybill.command.MergeR\x05merge\x12\x1d\n" +
+	"\n" +
+	"frozen_for\x18\x06 \x01(\x04R\tfrozenFor\x12\x16\n" +
+	"\x06merged\x18\a \x01(\x04R\x06merged\"Q\n" +
+	"\x05Merge\x12.\n" +
+	"\x05right\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05right\x12\x18\n" +
+	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xeb\x01\n" +
 	"\x06Import\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.waybill.command.Import.PhaseR\x05phase\x12(\n" +
@@ -1010,7 +1116,7 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\n" +
 	"lease_term\x18\x05 \x01(\x04R\tleaseTerm\x12\x1a\n" +
 	"\breleased\x18\x06 \x01(\bR\breleased\x12\x1a\n" +
-	"\bsequence\x18\a \x01(\x04R\bsequence\"\xcc\x03\n" +
+	"\bsequence\x18\a \x01(\x04R\bsequence\"\xfa\x03\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x14\n" +
@@ -1024,7 +1130,9 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\aacquire\x18\n" +
 	" \x01(\v2\x18.waybill.command.AcquireR\aacquire\x12\x1d\n" +
 	"\n" +
-	"release_to\x18\v \x01(\rR\treleaseTo\"K\n" +
+	"release_to\x18\v \x01(\rR\treleaseTo\x12\x16\n" +
+	"\x06absorb\x18\f \x01(\x04R\x06absorb\x12\x14\n" +
+	"\x05flush\x18\r \x01(\bR\x05flush\"K\n" +
 	"\aVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -1077,54 +1185,57 @@ func file_internal_command_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_command_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_command_command_proto_goTypes = []any{
 	(Import_Phase)(0),       // 0: waybill.command.Import.Phase
 	(Record_Kind)(0),        // 1: waybill.command.Record.Kind
 	(*State)(nil),           // 2: waybill.command.State
-	(*Import)(nil),          // 3: waybill.command.Import
-	(*Progress)(nil),        // 4: waybill.command.Progress
-	(*Command)(nil),         // 5: waybill.command.Command
-	(*Version)(nil),         // 6: waybill.command.Version
-	(*Record)(nil),          // 7: waybill.command.Record
-	(*Ingest)(nil),          // 8: waybill.command.Ingest
-	(*Clear)(nil),           // 9: waybill.command.Clear
-	(*Acquire)(nil),         // 10: waybill.command.Acquire
-	(*Outcome)(nil),         // 11: waybill.command.Outcome
-	(*Part)(nil),            // 12: waybill.command.Part
-	(*wire.Descriptor)(nil), // 13: waybill.wire.Descriptor
-	(*wire.Span)(nil),       // 14: waybill.wire.Span
-	(*api.Error)(nil),       // 15: waybill.v1.Error
-	(*wire.TxnID)(nil),      // 16: waybill.wire.TxnID
-	(*wire.Attempt)(nil),    // 17: waybill.wire.Attempt
-	(*wire.Row)(nil),        // 18: waybill.wire.Row
+	(*Merge)(nil),           // 3: waybill.command.Merge
+	(*Import)(nil),          // 4: waybill.command.Import
+	(*Progress)(nil),        // 5: waybill.command.Progress
+	(*Command)(nil),         // 6: waybill.command.Command
+	(*Version)(nil),         // 7: waybill.command.Version
+	(*Record)(nil),          // 8: waybill.command.Record
+	(*Ingest)(nil),          // 9: waybill.command.Ingest
+	(*Clear)(nil),           // 10: waybill.command.Clear
+	(*Acquire)(nil),         // 11: waybill.command.Acquire
+	(*Outcome)(nil),         // 12: waybill.command.Outcome
+	(*Part)(nil),            // 13: waybill.command.Part
+	(*wire.Descriptor)(nil), // 14: waybill.wire.Descriptor
+	(*wire.Span)(nil),       // 15: waybill.wire.Span
+	(*api.Error)(nil),       // 16: waybill.v1.Error
+	(*wire.TxnID)(nil),      // 17: waybill.wire.TxnID
+	(*wire.Attempt)(nil),    // 18: waybill.wire.Attempt
+	(*wire.Row)(nil),        // 19: waybill.wire.Row
 }
 var file_internal_command_command_proto_depIdxs = []int32{
-	13, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
-	3,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
-	0,  // 2: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
-	14, // 3: waybill.command.Import.spans:type_name -> waybill.wire.Span
-	6,  // 4: waybill.command.Command.writes:type_name -> waybill.command.Version
-	7,  // 5: waybill.command.Command.records:type_name -> waybill.command.Record
-	2,  // 6: waybill.command.Command.state:type_name -> waybill.command.State
-	2,  // 7: waybill.command.Command.right:type_name -> waybill.command.State
-	8,  // 8: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
-	9,  // 9: waybill.command.Command.clear:type_name -> waybill.command.Clear
-	10, // 10: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
-	1,  // 11: waybill.command.Record.kind:type_name -> waybill.command.Record.Kind
-	14, // 12: waybill.command.Ingest.span:type_name -> waybill.wire.Span
-	14, // 13: waybill.command.Clear.span:type_name -> waybill.wire.Span
-	15, // 14: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	16, // 15: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	17, // 16: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	14, // 17: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	6,  // 18: waybill.command.Part.writes:type_name -> waybill.command.Version
-	18, // 19: waybill.command.Part.results:type_name -> waybill.wire.Row
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
+	4,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
+	3,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
+	14, // 3: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
+	0,  // 4: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
+	15, // 5: waybill.command.Import.spans:type_name -> waybill.wire.Span
+	7,  // 6: waybill.command.Command.writes:type_name -> waybill.command.Version
+	8,  // 7: waybill.command.Command.records:type_name -> waybill.command.Record
+	2,  // 8: waybill.command.Command.state:type_name -> waybill.command.State
+	2,  // 9: waybill.command.Command.right:type_name -> waybill.command.State
+	9,  // 10: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
+	10, // 11: waybill.command.Command.clear:type_name -> waybill.command.Clear
+	11, // 12: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
+	1,  // 13: waybill.command.Record.kind:type_name -> waybill.command.Record.Kind
+	15, // 14: waybill.command.Ingest.span:type_name -> waybill.wire.Span
+	15, // 15: waybill.command.Clear.span:type_name -> waybill.wire.Span
+	16, // 16: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
+	17, // 17: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	18, // 18: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	15, // 19: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	7,  // 20: waybill.command.Part.writes:type_name -> waybill.command.Version
+	19, // 21: waybill.command.Part.results:type_name -> waybill.wire.Row
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_command_command_proto_init() }
@@ -1138,7 +1249,7 @@ func file_internal_command_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_command_command_proto_rawDesc), len(file_internal_command_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,7 +43,7 @@ func (s *State) Committed(id uint64) hlc.Timestamp {
 // An empty end means the one key at start.
 func (s *State) Undecided(start, end []byte) *Import {
 	for _, imp := range s.Imports {
-		if imp.Phase <= Import_PROMISED && imp.overlaps(start, end) {
+		if imp.Undecided() && imp.overlaps(start, end) {
 			return imp
 		}
 	}
@@ -79,6 +79,9 @@ func (s *State) ClearedSince(ts hlc.Timestamp, within span.Span) (piece span.Spa
 		return span.Span{Start: within.Start, End: gaps[0].Start}, true
 	}
 }
+
+// Undecided reports whether the range has yet to learn the import's outcome.
+func (imp *Import) Undecided() bool { return imp.Phase <= Import_PROMISED }
 
 // Reserved returns the keys that the import reserved in this range. The import may be nil.
 func (imp *Import) Reserved() span.Set {

@@ -71,26 +71,16 @@ func (c *Command) within(d *wire.Descriptor) bool {
 			return false
 		}
 	}
-	return c.BulkSpan() == nil || bounds.Covers(c.BulkSpan().Span())
+	return c.bulkSpan() == nil || bounds.Covers(c.bulkSpan().Span())
 }
 
-// BulkSpan returns the keys that the command changes wholesale, or nil. Such a command is too slow
-// to apply beside other ranges' commands.
-func (c *Command) BulkSpan() *wire.Span {
+// Slow reports whether the command takes too long to apply beside other ranges' commands.
+func (c *Command) Slow() bool { return c.bulkSpan() != nil || c.GetAbsorb() != 0 || c.GetFlush() }
+
+// bulkSpan returns the keys that the command changes wholesale, or nil.
+func (c *Command) bulkSpan() *wire.Span {
 	if c.GetIngest() != nil {
 		return c.Ingest.Span
 	}
 	return c.GetClear().GetSpan()
-}
-
-// Split returns the states of the two halves, of which the right one starts at key.
-func (s *State) Split(key []byte, id uint64, pinned bool) (left, right *State) {
-	left = s.CloneVT()
-	left.Range.Generation++
-	right = left.CloneVT()
-	left.Range.End = append([]byte(nil), key...)
-	right.Range.Id, right.Range.Start, right.Range.Pinned = id, left.Range.End, pinned
-	left.clipImports()
-	right.clipImports()
-	return left, right
 }

@@ -17,7 +17,7 @@ type Call struct {
 	arrival hlc.Timestamp
 	// timestamp is the one that a current read has settled on.
 	timestamp hlc.Timestamp
-	// begun says that a replica change has passed its check of the generation.
+	// begun says that a replica change or merge has passed its first checks.
 	begun bool
 }
 

@@ -10,6 +10,7 @@
 package holder
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,7 @@ import (
 var (
 	metHandoff  = probe.New("request_met_handoff")
 	metPause    = probe.New("request_met_range_change")
+	metFreeze   = probe.New("request_met_frozen_range")
 	metFloor    = probe.New("request_waited_for_floor")
 	metNoCover  = probe.New("request_met_lapsed_lease")
 	writeRaced  = probe.New("write_raced_handoff")
@@ -71,6 +73,8 @@ type Holder struct {
 	locks   txn.Locks
 	log     pipeline
 	roster  roster
+	// merging says that an errand is seeing to the range's merge.
+	merging bool
 	placed  time.Time
 }
 
@@ -82,7 +86,7 @@ func New(env *Env, m command.Machine, quorum lease.Quorum, wake func()) (*Holder
 		state: m.State, quorum: quorum, mark: readtrack.From(floor), written: floor,
 	}
 	h.roster.wanted = env.Mono()
-	return h, h.loadParts()
+	return h, h.loadParts(m.State.Range.Span())
 }
 
 // Serve makes one try at a call.
@@ -118,6 +122,8 @@ func (h *Holder) Serve(c *Call) Wait {
 		return h.locked(c, h.transferLease)
 	case req.ChangeReplicas != nil:
 		return h.locked(c, h.changeReplicas)
+	case req.MergeStep != nil:
+		return h.locked(c, h.mergeStep)
 	case req.Describe != nil:
 		return h.locked(c, func(*Call, hlc.Timestamp) verdict { return h.describe() })
 	default:
@@ -151,6 +157,9 @@ func (h *Holder) admit(req *wire.Request, now hlc.Timestamp, mono time.Duration)
 		return Until(h.log.pause.ended())
 	case !Addresses(req, h.state.Range.Span()):
 		return soon
+	case h.state.FrozenFor != 0 && req.MergeStep == nil:
+		metFreeze.Hit()
+		return Wait{For: 5 * time.Millisecond, Unserved: true}
 	case now < h.start:
 		metFloor.Hit()
 		return waitForClock(now, h.start)
@@ -235,9 +244,14 @@ func (h *Holder) stop() {
 	h.intents.Remove(func(*txn.Intent) bool { return true })
 }
 
-// Tick does the holder's upkeep. It returns the parts that the caller should try to settle, and
-// whether the holder needs further ticks.
-func (h *Holder) Tick(followers Followers) (abandoned []*command.Part, busy bool) {
+// Ask sends a request to whichever store serves it.
+type Ask func(context.Context, *wire.Request) (*wire.Response, error)
+
+// Errand is work with other ranges, to be run in the background. If it fails, a later Tick returns it again.
+type Errand func(context.Context, Ask)
+
+// Tick does the holder's upkeep, and reports whether it needs further ticks.
+func (h *Holder) Tick(followers Followers) (errands []Errand, busy bool) {
 	now, mono := h.env.Clock.Now(), h.env.Mono()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -248,5 +262,6 @@ func (h *Holder) Tick(followers Followers) (abandoned []*command.Part, busy bool
 	if h.log.pause == nil && now >= h.start && h.covered(mono, h.mark.Next(now)) {
 		h.finishReplicaChange(mono)
 	}
-	return h.abandonedParts(mono), len(h.log.waiting) > 0 || h.unsettled() || !h.intents.Empty()
+	busy = len(h.log.waiting) > 0 || h.unsettled() || h.state.Merge != nil || h.state.FrozenFor != 0 || !h.intents.Empty()
+	return append(h.abandonedParts(mono), h.mergeErrand()...), busy
 }

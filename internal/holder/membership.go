@@ -24,6 +24,8 @@ func (h *Holder) changeReplicas(c *Call, _ hlc.Timestamp) verdict {
 	switch {
 	case req.Add == req.Remove:
 		return refuse(api.Errorf(api.Code_INVALID, "a replica change must add or remove a replica, on different stores"))
+	case h.state.Merge != nil:
+		return waitFor(soon)
 	case d.Joint():
 		c.begun = true
 		return h.leaveJoint()
@@ -50,10 +52,7 @@ func (h *Holder) changeReplicas(c *Call, _ hlc.Timestamp) verdict {
 }
 
 func (h *Holder) reconfigure(edit func(*wire.Descriptor)) verdict {
-	state := h.state.CloneVT()
-	state.Range.Generation++
-	edit(state.Range)
-	return h.change(&command.Command{State: state})
+	return h.change(&command.Command{State: h.nextGeneration(func(s *command.State) { edit(s.Range) })})
 }
 
 func (h *Holder) learner() *wire.Replica {

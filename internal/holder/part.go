@@ -1,12 +1,15 @@
 package holder
 
 import (
+	"context"
 	"time"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/command"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/probe"
+	"github.com/tallowmere/waybill/internal/span"
 	"github.com/tallowmere/waybill/internal/txn"
 )
 
@@ -33,8 +36,8 @@ func (h *Holder) addPart(part *command.Part) *txn.Intent {
 	return in
 }
 
-func (h *Holder) loadParts() error {
-	return h.env.Engine.Records(byte(command.Record_PART), h.state.Range.Span(), func(_, _, value []byte) error {
+func (h *Holder) loadParts(keys span.Span) error {
+	return h.env.Engine.Records(byte(command.Record_PART), keys, func(_, _, value []byte) error {
 		part := &command.Part{}
 		if err := part.UnmarshalVT(value); err != nil {
 			return err
@@ -45,16 +48,28 @@ func (h *Holder) loadParts() error {
 	})
 }
 
-func (h *Holder) abandonedParts(mono time.Duration) (parts []*command.Part) {
+func (h *Holder) abandonedParts(mono time.Duration) (errands []Errand) {
 	h.intents.Find(func(in *txn.Intent) bool {
 		if in.Durable && !in.Resolving && in.Due <= mono {
 			partAbandoned.Hit()
 			in.Due = mono + leastPatience
-			parts = append(parts, in.Part)
+			errands = append(errands, settlePart(in.Part))
 		}
 		return false
 	})
-	return parts
+	return errands
+}
+
+// settlePart has a part's anchor decide its attempt, and resolves it accordingly (X2).
+func settlePart(part *command.Part) Errand {
+	return func(ctx context.Context, ask Ask) {
+		ctx, cancel := context.WithTimeout(ctx, mostPatience/2)
+		defer cancel()
+		outcome, err := ask(ctx, &wire.Request{Key: part.Id.Anchor, Settle: &wire.Settle{Id: part.Id, Attempt: part.Attempt, Bar: true}})
+		if err == nil || api.HasCode(err, api.Code_ABORTED) {
+			_, _ = ask(ctx, &wire.Request{Key: part.Key, Resolve: &wire.Resolve{Attempt: part.Attempt.Nonce, Timestamp: outcome.GetTimestamp()}})
+		}
+	}
 }
 
 // prepare validates one range's part of a transaction, and replicates it as a lock on all that it

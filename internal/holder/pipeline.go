@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/internal/command"
 	"github.com/tallowmere/waybill/internal/lease"
 	"github.com/tallowmere/waybill/internal/probe"
+	"github.com/tallowmere/waybill/internal/span"
 	"github.com/tallowmere/waybill/internal/txn"
 )
 
@@ -98,6 +99,14 @@ func (h *Holder) change(c *command.Command) verdict {
 	return h.propose(p)
 }
 
+// nextGeneration returns an edited copy of the state, with a new descriptor.
+func (h *Holder) nextGeneration(edit func(*command.State)) *command.State {
+	state := h.state.CloneVT()
+	state.Range.Generation++
+	edit(state)
+	return state
+}
+
 // Take returns the commands that were proposed since the last call.
 func (h *Holder) Take() []*command.Command {
 	h.mu.Lock()
@@ -112,12 +121,12 @@ func (h *Holder) Take() []*command.Command {
 
 // Applied tells the holder that its next command's effects can now be read. If that command changed
 // the range's state, quorum gives the backers under the new descriptor.
-func (h *Holder) Applied(quorum func() lease.Quorum) {
+func (h *Holder) Applied(quorum func() lease.Quorum) (err error) {
 	h.mu.Lock()
 	log := &h.log
 	if len(log.waiting) == 0 {
 		h.mu.Unlock()
-		return
+		return nil
 	}
 	p := log.waiting[0]
 	log.waiting, log.taken, log.bytes = slices.Delete(log.waiting, 0, 1), log.taken-1, log.bytes-p.size
@@ -132,6 +141,12 @@ func (h *Holder) Applied(quorum func() lease.Quorum) {
 		h.intents.Remove(func(other *txn.Intent) bool { return other == in })
 	}
 	if state := p.command.State; state != nil {
+		if p.command.Absorb != 0 && !h.stopped {
+			// The range is paused, so nobody waits for this read of the disk.
+			if err = h.loadParts(span.Span{Start: h.state.Range.End, End: state.Range.End}); err != nil {
+				h.stop()
+			}
+		}
 		h.state, h.quorum, h.cover = state, quorum(), lease.Cover{}
 		h.version.Add(1)
 		h.intents.Remove(func(in *txn.Intent) bool { return in.Part != nil && !in.Within(state.Range.Span()) })
@@ -143,6 +158,7 @@ func (h *Holder) Applied(quorum func() lease.Quorum) {
 	if p.call != nil {
 		p.call.Done(p.response)
 	}
+	return err
 }
 
 // Waiting reports whether any proposal's fate is still open.

@@ -39,20 +39,22 @@ func (h *Holder) ready(store wire.StoreID) bool {
 // split hands the keys from the request's on to a new range, whose floor is the read summary (L8).
 func (h *Holder) split(c *Call, _ hlc.Timestamp) verdict {
 	key, req, d := c.Request.Key, c.Request.Split, h.state.Range
+	if bytes.Equal(key, d.Start) && (d.Pinned || !req.Pinned) {
+		return h.describe()
+	}
+	if d.Joint() || h.state.Merge != nil {
+		return waitFor(soon)
+	}
 	if bytes.Equal(key, d.Start) {
-		if d.Pinned || !req.Pinned {
-			return h.describe()
-		}
-		state := h.state.CloneVT()
-		state.Range.Pinned = true
-		state.Range.Generation++
-		return h.change(&command.Command{State: state})
+		return h.reconfigure(func(d *wire.Descriptor) { d.Pinned = true })
 	}
 	if keys.Directory.Contains(key) || req.Range < keys.FirstFreeRangeID {
 		return refuse(api.Errorf(api.Code_INVALID, "range %d cannot be split into range %d", d.Id, req.Range))
 	}
-	if d.Joint() {
-		return waitFor(soon)
+	if req.Generation < h.state.Merged {
+		v := h.describe()
+		v.response.Error = api.Errorf(api.Code_REFUSED, "range %d has merged since the split was planned", d.Id)
+		return v
 	}
 	left, right := h.state.Split(key, req.Range, req.Pinned)
 	if in := h.intents.Find(func(in *txn.Intent) bool {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
@@ -33,7 +32,7 @@ type stagedEntry struct {
 // Once that is committed, Applied must be called.
 //
 // It stops after an entry that changes the lease or the state, so that Applied finds the range just as
-// that entry left it, and before a bulk command.
+// that entry left it, and before a slow command.
 func (r *Replica) Stage(batch *mvcc.Batch) {
 	if r.busy || r.group == nil {
 		return
@@ -44,7 +43,7 @@ func (r *Replica) Stage(batch *mvcc.Batch) {
 			r.env.Host.Fatal(fmt.Errorf("entry %d of range %d: %w", e.GetIndex(), r.id.Range, err))
 			break
 		}
-		if c.BulkSpan() != nil {
+		if c.Slow() {
 			break
 		}
 		if r.expels(e, c) {
@@ -128,7 +127,7 @@ func (r *Replica) Applied() bool {
 		chore()
 		return true
 	case n == 0 && len(r.committed) > 0 && r.group != nil:
-		r.startBulk()
+		r.startSlow()
 	}
 	return n > 0
 }
@@ -163,7 +162,13 @@ func (r *Replica) announce(staged stagedEntry) {
 	case c.State != nil && c.State.Range.Generation != staged.before.Range.Generation:
 		r.reshape(staged.before.Range, c, own)
 	case own:
-		r.holder.Applied(r.quorum)
+		r.holderApplied()
+	}
+}
+
+func (r *Replica) holderApplied() {
+	if err := r.holder.Applied(r.quorum); err != nil {
+		r.env.Host.Fatal(err)
 	}
 }
 
@@ -174,7 +179,7 @@ func (r *Replica) reshape(old *wire.Descriptor, c *command.Command, own bool) {
 	r.group.Reconfigure(old, d)
 	r.strangers = nil
 	if own {
-		r.holder.Applied(r.quorum)
+		r.holderApplied()
 		r.env.Host.Publish(d)
 	}
 	r.publish()
@@ -213,40 +218,4 @@ func (r *Replica) openRight(c *command.Command, own bool) *Replica {
 		right.setHint(lease.ID{Holder: r.hint.Holder})
 	}
 	return right
-}
-
-// startBulk applies the next entry, an ingest or a clear, off the loop. Later entries wait for it.
-func (r *Replica) startBulk() {
-	e := r.committed[0]
-	c, err := consensus.Decode(e)
-	if err != nil || c.BulkSpan() == nil {
-		return
-	}
-	staged := r.advance(e.GetIndex(), e.GetTerm(), c)
-	engine, locals := r.env.Engine, Locals(r.machine)
-	r.offload(func() error {
-		switch {
-		case !staged.accepted:
-			return CommitLocals(engine, locals)
-		case c.Ingest != nil:
-			return engine.Ingest(c.Ingest.Block, c.Timestamp, c.Ingest.Import, locals...)
-		default:
-			return engine.ClearImport(c.Clear.Span.Span(), c.Clear.Import, locals...)
-		}
-	}, func() { r.Applied() })
-}
-
-// offload runs work that writes the range's data off the loop, and then calls done on it.
-func (r *Replica) offload(work func() error, done func()) {
-	r.busy = true
-	r.env.Host.Go(func(context.Context) {
-		if err := work(); err != nil {
-			r.env.Host.Fatal(fmt.Errorf("writing range %d: %w", r.id.Range, err))
-			return
-		}
-		r.env.Host.Post(r, func() {
-			r.busy = false
-			done()
-		})
-	})
 }

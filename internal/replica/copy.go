@@ -10,11 +10,13 @@ import (
 	"github.com/tallowmere/waybill/internal/consensus"
 	"github.com/tallowmere/waybill/internal/mvcc"
 	"github.com/tallowmere/waybill/internal/probe"
+	"github.com/tallowmere/waybill/internal/span"
 )
 
 var (
 	copyInstalled  = probe.New("snapshot_replaced_replica")
 	copyOverSplit  = probe.New("snapshot_skipped_split")
+	copyOverMerge  = probe.New("snapshot_skipped_merge")
 	copyLeaderless = probe.New("snapshot_sent_by_candidate")
 )
 
@@ -99,12 +101,26 @@ func (r *Replica) Install(data *mvcc.Staged, m command.Machine, done func(error)
 		}
 		old := r.desc().Span()
 		copyInstalled.Hit()
-		if !old.Equal(m.State.Range.Span()) {
+		if !m.State.Range.Span().Covers(old) {
 			copyOverSplit.Hit()
 		}
 		r.suspend()
-		r.offload(func() error { return data.Apply(old, Locals(m)...) }, func() { done(r.reopen(m)) })
+		r.offload(func(ctx context.Context) error { return r.replaceData(ctx, data, m, old) }, func() { done(r.reopen(m)) })
 	})
+}
+
+// replaceData puts a copy in place of the replica's keys, and of any ranges that it has absorbed since.
+func (r *Replica) replaceData(ctx context.Context, data *mvcc.Staged, m command.Machine, old span.Span) error {
+	absorbed, graves, err := r.retireWithin(ctx, m.State.Range.Span())
+	if err != nil {
+		return err
+	}
+	replaced := []span.Span{old, m.State.Range.Span()}
+	for _, other := range absorbed {
+		copyOverMerge.Hit()
+		replaced = append(replaced, other.desc().Span())
+	}
+	return data.Apply(span.NewSet(replaced...)[0], append(Locals(m), graves...)...)
 }
 
 // suspend takes the replica out of its group, while its data is replaced or removed.

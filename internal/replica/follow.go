@@ -109,7 +109,7 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 	}
 	r.election.due, r.election.backoff, r.election.auditDue = 0, 0, 0
 	r.setHint(id)
-	answer := &wire.RangeMessage{Kind: wire.RangeMessage_BACKING, Term: term, Epoch: epoch, Generation: r.desc().Generation}
+	answer := &wire.RangeMessage{Kind: wire.RangeMessage_BACKING, Term: term, Epoch: epoch, Generation: r.Route().Range.Generation}
 	if prior.Term != 0 {
 		report := r.backing.Report(prior)
 		answer.PriorHolder, answer.PriorTerm, answer.Ceiling, answer.Exact = prior.Holder, prior.Term, report.Ceiling, report.Exact

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/command"
 	"github.com/tallowmere/waybill/internal/consensus"
@@ -230,6 +229,9 @@ func (r *Replica) leadTick(now time.Duration) bool {
 		r.stepDown()
 		return true
 	}
+	if r.machine.State.FrozenFor != 0 {
+		r.auditIfLonely(now)
+	}
 	busy := r.claim(now)
 	if h != nil {
 		busy = r.tickHolder(h, now) || busy
@@ -257,7 +259,7 @@ func (r *Replica) probe(now time.Duration) (behind bool) {
 	return lowest < last
 }
 
-// tickHolder tells the holder how its followers are doing, and sees to the parts it has given up on.
+// tickHolder tells the holder how its followers are doing, and runs its errands.
 func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) bool {
 	d := r.desc()
 	followers := holder.Followers{Generation: d.Generation}
@@ -271,20 +273,9 @@ func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) bool {
 			followers.Ready = append(followers.Ready, store)
 		}
 	})
-	abandoned, busy := h.Tick(followers)
-	for _, part := range abandoned {
-		r.env.Host.Go(func(ctx context.Context) { settle(ctx, r.env.Host, part) })
+	errands, busy := h.Tick(followers)
+	for _, errand := range errands {
+		r.env.Host.Go(func(ctx context.Context) { errand(ctx, r.env.Host.Ask) })
 	}
 	return busy
-}
-
-// settle has a part's anchor decide its attempt, and resolves it accordingly (X2). If that fails, the
-// part's holder will try again.
-func settle(ctx context.Context, host Host, part *command.Part) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	outcome, err := host.Ask(ctx, &wire.Request{Key: part.Id.Anchor, Settle: &wire.Settle{Id: part.Id, Attempt: part.Attempt, Bar: true}})
-	if err == nil || api.HasCode(err, api.Code_ABORTED) {
-		_, _ = host.Ask(ctx, &wire.Request{Key: part.Key, Resolve: &wire.Resolve{Attempt: part.Attempt.Nonce, Timestamp: outcome.GetTimestamp()}})
-	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/lease"
 	"github.com/tallowmere/waybill/internal/probe"
-	"github.com/tallowmere/waybill/internal/raftlog"
 )
 
 var removedByAudit = probe.New("replica_removed_by_audit")
@@ -26,11 +25,13 @@ func (r *Replica) Remove() {
 	}
 	r.removed = true
 	r.chores = append(r.chores, func() {
+		if r.retired {
+			return
+		}
 		r.suspend()
 		r.setHint(lease.ID{})
 		keys := r.desc().Span()
-		r.offload(func() error { return r.env.Engine.Remove(keys, graveLocals(r.id)...) }, func() {
-			r.env.Log.Append([]raftlog.Write{{Group: r.env.Log.Group(r.id), Drop: true}}, nil)
+		r.offload(func(context.Context) error { return r.env.Engine.Remove(keys, graveLocals(r.id)...) }, func() {
 			r.env.Host.Removed(r)
 		})
 	})
@@ -50,7 +51,7 @@ func (r *Replica) auditIfLonely(now time.Duration) {
 // a removal can get lost, and nobody repeats it.
 func (r *Replica) Audit() {
 	now, d := r.env.Mono(), r.desc()
-	if r.lead != nil || r.removed || now < r.audited+auditPause {
+	if r.lead != nil && r.machine.State.FrozenFor == 0 || r.removed || now < r.audited+auditPause {
 		return
 	}
 	r.audited = now
@@ -61,10 +62,25 @@ func (r *Replica) Audit() {
 		if err != nil || len(response.Routes) == 0 {
 			return
 		}
-		current := response.Routes[0].Range
-		if current.Id == d.Id && current.NextSerial > r.id.Serial && current.ReplicaOn(r.env.Store).GetSerial() != r.id.Serial {
-			removedByAudit.Hit()
-			r.env.Host.Post(r, r.Remove)
-		}
+		r.env.Host.Post(r, func() {
+			if r.outlived(response.Routes[0].Range) {
+				removedByAudit.Hit()
+				r.Remove()
+			}
+		})
 	})
+}
+
+// outlived reports whether the replica is of no more use, given the range that holds its first key.
+func (r *Replica) outlived(current *wire.Descriptor) bool {
+	d := r.desc()
+	if current.Generation <= d.Generation {
+		return false
+	}
+	if current.Id == d.Id {
+		return current.ReplicaOn(r.env.Store).GetSerial() != r.id.Serial
+	}
+	// The range was merged away. A neighbour here that has yet to apply that merge will need its rows.
+	left := r.env.Host.Lookup(d.Start, true)
+	return left == nil || left.Range.Generation > r.machine.State.FrozenFor
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/waybill/internal/lease"
 	"github.com/tallowmere/waybill/internal/liveness"
 	"github.com/tallowmere/waybill/internal/raftlog"
+	"github.com/tallowmere/waybill/internal/span"
 )
 
 // Env is what all replicas of a store share.
@@ -41,7 +42,12 @@ type Host interface {
 	Ask(ctx context.Context, req *wire.Request) (*wire.Response, error)
 	// SendCopy sends a snapshot of the range, and returns the index as of which the receiver has it.
 	SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wire.Replica, leaderTerm uint64) (uint64, error)
-	// Reshaped says that the replica's descriptor changed, and gives the other half if it split.
+	// Lookup returns the route of the replica here that holds key or, if reverse, the keys just below it.
+	Lookup(key []byte, reverse bool) *wire.Route
+	// Overlapping returns the replicas here that have keys in s.
+	Overlapping(s span.Span) []*Replica
+	// Reshaped says that the replica's descriptor changed, and gives the other half if it split. Any
+	// replicas whose keys it now holds are gone.
 	Reshaped(r *Replica, right *Replica)
 	// Removed says that the replica's data is gone.
 	Removed(r *Replica)
@@ -72,9 +78,10 @@ type Replica struct {
 	committed []*raftpb.Entry
 	staged    []stagedEntry
 	// busy says that bulk work is running, and chores holds more that must wait for it.
-	busy    bool
-	chores  []func()
-	removed bool
+	busy   bool
+	chores []func()
+	// removed says that the replica has no future, and retired that another one has taken its data.
+	removed, retired bool
 
 	backing  lease.Backing
 	election election
@@ -94,8 +101,9 @@ type Replica struct {
 
 // view is what other goroutines see of a replica. It never changes once published.
 type view struct {
-	route  *wire.Route
-	holder *holder.Holder
+	route   *wire.Route
+	holder  *holder.Holder
+	retired bool
 	// changed is closed when the next view is published.
 	changed chan struct{}
 }
@@ -120,6 +128,7 @@ func (r *Replica) desc() *wire.Descriptor { return r.machine.State.Range }
 func (r *Replica) publish() {
 	next := &view{
 		route:   &wire.Route{Range: r.desc(), Holder: r.hint.Holder, Term: r.hint.Term},
+		retired: r.retired,
 		changed: make(chan struct{}),
 	}
 	if r.lead != nil && r.holderTerm == r.lead.Term {
@@ -171,6 +180,10 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 	} else if v.route.Holder != 0 && v.route.Holder != r.env.Store {
 		c.Done(&wire.Response{Redirect: true, Routes: []*wire.Route{v.route}})
 		return holder.Wait{}
+	}
+	if v.retired {
+		// The keys are about to be found under another replica.
+		wait.For = time.Millisecond
 	}
 	wait.On, wait.Unserved = v.changed, true
 	return wait

@@ -70,10 +70,15 @@ func (s *Store) load() error {
 			return err
 		}
 		if buried {
-			s.cfg.Log.Append([]raftlog.Write{{Group: s.cfg.Log.Group(id), Drop: true}}, nil)
+			s.dropLog(id)
 		}
 	}
 	return nil
+}
+
+// dropLog forgets the entries and votes of a replica that is durably buried.
+func (s *Store) dropLog(id raftlog.GroupID) {
+	s.cfg.Log.Append([]raftlog.Write{{Group: s.cfg.Log.Group(id), Drop: true}}, nil)
 }
 
 func (s *Store) loadReplica(id uint64) error {

@@ -30,6 +30,12 @@ var successions = map[string]func(*Cluster){
 		}
 	},
 	"split": func(c *Cluster) { c.Split("k") },
+	"merge": func(c *Cluster) {
+		// A merge is given up rather than wait long for the clock.
+		for c.Route("a").Range.Id != c.Route("m").Range.Id {
+			_, _ = c.Do(c.Merge("a"))
+		}
+	},
 	"handoff, then failover": func(c *Cluster) {
 		c.Transfer("m", 2)
 		c.Crash(2)
@@ -39,13 +45,13 @@ var successions = map[string]func(*Cluster){
 // reads are the kinds of read of the absent key "m" that a later write must respect (P3).
 var reads = map[string]func() *wire.Request{
 	"get":    func() *wire.Request { return Get("m", 0) },
-	"gap":    func() *wire.Request { return &wire.Request{Key: Key("a"), End: Key("z"), Scan: &wire.Scan{}} },
-	"export": func() *wire.Request { return &wire.Request{Key: Key("a"), End: Key("z"), Export: &wire.Export{}} },
+	"gap":    func() *wire.Request { return &wire.Request{Key: Key("h"), End: Key("z"), Scan: &wire.Scan{}} },
+	"export": func() *wire.Request { return &wire.Request{Key: Key("h"), End: Key("z"), Export: &wire.Export{}} },
 }
 
 // readLate serves a read at store 1, well above every write so far, and returns its timestamp.
 func readLate(c *Cluster, req *wire.Request) uint64 {
-	start := c.Must(Put("a", "first")).Timestamp
+	start := c.Must(Put("h", "first")).Timestamp
 	time.Sleep(time.Second)
 	if req.Export != nil {
 		req.Export.Start, req.Export.End = start, uint64(time.Now().UnixNano())
@@ -70,6 +76,7 @@ func TestNoWriteBeneathPredecessorsRead(t *testing.T) {
 			t.Run(how+"/"+kind, func(t *testing.T) {
 				t.Parallel()
 				Run(t, 3, func(c *Cluster) {
+					c.Split("g")
 					time.Sleep(-setBack)
 					at := readLate(c, read())
 					c.Skew(setBack, 1, 2, 3)

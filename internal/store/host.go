@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/replica"
+	"github.com/tallowmere/waybill/internal/span"
 )
 
 // host is the store as its replicas see it.
@@ -21,16 +22,29 @@ func (h host) Ask(ctx context.Context, req *wire.Request) (*wire.Response, error
 	return h.cfg.Cluster.Do(ctx, req)
 }
 
-func (h host) Reshaped(r, right *replica.Replica) {
-	if right == nil {
-		h.index.put(r)
-		return
+func (h host) Overlapping(keys span.Span) (replicas []*replica.Replica) {
+	for _, s := range overlapping(h.index.byKey.Load(), keys) {
+		replicas = append(replicas, s.replica)
 	}
-	h.index.put(r, right)
-	h.start(right)
+	return replicas
 }
 
-func (h host) Removed(r *replica.Replica) { h.index.remove(r) }
+func (h host) Reshaped(r, right *replica.Replica) {
+	if right != nil {
+		h.index.put(r, right)
+		h.start(right)
+		return
+	}
+	for _, absorbed := range h.index.put(r) {
+		h.dropLog(absorbed.ID())
+	}
+}
+
+func (h host) Removed(r *replica.Replica) {
+	h.dropLog(r.ID())
+	h.index.remove(r)
+}
+
 func (h host) Publish(d *wire.Descriptor) { h.news.changed(d) }
 func (h host) Moved(m *wire.Move)         { h.news.moved(m) }
 func (h host) Fatal(err error)            { h.fatal(err) }

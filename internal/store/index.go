@@ -25,7 +25,7 @@ type index struct {
 	mu   sync.RWMutex
 	tree *btree.BTreeG[*slot]
 	byID map[uint64]*slot
-	// arriving holds the spans of replicas that are being created from snapshots.
+	// arriving holds the spans of snapshots that are being received.
 	arriving map[uint64]span.Span
 	// shared counts the ranges that each other store has in common with this one.
 	shared map[wire.StoreID]int
@@ -84,30 +84,45 @@ func (x *index) all() []*replica.Replica {
 	return replicas
 }
 
-// put files replicas, all at once, under their present descriptors.
-func (x *index) put(replicas ...*replica.Replica) {
+func overlapping(tree *btree.BTreeG[*slot], keys span.Span) (slots []*slot) {
+	tree.Descend(&slot{start: keys.End}, func(s *slot) bool {
+		if s.desc.Span().Overlaps(keys) {
+			slots = append(slots, s)
+		}
+		return bytes.Compare(s.start, keys.Start) > 0
+	})
+	return slots
+}
+
+// put files replicas, all at once, under their present descriptors. It returns those that it displaced.
+func (x *index) put(replicas ...*replica.Replica) (displaced []*replica.Replica) {
 	x.change(func() (peersChanged bool) {
 		for _, r := range replicas {
 			d := r.Route().Range
-			old, s := x.byID[d.Id], &slot{start: d.Start, desc: d, replica: r}
 			peersChanged = x.count(d, 1) || peersChanged
-			if old != nil {
-				peersChanged = x.count(old.desc, -1) || peersChanged
+			for _, old := range overlapping(x.tree, d.Span()) {
+				peersChanged = x.drop(old) || peersChanged
+				if old.replica != r {
+					displaced = append(displaced, old.replica)
+				}
 			}
+			s := &slot{start: d.Start, desc: d, replica: r}
 			x.byID[d.Id] = s
 			x.tree.Set(s)
 		}
 		return peersChanged
 	})
+	return displaced
 }
 
 func (x *index) remove(r *replica.Replica) {
-	x.change(func() bool {
-		s := x.byID[r.ID().Range]
-		delete(x.byID, s.desc.Id)
-		x.tree.Delete(s)
-		return x.count(s.desc, -1)
-	})
+	x.change(func() bool { return x.drop(x.byID[r.ID().Range]) })
+}
+
+func (x *index) drop(s *slot) (peersChanged bool) {
+	delete(x.byID, s.desc.Id)
+	x.tree.Delete(s)
+	return x.count(s.desc, -1)
 }
 
 func (x *index) want() { x.change(func() bool { return true }) }
@@ -136,19 +151,22 @@ func (x *index) count(d *wire.Descriptor, delta int) (peersChanged bool) {
 	return peersChanged
 }
 
-// reserve keeps a new replica's span for it until release is called. If something is in the way it
-// fails, and returns that if it is a replica.
-func (x *index) reserve(d *wire.Descriptor) (release func(), obstacle *replica.Replica) {
+// reserve keeps a snapshot's span for it until release is called. If something is in the way it fails,
+// and returns that if it is a replica.
+//
+// A snapshot for an existing replica, own, may cover older replicas that start within it. Ranges keep
+// their starts for life, so those have been merged away.
+func (x *index) reserve(d *wire.Descriptor, own *replica.Replica) (release func(), obstacle *replica.Replica) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if s := x.byID[d.Id]; s != nil {
-		return nil, s.replica
+	for _, s := range overlapping(x.tree, d.Span()) {
+		absorbed := own != nil && bytes.Compare(s.start, d.Start) > 0 && s.desc.Generation < d.Generation
+		if s.replica != own && !absorbed {
+			return nil, s.replica
+		}
 	}
-	if s := below(x.tree, d.End, false); s != nil && s.desc.Span().Overlaps(d.Span()) {
-		return nil, s.replica
-	}
-	for id, s := range x.arriving {
-		if id == d.Id || s.Overlaps(d.Span()) {
+	for _, s := range x.arriving {
+		if s.Overlaps(d.Span()) {
 			return nil, nil
 		}
 	}

@@ -66,8 +66,21 @@ func (s *Store) ReceiveSnapshot(ctx context.Context, _ wire.StoreID, h *wire.Sna
 	if m.State.Range.ReplicaOn(s.cfg.ID).GetSerial() != h.To || h.To == 0 {
 		return api.Errorf(api.Code_REFUSED, "the copy of range %d does not list this replica", id.Range)
 	}
-	if r := s.index.get(id.Range); r != nil && r.ID() == id && h.LeaderTerm != 0 {
-		return s.replace(r, m, body)
+	own := s.index.get(id.Range)
+	if own != nil && (own.ID() != id || h.LeaderTerm == 0) {
+		own = nil
+	}
+	release, obstacle := s.index.reserve(m.State.Range, own)
+	if release == nil {
+		if obstacle != nil {
+			copyBlocked.Hit()
+			s.loopOf(obstacle).post(event{replica: obstacle, run: obstacle.Audit})
+		}
+		return api.Errorf(api.Code_REFUSED, "another replica here still holds keys of range %d", id.Range)
+	}
+	defer release()
+	if own != nil {
+		return s.replace(own, m, body)
 	}
 	return s.create(ctx, id, m, body)
 }
@@ -96,15 +109,6 @@ func (s *Store) replace(r *replica.Replica, m command.Machine, body io.Reader) e
 
 func (s *Store) create(ctx context.Context, id raftlog.GroupID, m command.Machine, body io.Reader) error {
 	d := m.State.Range
-	release, obstacle := s.index.reserve(d)
-	if release == nil {
-		if obstacle != nil {
-			copyBlocked.Hit()
-			s.loopOf(obstacle).post(event{replica: obstacle, run: obstacle.Audit})
-		}
-		return api.Errorf(api.Code_REFUSED, "another replica here still holds keys of range %d", d.Id)
-	}
-	defer release()
 	if buried, err := replica.Buried(s.cfg.Engine, id); err != nil {
 		return err
 	} else if buried {

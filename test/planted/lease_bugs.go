@@ -27,6 +27,16 @@ var leaseBugs = []bug{
 		storeTests, "TestNoWriteBeneathPredecessorsRead/split",
 	},
 	{
+		"L8", "a merge leaves out the right range's read summary",
+		[]edit{{"internal/holder/merge.go", "Summary: frozen.Timestamp", "Summary: 0"}},
+		storeTests, "TestNoWriteBeneathPredecessorsRead/merge",
+	},
+	{
+		"L8", "a freeze does not bind the range",
+		[]edit{{"internal/holder/holder.go", "case h.state.FrozenFor != 0 && req.MergeStep == nil:", "case false:"}},
+		storeTests, "TestFreezeBindsLaterHoldersUntilTheMergeIsGivenUp",
+	},
+	{
 		"L9", "a failover ignores the reported ceilings",
 		[]edit{{"internal/replica/lead.go", "Timestamp: floor, Acquire", "Timestamp: min(floor, 1), Acquire"}},
 		storeTests, "TestNoWriteBeneathPredecessorsRead/^failover$",

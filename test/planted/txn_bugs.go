@@ -18,7 +18,7 @@ var txnBugs = []bug{
 	},
 	{
 		"X3", "a new holder does not load the prepared parts",
-		[]edit{{"internal/holder/holder.go", "return h, h.loadParts()", "return h, nil"}},
+		[]edit{{"internal/holder/holder.go", "return h, h.loadParts(m.State.Range.Span())", "return h, nil"}},
 		storeTests, "TestAbandonedPartFollowsItsAnchor",
 	},
 	{

@@ -112,7 +112,14 @@ func (c *Cluster) Transfer(key string, to wire.StoreID) {
 // Split starts a new range at key.
 func (c *Cluster) Split(key string) {
 	c.T.Helper()
-	c.Must(&wire.Request{Key: Key(key), Split: &wire.Split{Range: c.rangeID.Add(1)}})
+	c.Must(&wire.Request{Key: Key(key), Split: &wire.Split{Range: c.rangeID.Add(1), Generation: c.Route(key).Range.Generation}})
+}
+
+// Merge returns the request that joins the range that holds key with the next one.
+func (c *Cluster) Merge(key string) *wire.Request {
+	c.T.Helper()
+	right := c.Route(string(keys.Bare(c.Route(key).Range.End))).Range
+	return &wire.Request{Key: Key(key), MergeStep: &wire.MergeStep{Right: right}}
 }
 
 // ChangeReplicas adds and removes a replica of the range that holds key. Zero means none.
