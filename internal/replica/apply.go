@@ -208,6 +208,7 @@ func (r *Replica) openRight(c *command.Command, own bool) *Replica {
 		return nil
 	}
 	now := r.env.Mono()
+	right.newborn = own
 	switch {
 	case buried:
 		right.Remove()

@@ -47,10 +47,11 @@ func (e *election) postpone(now time.Duration) {
 
 // mayVote reports whether the store can stand by its votes in this range: it has outlived whatever it
 // promised before a restart (L3), and a majority has seen that its disk is not an old one (R4).
-func (r *Replica) mayVote() bool {
-	live := r.env.Liveness
-	return live.Settled() && lease.Majority(r.desc(), func(store wire.StoreID) bool {
-		return store == r.env.Store || live.Peer(store).Checked()
+func (r *Replica) mayVote() bool { return (r.newborn || r.env.Liveness.Settled()) && r.checked() }
+
+func (r *Replica) checked() bool {
+	return lease.Majority(r.desc(), func(store wire.StoreID) bool {
+		return store == r.env.Store || r.env.Liveness.Peer(store).Checked()
 	})
 }
 
@@ -60,19 +61,9 @@ func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
 	case consensus.Replication:
 		return true
 	case consensus.HandoffOrder:
-		r.backing.Superseded(m.Term + 1)
-		if m.Term >= r.hint.Term {
-			r.election.due = r.env.Mono() + handoffTime
-			r.setHint(lease.ID{Holder: r.env.Store, Term: m.Term + 1})
-		}
-		return r.mayVote()
+		return r.joinHandoff(lease.ID{Holder: r.env.Store, Term: m.Term + 1})
 	case consensus.HandoffBallot:
-		r.backing.Superseded(m.Term)
-		if m.Term > r.hint.Term {
-			r.election.due = r.env.Mono() + handoffTime
-			r.setHint(sender)
-		}
-		return r.mayVote()
+		return r.joinHandoff(sender)
 	}
 	r.noteRole()
 	if r.lead != nil {
@@ -84,7 +75,18 @@ func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
 		voteWithheld.Hit()
 		return false
 	}
-	return r.mayVote()
+	return r.mayVote() || !consensus.AsksForVote(m)
+}
+
+// joinHandoff takes part in an election that the last holder ordered. That holder has stopped, so no
+// promise stands in the way, not even one forgotten in a restart.
+func (r *Replica) joinHandoff(target lease.ID) bool {
+	r.backing.Superseded(target.Term)
+	if target.Term > r.hint.Term {
+		r.election.due = r.env.Mono() + handoffTime
+		r.setHint(target)
+	}
+	return r.checked()
 }
 
 // claimed answers a leader that asks for backing.

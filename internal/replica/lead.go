@@ -128,6 +128,10 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 			r.tell(to, &wire.RangeMessage{Kind: wire.RangeMessage_CLAIM, Term: lead.Term, PriorHolder: prior.Holder, PriorTerm: prior.Term})
 		}
 	}
+	// A follower that restarted, or lost a message, may have the whole log and not know it is committed.
+	if asked && due && r.Holder() != nil {
+		r.group.Probe()
+	}
 	return asked
 }
 
@@ -136,8 +140,7 @@ func (r *Replica) backed(by *wire.Replica, m *wire.RangeMessage) {
 	if lead == nil || m.Term != lead.Term {
 		return
 	}
-	f := lead.follower(by.Serial)
-	f.generation = max(f.generation, m.Generation)
+	lead.follower(by.Serial).generation = m.Generation
 	news := lead.Backed(by.Store, m.Epoch)
 	lead.Reported(by.Store, lease.Report{Lease: lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm}, Ceiling: m.Ceiling, Exact: m.Exact})
 	r.acquireAboveReports()

@@ -85,6 +85,8 @@ type Replica struct {
 
 	backing  lease.Backing
 	election election
+	// newborn says that the range began after the store did, so no promise can have been forgotten.
+	newborn bool
 	// lead is set while the replica is its group's leader.
 	lead *leadership
 	// holder may have stopped. It stays until the fate of its proposals is known.

@@ -17,12 +17,19 @@ func (r *Router) Split(ctx context.Context, key []byte, pinned bool) error {
 	if err != nil {
 		return err
 	}
-	id, err := local.NewRangeID(ctx)
-	if err != nil {
-		return err
-	}
-	if _, err := r.Do(ctx, &wire.Request{Key: key, Split: &wire.Split{Range: id, Pinned: pinned}}); err != nil {
-		return err
+	// A range that has ever merged refuses the first try, and names its generation for the next.
+	for split := (&wire.Split{Pinned: pinned}); ; {
+		if split.Range, err = local.NewRangeID(ctx); err != nil {
+			return err
+		}
+		resp, err := r.Do(ctx, &wire.Request{Key: key, Split: split.CloneVT()})
+		if err == nil {
+			break
+		}
+		if len(resp.GetRoutes()) == 0 {
+			return err
+		}
+		split.Generation = resp.Routes[0].Range.Generation
 	}
 	starts := [][]byte{key}
 	if tag := key[:1]; len(key) > len(tag) {

@@ -96,6 +96,17 @@ func TestFailedHandoffEndsTheTerm(t *testing.T) {
 	})
 }
 
+// L7: a store that has just restarted sits out elections, but not one that the holder ordered.
+func TestHandoffToRestartedStoreIsPrompt(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Crash(2)
+		c.Restart(2)
+		restarted := time.Now()
+		c.Transfer("k", 2)
+		require.Less(t, time.Since(restarted), time.Second)
+	})
+}
+
 // L7: the target is checked before the holder gives anything up.
 func TestNoHandoffToLaggingReplica(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
