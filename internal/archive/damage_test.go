@@ -116,7 +116,8 @@ func TestLinkFromAnotherChainIsRefused(t *testing.T) {
 		for _, markers := range []bool{true, false} {
 			store, other := threeLinks(t, "").Store(), threeLinks(t, "other").Store()
 			name := chain.ID{Chain: 1, Link: link}.ManifestName()
-			for object := range other.List(t.Context(), "") {
+			for object, err := range other.List(t.Context(), "") {
+				require.NoError(t, err)
 				if object.Name == name || strings.HasPrefix(object.Name, "data/"+string('1'+rune(link))) {
 					file, err := other.Get(t.Context(), object.Name)
 					require.NoError(t, err)

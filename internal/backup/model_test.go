@@ -147,10 +147,9 @@ type world struct {
 	links   []chain.Link
 }
 
-func (w *world) tick() map[string]string {
+func (w *world) tick() {
 	w.now++
 	w.states = append(w.states, maps.Clone(w.states[w.now-1]))
-	return w.states[w.now]
 }
 
 func (w *world) record(k string, value []byte) {

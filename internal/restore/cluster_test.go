@@ -182,11 +182,20 @@ func (c *cluster) gate(n int32, match func(blobtest.Call) bool) *gate {
 	return g
 }
 
+func (g *gate) await(t *testing.T) {
+	t.Helper()
+	select {
+	case <-g.reached:
+	case <-time.After(servertest.Patience):
+		t.Fatal("no blob call reached the gate")
+	}
+}
+
 func (g *gate) open() { close(g.opened) }
 
 // crashOwner crashes the node that runs a job.
 func (c *cluster) crashOwner(id waybill.JobID) {
 	job, err := c.db.Job(c.t.Context(), id)
 	require.NoError(c.t, err)
-	c.Crash(int(job.Node) - 1)
+	c.Crash(job.Node - 1)
 }

@@ -98,7 +98,7 @@ func TestOldLinksNeverReplayAnAbortedImportsRows(t *testing.T) {
 		{"the ledger alone", source.doctor("s3://test/ledger", noIntroductions), slices.Concat(during, late), nil},
 		// No link up to a time during the import knows of the abort, so there only the ledger can help.
 		{"introduction alone", source.doctor("s3://test/introduction", ledgerSaysCommitted), late, during},
-		{"neither guard", source.doctor("s3://test/neither", noIntroductions, ledgerSaysCommitted), early, late},
+		{"neither guard", source.doctor("s3://test/neither", noIntroductions, ledgerSaysCommitted), early, slices.Concat(during, late)},
 	} {
 		t.Run(chain.name, func(t *testing.T) {
 			t.Parallel()

@@ -112,7 +112,7 @@ func TestResumedRestoreSkipsNoRowAndCountsNoneTwice(t *testing.T) {
 	options.DryRun = false
 	id, err := c.db.StartRestore(t.Context(), chainURL, options)
 	require.NoError(t, err)
-	<-halfway.reached
+	halfway.await(t)
 	require.Empty(t, c.scan("copy/"), "rows are hidden until all are in")
 	c.crashOwner(id)
 	c.write(state{"k/000": "in a link that came after the restore began"})
@@ -138,7 +138,7 @@ func TestBackupSurvivesItsOwnersDeath(t *testing.T) {
 			gate := c.gate(1, point)
 			id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
 			require.NoError(t, err)
-			<-gate.reached
+			gate.await(t)
 			c.crashOwner(id)
 			gate.open()
 			link, err := c.db.WaitBackup(t.Context(), id, nil)
@@ -158,7 +158,7 @@ func TestRacingBackupsBothExtendTheOneChain(t *testing.T) {
 	gate := c.gate(1, calls(blobtest.OpPutIfAbsent, chain.LinksPrefix, false))
 	slow, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
 	require.NoError(t, err)
-	<-gate.reached
+	gate.await(t)
 	c.blobs.SetFault(nil)
 	require.Equal(t, uint32(1), c.backUp().Link)
 	gate.open()
@@ -197,7 +197,7 @@ func TestFailedOrCancelledBackupLeavesNoLinkAndNoObjects(t *testing.T) {
 	})
 	id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
 	require.NoError(t, err)
-	<-gate.reached
+	gate.await(t)
 	_, err = c.db.CancelJob(t.Context(), id)
 	require.NoError(t, err)
 	_, err = c.db.WaitBackup(t.Context(), id, nil)
@@ -226,4 +226,17 @@ func TestSlowBlobServerHoldsExportsWithinTheNodesBudget(t *testing.T) {
 	_, err = c.db.WaitBackup(t.Context(), other, nil)
 	require.NoError(t, err)
 	require.Zero(t, overlaps.Load())
+}
+
+func TestCancelAfterTheManifestIsPutKeepsTheLink(t *testing.T) {
+	c := seeded(t, 1)
+	gate := c.gate(1, calls(blobtest.OpPutIfAbsent, chain.LinksPrefix, true))
+	id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
+	require.NoError(t, err)
+	gate.await(t)
+	_, err = c.db.CancelJob(t.Context(), id)
+	require.ErrorIs(t, err, waybill.ErrRefused)
+	link, err := c.db.WaitBackup(t.Context(), id, nil)
+	require.NoError(t, err)
+	c.requireRestores(c.at("the end", link.End))
 }

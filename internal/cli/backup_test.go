@@ -1,0 +1,98 @@
+package cli_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/blob/blobserver"
+)
+
+// backupBucket starts a blob server, and returns a backup URL on it and the directory of its bucket.
+func backupBucket(t *testing.T) (url, bucket string) {
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	dir := t.TempDir()
+	blobs, err := blobserver.Open(dir, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	server := httptest.NewServer(blobs)
+	t.Cleanup(func() {
+		server.Close()
+		blobs.Close()
+	})
+	return "s3://backups/ledger?endpoint=" + server.URL, filepath.Join(dir, "backups")
+}
+
+type printedLink struct {
+	Chain, Link, Bytes   int
+	Start, End, Manifest string
+	Introduced           []map[string]string
+}
+
+// decoded runs a command that may report its progress, and decodes what it prints.
+func decoded[T any](s shell, args ...string) (printed T) {
+	s.t.Helper()
+	stdout, _ := s.run(0, append(args, "--json")...)
+	require.NoError(s.t, json.Unmarshal([]byte(stdout), &printed), stdout)
+	return printed
+}
+
+func TestBackupCommands(t *testing.T) {
+	url, bucket := backupBucket(t)
+	s, offline := clusterShell(t), silentShell(t)
+	offline.fails(1, "not_covered", "backup", "verify", url)
+	s.fails(1, "invalid", "backup", "create", "/not/a/url")
+
+	first := s.fields("put", "k/1", "one")["timestamp"]
+	s.ok("put", "k/2", "two")
+	s.ok("put", "other", "out of scope")
+	full := decoded[printedLink](s, "backup", "create", url, "--prefix", "k/")
+	require.Equal(t, []map[string]string{{"from": "k/", "to": "k0"}}, full.Introduced)
+	require.Positive(t, full.Bytes)
+	s.ok("delete", "k/1")
+	changed := s.fields("put", "k/2", "changed")["timestamp"]
+	next := decoded[printedLink](s, "backup", "create", url)
+	require.Equal(t, printedLink{full.Chain, 1, next.Bytes, full.End, next.End, next.Manifest, []map[string]string{}}, next)
+
+	require.Equal(t, 2, strings.Count(offline.ok("backup", "list", url, "--json"), `"manifest":"ledger/`))
+	require.Equal(t, map[string]string{"start": full.Start, "end": next.End}, offline.fields("backup", "windows", url))
+	require.Contains(t, offline.ok("backup", "verify", url), "2 links, 4 versions")
+	for _, query := range [][]string{
+		{"get", "k/1", "--as-of", first},
+		{"scan", "--prefix", "k/", "--as-of", full.End},
+		{"scan", "--prefix", "k/", "--as-of", full.End, "--limit", "1"},
+		{"fingerprint", "--prefix", "k/", "--as-of", next.End},
+		{"history", "k/1"},
+	} {
+		query = append(query, "--json")
+		require.Equal(t, s.ok(query...), offline.ok(append([]string{"backup", query[0], url}, query[1:]...)...), query)
+	}
+	require.Equal(t, jsonLines(`{"key":"k/1","deleted":true,"before":"one"}`, `{"key":"k/2","value":"changed","timestamp":"`+changed+`","before":"two"}`),
+		offline.ok("backup", "diff", url, "--since", full.End, "--until", "latest", "--json"))
+	offline.fails(3, "not_found", "backup", "get", url, "k/1", "--as-of", "latest")
+	offline.fails(1, "not_covered", "backup", "get", url, "other")
+	offline.fails(1, "not_covered", "backup", "scan", url, "--as-of", "9999-01-01T00:00:00Z")
+
+	s.fails(2, "invalid", "restore", url)
+	restored := decoded[struct {
+		Job, Fingerprint string
+		AsOf             string `json:"as_of"`
+		Rows             int
+	}](s, "restore", url, "--as-of", "latest", "--into-prefix", "copy/")
+	require.Equal(t, next.End, restored.AsOf)
+	require.JSONEq(t, fmt.Sprintf(`{"rows":%d,"fingerprint":%q}`, restored.Rows, restored.Fingerprint), s.ok("fingerprint", "--prefix", "copy/", "--json"))
+	require.Equal(t, "copy/k/2\tchanged\n", s.ok("scan", "--prefix", "copy/"))
+
+	require.NoError(t, os.Remove(filepath.Join(bucket, next.Manifest)))
+	require.Contains(t, offline.fails(1, "damaged", "backup", "verify", url), filepath.Base(next.Manifest))
+	s.run(1, "restore", url, "--as-of", "latest", "--into-prefix", "again/")
+	require.Empty(t, s.ok("scan", "--prefix", "again/"))
+	s.run(0, "job", "wait", s.fields("backup", "create", url, "--full", "--detach")["job"])
+	require.Equal(t, "changed\n", offline.ok("backup", "get", url, "k/2", "--as-of", next.End), "a new chain covers what the damage lost")
+}
