@@ -121,7 +121,7 @@ func (h *Holder) outcome(state *command.State, id *wire.TxnID, attempt *wire.Att
 }
 
 func (h *Holder) readOutcome(name *command.Record) (*command.Outcome, error) {
-	value, err := h.env.Engine.Record(byte(name.Kind), name.Key, name.Id)
+	value, err := h.env.Engine.Record(uint32(name.Kind), name.Key, name.Id)
 	if value == nil || err != nil {
 		return nil, err
 	}

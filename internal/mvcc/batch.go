@@ -50,13 +50,13 @@ func (b *Batch) addVersion(v rows.Entry) {
 }
 
 // SetRecord writes a record of the range that holds key.
-func (b *Batch) SetRecord(kind byte, key, id, value []byte) {
+func (b *Batch) SetRecord(kind uint32, key, id, value []byte) {
 	b.key = appendRecordKey(b.key[:0], kind, key, id)
 	b.note(b.b.Set(b.key, value, nil))
 }
 
 // DeleteRecord removes a record, if it exists.
-func (b *Batch) DeleteRecord(kind byte, key, id []byte) {
+func (b *Batch) DeleteRecord(kind uint32, key, id []byte) {
 	b.key = appendRecordKey(b.key[:0], kind, key, id)
 	b.note(b.b.Delete(b.key, nil))
 }

@@ -86,6 +86,9 @@ func appendLocalKey(dst, name []byte) []byte {
 	return append(append(append(dst, localSpace), name...), 0)
 }
 
+// recordPrefix is the length of a record's key space and kind.
+const recordPrefix = 5
+
 // In a record's key, a zero byte is followed by one of these. That keeps records in key order
 // whatever their IDs.
 const (
@@ -94,24 +97,24 @@ const (
 )
 
 // appendRecordBound appends the stored key that comes just before a kind's records under key.
-func appendRecordBound(dst []byte, kind byte, key []byte) []byte {
-	dst = append(dst, recordSpace, kind)
+func appendRecordBound(dst []byte, kind uint32, key []byte) []byte {
+	dst = binary.BigEndian.AppendUint32(append(dst, recordSpace), kind)
 	for zero := bytes.IndexByte(key, 0); zero >= 0; zero = bytes.IndexByte(key, 0) {
 		dst, key = append(append(dst, key[:zero+1]...), literalZero), key[zero+1:]
 	}
 	return append(append(dst, key...), 0)
 }
 
-func appendRecordKey(dst []byte, kind byte, key, id []byte) []byte {
+func appendRecordKey(dst []byte, kind uint32, key, id []byte) []byte {
 	return append(append(append(appendRecordBound(dst, kind, key), keyEnds), id...), 0)
 }
 
 // decodeRecordKey appends the record's key to dst. The ID points into stored.
 func decodeRecordKey(dst, stored []byte) (key, id []byte, err error) {
-	if len(stored) < 3 || stored[0] != recordSpace || stored[len(stored)-1] != 0 {
+	if len(stored) <= recordPrefix || stored[0] != recordSpace || stored[len(stored)-1] != 0 {
 		return nil, nil, errMalformed(stored)
 	}
-	for rest := stored[2 : len(stored)-1]; ; {
+	for rest := stored[recordPrefix : len(stored)-1]; ; {
 		before, after, _ := bytes.Cut(rest, []byte{0})
 		dst = append(dst, before...)
 		switch {

@@ -157,13 +157,17 @@ func (x *exporter) skipUnchanged() {
 		}
 		x.hint = hint
 	}
-	if !x.hint.SeekGE(c.it.Key()) {
-		c.valid = false
-		c.fail(x.hint.Error())
-		return
+	// Memtables have no filter, and a block passes for one timestamp, so most entries are still old.
+	for found := x.hint.SeekGE(c.it.Key()); found; found = x.hint.Next() {
+		key, ts, err := decodeVersionKey(x.hint.Key())
+		if c.fail(err); err != nil {
+			return
+		}
+		if c.moves++; x.Start < ts && ts <= x.End || x.full() {
+			c.seek(key, latest)
+			return
+		}
 	}
-	key, _, err := decodeVersionKey(x.hint.Key())
-	if c.fail(err); err == nil && !bytes.Equal(key, c.Key) {
-		c.seek(key, latest)
-	}
+	c.valid = false
+	c.fail(x.hint.Error())
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -209,11 +210,11 @@ func TestReadsMatchModel(t *testing.T) {
 }
 
 type record struct {
-	Kind           byte
+	Kind           uint32
 	Key, ID, Value string
 }
 
-func recordsIn(t tester, e *Engine, kind byte, s span.Span) (found []record) {
+func recordsIn(t tester, e *Engine, kind uint32, s span.Span) (found []record) {
 	require.NoError(t, e.Records(kind, s, func(key, id, value []byte) error {
 		found = append(found, record{kind, string(key), string(id), string(value)})
 		return nil
@@ -229,7 +230,7 @@ func TestRecordsMatchModel(t *testing.T) {
 		var want []record
 		draw := func(t *rapid.T) (record, func(record) bool) {
 			r := record{
-				Kind: rapid.SampledFrom([]byte{0, 7, 0xff}).Draw(t, "kind"), Key: drawKey(t),
+				Kind: rapid.SampledFrom([]uint32{0, 7, 1 << 8, math.MaxUint32}).Draw(t, "kind"), Key: drawKey(t),
 				ID: rapid.SampledFrom([]string{"", "\x00", "\x01", "\xff"}).Draw(t, "id"), Value: rapid.StringN(0, 2, -1).Draw(t, "value"),
 			}
 			return r, func(o record) bool { return o.Kind == r.Kind && o.Key == r.Key && o.ID == r.ID }
@@ -245,6 +246,12 @@ func TestRecordsMatchModel(t *testing.T) {
 				r, same := draw(t)
 				commit(t, e, func(b *Batch) { b.DeleteRecord(r.Kind, []byte(r.Key), []byte(r.ID)) })
 				want = slices.DeleteFunc(want, same)
+			},
+			"drop": func(t *rapid.T) {
+				from, _ := draw(t)
+				to, _ := draw(t)
+				require.NoError(t, e.DropRecords(from.Kind, to.Kind))
+				want = slices.DeleteFunc(want, func(r record) bool { return from.Kind <= r.Kind && r.Kind < to.Kind })
 			},
 			"replace": func(t *rapid.T) {
 				replaced := drawSpan(t)

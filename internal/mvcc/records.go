@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,7 +12,7 @@ import (
 )
 
 // Record returns a record's value, or nil if it does not exist.
-func (e *Engine) Record(kind byte, key, id []byte) ([]byte, error) {
+func (e *Engine) Record(kind uint32, key, id []byte) ([]byte, error) {
 	// Most lookups miss, and unlike a cursor, Pebble's Get does not use the last level's filters.
 	c := e.keyCursor()
 	c.target = appendRecordKey(c.target[:0], kind, key, id)
@@ -58,7 +59,7 @@ func (e *Engine) Locals(prefix []byte, visit func(name, value []byte) error) err
 
 // Records calls visit for each record of a kind under the keys in s, by key and then by ID. It stops
 // at visit's first error, and returns that as it is.
-func (e *Engine) Records(kind byte, s span.Span, visit func(key, id, value []byte) error) error {
+func (e *Engine) Records(kind uint32, s span.Span, visit func(key, id, value []byte) error) error {
 	var key, id []byte
 	return e.withIterator(func(it *pebble.Iterator) error {
 		from, to := recordBounds(kind, s)
@@ -71,7 +72,21 @@ func (e *Engine) Records(kind byte, s span.Span, visit func(key, id, value []byt
 	})
 }
 
-func recordBounds(kind byte, s span.Span) (from, to []byte) {
+// DropRecords removes all records of the kinds in [fromKind, toKind), under every key, at a cost that
+// does not depend on their number. It is one batch with the locals.
+func (e *Engine) DropRecords(fromKind, toKind uint32, locals ...Local) error {
+	b := e.NewBatch()
+	defer b.Close()
+	if fromKind < toKind {
+		b.note(b.b.DeleteRange(appendRecordBound(nil, fromKind, nil), appendRecordBound(nil, toKind, nil), nil))
+	}
+	for _, l := range locals {
+		b.SetLocal(l)
+	}
+	return b.Commit()
+}
+
+func recordBounds(kind uint32, s span.Span) (from, to []byte) {
 	return appendRecordBound(nil, kind, s.Start), appendRecordBound(nil, kind, s.End)
 }
 
@@ -103,17 +118,20 @@ func walk(it *pebble.Iterator, from, to []byte, visit func(stored, value []byte)
 }
 
 // recordKinds returns the kinds that have records under the keys in s, in order.
-func recordKinds(it *pebble.Iterator, s span.Span) (kinds []byte, err error) {
+func recordKinds(it *pebble.Iterator, s span.Span) (kinds []uint32, err error) {
 	it.SetBounds([]byte{recordSpace, 0}, []byte{recordSpace + 1, 0})
-	for kind := 0; kind <= math.MaxUint8; {
-		from, to := recordBounds(byte(kind), s)
+	for kind := uint64(0); kind <= math.MaxUint32; {
+		from, to := recordBounds(uint32(kind), s)
 		if !it.SeekGE(from) {
 			break
 		}
-		if bytes.Compare(it.Key(), to) < 0 {
-			kinds = append(kinds, byte(kind))
+		if len(it.Key()) <= recordPrefix {
+			return nil, errMalformed(it.Key())
 		}
-		kind = max(kind+1, int(it.Key()[1]))
+		if bytes.Compare(it.Key(), to) < 0 {
+			kinds = append(kinds, uint32(kind))
+		}
+		kind = max(kind+1, uint64(binary.BigEndian.Uint32(it.Key()[1:])))
 	}
 	return kinds, diskError("reading the store", it.Error())
 }

@@ -2,9 +2,12 @@ package mvcc
 
 import (
 	"bytes"
+	"encoding/binary"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
@@ -108,6 +111,26 @@ func TestViewOfSpanBeingReplacedIsRefused(t *testing.T) {
 	require.NoError(t, view.WriteSnapshot(&bytes.Buffer{}, between("c", "d")))
 }
 
+// An excise cancels any flush whose keys lie around its span. Pebble starts that flush again, so it
+// is no failure.
+func TestRemovalsDoNotFailEachOthersFlushes(t *testing.T) {
+	e := open(t)
+	var removers sync.WaitGroup
+	for i := range 8 {
+		removers.Go(func() {
+			b := e.NewBatch()
+			defer b.Close()
+			for ts := range hlc.Timestamp(20) {
+				b.Put([]byte("a"), ts+1, nil)
+				b.Put([]byte("z"), ts+1, nil)
+				assert.NoError(t, b.Commit())
+				assert.NoError(t, e.Remove(span.Key(numbered(i))))
+			}
+		})
+	}
+	removers.Wait()
+}
+
 func TestDamagedSnapshotIsRefused(t *testing.T) {
 	snapshot, e := snapshotOf(t, sample(t, "value"), everything), open(t)
 	refused := func(data []byte, s span.Span) {
@@ -164,7 +187,7 @@ func FuzzDecodeStored(f *testing.F) {
 			require.Equal(t, value, appendVersionValue(nil, v))
 		}
 		if key, id, err := decodeRecordKey(nil, stored); err == nil {
-			require.Equal(t, stored, appendRecordKey(nil, stored[1], key, id))
+			require.Equal(t, stored, appendRecordKey(nil, binary.BigEndian.Uint32(stored[1:]), key, id))
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -48,9 +49,13 @@ func pebbleOptions(o Options, flushFailed func(error)) *pebble.Options {
 				o.Logger.Error("a store file is damaged", "file", info.Path, "error", info.Details)
 			},
 			FlushEnd: func(info pebble.FlushInfo) {
-				// A flush with nothing to write reports an error that is none.
-				if info.Err != nil && info.Err.Error() != "pebble: empty table" {
+				if isFailure(info.Err) {
 					flushFailed(info.Err)
+				}
+			},
+			BackgroundError: func(err error) {
+				if isFailure(err) {
+					o.Logger.Error("a flush or compaction failed, and will be tried again", "error", err)
 				}
 			},
 		},
@@ -73,6 +78,12 @@ func pebbleOptions(o Options, flushFailed func(error)) *pebble.Options {
 	p.Experimental.ReadSamplingMultiplier = -1
 	p.EnsureDefaults()
 	return p
+}
+
+// isFailure tells failures from the errors that Pebble reports in the course of its work: a flush
+// had nothing to write, or an excise made it start again.
+func isFailure(err error) bool {
+	return err != nil && !errors.Is(err, pebble.ErrCancelledCompaction) && err.Error() != "pebble: empty table"
 }
 
 type pebbleLogger struct{ log *slog.Logger }
