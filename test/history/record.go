@@ -1,0 +1,196 @@
+// Package history records what clients sent to a cluster and got back, and checks the record against
+// the promises in docs/guarantees.md.
+//
+// It imports nothing of Waybill's, and knows only what a user can. Keys and values are strings, times
+// are those of one monotonic clock, and every value that is put is unique within its record. A record
+// must hold every write to the keys that it reads.
+package history
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Record is all that some clients did.
+type Record struct {
+	Ops []*Op
+	// BadClocks is when the nodes' wall clocks may have been further apart than the documented bound.
+	BadClocks []Period
+}
+
+// Period is a stretch of the record's time, both ends included.
+type Period struct{ From, To time.Duration }
+
+// Kind says which rules apply to an Op.
+type Kind string
+
+// The kinds of Op.
+const (
+	Txn      Kind = "txn"      // any read or write of live data
+	Import   Kind = "import"   // Writes, subject to OnExisting
+	Restore  Kind = "restore"  // a copy of the state that Source names
+	Archive  Kind = "archive"  // Reads or a Sum taken from a backup
+	Backup   Kind = "backup"   // a link that covers the times after ReadAt, up to Timestamp
+	Now      Kind = "now"      // a Timestamp at or above every acknowledged commit
+	Versions Kind = "versions" // one Read, with all the versions of one key up to ReadAt, newest first
+)
+
+// Outcome is what the client was told.
+type Outcome string
+
+// The outcomes of an Op.
+const (
+	OK      Outcome = "ok"
+	Failed  Outcome = "failed" // nothing was applied
+	Unknown Outcome = "unknown"
+)
+
+// The error codes that say something about the data.
+const (
+	ConditionFailed = "condition_failed"
+	NotCovered      = "not_covered"
+)
+
+// OnExisting is what an import does about a key that has a live row.
+type OnExisting string
+
+// The rules for keys that exist.
+const (
+	FailExisting    OnExisting = "fail"
+	SkipExisting    OnExisting = "skip"
+	ReplaceExisting OnExisting = "replace"
+)
+
+// Op is one call, or one run of a transaction, or one job.
+type Op struct {
+	ID   int
+	Kind Kind
+	// Name says which call it was, for people.
+	Name string
+	// It could take effect only after Call. Return is when its outcome became known.
+	Call, Return time.Duration
+	Reply
+
+	// Reads are those that succeeded. They count whatever the outcome, and exclude its own writes.
+	Reads []Read `json:",omitempty"`
+	// ReadAt is the timestamp at which they hold, or zero if the client was not told.
+	ReadAt uint64 `json:",omitempty"`
+	// Fresh says that they must see every commit acknowledged before Call.
+	Fresh bool `json:",omitempty"`
+	// NeedsClocks limits Fresh to the times outside BadClocks.
+	NeedsClocks bool `json:",omitempty"`
+	// Sum is a fingerprint as of ReadAt or, for a restore, that of the rows it wrote.
+	Sum *Sum `json:",omitempty"`
+
+	Conditions []Row   `json:",omitempty"`
+	Writes     []Write `json:",omitempty"`
+	// TxnID is the transaction's ID, or the job's.
+	TxnID string `json:",omitempty"`
+	// Late says that the first answer was Unknown, and that the outcome was asked for afterwards.
+	Late bool `json:",omitempty"`
+	// Repeats are the final answers to sending it again under its ID, or to asking for its outcome.
+	Repeats []Reply `json:",omitempty"`
+
+	OnExisting OnExisting `json:",omitempty"`
+	// Written is how many rows an import said that it wrote, if it said.
+	Written *int    `json:",omitempty"`
+	Source  *Source `json:",omitempty"`
+}
+
+// Reply is an answer about an Op's outcome.
+type Reply struct {
+	Outcome Outcome
+	// Timestamp is that of the commit.
+	Timestamp uint64 `json:",omitempty"`
+	// Code names the error, and Message is its text.
+	Code    string `json:",omitempty"`
+	Message string `json:",omitempty"`
+}
+
+// Span is the keys from From up to, but not including, To.
+type Span struct{ From, To string }
+
+// Key returns the span that holds only key.
+func Key(key string) Span { return Span{key, key + "\x00"} }
+
+// Contains reports whether key lies in s.
+func (s Span) Contains(key string) bool { return s.From <= key && key < s.To }
+
+func (s Span) single() bool { return s == Key(s.From) }
+
+// Read says that Rows, in the order received, were all the live rows in Span.
+type Read struct {
+	Span
+	Reverse bool  `json:",omitempty"`
+	Rows    []Row `json:",omitempty"`
+}
+
+// Row is a key's state.
+type Row struct {
+	Key   string
+	Value string `json:",omitempty"`
+	// Timestamp is the version's, or zero if the client was not told.
+	Timestamp uint64 `json:",omitempty"`
+	// Absent is used only in conditions and lists of versions.
+	Absent bool `json:",omitempty"`
+}
+
+// Verb is a way to change a key.
+type Verb string
+
+// The ways to change a key.
+const (
+	Put    Verb = "put"
+	Delete Verb = "delete"
+	// Append puts Value, which is the list that the Op read with one unique element more.
+	Append Verb = "append"
+	// Add adds Delta to a counter. Value is the result, or empty if the client was not told.
+	Add Verb = "add"
+)
+
+// Separator ends each element of a list.
+const Separator = ","
+
+// Write is one change of a key.
+type Write struct {
+	Verb  Verb
+	Key   string
+	Value string `json:",omitempty"`
+	Delta int64  `json:",omitempty"`
+}
+
+// Source is what a restore copies, and the prefix that it puts before each key.
+type Source struct {
+	Span
+	AsOf uint64
+	Into string
+}
+
+// Sum is a span's fingerprint.
+type Sum struct {
+	Span
+	Rows uint64
+	Hex  string
+}
+
+// changes reports whether the Op took effect on any key.
+func (o *Op) changes() bool { return o.Outcome == OK && (len(o.Writes) > 0 || o.Kind == Restore) }
+
+func (o *Op) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "op %d (%s, %v to %v, %s", o.ID, o.Name, o.Call, o.Return, o.Outcome)
+	if o.Code != "" {
+		fmt.Fprintf(&b, " %s", o.Code)
+	}
+	if o.Late {
+		b.WriteString(" when asked later")
+	}
+	if o.Timestamp != 0 {
+		fmt.Fprintf(&b, ", at %d", o.Timestamp)
+	}
+	if o.ReadAt != 0 {
+		fmt.Fprintf(&b, ", read at %d", o.ReadAt)
+	}
+	return b.String() + ")"
+}

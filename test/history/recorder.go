@@ -1,0 +1,66 @@
+package history
+
+import (
+	"sync"
+	"time"
+)
+
+// Recorder builds a Record from many goroutines. Each Op belongs to the goroutine that began it.
+type Recorder struct {
+	start time.Time
+
+	mu     sync.Mutex
+	record Record
+	last   time.Duration
+}
+
+// NewRecorder returns a Recorder whose time starts now.
+func NewRecorder() *Recorder { return &Recorder{start: time.Now()} }
+
+// Time returns the record's time. No two calls return the same, so that order shows even on a
+// simulated clock that stands still.
+func (r *Recorder) Time() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.last = max(r.last+1, time.Since(r.start))
+	return r.last
+}
+
+// Begin adds an Op that is about to be sent.
+func (r *Recorder) Begin(kind Kind, name string) *Op {
+	op := &Op{Kind: kind, Name: name, Call: r.Time(), Reply: Reply{Outcome: Unknown}}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	op.ID = len(r.record.Ops)
+	r.record.Ops = append(r.record.Ops, op)
+	return op
+}
+
+// End notes the answer that has just come.
+func (r *Recorder) End(op *Op, reply Reply) {
+	op.Late = op.Return != 0
+	op.Reply, op.Return = reply, r.Time()
+}
+
+// BadClocks notes that the nodes' clocks are about to go past the documented bound. Call the result
+// once they, and all timestamps taken from them, are within it again.
+func (r *Recorder) BadClocks() (over func()) {
+	from := r.Time()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i := len(r.record.BadClocks)
+	r.record.BadClocks = append(r.record.BadClocks, Period{from, never})
+	return func() {
+		to := r.Time()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.record.BadClocks[i].To = to
+	}
+}
+
+// Record returns the record. Nothing may be added to it afterwards.
+func (r *Recorder) Record() *Record {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return &r.record
+}

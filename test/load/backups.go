@@ -1,0 +1,95 @@
+package load
+
+import (
+	"context"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/test/history"
+)
+
+func (c *client) backUp(ctx context.Context) {
+	ctx, cancel := c.job(ctx)
+	defer cancel()
+	_ = c.addLink(ctx, c.oneIn(15)) // the record has the error
+}
+
+func (c *client) addLink(ctx context.Context, full bool) error {
+	op := c.recorder.Begin(history.Backup, "backup")
+	c.Before(Moment{Step: Manifest, Key: c.key(c.anyArea())})
+	link, err := c.db.Backup(ctx, c.BackupURL, waybill.BackupOptions{Span: new(spanOf(c.keys.data())), Full: full})
+	op.ReadAt, op.TxnID = uint64(link.Start), link.Manifest
+	if c.end(op, link.End, err); err == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.links = append(c.links, link)
+	}
+	return err
+}
+
+// coveredTime returns a time that an acknowledged link covers, or zero if there is no link.
+func (c *client) coveredTime() uint64 {
+	at := waybill.Timestamp(c.someTime())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.links) == 0 {
+		return 0
+	}
+	for _, link := range c.links {
+		if link.Start < at && at <= link.End {
+			return uint64(at)
+		}
+	}
+	return uint64(c.links[c.IntN(len(c.links))].End)
+}
+
+// useBackup restores or reads some of the data as it was at some time.
+func (c *client) useBackup(ctx context.Context) {
+	ctx, cancel := c.job(ctx)
+	defer cancel()
+	s, at := c.span(c.anyArea()), c.coveredTime()
+	if c.oneIn(2) {
+		s = history.Span{From: c.keys.data().From, To: c.keys.of(lists(), 0)}
+	}
+	// The record has any error.
+	switch {
+	case at == 0:
+	case c.OpenArchive != nil && c.oneIn(2):
+		_ = c.readArchive(ctx, s, at)
+	default:
+		_ = c.restore(ctx, s, at)
+	}
+}
+
+// restore copies a span to a prefix of its own, which is read meanwhile and afterwards.
+func (c *client) restore(ctx context.Context, s history.Span, at uint64) error {
+	op := c.recorder.Begin(history.Restore, "restore")
+	into := c.keys.restored(op.ID)
+	op.Source = &history.Source{Span: s, AsOf: at, Into: into}
+	target := prefix(into)
+	c.Before(Moment{Step: Restore, Key: into})
+	job, err := c.db.StartRestore(ctx, c.BackupURL, waybill.RestoreOptions{AsOf: waybill.Timestamp(at), Span: new(spanOf(s)), IntoPrefix: []byte(into)})
+	var restored waybill.Restored
+	if err == nil {
+		op.TxnID = job.String()
+		sleep(ctx, c.upTo(c.JobPause/10))
+		_ = c.scanAll(ctx, target, 0) // the record has the error
+		restored, err = c.db.WaitRestore(ctx, job, nil)
+	}
+	if c.end(op, restored.Timestamp, err); err == nil {
+		op.Sum = &history.Sum{Span: target, Rows: restored.Rows, Hex: restored.Sum}
+	} else if op.Outcome == history.Unknown {
+		c.doubtJob(op, target)
+	}
+	return err
+}
+
+func (c *client) readArchive(ctx context.Context, s history.Span, at uint64) error {
+	op := c.recorder.Begin(history.Archive, "archive-scan")
+	op.ReadAt = at
+	archive, err := c.OpenArchive(ctx, c.BackupURL)
+	if err == nil {
+		err = scanning{Span: s}.note(op, archive.Scan(ctx, waybill.Timestamp(at), new(spanOf(s))))
+	}
+	c.end(op, 0, err)
+	return err
+}

@@ -1,0 +1,150 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"strconv"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/test/history"
+)
+
+// exactRuns is how many runs of a transaction are fresh whatever the clocks say (docs/client.md).
+const exactRuns = 4
+
+// run is one run of an interactive transaction.
+type run struct {
+	*client
+	tx *waybill.Tx
+	op *history.Op
+}
+
+// transact records each run of body as an Op. All but the last have applied nothing.
+func (c *client) transact(name string, retry func(func(*waybill.Tx) error) (waybill.Timestamp, error), body func(run) error) {
+	var op *history.Op
+	runs, called := 0, c.recorder.Time()
+	at, err := retry(func(tx *waybill.Tx) error {
+		if op != nil {
+			c.end(op, 0, waybill.ErrConflict)
+		}
+		runs++
+		op = c.recorder.Begin(history.Txn, name)
+		op.Call, op.Fresh, op.NeedsClocks = called, true, runs > exactRuns
+		r := run{c, tx, op}
+		if err := body(r); err != nil {
+			return err
+		}
+		return r.write()
+	})
+	switch {
+	case op == nil:
+	case len(op.Writes) > 0:
+		c.endWrite(op, at, err)
+	default:
+		if err == nil {
+			op.ReadAt = uint64(at)
+		}
+		c.end(op, 0, err)
+	}
+}
+
+// update runs body by Update, or by Begin and Commit with no retry.
+func (c *client) update(ctx context.Context, name string, body func(run) error) {
+	once := c.oneIn(2)
+	c.transact(name, func(fn func(*waybill.Tx) error) (waybill.Timestamp, error) {
+		if !once {
+			return c.db.Update(ctx, fn)
+		}
+		tx := c.db.Begin(ctx)
+		defer tx.Rollback()
+		if err := fn(tx); err != nil {
+			return 0, err
+		}
+		return tx.Commit()
+	}, body)
+}
+
+// write sends the writes that the body planned.
+func (r run) write() (err error) {
+	for _, w := range r.op.Writes {
+		if w.Verb == history.Delete {
+			err = errors.Join(err, r.tx.Delete([]byte(w.Key)))
+		} else {
+			err = errors.Join(err, r.tx.Put([]byte(w.Key), []byte(w.Value)))
+		}
+	}
+	if r.op.TxnID = r.tx.ID(); len(r.op.Writes) > 1 {
+		r.Before(Moment{Step: Prepare, Key: r.op.Writes[r.IntN(2)].Key})
+	}
+	return err
+}
+
+func (r run) get(key string, lock bool) (string, error) {
+	get := r.tx.GetRow
+	if lock {
+		get = r.tx.GetRowForUpdate
+	}
+	row, err := get([]byte(key))
+	if err := noteRow(r.op, key, row, err); err != nil {
+		return "", err
+	}
+	r.op.ReadAt = uint64(r.tx.ReadTimestamp())
+	return string(row.Value), nil
+}
+
+// look reads up to n keys or spans that the transaction may never write, which is what write skew needs.
+func (r run) look(n int, a func() area) error {
+	for range r.IntN(n + 1) {
+		var err error
+		if r.oneIn(3) {
+			s := r.someScan(a())
+			err = s.note(r.op, r.tx.Scan(spanOf(s.Span), s.options()...))
+		} else {
+			_, err = r.get(r.key(a()), false)
+		}
+		r.op.ReadAt = uint64(r.tx.ReadTimestamp())
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *client) view(ctx context.Context) {
+	c.transact("view", func(fn func(*waybill.Tx) error) (waybill.Timestamp, error) { return c.db.View(ctx, fn) },
+		func(r run) error { return r.look(6, r.anyArea) })
+}
+
+// appendLists reads some lists, and appends to others.
+func (c *client) appendLists(ctx context.Context) {
+	c.update(ctx, "append", func(r run) error {
+		if err := r.look(2, lists); err != nil {
+			return err
+		}
+		var writes []history.Write
+		keys := r.distinct(3, func() string { return r.key(lists()) })
+		for _, key := range keys {
+			list, err := r.get(key, len(keys) == 1 && r.oneIn(2))
+			if err != nil {
+				return err
+			}
+			writes = append(writes, history.Write{Verb: history.Append, Key: key, Value: list + strconv.Itoa(r.op.ID) + history.Separator})
+		}
+		r.op.Writes = writes
+		r.appends.Add(uint64(len(writes)))
+		return nil
+	})
+}
+
+// rewrite reads keys and gaps anywhere, imported ones included, and writes others.
+func (c *client) rewrite(ctx context.Context) {
+	c.update(ctx, "rewrite", func(r run) error {
+		if err := r.look(3, r.anyArea); err != nil {
+			return err
+		}
+		for i, key := range r.distinct(3, func() string { return r.key([...]area{bulk(), registers(), registers()}[r.IntN(3)]) }) {
+			r.op.Writes = append(r.op.Writes, r.putOrDelete(r.op, i, key))
+		}
+		return nil
+	})
+}
