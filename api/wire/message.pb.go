@@ -359,8 +359,10 @@ type SnapshotHeader struct {
 	// The sender's term if it leads. If zero, the copy may only create a missing replica.
 	LeaderTerm uint64 `protobuf:"varint,4,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
 	// The range's encoded state and progress, as of the copy.
-	State         []byte `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	Progress      []byte `protobuf:"bytes,6,opt,name=progress,proto3" json:"progress,omitempty"`
+	State    []byte `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	Progress []byte `protobuf:"bytes,6,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The copy may lack the outcomes of transactions born before this.
+	Horizon       uint64 `protobuf:"fixed64,7,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +439,13 @@ func (x *SnapshotHeader) GetProgress() []byte {
 	return nil
 }
 
+func (x *SnapshotHeader) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
 var File_api_wire_message_proto protoreflect.FileDescriptor
 
 const file_api_wire_message_proto_rawDesc = "" +
@@ -478,7 +487,7 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xb7\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xd1\x01\n" +
 	"\x0eSnapshotHeader\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -486,7 +495,8 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\vleader_term\x18\x04 \x01(\x04R\n" +
 	"leaderTerm\x12\x14\n" +
 	"\x05state\x18\x05 \x01(\fR\x05state\x12\x1a\n" +
-	"\bprogress\x18\x06 \x01(\fR\bprogressB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\bprogress\x18\x06 \x01(\fR\bprogress\x12\x18\n" +
+	"\ahorizon\x18\a \x01(\x06R\ahorizonB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_message_proto_rawDescOnce sync.Once

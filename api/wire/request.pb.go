@@ -283,6 +283,7 @@ type Request struct {
 	ChangeReplicas *ChangeReplicas `protobuf:"bytes,20,opt,name=change_replicas,json=changeReplicas,proto3" json:"change_replicas,omitempty"`
 	Describe       *Describe       `protobuf:"bytes,21,opt,name=describe,proto3" json:"describe,omitempty"`
 	MergeStep      *MergeStep      `protobuf:"bytes,22,opt,name=merge_step,json=mergeStep,proto3" json:"merge_step,omitempty"`
+	Collect        *Collect        `protobuf:"bytes,23,opt,name=collect,proto3" json:"collect,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -453,6 +454,13 @@ func (x *Request) GetDescribe() *Describe {
 func (x *Request) GetMergeStep() *MergeStep {
 	if x != nil {
 		return x.MergeStep
+	}
+	return nil
+}
+
+func (x *Request) GetCollect() *Collect {
+	if x != nil {
+		return x.Collect
 	}
 	return nil
 }
@@ -2149,11 +2157,57 @@ func (x *MergeStep) GetSummary() uint64 {
 	return 0
 }
 
+// Collect gives up a range's history before oldest, for good and for the whole range, and then removes
+// one page of the span's versions that no read can see any more.
+type Collect struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Oldest        uint64                 `protobuf:"fixed64,1,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Collect) Reset() {
+	*x = Collect{}
+	mi := &file_api_wire_request_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Collect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Collect) ProtoMessage() {}
+
+func (x *Collect) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_request_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Collect.ProtoReflect.Descriptor instead.
+func (*Collect) Descriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Collect) GetOldest() uint64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
 var File_api_wire_request_proto protoreflect.FileDescriptor
 
 const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\x94\a\n" +
+	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\xc5\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -2177,7 +2231,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x0fchange_replicas\x18\x14 \x01(\v2\x1c.waybill.wire.ChangeReplicasR\x0echangeReplicas\x122\n" +
 	"\bdescribe\x18\x15 \x01(\v2\x16.waybill.wire.DescribeR\bdescribe\x126\n" +
 	"\n" +
-	"merge_step\x18\x16 \x01(\v2\x17.waybill.wire.MergeStepR\tmergeStep\"\x85\x04\n" +
+	"merge_step\x18\x16 \x01(\v2\x17.waybill.wire.MergeStepR\tmergeStep\x12/\n" +
+	"\acollect\x18\x17 \x01(\v2\x15.waybill.wire.CollectR\acollect\"\x85\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -2337,7 +2392,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x06FINISH\x10\x02\x12\t\n" +
 	"\x05ABORT\x10\x03\x12\b\n" +
 	"\x04THAW\x10\x04\x12\a\n" +
-	"\x03END\x10\x05B(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\x03END\x10\x05\"!\n" +
+	"\aCollect\x12\x16\n" +
+	"\x06oldest\x18\x01 \x01(\x06R\x06oldestB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_request_proto_rawDescOnce sync.Once
@@ -2352,7 +2409,7 @@ func file_api_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_wire_request_proto_goTypes = []any{
 	(Write_Kind)(0),            // 0: waybill.wire.Write.Kind
 	(ImportStep_Step)(0),       // 1: waybill.wire.ImportStep.Step
@@ -2383,10 +2440,11 @@ var file_api_wire_request_proto_goTypes = []any{
 	(*ChangeReplicas)(nil),     // 26: waybill.wire.ChangeReplicas
 	(*Describe)(nil),           // 27: waybill.wire.Describe
 	(*MergeStep)(nil),          // 28: waybill.wire.MergeStep
-	(*api.Error)(nil),          // 29: waybill.v1.Error
-	(*Route)(nil),              // 30: waybill.wire.Route
-	(*Span)(nil),               // 31: waybill.wire.Span
-	(*Descriptor)(nil),         // 32: waybill.wire.Descriptor
+	(*Collect)(nil),            // 29: waybill.wire.Collect
+	(*api.Error)(nil),          // 30: waybill.v1.Error
+	(*Route)(nil),              // 31: waybill.wire.Route
+	(*Span)(nil),               // 32: waybill.wire.Span
+	(*Descriptor)(nil),         // 33: waybill.wire.Descriptor
 }
 var file_api_wire_request_proto_depIdxs = []int32{
 	7,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
@@ -2406,30 +2464,31 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	26, // 14: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
 	27, // 15: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
 	28, // 16: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
-	29, // 17: waybill.wire.Response.error:type_name -> waybill.v1.Error
-	30, // 18: waybill.wire.Response.routes:type_name -> waybill.wire.Route
-	6,  // 19: waybill.wire.Response.rows:type_name -> waybill.wire.Row
-	31, // 20: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
-	15, // 21: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
-	16, // 22: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
-	0,  // 23: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
-	13, // 24: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
-	14, // 25: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
-	17, // 26: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	13, // 27: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	17, // 28: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	14, // 29: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	13, // 30: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	17, // 31: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	1,  // 32: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	2,  // 33: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	3,  // 34: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	32, // 35: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	29, // 17: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
+	30, // 18: waybill.wire.Response.error:type_name -> waybill.v1.Error
+	31, // 19: waybill.wire.Response.routes:type_name -> waybill.wire.Route
+	6,  // 20: waybill.wire.Response.rows:type_name -> waybill.wire.Row
+	32, // 21: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	15, // 22: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
+	16, // 23: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
+	0,  // 24: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
+	13, // 25: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
+	14, // 26: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
+	17, // 27: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
+	13, // 28: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	17, // 29: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	14, // 30: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	13, // 31: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	17, // 32: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	1,  // 33: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	2,  // 34: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	3,  // 35: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	33, // 36: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }
@@ -2444,7 +2503,7 @@ func file_api_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_request_proto_rawDesc), len(file_api_wire_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -75,65 +75,13 @@ func (Import_Phase) EnumDescriptor() ([]byte, []int) {
 	return file_internal_command_command_proto_rawDescGZIP(), []int{2, 0}
 }
 
-type Record_Kind int32
-
-const (
-	// An Outcome, under the transaction's ID.
-	Record_OUTCOME Record_Kind = 0
-	// A prepared Part, under its attempt.
-	Record_PART Record_Kind = 1
-	// An Outcome that refuses one attempt, under that attempt.
-	Record_BAR Record_Kind = 2
-)
-
-// Enum value maps for Record_Kind.
-var (
-	Record_Kind_name = map[int32]string{
-		0: "OUTCOME",
-		1: "PART",
-		2: "BAR",
-	}
-	Record_Kind_value = map[string]int32{
-		"OUTCOME": 0,
-		"PART":    1,
-		"BAR":     2,
-	}
-)
-
-func (x Record_Kind) Enum() *Record_Kind {
-	p := new(Record_Kind)
-	*p = x
-	return p
-}
-
-func (x Record_Kind) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Record_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_command_command_proto_enumTypes[1].Descriptor()
-}
-
-func (Record_Kind) Type() protoreflect.EnumType {
-	return &file_internal_command_command_proto_enumTypes[1]
-}
-
-func (x Record_Kind) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Record_Kind.Descriptor instead.
-func (Record_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{6, 0}
-}
-
 // State is the part of a range's replicated state that seldom changes.
 type State struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *wire.Descriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// The earliest timestamp at which the range can be read.
 	Oldest uint64 `protobuf:"fixed64,2,opt,name=oldest,proto3" json:"oldest,omitempty"`
-	// Outcomes and bars of transactions and attempts born before this may have been removed.
+	// The records of attempts born before this may have been removed.
 	Horizon uint64    `protobuf:"fixed64,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	Imports []*Import `protobuf:"bytes,4,rep,name=imports,proto3" json:"imports,omitempty"`
 	// Set while the range is trying to take over the one on its right.
@@ -142,7 +90,9 @@ type State struct {
 	// this generation.
 	FrozenFor uint64 `protobuf:"varint,6,opt,name=frozen_for,json=frozenFor,proto3" json:"frozen_for,omitempty"`
 	// The generation that the latest merge of these keys made.
-	Merged        uint64 `protobuf:"varint,7,opt,name=merged,proto3" json:"merged,omitempty"`
+	Merged uint64 `protobuf:"varint,7,opt,name=merged,proto3" json:"merged,omitempty"`
+	// What oldest was when a collection last reached the end of the range.
+	Collected     uint64 `protobuf:"fixed64,8,opt,name=collected,proto3" json:"collected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +172,13 @@ func (x *State) GetFrozenFor() uint64 {
 func (x *State) GetMerged() uint64 {
 	if x != nil {
 		return x.Merged
+	}
+	return 0
+}
+
+func (x *State) GetCollected() uint64 {
+	if x != nil {
+		return x.Collected
 	}
 	return 0
 }
@@ -373,7 +330,9 @@ type Progress struct {
 	// The holder stopped serving and raised the floor to its read summary.
 	Released bool `protobuf:"varint,6,opt,name=released,proto3" json:"released,omitempty"`
 	// How many of the holder's commands have applied.
-	Sequence      uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// At or above the timestamp of every stored version.
+	Written       uint64 `protobuf:"fixed64,8,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +416,13 @@ func (x *Progress) GetSequence() uint64 {
 	return 0
 }
 
+func (x *Progress) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
+}
+
 // Command is one log entry. The holder has made every decision in it; replicas check and write.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -480,7 +446,9 @@ type Command struct {
 	// Takes over the keys of the frozen range with this ID.
 	Absorb uint64 `protobuf:"varint,12,opt,name=absorb,proto3" json:"absorb,omitempty"`
 	// The command counts as applied only once its state is durable in the engine.
-	Flush         bool `protobuf:"varint,13,opt,name=flush,proto3" json:"flush,omitempty"`
+	Flush bool `protobuf:"varint,13,opt,name=flush,proto3" json:"flush,omitempty"`
+	// Removes the versions in this span that no read at or after the range's oldest timestamp can see.
+	Collect       *wire.Span `protobuf:"bytes,14,opt,name=collect,proto3" json:"collect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +574,13 @@ func (x *Command) GetFlush() bool {
 	return false
 }
 
+func (x *Command) GetCollect() *wire.Span {
+	if x != nil {
+		return x.Collect
+	}
+	return nil
+}
+
 // Version is a value or a deletion.
 type Version struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -670,7 +645,7 @@ func (x *Version) GetDeleted() bool {
 // Record sets a record that is stored with a key or, if value is empty, removes it.
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Record_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=waybill.command.Record_Kind" json:"kind,omitempty"`
+	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Id            []byte                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	Value         []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
@@ -708,11 +683,11 @@ func (*Record) Descriptor() ([]byte, []int) {
 	return file_internal_command_command_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Record) GetKind() Record_Kind {
+func (x *Record) GetKind() uint32 {
 	if x != nil {
 		return x.Kind
 	}
-	return Record_OUTCOME
+	return 0
 }
 
 func (x *Record) GetKey() []byte {
@@ -905,15 +880,14 @@ func (x *Acquire) GetPriorTerm() uint64 {
 	return 0
 }
 
-// Outcome is how a transaction ended.
+// Outcome is how a transaction, or one attempt of it, ended.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When it committed, or was refused.
 	Timestamp uint64 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// Why it will never commit.
 	Refusal *api.Error `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// The attempt that committed, and the keys of its prepared parts.
-	Attempt       uint64   `protobuf:"fixed64,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The keys of a committed attempt's prepared parts.
 	Parts         [][]byte `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
 	Digest        []byte   `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -962,13 +936,6 @@ func (x *Outcome) GetRefusal() *api.Error {
 		return x.Refusal
 	}
 	return nil
-}
-
-func (x *Outcome) GetAttempt() uint64 {
-	if x != nil {
-		return x.Attempt
-	}
-	return 0
 }
 
 func (x *Outcome) GetParts() [][]byte {
@@ -1083,7 +1050,7 @@ var File_internal_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_command_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\x81\x02\n" +
+	"\x1einternal/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\x9f\x02\n" +
 	"\x05State\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\x12\x18\n" +
@@ -1092,7 +1059,8 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\x05merge\x18\x05 \x01(\v2\x16.waybill.command.MergeR\x05merge\x12\x1d\n" +
 	"\n" +
 	"frozen_for\x18\x06 \x01(\x04R\tfrozenFor\x12\x16\n" +
-	"\x06merged\x18\a \x01(\x04R\x06merged\"Q\n" +
+	"\x06merged\x18\a \x01(\x04R\x06merged\x12\x1c\n" +
+	"\tcollected\x18\b \x01(\x06R\tcollected\"Q\n" +
 	"\x05Merge\x12.\n" +
 	"\x05right\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05right\x12\x18\n" +
 	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xeb\x01\n" +
@@ -1107,7 +1075,7 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\bPROMISED\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\x12\n" +
 	"\n" +
-	"\x06FENCED\x10\x03\"\xb9\x01\n" +
+	"\x06FENCED\x10\x03\"\xd3\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1116,7 +1084,8 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\n" +
 	"lease_term\x18\x05 \x01(\x04R\tleaseTerm\x12\x1a\n" +
 	"\breleased\x18\x06 \x01(\bR\breleased\x12\x1a\n" +
-	"\bsequence\x18\a \x01(\x04R\bsequence\"\xfa\x03\n" +
+	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x18\n" +
+	"\awritten\x18\b \x01(\x06R\awritten\"\xa8\x04\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x14\n" +
@@ -1132,20 +1101,17 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\n" +
 	"release_to\x18\v \x01(\rR\treleaseTo\x12\x16\n" +
 	"\x06absorb\x18\f \x01(\x04R\x06absorb\x12\x14\n" +
-	"\x05flush\x18\r \x01(\bR\x05flush\"K\n" +
+	"\x05flush\x18\r \x01(\bR\x05flush\x12,\n" +
+	"\acollect\x18\x0e \x01(\v2\x12.waybill.wire.SpanR\acollect\"K\n" +
 	"\aVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"\x9a\x01\n" +
-	"\x06Record\x120\n" +
-	"\x04kind\x18\x01 \x01(\x0e2\x1c.waybill.command.Record.KindR\x04kind\x12\x10\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\"T\n" +
+	"\x06Record\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x14\n" +
-	"\x05value\x18\x04 \x01(\fR\x05value\"&\n" +
-	"\x04Kind\x12\v\n" +
-	"\aOUTCOME\x10\x00\x12\b\n" +
-	"\x04PART\x10\x01\x12\a\n" +
-	"\x03BAR\x10\x02\"^\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\"^\n" +
 	"\x06Ingest\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x14\n" +
@@ -1156,11 +1122,10 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\aAcquire\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\rR\x06holder\x12\x1d\n" +
 	"\n" +
-	"prior_term\x18\x02 \x01(\x04R\tpriorTerm\"\x9c\x01\n" +
+	"prior_term\x18\x02 \x01(\x04R\tpriorTerm\"\x82\x01\n" +
 	"\aOutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12+\n" +
-	"\arefusal\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\arefusal\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\x06R\aattempt\x12\x14\n" +
+	"\arefusal\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\arefusal\x12\x14\n" +
 	"\x05parts\x18\x04 \x03(\fR\x05parts\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\fR\x06digest\"\x8b\x02\n" +
 	"\x04Part\x12\x10\n" +
@@ -1184,53 +1149,52 @@ func file_internal_command_command_proto_rawDescGZIP() []byte {
 	return file_internal_command_command_proto_rawDescData
 }
 
-var file_internal_command_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_command_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_command_command_proto_goTypes = []any{
 	(Import_Phase)(0),       // 0: waybill.command.Import.Phase
-	(Record_Kind)(0),        // 1: waybill.command.Record.Kind
-	(*State)(nil),           // 2: waybill.command.State
-	(*Merge)(nil),           // 3: waybill.command.Merge
-	(*Import)(nil),          // 4: waybill.command.Import
-	(*Progress)(nil),        // 5: waybill.command.Progress
-	(*Command)(nil),         // 6: waybill.command.Command
-	(*Version)(nil),         // 7: waybill.command.Version
-	(*Record)(nil),          // 8: waybill.command.Record
-	(*Ingest)(nil),          // 9: waybill.command.Ingest
-	(*Clear)(nil),           // 10: waybill.command.Clear
-	(*Acquire)(nil),         // 11: waybill.command.Acquire
-	(*Outcome)(nil),         // 12: waybill.command.Outcome
-	(*Part)(nil),            // 13: waybill.command.Part
-	(*wire.Descriptor)(nil), // 14: waybill.wire.Descriptor
-	(*wire.Span)(nil),       // 15: waybill.wire.Span
-	(*api.Error)(nil),       // 16: waybill.v1.Error
-	(*wire.TxnID)(nil),      // 17: waybill.wire.TxnID
-	(*wire.Attempt)(nil),    // 18: waybill.wire.Attempt
-	(*wire.Row)(nil),        // 19: waybill.wire.Row
+	(*State)(nil),           // 1: waybill.command.State
+	(*Merge)(nil),           // 2: waybill.command.Merge
+	(*Import)(nil),          // 3: waybill.command.Import
+	(*Progress)(nil),        // 4: waybill.command.Progress
+	(*Command)(nil),         // 5: waybill.command.Command
+	(*Version)(nil),         // 6: waybill.command.Version
+	(*Record)(nil),          // 7: waybill.command.Record
+	(*Ingest)(nil),          // 8: waybill.command.Ingest
+	(*Clear)(nil),           // 9: waybill.command.Clear
+	(*Acquire)(nil),         // 10: waybill.command.Acquire
+	(*Outcome)(nil),         // 11: waybill.command.Outcome
+	(*Part)(nil),            // 12: waybill.command.Part
+	(*wire.Descriptor)(nil), // 13: waybill.wire.Descriptor
+	(*wire.Span)(nil),       // 14: waybill.wire.Span
+	(*api.Error)(nil),       // 15: waybill.v1.Error
+	(*wire.TxnID)(nil),      // 16: waybill.wire.TxnID
+	(*wire.Attempt)(nil),    // 17: waybill.wire.Attempt
+	(*wire.Row)(nil),        // 18: waybill.wire.Row
 }
 var file_internal_command_command_proto_depIdxs = []int32{
-	14, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
-	4,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
-	3,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
-	14, // 3: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
+	13, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
+	3,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
+	2,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
+	13, // 3: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
 	0,  // 4: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
-	15, // 5: waybill.command.Import.spans:type_name -> waybill.wire.Span
-	7,  // 6: waybill.command.Command.writes:type_name -> waybill.command.Version
-	8,  // 7: waybill.command.Command.records:type_name -> waybill.command.Record
-	2,  // 8: waybill.command.Command.state:type_name -> waybill.command.State
-	2,  // 9: waybill.command.Command.right:type_name -> waybill.command.State
-	9,  // 10: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
-	10, // 11: waybill.command.Command.clear:type_name -> waybill.command.Clear
-	11, // 12: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
-	1,  // 13: waybill.command.Record.kind:type_name -> waybill.command.Record.Kind
-	15, // 14: waybill.command.Ingest.span:type_name -> waybill.wire.Span
-	15, // 15: waybill.command.Clear.span:type_name -> waybill.wire.Span
-	16, // 16: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	17, // 17: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	18, // 18: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	15, // 19: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	7,  // 20: waybill.command.Part.writes:type_name -> waybill.command.Version
-	19, // 21: waybill.command.Part.results:type_name -> waybill.wire.Row
+	14, // 5: waybill.command.Import.spans:type_name -> waybill.wire.Span
+	6,  // 6: waybill.command.Command.writes:type_name -> waybill.command.Version
+	7,  // 7: waybill.command.Command.records:type_name -> waybill.command.Record
+	1,  // 8: waybill.command.Command.state:type_name -> waybill.command.State
+	1,  // 9: waybill.command.Command.right:type_name -> waybill.command.State
+	8,  // 10: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
+	9,  // 11: waybill.command.Command.clear:type_name -> waybill.command.Clear
+	10, // 12: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
+	14, // 13: waybill.command.Command.collect:type_name -> waybill.wire.Span
+	14, // 14: waybill.command.Ingest.span:type_name -> waybill.wire.Span
+	14, // 15: waybill.command.Clear.span:type_name -> waybill.wire.Span
+	15, // 16: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
+	16, // 17: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	17, // 18: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	14, // 19: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	6,  // 20: waybill.command.Part.writes:type_name -> waybill.command.Version
+	18, // 21: waybill.command.Part.results:type_name -> waybill.wire.Row
 	22, // [22:22] is the sub-list for method output_type
 	22, // [22:22] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
@@ -1248,7 +1212,7 @@ func file_internal_command_command_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_command_command_proto_rawDesc), len(file_internal_command_command_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      1,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,

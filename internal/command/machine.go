@@ -6,6 +6,8 @@
 package command
 
 import (
+	"cmp"
+
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
 )
@@ -20,7 +22,7 @@ type Machine struct {
 // NewMachine returns the state of a range that has had no holder yet and takes no write at or below
 // floor. Its log starts after an imaginary first entry.
 func NewMachine(state *State, floor hlc.Timestamp) Machine {
-	return Machine{State: state, Progress: &Progress{Index: 1, Term: 1, Floor: floor, Released: true}}
+	return Machine{State: state, Progress: &Progress{Index: 1, Term: 1, Floor: floor, Written: floor, Released: true}}
 }
 
 // Apply moves the state past one entry, and reports whether the command's effects are to be written.
@@ -32,6 +34,9 @@ func (m *Machine) Apply(index, term uint64, c *Command) bool {
 		return false
 	}
 	p.Floor = max(p.Floor, c.Timestamp)
+	if c.AddsVersions() {
+		p.Written = max(p.Written, c.Timestamp)
+	}
 	p.Sequence = c.Sequence
 	p.Released = c.ReleaseTo != 0
 	if c.Acquire != nil {
@@ -74,6 +79,9 @@ func (c *Command) within(d *wire.Descriptor) bool {
 	return c.bulkSpan() == nil || bounds.Covers(c.bulkSpan().Span())
 }
 
+// AddsVersions reports whether the range has new versions once the command has applied.
+func (c *Command) AddsVersions() bool { return len(c.Writes) > 0 || c.Ingest != nil || c.Absorb != 0 }
+
 // Slow reports whether the command takes too long to apply beside other ranges' commands.
 func (c *Command) Slow() bool { return c.bulkSpan() != nil || c.GetAbsorb() != 0 || c.GetFlush() }
 
@@ -82,5 +90,5 @@ func (c *Command) bulkSpan() *wire.Span {
 	if c.GetIngest() != nil {
 		return c.Ingest.Span
 	}
-	return c.GetClear().GetSpan()
+	return cmp.Or(c.GetClear().GetSpan(), c.GetCollect())
 }

@@ -61,32 +61,40 @@ func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 		outcome := &command.Outcome{Timestamp: ts, Digest: req.Digest}
 		switch {
 		case err == nil:
-			outcome.Attempt, outcome.Parts = req.Attempt.GetNonce(), req.Parts
-			return h.store(c, req.Id, command.OutcomeRecord(req.Id), outcome, plan.Writes, &wire.Response{Timestamp: ts, Rows: results})
+			cmd := &command.Command{Timestamp: ts, Writes: plan.Writes, Records: []*command.Record{command.OutcomeRecord(req.Id).With(outcome)}}
+			if req.Attempt != nil {
+				cmd.Records = append(cmd.Records, command.AttemptRecord(req.Id, req.Attempt).With(&command.Outcome{Timestamp: ts, Parts: req.Parts}))
+			}
+			return h.store(c, req.Id, cmd, &wire.Response{Timestamp: ts, Rows: results})
 		case req.Id.Born == 0 && api.HasCode(err, api.Code_CONDITION_FAILED):
 			// A caller's own ID keeps its first outcome, even this one.
 			outcome.Refusal = api.AsError(err)
-			return h.store(c, req.Id, command.OutcomeRecord(req.Id), outcome, nil, wire.Failure(err))
+			return h.storeRefusal(c, req.Id, command.OutcomeRecord(req.Id), outcome)
 		default:
 			return h.report(c, e, err)
 		}
 	})
 }
 
-// store proposes an outcome, with the writes that go with it.
-func (h *Holder) store(c *Call, id *wire.TxnID, record *command.Record, outcome *command.Outcome, writes []*command.Version, response *wire.Response) verdict {
-	record.Value = command.Encode(outcome)
-	in := &txn.Intent{Timestamp: outcome.Timestamp, Writes: writes, Decides: id}
+// store proposes a command that holds an outcome of a transaction, or of one attempt of it.
+func (h *Holder) store(c *Call, id *wire.TxnID, cmd *command.Command, response *wire.Response) verdict {
+	cmd.Fresh = true
+	in := &txn.Intent{Timestamp: cmd.Timestamp, Writes: cmd.Writes, Decides: id}
 	h.intents.Add(in)
-	return h.propose(&proposal{
-		command: &command.Command{Timestamp: outcome.Timestamp, Fresh: true, Writes: writes, Records: []*command.Record{record}},
-		intent:  in, call: c, response: response,
-	})
+	return h.propose(&proposal{command: cmd, intent: in, call: c, response: response})
+}
+
+func (h *Holder) storeRefusal(c *Call, id *wire.TxnID, record *command.Record, outcome *command.Outcome) verdict {
+	cmd := &command.Command{Timestamp: outcome.Timestamp, Records: []*command.Record{record.With(outcome)}}
+	return h.store(c, id, cmd, wire.Failure(outcome.Refusal))
 }
 
 // earlierAnswer returns the response to a commit that must not be evaluated, or nil.
 func (h *Holder) earlierAnswer(state *command.State, req *wire.Commit) *wire.Response {
-	outcome, err := h.outcome(state, req.Id, req.Attempt)
+	outcome, err := h.txnOutcome(req.Id)
+	if outcome == nil && err == nil && req.Attempt != nil {
+		outcome, err = h.attemptOutcome(state, req.Id, req.Attempt)
+	}
 	switch {
 	case err != nil:
 		return wire.Failure(err)
@@ -103,25 +111,28 @@ func (h *Holder) earlierAnswer(state *command.State, req *wire.Commit) *wire.Res
 	}
 }
 
-// outcome returns what is stored about a transaction or, failing that, about one attempt of it. It
-// returns nil if they can still commit.
-func (h *Holder) outcome(state *command.State, id *wire.TxnID, attempt *wire.Attempt) (*command.Outcome, error) {
+// txnOutcome returns how a transaction ended, or nil if it can still commit.
+func (h *Holder) txnOutcome(id *wire.TxnID) (*command.Outcome, error) {
 	outcome, err := h.readOutcome(command.OutcomeRecord(id))
-	switch {
-	case outcome != nil || err != nil:
-		return outcome, err
-	case id.Born != 0 && id.Born < state.Horizon:
-		return &command.Outcome{Refusal: errTooOld}, nil
-	case attempt == nil:
-		return nil, nil
-	case attempt.Born < state.Horizon:
+	// The horizon is raised before outcomes are dropped, so it is read after them.
+	if outcome == nil && err == nil && id.Born != 0 && id.Born < h.env.Horizon.Load() {
+		return nil, errTooOld
+	}
+	return outcome, err
+}
+
+// attemptOutcome returns how an attempt ended, or nil if it can still commit. One that is forgotten has
+// no prepared part left but late copies, which are right to abort.
+func (h *Holder) attemptOutcome(state *command.State, id *wire.TxnID, attempt *wire.Attempt) (*command.Outcome, error) {
+	outcome, err := h.readOutcome(command.AttemptRecord(id, attempt))
+	if outcome == nil && err == nil && attempt.Born < state.Horizon {
 		return &command.Outcome{Refusal: errBarred}, nil
 	}
-	return h.readOutcome(command.BarRecord(id, attempt))
+	return outcome, err
 }
 
 func (h *Holder) readOutcome(name *command.Record) (*command.Outcome, error) {
-	value, err := h.env.Engine.Record(uint32(name.Kind), name.Key, name.Id)
+	value, err := h.env.Engine.Record(name.Kind, name.Key, name.Id)
 	if value == nil || err != nil {
 		return nil, err
 	}
@@ -149,7 +160,12 @@ func (h *Holder) findOrBar(c *Call) verdict {
 	}); v.stops() {
 		return v
 	}
-	outcome, err := h.outcome(r.state, req.Id, req.Attempt)
+	record := command.OutcomeRecord(req.Id)
+	outcome, err := h.txnOutcome(req.Id)
+	if req.Attempt != nil {
+		record = command.AttemptRecord(req.Id, req.Attempt)
+		outcome, err = h.attemptOutcome(r.state, req.Id, req.Attempt)
+	}
 	return h.admitted(c, func(c *Call, now hlc.Timestamp) verdict {
 		switch {
 		case h.version.Load() != r.version:
@@ -159,14 +175,7 @@ func (h *Holder) findOrBar(c *Call) verdict {
 		case outcome == nil && !req.Bar:
 			return refuse(api.Errorf(api.Code_NOT_FOUND, "the transaction has not committed"))
 		case outcome == nil:
-			record := command.OutcomeRecord(req.Id)
-			if req.Attempt != nil {
-				record = command.BarRecord(req.Id, req.Attempt)
-			}
-			bar := &command.Outcome{Timestamp: h.mark.Next(now), Refusal: errBarred}
-			return h.store(c, req.Id, record, bar, nil, wire.Failure(errBarred))
-		case req.Attempt != nil && outcome.Attempt != req.Attempt.Nonce:
-			return refuse(errBarred)
+			return h.storeRefusal(c, req.Id, record, &command.Outcome{Timestamp: h.mark.Next(now), Refusal: errBarred})
 		case outcome.Refusal != nil:
 			return refuse(outcome.Refusal)
 		}

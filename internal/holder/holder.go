@@ -44,6 +44,8 @@ type Env struct {
 	Clock    *hlc.Clock
 	Mono     func() time.Duration
 	DiskFull func() bool
+	// Horizon says before when transactions must have been born for their outcomes to be gone.
+	Horizon *atomic.Uint64
 	// PageBytes and PageScanned bound the work of one scan, export or clear.
 	PageBytes, PageScanned int
 }
@@ -69,6 +71,8 @@ type Holder struct {
 	mark    readtrack.Mark
 	// written is at or above every version, applied or proposed.
 	written hlc.Timestamp
+	// newest is at or above every stored version, and unlike written does not rise when the lease moves.
+	newest  hlc.Timestamp
 	intents txn.Table
 	locks   txn.Locks
 	log     pipeline
@@ -83,7 +87,7 @@ func New(env *Env, m command.Machine, quorum lease.Quorum, wake func()) (*Holder
 	floor := m.Progress.Floor
 	h := &Holder{
 		env: env, term: m.Progress.LeaseTerm, wake: wake, start: floor,
-		state: m.State, quorum: quorum, mark: readtrack.From(floor), written: floor,
+		state: m.State, quorum: quorum, mark: readtrack.From(floor), written: floor, newest: m.Progress.Written,
 	}
 	h.roster.wanted = env.Mono()
 	return h, h.loadParts(m.State.Range.Span())
@@ -124,6 +128,8 @@ func (h *Holder) Serve(c *Call) Wait {
 		return h.locked(c, h.changeReplicas)
 	case req.MergeStep != nil:
 		return h.locked(c, h.mergeStep)
+	case req.Collect != nil:
+		return h.collect(c)
 	case req.Describe != nil:
 		return h.locked(c, func(*Call, hlc.Timestamp) verdict { return h.describe() })
 	default:

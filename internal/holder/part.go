@@ -37,7 +37,7 @@ func (h *Holder) addPart(part *command.Part) *txn.Intent {
 }
 
 func (h *Holder) loadParts(keys span.Span) error {
-	return h.env.Engine.Records(uint32(command.Record_PART), keys, func(_, _, value []byte) error {
+	return h.env.Engine.Records(command.PartKind, keys, func(_, _, value []byte) error {
 		part := &command.Part{}
 		if err := part.UnmarshalVT(value); err != nil {
 			return err

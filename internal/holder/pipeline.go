@@ -61,6 +61,9 @@ func (h *Holder) propose(p *proposal) verdict {
 	p.size = p.command.SizeVT()
 	h.mark.Record(p.command.Timestamp)
 	h.written = max(h.written, p.command.Timestamp)
+	if p.command.AddsVersions() {
+		h.newest = max(h.newest, p.command.Timestamp)
+	}
 	log.waiting, log.bytes = append(log.waiting, p), log.bytes+p.size
 	if len(log.waiting) == log.taken+1 {
 		h.wake()

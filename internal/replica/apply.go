@@ -89,9 +89,9 @@ func write(batch *mvcc.Batch, c *command.Command) {
 	}
 	for _, record := range c.Records {
 		if len(record.Value) == 0 {
-			batch.DeleteRecord(uint32(record.Kind), record.Key, record.Id)
+			batch.DeleteRecord(record.Kind, record.Key, record.Id)
 		} else {
-			batch.SetRecord(uint32(record.Kind), record.Key, record.Id, record.Value)
+			batch.SetRecord(record.Kind, record.Key, record.Id, record.Value)
 		}
 	}
 	if c.State != nil {

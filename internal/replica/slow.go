@@ -36,6 +36,8 @@ func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *comm
 		return engine.Ingest(c.Ingest.Block, c.Timestamp, c.Ingest.Import, locals...)
 	case c.Clear != nil:
 		return engine.ClearImport(c.Clear.Span.Span(), c.Clear.Import, locals...)
+	case c.Collect != nil:
+		return engine.Collect(c.Collect.Span(), state.Oldest, state.Committed, locals...)
 	case c.Absorb != 0:
 		absorbed, graves, err := r.retireWithin(ctx, state.Range.Span())
 		if err != nil {

@@ -75,7 +75,7 @@ func countOperations(req *wire.Request) (n int) {
 		req.Get != nil, req.Scan != nil, req.Commit != nil, req.Settle != nil, req.Observe != nil,
 		req.Refresh != nil, req.Unlock != nil, req.History != nil, req.Prepare != nil, req.Resolve != nil,
 		req.Export != nil, req.ImportStep != nil, req.Split != nil, req.TransferLease != nil,
-		req.ChangeReplicas != nil, req.Describe != nil, req.MergeStep != nil,
+		req.ChangeReplicas != nil, req.Describe != nil, req.MergeStep != nil, req.Collect != nil,
 	} {
 		if set {
 			n++

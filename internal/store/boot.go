@@ -52,6 +52,9 @@ func checkFormat(e *mvcc.Engine) error {
 }
 
 func (s *Store) load() error {
+	if err := s.horizon.load(s.cfg.Engine); err != nil {
+		return err
+	}
 	ids, err := replica.Stored(s.cfg.Engine)
 	if err != nil {
 		return err

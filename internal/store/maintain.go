@@ -15,6 +15,7 @@ const auditTime = 10 * time.Minute
 // maintain wakes all replicas when support between stores changes, and starts the periodic chores.
 func (s *Store) maintain() {
 	s.tasks.Go(func() { s.every(time.Second, s.cutLog) })
+	s.tasks.Go(s.expireOutcomes)
 	s.tasks.Go(func() {
 		var applied map[raftlog.GroupID]uint64
 		s.every(auditTime, func() { applied = s.auditIdle(applied) })

@@ -40,7 +40,7 @@ func (h host) SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wir
 	}
 	header := &wire.SnapshotHeader{
 		Range: m.State.Range, From: from, To: to.Serial, LeaderTerm: leaderTerm,
-		State: command.Encode(m.State), Progress: command.Encode(m.Progress),
+		State: command.Encode(m.State), Progress: command.Encode(m.Progress), Horizon: h.horizon.at.Load(),
 	}
 	err = h.cfg.Network.SendSnapshot(ctx, to.Store, header, func(w io.Writer) error {
 		return view.WriteSnapshot(w, m.State.Range.Span())
@@ -79,6 +79,9 @@ func (s *Store) ReceiveSnapshot(ctx context.Context, _ wire.StoreID, h *wire.Sna
 		return api.Errorf(api.Code_REFUSED, "another replica here still holds keys of range %d", id.Range)
 	}
 	defer release()
+	if err := s.horizon.raise(s.cfg.Engine, h.Horizon); err != nil {
+		return err
+	}
 	if own != nil {
 		return s.replace(own, m, body)
 	}

@@ -52,16 +52,20 @@ type Config struct {
 	Fatal func(error)
 	// PageBytes and PageScanned bound the work of one scan, export or clear. Zero means the default.
 	PageBytes, PageScanned int
+	// OutcomeTime is how long the outcome of a transaction with a generated ID is kept at least. The
+	// default is an hour.
+	OutcomeTime time.Duration
 }
 
 // Store is a node's replicas. It is safe for concurrent use.
 type Store struct {
-	cfg   Config
-	env   replica.Env
-	loops []*loop
-	index index
-	early earlyMessages
-	news  news
+	cfg     Config
+	env     replica.Env
+	loops   []*loop
+	index   index
+	early   earlyMessages
+	news    news
+	horizon horizon
 	// copying holds a token for each snapshot that is being sent.
 	copying chan struct{}
 
@@ -79,6 +83,7 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	cfg.OutcomeTime = cmp.Or(cfg.OutcomeTime, time.Hour)
 	if cfg.DiskFull == nil {
 		cfg.DiskFull = func() bool { return false }
 	}
@@ -87,7 +92,7 @@ func Open(cfg Config) (*Store, error) {
 	s.news.signal = make(chan struct{}, 1)
 	s.index.init(cfg.ID, cfg.Liveness.Want)
 	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, Env: holder.Env{
-		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, DiskFull: cfg.DiskFull,
+		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, DiskFull: cfg.DiskFull, Horizon: &s.horizon.at,
 		PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
 	for range min(max(runtime.GOMAXPROCS(0)/4, 1), 4) {
@@ -146,6 +151,8 @@ type RangeInfo struct {
 	Requests uint64
 	// Placed is when an operator last asked for the lease to be here, if ever.
 	Placed time.Time
+	// History is known only where the range is held.
+	History holder.History
 }
 
 // Ranges describes the store's replicas, in key order.
@@ -154,7 +161,7 @@ func (s *Store) Ranges() []RangeInfo {
 	for _, r := range s.index.all() {
 		info := RangeInfo{Route: r.Route(), Requests: r.Requests()}
 		if h := r.Holder(); h != nil {
-			info.Held, info.Placed = true, h.Placed()
+			info.Held, info.Placed, info.History = true, h.Placed(), h.History()
 		}
 		infos = append(infos, info)
 	}

@@ -116,7 +116,7 @@ func newCrossing(c *Cluster) crossing {
 	part := increment("m").Commit.Txn
 	part.ReadTimestamp, part.Reads = c.Must(Get("r", 0)).Timestamp, []*wire.Span{{Start: Key("r")}}
 	prepare := &wire.Request{Key: Key("m"), Prepare: &wire.Prepare{Id: commit.Commit.Id, Attempt: commit.Commit.Attempt, Txn: part}}
-	commit.Commit.MinTimestamp = c.Must(prepare).Timestamp
+	commit.Commit.MinTimestamp, commit.Commit.Parts = c.Must(prepare).Timestamp, [][]byte{prepare.Key}
 	return crossing{prepare, commit}
 }
 

@@ -13,7 +13,7 @@ var txnBugs = []bug{
 	},
 	{
 		"X2", "an abandoned attempt is dropped without being barred",
-		[]edit{{"internal/holder/commit.go", "return h.readOutcome(command.BarRecord(id, attempt))", "return nil, nil"}},
+		[]edit{{"internal/holder/commit.go", "err == nil && req.Attempt != nil {", "false {"}},
 		storeTests, "TestAbandonedPartFollowsItsAnchor",
 	},
 	{
@@ -30,6 +30,16 @@ var txnBugs = []bug{
 		"X4", "a delayed prepare is committed a second time",
 		[]edit{{"internal/holder/part.go", "if req.Timestamp >= in.Part.Vote {", "if req.Timestamp != 0 {"}},
 		storeTests, "TestDelayedPrepareAppliesNothing",
+	},
+	{
+		"X4", "a retry whose outcome has expired is evaluated again",
+		[]edit{{"internal/holder/commit.go", "id.Born < h.env.Horizon.Load()", "false"}},
+		storeTests, "TestRetryTooOldToBeRecognisedIsRefused",
+	},
+	{
+		"X2", "an attempt's outcome is removed before its parts are resolved",
+		[]edit{{"internal/holder/expire.go", "range outcome.Parts {", "range outcome.Parts[:0] {"}},
+		storeTests, "TestAttemptsOutcomeOutlastsItsParts",
 	},
 	{
 		"X5", "a condition that failed on an unapplied write is reported at once",

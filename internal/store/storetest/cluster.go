@@ -23,6 +23,9 @@ import (
 	"github.com/tallowmere/waybill/internal/store"
 )
 
+// OutcomeTime is how long the stores keep transactions' outcomes.
+const OutcomeTime = 3 * time.Minute
+
 // Cluster is stores numbered from one.
 type Cluster struct {
 	T       *testing.T
@@ -98,6 +101,7 @@ func (c *Cluster) start(n *node, bootstrap bool) {
 	require.NoError(c.T, err)
 	p.store, err = store.Open(store.Config{
 		ID: n.id, Engine: p.engine, Log: p.log, Clock: clock, Liveness: p.live, Network: net, Cluster: net, Logger: quiet,
+		OutcomeTime: OutcomeTime,
 	})
 	require.NoError(c.T, err)
 	n.running.Store(p)
