@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/rpc"
+	"github.com/tallowmere/waybill/internal/span"
 )
 
 // Node is one member of a cluster.
@@ -187,11 +188,34 @@ func publicRange(r *api.Range) Range {
 	return out
 }
 
-// Split starts a range at each key, and returns once all serve. Such a bound is never merged away.
+// Split starts a range at each key, and returns once all serve. Only [DB.Merge] removes such a bound.
 // After a failure some of the splits may stand, and the call can be repeated.
 func (db *DB) Split(ctx context.Context, keys ...[]byte) error {
 	return db.administer(ctx, func(admin api.AdminClient) error {
 		_, err := admin.SplitRanges(ctx, &api.SplitRangesRequest{Keys: keys})
+		return err
+	})
+}
+
+// Merge joins the range that holds key with the next one or, if it is the last, with the one before.
+// It returns once the joined range serves. It is refused while a replica of either range is away, or
+// an import into either is undecided.
+func (db *DB) Merge(ctx context.Context, key []byte) error {
+	// Naming the bound makes the call safe to repeat.
+	req := &api.MergeRangesRequest{}
+	for r, err := range db.Ranges(ctx, Between(key, span.Next(key))) {
+		if err != nil {
+			return err
+		}
+		if req.Bound = r.Span.To; len(req.Bound) == 0 {
+			req.Bound = r.Span.From
+		}
+	}
+	if len(req.Bound) == 0 {
+		return api.Errorf(api.Code_REFUSED, "one range holds all keys, so there is nothing to merge")
+	}
+	return db.administer(ctx, func(admin api.AdminClient) error {
+		_, err := admin.MergeRanges(ctx, req)
 		return err
 	})
 }

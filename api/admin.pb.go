@@ -583,6 +583,86 @@ func (*SplitRangesResponse) Descriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
+type MergeRangesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bound         []byte                 `protobuf:"bytes,1,opt,name=bound,proto3" json:"bound,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeRangesRequest) Reset() {
+	*x = MergeRangesRequest{}
+	mi := &file_api_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeRangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeRangesRequest) ProtoMessage() {}
+
+func (x *MergeRangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeRangesRequest.ProtoReflect.Descriptor instead.
+func (*MergeRangesRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MergeRangesRequest) GetBound() []byte {
+	if x != nil {
+		return x.Bound
+	}
+	return nil
+}
+
+type MergeRangesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeRangesResponse) Reset() {
+	*x = MergeRangesResponse{}
+	mi := &file_api_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeRangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeRangesResponse) ProtoMessage() {}
+
+func (x *MergeRangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeRangesResponse.ProtoReflect.Descriptor instead.
+func (*MergeRangesResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
+}
+
 type TransferLeaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any key of the range.
@@ -594,7 +674,7 @@ type TransferLeaseRequest struct {
 
 func (x *TransferLeaseRequest) Reset() {
 	*x = TransferLeaseRequest{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +686,7 @@ func (x *TransferLeaseRequest) String() string {
 func (*TransferLeaseRequest) ProtoMessage() {}
 
 func (x *TransferLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +699,7 @@ func (x *TransferLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaseRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TransferLeaseRequest) GetKey() []byte {
@@ -644,7 +724,7 @@ type TransferLeaseResponse struct {
 
 func (x *TransferLeaseResponse) Reset() {
 	*x = TransferLeaseResponse{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +736,7 @@ func (x *TransferLeaseResponse) String() string {
 func (*TransferLeaseResponse) ProtoMessage() {}
 
 func (x *TransferLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +749,7 @@ func (x *TransferLeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaseResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type StatusRequest struct {
@@ -680,7 +760,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +772,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +785,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 // StatusResponse describes a cluster, which is healthy if it has no problems.
@@ -727,7 +807,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +819,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +832,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -845,7 +925,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x10only_unavailable\x18\x03 \x01(\bR\x0fonlyUnavailable\"(\n" +
 	"\x12SplitRangesRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"\x15\n" +
-	"\x13SplitRangesResponse\"<\n" +
+	"\x13SplitRangesResponse\"*\n" +
+	"\x12MergeRangesRequest\x12\x14\n" +
+	"\x05bound\x18\x01 \x01(\fR\x05bound\"\x15\n" +
+	"\x13MergeRangesResponse\"<\n" +
 	"\x14TransferLeaseRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\"\x17\n" +
@@ -860,14 +943,15 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x12unavailable_ranges\x18\x06 \x01(\rR\x11unavailableRanges\x126\n" +
 	"\x17under_replicated_ranges\x18\a \x01(\rR\x15underReplicatedRanges2B\n" +
 	"\x05Setup\x129\n" +
-	"\x04Init\x12\x17.waybill.v1.InitRequest\x1a\x18.waybill.v1.InitResponse2\xbd\x03\n" +
+	"\x04Init\x12\x17.waybill.v1.InitRequest\x1a\x18.waybill.v1.InitResponse2\x8d\x04\n" +
 	"\x05Admin\x12?\n" +
 	"\x06Status\x12\x19.waybill.v1.StatusRequest\x1a\x1a.waybill.v1.StatusResponse\x12H\n" +
 	"\tListNodes\x12\x1c.waybill.v1.ListNodesRequest\x1a\x1d.waybill.v1.ListNodesResponse\x12A\n" +
 	"\fDescribeNode\x12\x1f.waybill.v1.DescribeNodeRequest\x1a\x10.waybill.v1.Node\x12@\n" +
 	"\n" +
 	"ListRanges\x12\x1d.waybill.v1.ListRangesRequest\x1a\x11.waybill.v1.Range0\x01\x12N\n" +
-	"\vSplitRanges\x12\x1e.waybill.v1.SplitRangesRequest\x1a\x1f.waybill.v1.SplitRangesResponse\x12T\n" +
+	"\vSplitRanges\x12\x1e.waybill.v1.SplitRangesRequest\x1a\x1f.waybill.v1.SplitRangesResponse\x12N\n" +
+	"\vMergeRanges\x12\x1e.waybill.v1.MergeRangesRequest\x1a\x1f.waybill.v1.MergeRangesResponse\x12T\n" +
 	"\rTransferLease\x12 .waybill.v1.TransferLeaseRequest\x1a!.waybill.v1.TransferLeaseResponseB#Z!github.com/tallowmere/waybill/apib\x06proto3"
 
 var (
@@ -882,7 +966,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_admin_proto_goTypes = []any{
 	(*InitRequest)(nil),           // 0: waybill.v1.InitRequest
 	(*InitResponse)(nil),          // 1: waybill.v1.InitResponse
@@ -894,30 +978,34 @@ var file_api_admin_proto_goTypes = []any{
 	(*ListRangesRequest)(nil),     // 7: waybill.v1.ListRangesRequest
 	(*SplitRangesRequest)(nil),    // 8: waybill.v1.SplitRangesRequest
 	(*SplitRangesResponse)(nil),   // 9: waybill.v1.SplitRangesResponse
-	(*TransferLeaseRequest)(nil),  // 10: waybill.v1.TransferLeaseRequest
-	(*TransferLeaseResponse)(nil), // 11: waybill.v1.TransferLeaseResponse
-	(*StatusRequest)(nil),         // 12: waybill.v1.StatusRequest
-	(*StatusResponse)(nil),        // 13: waybill.v1.StatusResponse
+	(*MergeRangesRequest)(nil),    // 10: waybill.v1.MergeRangesRequest
+	(*MergeRangesResponse)(nil),   // 11: waybill.v1.MergeRangesResponse
+	(*TransferLeaseRequest)(nil),  // 12: waybill.v1.TransferLeaseRequest
+	(*TransferLeaseResponse)(nil), // 13: waybill.v1.TransferLeaseResponse
+	(*StatusRequest)(nil),         // 14: waybill.v1.StatusRequest
+	(*StatusResponse)(nil),        // 15: waybill.v1.StatusResponse
 }
 var file_api_admin_proto_depIdxs = []int32{
 	2,  // 0: waybill.v1.ListNodesResponse.nodes:type_name -> waybill.v1.Node
 	2,  // 1: waybill.v1.StatusResponse.nodes:type_name -> waybill.v1.Node
 	0,  // 2: waybill.v1.Setup.Init:input_type -> waybill.v1.InitRequest
-	12, // 3: waybill.v1.Admin.Status:input_type -> waybill.v1.StatusRequest
+	14, // 3: waybill.v1.Admin.Status:input_type -> waybill.v1.StatusRequest
 	3,  // 4: waybill.v1.Admin.ListNodes:input_type -> waybill.v1.ListNodesRequest
 	5,  // 5: waybill.v1.Admin.DescribeNode:input_type -> waybill.v1.DescribeNodeRequest
 	7,  // 6: waybill.v1.Admin.ListRanges:input_type -> waybill.v1.ListRangesRequest
 	8,  // 7: waybill.v1.Admin.SplitRanges:input_type -> waybill.v1.SplitRangesRequest
-	10, // 8: waybill.v1.Admin.TransferLease:input_type -> waybill.v1.TransferLeaseRequest
-	1,  // 9: waybill.v1.Setup.Init:output_type -> waybill.v1.InitResponse
-	13, // 10: waybill.v1.Admin.Status:output_type -> waybill.v1.StatusResponse
-	4,  // 11: waybill.v1.Admin.ListNodes:output_type -> waybill.v1.ListNodesResponse
-	2,  // 12: waybill.v1.Admin.DescribeNode:output_type -> waybill.v1.Node
-	6,  // 13: waybill.v1.Admin.ListRanges:output_type -> waybill.v1.Range
-	9,  // 14: waybill.v1.Admin.SplitRanges:output_type -> waybill.v1.SplitRangesResponse
-	11, // 15: waybill.v1.Admin.TransferLease:output_type -> waybill.v1.TransferLeaseResponse
-	9,  // [9:16] is the sub-list for method output_type
-	2,  // [2:9] is the sub-list for method input_type
+	10, // 8: waybill.v1.Admin.MergeRanges:input_type -> waybill.v1.MergeRangesRequest
+	12, // 9: waybill.v1.Admin.TransferLease:input_type -> waybill.v1.TransferLeaseRequest
+	1,  // 10: waybill.v1.Setup.Init:output_type -> waybill.v1.InitResponse
+	15, // 11: waybill.v1.Admin.Status:output_type -> waybill.v1.StatusResponse
+	4,  // 12: waybill.v1.Admin.ListNodes:output_type -> waybill.v1.ListNodesResponse
+	2,  // 13: waybill.v1.Admin.DescribeNode:output_type -> waybill.v1.Node
+	6,  // 14: waybill.v1.Admin.ListRanges:output_type -> waybill.v1.Range
+	9,  // 15: waybill.v1.Admin.SplitRanges:output_type -> waybill.v1.SplitRangesResponse
+	11, // 16: waybill.v1.Admin.MergeRanges:output_type -> waybill.v1.MergeRangesResponse
+	13, // 17: waybill.v1.Admin.TransferLease:output_type -> waybill.v1.TransferLeaseResponse
+	10, // [10:18] is the sub-list for method output_type
+	2,  // [2:10] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name
@@ -934,7 +1022,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -134,6 +134,7 @@ const (
 	Admin_DescribeNode_FullMethodName  = "/waybill.v1.Admin/DescribeNode"
 	Admin_ListRanges_FullMethodName    = "/waybill.v1.Admin/ListRanges"
 	Admin_SplitRanges_FullMethodName   = "/waybill.v1.Admin/SplitRanges"
+	Admin_MergeRanges_FullMethodName   = "/waybill.v1.Admin/MergeRanges"
 	Admin_TransferLease_FullMethodName = "/waybill.v1.Admin/TransferLease"
 )
 
@@ -153,6 +154,8 @@ type AdminClient interface {
 	ListRanges(ctx context.Context, in *ListRangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Range], error)
 	// SplitRanges starts a range at each key.
 	SplitRanges(ctx context.Context, in *SplitRangesRequest, opts ...grpc.CallOption) (*SplitRangesResponse, error)
+	// MergeRanges returns once no range starts at the bound.
+	MergeRanges(ctx context.Context, in *MergeRangesRequest, opts ...grpc.CallOption) (*MergeRangesResponse, error)
 	// TransferLease returns once the node serves the range. It gets a replica first if it has none.
 	TransferLease(ctx context.Context, in *TransferLeaseRequest, opts ...grpc.CallOption) (*TransferLeaseResponse, error)
 }
@@ -224,6 +227,16 @@ func (c *adminClient) SplitRanges(ctx context.Context, in *SplitRangesRequest, o
 	return out, nil
 }
 
+func (c *adminClient) MergeRanges(ctx context.Context, in *MergeRangesRequest, opts ...grpc.CallOption) (*MergeRangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MergeRangesResponse)
+	err := c.cc.Invoke(ctx, Admin_MergeRanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) TransferLease(ctx context.Context, in *TransferLeaseRequest, opts ...grpc.CallOption) (*TransferLeaseResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TransferLeaseResponse)
@@ -250,6 +263,8 @@ type AdminServer interface {
 	ListRanges(*ListRangesRequest, grpc.ServerStreamingServer[Range]) error
 	// SplitRanges starts a range at each key.
 	SplitRanges(context.Context, *SplitRangesRequest) (*SplitRangesResponse, error)
+	// MergeRanges returns once no range starts at the bound.
+	MergeRanges(context.Context, *MergeRangesRequest) (*MergeRangesResponse, error)
 	// TransferLease returns once the node serves the range. It gets a replica first if it has none.
 	TransferLease(context.Context, *TransferLeaseRequest) (*TransferLeaseResponse, error)
 	mustEmbedUnimplementedAdminServer()
@@ -276,6 +291,9 @@ func (UnimplementedAdminServer) ListRanges(*ListRangesRequest, grpc.ServerStream
 }
 func (UnimplementedAdminServer) SplitRanges(context.Context, *SplitRangesRequest) (*SplitRangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SplitRanges not implemented")
+}
+func (UnimplementedAdminServer) MergeRanges(context.Context, *MergeRangesRequest) (*MergeRangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method MergeRanges not implemented")
 }
 func (UnimplementedAdminServer) TransferLease(context.Context, *TransferLeaseRequest) (*TransferLeaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TransferLease not implemented")
@@ -384,6 +402,24 @@ func _Admin_SplitRanges_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_MergeRanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MergeRangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).MergeRanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_MergeRanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).MergeRanges(ctx, req.(*MergeRangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_TransferLease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TransferLeaseRequest)
 	if err := dec(in); err != nil {
@@ -424,6 +460,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SplitRanges",
 			Handler:    _Admin_SplitRanges_Handler,
+		},
+		{
+			MethodName: "MergeRanges",
+			Handler:    _Admin_MergeRanges_Handler,
 		},
 		{
 			MethodName: "TransferLease",

@@ -25,7 +25,7 @@ func (s *Service) TransferLease(ctx context.Context, req *api.TransferLeaseReque
 		return nil, api.Errorf(api.Code_INVALID, "the cluster has no node %d: see 'waybill node list'", req.Node)
 	case target.State == wire.Member_DRAINING:
 		return nil, api.Errorf(api.Code_REFUSED, "node %d is draining, and takes no leases", req.Node)
-	case !s.cfg.Members.Live(target.Store) && s.ask(ctx, target.Store) == nil:
+	case !s.answers(ctx, target.Store):
 		return nil, api.Errorf(api.Code_REFUSED, "node %d is not live", req.Node)
 	}
 	for range transferTries {

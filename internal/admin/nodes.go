@@ -63,6 +63,11 @@ func (s *Service) nodes(ctx context.Context) []*api.Node {
 	return nodes
 }
 
+// answers reports whether a store is live. Gossip may not know yet that it is back.
+func (s *Service) answers(ctx context.Context, store wire.StoreID) bool {
+	return s.cfg.Members.Live(store) || s.ask(ctx, store) != nil
+}
+
 // ask returns a node's description of itself, or nil if it gives none in time.
 func (s *Service) ask(ctx context.Context, store wire.StoreID) *api.Node {
 	if store == s.cfg.Members.Self() {

@@ -11,8 +11,8 @@ import (
 )
 
 func rangeCommands(a *app) []*cobra.Command {
-	group := &cobra.Command{Use: "range", Short: "Show, split and move ranges"}
-	group.AddCommand(rangeListCommand(a), rangeSplitCommand(a), transferLeaseCommand(a))
+	group := &cobra.Command{Use: "range", Short: "Show, split, merge and move ranges"}
+	group.AddCommand(rangeListCommand(a), rangeSplitCommand(a), rangeMergeCommand(a), transferLeaseCommand(a))
 	return []*cobra.Command{group}
 }
 
@@ -62,6 +62,22 @@ func rangeSplitCommand(a *app) *cobra.Command {
 				return err
 			}
 			return a.print(struct{}{}, "a range starts at each key")
+		}),
+	}
+}
+
+func rangeMergeCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "merge K",
+		Short:   "Join the range that holds a key with the next one",
+		Long:    "Join the range that holds a key with the next one or, if it is the last, with the one before.",
+		Example: "  waybill range merge shipment/3",
+		Args:    cobra.ExactArgs(1),
+		RunE: a.request(func(ctx context.Context, db *waybill.DB, args []string) error {
+			if err := db.Merge(ctx, []byte(args[0])); err != nil {
+				return err
+			}
+			return a.print(struct{}{}, "merged the range of %q", args[0])
 		}),
 	}
 }

@@ -56,6 +56,24 @@ func TestTransferLeaseBringsAReplicaAlong(t *testing.T) {
 	require.ErrorContains(t, c.db.TransferLease(c.ctx, []byte("k"), 9), "no node 9")
 }
 
+func TestMergeLinesReplicasUp(t *testing.T) {
+	c := start(t, 6)
+	c.put("v")
+	keys := c.split(8)
+	for i, key := range keys {
+		require.NoError(t, c.db.TransferLease(c.ctx, key, 1+i%6))
+	}
+	require.NoError(t, c.db.Merge(c.ctx, []byte("z")), "the last range joins the one before")
+	for left := 7; left > 0; left-- {
+		require.NoError(t, c.db.Merge(c.ctx, []byte(key)))
+		ranges := c.ranges(waybill.Span{})
+		require.Len(t, ranges, left)
+		require.Len(t, ranges[0].Replicas, 3)
+		c.requireValue("v")
+	}
+	require.ErrorContains(t, c.db.Merge(c.ctx, []byte(key)), "nothing to merge")
+}
+
 func TestDrainHandsEveryLeaseOff(t *testing.T) {
 	c := start(t, 3)
 	for _, key := range c.split(10) {
