@@ -264,6 +264,11 @@ type Request struct {
 	Id  uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	End []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// If not zero, how long the caller will wait, from when the request was sent. Work that has not
+	// begun by then may be dropped.
+	TimeoutMs uint32 `protobuf:"varint,14,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Others queue for a lock that this request gives up, so it waits for no batch to fill.
+	Urgent bool `protobuf:"varint,15,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// Open to clients, on users' keys.
 	Get     *Get     `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
 	Scan    *Scan    `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
@@ -337,6 +342,20 @@ func (x *Request) GetEnd() []byte {
 		return x.End
 	}
 	return nil
+}
+
+func (x *Request) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Request) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
 }
 
 func (x *Request) GetGet() *Get {
@@ -503,7 +522,9 @@ type Response struct {
 	Skipped uint64 `protobuf:"varint,16,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	// Scan: the end of the range or, for a reverse scan, its start. A timestamp taken at the holder
 	// is at or above every commit acknowledged in the request's span as far as this bound.
-	Bound         []byte `protobuf:"bytes,17,opt,name=bound,proto3" json:"bound,omitempty"`
+	Bound []byte `protobuf:"bytes,17,opt,name=bound,proto3" json:"bound,omitempty"`
+	// Get: the lock had to be waited for, so the transaction's next requests are urgent.
+	Contended     bool `protobuf:"varint,31,opt,name=contended,proto3" json:"contended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,6 +676,13 @@ func (x *Response) GetBound() []byte {
 		return x.Bound
 	}
 	return nil
+}
+
+func (x *Response) GetContended() bool {
+	if x != nil {
+		return x.Contended
+	}
+	return false
 }
 
 // Row is one version of a key.
@@ -2207,11 +2235,14 @@ var File_api_wire_request_proto protoreflect.FileDescriptor
 
 const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\xc5\a\n" +
+	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\xfc\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\x12#\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x0e \x01(\rR\ttimeoutMs\x12\x16\n" +
+	"\x06urgent\x18\x0f \x01(\bR\x06urgent\x12#\n" +
 	"\x03get\x18\x04 \x01(\v2\x11.waybill.wire.GetR\x03get\x12&\n" +
 	"\x04scan\x18\x05 \x01(\v2\x12.waybill.wire.ScanR\x04scan\x12,\n" +
 	"\x06commit\x18\x06 \x01(\v2\x14.waybill.wire.CommitR\x06commit\x12,\n" +
@@ -2232,7 +2263,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\bdescribe\x18\x15 \x01(\v2\x16.waybill.wire.DescribeR\bdescribe\x126\n" +
 	"\n" +
 	"merge_step\x18\x16 \x01(\v2\x17.waybill.wire.MergeStepR\tmergeStep\x12/\n" +
-	"\acollect\x18\x17 \x01(\v2\x15.waybill.wire.CollectR\acollect\"\x85\x04\n" +
+	"\acollect\x18\x17 \x01(\v2\x15.waybill.wire.CollectR\acollect\"\xa3\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -2253,7 +2284,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"introduced\x18\x0f \x01(\bR\n" +
 	"introduced\x12\x18\n" +
 	"\askipped\x18\x10 \x01(\x04R\askipped\x12\x14\n" +
-	"\x05bound\x18\x11 \x01(\fR\x05bound\"e\n" +
+	"\x05bound\x18\x11 \x01(\fR\x05bound\x12\x1c\n" +
+	"\tcontended\x18\x1f \x01(\bR\tcontended\"e\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
