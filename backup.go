@@ -82,3 +82,14 @@ func (s *Span) message() *api.BackupSpan {
 	}
 	return &api.BackupSpan{From: s.From, To: s.To}
 }
+
+// ReleaseBackup ends the hold that the chain at a URL has on the cluster's history, and reports whether
+// it had one. The backup itself stays. Its next link, if that succeeds, renews the hold.
+func (db *DB) ReleaseBackup(ctx context.Context, url string) (released bool, err error) {
+	err = db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		resp, err := api.NewBackupsClient(conn).ReleaseBackup(ctx, &api.ReleaseBackupRequest{Url: url})
+		released = resp.GetReleased()
+		return err
+	})
+	return released, err
+}

@@ -146,6 +146,95 @@ func (x *StartBackupRequest) GetFull() bool {
 	return false
 }
 
+type ReleaseBackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseBackupRequest) Reset() {
+	*x = ReleaseBackupRequest{}
+	mi := &file_api_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseBackupRequest) ProtoMessage() {}
+
+func (x *ReleaseBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseBackupRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseBackupRequest) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReleaseBackupRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+type ReleaseBackupResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The chain had a hold.
+	Released      bool `protobuf:"varint,1,opt,name=released,proto3" json:"released,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseBackupResponse) Reset() {
+	*x = ReleaseBackupResponse{}
+	mi := &file_api_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseBackupResponse) ProtoMessage() {}
+
+func (x *ReleaseBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseBackupResponse.ProtoReflect.Descriptor instead.
+func (*ReleaseBackupResponse) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReleaseBackupResponse) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
+}
+
 // BackupLink is one link of a chain: the versions that its scope got in (start, end].
 type BackupLink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -166,7 +255,7 @@ type BackupLink struct {
 
 func (x *BackupLink) Reset() {
 	*x = BackupLink{}
-	mi := &file_api_backup_proto_msgTypes[2]
+	mi := &file_api_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +267,7 @@ func (x *BackupLink) String() string {
 func (*BackupLink) ProtoMessage() {}
 
 func (x *BackupLink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[2]
+	mi := &file_api_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +280,7 @@ func (x *BackupLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupLink.ProtoReflect.Descriptor instead.
 func (*BackupLink) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{2}
+	return file_api_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BackupLink) GetChain() uint32 {
@@ -269,7 +358,7 @@ type StartRestoreRequest struct {
 
 func (x *StartRestoreRequest) Reset() {
 	*x = StartRestoreRequest{}
-	mi := &file_api_backup_proto_msgTypes[3]
+	mi := &file_api_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +370,7 @@ func (x *StartRestoreRequest) String() string {
 func (*StartRestoreRequest) ProtoMessage() {}
 
 func (x *StartRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[3]
+	mi := &file_api_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +383,7 @@ func (x *StartRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestoreRequest.ProtoReflect.Descriptor instead.
 func (*StartRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{3}
+	return file_api_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StartRestoreRequest) GetJob() uint64 {
@@ -353,7 +442,7 @@ type RestoreResult struct {
 
 func (x *RestoreResult) Reset() {
 	*x = RestoreResult{}
-	mi := &file_api_backup_proto_msgTypes[4]
+	mi := &file_api_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +454,7 @@ func (x *RestoreResult) String() string {
 func (*RestoreResult) ProtoMessage() {}
 
 func (x *RestoreResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[4]
+	mi := &file_api_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +467,7 @@ func (x *RestoreResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResult.ProtoReflect.Descriptor instead.
 func (*RestoreResult) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{4}
+	return file_api_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RestoreResult) GetAsOf() uint64 {
@@ -423,7 +512,11 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12*\n" +
 	"\x04span\x18\x03 \x01(\v2\x16.waybill.v1.BackupSpanR\x04span\x12\x12\n" +
-	"\x04full\x18\x04 \x01(\bR\x04full\"\xf6\x01\n" +
+	"\x04full\x18\x04 \x01(\bR\x04full\"(\n" +
+	"\x14ReleaseBackupRequest\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\"3\n" +
+	"\x15ReleaseBackupResponse\x12\x1a\n" +
+	"\breleased\x18\x01 \x01(\bR\breleased\"\xf6\x01\n" +
 	"\n" +
 	"BackupLink\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x12\n" +
@@ -448,9 +541,10 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp2I\n" +
+	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp2\x9f\x01\n" +
 	"\aBackups\x12>\n" +
-	"\vStartBackup\x12\x1e.waybill.v1.StartBackupRequest\x1a\x0f.waybill.v1.Job2L\n" +
+	"\vStartBackup\x12\x1e.waybill.v1.StartBackupRequest\x1a\x0f.waybill.v1.Job\x12T\n" +
+	"\rReleaseBackup\x12 .waybill.v1.ReleaseBackupRequest\x1a!.waybill.v1.ReleaseBackupResponse2L\n" +
 	"\bRestores\x12@\n" +
 	"\fStartRestore\x12\x1f.waybill.v1.StartRestoreRequest\x1a\x0f.waybill.v1.JobB#Z!github.com/tallowmere/waybill/apib\x06proto3"
 
@@ -466,14 +560,16 @@ func file_api_backup_proto_rawDescGZIP() []byte {
 	return file_api_backup_proto_rawDescData
 }
 
-var file_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_backup_proto_goTypes = []any{
-	(*BackupSpan)(nil),          // 0: waybill.v1.BackupSpan
-	(*StartBackupRequest)(nil),  // 1: waybill.v1.StartBackupRequest
-	(*BackupLink)(nil),          // 2: waybill.v1.BackupLink
-	(*StartRestoreRequest)(nil), // 3: waybill.v1.StartRestoreRequest
-	(*RestoreResult)(nil),       // 4: waybill.v1.RestoreResult
-	(*Job)(nil),                 // 5: waybill.v1.Job
+	(*BackupSpan)(nil),            // 0: waybill.v1.BackupSpan
+	(*StartBackupRequest)(nil),    // 1: waybill.v1.StartBackupRequest
+	(*ReleaseBackupRequest)(nil),  // 2: waybill.v1.ReleaseBackupRequest
+	(*ReleaseBackupResponse)(nil), // 3: waybill.v1.ReleaseBackupResponse
+	(*BackupLink)(nil),            // 4: waybill.v1.BackupLink
+	(*StartRestoreRequest)(nil),   // 5: waybill.v1.StartRestoreRequest
+	(*RestoreResult)(nil),         // 6: waybill.v1.RestoreResult
+	(*Job)(nil),                   // 7: waybill.v1.Job
 }
 var file_api_backup_proto_depIdxs = []int32{
 	0, // 0: waybill.v1.StartBackupRequest.span:type_name -> waybill.v1.BackupSpan
@@ -481,11 +577,13 @@ var file_api_backup_proto_depIdxs = []int32{
 	0, // 2: waybill.v1.BackupLink.introduced:type_name -> waybill.v1.BackupSpan
 	0, // 3: waybill.v1.StartRestoreRequest.span:type_name -> waybill.v1.BackupSpan
 	1, // 4: waybill.v1.Backups.StartBackup:input_type -> waybill.v1.StartBackupRequest
-	3, // 5: waybill.v1.Restores.StartRestore:input_type -> waybill.v1.StartRestoreRequest
-	5, // 6: waybill.v1.Backups.StartBackup:output_type -> waybill.v1.Job
-	5, // 7: waybill.v1.Restores.StartRestore:output_type -> waybill.v1.Job
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
+	2, // 5: waybill.v1.Backups.ReleaseBackup:input_type -> waybill.v1.ReleaseBackupRequest
+	5, // 6: waybill.v1.Restores.StartRestore:input_type -> waybill.v1.StartRestoreRequest
+	7, // 7: waybill.v1.Backups.StartBackup:output_type -> waybill.v1.Job
+	3, // 8: waybill.v1.Backups.ReleaseBackup:output_type -> waybill.v1.ReleaseBackupResponse
+	7, // 9: waybill.v1.Restores.StartRestore:output_type -> waybill.v1.Job
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
 	4, // [4:4] is the sub-list for extension extendee
 	0, // [0:4] is the sub-list for field type_name
@@ -503,7 +601,7 @@ func file_api_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_backup_proto_rawDesc), len(file_api_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Backups_StartBackup_FullMethodName = "/waybill.v1.Backups/StartBackup"
+	Backups_StartBackup_FullMethodName   = "/waybill.v1.Backups/StartBackup"
+	Backups_ReleaseBackup_FullMethodName = "/waybill.v1.Backups/ReleaseBackup"
 )
 
 // BackupsClient is the client API for Backups service.
@@ -30,6 +31,8 @@ const (
 type BackupsClient interface {
 	// StartBackup starts a job whose result is a BackupLink. Repeating it starts nothing new.
 	StartBackup(ctx context.Context, in *StartBackupRequest, opts ...grpc.CallOption) (*Job, error)
+	// ReleaseBackup ends a chain's hold on history, until its next link.
+	ReleaseBackup(ctx context.Context, in *ReleaseBackupRequest, opts ...grpc.CallOption) (*ReleaseBackupResponse, error)
 }
 
 type backupsClient struct {
@@ -50,6 +53,16 @@ func (c *backupsClient) StartBackup(ctx context.Context, in *StartBackupRequest,
 	return out, nil
 }
 
+func (c *backupsClient) ReleaseBackup(ctx context.Context, in *ReleaseBackupRequest, opts ...grpc.CallOption) (*ReleaseBackupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReleaseBackupResponse)
+	err := c.cc.Invoke(ctx, Backups_ReleaseBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupsServer is the server API for Backups service.
 // All implementations must embed UnimplementedBackupsServer
 // for forward compatibility.
@@ -58,6 +71,8 @@ func (c *backupsClient) StartBackup(ctx context.Context, in *StartBackupRequest,
 type BackupsServer interface {
 	// StartBackup starts a job whose result is a BackupLink. Repeating it starts nothing new.
 	StartBackup(context.Context, *StartBackupRequest) (*Job, error)
+	// ReleaseBackup ends a chain's hold on history, until its next link.
+	ReleaseBackup(context.Context, *ReleaseBackupRequest) (*ReleaseBackupResponse, error)
 	mustEmbedUnimplementedBackupsServer()
 }
 
@@ -70,6 +85,9 @@ type UnimplementedBackupsServer struct{}
 
 func (UnimplementedBackupsServer) StartBackup(context.Context, *StartBackupRequest) (*Job, error) {
 	return nil, status.Error(codes.Unimplemented, "method StartBackup not implemented")
+}
+func (UnimplementedBackupsServer) ReleaseBackup(context.Context, *ReleaseBackupRequest) (*ReleaseBackupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReleaseBackup not implemented")
 }
 func (UnimplementedBackupsServer) mustEmbedUnimplementedBackupsServer() {}
 func (UnimplementedBackupsServer) testEmbeddedByValue()                 {}
@@ -110,6 +128,24 @@ func _Backups_StartBackup_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backups_ReleaseBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReleaseBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).ReleaseBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_ReleaseBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).ReleaseBackup(ctx, req.(*ReleaseBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Backups_ServiceDesc is the grpc.ServiceDesc for Backups service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -120,6 +156,10 @@ var Backups_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "StartBackup",
 			Handler:    _Backups_StartBackup_Handler,
+		},
+		{
+			MethodName: "ReleaseBackup",
+			Handler:    _Backups_ReleaseBackup_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

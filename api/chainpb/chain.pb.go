@@ -144,7 +144,9 @@ type Manifest struct {
 	// The top of the tree of blocks, in key order.
 	Root []*Ref `protobuf:"bytes,11,rep,name=root,proto3" json:"root,omitempty"`
 	// The size of the link's objects.
-	Bytes         uint64 `protobuf:"varint,12,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes uint64 `protobuf:"varint,12,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The name of each of those objects is one of these, then a number and ".pack".
+	Writers       []string `protobuf:"bytes,13,rep,name=writers,proto3" json:"writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,13 @@ func (x *Manifest) GetBytes() uint64 {
 		return x.Bytes
 	}
 	return 0
+}
+
+func (x *Manifest) GetWriters() []string {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
 }
 
 // Outcome is one import's entry in the ledger.
@@ -706,7 +715,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xee\x02\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x88\x03\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -722,7 +731,8 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x06ledger\x18\n" +
 	" \x03(\v2\x16.waybill.chain.OutcomeR\x06ledger\x12&\n" +
 	"\x04root\x18\v \x03(\v2\x12.waybill.chain.RefR\x04root\x12\x14\n" +
-	"\x05bytes\x18\f \x01(\x04R\x05bytes\"?\n" +
+	"\x05bytes\x18\f \x01(\x04R\x05bytes\x12\x18\n" +
+	"\awriters\x18\r \x03(\tR\awriters\"?\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x06R\tcommitted\"\x86\x02\n" +

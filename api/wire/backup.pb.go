@@ -157,7 +157,9 @@ type ExportSpansResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Receipts []*ExportReceipt       `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// The size of the objects.
-	Bytes         uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// As in the request.
+	Prefix        string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +208,122 @@ func (x *ExportSpansResponse) GetBytes() uint64 {
 	return 0
 }
 
+func (x *ExportSpansResponse) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+// ExportProgress is a file among a running backup's objects, from which a new owner goes on.
+type ExportProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*ExportSpansResponse `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportProgress) Reset() {
+	*x = ExportProgress{}
+	mi := &file_api_wire_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportProgress) ProtoMessage() {}
+
+func (x *ExportProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportProgress.ProtoReflect.Descriptor instead.
+func (*ExportProgress) Descriptor() ([]byte, []int) {
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ExportProgress) GetCalls() []*ExportSpansResponse {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+// BackupCheckpoint is what a backup has set out to write. While the job runs, it holds that history.
+type BackupCheckpoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The link's place, parent, scope and times. Its end is zero until the times are chosen.
+	Draft *chainpb.Manifest `protobuf:"bytes,1,opt,name=draft,proto3" json:"draft,omitempty"`
+	// What the names of the objects for this draft start with.
+	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Some owner may have sent a manifest.
+	Publishing    bool `protobuf:"varint,3,opt,name=publishing,proto3" json:"publishing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupCheckpoint) Reset() {
+	*x = BackupCheckpoint{}
+	mi := &file_api_wire_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupCheckpoint) ProtoMessage() {}
+
+func (x *BackupCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupCheckpoint.ProtoReflect.Descriptor instead.
+func (*BackupCheckpoint) Descriptor() ([]byte, []int) {
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BackupCheckpoint) GetDraft() *chainpb.Manifest {
+	if x != nil {
+		return x.Draft
+	}
+	return nil
+}
+
+func (x *BackupCheckpoint) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *BackupCheckpoint) GetPublishing() bool {
+	if x != nil {
+		return x.Publishing
+	}
+	return false
+}
+
 // ExportReceipt says that all of a span is stored. A span with no versions has one too.
 type ExportReceipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -218,7 +336,7 @@ type ExportReceipt struct {
 
 func (x *ExportReceipt) Reset() {
 	*x = ExportReceipt{}
-	mi := &file_api_wire_backup_proto_msgTypes[3]
+	mi := &file_api_wire_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +348,7 @@ func (x *ExportReceipt) String() string {
 func (*ExportReceipt) ProtoMessage() {}
 
 func (x *ExportReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[3]
+	mi := &file_api_wire_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +361,7 @@ func (x *ExportReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportReceipt.ProtoReflect.Descriptor instead.
 func (*ExportReceipt) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExportReceipt) GetSpan() *chainpb.Span {
@@ -281,7 +399,7 @@ type RestoreUnitRequest struct {
 
 func (x *RestoreUnitRequest) Reset() {
 	*x = RestoreUnitRequest{}
-	mi := &file_api_wire_backup_proto_msgTypes[4]
+	mi := &file_api_wire_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +411,7 @@ func (x *RestoreUnitRequest) String() string {
 func (*RestoreUnitRequest) ProtoMessage() {}
 
 func (x *RestoreUnitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[4]
+	mi := &file_api_wire_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +424,7 @@ func (x *RestoreUnitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreUnitRequest.ProtoReflect.Descriptor instead.
 func (*RestoreUnitRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RestoreUnitRequest) GetUrl() string {
@@ -349,7 +467,7 @@ type RestoreSum struct {
 
 func (x *RestoreSum) Reset() {
 	*x = RestoreSum{}
-	mi := &file_api_wire_backup_proto_msgTypes[5]
+	mi := &file_api_wire_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +479,7 @@ func (x *RestoreSum) String() string {
 func (*RestoreSum) ProtoMessage() {}
 
 func (x *RestoreSum) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[5]
+	mi := &file_api_wire_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +492,7 @@ func (x *RestoreSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSum.ProtoReflect.Descriptor instead.
 func (*RestoreSum) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RestoreSum) GetRows() uint64 {
@@ -414,7 +532,7 @@ type RestoreCheckpoint struct {
 
 func (x *RestoreCheckpoint) Reset() {
 	*x = RestoreCheckpoint{}
-	mi := &file_api_wire_backup_proto_msgTypes[6]
+	mi := &file_api_wire_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +544,7 @@ func (x *RestoreCheckpoint) String() string {
 func (*RestoreCheckpoint) ProtoMessage() {}
 
 func (x *RestoreCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[6]
+	mi := &file_api_wire_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +557,7 @@ func (x *RestoreCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCheckpoint.ProtoReflect.Descriptor instead.
 func (*RestoreCheckpoint) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreCheckpoint) GetAsOf() uint64 {
@@ -490,7 +608,7 @@ type Protection struct {
 
 func (x *Protection) Reset() {
 	*x = Protection{}
-	mi := &file_api_wire_backup_proto_msgTypes[7]
+	mi := &file_api_wire_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +620,7 @@ func (x *Protection) String() string {
 func (*Protection) ProtoMessage() {}
 
 func (x *Protection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[7]
+	mi := &file_api_wire_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +633,7 @@ func (x *Protection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Protection.ProtoReflect.Descriptor instead.
 func (*Protection) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Protection) GetVersion() uint32 {
@@ -560,10 +678,19 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\n" +
 	"ExportSpan\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12\x1c\n" +
-	"\tintroduce\x18\x02 \x01(\bR\tintroduce\"d\n" +
+	"\tintroduce\x18\x02 \x01(\bR\tintroduce\"|\n" +
 	"\x13ExportSpansResponse\x127\n" +
 	"\breceipts\x18\x01 \x03(\v2\x1b.waybill.wire.ExportReceiptR\breceipts\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\x95\x01\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"I\n" +
+	"\x0eExportProgress\x127\n" +
+	"\x05calls\x18\x01 \x03(\v2!.waybill.wire.ExportSpansResponseR\x05calls\"y\n" +
+	"\x10BackupCheckpoint\x12-\n" +
+	"\x05draft\x18\x01 \x01(\v2\x17.waybill.chain.ManifestR\x05draft\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1e\n" +
+	"\n" +
+	"publishing\x18\x03 \x01(\bR\n" +
+	"publishing\"\x95\x01\n" +
 	"\rExportReceipt\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x123\n" +
 	"\n" +
@@ -610,41 +737,46 @@ func file_api_wire_backup_proto_rawDescGZIP() []byte {
 	return file_api_wire_backup_proto_rawDescData
 }
 
-var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_wire_backup_proto_goTypes = []any{
 	(*ExportSpansRequest)(nil),  // 0: waybill.wire.ExportSpansRequest
 	(*ExportSpan)(nil),          // 1: waybill.wire.ExportSpan
 	(*ExportSpansResponse)(nil), // 2: waybill.wire.ExportSpansResponse
-	(*ExportReceipt)(nil),       // 3: waybill.wire.ExportReceipt
-	(*RestoreUnitRequest)(nil),  // 4: waybill.wire.RestoreUnitRequest
-	(*RestoreSum)(nil),          // 5: waybill.wire.RestoreSum
-	(*RestoreCheckpoint)(nil),   // 6: waybill.wire.RestoreCheckpoint
-	(*Protection)(nil),          // 7: waybill.wire.Protection
-	(*chainpb.Span)(nil),        // 8: waybill.chain.Span
-	(*chainpb.Ref)(nil),         // 9: waybill.chain.Ref
-	(*chainpb.Plan)(nil),        // 10: waybill.chain.Plan
+	(*ExportProgress)(nil),      // 3: waybill.wire.ExportProgress
+	(*BackupCheckpoint)(nil),    // 4: waybill.wire.BackupCheckpoint
+	(*ExportReceipt)(nil),       // 5: waybill.wire.ExportReceipt
+	(*RestoreUnitRequest)(nil),  // 6: waybill.wire.RestoreUnitRequest
+	(*RestoreSum)(nil),          // 7: waybill.wire.RestoreSum
+	(*RestoreCheckpoint)(nil),   // 8: waybill.wire.RestoreCheckpoint
+	(*Protection)(nil),          // 9: waybill.wire.Protection
+	(*chainpb.Span)(nil),        // 10: waybill.chain.Span
+	(*chainpb.Manifest)(nil),    // 11: waybill.chain.Manifest
+	(*chainpb.Ref)(nil),         // 12: waybill.chain.Ref
+	(*chainpb.Plan)(nil),        // 13: waybill.chain.Plan
 }
 var file_api_wire_backup_proto_depIdxs = []int32{
 	1,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
-	8,  // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
-	3,  // 2: waybill.wire.ExportSpansResponse.receipts:type_name -> waybill.wire.ExportReceipt
-	8,  // 3: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
-	8,  // 4: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
-	9,  // 5: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
-	10, // 6: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
-	8,  // 7: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
-	8,  // 8: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
-	5,  // 9: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
-	8,  // 10: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
-	0,  // 11: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
-	4,  // 12: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
-	2,  // 13: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
-	5,  // 14: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
-	13, // [13:15] is the sub-list for method output_type
-	11, // [11:13] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
+	5,  // 2: waybill.wire.ExportSpansResponse.receipts:type_name -> waybill.wire.ExportReceipt
+	2,  // 3: waybill.wire.ExportProgress.calls:type_name -> waybill.wire.ExportSpansResponse
+	11, // 4: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
+	10, // 5: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
+	10, // 6: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
+	12, // 7: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
+	13, // 8: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
+	10, // 9: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
+	10, // 10: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
+	7,  // 11: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
+	10, // 12: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
+	0,  // 13: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
+	6,  // 14: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
+	2,  // 15: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
+	7,  // 16: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
+	15, // [15:17] is the sub-list for method output_type
+	13, // [13:15] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_backup_proto_init() }
@@ -658,7 +790,7 @@ func file_api_wire_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_backup_proto_rawDesc), len(file_api_wire_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

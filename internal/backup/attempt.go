@@ -7,18 +7,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"google.golang.org/grpc"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/chain"
 	"github.com/tallowmere/waybill/internal/dispatch"
-	"github.com/tallowmere/waybill/internal/job"
-	"github.com/tallowmere/waybill/internal/pack"
 	"github.com/tallowmere/waybill/internal/span"
 )
 
@@ -29,49 +24,41 @@ const (
 	observeAtOnce = 256
 )
 
-// attempt is one try at writing the link that a draft describes.
+// attempt is one owner's work on the link that a draft describes.
 type attempt struct {
-	Config
-	handle *job.Handle
-	url    string
-	store  blob.Store
-	// prefix starts the names of the attempt's objects.
-	prefix string
-	link   *chainpb.Manifest
-
-	mu       sync.Mutex
-	receipts []*wire.ExportReceipt
+	*run
+	link     *chainpb.Manifest
+	progress *progress
 }
 
-// write stores the link's objects, and completes its manifest.
-func (a *attempt) write(ctx context.Context) error {
-	if err := a.chooseTimes(ctx); err != nil {
-		return err
+// write stores what earlier owners left undone of the link's objects, and returns its manifest.
+func (r *run) write(ctx context.Context) (*chainpb.Manifest, error) {
+	a := &attempt{r, r.saved.Draft.CloneVT(), newProgress(r.store, r.saved.Prefix, r.Limits.saveEvery())}
+	if err := a.progress.recover(ctx); err != nil {
+		return nil, err
 	}
 	if err := a.export(ctx); err != nil {
-		if api.HasCode(err, api.Code_NOT_COVERED) && a.link.Link > 0 {
-			return fmt.Errorf("the cluster no longer has the history since the chain's last link, so start a new chain with --full: %w", err)
-		}
-		return err
+		return nil, err
 	}
 	// Only now does the ledger list every import that the exports met, and every commit at or below the
 	// link's end: such a commit may be recorded after that end, but the exports waited for it (B1).
 	outcomes, err := a.Protocol.Outcomes(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	a.link.Ledger = chain.NewLedger(outcomes)
-	return complete(ctx, a.link, a.receipts, pack.NewWriter(a.store, a.prefix+"index-", a.Limits.Pack))
+	return a.link, complete(ctx, a.link, a.progress.calls, a.store, uniqueName(r.saved.Prefix+"index-"), a.Limits.Pack)
 }
 
-func (a *attempt) chooseTimes(ctx context.Context) error {
-	router := a.DB.Router()
-	if a.link.Link == 0 {
-		for _, s := range chainpb.Set(a.link.Scope) {
+// chooseTimes sets a draft's end, and raises a full link's start to the oldest time that every range has.
+func (r *run) chooseTimes(ctx context.Context, draft *chainpb.Manifest) error {
+	router := r.DB.Router()
+	if draft.Link == 0 {
+		for _, s := range chainpb.Set(draft.Scope) {
 			err := router.Each(ctx, s, observeAtOnce, func(s span.Span) *wire.Request {
 				return &wire.Request{Key: s.Start, End: s.End, Observe: &wire.Observe{}}
 			}, func(_ span.Span, resp *wire.Response) error {
-				a.link.Start = max(a.link.Start, resp.Oldest)
+				draft.Start = max(draft.Start, resp.Oldest)
 				return nil
 			})
 			if err != nil {
@@ -80,7 +67,7 @@ func (a *attempt) chooseTimes(ctx context.Context) error {
 		}
 	}
 	now, err := router.Now(ctx)
-	a.link.End = max(now, a.link.Start+1)
+	draft.End = max(now, draft.Start+1)
 	return err
 }
 
@@ -89,7 +76,9 @@ func (a *attempt) export(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a.handle.Report("exporting", 0, total, "ranges")
+	done := a.progress.receipts
+	total += done
+	a.handle.Report("exporting", done, total, "ranges")
 	perNode := a.Limits.exports()
 	var tasks []dispatch.Task
 	for _, holder := range slices.Sorted(maps.Keys(byHolder)) {
@@ -103,11 +92,11 @@ func (a *attempt) export(ctx context.Context) error {
 	return dispatch.Run(ctx, a.DB.Router(), dispatch.Limits{PerNode: perNode, Patience: a.Limits.Patience}, tasks)
 }
 
-// pieces cuts the scope at the ranges' bounds, and where keys that are new to the chain meet older ones.
-// Routes are hints: a wrong one only sends an export's pages over the network.
+// pieces cuts what is left of the scope at the ranges' bounds, and where keys that are new to the chain
+// meet older ones. Routes are hints: a wrong one only sends an export's pages over the network.
 func (a *attempt) pieces(ctx context.Context) (byHolder map[wire.StoreID][]*wire.ExportSpan, count uint64, err error) {
 	added := chainpb.Set(a.link.Introduced)
-	parts := slices.Concat(added, chain.Minus(chainpb.Set(a.link.Scope), added))
+	parts := chain.Minus(slices.Concat(added, chain.Minus(chainpb.Set(a.link.Scope), added)), a.progress.recovered)
 	slices.SortFunc(parts, func(a, b span.Span) int { return bytes.Compare(a.Start, b.Start) })
 	byHolder = map[wire.StoreID][]*wire.ExportSpan{}
 	for _, part := range parts {
@@ -132,16 +121,12 @@ func (a *attempt) pieces(ctx context.Context) (byHolder map[wire.StoreID][]*wire
 // on may still be writing.
 func (a *attempt) call(ctx context.Context, conn grpc.ClientConnInterface, spans []*wire.ExportSpan, total uint64) error {
 	resp, err := wire.NewBackupWorkerClient(conn).ExportSpans(ctx, &wire.ExportSpansRequest{
-		Url: a.url, Prefix: uniqueName(a.prefix), Start: a.link.Start, End: a.link.End, Spans: spans,
+		Url: a.req.Url, Prefix: uniqueName(a.saved.Prefix), Start: a.link.Start, End: a.link.End, Spans: spans,
 	})
 	if err != nil {
 		return err
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.receipts = append(a.receipts, resp.Receipts...)
-	a.link.Bytes += resp.Bytes
-	a.handle.Report("exporting", uint64(len(a.receipts)), total, "ranges")
+	a.handle.Report("exporting", a.progress.add(ctx, resp), total, "ranges")
 	return nil
 }
 

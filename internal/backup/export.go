@@ -24,7 +24,7 @@ type ranges interface {
 // exportSpans copies spans to objects. It gives receipts only once the last object is stored.
 func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits, req *wire.ExportSpansRequest) (*wire.ExportSpansResponse, error) {
 	w := pack.NewWriter(to, req.Prefix, limits.Pack)
-	resp := &wire.ExportSpansResponse{}
+	resp := &wire.ExportSpansResponse{Prefix: req.Prefix}
 	for _, s := range req.Spans {
 		c := cursor{rest: s.Span.Span(), introduce: s.Introduce, page: &wire.Export{
 			Start: req.Start, End: req.End, MaxBytes: uint32(limits.pageBytes()), MaxScanned: uint32(limits.PageScanned),

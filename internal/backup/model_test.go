@@ -102,13 +102,13 @@ func addLink(t require.TestingT, from ranges, to blob.Store, limits Limits, want
 			shares[worker] = append(share, &wire.ExportSpan{Span: &chainpb.Span{Start: s.Start, End: s.End}, Introduce: introduce})
 		}
 	}
-	var receipts []*wire.ExportReceipt
+	var calls []*wire.ExportSpansResponse
 	for _, spans := range shares {
 		resp, err := exportSpans(ctx, from, to, limits, &wire.ExportSpansRequest{Prefix: uniqueName("data/"), Start: draft.Start, End: end, Spans: spans})
 		require.NoError(t, err)
-		receipts = append(receipts, resp.Receipts...)
+		calls = append(calls, resp)
 	}
-	require.NoError(t, complete(ctx, draft, receipts, pack.NewWriter(to, uniqueName("data/"), limits.Pack)))
+	require.NoError(t, complete(ctx, draft, calls, to, uniqueName("data/"), limits.Pack))
 	link, err := archive.Publish(ctx, to, draft)
 	require.NoError(t, err)
 	return link

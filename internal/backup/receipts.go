@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/chain"
 	"github.com/tallowmere/waybill/internal/pack"
 	"github.com/tallowmere/waybill/internal/span"
@@ -16,18 +17,30 @@ import (
 // maxRootRefs keeps manifests small, since a reader loads all of them.
 const maxRootRefs = 32
 
-// complete turns a draft into the manifest of the receipts' blocks, whose index it stores.
-func complete(ctx context.Context, draft *chainpb.Manifest, receipts []*wire.ExportReceipt, index *pack.Writer) error {
+// complete turns a draft into the manifest of the calls' blocks, whose index it stores under prefix.
+func complete(ctx context.Context, draft *chainpb.Manifest, calls []*wire.ExportSpansResponse, store blob.Store, prefix string, limits pack.Limits) error {
+	var receipts []*wire.ExportReceipt
+	for _, call := range calls {
+		receipts = append(receipts, call.Receipts...)
+	}
 	refs, introduced, err := tally(draft, receipts)
 	if err != nil {
 		return err
 	}
+	index, stored := pack.NewWriter(store, prefix, limits), &wire.ExportSpansResponse{Prefix: prefix}
 	if draft.Root, err = index.Fold(ctx, refs, maxRootRefs); err != nil {
 		return err
 	}
-	size, err := index.Close(ctx)
-	draft.Introduced, draft.Bytes = chainpb.Spans(introduced), draft.Bytes+size
-	return err
+	if stored.Bytes, err = index.Close(ctx); err != nil {
+		return err
+	}
+	draft.Introduced = chainpb.Spans(introduced)
+	for _, call := range append(slices.Clip(calls), stored) {
+		if call.Bytes > 0 {
+			draft.Bytes, draft.Writers = draft.Bytes+call.Bytes, append(draft.Writers, call.Prefix)
+		}
+	}
+	return nil
 }
 
 // tally checks that receipts tile the draft's scope exactly, and introduce all that is new to the chain

@@ -1,109 +1,174 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/archive"
 	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/chain"
 	"github.com/tallowmere/waybill/internal/job"
+	"github.com/tallowmere/waybill/internal/probe"
 )
 
 const (
-	// maxRaces is how often a job starts over because another backup took its link's place.
-	maxRaces = 8
+	// maxDrafts is how often a job starts, if other backups take its link's place or history goes meanwhile.
+	maxDrafts = 8
 	// tidyWithin bounds what a failed job spends on a blob server that may be the cause of its failure.
 	tidyWithin = 5 * time.Second
-	// publishing is the job's only checkpoint. Without it, no owner has tried to write a manifest.
-	publishing = "publishing"
 )
 
-// runner is the job.Runner for backups. A new owner starts over, unless it finds the job's link published.
+var probeHistoryWent = probe.New("backup_overtaken_by_collection")
+
+// runner is the job.Runner for backups.
 type runner struct{ Config }
 
-func (r runner) open(ctx context.Context, h *job.Handle) (*api.StartBackupRequest, blob.Store, error) {
-	req := &api.StartBackupRequest{}
-	if err := req.UnmarshalVT(h.Spec()); err != nil {
-		return nil, nil, err
+// run is one owner's work on a backup.
+type run struct {
+	Config
+	handle   *job.Handle
+	req      *api.StartBackupRequest
+	saved    *wire.BackupCheckpoint
+	location blob.Location
+	store    blob.Store
+}
+
+func (r runner) open(ctx context.Context, h *job.Handle) (*run, error) {
+	run := &run{Config: r.Config, handle: h, req: &api.StartBackupRequest{}, saved: &wire.BackupCheckpoint{}}
+	err := errors.Join(run.req.UnmarshalVT(h.Spec()), run.saved.UnmarshalVT(h.Checkpoint()))
+	if err != nil {
+		return nil, err
 	}
-	store, err := r.Blobs(ctx, req.Url)
-	return req, store, err
+	if run.location, err = blob.ParseURL(run.req.Url); err != nil {
+		return nil, err
+	}
+	run.store, err = r.Blobs(ctx, run.req.Url)
+	return run, err
 }
 
 func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
-	req, store, err := r.open(ctx, h)
+	run, err := r.open(ctx, h)
 	if err != nil {
 		return nil, err
 	}
-	location, err := blob.ParseURL(req.Url)
+	if err := archive.Claim(ctx, run.store, r.Cluster); err != nil {
+		return nil, err
+	}
+	link, err := run.addLink(ctx)
+	for drafts := 1; drafts < maxDrafts && run.startsOver(err); drafts++ {
+		link, err = run.addLink(ctx)
+	}
+	if api.HasCode(err, api.Code_NOT_COVERED) && run.saved.Draft.GetLink() > 0 {
+		err = fmt.Errorf("the cluster no longer has the history since the chain's last link, which it keeps for seven days at most "+
+			"and not after `backup release`, so start a new chain with --full: %w", err)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if err := archive.Claim(ctx, store, r.Cluster); err != nil {
+	if err := protect(ctx, r.DB, run.location, link.Manifest); err != nil {
 		return nil, err
 	}
-	link, err := r.addLink(ctx, h, req, store)
-	for races := 1; api.HasCode(err, api.Code_ALREADY_EXISTS) && races < maxRaces; races++ {
-		link, err = r.addLink(ctx, h, req, store)
+	r.tidy(ctx, run.store, h.ID(), link.Writers)
+	return link.Public(run.location.Key).MarshalVT()
+}
+
+// startsOver reports whether a new draft may cure err, and if so gives up the old one.
+func (r *run) startsOver(err error) bool {
+	switch {
+	case r.saved.Draft == nil:
+		return false
+	case api.HasCode(err, api.Code_ALREADY_EXISTS):
+	case api.HasCode(err, api.Code_NOT_COVERED) && r.saved.Draft.Link == 0:
+		probeHistoryWent.Hit() // a collection that began before the hold was saved
+	default:
+		return false
 	}
-	if err != nil {
-		return nil, err
-	}
-	if err := protect(ctx, r.DB, location.String(), link.Manifest); err != nil {
-		return nil, err
-	}
-	return link.Public(location.Key).MarshalVT()
+	r.saved.Draft.End = 0
+	return true
 }
 
 // addLink fails with ALREADY_EXISTS if another backup extends the chain first.
-func (r runner) addLink(ctx context.Context, h *job.Handle, req *api.StartBackupRequest, store blob.Store) (chain.Link, error) {
-	h.Report("reading the chain", 0, 0, "")
-	catalog, err := archive.Load(ctx, store)
+func (r *run) addLink(ctx context.Context) (chain.Link, error) {
+	r.handle.Report("reading the chain", 0, 0, "")
+	catalog, err := archive.Load(ctx, r.store)
 	if err != nil {
 		return chain.Link{}, err
 	}
-	if link, ok := catalog.ByJob(h.ID()); ok {
-		return link, archive.Mark(ctx, store, link)
+	if link, ok := catalog.ByJob(r.handle.ID()); ok {
+		return link, archive.Mark(ctx, r.store, link)
 	}
-	want, err := chain.Wanted(req.Span)
+	if err := r.draft(ctx, catalog); err != nil {
+		return chain.Link{}, err
+	}
+	manifest, err := r.write(ctx)
 	if err != nil {
 		return chain.Link{}, err
 	}
-	draft, err := catalog.Draft(r.Cluster, want, req.Full)
-	if err != nil {
+	r.saved.Publishing = true
+	if err := r.save(ctx); err != nil {
 		return chain.Link{}, err
 	}
-	draft.Job = h.ID()
-	a := &attempt{Config: r.Config, handle: h, url: req.Url, store: store, prefix: uniqueName(chain.DataPrefix(h.ID())), link: draft}
-	if err := a.write(ctx); err != nil {
-		return chain.Link{}, err
-	}
-	if err := h.Save(ctx, []byte(publishing)); err != nil {
-		return chain.Link{}, err
-	}
-	link, err := archive.Publish(ctx, store, draft)
-	switch {
-	case api.HasCode(err, api.Code_ALREADY_EXISTS):
-		r.tidy(ctx, store, a.prefix)
-	case api.HasCode(err, api.Code_UNAVAILABLE):
+	link, err := archive.Publish(ctx, r.store, manifest)
+	if api.HasCode(err, api.Code_UNAVAILABLE) {
 		err = api.Errorf(api.Code_OUTCOME_UNKNOWN, "%v: `waybill backup list` shows whether %v exists", err, link.ID())
 	}
 	return link, err
+}
+
+// draft saves what the next link will be, unless an earlier owner's draft is still that.
+func (r *run) draft(ctx context.Context, catalog chain.Catalog) error {
+	want, err := chain.Wanted(r.req.Span)
+	if err != nil {
+		return err
+	}
+	draft, err := catalog.Draft(r.Cluster, want, r.req.Full)
+	if err != nil || resumes(r.saved.Draft, draft) {
+		return err
+	}
+	draft.Job = r.handle.ID()
+	r.saved.Draft, r.saved.Prefix = draft, uniqueName(chain.DataPrefix(draft.Job))
+	// A full link holds history before it asks how much there is (B8).
+	if draft.Link == 0 {
+		if err := r.save(ctx); err != nil {
+			return err
+		}
+	}
+	if err := r.chooseTimes(ctx, draft); err != nil {
+		return err
+	}
+	return r.save(ctx)
+}
+
+func resumes(saved, next *chainpb.Manifest) bool {
+	return saved.GetEnd() != 0 && saved.Chain == next.Chain && saved.Link == next.Link && bytes.Equal(saved.Parent, next.Parent)
+}
+
+func (r *run) save(ctx context.Context) error {
+	encoded, err := r.saved.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return r.handle.Save(ctx, encoded)
 }
 
 // Undo removes the job's objects, unless a manifest does or may yet refer to them.
 func (r runner) Undo(ctx context.Context, h *job.Handle) error {
 	ctx, cancel := context.WithTimeout(ctx, tidyWithin)
 	defer cancel()
-	_, store, err := r.open(ctx, h)
+	run, err := r.open(ctx, h)
 	switch {
 	case err != nil:
 		r.Logger.Warn("cannot look for a failed backup's objects", "job", h.ID(), "error", err)
-	case h.Checkpoint() == nil:
-		r.tidy(ctx, store, chain.DataPrefix(h.ID()))
-	case published(ctx, store, h.ID()):
+	case run.saved.Draft == nil:
+	case !run.saved.Publishing:
+		r.tidy(ctx, run.store, h.ID(), nil)
+	case published(ctx, run.store, h.ID()):
 		return job.ErrTookEffect
 	}
 	return nil
@@ -117,15 +182,9 @@ func published(ctx context.Context, store blob.Store, id uint64) bool {
 	return err == nil && found
 }
 
-// tidy deletes objects that no manifest refers to. What it cannot delete costs only space.
-func (r runner) tidy(ctx context.Context, store blob.Store, prefix string) {
-	for object, err := range store.List(ctx, prefix) {
-		if err == nil {
-			err = store.Delete(ctx, object.Name)
-		}
-		if err != nil {
-			r.Logger.Warn("unused backup objects remain", "prefix", prefix, "error", err)
-			return
-		}
+// tidy deletes a job's objects, except those of some writers. What it cannot delete costs only space.
+func (c Config) tidy(ctx context.Context, store blob.Store, id uint64, keep []string) {
+	if _, err := archive.Sweep(ctx, store, id, keep, true); err != nil {
+		c.Logger.Warn("unused backup objects remain until `waybill backup expire`", "job", id, "error", err)
 	}
 }

@@ -4,6 +4,8 @@
 // that holds it. Those nodes page through the ranges' exports, write objects straight to blob storage,
 // and answer with receipts. Once the receipts tile the scope, the owner writes the manifest, and only
 // that makes the link exist. An attempt that stops earlier leaves nothing that a reader would look at.
+// The link's times are in the job's checkpoint and the receipts among its objects, so a new owner exports
+// only the rest.
 package backup
 
 import (
@@ -35,7 +37,11 @@ type Limits struct {
 	Pack                   pack.Limits
 	// Patience is how long a failing piece is tried on other nodes before the job fails.
 	Patience time.Duration
+	// SaveEvery spaces out the files from which a new owner goes on. The default is a second.
+	SaveEvery time.Duration
 }
+
+func (l Limits) saveEvery() time.Duration { return cmp.Or(l.SaveEvery, time.Second) }
 
 func (l Limits) pageBytes() int { return cmp.Or(l.PageBytes, 1<<20) }
 

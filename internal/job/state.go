@@ -113,6 +113,7 @@ func (s *state) tookEffect() {
 
 func (s *state) succeed(result []byte) {
 	s.tookEffect()
+	s.record.Checkpoint = nil // that of a job that was undone stays, to show what it may have left behind
 	s.finish(api.Job_SUCCEEDED, result)
 }
 
@@ -127,7 +128,7 @@ func (s *state) undone() {
 func (s *state) finish(as api.Job_State, result []byte) {
 	job := s.record.Job
 	job.State, job.Result, job.Finished = as, result, s.now
-	s.record.Checkpoint, s.claim = nil, nil
+	s.claim = nil
 }
 
 // view returns the job as users see it.

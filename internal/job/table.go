@@ -52,15 +52,41 @@ func (t table) roster(ctx context.Context) (*wire.JobRoster, error) {
 
 // get reads a job, and adds its owner and progress from roster.
 func (t table) get(ctx context.Context, id uint64, roster *wire.JobRoster) (*api.Job, error) {
-	row, err := t.db.Get(ctx, recordKey(id), 0)
-	record, err := systable.Decode[wire.JobRecord](row, err, formatVersion)
+	record, err := Record(ctx, t.db, id)
 	if err != nil {
 		return nil, err
 	}
-	if record == nil {
+	return join(record, roster), nil
+}
+
+// Record returns a job with its spec and checkpoint, or NOT_FOUND.
+func Record(ctx context.Context, db *kv.DB, id uint64) (*wire.JobRecord, error) {
+	row, err := db.Get(ctx, recordKey(id), 0)
+	record, err := systable.Decode[wire.JobRecord](row, err, formatVersion)
+	if err == nil && record == nil {
 		return nil, errNoJob(id)
 	}
-	return join(record, roster), nil
+	return record, err
+}
+
+// Active returns the records of the unfinished jobs of one kind.
+func Active(ctx context.Context, db *kv.DB, kind string) ([]*wire.JobRecord, error) {
+	roster, err := table{db}.roster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var records []*wire.JobRecord
+	for _, c := range roster.GetClaims() {
+		if c.Kind != kind {
+			continue
+		}
+		record, err := Record(ctx, db, c.Job)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, record)
+	}
+	return records, nil
 }
 
 // join puts together two rows that were not read at the same time.

@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"strings"
 
 	"github.com/klauspost/compress/s2"
 
@@ -85,4 +86,13 @@ func damaged(ref *chainpb.Ref, problem string) error {
 	return api.Errorf(api.Code_DAMAGED, "the block at byte %d of %s %s", ref.Offset, ref.Object, problem)
 }
 
-func objectName(prefix string, n int) string { return fmt.Sprintf("%s%d.pack", prefix, n) }
+const objectSuffix = ".pack"
+
+func objectName(prefix string, n int) string { return fmt.Sprintf("%s%d%s", prefix, n, objectSuffix) }
+
+// WriterOf returns the prefix of the Writer that made an object, or false if name is not such an object's.
+// The prefix must not end in a digit.
+func WriterOf(name string) (prefix string, ok bool) {
+	numbered, ok := strings.CutSuffix(name, objectSuffix)
+	return strings.TrimRight(numbered, "0123456789"), ok
+}
