@@ -62,11 +62,17 @@ func (c *Clock) Observe(t Timestamp) bool {
 	}
 }
 
+// Pause returns how long to wait before looking again whether a clock that reads now has reached t. It
+// is never tiny: a clock that has observed a timestamp ahead of its wall clock stands still for a while.
+func Pause(now, t Timestamp) time.Duration {
+	return min(max(time.Duration(min(t, Max)-now), 250*time.Microsecond), 5*time.Millisecond)
+}
+
 // Await returns once the clock has reached t.
 func (c *Clock) Await(ctx context.Context, t Timestamp) error {
 	for now := c.Now(); now < t; now = c.Now() {
 		select {
-		case <-time.After(min(time.Duration(min(t, Max)-now), 5*time.Millisecond)):
+		case <-time.After(Pause(now, t)):
 		case <-ctx.Done():
 			return api.Errorf(api.Code_UNAVAILABLE, "waiting for the clock to reach %d: %v", t, ctx.Err())
 		}

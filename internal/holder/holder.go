@@ -194,9 +194,7 @@ func Addresses(req *wire.Request, bounds span.Span) bool {
 	return bounds.Contains(req.Key)
 }
 
-func waitForClock(now, ts hlc.Timestamp) Wait {
-	return Wait{For: time.Duration(min(ts-now, hlc.Timestamp(5*time.Millisecond)))}
-}
+func waitForClock(now, ts hlc.Timestamp) Wait { return Wait{For: hlc.Pause(now, ts)} }
 
 // reach lets a request go on at a timestamp that a client named, once the range has got there by
 // itself. A client can thus neither raise a clock nor push writes into the future (T1).

@@ -35,7 +35,9 @@ func (h *Holder) changeReplicas(c *Call, _ hlc.Timestamp) verdict {
 		return h.dropLearner(remove.Store)
 	case req.Remove == h.env.Store:
 		return refuse(api.Errorf(api.Code_REFUSED, "the holder of range %d cannot be removed: move its lease first", d.Id))
-	case !c.begun && req.Generation != d.Generation && (add == nil || added):
+	case req.Generation != d.Generation && (added || add == nil && !c.begun):
+		// A voter leaves by itself only on a plan made from this very descriptor. Another request may have
+		// added the same store in place of a different one.
 		return refuse(api.Errorf(api.Code_REFUSED, "range %d has changed since the replica change was planned", d.Id))
 	}
 	c.begun = true
