@@ -24,10 +24,8 @@ func (c *client) moveLease(ctx context.Context) {
 
 func (c *client) splitOrMerge(ctx context.Context) {
 	key := c.key(c.anyArea())
-	if m, ok := any(c.db).(interface {
-		Merge(context.Context, []byte) error
-	}); ok && c.oneIn(2) {
-		c.reshape(ctx, Moment{Step: Merge, Key: key}, m.Merge)
+	if c.oneIn(2) {
+		c.reshape(ctx, Moment{Step: Merge, Key: key}, c.db.Merge)
 		return
 	}
 	c.reshape(ctx, Moment{Step: Split, Key: key}, func(ctx context.Context, key []byte) error { return c.db.Split(ctx, key) })

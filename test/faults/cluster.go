@@ -1,0 +1,246 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/test/faults/node"
+	"github.com/tallowmere/waybill/test/faults/proxy"
+)
+
+// patience bounds each wait for a healed cluster to do something.
+const patience = 3 * time.Minute
+
+// cluster is nodes and a blob server, each a process behind a proxy.
+type cluster struct {
+	members   []*member
+	network   *proxy.Network
+	blob      *dev.Process
+	blobProxy *proxy.Blob
+	blobFront *http.Server
+	backupURL string
+	// operator's connections suffer no faults of their own.
+	operator *waybill.DB
+	nextPort int
+}
+
+// member is one node.
+type member struct {
+	*dev.Process
+	party          proxy.Party
+	id             int
+	address, store string
+
+	mu         sync.Mutex
+	conditions node.Conditions
+}
+
+func (m *member) String() string { return "node " + strconv.Itoa(m.id) }
+
+// change alters the conditions of the member's machine.
+func (m *member) change(alter func(*node.Conditions)) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	alter(&m.conditions)
+	return m.conditions.Save(m.store + ".conditions")
+}
+
+func (c *cluster) start(ctx context.Context, o options) error {
+	c.network, c.nextPort = proxy.NewNetwork(), o.port
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if err := c.startBlob(o, self); err != nil {
+		return err
+	}
+	for i := range o.nodes {
+		if err := c.addMember(o, self, i); err != nil {
+			return err
+		}
+	}
+	for _, m := range c.members {
+		m.Command = append(m.Command, "--join", strings.Join(c.endpoints(), ","))
+		if err := errors.Join(m.change(func(*node.Conditions) {}), m.Start()); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if _, err := waybill.Init(ctx, c.endpoints()[:1]); err != nil {
+		return errors.Join(err, c.crashed())
+	}
+	if c.operator, err = waybill.Open(ctx, c.endpoints()); err != nil {
+		return err
+	}
+	return c.awaitHealth(ctx)
+}
+
+// listen takes a port. Without a first port it picks one below those that systems give to outgoing
+// connections, so that it is still free when a killed process comes back.
+func (c *cluster) listen() (l net.Listener, err error) {
+	for range 100 {
+		port := 10000 + rand.IntN(10000)
+		if c.nextPort != 0 {
+			port, c.nextPort = c.nextPort, c.nextPort+1
+		}
+		if l, err = net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port)); err == nil {
+			break
+		}
+	}
+	return l, err
+}
+
+// ports returns a listener for a proxy, and n free addresses for the process behind it.
+func (c *cluster) ports(n int) (front net.Listener, free []string, err error) {
+	for range n {
+		l, err := c.listen()
+		if err != nil {
+			return nil, nil, err
+		}
+		defer l.Close()
+		free = append(free, l.Addr().String())
+	}
+	front, err = c.listen()
+	return front, free, err
+}
+
+func (c *cluster) startBlob(o options, program string) error {
+	front, free, err := c.ports(1)
+	if err != nil {
+		return err
+	}
+	if o.binary != "" {
+		program = o.binary
+	}
+	c.blobProxy = proxy.NewBlob(free[0])
+	c.blobFront = &http.Server{Handler: c.blobProxy, ReadHeaderTimeout: patience}
+	go func() { _ = c.blobFront.Serve(front) }() // it ends with close
+	c.backupURL = "s3://backups/faults?endpoint=http://" + front.Addr().String()
+	c.blob = &dev.Process{
+		Command: []string{program, "blob", "serve", "--dir", filepath.Join(o.dir, "blobs"), "--listen", free[0]},
+		Log:     filepath.Join(o.dir, "blob.log"),
+	}
+	return c.blob.Start()
+}
+
+func (c *cluster) addMember(o options, self string, i int) error {
+	front, free, err := c.ports(2)
+	if err != nil {
+		return err
+	}
+	m := &member{party: proxy.Party(i), address: front.Addr().String(), store: filepath.Join(o.dir, "store"+strconv.Itoa(i))}
+	command := []string{o.binary, "start"}
+	if o.binary == "" {
+		command = []string{self, "node", "--party", strconv.Itoa(i), "--conditions", m.store + ".conditions", "--small=" + strconv.FormatBool(i%2 == 0)}
+	}
+	m.Process = &dev.Process{
+		Command: append(command, "--store", m.store, "--listen", free[0], "--http", free[1], "--advertise", m.address),
+		Log:     m.store + ".log",
+	}
+	c.network.Forward(front, m.party, free[0])
+	c.members = append(c.members, m)
+	return nil
+}
+
+func (c *cluster) endpoints() (all []string) {
+	for _, m := range c.members {
+		all = append(all, m.address)
+	}
+	return all
+}
+
+func (c *cluster) close() {
+	if c.operator != nil {
+		c.operator.Close()
+	}
+	for _, m := range c.members {
+		m.Kill()
+	}
+	if c.blob != nil {
+		c.blob.Kill()
+		c.blobFront.Close()
+	}
+	c.network.Close()
+}
+
+// crashed returns an error if a process has ended by itself.
+func (c *cluster) crashed() error {
+	err := c.blob.Crashed()
+	for _, m := range c.members {
+		err = errors.Join(err, m.Crashed())
+	}
+	return err
+}
+
+// await repeats a check until it passes, a process crashes, or patience runs out.
+func (c *cluster) await(ctx context.Context, what string, check func(context.Context) error) error {
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		try, cancel := context.WithTimeout(ctx, 30*time.Second)
+		err := check(try)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if stop := errors.Join(ctx.Err(), c.crashed()); stop != nil {
+			return stop
+		}
+		if time.Since(began) > patience {
+			return fmt.Errorf("no progress: waited %v for %s: %w", patience, what, err)
+		}
+	}
+}
+
+// awaitHealth waits until `waybill status` would exit 0, and learns the nodes' numbers.
+func (c *cluster) awaitHealth(ctx context.Context) error {
+	return c.await(ctx, "a healthy status", func(ctx context.Context) error {
+		status, err := c.operator.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if !status.Healthy || len(status.Nodes) != len(c.members) {
+			return fmt.Errorf("%d nodes, and the problems %q", len(status.Nodes), status.Problems)
+		}
+		for _, m := range c.members {
+			for _, n := range status.Nodes {
+				if m.id == 0 && n.Address == m.address {
+					m.id = n.ID
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// life returns how often a member has started over, once it answers.
+func (c *cluster) life(ctx context.Context, m *member) (int, error) {
+	nodes, err := c.operator.Nodes(ctx)
+	for _, n := range nodes {
+		if n.ID == m.id && n.Live {
+			return n.Life, nil
+		}
+	}
+	return 0, errors.Join(err, fmt.Errorf("%v does not answer", m))
+}
+
+// byID returns the member with a node number, or nil.
+func (c *cluster) byID(id int) *member {
+	for _, m := range c.members {
+		if m.id == id {
+			return m
+		}
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+// Faults checks Waybill's promises on real processes, under load and seeded faults.
+//
+//	go run ./test/faults --seed 1 --duration 1h
+//
+// It works in rounds. Each runs a recorded workload on keys of its own while faults come and go, heals
+// everything, requires progress, and checks the record. See docs/testing.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tallowmere/waybill/internal/cli"
+	"github.com/tallowmere/waybill/test/faults/node"
+)
+
+// options describe a run.
+type options struct {
+	seed              uint64
+	duration, round   time.Duration
+	nodes, clients    int
+	pause             time.Duration
+	binary, dir, only string
+	port              int
+	// failoverLimit is how soon a lost holder's ranges must serve again. Zero only measures.
+	failoverLimit time.Duration
+	// endpoints and backupURL name a cluster whose faults come from outside.
+	endpoints, backupURL string
+}
+
+func main() {
+	runAsChild()
+	var o options
+	flag.Uint64Var(&o.seed, "seed", 1, "picks the faults and the calls")
+	flag.DurationVar(&o.duration, "duration", 5*time.Minute, "how long faults and load go on, not counting the checks")
+	flag.DurationVar(&o.round, "round", 2*time.Minute, "the longest time between checks")
+	flag.IntVar(&o.nodes, "nodes", 5, "how many nodes to start, from 3 up")
+	flag.IntVar(&o.clients, "clients", 32, "how many clients call at once")
+	flag.DurationVar(&o.pause, "pause", 3*time.Millisecond, "the mean gap between one client's calls")
+	flag.StringVar(&o.binary, "binary", "", "run this waybill program, and leave out the faults that need the test node")
+	flag.StringVar(&o.dir, "dir", "", "a new directory for stores, logs and evidence (default temporary, kept after a failure)")
+	flag.StringVar(&o.only, "only", "", "use only these faults, as `A,B`")
+	flag.IntVar(&o.port, "port", 0, "use ports from this one up (default free ones)")
+	flag.DurationVar(&o.failoverLimit, "failover-limit", 3*time.Second, "fail if a lost holder's ranges take longer to serve; 0 only measures")
+	flag.StringVar(&o.endpoints, "endpoints", "", "check this running cluster in one round, and cause no faults: they must end with --duration")
+	flag.StringVar(&o.backupURL, "backup-url", "", "with --endpoints, an s3:// URL to put backups under")
+	flag.Parse()
+	if flag.NArg() > 0 || o.nodes < 3 || o.nodes > 30 || o.duration <= 0 || o.round <= 0 {
+		flag.Usage()
+		os.Exit(2)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	_, err := run(ctx, o, os.Stdout)
+	stop()
+	exit(err)
+}
+
+// runAsChild does not return if this program was started by itself, as a test node or as waybill.
+func runAsChild() {
+	os.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	if len(os.Args) < 2 {
+		return
+	}
+	switch os.Args[1] {
+	case "node":
+		exit(node.Run(os.Args[2:]))
+	case "blob":
+		os.Exit(cli.Run(context.Background(), os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	}
+}
+
+func exit(err error) {
+	if err == nil {
+		os.Exit(0)
+	}
+	if errors.Is(err, context.Canceled) {
+		err = errors.New("interrupted")
+	}
+	fmt.Fprintln(os.Stderr, "FAIL:", strings.TrimSpace(err.Error()))
+	os.Exit(1)
+}

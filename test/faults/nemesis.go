@@ -1,0 +1,255 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/test/load"
+)
+
+// fault is one kind of harm. Its function does the harm, lets it last, and heals it.
+type fault struct {
+	name string
+	do   func(*strike) error
+	traits
+}
+
+type traits int
+
+const (
+	// beside faults leave every node running, and go on beside the others.
+	beside traits = 1 << iota
+	// alone faults keep those away, to measure or to use the blob proxy.
+	alone
+	// testNode faults need the test node's clock, disk or named connections.
+	testNode
+)
+
+func allFaults() []fault {
+	return []fault{
+		{"kill", (*strike).kill, 0},
+		{"kill-twice", (*strike).killTwice, 0},
+		{"kill-two", (*strike).killTwo, 0},
+		{"kill-all", (*strike).killAll, 0},
+		{"restart", (*strike).restart, 0},
+		{"pause", (*strike).pause, 0},
+		{"stutter", (*strike).stutter, 0},
+		{"failover-kill", (*strike).failoverKill, alone},
+		{"failover-pause", (*strike).failoverPause, alone},
+		{"failover-cut", (*strike).failoverCut, alone | testNode},
+		{"isolate", (*strike).isolate, testNode},
+		{"minority", (*strike).minority, testNode},
+		{"one-way", (*strike).oneWay, testNode},
+		{"partial", (*strike).partial, testNode},
+		{"cut-and-kill", (*strike).cutAndKill, testNode},
+		{"clock-jump", (*strike).clockJump, testNode},
+		{"clock-jump-kill", (*strike).clockJumpKill, testNode},
+		{"clock-chaos", (*strike).clockChaos, alone | testNode},
+		{"disk-slow", (*strike).diskSlow, testNode},
+		{"disk-stall", (*strike).diskStall, testNode},
+		{"disk-full", (*strike).diskFull, testNode},
+		{"disk-errors", (*strike).diskErrors, testNode},
+		{"disk-corrupt", (*strike).diskCorrupt, 0},
+		{"disk-old", (*strike).diskOld, 0},
+		{"disk-empty", (*strike).diskEmpty, 0},
+		{"manifest", (*strike).manifest, alone},
+		{"lost-replies", (*strike).lostReplies, beside},
+		{"slow-network", (*strike).slowNetwork, beside},
+		{"clock-skew", (*strike).clockSkew, beside | testNode},
+		{"blob-slow", (*strike).blobSlow, beside},
+		{"blob-failing", (*strike).blobFailing, beside},
+		{"blob-restart", (*strike).blobRestart, beside},
+	}
+}
+
+// deck deals faults in a seeded order, each once before any comes again.
+type deck struct {
+	all, left []fault
+	rand      *rand.Rand
+}
+
+func (d *deck) deal() (fault, *rand.Rand) {
+	if len(d.left) == 0 {
+		d.left = slices.Clone(d.all)
+		d.rand.Shuffle(len(d.left), func(i, j int) { d.left[i], d.left[j] = d.left[j], d.left[i] })
+	}
+	f := d.left[0]
+	d.left = d.left[1:]
+	// What one fault draws, which depends on timing, must not change the next.
+	return f, rand.New(rand.NewPCG(d.rand.Uint64(), 0))
+}
+
+// nemesis causes the faults: two at a time, one from each deck.
+type nemesis struct {
+	*cluster
+	suite   *suite
+	decks   [2]deck
+	turn    sync.Mutex // held by faults that are beside or alone
+	moments map[load.Step]chan load.Moment
+}
+
+func aimedSteps() []load.Step {
+	return []load.Step{load.Handoff, load.Split, load.Merge, load.Prepare, load.Decision, load.Manifest, load.Restore}
+}
+
+func newNemesis(s *suite, c *cluster) (*nemesis, error) {
+	n := &nemesis{cluster: c, suite: s, moments: map[load.Step]chan load.Moment{}}
+	for i := range n.decks {
+		n.decks[i].rand = rand.New(rand.NewPCG(s.seed, uint64(i)))
+	}
+	for _, step := range aimedSteps() {
+		n.moments[step] = make(chan load.Moment)
+	}
+	faults := slices.DeleteFunc(allFaults(), func(f fault) bool { return s.binary != "" && f.traits&testNode != 0 })
+	if s.only != "" {
+		var chosen []fault
+		for name := range strings.SplitSeq(s.only, ",") {
+			i := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
+			if i < 0 {
+				return nil, fmt.Errorf("there is no fault %q, or it does not work with --binary; see docs/testing.md", name)
+			}
+			chosen = append(chosen, faults[i])
+		}
+		faults = chosen
+	}
+	for _, f := range faults {
+		d := &n.decks[f.traits&beside]
+		d.all = append(d.all, f)
+	}
+	return n, nil
+}
+
+// notice passes a moment to a fault that is waiting for one like it.
+func (n *nemesis) notice(m load.Moment) {
+	select {
+	case n.moments[m.Step] <- m:
+	default:
+	}
+}
+
+// run causes faults for a time, and returns once the cluster is healthy again.
+func (n *nemesis) run(ctx context.Context, l *load.Load, length time.Duration) error {
+	end := time.Now().Add(length)
+	group, failing := errgroup.WithContext(ctx)
+	for i := range n.decks {
+		group.Go(func() (err error) {
+			for len(n.decks[i].all) > 0 && time.Now().Before(end) && failing.Err() == nil && err == nil {
+				f, random := n.decks[i].deal()
+				err = (&strike{nemesis: n, Rand: random, ctx: failing, load: l, fault: f}).run()
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return n.awaitHealth(ctx)
+}
+
+// strike is one use of a fault.
+type strike struct {
+	*nemesis
+	*rand.Rand
+	fault
+	ctx  context.Context
+	load *load.Load
+}
+
+func (s *strike) run() error {
+	s.wait(0, 2*time.Second)
+	if s.traits&(beside|alone) != 0 {
+		s.turn.Lock()
+		defer s.turn.Unlock()
+	}
+	s.suite.totals.addFault(s.name)
+	err := s.do(s)
+	s.logf("over")
+	if s.traits&beside == 0 && err == nil {
+		for _, m := range s.members {
+			err = errors.Join(err, m.Crashed())
+		}
+		// Otherwise the next fault meets a cluster that is still recovering.
+		if err == nil && s.oneIn(2) {
+			err = s.awaitHealth(s.ctx)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", s.name, err)
+	}
+	return nil
+}
+
+func (s *strike) logf(format string, args ...any) {
+	s.suite.log.Printf("  %s: %s", s.name, fmt.Sprintf(format, args...))
+}
+
+func (s *strike) oneIn(n int) bool { return s.IntN(n) == 0 }
+
+func (s *strike) between(low, high time.Duration) time.Duration {
+	return low + time.Duration(s.Int64N(int64(high-low)))
+}
+
+func (s *strike) wait(low, high time.Duration) { sleep(s.ctx, s.between(low, high)) }
+
+// last lets a fault last: often for about as long as a lease does, and otherwise for less or far more.
+func (s *strike) last() {
+	switch s.IntN(4) {
+	case 0:
+		s.wait(0, time.Second)
+	case 1:
+		s.wait(1400*time.Millisecond, 2400*time.Millisecond)
+	default:
+		s.wait(2*time.Second, 7*time.Second)
+	}
+}
+
+func (s *strike) anyMember() *member { return s.members[s.IntN(len(s.members))] }
+
+// otherThan picks any member but one.
+func (s *strike) otherThan(m *member) *member {
+	return s.members[(int(m.party)+1+s.IntN(len(s.members)-1))%len(s.members)]
+}
+
+// ranges lists the ranges that the load uses, as far as that can be done quickly.
+func (s *strike) ranges() (all []waybill.Range) {
+	ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+	defer cancel()
+	for r, err := range s.operator.Ranges(ctx, waybill.Prefix(s.load.Prefix)) {
+		if err == nil {
+			all = append(all, r)
+		}
+	}
+	return all
+}
+
+// aim waits until a delicate step is under way, and returns a node that takes part in it.
+func (s *strike) aim() *member {
+	steps := aimedSteps()
+	step, victim, ranges := steps[s.IntN(len(steps))], s.anyMember(), s.ranges()
+	select {
+	case m := <-s.moments[step]:
+		if i := slices.IndexFunc(ranges, func(r waybill.Range) bool { return r.Span.Contains([]byte(m.Key)) }); i >= 0 {
+			id := ranges[i].Leaseholder
+			if m.Node != 0 && s.oneIn(2) {
+				id = m.Node
+			}
+			if part := s.byID(id); part != nil {
+				victim = part
+			}
+		}
+		s.logf("%v, during a %s at %s", victim, step, m.Key)
+		time.Sleep(s.between(0, 30*time.Millisecond>>s.IntN(6)))
+	case <-time.After(2 * time.Second):
+		s.logf("%v", victim)
+	}
+	return victim
+}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"io/fs"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// disk is a file system that suffers a machine's conditions.
+type disk struct {
+	vfs.FS
+	*machine
+}
+
+// use waits out a stall, and fails if there is no room.
+func (m *machine) use(name string) error {
+	for m.Load().Stalled {
+		time.Sleep(pollEvery)
+	}
+	if m.Load().Full {
+		return &fs.PathError{Op: "write", Path: name, Err: syscall.ENOSPC}
+	}
+	return nil
+}
+
+func (d disk) open(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	if err := d.use(name); err != nil {
+		return nil, err
+	}
+	f, err := open()
+	if err != nil {
+		return nil, err
+	}
+	return file{f, d.machine, name}, nil
+}
+
+func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.open(name, func() (vfs.File, error) { return d.FS.Create(name, category) })
+}
+
+func (d disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	return d.open(name, func() (vfs.File, error) { return d.FS.OpenReadWrite(name, category, opts...) })
+}
+
+func (d disk) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.open(name, func() (vfs.File, error) { return d.FS.ReuseForWrite(old, name, category) })
+}
+
+// GetDiskUsage does not depend on how full the test's own machine is.
+func (d disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	const percent = 1 << 30
+	used := uint64(10 * percent)
+	if c := d.Load(); c.Full {
+		used = 100 * percent
+	} else if c.NearlyFull {
+		used = 97 * percent
+	}
+	return vfs.DiskUsage{TotalBytes: 100 * percent, UsedBytes: used, AvailBytes: 100*percent - used}, nil
+}
+
+type file struct {
+	vfs.File
+	*machine
+	name string
+}
+
+func (f file) Write(p []byte) (int, error) {
+	if err := f.use(f.name); err != nil {
+		return 0, err
+	}
+	return f.File.Write(p)
+}
+
+func (f file) WriteAt(p []byte, offset int64) (int, error) {
+	if err := f.use(f.name); err != nil {
+		return 0, err
+	}
+	return f.File.WriteAt(p, offset)
+}
+
+func (f file) Preallocate(offset, length int64) error {
+	if err := f.use(f.name); err != nil {
+		return err
+	}
+	return f.File.Preallocate(offset, length)
+}
+
+func (f file) Sync() error     { return f.sync(f.File.Sync) }
+func (f file) SyncData() error { return f.sync(f.File.SyncData) }
+
+func (f file) sync(sync func() error) error {
+	_ = f.use(f.name) // a sync needs no room
+	time.Sleep(f.Load().SyncDelay)
+	if f.Load().Broken {
+		return &fs.PathError{Op: "sync", Path: f.name, Err: syscall.EIO}
+	}
+	return sync()
+}

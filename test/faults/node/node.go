@@ -1,0 +1,131 @@
+// Package node runs a Waybill node whose clock and disk follow a file of Conditions, and whose
+// connections say who made them. It is the real server with three of its inputs wrapped, so the
+// release binary needs no switch for tests.
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/waybill/internal/server"
+	"github.com/tallowmere/waybill/test/faults/proxy"
+)
+
+// Conditions are what is wrong with a node's machine.
+type Conditions struct {
+	// Skew and Jump are both added to the wall clock.
+	Skew, Jump time.Duration
+	// SyncDelay is added to each sync, and Stalled holds all writes and syncs.
+	SyncDelay time.Duration
+	Stalled   bool
+	// NearlyFull reports the disk as 97% used, and Full also fails whatever needs space.
+	NearlyFull, Full bool
+	// Broken fails every sync.
+	Broken bool
+}
+
+// Save replaces the file of conditions. A running node follows within milliseconds.
+func (c Conditions) Save(path string) error {
+	text, err := json.Marshal(c)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+const pollEvery = 5 * time.Millisecond
+
+type machine struct {
+	atomic.Pointer[Conditions]
+	path string
+}
+
+func (m *machine) reload() error {
+	text, err := os.ReadFile(m.path)
+	if err != nil {
+		return err
+	}
+	c := new(Conditions)
+	if err := json.Unmarshal(text, c); err != nil {
+		return err
+	}
+	m.Store(c)
+	return nil
+}
+
+func (m *machine) wall() time.Time {
+	c := m.Load()
+	return time.Now().Round(0).Add(c.Skew + c.Jump)
+}
+
+// Run runs a node until it stops or gets SIGTERM. Its flags are those of `waybill start`, and three more.
+func Run(args []string) (err error) {
+	m := new(machine)
+	cfg := server.Config{FS: disk{vfs.Default, m}, Wall: m.wall, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	flags := flag.NewFlagSet("node", flag.ContinueOnError)
+	flags.StringVar(&cfg.Dir, "store", "", "the store directory")
+	flags.StringVar(&cfg.Advertise, "advertise", "", "the address at which others reach the node")
+	flags.StringVar(&m.path, "conditions", "", "the file of conditions")
+	listen, http, join := flags.String("listen", "", ""), flags.String("http", "", ""), flags.String("join", "", "")
+	party := flags.Uint("party", 0, "the node's index, for the proxies")
+	small := flags.Bool("small", false, "use small buffers, logs and pages")
+	if err := flags.Parse(args); err != nil {
+		return err
+	}
+	cfg.Join, cfg.Dial = strings.Split(*join, ","), proxy.Dialer(proxy.Party(*party))
+	if *small {
+		// Flushes, log cuts, snapshots and paged reads then happen all the time.
+		cfg.Limits = server.Limits{
+			CacheBytes: 16 << 20, MemTableBytes: 2 << 20, SegmentBytes: 512 << 10, LogKeepBytes: 1 << 20,
+			LogCacheBytes: 256 << 10, PageBytes: 1 << 10, PageScanned: 2000,
+		}
+	}
+	if err := m.reload(); err != nil {
+		return err
+	}
+	if cfg.Listener, err = net.Listen("tcp", *listen); err != nil {
+		return err
+	}
+	if cfg.HTTP, err = net.Listen("tcp", *http); err != nil {
+		return err
+	}
+	return m.serve(cfg)
+}
+
+func (m *machine) serve(cfg server.Config) error {
+	debug.SetGCPercent(400)
+	go func() {
+		for range time.Tick(pollEvery) {
+			_ = m.reload() // the last conditions stand
+		}
+	}()
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	node, err := server.Start(cfg)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-node.Done():
+	case <-ctx.Done():
+		draining, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+		defer cancel()
+		node.Drain(draining)
+	}
+	return node.Close()
+}

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"errors"
+	"time"
+)
+
+// down kills members at once, and starts them again after a while.
+func (s *strike) down(members ...*member) (err error) {
+	for _, m := range members {
+		if err := m.Crashed(); err != nil {
+			return err
+		}
+		_ = m.Pause() // so that all stop together; one that cannot be paused is about to be killed
+	}
+	for _, m := range members {
+		m.Kill()
+	}
+	if !s.oneIn(3) {
+		s.last()
+	}
+	for _, i := range s.Perm(len(members)) {
+		err = errors.Join(err, members[i].Start())
+		s.wait(0, 300*time.Millisecond)
+	}
+	return err
+}
+
+func (s *strike) kill() error { return s.down(s.aim()) }
+
+// killTwice kills a node again while it recovers.
+func (s *strike) killTwice() error {
+	m := s.aim()
+	if err := s.down(m); err != nil {
+		return err
+	}
+	s.wait(0, time.Second)
+	return s.down(m)
+}
+
+// killTwo takes the majority of some ranges away.
+func (s *strike) killTwo() error {
+	m := s.aim()
+	return s.down(m, s.otherThan(m))
+}
+
+func (s *strike) killAll() error {
+	s.aim()
+	return s.down(s.members...)
+}
+
+// restart lets a node drain and stop.
+func (s *strike) restart() error {
+	m := s.aim()
+	m.Stop(10 * time.Second)
+	return m.Start()
+}
+
+func (s *strike) pause() error {
+	m := s.aim()
+	err := m.Pause()
+	s.last()
+	return errors.Join(err, m.Resume())
+}
+
+// stutter pauses a node again and again, for about as long as its leases last.
+func (s *strike) stutter() (err error) {
+	m := s.aim()
+	for range 4 {
+		err = errors.Join(err, m.Pause())
+		s.wait(time.Second, 2200*time.Millisecond)
+		err = errors.Join(err, m.Resume())
+		s.wait(0, 300*time.Millisecond)
+	}
+	return err
+}

@@ -1,0 +1,184 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/test/faults/proxy"
+	"github.com/tallowmere/waybill/test/history"
+	"github.com/tallowmere/waybill/test/load"
+)
+
+// suite is one run.
+type suite struct {
+	options
+	log *log.Logger
+	dbs []*waybill.DB
+	// nemesis is nil if faults come from outside.
+	nemesis *nemesis
+	// earlier has each finished round's fingerprint, by its prefix.
+	earlier map[string]waybill.Fingerprint
+	totals  *totals
+}
+
+func run(ctx context.Context, o options, out io.Writer) (_ *totals, err error) {
+	s := &suite{options: o, log: log.New(out, "", log.Ltime|log.Lmicroseconds|log.LUTC), earlier: map[string]waybill.Fingerprint{}, totals: newTotals()}
+	if o.dir != "" {
+		err = os.Mkdir(o.dir, 0o750)
+	} else if s.dir, err = os.MkdirTemp("", "waybill-faults-"); err == nil {
+		defer func() {
+			if err == nil || ctx.Err() != nil {
+				os.RemoveAll(s.dir)
+			}
+		}()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if o.endpoints != "" {
+		err = s.runOutside(ctx)
+	} else {
+		err = s.runLocal(ctx)
+	}
+	s.totals.print(out)
+	if err = errors.Join(err, s.totals.checkFailovers(o.failoverLimit)); err != nil {
+		return s.totals, fmt.Errorf("seed %d, with logs and evidence in %s: %w", o.seed, s.dir, err)
+	}
+	fmt.Fprintf(out, "PASS: seed %d, %v of load, no violation\n", o.seed, o.duration)
+	return s.totals, nil
+}
+
+func (s *suite) runLocal(ctx context.Context) (err error) {
+	c := new(cluster)
+	defer c.close()
+	if err := c.start(ctx, s.options); err != nil {
+		return err
+	}
+	if s.nemesis, err = newNemesis(s, c); err != nil {
+		return err
+	}
+	s.backupURL = c.backupURL
+	return errors.Join(s.rounds(ctx, c.endpoints(), waybill.WithDialer(proxy.Dialer(proxy.Client))), c.crashed())
+}
+
+func (s *suite) runOutside(ctx context.Context) error {
+	s.round = s.duration
+	return s.rounds(ctx, strings.Split(s.endpoints, ","))
+}
+
+func (s *suite) rounds(ctx context.Context, endpoints []string, opts ...waybill.Option) error {
+	opening, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for range 4 {
+		db, err := waybill.Open(opening, endpoints, opts...)
+		if err != nil {
+			return err
+		}
+		defer db.Close()
+		s.dbs = append(s.dbs, db)
+	}
+	nodes, err := s.dbs[0].Nodes(opening)
+	if err != nil {
+		return err
+	}
+	s.nodes = len(nodes)
+	for n, left := 1, s.duration; left > 0; n, left = n+1, left-s.round {
+		if err := s.runRound(ctx, n, min(left, s.round)); err != nil {
+			return fmt.Errorf("round %d: %w", n, err)
+		}
+	}
+	return nil
+}
+
+func (s *suite) newLoad(round int) *load.Load {
+	config := load.Config{
+		DBs: s.dbs, Seed: s.seed<<16 + uint64(round), Prefix: fmt.Sprintf("faults/%d/%03d/", s.seed, round),
+		Clients: s.clients, Pause: s.pause, Nodes: s.nodes, OpenArchive: waybill.OpenArchive,
+	}
+	if path, query, _ := strings.Cut(s.backupURL, "?"); path != "" {
+		config.BackupURL = fmt.Sprintf("%s/%d-%d?%s", path, s.seed, round, query)
+	}
+	if s.nemesis != nil {
+		config.Before = s.nemesis.notice
+	}
+	return load.New(config)
+}
+
+func (s *suite) runRound(ctx context.Context, round int, length time.Duration) error {
+	l := s.newLoad(round)
+	preparing, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := l.Prepare(preparing); err != nil {
+		return err
+	}
+	s.log.Printf("round %d starts; its record's time is %v", round, l.Recorder().Time())
+	if err := s.underLoad(ctx, l, length); err != nil {
+		return err
+	}
+	settling, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	healed := time.Now()
+	if err := l.Settle(settling); err != nil {
+		// The record lacks outcomes, so a check of it would only mislead.
+		return errors.Join(err, s.saveEvidence(l.Recorder().Record(), history.Report{}))
+	}
+	settled, record := time.Now(), l.Recorder().Record()
+	report := history.Check(record)
+	s.totals.addRound(record, report)
+	s.log.Printf("round %d: %d operations, settled in %v, checked in %v, %d violations", round, len(record.Ops),
+		settled.Sub(healed).Round(time.Millisecond), time.Since(settled).Round(time.Millisecond), len(report.Violations))
+	if err := report.Err(); err != nil {
+		return errors.Join(err, s.saveEvidence(record, report))
+	}
+	return s.checkEarlier(ctx, l.Prefix)
+}
+
+// underLoad runs the load until the last fault has healed.
+func (s *suite) underLoad(ctx context.Context, l *load.Load, length time.Duration) (err error) {
+	loading, stop := context.WithCancel(ctx)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		l.Run(loading)
+	}()
+	if s.nemesis != nil {
+		err = s.nemesis.run(ctx, l, length)
+	} else {
+		sleep(ctx, length)
+	}
+	stop()
+	<-stopped
+	return cmp.Or(ctx.Err(), err)
+}
+
+// checkEarlier checks that later faults have changed nothing that earlier rounds left, and adds a round.
+func (s *suite) checkEarlier(ctx context.Context, finished string) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for prefix, want := range s.earlier {
+		got, err := s.dbs[0].Fingerprint(ctx, waybill.Prefix(prefix))
+		if err != nil {
+			return err
+		}
+		if got != want {
+			return fmt.Errorf("P1: nothing has written under %s, yet its fingerprint went from %v to %v", prefix, want, got)
+		}
+	}
+	s.earlier[finished], err = s.dbs[0].Fingerprint(ctx, waybill.Prefix(finished))
+	return err
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
