@@ -112,7 +112,9 @@ type RangeMessage struct {
 	// BACKING: ceiling is that lease's read summary.
 	Exact bool `protobuf:"varint,18,opt,name=exact,proto3" json:"exact,omitempty"`
 	// BACKING: the generation of the descriptor that the follower has applied.
-	Generation    uint64 `protobuf:"varint,19,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,19,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Transactions queue for a key of this range, so the message waits for no batch to fill.
+	Urgent        bool `protobuf:"varint,20,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *RangeMessage) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *RangeMessage) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
 }
 
 // Entry is a Raft log entry.
@@ -450,7 +459,7 @@ var File_api_wire_message_proto protoreflect.FileDescriptor
 
 const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\xe9\x04\n" +
+	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\x81\x05\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -475,7 +484,8 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\x05exact\x18\x12 \x01(\bR\x05exact\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x13 \x01(\x04R\n" +
-	"generation\"O\n" +
+	"generation\x12\x16\n" +
+	"\x06urgent\x18\x14 \x01(\bR\x06urgent\"O\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +
 	"\x05CLAIM\x10\x01\x12\v\n" +

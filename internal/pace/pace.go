@@ -1,0 +1,108 @@
+// Package pace lets the batches of a busy queue grow, without making a quiet one wait.
+package pace
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Crowd is the size from which a batch shows that more will soon follow.
+	Crowd = 8
+	// A batch of this size waits no longer.
+	fullBatch = 256
+)
+
+// Pacer tells the one goroutine that sends a queue when to send it.
+//
+// A packet costs as much as dozens of reads, so batches must grow with the load. After a crowd, the next
+// batch is held until it is as large, which takes no time if the same callers come straight back, but
+// for no longer than the pacer's limit after the last. A lone caller never makes a crowd, so never waits.
+type Pacer struct {
+	limit   time.Duration
+	queued  chan struct{} // the queue is not empty
+	ripe    chan struct{} // it should be held no longer
+	fill    atomic.Int64  // the length at which it is ripe
+	hurried atomic.Bool
+
+	timer    *time.Timer
+	lastSent time.Time
+}
+
+// New returns a pacer that holds a batch for at most limit.
+func New(limit time.Duration) *Pacer {
+	p := &Pacer{limit: limit, queued: make(chan struct{}, 1), ripe: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
+	p.timer.Stop()
+	return p
+}
+
+// Added is told the queue's length after each addition.
+func (p *Pacer) Added(length int) {
+	if length == 1 {
+		Signal(p.queued)
+	} else if int64(length) == p.fill.Load() {
+		Signal(p.ripe)
+	}
+}
+
+// Hurry has the queue sent at once, even if it is empty.
+func (p *Pacer) Hurry() {
+	p.hurried.Store(true)
+	Signal(p.ripe)
+	Signal(p.queued)
+}
+
+// Wait returns when the queue should be sent, or false once done is closed.
+func (p *Pacer) Wait(done <-chan struct{}) bool {
+	if p.fill.Load() >= Crowd {
+		p.Hold(nil)
+	}
+	select {
+	case <-p.queued:
+		return true
+	case <-done:
+		return false
+	}
+}
+
+// Hold waits until the pacer's limit after the last batch, unless the queue is ripe or until is ready.
+func (p *Pacer) Hold(until <-chan struct{}) {
+	left := p.limit - time.Since(p.lastSent)
+	if left <= 0 || p.hurried.Load() {
+		return
+	}
+	p.timer.Reset(left)
+	defer p.timer.Stop()
+	select {
+	case <-p.ripe:
+	case <-until:
+	case <-p.timer.C:
+	}
+}
+
+// Taken is told how much the sender took. Call it under the queue's lock, having emptied the queue or
+// meaning to call Hurry.
+func (p *Pacer) Taken(length int) {
+	drain(p.queued)
+	drain(p.ripe)
+	// A batch that was cut short says nothing about the load.
+	if fill := int64(min(length, fullBatch)); !p.hurried.Swap(false) || fill > p.fill.Load() {
+		p.fill.Store(fill)
+	}
+	p.lastSent = time.Now()
+}
+
+// Signal leaves a token in a channel of capacity one, unless it has one.
+func Signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func drain(c <-chan struct{}) {
+	select {
+	case <-c:
+	default:
+	}
+}
