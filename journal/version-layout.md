@@ -44,12 +44,26 @@ newest 1,000 of 1.5 M versions took 149 ms of CPU, against about 950 for all of 
 no filter, so it let through every key in them. Stepping the filtered iterator until it is inside the
 window brought that to 21 ms.
 
-**Durability without Pebble's log (R2).** A file of locals goes into every ingest. Pebble flushes a
+**Durability without Pebble's log (R2).** The locals go into every ingest as files. Pebble flushes a
 memtable that overlaps an ingested file first, so the applied index orders the ingest behind the
-range's earlier batches. The test cuts the power at every sync. It fails without
-`DisableIngestAsFlushable`, and when the locals are written apart. The price is a flush for each large
-ingest. From Pebble's source, all writers wait for that flush, so the engine flushes a large memtable
-beforehand, when they need not. The stall itself has not been measured.
+range's earlier batches. The tests cut the power at every sync and right after an ingest. They fail
+without `DisableIngestAsFlushable`, and when the locals are written apart.
+
+**Flushes were dearer than expected.** At first each snapshot and removal flushed on its own, often
+twice, and always excised. The ledger workload on five nodes, with 600 new ranges being spread, then
+had two faults.
+
+- A node ended itself. An excise cancels a flush around its span, Pebble reports that as the flush's
+  error and tries again, and the engine took it for a failed disk.
+- At 10,000 requests/s for 20 s, the nodes used 224 core-seconds, with p99 at 48 ms for reads and
+  313 ms for transactions. The likely cause, not profiled: each small flush is a file across the whole
+  key space, every fourth rewrites the level below, and excises cancel those compactions.
+
+Now such flushes are shared, and paced by the size of that level, up to half a second. Each local and
+each kind of record has its own file, so the ingest overlaps no other range's writes. An empty span is
+not excised, and a small one that is removed gets a range deletion. The same run took 129
+core-seconds, with p99 at 9 and 44 ms; three nodes, where no replica moves, took 99. These are single
+runs. The price is that small replicas move more slowly on a busy store.
 
 **Found by reading Pebble, not by a test.** An excise drops the old files a moment before the
 ingested ones become visible. An iterator opened in between sees the old applied index and no data.

@@ -81,7 +81,6 @@ func (b *Batch) Commit() error {
 	err := b.err
 	if err == nil && !b.b.Empty() {
 		written := b.b.Repr()
-		b.e.unflushed.Add(int64(len(written)))
 		if err = b.b.Commit(pebble.NoSync); err == nil {
 			err = b.e.announce(written)
 		}
@@ -98,9 +97,11 @@ func (b *Batch) Close() {
 
 // announce tells the cache of the versions in a committed batch.
 func (e *Engine) announce(written []byte) error {
+	var versions int64
 	for r := batchrepr.Read(written); ; {
 		kind, key, value, ok, err := r.Next()
 		if !ok {
+			e.flushes.versions.Add(versions)
 			return err
 		}
 		if kind == pebble.InternalKeyKindSet && key[0] == versionSpace {
@@ -109,6 +110,7 @@ func (e *Engine) announce(written []byte) error {
 				return err
 			}
 			e.newest.wrote(v)
+			versions++
 		}
 	}
 }

@@ -203,7 +203,11 @@ func (b *bulk) commit(locals []Local) error {
 		return diskError("writing to the store", b.err)
 	}
 	if b.file != nil {
-		return diskError("ingesting a file", b.files.ingest(noExcise, locals))
+		err := b.files.e.flushLocals(locals)
+		if err == nil {
+			err = b.files.ingest(noExcise, locals)
+		}
+		return diskError("ingesting a file", err)
 	}
 	for _, l := range locals {
 		b.batch.SetLocal(l)

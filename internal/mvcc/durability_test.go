@@ -36,6 +36,19 @@ func local(t tester, e *Engine) string {
 	return string(value)
 }
 
+// lockedLinks keeps Link apart from CrashClone. MemFS.Link takes a read lock twice, and deadlocks if
+// a clone starts in between.
+type lockedLinks struct {
+	vfs.FS
+	mu *sync.Mutex
+}
+
+func (l lockedLinks) Link(oldname, newname string) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.FS.Link(oldname, newname)
+}
+
 // R2: wherever the power fails, the data is exactly that of the stored applied index, and no step
 // that returned from writing a file is lost. The batches write far from the files' keys, so only the
 // applied index orders them.
@@ -45,8 +58,7 @@ func TestCrashAtEveryWriteLeavesTheStateOfTheAppliedIndex(t *testing.T) {
 		func(e *Engine, index Local) error { return e.Ingest(blockOf("a", "b", "c"), 1, 9, index) },
 		func(e *Engine, index Local) error { return e.ClearImport(between("a", "c"), 9, index) },
 		func(e *Engine, index Local) error {
-			staged, err := e.Stage(bytes.NewReader(incoming), between("b", "d"))
-			return errors.Join(err, staged.Apply(between("a", "e"), index))
+			return apply(e, incoming, between("b", "d"), index)
 		},
 		func(e *Engine, index Local) error { return e.Collect(between("x", "y"), 100, nil, index) },
 		func(e *Engine, index Local) error { return e.Remove(between("a", "c"), index) },
@@ -66,7 +78,7 @@ func TestCrashAtEveryWriteLeavesTheStateOfTheAppliedIndex(t *testing.T) {
 		defer mu.Unlock()
 		cuts = append(cuts, cut{fs.CrashClone(vfs.CrashCloneCfg{}), durable})
 	}
-	e := openOn(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	e := openOn(t, errorfs.Wrap(lockedLinks{fs, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
 			cutPower()
 		}
@@ -108,6 +120,24 @@ func TestRemoveFollowsAllEarlierWrites(t *testing.T) {
 	require.Empty(t, local(t, crash(t, fs, 0)))
 	require.NoError(t, e.Remove(between("a", "b")))
 	require.Equal(t, "earlier", local(t, crash(t, fs, 0)))
+}
+
+// R2: an ingest that overlaps the memtable must wait for its flush, not queue behind it.
+func TestIngestOverUnflushedRowsIsDurable(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	slowFlushes := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
+			time.Sleep(50 * time.Millisecond)
+		}
+		return nil
+	})
+	e := openOn(t, errorfs.Wrap(fs, slowFlushes), 1)
+	commit(t, e, func(b *Batch) { b.Put([]byte("b"), 1, nil) })
+	require.NoError(t, e.Ingest(blockOf("a", "c"), 2, 9, applied("ingested")))
+	after := crash(t, fs, 0)
+	require.Equal(t, "ingested", local(t, after))
+	got, _ := exportAll(t, after, everything, ExportOptions{End: 2})
+	require.Len(t, got, 3)
 }
 
 func TestFlushReportsFullDisk(t *testing.T) {

@@ -109,6 +109,8 @@ func appendRecordKey(dst []byte, kind uint32, key, id []byte) []byte {
 	return append(append(append(appendRecordBound(dst, kind, key), keyEnds), id...), 0)
 }
 
+func recordKind(stored []byte) uint32 { return binary.BigEndian.Uint32(stored[1:]) }
+
 // decodeRecordKey appends the record's key to dst. The ID points into stored.
 func decodeRecordKey(dst, stored []byte) (key, id []byte, err error) {
 	if len(stored) <= recordPrefix || stored[0] != recordSpace || stored[len(stored)-1] != 0 {

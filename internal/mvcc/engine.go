@@ -72,26 +72,18 @@ type Engine struct {
 
 	// scratchFiles numbers the files that are being built for ingestion.
 	scratchFiles atomic.Uint64
-	// unflushed counts the bytes committed since the last call of Flush.
-	unflushed atomic.Int64
-	// flushFailure is completed, and replaced, each time a flush fails.
-	flushFailure atomic.Pointer[failure]
+	flushes      flushes
 
 	mu        sync.Mutex
 	replacing []*span.Span
-}
-
-type failure struct {
-	done chan struct{}
-	err  error
 }
 
 // Open opens or creates the engine in o.Dir.
 func Open(o Options) (*Engine, error) {
 	o = o.withDefaults()
 	e := &Engine{opts: o, newest: newNewestCache(o.CacheBytes / newestShare)}
-	e.flushFailure.Store(&failure{done: make(chan struct{})})
-	e.tuning = pebbleOptions(o, e.flushFailed)
+	e.flushes.failure.Store(newResult())
+	e.tuning = pebbleOptions(o, e.flushes.failed)
 	var err error
 	if e.db, err = pebble.Open(o.Dir, e.tuning); err != nil {
 		return nil, diskError("opening the store in "+o.Dir, err)
@@ -106,28 +98,6 @@ func Open(o Options) (*Engine, error) {
 // Close flushes and closes the engine. All other calls must have returned, and all Views be closed.
 func (e *Engine) Close() error {
 	return errors.Join(e.Flush(), diskError("closing the store", e.db.Close()))
-}
-
-// Flush makes everything committed before the call durable.
-func (e *Engine) Flush() error {
-	e.unflushed.Store(0)
-	failed := e.flushFailure.Load()
-	flushed, err := e.db.AsyncFlush()
-	if err == nil {
-		// Pebble retries a failed flush for ever, so waiting for it alone could hang.
-		select {
-		case <-flushed:
-		case <-failed.done:
-			err = failed.err
-		}
-	}
-	return diskError("flushing the store", err)
-}
-
-func (e *Engine) flushFailed(err error) {
-	failed := e.flushFailure.Swap(&failure{done: make(chan struct{})})
-	failed.err = err
-	close(failed.done)
 }
 
 // Metrics returns Pebble's measurements of the store.

@@ -12,9 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// smallFlush is how many bytes of memtable other writers can be asked to wait for.
-const smallFlush = 1 << 20
-
 // noExcise is the span of an ingest that removes nothing.
 var noExcise pebble.KeyRange
 
@@ -68,15 +65,11 @@ func (f *fileSet) discard() {
 // ingest durably adds the files and the locals, and removes what was in excise if that is valid.
 //
 // Pebble flushes any memtable that overlaps an ingested file before it ingests, and flushes in
-// order. The locals' file thus puts the ingest behind every earlier batch that wrote them (R2).
+// order. The locals' files thus put the ingest behind every earlier batch that wrote them (R2).
 func (f *fileSet) ingest(excise pebble.KeyRange, locals []Local) error {
 	err := f.addLocals(locals)
 	for err == nil && len(f.open) > 0 {
 		err = f.finish(f.open[0])
-	}
-	// All writers wait for a flush inside the ingest, but not for this one.
-	if err == nil && f.e.unflushed.Load() > smallFlush {
-		err = f.e.Flush()
 	}
 	if err != nil {
 		return err
@@ -92,19 +85,17 @@ func (f *fileSet) ingest(excise pebble.KeyRange, locals []Local) error {
 	return err
 }
 
+// addLocals gives each local a file, since one for all would overlap other ranges' in the memtable.
 func (f *fileSet) addLocals(locals []Local) error {
-	if len(locals) == 0 {
-		return nil
-	}
-	w, err := f.create()
-	if err != nil {
-		return err
-	}
-	// As in a batch, the last write to a name wins.
-	locals = slices.Clone(locals)
-	slices.Reverse(locals)
-	slices.SortStableFunc(locals, func(a, b Local) int { return bytes.Compare(a.Name, b.Name) })
-	for _, l := range slices.CompactFunc(locals, func(a, b Local) bool { return bytes.Equal(a.Name, b.Name) }) {
+	for i, l := range locals {
+		// As in a batch, the last write to a name wins.
+		if slices.ContainsFunc(locals[i+1:], func(later Local) bool { return bytes.Equal(later.Name, l.Name) }) {
+			continue
+		}
+		w, err := f.create()
+		if err != nil {
+			return err
+		}
 		if key := appendLocalKey(nil, l.Name); l.Value == nil {
 			err = w.Delete(key)
 		} else {
@@ -115,4 +106,23 @@ func (f *fileSet) addLocals(locals []Local) error {
 		}
 	}
 	return nil
+}
+
+// flushLocals flushes ahead of an ingest if its locals seem to be in a memtable. Pebble would do so
+// anyway, but unpaced, and with all writers waiting.
+func (e *Engine) flushLocals(locals []Local) error {
+	durable, err := e.db.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+	if err != nil {
+		return err
+	}
+	unflushed := slices.ContainsFunc(locals, func(l Local) bool {
+		// An error is left for the ingest to meet, since this is only a guess.
+		stored, _ := valueAt(durable, appendLocalKey(nil, l.Name))
+		current, _ := e.Local(l.Name)
+		return !bytes.Equal(stored, current)
+	})
+	if err := durable.Close(); err != nil || !unflushed {
+		return err
+	}
+	return e.sharedFlush()
 }

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -131,7 +130,7 @@ func recordKinds(it *pebble.Iterator, s span.Span) (kinds []uint32, err error) {
 		if bytes.Compare(it.Key(), to) < 0 {
 			kinds = append(kinds, uint32(kind))
 		}
-		kind = max(kind+1, uint64(binary.BigEndian.Uint32(it.Key()[1:])))
+		kind = max(kind+1, uint64(recordKind(it.Key())))
 	}
 	return kinds, diskError("reading the store", it.Error())
 }

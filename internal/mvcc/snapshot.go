@@ -77,8 +77,8 @@ func (v *View) Close() {
 type Staged struct {
 	span  span.Span
 	files fileSet
-	// records stays open until Apply, which adds the deletion of the old records.
-	records  *sstable.Writer
+	// records has a file for each kind, open until Apply has added the deletion of the old records.
+	records  map[uint32]*sstable.Writer
 	versions *sstable.Writer
 	// versionBytes is how much the versions file holds, and last is the stored key added last.
 	versionBytes int64
@@ -86,9 +86,13 @@ type Staged struct {
 	spent        bool
 }
 
+func (e *Engine) newStaged(s span.Span) *Staged {
+	return &Staged{span: s, files: fileSet{e: e}, records: map[uint32]*sstable.Writer{}}
+}
+
 // Stage reads a snapshot of s up to its end. The caller must Apply or Discard it.
 func (e *Engine) Stage(r io.Reader, s span.Span) (*Staged, error) {
-	st := &Staged{span: s, files: fileSet{e: e}}
+	st := e.newStaged(s)
 	err := readFrames(r, s, st.add)
 	if err == nil {
 		err = st.finishVersions()
@@ -111,7 +115,7 @@ func (st *Staged) add(stored, value []byte) error {
 	}
 	var w *sstable.Writer
 	if isRecord {
-		w, err = st.recordsFile()
+		w, err = st.recordsFile(recordKind(stored))
 	} else {
 		w, err = st.versionsFile(key)
 		st.versionBytes += int64(len(stored) + len(value))
@@ -133,11 +137,11 @@ func keyOf(stored, value []byte, isRecord bool) ([]byte, error) {
 	return v.Key, err
 }
 
-func (st *Staged) recordsFile() (w *sstable.Writer, err error) {
-	if st.records == nil {
-		st.records, err = st.files.create()
+func (st *Staged) recordsFile(kind uint32) (w *sstable.Writer, err error) {
+	if st.records[kind] == nil {
+		st.records[kind], err = st.files.create()
 	}
-	return st.records, err
+	return st.records[kind], err
 }
 
 // versionsFile returns the file for a version of key. A full one is finished between two keys.
@@ -178,12 +182,12 @@ func (st *Staged) Apply(replaced span.Span, locals ...Local) error {
 	}
 	e := st.files.e
 	excise := noExcise
-	if !replaced.Empty() {
-		excise = pebble.KeyRange{Start: bound(replaced.Start), End: bound(replaced.End)}
-	}
-	err := e.withIterator(func(it *pebble.Iterator) error { return st.deleteRecords(it, replaced) })
+	err := e.sharedFlush()
 	if err == nil {
-		err = e.Flush()
+		err = e.withIterator(func(it *pebble.Iterator) error { return st.deleteRecords(it, replaced) })
+	}
+	if err == nil {
+		excise, err = st.deleteVersions(replaced)
 	}
 	if err == nil {
 		defer e.markReplacing(&replaced)()
@@ -200,7 +204,7 @@ func (st *Staged) deleteRecords(it *pebble.Iterator, s span.Span) error {
 		return err
 	}
 	for _, kind := range kinds {
-		w, err := st.recordsFile()
+		w, err := st.recordsFile(kind)
 		if err != nil {
 			return err
 		}
@@ -209,6 +213,27 @@ func (st *Staged) deleteRecords(it *pebble.Iterator, s span.Span) error {
 		}
 	}
 	return nil
+}
+
+// deleteVersions deletes the versions that s has now, or returns the excise that will. An excise
+// frees space at once but cancels the compactions around it, so it is kept for where it is needed.
+func (st *Staged) deleteVersions(s span.Span) (excise pebble.KeyRange, err error) {
+	e := st.files.e
+	c := e.spanCursor(s)
+	occupied := c.first()
+	if err := c.close(); err != nil || !occupied {
+		return noExcise, err
+	}
+	size, err := e.Size(s)
+	stagesVersions := len(st.last) > 0 && st.last[0] == versionSpace
+	if err != nil || stagesVersions || size >= uint64(e.opts.MemTableBytes) {
+		return pebble.KeyRange{Start: bound(s.Start), End: bound(s.End)}, err
+	}
+	w, err := st.files.create()
+	if err != nil {
+		return noExcise, err
+	}
+	return noExcise, w.DeleteRange(bound(s.Start), bound(s.End))
 }
 
 func (e *Engine) markReplacing(s *span.Span) (unmark func()) {
@@ -224,5 +249,5 @@ func (e *Engine) markReplacing(s *span.Span) (unmark func()) {
 
 // Remove deletes all versions and records in s and writes the locals, as Apply does.
 func (e *Engine) Remove(s span.Span, locals ...Local) error {
-	return (&Staged{span: s, files: fileSet{e: e}}).Apply(s, locals...)
+	return e.newStaged(s).Apply(s, locals...)
 }

@@ -2,9 +2,10 @@ package mvcc
 
 import (
 	"bytes"
-	"encoding/binary"
+	"errors"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
@@ -35,6 +36,14 @@ func sample(t tester, value string) *Engine {
 		b.SetLocal(applied(value))
 	})
 	return e
+}
+
+func apply(e *Engine, snapshot []byte, s span.Span, locals ...Local) error {
+	staged, err := e.Stage(bytes.NewReader(snapshot), s)
+	if err != nil {
+		return err
+	}
+	return staged.Apply(s, locals...)
 }
 
 func applied(value string) Local { return Local{Name: []byte("applied"), Value: []byte(value)} }
@@ -88,6 +97,7 @@ func TestViewSurvivesRemoval(t *testing.T) {
 	require.NoError(t, err)
 	defer view.Close()
 
+	require.NoError(t, apply(e, snapshotOf(t, sample(t, "new"), everything), everything))
 	require.NoError(t, e.Remove(everything, Local{Name: []byte("applied")}))
 	compact(t, e)
 	var got bytes.Buffer
@@ -113,22 +123,49 @@ func TestViewOfSpanBeingReplacedIsRefused(t *testing.T) {
 
 // An excise cancels any flush whose keys lie around its span. Pebble starts that flush again, so it
 // is no failure.
-func TestRemovalsDoNotFailEachOthersFlushes(t *testing.T) {
+func TestSnapshotsDoNotFailEachOthersFlushes(t *testing.T) {
 	e := open(t)
-	var removers sync.WaitGroup
+	var appliers sync.WaitGroup
 	for i := range 8 {
-		removers.Go(func() {
+		s := span.Key(numbered(i))
+		commit(t, e, func(b *Batch) { b.Put(s.Start, 1, nil) })
+		snapshot := snapshotOf(t, e, s)
+		appliers.Go(func() {
 			b := e.NewBatch()
 			defer b.Close()
 			for ts := range hlc.Timestamp(20) {
 				b.Put([]byte("a"), ts+1, nil)
 				b.Put([]byte("z"), ts+1, nil)
-				assert.NoError(t, b.Commit())
-				assert.NoError(t, e.Remove(span.Key(numbered(i))))
+				assert.NoError(t, errors.Join(b.Commit(), e.Flush(), apply(e, snapshot, s)))
 			}
 		})
 	}
-	removers.Wait()
+	appliers.Wait()
+}
+
+func TestRemoveEmptiesALargeSpan(t *testing.T) {
+	e := open(t)
+	fill(t, e, 2000, 1000, 1)
+	require.NoError(t, e.Remove(span.Span{Start: numbered(1), End: numbered(1999)}))
+	got, _ := scanAll(t, e, everything, ScanOptions{At: 1})
+	require.Len(t, got, 2)
+}
+
+// Flushes of a busy store are costly, so replicas that leave together wait for one.
+func TestRemovalsShareAFlush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := open(t)
+		fill(t, e, 2000, 1000, 1)
+		require.NoError(t, e.sharedFlush())
+		fill(t, e, scatteredVersions, 1, 2)
+		before := e.Metrics().Flush.Count
+		var removers sync.WaitGroup
+		for i := range 20 {
+			removers.Go(func() { assert.NoError(t, e.Remove(span.Key(numbered(i)), Local{Name: numbered(i)})) })
+		}
+		removers.Wait()
+		require.Equal(t, before+1, e.Metrics().Flush.Count)
+	})
 }
 
 func TestDamagedSnapshotIsRefused(t *testing.T) {
@@ -187,7 +224,7 @@ func FuzzDecodeStored(f *testing.F) {
 			require.Equal(t, value, appendVersionValue(nil, v))
 		}
 		if key, id, err := decodeRecordKey(nil, stored); err == nil {
-			require.Equal(t, stored, appendRecordKey(nil, binary.BigEndian.Uint32(stored[1:]), key, id))
+			require.Equal(t, stored, appendRecordKey(nil, recordKind(stored), key, id))
 		}
 	})
 }

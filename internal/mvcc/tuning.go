@@ -72,7 +72,6 @@ func pebbleOptions(o Options, flushFailed func(error)) *pebble.Options {
 	always := func() bool { return true }
 	// R2: an ingest that is queued behind a memtable is recorded only in the log, which is off.
 	p.Experimental.DisableIngestAsFlushable = always
-	p.Experimental.IngestSplit = always
 	p.Experimental.EnableColumnarBlocks = always
 	p.Experimental.EnableValueBlocks = always
 	p.Experimental.ReadSamplingMultiplier = -1

@@ -1,0 +1,51 @@
+# Placement without a master
+
+**Problem.** Counts should settle within 10% of the mean at 1,000 nodes. Each node should have few
+peers, since packets are the main cost. And all that a node knows of the others is gossip, up to 18 s
+old at that size.
+
+**Bounding peers.** Three ways were weighed, and only the last was built.
+
+- Prefer nodes that are already peers. Nothing bounds the pairs among a range's followers.
+- Keep a range within a window of a ring. Load then spreads one window at a time, with a full copy of
+  the range at each step.
+- Cells of about twelve. A range goes straight to any cell, in three replica moves. Cells are filled in
+  order of node number, so all nodes agree on them, and a join disturbs only the left-over nodes. A
+  range's home is the cell of its newest replica, so any holder can finish a move from the descriptor.
+
+The price of cells: with three zones, an odd node can only relieve the four of its own zone and cell.
+At 1,000 nodes, the worst store was 14.5% from the mean for that reason. Larger cells would lessen it,
+at the cost of more peers.
+
+**Acting on stale counts.** If holders decide, a dozen of them relieve the same store at once. So a
+store gives away its own follower replicas and its own leases, by its own exact count, and draws
+receivers in proportion to what they lack.
+
+**Operators' leases.** The first idea was to rest every newly gained lease, which needs no change to
+the protocol. But that would also freeze the leases that the balancer had just placed, and with them
+the replicas that hold them. So its own transfers are marked, and only the others rest.
+
+**What the tests found.**
+
+- A store kept twice its share of leases, in the simulation and on six real nodes (485 against 18).
+  The store that lacked them was in the same zone, so the two shared no range, and all others were at
+  the mean. It now gives to those others until it is halfway down, and they pass the leases on. A first
+  fix did so only when nothing else was moving, and a trickle of ordinary moves starved it.
+- While ranges multiplied, every store's own count was above the stale mean, so all gave. Counting a
+  gain only once gossip shows it cut the lease moves of one run from 2,057 to 303.
+
+**Results.** Simulated, with moves of one second and stale gossip
+(`go test ./internal/balance -run Growing -v -timeout 20m -nodes 999 -ranges 500000`):
+
+| | Replicas | Leases | Most peers |
+|---|---|---|---|
+| 999 nodes, 500,000 ranges | 1,502 ± 99 | 501 ± 28 | 10 |
+| With 99 more nodes, after 222 s | 1,366 ± 71 | 455 ± 22 | 8 |
+
+Filling the new nodes took 142,832 replica moves, where 136,363 is the least possible. Six real
+processes in three zones settled within 16 s of 1,500 splits, at 730–774 replicas and 244–261 leases,
+and their counts then stayed the same for the 40 s that they were watched.
+
+**Not built.** Balancing by bytes or load, splits by load, merges and decommissioning. A count is a
+function passed to `levelOf`, so other measures can use the same rule, and a store that is marked gone
+already has its replicas replaced.
