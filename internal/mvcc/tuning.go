@@ -23,7 +23,7 @@ func pebbleOptions(o Options, flushFailed func(error)) *pebble.Options {
 	comparer := cockroachkvs.Comparer
 	comparer.Name = formatName
 	p := &pebble.Options{
-		FS:                      o.FS,
+		FS:                      orderedMarkers{o.FS},
 		Logger:                  pebbleLogger{o.Logger},
 		FormatMajorVersion:      pebble.FormatTableFormatV6,
 		Comparer:                &comparer,
