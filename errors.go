@@ -18,7 +18,7 @@ var (
 	ErrUnavailable      error = api.Errorf(api.Code_UNAVAILABLE, "no answer could be had in time")
 	ErrOverloaded       error = api.Errorf(api.Code_OVERLOADED, "the cluster is overloaded")
 	ErrDiskFull         error = api.Errorf(api.Code_DISK_FULL, "a disk is nearly full")
-	ErrSpanBusy         error = api.Errorf(api.Code_SPAN_BUSY, "an import or a restore holds the span")
+	ErrSpanBusy         error = api.Errorf(api.Code_SPAN_BUSY, "a restore holds the span")
 	ErrAlreadyExists    error = api.Errorf(api.Code_ALREADY_EXISTS, "already exists")
 	ErrAborted          error = api.Errorf(api.Code_ABORTED, "the work was given up")
 	ErrTooOld           error = api.Errorf(api.Code_TOO_OLD, "the transaction's outcome is no longer kept")

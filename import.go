@@ -77,8 +77,8 @@ func (o ImportOptions) spec(inputs ...*api.ImportSpec_Input) *api.ImportSpec {
 }
 
 // ImportRows imports rows, in any order and of any total size, as one transaction. It uses their keys
-// and values, which it copies. From when all are sorted until the import is decided, writes between
-// its lowest and highest key fail with [ErrSpanBusy].
+// and values, which it copies. Reads and writes of the same keys go on meanwhile, and
+// [ImportOptions.OnExisting] goes by the rows that are live when it commits.
 func (db *DB) ImportRows(ctx context.Context, rows iter.Seq2[Row, error], opts ImportOptions) (ImportResult, error) {
 	const name = "rows"
 	spec := opts.spec(&api.ImportSpec_Input{Name: name, Streamed: true})

@@ -225,14 +225,20 @@ type ImportEntry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Id      uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
-	// The reserved keys. Both are empty if the import was aborted before it began.
+	// The import's span. Both are empty if the import was aborted before it began.
 	Start   []byte              `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	End     []byte              `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
 	Outcome ImportEntry_Outcome `protobuf:"varint,5,opt,name=outcome,proto3,enum=waybill.wire.ImportEntry_Outcome" json:"outcome,omitempty"`
 	// The commit timestamp, or zero.
 	Timestamp uint64 `protobuf:"fixed64,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// A commit has begun, so ranges may be holding reads for the outcome.
-	Promising     bool `protobuf:"varint,7,opt,name=promising,proto3" json:"promising,omitempty"`
+	// Ranges may be holding requests for the outcome.
+	Promising bool `protobuf:"varint,7,opt,name=promising,proto3" json:"promising,omitempty"`
+	// A commit has begun. No other undecided import that overlaps this one has this set.
+	Committing bool                  `protobuf:"varint,8,opt,name=committing,proto3" json:"committing,omitempty"`
+	OnExisting ImportStep_OnExisting `protobuf:"varint,9,opt,name=on_existing,json=onExisting,proto3,enum=waybill.wire.ImportStep_OnExisting" json:"on_existing,omitempty"`
+	// The dormant rows of a committed import were counted, and may be cleared.
+	Counted       bool   `protobuf:"varint,10,opt,name=counted,proto3" json:"counted,omitempty"`
+	Skipped       uint64 `protobuf:"varint,11,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +320,34 @@ func (x *ImportEntry) GetPromising() bool {
 		return x.Promising
 	}
 	return false
+}
+
+func (x *ImportEntry) GetCommitting() bool {
+	if x != nil {
+		return x.Committing
+	}
+	return false
+}
+
+func (x *ImportEntry) GetOnExisting() ImportStep_OnExisting {
+	if x != nil {
+		return x.OnExisting
+	}
+	return ImportStep_FAIL
+}
+
+func (x *ImportEntry) GetCounted() bool {
+	if x != nil {
+		return x.Counted
+	}
+	return false
+}
+
+func (x *ImportEntry) GetSkipped() uint64 {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
 }
 
 // ImportCheckpoint is how far an import job has come.
@@ -487,7 +521,7 @@ var File_api_wire_job_proto protoreflect.FileDescriptor
 
 const file_api_wire_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/wire/job.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\rapi/job.proto\"\xd8\x01\n" +
+	"\x12api/wire/job.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\rapi/job.proto\x1a\x16api/wire/request.proto\"\xd8\x01\n" +
 	"\tJobRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
 	"\x03job\x18\x02 \x01(\v2\x0f.waybill.v1.JobR\x03job\x12\x12\n" +
@@ -508,7 +542,7 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\x04node\x18\x04 \x01(\rR\x04node\x12\x10\n" +
 	"\x03due\x18\x05 \x01(\x06R\x03due\x12\x1c\n" +
 	"\tinterrupt\x18\x06 \x01(\bR\tinterrupt\x120\n" +
-	"\bprogress\x18\a \x01(\v2\x14.waybill.v1.ProgressR\bprogress\"\x8e\x02\n" +
+	"\bprogress\x18\a \x01(\v2\x14.waybill.v1.ProgressR\bprogress\"\xa8\x03\n" +
 	"\vImportEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -516,7 +550,15 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12;\n" +
 	"\aoutcome\x18\x05 \x01(\x0e2!.waybill.wire.ImportEntry.OutcomeR\aoutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\x06R\ttimestamp\x12\x1c\n" +
-	"\tpromising\x18\a \x01(\bR\tpromising\"4\n" +
+	"\tpromising\x18\a \x01(\bR\tpromising\x12\x1e\n" +
+	"\n" +
+	"committing\x18\b \x01(\bR\n" +
+	"committing\x12D\n" +
+	"\von_existing\x18\t \x01(\x0e2#.waybill.wire.ImportStep.OnExistingR\n" +
+	"onExisting\x12\x18\n" +
+	"\acounted\x18\n" +
+	" \x01(\bR\acounted\x12\x18\n" +
+	"\askipped\x18\v \x01(\x04R\askipped\"4\n" +
 	"\aOutcome\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +
@@ -542,27 +584,29 @@ func file_api_wire_job_proto_rawDescGZIP() []byte {
 var file_api_wire_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_api_wire_job_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_api_wire_job_proto_goTypes = []any{
-	(ImportEntry_Outcome)(0), // 0: waybill.wire.ImportEntry.Outcome
-	(*JobRecord)(nil),        // 1: waybill.wire.JobRecord
-	(*JobRoster)(nil),        // 2: waybill.wire.JobRoster
-	(*ImportEntry)(nil),      // 3: waybill.wire.ImportEntry
-	(*ImportCheckpoint)(nil), // 4: waybill.wire.ImportCheckpoint
-	(*JobRoster_Claim)(nil),  // 5: waybill.wire.JobRoster.Claim
-	(*api.Job)(nil),          // 6: waybill.v1.Job
-	(*api.ImportResult)(nil), // 7: waybill.v1.ImportResult
-	(*api.Progress)(nil),     // 8: waybill.v1.Progress
+	(ImportEntry_Outcome)(0),   // 0: waybill.wire.ImportEntry.Outcome
+	(*JobRecord)(nil),          // 1: waybill.wire.JobRecord
+	(*JobRoster)(nil),          // 2: waybill.wire.JobRoster
+	(*ImportEntry)(nil),        // 3: waybill.wire.ImportEntry
+	(*ImportCheckpoint)(nil),   // 4: waybill.wire.ImportCheckpoint
+	(*JobRoster_Claim)(nil),    // 5: waybill.wire.JobRoster.Claim
+	(*api.Job)(nil),            // 6: waybill.v1.Job
+	(ImportStep_OnExisting)(0), // 7: waybill.wire.ImportStep.OnExisting
+	(*api.ImportResult)(nil),   // 8: waybill.v1.ImportResult
+	(*api.Progress)(nil),       // 9: waybill.v1.Progress
 }
 var file_api_wire_job_proto_depIdxs = []int32{
 	6, // 0: waybill.wire.JobRecord.job:type_name -> waybill.v1.Job
 	5, // 1: waybill.wire.JobRoster.claims:type_name -> waybill.wire.JobRoster.Claim
 	0, // 2: waybill.wire.ImportEntry.outcome:type_name -> waybill.wire.ImportEntry.Outcome
-	7, // 3: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
-	8, // 4: waybill.wire.JobRoster.Claim.progress:type_name -> waybill.v1.Progress
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 3: waybill.wire.ImportEntry.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	8, // 4: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
+	9, // 5: waybill.wire.JobRoster.Claim.progress:type_name -> waybill.v1.Progress
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_job_proto_init() }
@@ -570,6 +614,7 @@ func file_api_wire_job_proto_init() {
 	if File_api_wire_job_proto != nil {
 		return
 	}
+	file_api_wire_request_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

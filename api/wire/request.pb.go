@@ -75,19 +75,25 @@ func (Write_Kind) EnumDescriptor() ([]byte, []int) {
 type ImportStep_Step int32
 
 const (
-	// Reserves the span. Fails with SPAN_BUSY if another import has part of it.
+	// Announces the import and its rule. Fails with SPAN_BUSY if it overlaps another that is undecided,
+	// and one of the two has the rule RESERVE.
 	ImportStep_BEGIN ImportStep_Step = 0
 	// Adds the rows of block that lie in the span, hidden and marked with the import.
 	ImportStep_INGEST ImportStep_Step = 1
-	// Ends ingestion. Response.timestamp is a vote: no read was served at or above it, and such
-	// reads now wait for the outcome.
+	// Ends ingestion, and applies the rule again to the keys that have changed since it began.
+	ImportStep_RECONCILE ImportStep_Step = 6
+	// Makes requests that touch the import's rows wait for the outcome, and applies the rule a last time.
+	// Response.timestamp is a vote: the rows' keys were neither read nor written at or above it.
 	ImportStep_PROMISE ImportStep_Step = 2
-	// Shows the rows from timestamp on, which must be at or above every vote, and frees the span.
+	// Shows the rows from timestamp on, which must be at or above every vote.
 	ImportStep_COMMIT ImportStep_Step = 3
 	// Refuses the import's further steps for good, even where it never began.
 	ImportStep_FENCE ImportStep_Step = 4
-	// Physically removes a fenced import's rows, and frees the span.
+	// Physically removes the rows that will never show: all of a fenced import's, or a committed one's
+	// dormant rows.
 	ImportStep_CLEAR ImportStep_Step = 5
+	// Counts the rows that CLEAR would remove.
+	ImportStep_COUNT ImportStep_Step = 7
 )
 
 // Enum value maps for ImportStep_Step.
@@ -95,18 +101,22 @@ var (
 	ImportStep_Step_name = map[int32]string{
 		0: "BEGIN",
 		1: "INGEST",
+		6: "RECONCILE",
 		2: "PROMISE",
 		3: "COMMIT",
 		4: "FENCE",
 		5: "CLEAR",
+		7: "COUNT",
 	}
 	ImportStep_Step_value = map[string]int32{
-		"BEGIN":   0,
-		"INGEST":  1,
-		"PROMISE": 2,
-		"COMMIT":  3,
-		"FENCE":   4,
-		"CLEAR":   5,
+		"BEGIN":     0,
+		"INGEST":    1,
+		"RECONCILE": 6,
+		"PROMISE":   2,
+		"COMMIT":    3,
+		"FENCE":     4,
+		"CLEAR":     5,
+		"COUNT":     7,
 	}
 )
 
@@ -137,13 +147,18 @@ func (ImportStep_Step) EnumDescriptor() ([]byte, []int) {
 	return file_api_wire_request_proto_rawDescGZIP(), []int{19, 0}
 }
 
+// OnExisting is an import's rule for a key that has a live row when it commits.
 type ImportStep_OnExisting int32
 
 const (
-	// Fail with ALREADY_EXISTS, naming the key in the message and in Response.rows.
-	ImportStep_FAIL    ImportStep_OnExisting = 0
+	// The step that finds such a key does nothing but name it in Response.rows, and the import must abort.
+	ImportStep_FAIL ImportStep_OnExisting = 0
+	// Leave the import's row dormant.
 	ImportStep_SKIP    ImportStep_OnExisting = 1
 	ImportStep_REPLACE ImportStep_OnExisting = 2
+	// There can be none: BEGIN names any live row of the span as for FAIL, and the span refuses writes
+	// until the outcome.
+	ImportStep_RESERVE ImportStep_OnExisting = 3
 )
 
 // Enum value maps for ImportStep_OnExisting.
@@ -152,11 +167,13 @@ var (
 		0: "FAIL",
 		1: "SKIP",
 		2: "REPLACE",
+		3: "RESERVE",
 	}
 	ImportStep_OnExisting_value = map[string]int32{
 		"FAIL":    0,
 		"SKIP":    1,
 		"REPLACE": 2,
+		"RESERVE": 3,
 	}
 )
 
@@ -518,7 +535,7 @@ type Response struct {
 	Block []byte `protobuf:"bytes,14,opt,name=block,proto3" json:"block,omitempty"`
 	// Export: the page is an introduction of the keys that it covers.
 	Introduced bool `protobuf:"varint,15,opt,name=introduced,proto3" json:"introduced,omitempty"`
-	// ImportStep INGEST: how many rows were skipped because their keys exist.
+	// ImportStep INGEST and COUNT: how many rows are dormant because their keys exist.
 	Skipped uint64 `protobuf:"varint,16,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	// Scan: the end of the range or, for a reverse scan, its start. A timestamp taken at the holder
 	// is at or above every commit acknowledged in the request's span as far as this bound.
@@ -1707,7 +1724,7 @@ func (x *Settle) GetAttempt() *Attempt {
 }
 
 // Export reads a page of the versions in (start, end], and counts as a read at end.
-// Rows of imports come with their mark and their ingest timestamp, whatever the outcome.
+// An import's rows count only once it has committed, and come with its mark and its commit timestamp.
 type Export struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start uint64                 `protobuf:"fixed64,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -1797,18 +1814,20 @@ func (x *Export) GetMaxScanned() uint32 {
 	return 0
 }
 
-// ImportStep takes a span one step through an import.
+// ImportStep takes a span one step through an import. A step may be sent only once the one before it has
+// covered the import's whole span: BEGIN, INGEST, RECONCILE, PROMISE, COMMIT, COUNT and CLEAR or, from
+// anywhere before COMMIT, FENCE and CLEAR.
 type ImportStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The job's ID, never zero.
 	Import uint64          `protobuf:"fixed64,1,opt,name=import,proto3" json:"import,omitempty"`
 	Step   ImportStep_Step `protobuf:"varint,2,opt,name=step,proto3,enum=waybill.wire.ImportStep_Step" json:"step,omitempty"`
 	// INGEST: keys and values in key order, each key once, packed as package rows defines.
-	Block      []byte                `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
+	Block []byte `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
+	// For BEGIN.
 	OnExisting ImportStep_OnExisting `protobuf:"varint,4,opt,name=on_existing,json=onExisting,proto3,enum=waybill.wire.ImportStep_OnExisting" json:"on_existing,omitempty"`
-	Timestamp  uint64                `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// BEGIN: fail with ALREADY_EXISTS if the span has a live row.
-	RequireEmpty  bool `protobuf:"varint,6,opt,name=require_empty,json=requireEmpty,proto3" json:"require_empty,omitempty"`
+	// For COMMIT.
+	Timestamp     uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1876,13 +1895,6 @@ func (x *ImportStep) GetTimestamp() uint64 {
 		return x.Timestamp
 	}
 	return 0
-}
-
-func (x *ImportStep) GetRequireEmpty() bool {
-	if x != nil {
-		return x.RequireEmpty
-	}
-	return false
 }
 
 // Split starts a new range at key. It does nothing more than pin the range if one starts there.
@@ -2369,7 +2381,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05below\x18\x04 \x01(\x06R\x05below\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12\x1f\n" +
 	"\vmax_scanned\x18\x06 \x01(\rR\n" +
-	"maxScanned\"\xf3\x02\n" +
+	"maxScanned\"\xf5\x02\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -2377,22 +2389,24 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05block\x18\x03 \x01(\fR\x05block\x12D\n" +
 	"\von_existing\x18\x04 \x01(\x0e2#.waybill.wire.ImportStep.OnExistingR\n" +
 	"onExisting\x12\x1c\n" +
-	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\x12#\n" +
-	"\rrequire_empty\x18\x06 \x01(\bR\frequireEmpty\"L\n" +
+	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\"f\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +
-	"\x06INGEST\x10\x01\x12\v\n" +
+	"\x06INGEST\x10\x01\x12\r\n" +
+	"\tRECONCILE\x10\x06\x12\v\n" +
 	"\aPROMISE\x10\x02\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x03\x12\t\n" +
 	"\x05FENCE\x10\x04\x12\t\n" +
-	"\x05CLEAR\x10\x05\"-\n" +
+	"\x05CLEAR\x10\x05\x12\t\n" +
+	"\x05COUNT\x10\a\":\n" +
 	"\n" +
 	"OnExisting\x12\b\n" +
 	"\x04FAIL\x10\x00\x12\b\n" +
 	"\x04SKIP\x10\x01\x12\v\n" +
-	"\aREPLACE\x10\x02\"U\n" +
+	"\aREPLACE\x10\x02\x12\v\n" +
+	"\aRESERVE\x10\x03\"U\n" +
 	"\x05Split\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x16\n" +
 	"\x06pinned\x18\x02 \x01(\bR\x06pinned\x12\x1e\n" +

@@ -38,14 +38,15 @@ func between(from, to int) span.Span { return span.Span{Start: key(from), End: k
 // source stands in for a cluster: a real storage engine behind made-up range bounds.
 type source struct {
 	*mvcc.Engine
-	bounds  []int                        // where ranges start
-	cleared [len(alphabet)]hlc.Timestamp // when an import was last cleared from each key
+	outcomes map[uint64]hlc.Timestamp
+	bounds   []int                        // where ranges start
+	cleared  [len(alphabet)]hlc.Timestamp // when an import was last cleared from each key
 }
 
 func newSource(t require.TestingT) *source {
 	engine, err := mvcc.Open(mvcc.Options{FS: vfs.NewMem(), Dir: "data", MemTableBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
-	return &source{Engine: engine}
+	return &source{Engine: engine, outcomes: map[uint64]hlc.Timestamp{}}
 }
 
 func (s *source) write(t require.TestingT, i int, at hlc.Timestamp, value []byte) {
@@ -71,6 +72,7 @@ func (s *source) Do(_ context.Context, req *wire.Request) (*wire.Response, error
 	introduce := x.Introduce || x.Below == 0 && cleared(first)
 	page, err := s.Export(piece, mvcc.ExportOptions{
 		Start: x.Start, End: x.End, Below: x.Below, Introduce: introduce, MaxBytes: int(x.MaxBytes), MaxScanned: int(x.MaxScanned),
+		Outcomes: func(id uint64) hlc.Timestamp { return s.outcomes[id] },
 	})
 	if page.Resume == nil && !bytes.Equal(piece.End, req.End) {
 		page.Resume = piece.End
@@ -133,9 +135,8 @@ func restored(t require.TestingT, store blob.Store, plan *chainpb.Plan, unitByte
 // world runs a random history on a source, and keeps what users were promised in plain maps.
 type world struct {
 	*source
-	store    blob.Store
-	now      hlc.Timestamp
-	outcomes map[uint64]hlc.Timestamp
+	store blob.Store
+	now   hlc.Timestamp
 
 	// The undecided import, if id is not zero.
 	id       uint64
@@ -194,7 +195,7 @@ func (w *world) ingest(t *rapid.T) {
 			block = rows.Append(block, rows.Entry{Key: key(i), Value: []byte(w.pending[string(key(i))])})
 		}
 	}
-	require.NoError(t, w.Ingest(block, w.now, w.id))
+	require.NoError(t, w.Ingest(block, w.id, w.id))
 }
 
 func (w *world) decide(t *rapid.T) {
@@ -207,7 +208,7 @@ func (w *world) decide(t *rapid.T) {
 			w.record(k, []byte(value))
 		}
 	default:
-		require.NoError(t, w.ClearImport(between(w.from, w.to), w.id))
+		require.NoError(t, w.ClearImport(between(w.from, w.to), w.id, nil))
 		for i := w.from; i < w.to; i++ {
 			w.cleared[i] = w.now
 		}
@@ -286,7 +287,7 @@ func (w *world) checkQueries(t *rapid.T, catalog chain.Catalog) {
 func TestSplitsPagesAndBackupTimesNeverChangeARestore(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := &world{
-			source: newSource(t), store: blobtest.NewMemory().Store(), outcomes: map[uint64]hlc.Timestamp{},
+			source: newSource(t), store: blobtest.NewMemory().Store(),
 			states: []map[string]string{{}}, history: map[string][]rows.Entry{},
 		}
 		defer w.Close()

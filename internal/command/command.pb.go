@@ -26,7 +26,11 @@ const (
 type Import_Phase int32
 
 const (
-	Import_OPEN      Import_Phase = 0
+	// Rows may be ingested.
+	Import_OPEN Import_Phase = 0
+	// The set of keys that have rows is final.
+	Import_CLOSED Import_Phase = 4
+	// Requests that touch those keys wait.
 	Import_PROMISED  Import_Phase = 1
 	Import_COMMITTED Import_Phase = 2
 	Import_FENCED    Import_Phase = 3
@@ -36,12 +40,14 @@ const (
 var (
 	Import_Phase_name = map[int32]string{
 		0: "OPEN",
+		4: "CLOSED",
 		1: "PROMISED",
 		2: "COMMITTED",
 		3: "FENCED",
 	}
 	Import_Phase_value = map[string]int32{
 		"OPEN":      0,
+		"CLOSED":    4,
 		"PROMISED":  1,
 		"COMMITTED": 2,
 		"FENCED":    3,
@@ -241,12 +247,21 @@ type Import struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Phase Import_Phase           `protobuf:"varint,2,opt,name=phase,proto3,enum=waybill.command.Import_Phase" json:"phase,omitempty"`
-	// The keys of this range that the import reserved.
+	// The keys of this range among which the import may have rows.
 	Spans []*wire.Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	// When the phase began. For COMMITTED this is the commit timestamp.
 	Timestamp uint64 `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// When rows were last physically cleared from the spans.
-	Cleared       uint64 `protobuf:"fixed64,5,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	// When rows were last physically cleared from stamped.
+	Cleared uint64 `protobuf:"fixed64,5,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	// The keys that a backup must introduce again.
+	Stamped    []*wire.Span               `protobuf:"bytes,6,rep,name=stamped,proto3" json:"stamped,omitempty"`
+	OnExisting wire.ImportStep_OnExisting `protobuf:"varint,7,opt,name=on_existing,json=onExisting,proto3,enum=waybill.wire.ImportStep_OnExisting" json:"on_existing,omitempty"`
+	// The positions at which rows are stored while the import is OPEN and CLOSED. Each is the timestamp of
+	// its phase, and no other version in the range has it.
+	Opened uint64 `protobuf:"fixed64,8,opt,name=opened,proto3" json:"opened,omitempty"`
+	Closed uint64 `protobuf:"fixed64,9,opt,name=closed,proto3" json:"closed,omitempty"`
+	// When the range learnt of the commit, which may be well after the commit timestamp.
+	Learnt        uint64 `protobuf:"fixed64,10,opt,name=learnt,proto3" json:"learnt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +327,41 @@ func (x *Import) GetTimestamp() uint64 {
 func (x *Import) GetCleared() uint64 {
 	if x != nil {
 		return x.Cleared
+	}
+	return 0
+}
+
+func (x *Import) GetStamped() []*wire.Span {
+	if x != nil {
+		return x.Stamped
+	}
+	return nil
+}
+
+func (x *Import) GetOnExisting() wire.ImportStep_OnExisting {
+	if x != nil {
+		return x.OnExisting
+	}
+	return wire.ImportStep_OnExisting(0)
+}
+
+func (x *Import) GetOpened() uint64 {
+	if x != nil {
+		return x.Opened
+	}
+	return 0
+}
+
+func (x *Import) GetClosed() uint64 {
+	if x != nil {
+		return x.Closed
+	}
+	return 0
+}
+
+func (x *Import) GetLearnt() uint64 {
+	if x != nil {
+		return x.Learnt
 	}
 	return 0
 }
@@ -711,7 +761,7 @@ func (x *Record) GetValue() []byte {
 	return nil
 }
 
-// Ingest adds an import's rows at the command's timestamp.
+// Ingest stores an import's rows at the command's timestamp. A row that has a timestamp moves from there.
 type Ingest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Import        uint64                 `protobuf:"fixed64,1,opt,name=import,proto3" json:"import,omitempty"`
@@ -772,7 +822,7 @@ func (x *Ingest) GetBlock() []byte {
 	return nil
 }
 
-// Clear physically removes an import's rows.
+// Clear physically removes an import's rows: all of them or, if it has committed, the dormant ones.
 type Clear struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Import        uint64                 `protobuf:"fixed64,1,opt,name=import,proto3" json:"import,omitempty"`
@@ -1063,15 +1113,24 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\tcollected\x18\b \x01(\x06R\tcollected\"Q\n" +
 	"\x05Merge\x12.\n" +
 	"\x05right\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05right\x12\x18\n" +
-	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xeb\x01\n" +
+	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xb3\x03\n" +
 	"\x06Import\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.waybill.command.Import.PhaseR\x05phase\x12(\n" +
 	"\x05spans\x18\x03 \x03(\v2\x12.waybill.wire.SpanR\x05spans\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp\x12\x18\n" +
-	"\acleared\x18\x05 \x01(\x06R\acleared\":\n" +
+	"\acleared\x18\x05 \x01(\x06R\acleared\x12,\n" +
+	"\astamped\x18\x06 \x03(\v2\x12.waybill.wire.SpanR\astamped\x12D\n" +
+	"\von_existing\x18\a \x01(\x0e2#.waybill.wire.ImportStep.OnExistingR\n" +
+	"onExisting\x12\x16\n" +
+	"\x06opened\x18\b \x01(\x06R\x06opened\x12\x16\n" +
+	"\x06closed\x18\t \x01(\x06R\x06closed\x12\x16\n" +
+	"\x06learnt\x18\n" +
+	" \x01(\x06R\x06learnt\"F\n" +
 	"\x05Phase\x12\b\n" +
-	"\x04OPEN\x10\x00\x12\f\n" +
+	"\x04OPEN\x10\x00\x12\n" +
+	"\n" +
+	"\x06CLOSED\x10\x04\x12\f\n" +
 	"\bPROMISED\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\x12\n" +
 	"\n" +
@@ -1152,25 +1211,26 @@ func file_internal_command_command_proto_rawDescGZIP() []byte {
 var file_internal_command_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_command_command_proto_goTypes = []any{
-	(Import_Phase)(0),       // 0: waybill.command.Import.Phase
-	(*State)(nil),           // 1: waybill.command.State
-	(*Merge)(nil),           // 2: waybill.command.Merge
-	(*Import)(nil),          // 3: waybill.command.Import
-	(*Progress)(nil),        // 4: waybill.command.Progress
-	(*Command)(nil),         // 5: waybill.command.Command
-	(*Version)(nil),         // 6: waybill.command.Version
-	(*Record)(nil),          // 7: waybill.command.Record
-	(*Ingest)(nil),          // 8: waybill.command.Ingest
-	(*Clear)(nil),           // 9: waybill.command.Clear
-	(*Acquire)(nil),         // 10: waybill.command.Acquire
-	(*Outcome)(nil),         // 11: waybill.command.Outcome
-	(*Part)(nil),            // 12: waybill.command.Part
-	(*wire.Descriptor)(nil), // 13: waybill.wire.Descriptor
-	(*wire.Span)(nil),       // 14: waybill.wire.Span
-	(*api.Error)(nil),       // 15: waybill.v1.Error
-	(*wire.TxnID)(nil),      // 16: waybill.wire.TxnID
-	(*wire.Attempt)(nil),    // 17: waybill.wire.Attempt
-	(*wire.Row)(nil),        // 18: waybill.wire.Row
+	(Import_Phase)(0),               // 0: waybill.command.Import.Phase
+	(*State)(nil),                   // 1: waybill.command.State
+	(*Merge)(nil),                   // 2: waybill.command.Merge
+	(*Import)(nil),                  // 3: waybill.command.Import
+	(*Progress)(nil),                // 4: waybill.command.Progress
+	(*Command)(nil),                 // 5: waybill.command.Command
+	(*Version)(nil),                 // 6: waybill.command.Version
+	(*Record)(nil),                  // 7: waybill.command.Record
+	(*Ingest)(nil),                  // 8: waybill.command.Ingest
+	(*Clear)(nil),                   // 9: waybill.command.Clear
+	(*Acquire)(nil),                 // 10: waybill.command.Acquire
+	(*Outcome)(nil),                 // 11: waybill.command.Outcome
+	(*Part)(nil),                    // 12: waybill.command.Part
+	(*wire.Descriptor)(nil),         // 13: waybill.wire.Descriptor
+	(*wire.Span)(nil),               // 14: waybill.wire.Span
+	(wire.ImportStep_OnExisting)(0), // 15: waybill.wire.ImportStep.OnExisting
+	(*api.Error)(nil),               // 16: waybill.v1.Error
+	(*wire.TxnID)(nil),              // 17: waybill.wire.TxnID
+	(*wire.Attempt)(nil),            // 18: waybill.wire.Attempt
+	(*wire.Row)(nil),                // 19: waybill.wire.Row
 }
 var file_internal_command_command_proto_depIdxs = []int32{
 	13, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
@@ -1179,27 +1239,29 @@ var file_internal_command_command_proto_depIdxs = []int32{
 	13, // 3: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
 	0,  // 4: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
 	14, // 5: waybill.command.Import.spans:type_name -> waybill.wire.Span
-	6,  // 6: waybill.command.Command.writes:type_name -> waybill.command.Version
-	7,  // 7: waybill.command.Command.records:type_name -> waybill.command.Record
-	1,  // 8: waybill.command.Command.state:type_name -> waybill.command.State
-	1,  // 9: waybill.command.Command.right:type_name -> waybill.command.State
-	8,  // 10: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
-	9,  // 11: waybill.command.Command.clear:type_name -> waybill.command.Clear
-	10, // 12: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
-	14, // 13: waybill.command.Command.collect:type_name -> waybill.wire.Span
-	14, // 14: waybill.command.Ingest.span:type_name -> waybill.wire.Span
-	14, // 15: waybill.command.Clear.span:type_name -> waybill.wire.Span
-	15, // 16: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	16, // 17: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	17, // 18: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	14, // 19: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	6,  // 20: waybill.command.Part.writes:type_name -> waybill.command.Version
-	18, // 21: waybill.command.Part.results:type_name -> waybill.wire.Row
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 6: waybill.command.Import.stamped:type_name -> waybill.wire.Span
+	15, // 7: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	6,  // 8: waybill.command.Command.writes:type_name -> waybill.command.Version
+	7,  // 9: waybill.command.Command.records:type_name -> waybill.command.Record
+	1,  // 10: waybill.command.Command.state:type_name -> waybill.command.State
+	1,  // 11: waybill.command.Command.right:type_name -> waybill.command.State
+	8,  // 12: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
+	9,  // 13: waybill.command.Command.clear:type_name -> waybill.command.Clear
+	10, // 14: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
+	14, // 15: waybill.command.Command.collect:type_name -> waybill.wire.Span
+	14, // 16: waybill.command.Ingest.span:type_name -> waybill.wire.Span
+	14, // 17: waybill.command.Clear.span:type_name -> waybill.wire.Span
+	16, // 18: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
+	17, // 19: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	18, // 20: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	14, // 21: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	6,  // 22: waybill.command.Part.writes:type_name -> waybill.command.Version
+	19, // 23: waybill.command.Part.results:type_name -> waybill.wire.Row
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_command_command_proto_init() }

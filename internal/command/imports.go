@@ -39,18 +39,19 @@ func (s *State) Committed(id uint64) hlc.Timestamp {
 	return 0
 }
 
-// Undecided returns an import with no outcome yet that has reserved a key of [start, end), or nil.
+// Undecided returns an import with no outcome yet that covers a key of [start, end) and matches, or nil.
 // An empty end means the one key at start.
-func (s *State) Undecided(start, end []byte) *Import {
+func (s *State) Undecided(start, end []byte, match func(*Import) bool) *Import {
 	for _, imp := range s.Imports {
-		if imp.Undecided() && imp.overlaps(start, end) {
+		if imp.Undecided() && match(imp) && imp.overlaps(start, end) {
 			return imp
 		}
 	}
 	return nil
 }
 
-// Awaits reports whether a read of [start, end) at ts must wait for an import's outcome (I2).
+// Awaits reports whether a request for [start, end) at ts must wait for an import's outcome, should it
+// touch one of its rows (I2).
 func (s *State) Awaits(start, end []byte, ts hlc.Timestamp) bool {
 	for _, imp := range s.Imports {
 		if imp.Phase == Import_PROMISED && imp.Timestamp <= ts && imp.overlaps(start, end) {
@@ -60,13 +61,35 @@ func (s *State) Awaits(start, end []byte, ts hlc.Timestamp) bool {
 	return false
 }
 
+// StoredAbove returns a timestamp above which every version is stored that has appeared since ts. That is
+// ts itself, unless an import has committed since.
+func (s *State) StoredAbove(ts hlc.Timestamp) hlc.Timestamp {
+	above := ts
+	for _, imp := range s.Imports {
+		if imp.Learnt > ts {
+			above = min(above, imp.Opened-1)
+		}
+	}
+	return above
+}
+
+// Occupant returns the undecided import that is about to store its rows at ts, or nil.
+func (s *State) Occupant(ts hlc.Timestamp) *Import {
+	for _, imp := range s.Imports {
+		if imp.Timestamp == ts && (imp.Phase == Import_OPEN || imp.Phase == Import_CLOSED) {
+			return imp
+		}
+	}
+	return nil
+}
+
 // ClearedSince cuts a leading piece off within, such that either all of its keys or none had their
 // history physically changed after ts, and says which (B5).
 func (s *State) ClearedSince(ts hlc.Timestamp, within span.Span) (piece span.Span, cleared bool) {
 	var stamped []span.Span
 	for _, imp := range s.Imports {
 		if imp.Cleared > ts {
-			stamped = append(stamped, imp.Reserved()...)
+			stamped = append(stamped, setOf(imp.Stamped)...)
 		}
 	}
 	gaps := span.NewSet(stamped...).Gaps(within)
@@ -81,27 +104,80 @@ func (s *State) ClearedSince(ts hlc.Timestamp, within span.Span) (piece span.Spa
 }
 
 // Undecided reports whether the range has yet to learn the import's outcome.
-func (imp *Import) Undecided() bool { return imp.Phase <= Import_PROMISED }
+func (imp *Import) Undecided() bool {
+	return imp.Phase != Import_COMMITTED && imp.Phase != Import_FENCED
+}
 
-// Reserved returns the keys that the import reserved in this range. The import may be nil.
-func (imp *Import) Reserved() span.Set {
-	var set span.Set
-	for _, s := range imp.GetSpans() {
+// Promised reports whether requests wait for the import's outcome.
+func (imp *Import) Promised() bool { return imp.Phase == Import_PROMISED }
+
+// Reserves reports whether the import keeps all other writers out of its spans while it is undecided.
+func (imp *Import) Reserves() bool { return imp.OnExisting == wire.ImportStep_RESERVE }
+
+// Enter starts a phase at ts.
+func (imp *Import) Enter(phase Import_Phase, ts hlc.Timestamp) {
+	imp.Phase, imp.Timestamp = phase, ts
+	switch phase {
+	case Import_OPEN:
+		imp.Opened = ts
+	case Import_CLOSED:
+		imp.Closed = ts
+	default:
+	}
+}
+
+// Covered returns the keys of this range among which the import may have rows. The import may be nil.
+func (imp *Import) Covered() span.Set { return setOf(imp.GetSpans()) }
+
+// Cover adds to the import's keys.
+func (imp *Import) Cover(s span.Span) { imp.Spans = spansOf(append(imp.Covered(), clone(s))) }
+
+// Uncover notes that none of the import's rows is left in s.
+func (imp *Import) Uncover(s span.Span) {
+	var left []span.Span
+	for _, covered := range imp.Covered() {
+		left = append(left, span.Set{clone(s)}.Gaps(covered)...)
+	}
+	imp.Spans = spansOf(left)
+}
+
+// Stamp makes the first link that ends at or after ts introduce s again (B5).
+func (imp *Import) Stamp(s span.Span, ts hlc.Timestamp) {
+	imp.Stamped, imp.Cleared = spansOf(append(setOf(imp.Stamped), clone(s))), ts
+}
+
+func clone(s span.Span) span.Span {
+	return span.Span{Start: bytes.Clone(s.Start), End: bytes.Clone(s.End)}
+}
+
+func setOf(spans []*wire.Span) (set span.Set) {
+	for _, s := range spans {
 		set = append(set, s.Span())
 	}
 	return set
 }
 
-// Reserve adds to the import's keys.
-func (imp *Import) Reserve(s span.Span) {
-	imp.setSpans(append(imp.Reserved(), span.Span{Start: bytes.Clone(s.Start), End: bytes.Clone(s.End)}))
+func spansOf(parts []span.Span) (spans []*wire.Span) {
+	for _, s := range span.NewSet(parts...) {
+		spans = append(spans, wire.NewSpan(s))
+	}
+	return spans
 }
 
-func (imp *Import) setSpans(spans []span.Span) {
-	imp.Spans = nil
-	for _, s := range span.NewSet(spans...) {
-		imp.Spans = append(imp.Spans, wire.NewSpan(s))
+func clipSpans(spans []*wire.Span, bounds span.Span) []*wire.Span {
+	set := setOf(spans)
+	for i := range set {
+		set[i] = set[i].Intersect(bounds)
 	}
+	return spansOf(set)
+}
+
+// absorb joins what a neighbour knew of the import, which has the same outcome there.
+func (imp *Import) absorb(theirs *Import) {
+	imp.Spans = spansOf(append(imp.Covered(), theirs.Covered()...))
+	imp.Stamped = spansOf(append(setOf(imp.Stamped), setOf(theirs.Stamped)...))
+	imp.Timestamp, imp.Cleared = max(imp.Timestamp, theirs.Timestamp), max(imp.Cleared, theirs.Cleared)
+	imp.Opened, imp.Learnt = min(imp.Opened, theirs.Opened), max(imp.Learnt, theirs.Learnt)
 }
 
 func (imp *Import) overlaps(start, end []byte) bool {
@@ -117,11 +193,7 @@ func (imp *Import) overlaps(start, end []byte) bool {
 // import may not have begun there yet (I1).
 func (s *State) clipImports() {
 	s.Imports = slices.DeleteFunc(s.Imports, func(imp *Import) bool {
-		spans := imp.Reserved()
-		for i := range spans {
-			spans[i] = spans[i].Intersect(s.Range.Span())
-		}
-		imp.setSpans(spans)
+		imp.Spans, imp.Stamped = clipSpans(imp.Spans, s.Range.Span()), clipSpans(imp.Stamped, s.Range.Span())
 		return len(imp.Spans) == 0 && imp.Phase != Import_FENCED
 	})
 }

@@ -28,8 +28,7 @@ func (s *State) Absorb(right *State) *State {
 			next.Imports = append(next.Imports, theirs)
 			continue
 		}
-		ours.setSpans(append(ours.Reserved(), theirs.Reserved()...))
-		ours.Timestamp, ours.Cleared = max(ours.Timestamp, theirs.Timestamp), max(ours.Cleared, theirs.Cleared)
+		ours.absorb(theirs)
 	}
 	return next
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/command"
 	"github.com/tallowmere/waybill/internal/hlc"
 )
 
@@ -19,6 +20,9 @@ type Call struct {
 	timestamp hlc.Timestamp
 	// begun says that a replica change or merge has passed its first checks.
 	begun bool
+	// awaiting is a state with a promised import that covers the call's keys, if the last try stopped at
+	// one. In the state beside, those keys were found to have none of its rows.
+	awaiting, beside *command.State
 }
 
 // Wait says when to try a call again. The zero Wait means that the call was, or will be, answered.

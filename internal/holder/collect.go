@@ -72,8 +72,7 @@ func withOldest(state *command.State, oldest hlc.Timestamp) *command.State {
 	next := state.CloneVT()
 	next.Oldest = oldest
 	next.Imports = slices.DeleteFunc(next.Imports, func(imp *command.Import) bool {
-		cleared := imp.Cleared != 0 || len(imp.Spans) == 0
-		return imp.Phase == command.Import_FENCED && cleared && max(imp.Timestamp, imp.Cleared) < oldest
+		return imp.Phase == command.Import_FENCED && len(imp.Spans) == 0 && max(imp.Timestamp, imp.Cleared) < oldest
 	})
 	return next
 }

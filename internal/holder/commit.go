@@ -44,7 +44,7 @@ func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 		if v = h.adopt(req.MinTimestamp); v.stops() {
 			return v
 		}
-		e, v = h.enter(plan, req.Attempt, now)
+		e, v = h.enter(c, plan, req.Attempt, now)
 		return v
 	}); v.stops() {
 		return v

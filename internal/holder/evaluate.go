@@ -1,8 +1,6 @@
 package holder
 
 import (
-	"slices"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/command"
@@ -13,9 +11,8 @@ import (
 )
 
 var (
-	attemptYielded  = probe.New("attempt_yielded")
-	usedUnapplied   = probe.New("commit_used_unapplied_write")
-	commitMetImport = probe.New("commit_waited_for_import")
+	attemptYielded = probe.New("attempt_yielded")
+	usedUnapplied  = probe.New("commit_used_unapplied_write")
 )
 
 // evaluation is a commit or prepare between its admission and its proposal. The evaluating lock is
@@ -31,7 +28,7 @@ type evaluation struct {
 }
 
 // enter makes a plan wait until nothing under way stands against it. It runs under mu.
-func (h *Holder) enter(plan *txn.Plan, attempt *wire.Attempt, now hlc.Timestamp) (evaluation, verdict) {
+func (h *Holder) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, now hlc.Timestamp) (evaluation, verdict) {
 	if !plan.Within(h.state.Range.Span()) {
 		v := h.describe()
 		v.response.CrossesRanges = true
@@ -43,9 +40,7 @@ func (h *Holder) enter(plan *txn.Plan, attempt *wire.Attempt, now hlc.Timestamp)
 		}
 		h.mark.Record(ts)
 	}
-	// Validating a read, or looking a key up, is reading it at the commit timestamp (I2).
-	if slices.ContainsFunc(plan.Reads, func(s *wire.Span) bool { return h.state.Awaits(s.Start, s.End, hlc.Max) }) {
-		commitMetImport.Hit()
+	if h.planAwaits(c, plan) {
 		return evaluation{}, waitFor(soon)
 	}
 	if in := h.intents.Blocker(plan); in != nil {
@@ -84,8 +79,8 @@ func (h *Holder) run(e evaluation) ([]*wire.Row, error) {
 
 func (h *Holder) writable(e evaluation) error {
 	for _, w := range e.plan.Writes {
-		if imp := e.state.Undecided(w.Key, nil); imp != nil {
-			return api.Errorf(api.Code_SPAN_BUSY, "key %q takes no writes until job %d is committed or aborted", keys.Bare(w.Key), imp.Id)
+		if imp := e.state.Undecided(w.Key, nil, (*command.Import).Reserves); imp != nil {
+			return api.Errorf(api.Code_SPAN_BUSY, "key %q takes no writes until job %d, a restore, has ended", keys.Bare(w.Key), imp.Id)
 		}
 		if !w.Deleted && keys.Users.Contains(w.Key) && h.env.DiskFull() {
 			return h.diskFull()

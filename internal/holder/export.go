@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	exportMetBulk    = probe.New("export_waited_for_ingest_or_clear")
+	exportMetClear   = probe.New("export_waited_for_clear")
 	exportIntroduced = probe.New("export_introduced_cleared_span")
 )
 
@@ -34,9 +34,8 @@ func (h *Holder) export(c *Call) Wait {
 		if r, v = h.pick(c, now, export.End, 0); v.stops() {
 			return v
 		}
-		// B4: an import's rows are exported by their ingest timestamp, visible or not.
-		if p := h.log.exclusive; p != nil && p.command.Timestamp <= export.End {
-			exportMetBulk.Hit()
+		if p := h.log.exclusive; p != nil && p.command.Clear != nil && p.command.Timestamp <= export.End {
+			exportMetClear.Hit()
 			return waitFor(Until(p.ended()))
 		}
 		return verdict{}
@@ -52,6 +51,7 @@ func (h *Holder) export(c *Call) Wait {
 	}
 	page, err := h.env.Engine.Export(piece, mvcc.ExportOptions{
 		Start: export.Start, End: export.End, Below: export.Below, Introduce: introduce,
+		Outcomes: r.state.Committed, StoredAbove: r.state.StoredAbove(export.Start),
 		MaxBytes:   cmp.Or(int(export.MaxBytes), h.env.PageBytes),
 		MaxScanned: cmp.Or(int(export.MaxScanned), h.env.PageScanned),
 	})

@@ -95,6 +95,14 @@ func New(env *Env, m command.Machine, quorum lease.Quorum, wake func()) (*Holder
 
 // Serve makes one try at a call.
 func (h *Holder) Serve(c *Call) Wait {
+	wait := h.serve(c)
+	if wait.Pending() && c.awaiting != nil {
+		return h.passImport(c, wait)
+	}
+	return wait
+}
+
+func (h *Holder) serve(c *Call) Wait {
 	switch req := c.Request; {
 	case req.Get != nil:
 		return h.get(c)

@@ -13,9 +13,13 @@ import (
 	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/rows"
 	"github.com/tallowmere/waybill/internal/span"
+	"github.com/tallowmere/waybill/internal/txn"
 )
 
-var stepFenced = probe.New("import_step_met_fence")
+var (
+	stepFenced    = probe.New("import_step_met_fence")
+	importMadeWay = probe.New("import_made_way_for_part")
+)
 
 func (h *Holder) importStep(c *Call) Wait {
 	req := c.Request
@@ -27,14 +31,14 @@ func (h *Holder) importStep(c *Call) Wait {
 		return h.beginImport(c)
 	case wire.ImportStep_INGEST:
 		return h.ingest(c)
-	case wire.ImportStep_PROMISE:
-		return h.locked(c, h.promiseImport)
+	case wire.ImportStep_RECONCILE, wire.ImportStep_PROMISE:
+		return h.reconcile(c)
 	case wire.ImportStep_COMMIT:
 		return h.locked(c, h.commitImport)
 	case wire.ImportStep_FENCE:
 		return h.locked(c, h.fenceImport)
-	case wire.ImportStep_CLEAR:
-		return h.clearImport(c)
+	case wire.ImportStep_COUNT, wire.ImportStep_CLEAR:
+		return h.sweep(c)
 	default:
 		return c.fail(api.Errorf(api.Code_INVALID, "unknown import step %d", req.ImportStep.Step))
 	}
@@ -58,38 +62,60 @@ func (h *Holder) stepDone(req *wire.Request, ts hlc.Timestamp) verdict {
 }
 
 func (h *Holder) enterPhase(id uint64, phase command.Import_Phase, ts hlc.Timestamp) verdict {
-	return h.change(&command.Command{Timestamp: ts, State: h.state.WithImport(id, func(imp *command.Import) {
-		imp.Phase, imp.Timestamp = phase, ts
+	return h.change(&command.Command{Timestamp: ts, State: h.state.WithImport(id, func(imp *command.Import) { imp.Enter(phase, ts) })})
+}
+
+// drained makes a step wait for the parts that were prepared before the import's phase began. After that,
+// nothing more is written at or below the phase's timestamp.
+func (h *Holder) drained(imp *command.Import) verdict {
+	if in := h.intents.Find(func(in *txn.Intent) bool { return in.Timestamp <= imp.Timestamp }); in != nil {
+		return waitFor(Until(in.Gone()))
+	}
+	return verdict{}
+}
+
+// makeWay gives an import another position, because a part has committed at the one that it has. No row
+// is there yet, since the import waits for that part.
+func (h *Holder) makeWay(imp *command.Import) verdict {
+	importMadeWay.Hit()
+	return h.enterPhase(imp.Id, imp.Phase, h.mark.Summary()+1)
+}
+
+// openImport adds s to the keys that the range knows an import to cover.
+func (h *Holder) openImport(step *wire.ImportStep, s span.Span, now hlc.Timestamp) verdict {
+	if other := h.state.Undecided(s.Start, s.End, func(other *command.Import) bool {
+		return other.Id != step.Import && (other.Reserves() || step.OnExisting == wire.ImportStep_RESERVE)
+	}); other != nil {
+		return refuse(api.Errorf(api.Code_SPAN_BUSY,
+			"job %d is loading keys from %q on, and a restore shares its keys with no other job: wait for that one, or cancel it", other.Id, keys.Bare(s.Start)))
+	}
+	ts := h.mark.Next(now)
+	return h.change(&command.Command{Timestamp: ts, State: h.state.WithImport(step.Import, func(imp *command.Import) {
+		if imp.Cover(s); imp.Opened == 0 {
+			imp.OnExisting = step.OnExisting
+			imp.Enter(command.Import_OPEN, ts)
+		}
 	})})
 }
 
 func (h *Holder) beginImport(c *Call) Wait {
-	req, id := c.Request, c.Request.ImportStep.Import
+	req, step := c.Request, c.Request.ImportStep
 	var r reading
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) verdict {
 		r = h.begin(req, h.mark.Present(now))
-		imp := h.state.Import(id)
-		gaps := imp.Reserved().Gaps(r.span)
-		if imp.GetPhase() == command.Import_FENCED || imp.GetPhase() != command.Import_OPEN && len(gaps) > 0 {
-			return outOfStep(req.ImportStep, imp)
-		}
-		if imp.GetPhase() != command.Import_OPEN {
+		imp := h.state.Import(step.Import)
+		open, covered := imp.GetPhase() == command.Import_OPEN, len(imp.Covered().Gaps(r.span)) == 0
+		switch {
+		case imp.GetPhase() == command.Import_FENCED || !open && !covered:
+			return outOfStep(step, imp)
+		case !covered:
+			return h.openImport(step, r.span, now)
+		case !open || !imp.Reserves():
 			return h.stepDone(req, 0)
-		}
-		for _, gap := range gaps {
-			if other := h.state.Undecided(gap.Start, gap.End); other != nil {
-				return refuse(api.Errorf(api.Code_SPAN_BUSY, "job %d holds keys from %q on until it is committed or aborted", other.Id, keys.Bare(gap.Start)))
-			}
-		}
-		if len(gaps) > 0 {
-			return h.change(&command.Command{State: h.state.WithImport(id, func(imp *command.Import) { imp.Reserve(r.span) })})
 		}
 		// No new write gets into the span now. Once the prepared ones are in, its rows stand still.
 		if in := h.intents.Writer(r.span.Start, r.span.End, hlc.Max); in != nil {
 			return waitFor(Until(in.Gone()))
-		}
-		if !req.ImportStep.RequireEmpty {
-			return h.stepDone(req, 0)
 		}
 		return verdict{}
 	}); v.stops() {
@@ -104,26 +130,25 @@ func (h *Holder) beginImport(c *Call) Wait {
 	return h.finish(c, r, &wire.Response{Resume: resume(req, r.span, page.Resume)}, err)
 }
 
-func exists(key []byte) *wire.Response {
-	response := wire.Failure(api.Errorf(api.Code_ALREADY_EXISTS, "key %q already exists", keys.Bare(key)))
-	response.Rows = []*wire.Row{{Key: key}}
-	return response
-}
+// exists answers a step that cannot go on because a key has a live row.
+func exists(key []byte) *wire.Response { return &wire.Response{Rows: []*wire.Row{{Key: key}}} }
 
-// ingest adds hidden rows above the mark, so that the next backup holds them (B4).
+// ingest adds hidden rows. They all go to the import's one position, so a block that is sent again adds
+// nothing, and no write has to be held up.
 func (h *Holder) ingest(c *Call) Wait {
 	req, step := c.Request, c.Request.ImportStep
 	var r reading
 	ready := func(*Call, hlc.Timestamp) verdict {
-		if imp := h.state.Import(step.Import); imp == nil || imp.Phase != command.Import_OPEN {
+		imp := h.state.Import(step.Import)
+		if imp == nil || imp.Phase != command.Import_OPEN {
 			return outOfStep(step, imp)
-		}
-		r = h.begin(req, 0)
-		if in := h.intents.Writer(r.span.Start, r.span.End, hlc.Max); in != nil {
-			return waitFor(Until(in.Gone()))
 		}
 		if h.env.DiskFull() {
 			return refuse(h.diskFull())
+		}
+		r = h.begin(req, imp.Opened)
+		if v := h.drained(imp); v.stops() {
+			return v
 		}
 		return h.turn()
 	}
@@ -132,7 +157,7 @@ func (h *Holder) ingest(c *Call) Wait {
 	}
 	checked := r
 	block, response, err := h.newRows(step, checked)
-	if err != nil || response.Error != nil {
+	if err != nil || len(response.Rows) > 0 {
 		return h.finish(c, checked, response, err)
 	}
 	response.Resume = resume(req, checked.span, nil)
@@ -147,43 +172,45 @@ func (h *Holder) ingest(c *Call) Wait {
 			return waitFor(again)
 		}
 		ingest := &command.Ingest{Import: step.Import, Span: wire.NewSpan(r.span), Block: block}
-		return h.proposeBulk(c, &command.Command{Timestamp: h.mark.Next(now), Fresh: true, Ingest: ingest}, response)
+		return h.proposeBulk(c, &command.Command{Timestamp: r.at, Ingest: ingest}, response)
 	})
 }
 
 func (h *Holder) proposeBulk(c *Call, cmd *command.Command, response *wire.Response) verdict {
+	h.log.bulks++
 	h.log.exclusive = &proposal{command: cmd, call: c, response: response}
 	return h.propose(h.log.exclusive)
 }
 
-// newRows returns the rows of an INGEST step that this range should take.
+// newRows returns the rows of an INGEST step that this range should take. One that is skipped lies dormant,
+// in case its key is deleted before the commit.
 func (h *Holder) newRows(step *wire.ImportStep, r reading) ([]byte, *wire.Response, error) {
-	block, err := rowsIn(step.Block, r.span, r.state.Import(step.Import).Reserved())
-	if err != nil || step.OnExisting == wire.ImportStep_REPLACE {
+	imp := r.state.Import(step.Import)
+	block, err := rowsIn(step.Block, r.span, imp.Covered())
+	if err != nil || imp.OnExisting == wire.ImportStep_REPLACE || imp.Reserves() {
 		return block, &wire.Response{}, err
 	}
 	existing, err := h.env.Engine.Existing(block, r.state.Committed)
 	if err != nil || len(existing) == 0 {
 		return block, &wire.Response{}, err
 	}
-	if step.OnExisting != wire.ImportStep_SKIP {
+	if imp.OnExisting != wire.ImportStep_SKIP {
 		return nil, exists(existing[0]), nil
 	}
-	var kept []byte
+	marked := make([]byte, 0, len(block))
 	for e, err := range rows.All(block) {
 		if err != nil {
 			return nil, nil, err
 		}
-		if _, skip := slices.BinarySearchFunc(existing, e.Key, bytes.Compare); !skip {
-			kept = rows.Append(kept, e)
-		}
+		_, e.Deleted = slices.BinarySearchFunc(existing, e.Key, bytes.Compare)
+		marked = rows.Append(marked, e)
 	}
-	return kept, &wire.Response{Skipped: uint64(len(existing))}, nil
+	return marked, &wire.Response{Skipped: uint64(len(existing))}, nil
 }
 
 // rowsIn returns the run of a block's rows that lie in s. A bad block must be caught here, because
 // every replica would fail on it.
-func rowsIn(block []byte, s span.Span, reserved span.Set) ([]byte, error) {
+func rowsIn(block []byte, s span.Span, covered span.Set) ([]byte, error) {
 	var last []byte
 	from, to := 0, 0
 	for rest := block; len(rest) > 0; {
@@ -191,8 +218,8 @@ func rowsIn(block []byte, s span.Span, reserved span.Set) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if bytes.Compare(e.Key, last) <= 0 || e.Deleted {
-			return nil, api.Errorf(api.Code_INVALID, "imported rows must be values, in key order, each key once")
+		if bytes.Compare(e.Key, last) <= 0 || e.Deleted || e.Timestamp != 0 {
+			return nil, api.Errorf(api.Code_INVALID, "imported rows must be values with no timestamp, in key order, each key once")
 		}
 		if bytes.Compare(e.Key, s.End) >= 0 {
 			break
@@ -202,40 +229,17 @@ func rowsIn(block []byte, s span.Span, reserved span.Set) ([]byte, error) {
 			from = to
 			continue
 		}
-		for len(reserved) > 0 && bytes.Compare(reserved[0].End, e.Key) <= 0 {
-			reserved = reserved[1:]
+		for len(covered) > 0 && bytes.Compare(covered[0].End, e.Key) <= 0 {
+			covered = covered[1:]
 		}
-		if len(reserved) == 0 || !reserved[0].Contains(e.Key) {
-			return nil, api.Errorf(api.Code_REFUSED, "the import did not reserve key %q", keys.Bare(e.Key))
+		if len(covered) == 0 || !covered[0].Contains(e.Key) {
+			return nil, api.Errorf(api.Code_REFUSED, "key %q lies outside the import's span", keys.Bare(e.Key))
 		}
 	}
 	return block[from:to], nil
 }
 
-// promiseImport makes reads from now on wait for the outcome, and votes above all earlier ones (I2).
-func (h *Holder) promiseImport(c *Call, now hlc.Timestamp) verdict {
-	step := c.Request.ImportStep
-	imp := h.state.Import(step.Import)
-	switch {
-	case imp == nil:
-		return h.stepDone(c.Request, 0)
-	case imp.Phase == command.Import_OPEN:
-		return h.enterPhase(step.Import, command.Import_PROMISED, h.mark.Next(now))
-	case imp.Phase == command.Import_COMMITTED:
-		return h.stepDone(c.Request, imp.Timestamp)
-	case imp.Phase == command.Import_FENCED:
-		return outOfStep(step, imp)
-	}
-	// A prepared part's reads reach up to a commit timestamp that is not known yet.
-	for _, s := range imp.Reserved() {
-		if in := h.intents.PartIn(s); in != nil {
-			return waitFor(Until(in.Gone()))
-		}
-	}
-	return h.stepDone(c.Request, h.mark.Next(now))
-}
-
-func (h *Holder) commitImport(c *Call, _ hlc.Timestamp) verdict {
+func (h *Holder) commitImport(c *Call, now hlc.Timestamp) verdict {
 	step := c.Request.ImportStep
 	imp := h.state.Import(step.Import)
 	if imp == nil || imp.Phase == command.Import_COMMITTED {
@@ -247,10 +251,14 @@ func (h *Holder) commitImport(c *Call, _ hlc.Timestamp) verdict {
 	if v := h.adopt(step.Timestamp); v.stops() {
 		return v
 	}
-	return h.enterPhase(step.Import, command.Import_COMMITTED, step.Timestamp)
+	learnt := max(h.mark.Next(now), step.Timestamp)
+	return h.change(&command.Command{Timestamp: learnt, State: h.state.WithImport(step.Import, func(imp *command.Import) {
+		imp.Enter(command.Import_COMMITTED, step.Timestamp)
+		imp.Learnt = learnt
+	})})
 }
 
-// fenceImport refuses the import from now on. Its rows can never be seen, so the span is free (I1).
+// fenceImport refuses the import from now on. Its rows can never be seen, so nothing waits for it (I1).
 func (h *Holder) fenceImport(c *Call, now hlc.Timestamp) verdict {
 	step := c.Request.ImportStep
 	switch imp := h.state.Import(step.Import); imp.GetPhase() {
@@ -261,42 +269,4 @@ func (h *Holder) fenceImport(c *Call, now hlc.Timestamp) verdict {
 	default:
 		return h.enterPhase(step.Import, command.Import_FENCED, h.mark.Next(now))
 	}
-}
-
-// clearImport removes one page of a fenced import's rows, and stamps its spans in the same command,
-// so that the next backup introduces them again (I1, B5).
-func (h *Holder) clearImport(c *Call) Wait {
-	req, step := c.Request, c.Request.ImportStep
-	var r reading
-	if v := h.admitted(c, func(*Call, hlc.Timestamp) verdict {
-		imp := h.state.Import(step.Import)
-		if imp != nil && imp.Phase != command.Import_FENCED {
-			return outOfStep(step, imp)
-		}
-		r = h.begin(req, 0)
-		reserved := imp.Reserved()
-		if i := slices.IndexFunc(reserved, r.span.Overlaps); i >= 0 {
-			r.span = r.span.Intersect(reserved[i])
-			return h.turn()
-		}
-		return h.stepDone(req, 0)
-	}); v.stops() {
-		return c.conclude(v)
-	}
-	end, err := h.env.Engine.PageEnd(r.span, h.env.PageScanned)
-	if err != nil {
-		return h.finish(c, r, nil, err)
-	}
-	page := span.Span{Start: r.span.Start, End: end}
-	return h.locked(c, func(c *Call, now hlc.Timestamp) verdict {
-		if h.log.exclusive != nil || h.version.Load() != r.version {
-			return waitFor(again)
-		}
-		ts := h.mark.Next(now)
-		return h.proposeBulk(c, &command.Command{
-			Timestamp: ts, Fresh: true,
-			Clear: &command.Clear{Import: step.Import, Span: wire.NewSpan(page)},
-			State: h.state.WithImport(step.Import, func(imp *command.Import) { imp.Cleared = ts }),
-		}, &wire.Response{Resume: resume(req, page, nil)})
-	})
 }

@@ -94,7 +94,7 @@ func (h *Holder) vote(c *Call, plan *txn.Plan) verdict {
 		} else if in != nil {
 			return waitFor(soon)
 		}
-		e, v = h.enter(plan, req.Attempt, now)
+		e, v = h.enter(c, plan, req.Attempt, now)
 		return v
 	}); v.stops() {
 		return v
@@ -133,6 +133,9 @@ func (h *Holder) resolve(c *Call, _ hlc.Timestamp) verdict {
 	if req.Timestamp >= in.Part.Vote {
 		if v := h.adopt(req.Timestamp); v.stops() {
 			return v
+		}
+		if imp := h.state.Occupant(req.Timestamp); imp != nil {
+			return h.makeWay(imp)
 		}
 		cmd.Timestamp, cmd.Writes = req.Timestamp, in.Writes
 	} else if req.Timestamp != 0 {

@@ -50,6 +50,8 @@ type pipeline struct {
 	// exclusive changes the range's state or works in bulk. There is one such at a time, so each is
 	// made from the applied state.
 	exclusive *proposal
+	// bulks counts the proposals that worked in bulk.
+	bulks uint64
 	// pause is the exclusive proposal, if nothing may be served until it applies (L8).
 	pause *proposal
 }

@@ -17,7 +17,6 @@ import (
 var (
 	readBelowWrite = probe.New("read_below_write_in_flight")
 	readMetPart    = probe.New("read_waited_for_part")
-	readMetImport  = probe.New("read_waited_for_import")
 	readUncertain  = probe.New("read_uncertain")
 )
 
@@ -41,11 +40,10 @@ func (h *Holder) begin(req *wire.Request, at hlc.Timestamp) reading {
 // track records a read, and then makes it wait for whatever could still commit at or below it, or
 // may already have been acknowledged at or below until. Recording first means that no new write can
 // join those, so the wait ends (L5, X3).
-func (h *Holder) track(r reading, until hlc.Timestamp) verdict {
+func (h *Holder) track(c *Call, r reading, until hlc.Timestamp) verdict {
 	h.mark.Record(r.at)
 	until = max(until, r.at)
-	if r.state.Awaits(r.span.Start, r.span.End, until) {
-		readMetImport.Hit()
+	if h.awaits(c, r.span.Start, r.span.End, until) {
 		return waitFor(soon)
 	}
 	if in := h.intents.PreparedWriter(r.span.Start, r.span.End, until); in != nil {
@@ -82,11 +80,10 @@ func (h *Holder) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) 
 		if v := h.reach(r.at, now); v.stops() {
 			return r, v
 		}
-		return r, h.track(r, min(until, h.arrived(c)))
+		return r, h.track(c, r, min(until, h.arrived(c)))
 	}
 	// An earlier part or import may commit above the mark, so the present is known only after it.
-	if r.state.Awaits(r.span.Start, r.span.End, hlc.Max) {
-		readMetImport.Hit()
+	if h.awaits(c, r.span.Start, r.span.End, hlc.Max) {
 		return r, waitFor(soon)
 	}
 	if in := h.intents.PreparedWriter(r.span.Start, r.span.End, h.arrived(c)); in != nil {
@@ -104,7 +101,7 @@ func (h *Holder) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) 
 		}
 	}
 	c.timestamp = r.at
-	return r, h.track(r, 0)
+	return r, h.track(c, r, 0)
 }
 
 // finish answers a read, unless the range changed while the disk was being read: its rows may then

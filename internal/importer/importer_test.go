@@ -210,9 +210,9 @@ func TestHeldImportTakesOneDecision(t *testing.T) {
 	require.Equal(t, waybill.JobHeld, e.newestJob().State)
 	require.Empty(t, e.state())
 	_, err = e.db.Put(e.ctx, []byte("row/000020x"), nil)
-	require.ErrorIs(t, err, waybill.ErrSpanBusy)
-	_, err = e.db.Delete(e.ctx, []byte("row/000049x"))
-	require.NoError(t, err, "only keys up to the highest are reserved")
+	require.NoError(t, err)
+	_, err = e.db.Delete(e.ctx, []byte("row/000020x"))
+	require.NoError(t, err)
 	for range 2 {
 		require.NoError(t, e.db.AbortImport(e.ctx, aborted.Job))
 		_, err = e.db.CommitImport(e.ctx, aborted.Job)

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/importer/extsort"
 	"github.com/tallowmere/waybill/internal/ingest"
 	"github.com/tallowmere/waybill/internal/job"
+	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/systable"
 )
 
@@ -31,7 +32,7 @@ type task struct {
 }
 
 func (r runner) Undo(ctx context.Context, h *job.Handle) error {
-	// The checkpoint is saved before a span is reserved, and the save is fenced.
+	// The checkpoint is saved before the import begins, and the save is fenced.
 	if h.Checkpoint() == nil {
 		return nil
 	}
@@ -55,7 +56,7 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	case t.spec.Hold && !h.Released():
 		hold = job.Hold(r.cfg.HoldLimit)
 	default:
-		if result.Timestamp, err = t.commit(ctx); err != nil {
+		if result, err = t.commit(ctx, result); err != nil {
 			return nil, err
 		}
 	}
@@ -85,12 +86,23 @@ func (t *task) save(ctx context.Context, checkpoint *wire.ImportCheckpoint) erro
 	return t.job.Save(ctx, packed)
 }
 
-func (t *task) commit(ctx context.Context) (uint64, error) {
+// commit returns the final result, given the one that ingestion foresaw.
+func (t *task) commit(ctx context.Context, ingested *api.ImportResult) (_ *api.ImportResult, err error) {
 	t.job.Report(api.PhaseCommitting, 0, 0, "")
+	var committed ingest.Committed
 	if t.saved.Empty {
-		return t.cfg.DB.Router().Now(ctx)
+		committed.At, err = t.cfg.DB.Router().Now(ctx)
+	} else {
+		committed, err = t.cfg.Protocol.Commit(ctx, t.job.ID())
 	}
-	return t.cfg.Protocol.Commit(ctx, t.job.ID())
+	if exists, ok := errors.AsType[*ingest.ExistsError](err); ok {
+		return nil, api.Errorf(api.Code_ALREADY_EXISTS,
+			"key %q was written while the import ran; pass --on-existing skip or replace to go on", keys.Bare(exists.Key))
+	}
+	return &api.ImportResult{
+		Rows: ingested.Rows + ingested.Skipped - committed.Skipped, Skipped: committed.Skipped,
+		Duplicates: ingested.Duplicates, Timestamp: committed.At,
+	}, err
 }
 
 // load reads and sorts the input, and ingests it unless this is a dry run.
@@ -143,12 +155,12 @@ func (t *task) ingest(ctx context.Context, in *input) (*api.ImportResult, error)
 	if err := protocol.Presplit(ctx, in.samples.sorted()); err != nil {
 		return nil, err
 	}
-	if err := protocol.Begin(ctx, t.job.ID(), in.span(), false); err != nil {
+	rule, _ := onExisting(t.spec.OnExisting)
+	if err := protocol.Begin(ctx, t.job.ID(), in.span(), rule); err != nil {
 		return nil, err
 	}
 	var done atomic.Uint64
-	rule, _ := onExisting(t.spec.OnExisting)
-	w := protocol.NewWriter(ctx, t.job.ID(), rule, func(rows uint64) {
+	w := protocol.NewWriter(ctx, t.job.ID(), func(rows uint64) {
 		t.job.Report(api.PhaseIngesting, done.Add(rows), in.rows, "rows")
 	})
 	duplicates, err := in.distinct(func(row *extsort.Row) error { return w.Add(row.Key, row.Value) })

@@ -19,24 +19,28 @@ const (
 	patience = 2 * time.Second
 )
 
-// ask sends a request to each range of the span, and returns the highest timestamp answered.
-func (p *Protocol) ask(ctx context.Context, s span.Span, build func(span.Span) *wire.Request) (hlc.Timestamp, error) {
-	if s.Empty() {
-		return 0, nil
-	}
-	var highest hlc.Timestamp
-	err := p.router.Each(ctx, s, rangesAtOnce, build, func(_ span.Span, resp *wire.Response) error {
-		highest = max(highest, resp.Timestamp)
-		return nil
-	})
-	return highest, err
+// tally is what the ranges answered to a step.
+type tally struct {
+	// vote is the highest of their timestamps.
+	vote    hlc.Timestamp
+	skipped uint64
 }
 
 // everywhere takes the span through one step.
-func (p *Protocol) everywhere(ctx context.Context, s span.Span, step *wire.ImportStep) (hlc.Timestamp, error) {
-	return p.ask(ctx, s, func(s span.Span) *wire.Request {
+func (p *Protocol) everywhere(ctx context.Context, s span.Span, step *wire.ImportStep) (sum tally, err error) {
+	if s.Empty() {
+		return sum, nil
+	}
+	err = p.router.Each(ctx, s, rangesAtOnce, func(s span.Span) *wire.Request {
 		return &wire.Request{Key: s.Start, End: s.End, ImportStep: step}
+	}, func(_ span.Span, resp *wire.Response) error {
+		if len(resp.Rows) > 0 {
+			return &ExistsError{Key: resp.Rows[0].Key}
+		}
+		sum.vote, sum.skipped = max(sum.vote, resp.Timestamp), sum.skipped+resp.Skipped
+		return nil
 	})
+	return sum, err
 }
 
 // announce is everywhere for a step that reads may be waiting for. Ranges that fail or are slow are

@@ -33,23 +33,15 @@ func spanOf(entry *wire.ImportEntry) span.Span { return span.Span{Start: entry.S
 
 func errAborted(id uint64) error { return api.Errorf(api.Code_ABORTED, "job %d was aborted", id) }
 
-func (l ledger) get(ctx context.Context, id uint64) (*wire.ImportEntry, error) {
-	entry, err := decodeEntry(l.db.Get(ctx, entryKey(id), 0))
-	if err == nil && entry == nil {
-		return nil, api.Errorf(api.Code_NOT_FOUND, "job %d has reserved no span", id)
-	}
-	return entry, err
-}
-
 // open enters an undecided import, unless it is there already.
-func (l ledger) open(ctx context.Context, id uint64, s span.Span) error {
+func (l ledger) open(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting) error {
 	_, err := l.db.Update(ctx, func(tx *kv.Tx) error {
 		entry, err := decodeEntry(tx.Get(entryKey(id)))
 		switch {
 		case err != nil:
 			return err
 		case entry == nil:
-			return systable.Put(tx, entryKey(id), &wire.ImportEntry{Version: ledgerVersion, Id: id, Start: s.Start, End: s.End})
+			return systable.Put(tx, entryKey(id), &wire.ImportEntry{Version: ledgerVersion, Id: id, Start: s.Start, End: s.End, OnExisting: rule})
 		case entry.Outcome == wire.ImportEntry_ABORTED:
 			return errAborted(id)
 		case entry.Outcome == wire.ImportEntry_COMMITTED:
@@ -62,6 +54,32 @@ func (l ledger) open(ctx context.Context, id uint64, s span.Span) error {
 	return err
 }
 
+// lock marks an import as committing, unless it is decided or overlaps another that is committing. It returns
+// the entry that stands. Two imports that were both promised in some ranges would wait for each other.
+func (l ledger) lock(ctx context.Context, id uint64) (*wire.ImportEntry, error) {
+	var entry *wire.ImportEntry
+	_, err := l.db.Update(ctx, func(tx *kv.Tx) (err error) {
+		if entry, err = decodeEntry(tx.Get(entryKey(id))); err != nil {
+			return err
+		}
+		if entry == nil {
+			return api.Errorf(api.Code_NOT_FOUND, "job %d has not begun to ingest", id)
+		}
+		if entry.Committing || entry.Outcome != wire.ImportEntry_UNDECIDED {
+			return nil
+		}
+		for row, err := range tx.Scan(keys.Table(ledgerTable), kv.ScanOptions{}) {
+			other, err := decodeEntry(row, err)
+			if err != nil || other.Committing && other.Outcome == wire.ImportEntry_UNDECIDED && spanOf(other).Overlaps(spanOf(entry)) {
+				return err
+			}
+		}
+		entry.Committing = true
+		return systable.Put(tx, entryKey(id), entry)
+	})
+	return entry, err
+}
+
 // decide sets the import's outcome unless it has one, and returns the entry that stands.
 func (l ledger) decide(ctx context.Context, id uint64, outcome wire.ImportEntry_Outcome, at hlc.Timestamp) (*wire.ImportEntry, error) {
 	entry, err := l.whileUndecided(ctx, id, func(e *wire.ImportEntry) { e.Outcome, e.Timestamp = outcome, at })
@@ -71,8 +89,13 @@ func (l ledger) decide(ctx context.Context, id uint64, outcome wire.ImportEntry_
 	return entry, err
 }
 
-// whileUndecided is the compare-and-set: it edits an entry, new or old, only if it has no outcome.
+// whileUndecided edits an entry, new or old, only if it has no outcome.
 func (l ledger) whileUndecided(ctx context.Context, id uint64, edit func(*wire.ImportEntry)) (*wire.ImportEntry, error) {
+	return l.update(ctx, id, func(e *wire.ImportEntry) bool { return e.Outcome == wire.ImportEntry_UNDECIDED }, edit)
+}
+
+// update is the compare-and-set. It returns the entry that stands.
+func (l ledger) update(ctx context.Context, id uint64, allowed func(*wire.ImportEntry) bool, edit func(*wire.ImportEntry)) (*wire.ImportEntry, error) {
 	var entry *wire.ImportEntry
 	_, err := l.db.Update(ctx, func(tx *kv.Tx) (err error) {
 		if entry, err = decodeEntry(tx.Get(entryKey(id))); err != nil {
@@ -81,7 +104,7 @@ func (l ledger) whileUndecided(ctx context.Context, id uint64, edit func(*wire.I
 		if entry == nil {
 			entry = &wire.ImportEntry{Version: ledgerVersion, Id: id}
 		}
-		if entry.Outcome != wire.ImportEntry_UNDECIDED {
+		if !allowed(entry) {
 			return nil
 		}
 		edit(entry)

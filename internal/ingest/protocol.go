@@ -1,9 +1,9 @@
 // Package ingest adds many rows to a span as one transaction. Imports and restores both use it.
 //
-// Begin reserves the span, Writers add hidden rows that are marked with the import's ID, and Commit or
-// Abort decides. The decision is one compare-and-set in the import ledger. Whoever finds an import
-// decided drives the ranges to that outcome, so any node may repeat any step at any time, and no two
-// can disagree.
+// Begin names the span, Writers add hidden rows that are marked with the import's ID, and Commit or
+// Abort decides. Transactions and other imports go on in the span throughout. The decision is one
+// compare-and-set in the import ledger. Whoever finds an import decided drives the ranges to that
+// outcome, so any node may repeat any step at any time, and no two can disagree.
 //
 // All keys and spans carry their key-space tag.
 package ingest
@@ -32,7 +32,11 @@ var ErrCommitted = errors.New("the import has committed")
 var (
 	probeLostDecision = probe.New("import_decision_lost_race")
 	probePromiseLate  = probe.New("import_promise_timed_out")
+	probeQueued       = probe.New("import_commit_waited_for_rival")
 )
+
+// turnPoll is how often a commit looks whether its rival has been decided.
+const turnPoll = 100 * time.Millisecond
 
 // Limits bounds a node's ingestion. A zero field means its default.
 type Limits struct {
@@ -42,7 +46,7 @@ type Limits struct {
 	InFlightBytes int
 	// MinSplitBytes and MaxSplitBytes bound how much Presplit leaves for one range.
 	MinSplitBytes, MaxSplitBytes uint64
-	// PromiseWithin is how long reads may wait for a commit that some range does not answer.
+	// PromiseWithin is how long requests may wait for a commit that some range does not answer.
 	PromiseWithin time.Duration
 }
 
@@ -64,41 +68,64 @@ func New(db *kv.DB, limits Limits) *Protocol {
 	return &Protocol{ledger{db}, db.Router(), limits, semaphore.NewWeighted(int64(limits.InFlightBytes))}
 }
 
-// Begin reserves a span, which then refuses writes until the import is decided. With requireEmpty it
-// fails with ALREADY_EXISTS if the span has a live row. After any failure, call Abort.
-func (p *Protocol) Begin(ctx context.Context, id uint64, s span.Span, requireEmpty bool) error {
-	// The ledger comes first, so that Abort knows of every range that may have been reserved.
-	if err := p.ledger.open(ctx, id, s); err != nil {
+// Begin starts an import with a rule for the keys that have live rows when it commits. Under the rule
+// RESERVE it fails with an ExistsError if the span has any. After any failure, call Abort.
+func (p *Protocol) Begin(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting) error {
+	// The ledger comes first, so that Abort knows of every range that the import may have reached.
+	if err := p.ledger.open(ctx, id, s, rule); err != nil {
 		return err
 	}
-	_, err := p.everywhere(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_BEGIN, RequireEmpty: requireEmpty})
+	_, err := p.everywhere(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule})
 	return err
 }
 
+// Committed is the outcome of an import that committed.
+type Committed struct {
+	At hlc.Timestamp
+	// Skipped counts the rows that did not appear, because their keys had live rows just before At.
+	Skipped uint64
+}
+
 // Commit shows all of the import's rows at one timestamp (I2). Call it only once every Writer has
-// closed without error. It fails with ABORTED if the import was aborted. After any failure reads of
-// the span may be waiting, so call Abort or Commit again.
-func (p *Protocol) Commit(ctx context.Context, id uint64) (hlc.Timestamp, error) {
-	entry, err := p.ledger.get(ctx, id)
+// closed without error. It fails with ABORTED if the import was aborted, and with an ExistsError if its
+// rule says so. After any failure requests may be waiting, so call Abort or Commit again.
+func (p *Protocol) Commit(ctx context.Context, id uint64) (Committed, error) {
+	entry, err := p.takeTurn(ctx, id)
 	if err != nil {
-		return 0, err
+		return Committed{}, err
 	}
 	if entry.Outcome == wire.ImportEntry_UNDECIDED {
 		at, err := p.promise(ctx, entry)
 		if err != nil {
-			return 0, err
+			return Committed{}, err
 		}
 		if entry, err = p.ledger.decide(ctx, id, wire.ImportEntry_COMMITTED, at); err != nil {
-			return 0, err
+			return Committed{}, err
 		}
 	}
-	if err := p.finish(ctx, entry); err != nil {
-		return 0, err
+	if entry, err = p.finish(ctx, entry); err != nil {
+		return Committed{}, err
 	}
 	if entry.Outcome == wire.ImportEntry_ABORTED {
-		return 0, errAborted(id)
+		return Committed{}, errAborted(id)
 	}
-	return entry.Timestamp, nil
+	return Committed{At: entry.Timestamp, Skipped: entry.Skipped}, nil
+}
+
+// takeTurn waits until the import is decided, or no other that overlaps it is committing.
+func (p *Protocol) takeTurn(ctx context.Context, id uint64) (*wire.ImportEntry, error) {
+	for {
+		entry, err := p.ledger.lock(ctx, id)
+		if err != nil || entry.Committing || entry.Outcome != wire.ImportEntry_UNDECIDED {
+			return entry, err
+		}
+		probeQueued.Hit()
+		select {
+		case <-time.After(turnPoll):
+		case <-ctx.Done():
+			return nil, api.AsError(ctx.Err())
+		}
+	}
 }
 
 // Abort makes sure that none of the import's rows ever shows, and returns once they are physically
@@ -108,7 +135,7 @@ func (p *Protocol) Abort(ctx context.Context, id uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := p.finish(ctx, entry); err != nil {
+	if _, err := p.finish(ctx, entry); err != nil {
 		return err
 	}
 	if entry.Outcome == wire.ImportEntry_COMMITTED {
@@ -130,10 +157,9 @@ func (p *Protocol) Undo(ctx context.Context, h *job.Handle) error {
 func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Timestamp, error) {
 	id, s := entry.Id, spanOf(entry)
 	if !entry.Promising {
-		// A promise cannot be taken back, so wait out any range that is down before asking for one.
-		if _, err := p.ask(ctx, s, func(s span.Span) *wire.Request {
-			return &wire.Request{Key: s.Start, End: s.End, Describe: &wire.Describe{}}
-		}); err != nil {
+		// This does most of the work while nothing is held. It also waits out any range that is down, since a
+		// promise cannot be taken back.
+		if _, err := p.everywhere(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_RECONCILE}); err != nil {
 			return 0, err
 		}
 		if _, err := p.ledger.whileUndecided(ctx, id, func(e *wire.ImportEntry) { e.Promising = true }); err != nil {
@@ -142,25 +168,41 @@ func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Ti
 	}
 	limited, cancel := context.WithTimeout(ctx, p.limits.PromiseWithin)
 	defer cancel()
-	at, err := p.everywhere(limited, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_PROMISE})
+	sum, err := p.everywhere(limited, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_PROMISE})
 	if err != nil && limited.Err() != nil && ctx.Err() == nil {
 		probePromiseLate.Hit()
 		return 0, api.Errorf(api.Code_UNAVAILABLE,
-			"a range did not answer within %s of the commit's start, while reads of the others waited; run the job again once `waybill status` is healthy: %v",
+			"a range did not answer within %s of the commit's start, while requests to the others waited; run the job again once `waybill status` is healthy: %v",
 			p.limits.PromiseWithin, err)
 	}
-	return at, err
+	return sum.vote, err
 }
 
-// finish takes every range to a decided entry's outcome.
-func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) error {
-	s := spanOf(entry)
-	if entry.Outcome == wire.ImportEntry_COMMITTED {
-		return p.announce(ctx, s, &wire.ImportStep{Import: entry.Id, Step: wire.ImportStep_COMMIT, Timestamp: entry.Timestamp})
+// finish takes every range to a decided entry's outcome, and returns the entry as it then stands.
+func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire.ImportEntry, err error) {
+	id, s := entry.Id, spanOf(entry)
+	if entry.Outcome == wire.ImportEntry_ABORTED {
+		err = p.announce(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_FENCE})
+	} else if err = p.announce(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_COMMIT, Timestamp: entry.Timestamp}); err == nil {
+		entry, err = p.count(ctx, entry)
 	}
-	if err := p.announce(ctx, s, &wire.ImportStep{Import: entry.Id, Step: wire.ImportStep_FENCE}); err != nil {
-		return err
+	if err == nil && (entry.Outcome == wire.ImportEntry_ABORTED || entry.Skipped > 0) {
+		_, err = p.everywhere(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_CLEAR})
 	}
-	_, err := p.everywhere(ctx, s, &wire.ImportStep{Import: entry.Id, Step: wire.ImportStep_CLEAR})
-	return err
+	return entry, err
+}
+
+// count records how many rows a committed import skipped. Clearing starts only after that, so the first
+// count to be recorded is whole.
+func (p *Protocol) count(ctx context.Context, entry *wire.ImportEntry) (*wire.ImportEntry, error) {
+	if entry.OnExisting != wire.ImportStep_SKIP || entry.Counted {
+		return entry, nil
+	}
+	sum, err := p.everywhere(ctx, spanOf(entry), &wire.ImportStep{Import: entry.Id, Step: wire.ImportStep_COUNT})
+	if err != nil {
+		return nil, err
+	}
+	return p.ledger.update(ctx, entry.Id,
+		func(e *wire.ImportEntry) bool { return !e.Counted },
+		func(e *wire.ImportEntry) { e.Counted, e.Skipped = true, sum.skipped })
 }

@@ -29,8 +29,8 @@ type scene struct {
 	db          *kv.DB
 	first, heir *ingest.Protocol
 	id          uint64
+	prefix      string
 	span        span.Span
-	began       hlc.Timestamp
 }
 
 func newScene(t *testing.T, c *servertest.Cluster) *scene {
@@ -38,13 +38,13 @@ func newScene(t *testing.T, c *servertest.Cluster) *scene {
 	t.Cleanup(cancel)
 	limits := ingest.Limits{BlockBytes: 1000, MinSplitBytes: 1000}
 	s := &scene{T: t, ctx: ctx, db: c.KV(0), first: ingest.New(c.KV(1), limits), heir: ingest.New(c.KV(2), limits), id: api.NewJobID()}
+	s.prefix = fmt.Sprint(s.id)
 	s.span = span.Span{Start: s.key(0), End: s.key(rowCount)}
 	s.split(rowCount / 2)
-	s.began = s.db.Router().Time()
 	return s
 }
 
-func (s *scene) key(i int) []byte { return keys.User(fmt.Appendf(nil, "%d/%03d", s.id, i)) }
+func (s *scene) key(i int) []byte { return keys.User(fmt.Appendf(nil, "%s/%03d", s.prefix, i)) }
 
 func (s *scene) split(i int) { require.NoError(s, s.db.Router().Split(s.ctx, s.key(i), true)) }
 
@@ -52,8 +52,8 @@ func (s *scene) put(i int, value string) (hlc.Timestamp, error) {
 	return s.db.Put(s.ctx, s.key(i), []byte(value))
 }
 
-func (s *scene) write(p *ingest.Protocol, rule wire.ImportStep_OnExisting) (ingest.Counts, error) {
-	w := p.NewWriter(s.ctx, s.id, rule, nil)
+func (s *scene) write(p *ingest.Protocol) (ingest.Counts, error) {
+	w := p.NewWriter(s.ctx, s.id, nil)
 	for i := range rowCount {
 		if w.Add(s.key(i), []byte("imported")) != nil {
 			break
@@ -63,10 +63,16 @@ func (s *scene) write(p *ingest.Protocol, rule wire.ImportStep_OnExisting) (inge
 }
 
 func (s *scene) load(rule wire.ImportStep_OnExisting) ingest.Counts {
-	require.NoError(s, s.first.Begin(s.ctx, s.id, s.span, false))
-	counts, err := s.write(s.first, rule)
+	require.NoError(s, s.first.Begin(s.ctx, s.id, s.span, rule))
+	counts, err := s.write(s.first)
 	require.NoError(s, err)
 	return counts
+}
+
+func (s *scene) commit(p *ingest.Protocol) hlc.Timestamp {
+	committed, err := p.Commit(s.ctx, s.id)
+	require.NoError(s, err)
+	return committed.At
 }
 
 func (s *scene) step(within span.Span, step wire.ImportStep_Step, at hlc.Timestamp) hlc.Timestamp {
@@ -83,23 +89,10 @@ func (s *scene) scan(at hlc.Timestamp) (found []*wire.Row) {
 	return found
 }
 
-// marked counts the import's versions that are physically there, visible or not.
-func (s *scene) marked() (count int) {
-	now, err := s.db.Router().Now(s.ctx)
+// hidden counts the rows of a decided import that are physically there and will never show.
+func (s *scene) hidden() uint64 {
+	count, err := s.first.Hidden(s.ctx, s.id, s.span)
 	require.NoError(s, err)
-	require.NoError(s, s.db.Router().Each(s.ctx, s.span, 1, func(part span.Span) *wire.Request {
-		return &wire.Request{Key: part.Start, End: part.End, Export: &wire.Export{Start: s.began, End: now}}
-	}, func(_ span.Span, resp *wire.Response) error {
-		for entry, err := range rows.All(resp.Block) {
-			if err != nil {
-				return err
-			}
-			if entry.Import == s.id {
-				count++
-			}
-		}
-		return nil
-	}))
 	return count
 }
 
@@ -116,7 +109,7 @@ func (s *scene) requireCommitted(at hlc.Timestamp) {
 
 func (s *scene) requireAborted() {
 	require.Empty(s, s.scan(0))
-	require.Zero(s, s.marked())
+	require.Zero(s, s.hidden())
 	s.requireOutcome(0)
 }
 
@@ -142,14 +135,14 @@ func TestProtocol(t *testing.T) {
 		"a read between promise and commit waits":                readWaitsForOutcome,
 		"a commit whose promises take too long gives up":         slowPromise,
 		"existing keys fail or are skipped":                      existingKeys,
-		"a failed rival leaves the span's import alone":          rivalImport,
+		"a restore's span admits no write and no rival":          rivalImport,
 		"a block is cut when its range has split":                splitUnderWriter,
 		"large imports are split beforehand":                     presplit,
 	}
 	for i := range 4 {
 		scenarios[fmt.Sprint("commit races abort ", i)] = func(s *scene) { commitRacesAbort(s, time.Duration(i*i)*time.Millisecond) }
 	}
-	for stop := range 5 {
+	for stop := range 7 {
 		scenarios[fmt.Sprint("coordinator stops after step ", stop, " and another commits")] = func(s *scene) { resumeCommit(s, stop, false) }
 		scenarios[fmt.Sprint("coordinator stops after step ", stop, " and another aborts")] = func(s *scene) { resumeCommit(s, stop, true) }
 	}
@@ -167,20 +160,15 @@ func TestProtocol(t *testing.T) {
 // P6 and I3.
 func hiddenUntilCommit(s *scene) {
 	require.Equal(s, ingest.Counts{Written: rowCount}, s.load(wire.ImportStep_FAIL))
-	require.Equal(s, rowCount, s.marked())
 	before, err := s.db.Router().Now(s.ctx)
 	require.NoError(s, err)
 	require.Empty(s, s.scan(before))
-	_, err = s.put(3, "refused")
-	require.True(s, api.HasCode(err, api.Code_SPAN_BUSY), err)
 
-	at, err := s.first.Commit(s.ctx, s.id)
-	require.NoError(s, err)
+	at := s.commit(s.first)
 	require.Greater(s, at, before)
 	s.requireCommitted(at)
 
-	again, err := s.heir.Commit(s.ctx, s.id)
-	require.NoError(s, err)
+	again := s.commit(s.heir)
 	require.Equal(s, at, again)
 	require.ErrorIs(s, s.heir.Abort(s.ctx, s.id), ingest.ErrCommitted)
 	require.Len(s, s.scan(0), rowCount)
@@ -194,7 +182,7 @@ func abortKeepsOlderVersions(s *scene) {
 	require.NoError(s, err)
 	s.load(wire.ImportStep_REPLACE)
 	require.NoError(s, s.first.Abort(s.ctx, s.id))
-	require.Zero(s, s.marked())
+	require.Zero(s, s.hidden())
 	found := s.scan(0)
 	require.Len(s, found, 1)
 	require.Equal(s, "old", string(found[0].Value))
@@ -234,13 +222,14 @@ func (s *scene) moveLease(key []byte) {
 
 func abortBeforeBegin(s *scene) {
 	require.NoError(s, s.heir.Abort(s.ctx, s.id))
-	require.True(s, api.HasCode(s.first.Begin(s.ctx, s.id, s.span, false), api.Code_ABORTED))
+	require.True(s, api.HasCode(s.first.Begin(s.ctx, s.id, s.span, wire.ImportStep_FAIL), api.Code_ABORTED))
 	s.requireAborted()
 }
 
 // I2: had the read been answered at once, it would have missed rows that commit below it.
 func readWaitsForOutcome(s *scene) {
 	s.load(wire.ImportStep_FAIL)
+	s.step(s.span, wire.ImportStep_RECONCILE, 0)
 	vote := s.step(s.span, wire.ImportStep_PROMISE, 0)
 	read := make(chan error, 1)
 	go func() {
@@ -265,33 +254,43 @@ func slowPromise(s *scene) {
 func existingKeys(s *scene) {
 	_, err := s.put(60, "live")
 	require.NoError(s, err)
-	require.NoError(s, s.first.Begin(s.ctx, s.id, s.span, false))
-	_, err = s.write(s.first, wire.ImportStep_FAIL)
+	require.NoError(s, s.first.Begin(s.ctx, s.id, s.span, wire.ImportStep_FAIL))
+	_, err = s.write(s.first)
 	exists, ok := errors.AsType[*ingest.ExistsError](err)
 	require.True(s, ok, err)
 	require.Equal(s, s.key(60), exists.Key)
 
+	require.NoError(s, s.first.Abort(s.ctx, s.id))
+
+	s.id++
 	require.Equal(s, ingest.Counts{Written: rowCount - 1, Skipped: 1}, s.load(wire.ImportStep_SKIP))
-	_, err = s.first.Commit(s.ctx, s.id)
+	_, err = s.put(10, "written during the import")
 	require.NoError(s, err)
+	for _, p := range []*ingest.Protocol{s.first, s.heir} {
+		committed, err := p.Commit(s.ctx, s.id)
+		require.NoError(s, err)
+		require.EqualValues(s, 2, committed.Skipped, "the count must outlast the rows")
+		require.Zero(s, s.hidden())
+	}
 	found := s.scan(0)
 	require.Len(s, found, rowCount)
 	require.Equal(s, "live", string(found[60].Value))
 }
 
 func rivalImport(s *scene) {
-	s.load(wire.ImportStep_FAIL)
+	s.load(wire.ImportStep_RESERVE)
+	_, err := s.put(3, "refused")
+	require.True(s, api.HasCode(err, api.Code_SPAN_BUSY), err)
 	rival := api.NewJobID()
-	require.True(s, api.HasCode(s.heir.Begin(s.ctx, rival, s.span, false), api.Code_SPAN_BUSY))
+	require.True(s, api.HasCode(s.heir.Begin(s.ctx, rival, s.span, wire.ImportStep_FAIL), api.Code_SPAN_BUSY))
 	require.NoError(s, s.heir.Abort(s.ctx, rival))
-	at, err := s.first.Commit(s.ctx, s.id)
-	require.NoError(s, err)
+	at := s.commit(s.first)
 	s.requireCommitted(at)
 }
 
 func splitUnderWriter(s *scene) {
-	require.NoError(s, s.first.Begin(s.ctx, s.id, s.span, false))
-	w := s.first.NewWriter(s.ctx, s.id, wire.ImportStep_FAIL, nil)
+	require.NoError(s, s.first.Begin(s.ctx, s.id, s.span, wire.ImportStep_FAIL))
+	w := s.first.NewWriter(s.ctx, s.id, nil)
 	for i := range rowCount {
 		require.NoError(s, w.Add(s.key(i), nil))
 		if i == 5 {
@@ -302,8 +301,7 @@ func splitUnderWriter(s *scene) {
 	counts, err := w.Close()
 	require.NoError(s, err)
 	require.EqualValues(s, rowCount, counts.Written)
-	at, err := s.first.Commit(s.ctx, s.id)
-	require.NoError(s, err)
+	at := s.commit(s.first)
 	s.requireCommitted(at)
 }
 
@@ -325,10 +323,10 @@ func commitRacesAbort(s *scene, headStart time.Duration) {
 	s.load(wire.ImportStep_FAIL)
 	aborted := make(chan error, 1)
 	time.AfterFunc(headStart, func() { aborted <- s.heir.Abort(s.ctx, s.id) })
-	at, err := s.first.Commit(s.ctx, s.id)
+	committed, err := s.first.Commit(s.ctx, s.id)
 	if err == nil {
 		require.ErrorIs(s, <-aborted, ingest.ErrCommitted)
-		s.requireCommitted(at)
+		s.requireCommitted(committed.At)
 		return
 	}
 	require.True(s, api.HasCode(err, api.Code_ABORTED), err)
@@ -341,6 +339,8 @@ func resumeCommit(s *scene, stop int, abort bool) {
 	var vote, decided hlc.Timestamp
 	for _, step := range []func(){
 		func() { s.load(wire.ImportStep_FAIL) },
+		func() { s.step(half, wire.ImportStep_RECONCILE, 0) },
+		func() { s.step(s.span, wire.ImportStep_RECONCILE, 0) },
 		func() { s.step(half, wire.ImportStep_PROMISE, 0) },
 		func() { vote = s.step(s.span, wire.ImportStep_PROMISE, 0) },
 		func() {
@@ -360,12 +360,11 @@ func resumeCommit(s *scene, stop int, abort bool) {
 		s.requireCommitted(decided)
 	default:
 		if stop == 0 { // The heir may not know that ingestion had finished.
-			require.NoError(s, s.heir.Begin(s.ctx, s.id, s.span, true))
-			_, err := s.write(s.heir, wire.ImportStep_FAIL)
+			require.NoError(s, s.heir.Begin(s.ctx, s.id, s.span, wire.ImportStep_FAIL))
+			_, err := s.write(s.heir)
 			require.NoError(s, err)
 		}
-		at, err := s.heir.Commit(s.ctx, s.id)
-		require.NoError(s, err)
+		at := s.commit(s.heir)
 		require.Contains(s, []hlc.Timestamp{0, at}, decided)
 		s.requireCommitted(at)
 	}

@@ -17,12 +17,12 @@ import (
 
 var probeBlockCut = probe.New("import_block_met_split")
 
-// Counts says what became of a Writer's rows.
+// Counts says what would become of a Writer's rows if their keys did not change before the commit.
 type Counts struct {
 	Written, Skipped uint64
 }
 
-// ExistsError is the failure of a Writer that met a live row.
+// ExistsError is the failure of a Writer or commit that met a live row.
 type ExistsError struct {
 	Key []byte
 }
@@ -37,12 +37,11 @@ func (e *ExistsError) Error() string { return e.Unwrap().Error() }
 // Writer packs rows into blocks, one range's at a time, and ingests them in the background.
 // One goroutine uses it. An import may have many Writers, for different keys.
 type Writer struct {
-	p          *Protocol
-	ctx        context.Context
-	group      *errgroup.Group
-	id         uint64
-	onExisting wire.ImportStep_OnExisting
-	progress   func(rows uint64)
+	p        *Protocol
+	ctx      context.Context
+	group    *errgroup.Group
+	id       uint64
+	progress func(rows uint64)
 
 	block    []byte
 	added    uint64
@@ -54,10 +53,10 @@ type Writer struct {
 
 // NewWriter returns a Writer for an import that has begun. Unless it is nil, progress is told of each
 // further number of rows that ranges have taken, from several goroutines.
-func (p *Protocol) NewWriter(ctx context.Context, id uint64, onExisting wire.ImportStep_OnExisting, progress func(rows uint64)) *Writer {
+func (p *Protocol) NewWriter(ctx context.Context, id uint64, progress func(rows uint64)) *Writer {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(rangesAtOnce)
-	return &Writer{p: p, ctx: ctx, group: group, id: id, onExisting: onExisting, progress: progress}
+	return &Writer{p: p, ctx: ctx, group: group, id: id, progress: progress}
 }
 
 // Add copies one row, whose key must be above all earlier ones. It waits while too much is in flight.
@@ -125,13 +124,13 @@ func (w *Writer) send(block, end []byte) error {
 			return err
 		}
 		resp, err := w.p.router.Do(w.ctx, &wire.Request{Key: bytes.Clone(first.Key), End: end, ImportStep: &wire.ImportStep{
-			Import: w.id, Step: wire.ImportStep_INGEST, Block: block, OnExisting: w.onExisting,
+			Import: w.id, Step: wire.ImportStep_INGEST, Block: block,
 		}})
-		if api.HasCode(err, api.Code_ALREADY_EXISTS) && len(resp.GetRows()) > 0 {
-			return &ExistsError{Key: resp.Rows[0].Key}
-		}
 		if err != nil {
 			return err
+		}
+		if len(resp.Rows) > 0 {
+			return &ExistsError{Key: resp.Rows[0].Key}
 		}
 		covered := end
 		if len(resp.Resume) > 0 {

@@ -13,8 +13,8 @@ import (
 	"github.com/tallowmere/waybill/internal/span"
 )
 
-// Ingest adds a block's rows, which are in key order, at ts and marked with the import. It is atomic
-// with the locals.
+// Ingest stores a block's rows, which are in key order, at ts and marked with the import. A row with an
+// earlier timestamp of its own moves from there. It is atomic with the locals.
 func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals ...Local) error {
 	if ts == 0 || importID == 0 {
 		return api.Errorf(api.Code_INVALID, "an ingest needs a timestamp and an import")
@@ -32,6 +32,10 @@ func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals 
 		row.Import = importID
 		key, value = appendVersionKey(key[:0], row.Key, ts), appendVersionValue(value[:0], row)
 		b.write(pebble.InternalKeyKindSet, key, value)
+		if row.Timestamp != 0 && row.Timestamp < ts {
+			key = appendVersionKey(key[:0], row.Key, row.Timestamp)
+			b.write(pebble.InternalKeyKindDelete, key, nil)
+		}
 	}
 	if err := b.commit(locals); err != nil {
 		return err
@@ -74,18 +78,19 @@ func checkedRows(block []byte) iter.Seq[rows.Entry] {
 // them as a range, which later reads skip in one step.
 const longRun = 32
 
-// ClearImport physically removes the rows in s of an import that did not commit (I1), atomically
+// ClearImport physically removes the rows in s of a decided import that will never show (I1), atomically
 // with the locals. Nothing else may write to s meanwhile.
-func (e *Engine) ClearImport(s span.Span, importID uint64, locals ...Local) error {
+func (e *Engine) ClearImport(s span.Span, importID uint64, outcomes Outcomes, locals ...Local) error {
 	if importID == 0 {
 		return api.Errorf(api.Code_INVALID, "clearing needs an import")
 	}
 	b := e.newBulk()
 	defer b.close()
 	c := e.spanCursor(s)
+	doomed := func() bool { return c.Import == importID && outcomes.hides(&c.Entry) }
 	for c.first(); c.valid; {
-		if c.Import == importID {
-			clearRun(c, b, s)
+		if doomed() {
+			clearRun(c, b, s, doomed)
 		} else {
 			c.next()
 		}
@@ -96,11 +101,10 @@ func (e *Engine) ClearImport(s span.Span, importID uint64, locals ...Local) erro
 	return b.commit(locals)
 }
 
-// clearRun deletes versions from the cursor on, for as long as they are of the same import.
-func clearRun(c *cursor, b *bulk, s span.Span) {
-	importID := c.Import
+// clearRun deletes versions from the cursor on, for as long as they are doomed.
+func clearRun(c *cursor, b *bulk, s span.Span, doomed func() bool) {
 	var rest []byte
-	for n := 0; c.valid && c.Import == importID; n++ {
+	for n := 0; c.valid && doomed(); n++ {
 		if n < longRun {
 			b.write(pebble.InternalKeyKindDelete, c.it.Key(), nil)
 		} else if n == longRun {
@@ -118,8 +122,8 @@ func clearRun(c *cursor, b *bulk, s span.Span) {
 	b.write(pebble.InternalKeyKindRangeDelete, rest, end)
 }
 
-// Collect physically removes the versions in s that no read at or above threshold can see, whatever
-// the outcome of imports that are not committed by then. It is atomic with the locals, and reads all
+// Collect physically removes the versions in s that no read at or above threshold can see. It leaves
+// hidden rows to their imports, which may yet move them up. It is atomic with the locals, and reads all
 // of s, which PageEnd can bound. Writes above threshold may go on meanwhile.
 func (e *Engine) Collect(s span.Span, threshold hlc.Timestamp, outcomes Outcomes, locals ...Local) error {
 	b := e.newBulk()
@@ -131,7 +135,9 @@ func (e *Engine) Collect(s span.Span, threshold hlc.Timestamp, outcomes Outcomes
 			c.next()
 		}
 		for ; c.onHeld(); c.next() {
-			b.write(pebble.InternalKeyKindDelete, c.it.Key(), nil)
+			if !outcomes.hides(&c.Entry) {
+				b.write(pebble.InternalKeyKindDelete, c.it.Key(), nil)
+			}
 		}
 	}
 	if err := c.close(); err != nil {

@@ -23,7 +23,7 @@ func (o Outcomes) visible(v *rows.Entry, at hlc.Timestamp) hlc.Timestamp {
 		return 0
 	}
 	if v.Import != 0 {
-		if o == nil {
+		if o == nil || v.Dormant() {
 			return 0
 		}
 		if ts = o(v.Import); ts > at {
@@ -32,6 +32,9 @@ func (o Outcomes) visible(v *rows.Entry, at hlc.Timestamp) hlc.Timestamp {
 	}
 	return ts
 }
+
+// hides reports whether v is an import's row that no read sees as things stand.
+func (o Outcomes) hides(v *rows.Entry) bool { return o.visible(v, latest) == 0 }
 
 // stepsBeforeSeek is how many entries are worth stepping over before a seek is cheaper.
 const stepsBeforeSeek = 8

@@ -56,7 +56,7 @@ func TestCrashAtEveryWriteLeavesTheStateOfTheAppliedIndex(t *testing.T) {
 	incoming := snapshotOf(t, sample(t, "sent"), between("b", "d"))
 	steps := []func(e *Engine, index Local) error{
 		func(e *Engine, index Local) error { return e.Ingest(blockOf("a", "b", "c"), 1, 9, index) },
-		func(e *Engine, index Local) error { return e.ClearImport(between("a", "c"), 9, index) },
+		func(e *Engine, index Local) error { return e.ClearImport(between("a", "c"), 9, nil, index) },
 		func(e *Engine, index Local) error {
 			return apply(e, incoming, between("b", "d"), index)
 		},
@@ -206,7 +206,7 @@ func TestCorruptDiskGivesErrorsNotMissingRows(t *testing.T) {
 		"existing": second(e.Existing(blockOf(keys...), nil)),
 		"page end": second(e.PageEnd(everything, 2*n)),
 		"split":    second(e.SplitKey(everything)),
-		"clear":    e.ClearImport(everything, 9),
+		"clear":    e.ClearImport(everything, 9, nil),
 		"collect":  e.Collect(everything, 1, nil),
 		"snapshot": view.WriteSnapshot(&bytes.Buffer{}, everything),
 	} {
@@ -231,7 +231,7 @@ func TestBadWritesChangeNothing(t *testing.T) {
 	require.True(t, api.HasCode(e.Ingest(blockOf("b", "a"), 1, 9), api.Code_INVALID))
 	require.True(t, api.HasCode(e.Ingest(blockOf("a", "a"), 1, 9), api.Code_INVALID))
 	require.True(t, api.HasCode(e.Ingest(blockOf("a", "b")[:20], 1, 9), api.Code_DAMAGED))
-	require.True(t, api.HasCode(e.ClearImport(everything, 0), api.Code_INVALID))
+	require.True(t, api.HasCode(e.ClearImport(everything, 0, nil), api.Code_INVALID))
 	b := e.NewBatch()
 	defer b.Close()
 	b.Put([]byte("a"), 1, nil)

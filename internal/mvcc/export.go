@@ -5,9 +5,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/cockroachkvs"
-
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/rows"
@@ -18,13 +15,17 @@ var exportStoppedMidKey = probe.New("export_stopped_mid_key")
 
 // ExportOptions says which versions an Export reads, and how many of them.
 type ExportOptions struct {
-	// The versions in (Start, End] are exported, deletions and marked ones included.
+	// The versions that appeared in (Start, End] are exported, deletions included. An import's rows appear
+	// when it commits, so no link holds a row that an abort could take back (B4).
 	Start, End hlc.Timestamp
+	Outcomes   Outcomes
+	// StoredAbove is a timestamp above which all those versions are stored. The nearer it is to Start, the
+	// less is read.
+	StoredAbove hlc.Timestamp
 	// Below is the last page's ResumeBelow. If it is not zero, the page covers only the rest of the
 	// one key at the span's start.
 	Below hlc.Timestamp
-	// Introduce adds what a read at Start could need (B6): each key's versions from there down to the
-	// first unmarked one, which is left out if it is a deletion.
+	// Introduce adds the rows that are live at Start (B6).
 	Introduce bool
 	// A page ends with the version at which it reaches MaxBytes, or MaxScanned stored entries
 	// visited, if not earlier. Zero means 1 MiB and 100,000.
@@ -34,7 +35,7 @@ type ExportOptions struct {
 // ExportPage is the versions of a part of a span. It may have none and still not be the last.
 type ExportPage struct {
 	// Block is packed by package rows, by key and then from newest to oldest. Marked versions have
-	// their ingest timestamps.
+	// their imports' commit timestamps.
 	Block []byte
 	// Resume is where the rest of the span starts. It is nil if nothing is left.
 	Resume []byte
@@ -52,10 +53,9 @@ func (e *Engine) Export(s span.Span, o ExportOptions) (ExportPage, error) {
 		x.span = s.Intersect(span.Key(s.Start))
 	}
 	x.c = e.spanCursor(x.span)
+	x.hint = hint{c: x.c, span: x.span, above: min(o.StoredAbove, o.Start), upTo: o.End}
 	x.run()
-	if x.hint != nil {
-		x.c.fail(x.hint.Close())
-	}
+	x.hint.close()
 	if err := x.c.close(); err != nil {
 		return ExportPage{}, err
 	}
@@ -69,9 +69,7 @@ type exporter struct {
 	ExportOptions
 	span span.Span
 	c    *cursor
-	// hint skips blocks that have no timestamp in the window. That also skips the physical deletions
-	// in them, so what it finds is only a place for c to look.
-	hint *pebble.Iterator
+	hint hint
 	page ExportPage
 }
 
@@ -106,7 +104,7 @@ func (x *exporter) run() {
 		}
 		if unchanged == stepsBeforeSeek && c.valid && !x.Introduce {
 			unchanged = 0
-			x.skipUnchanged()
+			x.hint.skip(x.full)
 		}
 	}
 }
@@ -116,20 +114,22 @@ func (x *exporter) run() {
 func (x *exporter) exportHeld() (finished bool) {
 	c := x.c
 	c.descend(x.End)
-	for added := 0; c.onHeld(); added++ {
-		old := c.Timestamp <= x.Start
-		settles := old && c.Import == 0
-		if old && !x.Introduce || settles && c.Deleted {
+	for added := 0; c.onHeld() && (x.Introduce || c.Timestamp > x.hint.above); c.next() {
+		v := c.Entry
+		if v.Timestamp = x.Outcomes.visible(&v, x.End); v.Timestamp == 0 {
+			continue
+		}
+		old := v.Timestamp <= x.Start
+		if old && (!x.Introduce || v.Deleted) {
 			break
 		}
 		if added > 0 && x.full() {
 			return false
 		}
-		x.add(c.Entry)
-		if settles {
+		x.add(v)
+		if added++; old {
 			break
 		}
-		c.next()
 	}
 	return true
 }
@@ -141,33 +141,4 @@ func (x *exporter) add(v rows.Entry) {
 		block = slices.Grow(block, size+max(min(7*len(block), x.MaxBytes-len(block)), 0))
 	}
 	x.page.Block = rows.Append(block, v)
-}
-
-// skipUnchanged moves the cursor to the next key that may have a version in the window.
-func (x *exporter) skipUnchanged() {
-	c := x.c
-	if x.hint == nil {
-		filter := cockroachkvs.NewMVCCTimeIntervalFilter(min(x.Start, hlc.Max)+1, min(x.End, hlc.Max))
-		hint, err := c.it.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{
-			LowerBound: bound(x.span.Start), UpperBound: bound(x.span.End),
-			PointKeyFilters: []pebble.BlockPropertyFilter{filter},
-		}})
-		if c.fail(err); err != nil {
-			return
-		}
-		x.hint = hint
-	}
-	// Memtables have no filter, and a block passes for one timestamp, so most entries are still old.
-	for found := x.hint.SeekGE(c.it.Key()); found; found = x.hint.Next() {
-		key, ts, err := decodeVersionKey(x.hint.Key())
-		if c.fail(err); err != nil {
-			return
-		}
-		if c.moves++; x.Start < ts && ts <= x.End || x.full() {
-			c.seek(key, latest)
-			return
-		}
-	}
-	c.valid = false
-	c.fail(x.hint.Error())
 }

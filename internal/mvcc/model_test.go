@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -115,7 +116,15 @@ func newModel() *model {
 
 func (m *model) outcome(id uint64) hlc.Timestamp { return m.committed[id] }
 
-func (m *model) add(v version) { m.versions[v.Key] = slices.Insert(m.versions[v.Key], 0, v) }
+// add stores a version, which may lie below others.
+func (m *model) add(v version) {
+	m.versions[v.Key] = append(m.versions[v.Key], v)
+	slices.SortFunc(m.versions[v.Key], func(a, b version) int { return cmp.Compare(b.Timestamp, a.Timestamp) })
+}
+
+func (m *model) hides(v version) bool {
+	return v.Import != 0 && (v.Deleted || m.committed[v.Import] == 0)
+}
 
 func (m *model) keys(s span.Span) []string {
 	keys := slices.SortedFunc(maps.Keys(m.versions), strings.Compare)
@@ -127,11 +136,12 @@ func (m *model) history(key string, at hlc.Timestamp) (seen []version) {
 		if v.Import != 0 {
 			v.Timestamp = m.committed[v.Import]
 		}
-		if v.Timestamp != 0 && v.Timestamp <= at {
+		if !m.hides(v) && v.Timestamp <= at {
 			seen = append(seen, v)
 		}
 	}
-	return slices.CompactFunc(seen, func(a, b version) bool { return a.Timestamp == b.Timestamp })
+	slices.SortFunc(seen, func(a, b version) int { return cmp.Compare(b.Timestamp, a.Timestamp) })
+	return seen
 }
 
 func (m *model) get(key string, at hlc.Timestamp) version {
@@ -162,15 +172,13 @@ func (m *model) changed(s span.Span, from, to hlc.Timestamp) bool {
 
 func (m *model) export(s span.Span, o ExportOptions) (all []version) {
 	for _, key := range m.keys(s) {
-		needsBase := o.Introduce
-		for _, v := range m.versions[key] {
-			if o.Start < v.Timestamp && v.Timestamp <= o.End {
+		for _, v := range m.history(key, o.End) {
+			if v.Timestamp > o.Start {
 				all = append(all, v)
-			} else if v.Timestamp <= o.Start && needsBase {
-				if needsBase = v.Import != 0; !v.Deleted {
-					all = append(all, v)
-				}
 			}
+		}
+		if base := m.get(key, o.Start); o.Introduce && !base.Deleted {
+			all = append(all, base)
 		}
 	}
 	return all
@@ -178,20 +186,29 @@ func (m *model) export(s span.Span, o ExportOptions) (all []version) {
 
 func (m *model) clear(s span.Span, id uint64) {
 	for _, key := range m.keys(s) {
-		m.versions[key] = slices.DeleteFunc(m.versions[key], func(v version) bool { return v.Import == id })
+		m.versions[key] = slices.DeleteFunc(m.versions[key], func(v version) bool { return v.Import == id && m.hides(v) })
 	}
 }
 
-// collect drops the version that shows at the threshold if it is a deletion, and all that it hides.
+// collect drops the version that shows at the threshold if it is a deletion, and all that showed before it.
 func (m *model) collect(s span.Span, threshold hlc.Timestamp) {
 	for _, key := range m.keys(s) {
 		seen := m.get(key, threshold)
-		i := slices.IndexFunc(m.versions[key], func(v version) bool { return v.Value == seen.Value && (v.Import != 0 || v.Timestamp == seen.Timestamp) })
-		if i >= 0 && !seen.Deleted {
-			i++
-		}
-		if i >= 0 {
-			m.versions[key] = m.versions[key][:i]
+		m.versions[key] = slices.DeleteFunc(m.versions[key], func(v version) bool {
+			appeared := cmp.Or(m.committed[v.Import], v.Timestamp)
+			return !m.hides(v) && (appeared < seen.Timestamp || appeared == seen.Timestamp && seen.Deleted)
+		})
+	}
+}
+
+// contest returns the import's row of a key and the version that shows there, if it has such a row.
+func (m *model) contest(key string, id uint64) (row, shown version, found bool) {
+	for _, v := range slices.Backward(m.versions[key]) {
+		if v.Import == id {
+			row, found = v, true
+		} else if !m.hides(v) {
+			shown = v
 		}
 	}
+	return row, shown, found
 }

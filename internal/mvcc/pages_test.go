@@ -150,10 +150,10 @@ func TestTimeFilterDoesNotReviveClearedRows(t *testing.T) {
 	fill(t, e, 500, 100, 1)
 	require.NoError(t, e.Ingest(blockOf(string(numbered(200)), string(numbered(300))), 5, 9))
 	compact(t, e)
-	require.NoError(t, e.ClearImport(everything, 9))
+	require.NoError(t, e.ClearImport(everything, 9, nil))
 	commit(t, e, func(b *Batch) { b.Put(numbered(400), 6, []byte("new")) })
 	require.NoError(t, e.Flush())
-	got, _ := exportAll(t, e, everything, ExportOptions{Start: 4, End: 9})
+	got, _ := exportAll(t, e, everything, ExportOptions{Start: 4, StoredAbove: 4, End: 9, Outcomes: func(uint64) hlc.Timestamp { return 7 }})
 	require.Equal(t, []version{{Key: string(numbered(400)), Value: "new", Timestamp: 6}}, got)
 }
 
@@ -163,7 +163,7 @@ func TestIncrementalExportCostFollowsChanges(t *testing.T) {
 	commit(t, e, func(b *Batch) { b.Put(numbered(7000), 2, nil) })
 	compact(t, e)
 	commit(t, e, func(b *Batch) { b.Delete(numbered(15_000), 3) })
-	got, pages := exportAll(t, e, everything, ExportOptions{Start: 1, End: 3, MaxScanned: 200})
+	got, pages := exportAll(t, e, everything, ExportOptions{Start: 1, StoredAbove: 1, End: 3, MaxScanned: 200})
 	require.Len(t, got, 2)
 	require.Equal(t, 1, pages)
 }
@@ -183,7 +183,7 @@ func TestClearingLongRunsSparesOtherRows(t *testing.T) {
 		}
 		require.NoError(t, e.Ingest(block, 2, 9))
 		s := span.Span{Start: numbered(10), End: numbered(520)}
-		require.NoError(t, e.ClearImport(s, 9))
+		require.NoError(t, e.ClearImport(s, 9, nil))
 		m.clear(s, 9)
 		got, _ := exportAll(t, e, everything, ExportOptions{End: 2})
 		require.Equal(t, m.export(everything, ExportOptions{End: 2}), got)
@@ -199,7 +199,7 @@ func TestCollectKeepsVersionUnderUndecidedImport(t *testing.T) {
 	})
 	require.NoError(t, e.Ingest(blockOf("a"), 3, 9))
 	require.NoError(t, e.Collect(everything, 10, nil))
-	require.NoError(t, e.ClearImport(everything, 9))
+	require.NoError(t, e.ClearImport(everything, 9, nil))
 	got, _ := exportAll(t, e, everything, ExportOptions{End: 10})
 	require.Equal(t, []version{{Key: "a", Value: "needed", Timestamp: 2}}, got)
 }

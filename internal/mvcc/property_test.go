@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -46,8 +47,9 @@ type pair struct {
 	e   *Engine
 	m   *model
 	now hlc.Timestamp
-	// importing is the undecided import, which may not have begun.
+	// importing is the undecided import, which may not have begun, and opened is where its rows go.
 	importing uint64
+	opened    hlc.Timestamp
 }
 
 func (p *pair) tick() hlc.Timestamp { p.now++; return p.now }
@@ -65,9 +67,6 @@ func (p *pair) write(t *rapid.T) {
 	commit(t, p.e, func(b *Batch) {
 		for range rapid.IntRange(1, 6).Draw(t, "keys") {
 			key := drawKey(t)
-			if newest := p.m.versions[key]; len(newest) > 0 && newest[0].Import == p.importing {
-				continue // an import refuses writes to its span
-			}
 			for range rapid.SampledFrom([]int{1, 1, 1, 2, 12}).Draw(t, "versions") {
 				v := version{Key: key, Timestamp: p.tick(), Deleted: rapid.Bool().Draw(t, "deleted")}
 				if v.Deleted {
@@ -88,25 +87,86 @@ func drawSortedKeys(t *rapid.T) []string {
 	return keys
 }
 
+// store puts a row of the undecided import at ts, in place of any that it has for the key.
+func (p *pair) store(block []byte, v version, ts hlc.Timestamp) []byte {
+	block = rows.Append(block, rows.Entry{Key: []byte(v.Key), Value: []byte(v.Value), Timestamp: v.Timestamp, Deleted: v.Deleted})
+	p.m.clear(span.Key([]byte(v.Key)), p.importing)
+	v.Timestamp, v.Import = ts, p.importing
+	p.m.add(v)
+	return block
+}
+
 func (p *pair) ingest(t *rapid.T) {
 	var block []byte
-	p.tick()
+	p.opened = cmp.Or(p.opened, p.tick())
 	for _, key := range drawSortedKeys(t) {
-		v := version{Key: key, Value: p.value(t), Timestamp: p.now, Import: p.importing}
-		block = rows.Append(block, rows.Entry{Key: []byte(key), Value: []byte(v.Value)})
-		p.m.add(v)
+		block = p.store(block, version{Key: key, Value: p.value(t), Deleted: rapid.Bool().Draw(t, "dormant")}, p.opened)
 	}
-	require.NoError(t, p.e.Ingest(block, p.now, p.importing))
+	require.NoError(t, p.e.Ingest(block, p.opened, p.importing))
+}
+
+func (p *pair) undecided() Undecided {
+	return Undecided{Import: p.importing, Positions: []hlc.Timestamp{p.opened}}
+}
+
+// contests checks and returns those of the undecided import's keys that were written since it began.
+func (p *pair) contests(t *rapid.T) (all []Contest) {
+	o := ContestOptions{
+		Undecided: p.undecided(), Outcomes: p.m.outcome, StoredAbove: p.opened,
+		MaxBytes: drawBudget(t, "bytes"), MaxScanned: drawBudget(t, "scanned"),
+	}
+	for s := everything; s.Start != nil; {
+		page, resume, err := p.e.Contests(s, o)
+		require.NoError(t, err)
+		all, s.Start = append(all, page...), resume
+	}
+	var want, got []string
+	for _, key := range p.m.keys(everything) {
+		if row, shown, found := p.m.contest(key, p.importing); found && shown.Timestamp > p.opened {
+			want = append(want, fmt.Sprint(row, shown.Timestamp, !shown.Deleted))
+		}
+	}
+	for _, c := range all {
+		got = append(got, fmt.Sprint(fromEntry(c.Row), c.Shown, c.Live))
+	}
+	require.Equal(t, want, got)
+	return all
 }
 
 func (p *pair) decide(t *rapid.T) {
 	if rapid.Bool().Draw(t, "commit") {
+		var block []byte
+		p.tick()
+		for _, c := range p.contests(t) {
+			block = p.store(block, fromEntry(c.Row), p.now)
+		}
+		require.NoError(t, p.e.Ingest(block, p.now, p.importing))
 		p.m.committed[p.importing] = p.tick()
-	} else if s := drawSpan(t); !s.Empty() {
-		require.NoError(t, p.e.ClearImport(s, p.importing))
+	}
+	if s := drawSpan(t); !s.Empty() {
+		require.NoError(t, p.e.ClearImport(s, p.importing, p.m.outcome))
 		p.m.clear(s, p.importing)
 	}
-	p.importing++
+	p.importing, p.opened = p.importing+1, 0
+}
+
+func (p *pair) checkImport(t *rapid.T) {
+	s := drawSpan(t)
+	var want uint64
+	for _, key := range p.m.keys(s) {
+		if _, _, found := p.m.contest(key, p.importing); found {
+			want++
+		}
+	}
+	has, err := p.e.MayHaveRow(s, p.undecided(), math.MaxInt)
+	require.NoError(t, err)
+	require.Equal(t, want > 0, has)
+	for maxScanned := drawBudget(t, "scanned"); !s.Empty(); {
+		left, err := p.e.Leftovers(s, p.importing, p.m.outcome, maxScanned)
+		require.NoError(t, err)
+		want, s.Start = want-left.Rows, left.End
+	}
+	require.Zero(t, want)
 }
 
 func (p *pair) collect(t *rapid.T) {
@@ -175,8 +235,16 @@ func (p *pair) checkScan(t *rapid.T) {
 func (p *pair) checkExport(t *rapid.T) {
 	a, b := p.drawTime(t), p.drawTime(t)
 	s, o := drawSpan(t), ExportOptions{
-		Start: min(a, b), End: max(a, b), Introduce: rapid.Bool().Draw(t, "introduce"),
+		Start: min(a, b), End: max(a, b), Introduce: rapid.Bool().Draw(t, "introduce"), Outcomes: p.m.outcome,
 		MaxBytes: drawBudget(t, "bytes"), MaxScanned: drawBudget(t, "scanned"),
+	}
+	o.StoredAbove = o.Start
+	for _, versions := range p.m.versions {
+		for _, v := range versions {
+			if p.m.committed[v.Import] > o.Start {
+				o.StoredAbove = min(o.StoredAbove, v.Timestamp-1)
+			}
+		}
 	}
 	got, _ := exportAll(t, p.e, s, o)
 	require.Equal(t, p.m.export(s, o), got)
@@ -204,6 +272,7 @@ func TestReadsMatchModel(t *testing.T) {
 				p.checkScan(t)
 				p.checkExport(t)
 				p.checkExisting(t)
+				p.checkImport(t)
 			},
 		})
 	})

@@ -68,13 +68,12 @@ func (e *Engine) Changed(s span.Span, from, to hlc.Timestamp, outcomes Outcomes)
 // reached maxBytes, where zero means the default.
 func (e *Engine) History(key []byte, at, below hlc.Timestamp, maxBytes int, outcomes Outcomes) (versions []*wire.Row, resumeBelow hlc.Timestamp, err error) {
 	room := cmp.Or(maxBytes, defaultPageBytes)
-	var lastImport uint64
 	c := e.keyCursor()
 	// A below of zero wraps round to no limit.
 	for c.seek(key, min(at, below-1)); c.valid; c.next() {
 		ts := outcomes.visible(&c.Entry, at)
-		if ts == 0 || c.Import != 0 && c.Import == lastImport {
-			continue // invisible, or an earlier try of an ingest that was sent again
+		if ts == 0 {
+			continue
 		}
 		if room <= 0 && len(versions) > 0 {
 			resumeBelow = c.Timestamp + 1
@@ -82,7 +81,6 @@ func (e *Engine) History(key []byte, at, below hlc.Timestamp, maxBytes int, outc
 		}
 		versions = append(versions, &wire.Row{Key: key, Value: cloneValue(c.Value), Timestamp: ts, Deleted: c.Deleted})
 		room -= rowBytes(key, c.Value)
-		lastImport = c.Import
 	}
 	if err := c.close(); err != nil {
 		return nil, 0, err

@@ -35,7 +35,7 @@ func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *comm
 	case c.Ingest != nil:
 		return engine.Ingest(c.Ingest.Block, c.Timestamp, c.Ingest.Import, locals...)
 	case c.Clear != nil:
-		return engine.ClearImport(c.Clear.Span.Span(), c.Clear.Import, locals...)
+		return engine.ClearImport(c.Clear.Span.Span(), c.Clear.Import, state.Committed, locals...)
 	case c.Collect != nil:
 		return engine.Collect(c.Collect.Span(), state.Oldest, state.Committed, locals...)
 	case c.Absorb != 0:

@@ -11,6 +11,9 @@ import (
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/archive"
 	"github.com/tallowmere/waybill/internal/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/pack"
+	"github.com/tallowmere/waybill/internal/rows"
 )
 
 // doctor copies the chain to a URL of its own, as a writer with a bug would have made it.
@@ -37,15 +40,36 @@ func (c *cluster) doctor(url string, edits ...func(*chainpb.Manifest)) string {
 	return url
 }
 
+// withUndecidedRows returns an edit that adds an import's rows to a link, as a writer that exported them
+// before their outcome would have. They must sort after the link's own.
+func (c *cluster) withUndecidedRows(link waybill.Link, job waybill.JobID, imported state) func(*chainpb.Manifest) {
+	ctx, prefix := c.t.Context(), "data/undecided-"
+	w := pack.NewWriter(c.store(chainURL), prefix, pack.Limits{})
+	for _, key := range slices.Sorted(maps.Keys(imported)) {
+		row := rows.Entry{Key: keys.User([]byte(key)), Value: []byte(imported[key]), Timestamp: uint64(link.Start) + 1, Import: uint64(job)}
+		require.NoError(c.t, w.Add(ctx, row))
+	}
+	refs, err := w.EndRun(ctx)
+	require.NoError(c.t, err)
+	_, err = w.Close(ctx)
+	require.NoError(c.t, err)
+	return func(m *chainpb.Manifest) {
+		if m.End == uint64(link.End) {
+			m.Root, m.Writers = append(m.Root, refs...), append(m.Writers, prefix)
+		}
+	}
+}
+
 func requireIntroduced(t *testing.T, link waybill.Link, rows state) {
 	for key := range rows {
 		require.True(t, slices.ContainsFunc(link.Introduced, func(s waybill.Span) bool { return s.Contains([]byte(key)) }), "%s in %q", key, link.Introduced)
 	}
 }
 
-// P6, B4, B5, B7. A backup taken in the middle of an import holds its rows, and the abort leaves no
-// deletions for a later link to hold. Two guards keep those rows out of restores. Each is taken out of
-// the chain in turn, and then both, to show that the rows are there and that the check finds them.
+// P6, B4, B5, B7. An abort leaves no deletions for a later link to hold, so a link that held the import's
+// rows would revive them. Three guards stand against that: no link holds them, the span is introduced
+// again, and the ledger hides them. The test leaves each guard by itself, and then none, to show that the
+// check finds the rows.
 func TestOldLinksNeverReplayAnAbortedImportsRows(t *testing.T) {
 	t.Parallel()
 	const aborted = "aborted"
@@ -90,15 +114,17 @@ func TestOldLinksNeverReplayAnAbortedImportsRows(t *testing.T) {
 			outcome.Committed = uint64(during[0].at)
 		}
 	}
+	undecidedRows := source.withUndecidedRows(middle, job, imported)
 	for _, chain := range []struct {
 		name, url      string
 		exact, leaking []moment
 	}{
-		{"both guards", chainURL, slices.Concat(early, during, late), nil},
-		{"the ledger alone", source.doctor("s3://test/ledger", noIntroductions), slices.Concat(during, late), nil},
+		{"all guards", chainURL, slices.Concat(early, during, late), nil},
+		{"the export alone", source.doctor("s3://test/export", noIntroductions, ledgerSaysCommitted), slices.Concat(during, late), nil},
+		{"the ledger alone", source.doctor("s3://test/ledger", undecidedRows, noIntroductions), slices.Concat(during, late), nil},
 		// No link up to a time during the import knows of the abort, so there only the ledger can help.
-		{"introduction alone", source.doctor("s3://test/introduction", ledgerSaysCommitted), late, during},
-		{"neither guard", source.doctor("s3://test/neither", noIntroductions, ledgerSaysCommitted), early, slices.Concat(during, late)},
+		{"introduction alone", source.doctor("s3://test/introduction", undecidedRows, ledgerSaysCommitted), late, during},
+		{"no guard", source.doctor("s3://test/none", undecidedRows, noIntroductions, ledgerSaysCommitted), early, slices.Concat(during, late)},
 	} {
 		t.Run(chain.name, func(t *testing.T) {
 			t.Parallel()
@@ -113,8 +139,8 @@ func TestOldLinksNeverReplayAnAbortedImportsRows(t *testing.T) {
 	}
 }
 
-// B4, B5: the second import's rows are in the link that introduces the span for the first one's abort,
-// and in no later one. They appear at exactly their commit timestamp.
+// B4, B5: the second import is undecided in the link that introduces the span for the first one's abort.
+// Its rows are in the next, and appear at exactly their commit timestamp.
 func TestSecondImportBeforeTheNextLinkHidesNoAbortAndLosesNoRow(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, blobtest.NewMemory())

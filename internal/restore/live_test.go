@@ -47,10 +47,10 @@ func TestCommitRecordedAfterTheLinksEndStillCounts(t *testing.T) {
 	c.write(numbered("a/", 50, 1, "exported while the import's range waits"))
 	job := c.hold(numbered("m/", 20, 1, "imported"))
 	rows := keys.UserSpan([]byte("m/000"), []byte("m/019\x00"))
-	_, err := c.KV(0).Router().Do(t.Context(), &wire.Request{
-		Key: rows.Start, End: rows.End, ImportStep: &wire.ImportStep{Import: uint64(job), Step: wire.ImportStep_PROMISE},
-	})
-	require.NoError(t, err)
+	for _, step := range []wire.ImportStep_Step{wire.ImportStep_RECONCILE, wire.ImportStep_PROMISE} {
+		_, err := c.KV(0).Router().Do(t.Context(), &wire.Request{Key: rows.Start, End: rows.End, ImportStep: &wire.ImportStep{Import: uint64(job), Step: step}})
+		require.NoError(t, err)
+	}
 	exporting := c.gate(1, calls(blobtest.OpPut, "data/", true))
 	exporting.open()
 	id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})

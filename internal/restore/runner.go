@@ -49,10 +49,11 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	result := &api.RestoreResult{AsOf: run.saved.AsOf, Rows: sum.Rows, Fingerprint: sum.String()}
 	if !run.req.DryRun {
 		h.Report(api.PhaseCommitting, 0, 0, "")
-		var err error
-		if result.Timestamp, err = r.Protocol.Commit(ctx, h.ID()); err != nil {
+		committed, err := r.Protocol.Commit(ctx, h.ID())
+		if err != nil {
 			return nil, err
 		}
+		result.Timestamp = committed.At
 	}
 	return result.MarshalVT()
 }
@@ -161,5 +162,5 @@ func (r *run) reserve(ctx context.Context, units []archive.Unit) error {
 	if err := r.Protocol.Presplit(ctx, samples); err != nil {
 		return err
 	}
-	return r.Protocol.Begin(ctx, r.handle.ID(), into, true)
+	return r.Protocol.Begin(ctx, r.handle.ID(), into, wire.ImportStep_RESERVE)
 }

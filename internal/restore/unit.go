@@ -28,8 +28,7 @@ func (s *Service) RestoreUnit(ctx context.Context, req *wire.RestoreUnitRequest)
 	if req.Import == 0 {
 		return copyRows(ctx, store, req, func(_, _ []byte) error { return nil })
 	}
-	// The span had no live row when it was reserved, and has refused writes since.
-	w := s.cfg.Protocol.NewWriter(ctx, req.Import, wire.ImportStep_REPLACE, nil)
+	w := s.cfg.Protocol.NewWriter(ctx, req.Import, nil)
 	sum, err := copyRows(ctx, store, req, w.Add)
 	_, closeErr := w.Close()
 	return sum, cmp.Or(err, closeErr)

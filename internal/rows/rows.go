@@ -21,6 +21,10 @@ type Entry struct {
 	Deleted bool
 }
 
+// Dormant reports whether e is an import's row that does not show even if the import commits. An import
+// deletes nothing, so such a row has Deleted set, and keeps its value.
+func (e Entry) Dormant() bool { return e.Import != 0 && e.Deleted }
+
 // Append adds e to a block.
 func Append(block []byte, e Entry) []byte {
 	size := uint64(len(e.Value)) << 1

@@ -19,9 +19,8 @@ const importID = 77
 var imported = strings.Repeat("i", 2000)
 
 func stepRequest(step wire.ImportStep_Step, ts uint64) *wire.Request {
-	req := &wire.Request{Key: Key("g"), End: Key("p"), ImportStep: &wire.ImportStep{Import: importID, Step: step, Timestamp: ts}}
+	req := &wire.Request{Key: Key("g"), End: Key("p"), ImportStep: &wire.ImportStep{Import: importID, Step: step, Timestamp: ts, OnExisting: wire.ImportStep_REPLACE}}
 	if step == wire.ImportStep_INGEST {
-		req.ImportStep.OnExisting = wire.ImportStep_REPLACE
 		for _, key := range []string{"h", "m"} {
 			req.ImportStep.Block = rows.Append(req.ImportStep.Block, rows.Entry{Key: Key(key), Value: []byte(imported)})
 		}
@@ -70,11 +69,11 @@ func TestImportAppearsAtItsCommitTimestamp(t *testing.T) {
 		c.Must(Put("m", "old"))
 		step(c, wire.ImportStep_BEGIN, 0)
 		step(c, wire.ImportStep_INGEST, 0)
-		requireCode(c, api.Code_SPAN_BUSY, Put("m", "refused"))
 		c.Split("k")
 		before := c.Must(Get("m", 0))
 		require.Equal(t, "old", Value(before))
 
+		step(c, wire.ImportStep_RECONCILE, 0)
 		commit := step(c, wire.ImportStep_PROMISE, 0)
 		require.Greater(t, commit, before.Timestamp)
 		c.Transfer("m", 2)
@@ -114,8 +113,7 @@ func TestAbortClearsRowsAndIntroducesTheirSpan(t *testing.T) {
 		step(c, wire.ImportStep_BEGIN, 0)
 		step(c, wire.ImportStep_INGEST, 0)
 		middle, versions, introduced := export(c, start)
-		require.Len(t, versions, 2)
-		require.Equal(t, uint64(importID), versions[0].Import)
+		require.Empty(t, versions)
 		require.Empty(t, introduced)
 
 		step(c, wire.ImportStep_FENCE, 0)

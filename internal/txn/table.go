@@ -85,14 +85,6 @@ func (t *Table) PreparedWriter(start, end []byte, ts hlc.Timestamp) *Intent {
 	})
 }
 
-// PartIn returns a part that reads or writes in s, or nil.
-func (t *Table) PartIn(s span.Span) *Intent {
-	return t.Find(func(in *Intent) bool {
-		return in.Part != nil && (find(in.Writes, s.Start, s.End) != nil ||
-			slices.ContainsFunc(in.Part.Reads, func(read *wire.Span) bool { return read.Span().Overlaps(s) }))
-	})
-}
-
 // Part returns the part that an attempt prepared under key, or nil.
 func (t *Table) Part(key []byte, attempt uint64) *Intent {
 	return t.Find(func(in *Intent) bool {

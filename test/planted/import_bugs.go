@@ -37,7 +37,52 @@ var importBugs = []bug{
 	},
 	{
 		"B5", "a clear does not stamp its span",
-		[]edit{{"internal/holder/imports.go", "imp.Cleared = ts", "_ = imp"}},
+		[]edit{{"internal/holder/sweep.go", "imp.Stamp(page, cmd.Timestamp)", ""}},
 		storeTests, "TestAbortClearsRowsAndIntroducesTheirSpan",
+	},
+	{
+		"I4", "a row stays beneath a version that was written over it",
+		[]edit{{"internal/holder/reconcile.go", " || !dormant && contest.Shown > row.Timestamp", ""}},
+		storeTests, "TestImportedRowsRiseAboveWhatWasWrittenMeanwhile",
+	},
+	{
+		"I4", "a row that was skipped at first stays skipped",
+		[]edit{{"internal/holder/reconcile.go", "row.Deleted = dormant", "row.Deleted = row.Deleted || dormant"}},
+		storeTests, "TestSkipGoesByWhatIsLiveAtTheCommit",
+	},
+	{
+		"I4", "a promise does not wait for earlier parts",
+		[]edit{{"internal/holder/reconcile.go", "h.drained(imp); v.stops()", "h.drained(imp); false"}},
+		storeTests, "TestFailNoticesAKeyThatIsWrittenAtTheLastMoment",
+	},
+	{
+		"I4", "another import's commit counts from its timestamp, not from when the range learnt of it",
+		[]edit{{"internal/command/imports.go", "imp.Learnt > ts", "s.Committed(imp.Id) > ts"}},
+		storeTests, "TestImportNoticesAnotherThatCommitsMeanwhile",
+	},
+	{
+		"I4", "collection removes an undecided row that lies beneath a version",
+		[]edit{{"internal/mvcc/bulk.go", "if !outcomes.hides(&c.Entry) {", "if true {"}},
+		storeTests, "TestCollectionLosesNoUndecidedRow",
+	},
+	{
+		"I4", "a commit looks only for changes, although they may have been collected",
+		[]edit{{"internal/holder/reconcile.go", "since < state.Oldest", "false"}},
+		storeTests, "TestCollectionLosesNoUndecidedRow",
+	},
+	{
+		"I2", "writes do not wait for a promised import",
+		[]edit{{"internal/holder/promised.go", "spans = append(spans, span.Key(w.Key))", "_ = w"}},
+		storeTests, "TestPromiseHoldsOnlyRequestsThatTouchItsRows",
+	},
+	{
+		"I1", "an import keeps a position at which a part has committed",
+		[]edit{{"internal/holder/part.go", "h.state.Occupant(req.Timestamp); imp != nil", "h.state.Occupant(req.Timestamp); false"}},
+		storeTests, "TestImportNeverOverwritesAPartThatCommitsAtItsPosition",
+	},
+	{
+		"B4", "an export's time filter skips the rows of an import that began before the link",
+		[]edit{{"internal/holder/export.go", "r.state.StoredAbove(export.Start)", "export.Start"}},
+		storeTests, "TestLinkHoldsAnImportsRowsOnlyIfItHoldsTheCommit",
 	},
 }

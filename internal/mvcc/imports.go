@@ -1,0 +1,138 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/rows"
+	"github.com/tallowmere/waybill/internal/span"
+)
+
+// Undecided says where an import that has no outcome yet keeps its rows. It has at most one for each key.
+type Undecided struct {
+	Import uint64
+	// A row is at one of these positions, which are in falling order, or has only imports' rows above it.
+	Positions []hlc.Timestamp
+}
+
+// findRow moves from the held key's newest version to the import's row, and reports whether there is one.
+// It does not walk the versions in between, of which a busy key has many.
+func (c *cursor) findRow(u Undecided) bool {
+	for ; c.onHeld() && c.Import != 0; c.next() {
+		if c.Import == u.Import {
+			return true
+		}
+	}
+	for _, position := range u.Positions {
+		if c.descend(position); c.onHeld() && c.Import == u.Import {
+			return true
+		}
+	}
+	return false
+}
+
+// MayHaveRow reports whether the import has a row in s, dormant or not. It says yes if it is still not sure
+// after visiting maxScanned entries.
+func (e *Engine) MayHaveRow(s span.Span, u Undecided, maxScanned int) (bool, error) {
+	c := e.spanCursor(s)
+	for c.first(); c.valid; {
+		if c.hold(); c.findRow(u) {
+			return true, c.close()
+		}
+		if c.leaveHeld(); c.valid && c.moves >= maxScanned {
+			return true, c.close()
+		}
+	}
+	return false, c.close()
+}
+
+// Contest is an undecided import's row, and the version that reads see under its key.
+type Contest struct {
+	// Row has its position as its timestamp.
+	Row rows.Entry
+	// Shown is that version's position, or zero if there is none. Live says that it is no deletion.
+	Shown hlc.Timestamp
+	Live  bool
+}
+
+// ContestOptions says which contests to find, and how many of them.
+type ContestOptions struct {
+	Undecided
+	Outcomes Outcomes
+	// Keys that have no version stored above this may be left out.
+	StoredAbove hlc.Timestamp
+	// A page ends with the key at which it reaches MaxBytes of rows or MaxScanned stored entries visited.
+	// Zero means 1 MiB and 100,000.
+	MaxBytes, MaxScanned int
+}
+
+// Contests reads the first page of s. Resume is where the rest starts, or nil if nothing is left.
+func (e *Engine) Contests(s span.Span, o ContestOptions) (contests []Contest, resume []byte, err error) {
+	c := e.spanCursor(s)
+	room, maxScanned := cmp.Or(o.MaxBytes, defaultPageBytes), cmp.Or(o.MaxScanned, defaultPageScanned)
+	full := func() bool { return room <= 0 || c.moves >= maxScanned }
+	h := hint{c: c, span: s, above: o.StoredAbove, upTo: hlc.Max}
+	for c.first(); c.valid; {
+		c.hold()
+		changed := c.Timestamp > o.StoredAbove
+		if changed && c.findRow(o.Undecided) {
+			contest := c.contest(o.Outcomes)
+			contests, room = append(contests, contest), room-rowBytes(contest.Row.Key, contest.Row.Value)
+		}
+		if c.leaveHeld(); !changed && c.valid {
+			h.skip(full)
+		}
+		if c.valid && full() {
+			resume = bytes.Clone(c.Key)
+			break
+		}
+	}
+	h.close()
+	return contests, resume, c.close()
+}
+
+// contest describes the held key, whose hidden row the cursor is at.
+func (c *cursor) contest(outcomes Outcomes) Contest {
+	contest := Contest{Row: c.Entry}
+	contest.Row.Key, contest.Row.Value = bytes.Clone(c.Key), cloneValue(c.Value)
+	if c.seek(c.held, latest); c.findVisible(latest, outcomes) != 0 {
+		contest.Shown, contest.Live = c.Timestamp, !c.Deleted
+	}
+	return contest
+}
+
+// Leftovers describes a page of a span in which a decided import had rows.
+type Leftovers struct {
+	// End is where the page ends.
+	End []byte
+	// Rows and Bytes measure what ClearImport would remove.
+	Rows, Bytes uint64
+	// LiveBytes measures the rows that reads see.
+	LiveBytes uint64
+}
+
+// Leftovers reads the first page of s, which has about maxScanned versions.
+func (e *Engine) Leftovers(s span.Span, importID uint64, outcomes Outcomes, maxScanned int) (Leftovers, error) {
+	left := Leftovers{End: s.End}
+	c := e.spanCursor(s)
+	for c.first(); c.valid; {
+		shown := false
+		for c.hold(); c.onHeld(); c.next() {
+			size := uint64(rowBytes(c.Key, c.Value))
+			switch hidden := outcomes.hides(&c.Entry); {
+			case hidden && c.Import == importID:
+				left.Rows, left.Bytes = left.Rows+1, left.Bytes+size
+			case !hidden && !shown:
+				if shown = true; !c.Deleted {
+					left.LiveBytes += size
+				}
+			}
+		}
+		if c.valid && c.moves >= maxScanned {
+			left.End = bytes.Clone(c.Key)
+			break
+		}
+	}
+	return left, c.close()
+}
