@@ -136,7 +136,7 @@ func TestIngestOverUnflushedRowsIsDurable(t *testing.T) {
 	require.NoError(t, e.Ingest(blockOf("a", "c"), 2, 9, applied("ingested")))
 	after := crash(t, fs, 0)
 	require.Equal(t, "ingested", local(t, after))
-	got, _ := exportAll(t, after, everything, ExportOptions{End: 2})
+	got, _ := exportAll(t, after, everything, ExportOptions{End: 2, Outcomes: func(uint64) hlc.Timestamp { return 2 }})
 	require.Len(t, got, 3)
 }
 
