@@ -15,7 +15,7 @@ import (
 )
 
 // format versions the replicas' states, commands and records.
-var format = mvcc.Local{Name: []byte("replica-format"), Value: []byte{1}}
+var format = mvcc.Local{Name: []byte("replica-format"), Value: []byte{2}}
 
 // Bootstrap writes a new cluster's ranges, each with its only replica on this store. The cluster
 // covers no time before now.
@@ -46,7 +46,7 @@ func checkFormat(e *mvcc.Engine) error {
 	case stored == nil:
 		return writeDurably(e, format)
 	case !bytes.Equal(stored, format.Value):
-		return api.Errorf(api.Code_REFUSED, "the store's replicas are in format %d, and this version of Waybill reads %d: use a newer one", stored, format.Value)
+		return api.Errorf(api.Code_REFUSED, "the store's replicas are in format %d, and this version of Waybill reads only %d", stored, format.Value)
 	}
 	return nil
 }
