@@ -26,6 +26,12 @@ type Group struct {
 	log     *raftlog.Group
 	machine *command.Machine
 	node    *raft.RawNode
+	// state is Raft's latest, and stored what the log has. They differ only in the commit index.
+	state, stored raftlog.HardState
+	// probing says that a follower's position may be in doubt, so that the next poll drops nothing.
+	probing bool
+	// owed says that followers have not been told the latest commit index.
+	owed bool
 }
 
 // Open returns the group of a replica whose applied state is m, which it goes on reading.
@@ -34,6 +40,7 @@ func Open(log *raftlog.Log, id raftlog.GroupID, m *command.Machine) (*Group, err
 	if err := g.reconcile(log); err != nil {
 		return nil, err
 	}
+	g.state, g.stored = g.log.State(), g.log.State()
 	var err error
 	g.node, err = raft.NewRawNode(&raft.Config{
 		ID:                          uint64(id.Serial),
@@ -96,7 +103,10 @@ func (g *Group) Status() Status {
 func (g *Group) step(m *raftpb.Message) { _ = g.node.Step(m) }
 
 // Step takes a message from another replica.
-func (g *Group) Step(m *wire.RangeMessage) { g.step(fromWire(m)) }
+func (g *Group) Step(m *wire.RangeMessage) {
+	g.probing = g.probing || m.Reject || raftpb.MessageType(m.Type) != raftpb.MsgAppResp
+	g.step(fromWire(m))
+}
 
 // Follow acts as if a leader's heartbeat had come. It ends any campaign in that term.
 func (g *Group) Follow(leader uint32, term uint64) {
@@ -107,7 +117,13 @@ func (g *Group) Follow(leader uint32, term uint64) {
 func (g *Group) Campaign() { _ = g.node.Campaign() }
 
 // Probe has a leader send heartbeats, which bring lagging followers and lost messages to light.
-func (g *Group) Probe() { g.node.Tick() }
+func (g *Group) Probe() {
+	g.owed = false
+	g.node.Tick()
+}
+
+// OwesCommit reports whether followers wait for a Probe, or the next entry, to learn what is committed.
+func (g *Group) OwesCommit() bool { return g.owed }
 
 // StepDown makes a leader a follower in the next term.
 func (g *Group) StepDown() {
@@ -161,62 +177,5 @@ func (g *Group) Applied(entries []*raftpb.Entry) {
 func (g *Group) Reconfigure(old, next *wire.Descriptor) {
 	if change := confChange(old, next); change != nil {
 		g.node.ApplyConfChange(change)
-	}
-}
-
-// Output is what a group wants done.
-type Output struct {
-	// RoleChanged says that Status may have changed.
-	RoleChanged bool
-	Messages    []*wire.RangeMessage
-	// Write goes to the log if it has a group. Once it and all earlier writes are durable, Held goes
-	// to Stored.
-	Write raftlog.Write
-	Held  Held
-	// Committed entries are to be applied in order, and then passed to Applied.
-	Committed []*raftpb.Entry
-	// Stranded followers are too far behind for the log, and need a copy of the range.
-	Stranded []uint32
-}
-
-// Held is messages that vouch for a write to the log.
-type Held []*raftpb.Message
-
-// Poll returns what the group wants done, if anything. Messages are appended to buffer.
-func (g *Group) Poll(buffer []*wire.RangeMessage) (out Output, ok bool) {
-	if !g.node.HasReady() {
-		return Output{}, false
-	}
-	ready := g.node.Ready()
-	out.Messages, out.RoleChanged = buffer, ready.SoftState != nil
-	for _, m := range ready.Messages {
-		switch m.GetType() {
-		case raftpb.MsgStorageAppend:
-			out.Write, out.Held = raftlog.Write{Entries: m.Entries}, m.Responses
-			if m.Term != nil {
-				out.Write.State = &raftlog.HardState{Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}
-			}
-			if out.Write.State != nil || len(m.Entries) > 0 {
-				out.Write.Group = g.log
-			}
-		case raftpb.MsgStorageApply:
-			out.Committed = m.Entries
-		case raftpb.MsgSnap:
-			out.Stranded = append(out.Stranded, uint32(m.GetTo()))
-		default:
-			out.Messages = append(out.Messages, toWire(g.id.Range, m))
-		}
-	}
-	return out, true
-}
-
-// Stored releases held messages: those for this replica take effect, and the others go to send.
-func (g *Group) Stored(held Held, send func(*wire.RangeMessage)) {
-	for _, m := range held {
-		if m.GetTo() == uint64(g.id.Serial) {
-			g.step(m)
-		} else {
-			send(toWire(g.id.Range, m))
-		}
 	}
 }

@@ -19,6 +19,9 @@ var (
 	proposalsLost   = probe.New("proposals_lost_to_new_term")
 )
 
+// saveEvery bounds the entries that a replica applies a second time after a restart.
+const saveEvery = 64
+
 // stagedEntry is an entry whose effects are on their way into the engine.
 type stagedEntry struct {
 	term     uint64
@@ -33,10 +36,15 @@ type stagedEntry struct {
 //
 // It stops after an entry that changes the lease or the state, so that Applied finds the range just as
 // that entry left it, and before a slow command.
+//
+// The applied index is not saved with every batch. Rows and records are written blindly, under fixed
+// keys, so applying their entries again after a restart does no harm. It is saved with every change of
+// state, and before any work off the loop, which is ordered after earlier batches only by that (R2).
 func (r *Replica) Stage(batch *mvcc.Batch) {
 	if r.busy || r.group == nil {
 		return
 	}
+	save := len(r.chores) > 0
 	for _, e := range r.committed {
 		c, err := consensus.Decode(e)
 		if err != nil {
@@ -44,22 +52,35 @@ func (r *Replica) Stage(batch *mvcc.Batch) {
 			break
 		}
 		if c.Slow() {
+			save = true
 			break
 		}
 		if r.expels(e, c) {
 			r.Remove()
+			save = true
 			break
 		}
 		if r.advance(e.GetIndex(), e.GetTerm(), c).accepted {
 			write(batch, c)
 		}
 		if c.GetState() != nil || c.GetAcquire() != nil {
+			save = true
 			break
 		}
 	}
-	if len(r.staged) > 0 {
-		batch.SetLocal(progressLocal(r.machine))
+	if save || r.machine.Progress.Index >= r.saved+saveEvery {
+		r.Save(batch)
 	}
+}
+
+// Save adds the applied index to a batch unless the engine has it, and returns the index that the engine
+// will then have.
+func (r *Replica) Save(batch *mvcc.Batch) uint64 {
+	if index := r.machine.Progress.Index; index != r.saved && !r.busy && r.group != nil {
+		batch.SetLocal(progressLocal(r.machine))
+		r.saved = index
+	}
+	return r.saved
 }
 
 // expels reports whether an entry takes this replica out of its range. Such an entry is never applied,
@@ -112,7 +133,6 @@ func (r *Replica) Applied() bool {
 	}
 	n := len(r.staged)
 	if n > 0 {
-		r.applied.Store(r.machine.Progress.Index)
 		r.group.Applied(r.committed[:n:n])
 		r.committed = slices.Delete(r.committed, 0, n)
 		for _, staged := range r.staged {
@@ -121,6 +141,8 @@ func (r *Replica) Applied() bool {
 		r.staged = slices.Delete(r.staged, 0, n)
 	}
 	switch {
+	case r.saved != r.machine.Progress.Index && r.group != nil:
+		return n > 0 || len(r.chores) > 0
 	case len(r.chores) > 0:
 		chore := r.chores[0]
 		r.chores = r.chores[1:]

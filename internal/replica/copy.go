@@ -27,7 +27,7 @@ const copyPause = 200 * time.Millisecond
 // copies says, by serial number, from when a copy may be sent to a replica.
 type copies map[uint32]time.Duration
 
-const copyUnderWay = time.Duration(1<<63 - 1)
+const copyUnderWay = Never
 
 // missing acts on a store's word that it does not have its replica. Even a candidate sends one then,
 // or a range whose replica skipped its split could lose its majority with a single node.
@@ -132,7 +132,7 @@ func (r *Replica) suspend() {
 
 func (r *Replica) reopen(m command.Machine) (err error) {
 	r.machine, r.strangers = m, nil
-	r.applied.Store(m.Progress.Index)
+	r.saved = m.Progress.Index
 	if r.group, err = consensus.Open(r.env.Log, r.id, &r.machine); err != nil {
 		r.env.Host.Fatal(err)
 		return err

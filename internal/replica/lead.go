@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -30,6 +31,13 @@ const (
 // retryTime separates repeats of a claim or a probe.
 const retryTime = 100 * time.Millisecond
 
+const (
+	// promptTime is how long followers are told of commits at once, after an entry that they act on.
+	promptTime = 100 * time.Millisecond
+	// quietTime is how long they otherwise wait for the next entry to tell them.
+	quietTime = time.Second
+)
+
 // leadership is the state of one term as leader.
 type leadership struct {
 	*lease.Tenure
@@ -37,7 +45,9 @@ type leadership struct {
 	deadline           time.Duration
 	handingOff         bool
 	claimDue, probeDue time.Duration
-	followers          map[uint32]*follower
+	// promptUntil ends the promptTime, and proposed is when the holder last had a command.
+	promptUntil, proposed time.Duration
+	followers             map[uint32]*follower
 	// last is the last index of the log as of the previous tick.
 	last uint64
 }
@@ -67,7 +77,7 @@ func (r *Replica) noteRole() {
 
 func (r *Replica) elected(term uint64) {
 	id, now := lease.ID{Holder: r.env.Store, Term: term}, r.env.Mono()
-	r.lead = &leadership{Tenure: lease.NewTenure(id, r.peer), deadline: now + startTime, followers: map[uint32]*follower{}}
+	r.lead = &leadership{Tenure: lease.NewTenure(id, r.peer), deadline: now + startTime, promptUntil: now + promptTime, followers: map[uint32]*follower{}}
 	r.election = election{ledTerm: term}
 	r.lead.Backed(id.Holder, r.backing.Back(id))
 	r.setHint(id)
@@ -197,7 +207,7 @@ func (r *Replica) acquireAboveReports() {
 	}
 }
 
-func (r *Replica) proposeQueued() {
+func (r *Replica) proposeQueued(now time.Duration) {
 	if r.lead == nil || r.holderTerm != r.lead.Term {
 		return
 	}
@@ -205,17 +215,21 @@ func (r *Replica) proposeQueued() {
 	if len(commands) == 0 {
 		return
 	}
+	r.lead.proposed = now
+	if slices.ContainsFunc(commands, func(c *command.Command) bool { return c.State != nil || c.Slow() || c.ReleaseTo != 0 }) {
+		r.lead.promptUntil = now + promptTime
+	}
 	if !r.group.Propose(commands...) {
 		r.noteRole()
 		return
 	}
 	if to := commands[len(commands)-1].ReleaseTo; to != 0 {
-		r.lead.handingOff, r.lead.deadline = true, r.env.Mono()+handoffTime
+		r.lead.handingOff, r.lead.deadline = true, now+handoffTime
 		r.group.Transfer(r.desc().ReplicaOn(to).Serial)
 	}
 }
 
-func (r *Replica) leadTick(now time.Duration) bool {
+func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 	lead := r.lead
 	h := r.Holder()
 	if h != nil && !lead.handingOff {
@@ -230,7 +244,7 @@ func (r *Replica) leadTick(now time.Duration) bool {
 			handoffFailed.Hit()
 		}
 		r.stepDown()
-		return true
+		return now
 	}
 	if r.machine.State.FrozenFor != 0 {
 		r.auditIfLonely(now)
@@ -239,7 +253,16 @@ func (r *Replica) leadTick(now time.Duration) bool {
 	if h != nil {
 		busy = r.tickHolder(h, now) || busy
 	}
-	return r.probe(now) || busy || lead.deadline != 0
+	switch busy = r.probe(now) || busy || lead.deadline != 0; {
+	case busy:
+		return now
+	case !r.group.OwesCommit():
+		return Never
+	case now < lead.proposed+quietTime:
+		return lead.proposed + quietTime
+	}
+	r.group.Probe()
+	return now
 }
 
 // probe sends heartbeats if a live follower is stuck, and reports whether one is behind at all.

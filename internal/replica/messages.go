@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/consensus"
 	"github.com/tallowmere/waybill/internal/lease"
@@ -30,13 +32,13 @@ func (rc Receipt) Deliver() {
 }
 
 // Poll takes new proposals to Raft, sends what Raft has to send, and adds its writes to the round.
-func (r *Replica) Poll(round *Round) {
+func (r *Replica) Poll(round *Round, now time.Duration) {
 	if r.group == nil {
 		return
 	}
-	r.proposeQueued()
+	r.proposeQueued(now)
 	for {
-		out, ok := r.group.Poll(round.buffer[:0])
+		out, ok := r.group.Poll(round.buffer[:0], r.lead == nil || now < r.lead.promptUntil)
 		if !ok {
 			return
 		}

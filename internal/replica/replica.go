@@ -8,6 +8,7 @@ package replica
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -64,8 +65,13 @@ type Replica struct {
 	env *Env
 	id  raftlog.GroupID
 
+	// Schedule is the loop's to use.
+	Schedule struct {
+		Dirty, Awake bool
+		Due          time.Duration
+	}
+
 	view     atomic.Pointer[view]
-	applied  atomic.Uint64
 	requests atomic.Uint64
 
 	machine command.Machine
@@ -77,6 +83,8 @@ type Replica struct {
 	// committed holds the entries that are still to apply, and staged those in the loop's batch.
 	committed []*raftpb.Entry
 	staged    []stagedEntry
+	// saved is the applied index that the engine holds.
+	saved uint64
 	// busy says that bulk work is running, and chores holds more that must wait for it.
 	busy   bool
 	chores []func()
@@ -116,7 +124,7 @@ func Open(env *Env, m command.Machine) (*Replica, error) {
 	r := &Replica{env: env, machine: m, id: raftlog.GroupID{Range: d.Id, Serial: d.ReplicaOn(env.Store).Serial}}
 	r.backing = lease.NewBacking(r.peer)
 	r.audited, r.unpublished = env.Mono(), true
-	r.applied.Store(m.Progress.Index)
+	r.saved = m.Progress.Index
 	r.publish()
 	var err error
 	r.group, err = consensus.Open(env.Log, r.id, &r.machine)
@@ -161,9 +169,6 @@ func (r *Replica) Route() *wire.Route { return r.view.Load().route }
 // Holder returns the holder if the lease is here, or nil. It may be called on any goroutine.
 func (r *Replica) Holder() *holder.Holder { return r.view.Load().holder }
 
-// AppliedIndex returns the last entry whose effects are in the engine. It may be called on any goroutine.
-func (r *Replica) AppliedIndex() uint64 { return r.applied.Load() }
-
 // Requests counts the requests served here. It may be called on any goroutine.
 func (r *Replica) Requests() uint64 { return r.requests.Load() }
 
@@ -191,16 +196,21 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 	return wait
 }
 
-// Tick does what is due at the monotonic time now, and reports whether more ticks are needed. A
-// replica that says no needs none until something is posted to it or support between stores changes.
-func (r *Replica) Tick(now time.Duration) bool {
-	if r.group == nil {
-		return false
-	}
-	if r.lead != nil {
+// Never is when a sleeping replica's next tick is due.
+const Never = time.Duration(math.MaxInt64)
+
+// Tick does what is due at the monotonic time now, and returns when it should next be called. It must
+// be called sooner if something is posted to the replica or support between stores changes.
+func (r *Replica) Tick(now time.Duration) (due time.Duration) {
+	switch {
+	case r.group == nil:
+		return Never
+	case r.lead != nil:
 		return r.leadTick(now)
+	case r.followTick(now):
+		return now
 	}
-	return r.followTick(now)
+	return Never
 }
 
 // Close answers the calls that still wait for the replica. Its loop must have ended.

@@ -26,7 +26,10 @@ func (r *Replica) startSlow() {
 			return CommitLocals(r.env.Engine, locals)
 		}
 		return r.applySlow(ctx, c, m.State, locals)
-	}, func() { r.Applied() })
+	}, func() {
+		r.saved = m.Progress.Index
+		r.Applied()
+	})
 }
 
 func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *command.State, locals []mvcc.Local) error {

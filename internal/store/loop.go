@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -37,41 +38,14 @@ type loop struct {
 	inbox      []event
 	inboxBytes int
 
-	// dirty replicas are polled in this turn, and awake ones get the next tick.
-	dirty, awake replicaSet
-	round        replica.Round
+	// dirty replicas are polled in the next turn, and awake ones have a tick due.
+	dirty, polled, awake []*replica.Replica
+	round                replica.Round
+	batch                *mvcc.Batch
+	pace                 pace
 }
 
-// replicaSet keeps the order in which replicas were added.
-type replicaSet struct {
-	list  []*replica.Replica
-	has   map[*replica.Replica]struct{}
-	spare []*replica.Replica
-}
-
-func (s *replicaSet) add(r *replica.Replica) {
-	if _, ok := s.has[r]; !ok {
-		s.has[r] = struct{}{}
-		s.list = append(s.list, r)
-	}
-}
-
-// take empties the set, and returns what it held. That is good until the next take.
-func (s *replicaSet) take() []*replica.Replica {
-	taken := s.list
-	for _, r := range taken {
-		delete(s.has, r)
-	}
-	clear(s.spare)
-	s.list, s.spare = s.spare[:0], taken
-	return taken
-}
-
-func newLoop(s *Store) *loop {
-	l := &loop{store: s, wake: make(chan struct{}, 1)}
-	l.dirty.has, l.awake.has = map[*replica.Replica]struct{}{}, map[*replica.Replica]struct{}{}
-	return l
-}
+func newLoop(s *Store) *loop { return &loop{store: s, wake: make(chan struct{}, 1)} }
 
 func (s *Store) loopOf(r *replica.Replica) *loop { return s.loops[r.ID().Range%uint64(len(s.loops))] }
 
@@ -98,8 +72,8 @@ func (l *loop) post(events ...event) {
 }
 
 func (l *loop) run() {
-	batch := l.store.cfg.Engine.NewBatch()
-	defer batch.Close()
+	l.batch = l.store.cfg.Engine.NewBatch()
+	defer l.batch.Close()
 	// The timer runs only while a replica is awake.
 	timer, ticking := time.NewTimer(tickTime), true
 	defer timer.Stop()
@@ -118,19 +92,34 @@ func (l *loop) run() {
 		l.mu.Unlock()
 		l.handle(events)
 		clear(events)
-		for len(l.dirty.list) > 0 && l.store.ctx.Err() == nil {
-			l.turn(batch)
+		for len(l.dirty) > 0 && l.store.ctx.Err() == nil {
+			l.turn()
 		}
-		if !ticking && len(l.awake.list) > 0 {
+		if !ticking && len(l.awake) > 0 {
 			timer.Reset(tickTime)
 			ticking = true
 		}
+		time.Sleep(l.pace.rest(l.store.env.Mono(), len(events)))
 	}
 }
 
 func (l *loop) touch(r *replica.Replica) {
-	l.dirty.add(r)
-	l.awake.add(r)
+	l.soil(r)
+	l.rouse(r)
+}
+
+func (l *loop) soil(r *replica.Replica) {
+	if !r.Schedule.Dirty {
+		r.Schedule.Dirty, l.dirty = true, append(l.dirty, r)
+	}
+}
+
+// rouse gives a replica the next tick.
+func (l *loop) rouse(r *replica.Replica) {
+	r.Schedule.Due = 0
+	if !r.Schedule.Awake {
+		r.Schedule.Awake, l.awake = true, append(l.awake, r)
+	}
 }
 
 func (l *loop) handle(events []event) {
@@ -153,18 +142,24 @@ func (l *loop) handle(events []event) {
 
 func (l *loop) tick() {
 	now := l.store.env.Mono()
-	for _, r := range l.awake.take() {
-		if r.Tick(now) {
-			l.touch(r)
+	l.awake = slices.DeleteFunc(l.awake, func(r *replica.Replica) bool {
+		if schedule := &r.Schedule; schedule.Due <= now {
+			if schedule.Due = r.Tick(now); schedule.Due <= now {
+				l.soil(r)
+			}
+			schedule.Awake = schedule.Due != replica.Never
 		}
-	}
+		return !r.Schedule.Awake
+	})
 }
 
 // turn polls the dirty replicas, hands their entries to the log, and applies what they have committed.
-func (l *loop) turn(batch *mvcc.Batch) {
-	replicas, round := l.dirty.take(), &l.round
+func (l *loop) turn() {
+	l.polled, l.dirty = l.dirty, l.polled[:0]
+	replicas, round, now := l.polled, &l.round, l.store.env.Mono()
 	for _, r := range replicas {
-		r.Poll(round)
+		r.Schedule.Dirty = false
+		r.Poll(round, now)
 	}
 	if receipts := round.Receipts; len(receipts) > 0 {
 		l.store.cfg.Log.Append(round.Writes, func() { l.post(event{receipts: receipts}) })
@@ -175,17 +170,15 @@ func (l *loop) turn(batch *mvcc.Batch) {
 	round.Writes, round.Receipts = round.Writes[:0], nil
 
 	for _, r := range replicas {
-		r.Stage(batch)
+		r.Stage(l.batch)
 	}
-	if !batch.Empty() {
-		if err := batch.Commit(); err != nil {
-			l.store.fatal(err)
-			return
-		}
+	if err := l.batch.Commit(); err != nil {
+		l.store.fatal(err)
+		return
 	}
 	for _, r := range replicas {
 		if r.Applied() {
-			l.dirty.add(r)
+			l.soil(r)
 		}
 	}
 }

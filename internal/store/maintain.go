@@ -1,10 +1,12 @@
 package store
 
 import (
+	"maps"
 	"time"
 
 	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/raftlog"
+	"github.com/tallowmere/waybill/internal/replica"
 )
 
 var logCut = probe.New("log_cut")
@@ -43,24 +45,49 @@ func (s *Store) every(period time.Duration, chore func()) {
 	}
 }
 
-func (s *Store) wakeAll() {
-	replicas := s.index.all()
+// visit runs fn on each loop, with that loop's replicas.
+func (s *Store) visit(fn func(*loop, []*replica.Replica)) {
+	shares := map[*loop][]*replica.Replica{}
+	for _, r := range s.index.all() {
+		shares[s.loopOf(r)] = append(shares[s.loopOf(r)], r)
+	}
 	for _, l := range s.loops {
-		l.post(event{run: func() {
-			for _, r := range replicas {
-				if s.loopOf(r) == l {
-					l.awake.add(r)
-				}
-			}
-			l.tick()
-		}})
+		l.post(event{run: func() { fn(l, shares[l]) }})
 	}
 }
 
-func (s *Store) appliedIndexes() map[raftlog.GroupID]uint64 {
+func (s *Store) wakeAll() {
+	s.visit(func(l *loop, replicas []*replica.Replica) {
+		for _, r := range replicas {
+			l.rouse(r)
+		}
+		l.tick()
+	})
+}
+
+// saveApplied writes all replicas' applied indexes to the engine, and returns them. It returns nil if the
+// store closes first.
+func (s *Store) saveApplied() map[raftlog.GroupID]uint64 {
+	shares := make(chan map[raftlog.GroupID]uint64, len(s.loops))
+	s.visit(func(l *loop, replicas []*replica.Replica) {
+		share := map[raftlog.GroupID]uint64{}
+		for _, r := range replicas {
+			share[r.ID()] = r.Save(l.batch)
+		}
+		if err := l.batch.Commit(); err != nil {
+			s.fatal(err)
+			return
+		}
+		shares <- share
+	})
 	applied := map[raftlog.GroupID]uint64{}
-	for _, r := range s.index.all() {
-		applied[r.ID()] = r.AppliedIndex()
+	for range s.loops {
+		select {
+		case share := <-shares:
+			maps.Copy(applied, share)
+		case <-s.ctx.Done():
+			return nil
+		}
 	}
 	return applied
 }
@@ -70,7 +97,7 @@ func (s *Store) cutLog() {
 	if !s.cfg.Log.NeedsCut() {
 		return
 	}
-	applied := s.appliedIndexes()
+	applied := s.saveApplied()
 	err := s.cfg.Engine.Flush()
 	if err == nil {
 		logCut.Hit()
@@ -82,10 +109,11 @@ func (s *Store) cutLog() {
 }
 
 func (s *Store) auditIdle(before map[raftlog.GroupID]uint64) map[raftlog.GroupID]uint64 {
+	applied := s.saveApplied()
 	for _, r := range s.index.all() {
-		if before[r.ID()] == r.AppliedIndex() {
+		if before[r.ID()] == applied[r.ID()] {
 			s.loopOf(r).post(event{replica: r, run: r.Audit})
 		}
 	}
-	return s.appliedIndexes()
+	return applied
 }
