@@ -98,7 +98,9 @@ type State struct {
 	// The generation that the latest merge of these keys made.
 	Merged uint64 `protobuf:"varint,7,opt,name=merged,proto3" json:"merged,omitempty"`
 	// What oldest was when a collection last reached the end of the range.
-	Collected     uint64 `protobuf:"fixed64,8,opt,name=collected,proto3" json:"collected,omitempty"`
+	Collected uint64 `protobuf:"fixed64,8,opt,name=collected,proto3" json:"collected,omitempty"`
+	// Like Progress.born, for the outcomes that came with the range's keys in a split or merge.
+	Born          uint64 `protobuf:"fixed64,9,opt,name=born,proto3" json:"born,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +187,13 @@ func (x *State) GetMerged() uint64 {
 func (x *State) GetCollected() uint64 {
 	if x != nil {
 		return x.Collected
+	}
+	return 0
+}
+
+func (x *State) GetBorn() uint64 {
+	if x != nil {
+		return x.Born
 	}
 	return 0
 }
@@ -382,7 +391,9 @@ type Progress struct {
 	// How many of the holder's commands have applied.
 	Sequence uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// At or above the timestamp of every stored version.
-	Written       uint64 `protobuf:"fixed64,8,opt,name=written,proto3" json:"written,omitempty"`
+	Written uint64 `protobuf:"fixed64,8,opt,name=written,proto3" json:"written,omitempty"`
+	// No transaction born after this has had its outcome stored by this range's log.
+	Born          uint64 `protobuf:"fixed64,9,opt,name=born,proto3" json:"born,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +484,13 @@ func (x *Progress) GetWritten() uint64 {
 	return 0
 }
 
+func (x *Progress) GetBorn() uint64 {
+	if x != nil {
+		return x.Born
+	}
+	return 0
+}
+
 // Command is one log entry. The holder has made every decision in it; replicas check and write.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -498,7 +516,9 @@ type Command struct {
 	// The command counts as applied only once its state is durable in the engine.
 	Flush bool `protobuf:"varint,13,opt,name=flush,proto3" json:"flush,omitempty"`
 	// Removes the versions in this span that no read at or after the range's oldest timestamp can see.
-	Collect       *wire.Span `protobuf:"bytes,14,opt,name=collect,proto3" json:"collect,omitempty"`
+	Collect *wire.Span `protobuf:"bytes,14,opt,name=collect,proto3" json:"collect,omitempty"`
+	// When the transaction whose outcome the command stores was born.
+	Born          uint64 `protobuf:"fixed64,20,opt,name=born,proto3" json:"born,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +649,13 @@ func (x *Command) GetCollect() *wire.Span {
 		return x.Collect
 	}
 	return nil
+}
+
+func (x *Command) GetBorn() uint64 {
+	if x != nil {
+		return x.Born
+	}
+	return 0
 }
 
 // Version is a value or a deletion.
@@ -1100,7 +1127,7 @@ var File_internal_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_command_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\x9f\x02\n" +
+	"\x1einternal/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xb3\x02\n" +
 	"\x05State\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\x12\x18\n" +
@@ -1110,7 +1137,8 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\n" +
 	"frozen_for\x18\x06 \x01(\x04R\tfrozenFor\x12\x16\n" +
 	"\x06merged\x18\a \x01(\x04R\x06merged\x12\x1c\n" +
-	"\tcollected\x18\b \x01(\x06R\tcollected\"Q\n" +
+	"\tcollected\x18\b \x01(\x06R\tcollected\x12\x12\n" +
+	"\x04born\x18\t \x01(\x06R\x04born\"Q\n" +
 	"\x05Merge\x12.\n" +
 	"\x05right\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05right\x12\x18\n" +
 	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xb3\x03\n" +
@@ -1134,7 +1162,7 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\bPROMISED\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\x12\n" +
 	"\n" +
-	"\x06FENCED\x10\x03\"\xd3\x01\n" +
+	"\x06FENCED\x10\x03\"\xe7\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1144,7 +1172,8 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"lease_term\x18\x05 \x01(\x04R\tleaseTerm\x12\x1a\n" +
 	"\breleased\x18\x06 \x01(\bR\breleased\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x18\n" +
-	"\awritten\x18\b \x01(\x06R\awritten\"\xa8\x04\n" +
+	"\awritten\x18\b \x01(\x06R\awritten\x12\x12\n" +
+	"\x04born\x18\t \x01(\x06R\x04born\"\xbc\x04\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x14\n" +
@@ -1161,7 +1190,8 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"release_to\x18\v \x01(\rR\treleaseTo\x12\x16\n" +
 	"\x06absorb\x18\f \x01(\x04R\x06absorb\x12\x14\n" +
 	"\x05flush\x18\r \x01(\bR\x05flush\x12,\n" +
-	"\acollect\x18\x0e \x01(\v2\x12.waybill.wire.SpanR\acollect\"K\n" +
+	"\acollect\x18\x0e \x01(\v2\x12.waybill.wire.SpanR\acollect\x12\x12\n" +
+	"\x04born\x18\x14 \x01(\x06R\x04born\"K\n" +
 	"\aVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

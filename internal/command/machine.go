@@ -37,7 +37,7 @@ func (m *Machine) Apply(index, term uint64, c *Command) bool {
 	if c.AddsVersions() {
 		p.Written = max(p.Written, c.Timestamp)
 	}
-	p.Sequence = c.Sequence
+	p.Sequence, p.Born = c.Sequence, max(p.Born, c.Born)
 	p.Released = c.ReleaseTo != 0
 	if c.Acquire != nil {
 		p.Holder, p.LeaseTerm = c.Acquire.Holder, term

@@ -20,6 +20,7 @@ func (s *State) Absorb(right *State) *State {
 	next.Range.End = right.Range.End
 	next.Range.Generation = max(s.Range.Generation, right.Range.Generation) + 1
 	next.Oldest, next.Horizon = max(s.Oldest, right.Oldest), max(s.Horizon, right.Horizon)
+	next.Born = max(s.Born, right.Born)
 	next.Collected = min(s.Collected, right.Collected)
 	next.Merge, next.Merged = nil, next.Range.Generation
 	for _, theirs := range right.Imports {

@@ -37,6 +37,7 @@ func (h *Holder) commit(c *Call) Wait {
 func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 	req := c.Request.Commit
 	var e evaluation
+	var unseen bool
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) (v verdict) {
 		if in := h.intents.Deciding(req.Id); in != nil {
 			return waitFor(Until(in.Gone()))
@@ -44,12 +45,13 @@ func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 		if v = h.adopt(req.MinTimestamp); v.stops() {
 			return v
 		}
+		unseen = h.births.Unseen(req.Id) && req.Id.Born >= h.env.Horizon.Load()
 		e, v = h.enter(c, plan, req.Attempt, now)
 		return v
 	}); v.stops() {
 		return v
 	}
-	if earlier := h.earlierAnswer(e.state, req); earlier != nil {
+	if earlier := h.earlierAnswer(e.state, req, unseen); earlier != nil {
 		return h.leave(c, e, func(*Call, hlc.Timestamp) verdict { return respond(earlier) })
 	}
 	results, err := h.run(e)
@@ -78,7 +80,8 @@ func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 
 // store proposes a command that holds an outcome of a transaction, or of one attempt of it.
 func (h *Holder) store(c *Call, id *wire.TxnID, cmd *command.Command, response *wire.Response) verdict {
-	cmd.Fresh = true
+	cmd.Fresh, cmd.Born = true, id.Born
+	h.births.Add(id)
 	in := &txn.Intent{Timestamp: cmd.Timestamp, Writes: cmd.Writes, Decides: id}
 	h.intents.Add(in)
 	return h.propose(&proposal{command: cmd, intent: in, call: c, response: response})
@@ -89,8 +92,12 @@ func (h *Holder) storeRefusal(c *Call, id *wire.TxnID, record *command.Record, o
 	return h.store(c, id, cmd, wire.Failure(outcome.Refusal))
 }
 
-// earlierAnswer returns the response to a commit that must not be evaluated, or nil.
-func (h *Holder) earlierAnswer(state *command.State, req *wire.Commit) *wire.Response {
+// earlierAnswer returns the response to a commit that must not be evaluated, or nil. If the transaction
+// is unseen, nothing is stored about it or its attempts, and the disk need not be asked.
+func (h *Holder) earlierAnswer(state *command.State, req *wire.Commit, unseen bool) *wire.Response {
+	if unseen && (req.Attempt == nil || req.Attempt.Born >= state.Horizon) {
+		return nil
+	}
 	outcome, err := h.txnOutcome(req.Id)
 	if outcome == nil && err == nil && req.Attempt != nil {
 		outcome, err = h.attemptOutcome(state, req.Id, req.Attempt)

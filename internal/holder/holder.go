@@ -54,8 +54,8 @@ type Env struct {
 type Holder struct {
 	env  *Env
 	term uint64
-	// wake asks the replica to call Take and Tick.
-	wake func()
+	// wake asks the replica to call Take and Tick, and says whether others queue behind the work.
+	wake func(urgent bool)
 	// start is the floor at which the lease began. Nothing is served until the clock has passed it.
 	start hlc.Timestamp
 	// version rises whenever the state changes or the lease ends.
@@ -73,6 +73,7 @@ type Holder struct {
 	written hlc.Timestamp
 	// newest is at or above every stored version, and unlike written does not rise when the lease moves.
 	newest  hlc.Timestamp
+	births  txn.Births
 	intents txn.Table
 	locks   txn.Locks
 	log     pipeline
@@ -83,13 +84,14 @@ type Holder struct {
 }
 
 // New returns the holder of a lease whose record has just applied, leaving the range in state m.
-func New(env *Env, m command.Machine, quorum lease.Quorum, wake func()) (*Holder, error) {
+func New(env *Env, m command.Machine, quorum lease.Quorum, wake func(urgent bool)) (*Holder, error) {
 	floor := m.Progress.Floor
 	h := &Holder{
 		env: env, term: m.Progress.LeaseTerm, wake: wake, start: floor,
 		state: m.State, quorum: quorum, mark: readtrack.From(floor), written: floor, newest: m.Progress.Written,
 	}
 	h.roster.wanted = env.Mono()
+	h.births.AddAll(max(m.Progress.Born, m.State.Born))
 	return h, h.loadParts(m.State.Range.Span())
 }
 
@@ -179,7 +181,7 @@ func (h *Holder) admit(req *wire.Request, now hlc.Timestamp, mono time.Duration)
 		return waitForClock(now, h.start)
 	case !h.covered(mono, h.mark.Next(now)):
 		metNoCover.Hit()
-		h.wake()
+		h.wake(false)
 		return Wait{For: 5 * time.Millisecond, Unserved: true}
 	}
 	return answered

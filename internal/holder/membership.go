@@ -89,7 +89,7 @@ func (h *Holder) enterJoint(req *wire.ChangeReplicas, added bool) verdict {
 	joint := h.state.Range.CloneVT()
 	edit(joint)
 	if !added && !h.ready(req.Add) || !lease.Majority(joint, h.ready) {
-		h.wake()
+		h.wake(false)
 		return waitFor(Wait{For: 5 * time.Millisecond})
 	}
 	return h.reconfigure(edit)
@@ -124,7 +124,7 @@ func (h *Holder) leaveJoint() verdict {
 func (h *Holder) dropLearner(store wire.StoreID) verdict {
 	for _, r := range h.state.Range.Replicas {
 		if r.Role == wire.Replica_VOTER && slices.Contains(h.roster.Live, r.Store) && !h.ready(r.Store) {
-			h.wake()
+			h.wake(false)
 			return waitFor(soon)
 		}
 	}

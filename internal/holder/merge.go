@@ -105,7 +105,7 @@ func (h *Holder) freeze(req *wire.MergeStep) verdict {
 	case before && h.allReady() && !h.unsettled() && req.LeftGeneration != 0:
 		return h.change(&command.Command{Flush: true, State: h.nextGeneration(func(s *command.State) { s.FrozenFor = req.LeftGeneration })})
 	case before || frozen:
-		h.wake()
+		h.wake(false)
 		return waitFor(soon)
 	}
 	return refuse(api.Errorf(api.Code_REFUSED, "range %d has changed since the merge was planned", req.Right.Id))

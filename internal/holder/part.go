@@ -89,7 +89,9 @@ func (h *Holder) vote(c *Call, plan *txn.Plan) verdict {
 	key, req := c.Request.Key, c.Request.Prepare
 	var e evaluation
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) (v verdict) {
-		if in := h.intents.Part(key, req.Attempt.Nonce); in != nil && in.Durable {
+		if in := h.intents.Part(key, req.Attempt.Nonce); in != nil && !in.Holds(plan) {
+			return refuse(api.Errorf(api.Code_INTERNAL, "an attempt has two different parts under key %q", key))
+		} else if in != nil && in.Durable {
 			return respond(&wire.Response{Timestamp: in.Part.Vote, Rows: in.Part.Results})
 		} else if in != nil {
 			return waitFor(soon)

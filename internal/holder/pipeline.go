@@ -67,8 +67,8 @@ func (h *Holder) propose(p *proposal) verdict {
 		h.newest = max(h.newest, p.command.Timestamp)
 	}
 	log.waiting, log.bytes = append(log.waiting, p), log.bytes+p.size
-	if len(log.waiting) == log.taken+1 {
-		h.wake()
+	if urgent := h.locks.Contended(); urgent || len(log.waiting) == log.taken+1 {
+		h.wake(urgent)
 	}
 	if p.call == nil {
 		return waitFor(Until(p.ended()))
@@ -99,6 +99,10 @@ func (h *Holder) change(c *command.Command) verdict {
 		return v
 	}
 	c.Timestamp = max(c.Timestamp, h.mark.Summary())
+	c.State.Born = max(c.State.Born, h.births.Latest())
+	if c.Right != nil {
+		c.Right.Born = c.State.Born
+	}
 	p := &proposal{command: c}
 	h.log.exclusive, h.log.pause = p, p
 	return h.propose(p)
@@ -153,6 +157,7 @@ func (h *Holder) Applied(quorum func() lease.Quorum) (err error) {
 			}
 		}
 		h.state, h.quorum, h.cover = state, quorum(), lease.Cover{}
+		h.births.AddAll(state.Born)
 		h.version.Add(1)
 		h.intents.Remove(func(in *txn.Intent) bool { return in.Part != nil && !in.Within(state.Range.Span()) })
 	}

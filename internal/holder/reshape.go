@@ -81,7 +81,7 @@ func (h *Holder) transferLease(c *Call, _ hlc.Timestamp) verdict {
 		return refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d: it is not in touch with the holder", wire.NodeOf(to), d.Id))
 	}
 	if !h.ready(to) {
-		h.wake()
+		h.wake(false)
 		return waitFor(soon)
 	}
 	return h.handOff(to)

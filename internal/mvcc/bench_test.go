@@ -103,7 +103,8 @@ func BenchmarkLedger(b *testing.B) {
 	zipf := rand.NewZipf(l.rand, 1.01, 1, benchKeys-1)
 	measure(b, "GetZipf", func(b *testing.B) { get(b, int(zipf.Uint64()*7919%benchKeys)) })
 	measure(b, "GetUniform", func(b *testing.B) { get(b, l.rand.IntN(benchKeys)) })
-	l.newest = newNewestCache(0)
+	must(b, l.newest.close())
+	l.newest, _ = newNewestCache(0)
 	measure(b, "GetZipfFromPebble", func(b *testing.B) { get(b, int(zipf.Uint64()*7919%benchKeys)) })
 	measure(b, "RecordMiss", func(b *testing.B) {
 		key := benchKey(l.rand.IntN(benchKeys))

@@ -83,7 +83,7 @@ type Engine struct {
 // Open opens or creates the engine in o.Dir.
 func Open(o Options) (*Engine, error) {
 	o = o.withDefaults()
-	e := &Engine{opts: o, newest: newNewestCache(o.CacheBytes / newestShare)}
+	e := &Engine{opts: o}
 	e.flushes.failure.Store(newResult())
 	e.tuning = pebbleOptions(o, e.flushes.failed)
 	var err error
@@ -94,12 +94,15 @@ func Open(o Options) (*Engine, error) {
 	if err := e.emptyScratch(); err != nil {
 		return nil, diskError("removing unfinished files in "+o.Dir, errors.Join(err, e.db.Close()))
 	}
+	if e.newest, err = newNewestCache(o.CacheBytes / newestShare); err != nil {
+		return nil, diskError("making the cache", errors.Join(err, e.db.Close()))
+	}
 	return e, nil
 }
 
 // Close flushes and closes the engine. All other calls must have returned, and all Views be closed.
 func (e *Engine) Close() error {
-	return errors.Join(e.Flush(), diskError("closing the store", e.db.Close()))
+	return errors.Join(e.Flush(), diskError("closing the store", e.db.Close()), e.newest.close())
 }
 
 // Metrics returns Pebble's measurements of the store.

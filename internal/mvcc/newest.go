@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
 	"sync"
 
@@ -12,70 +13,141 @@ import (
 // committed. Collection never removes such a version, so only writes have to tell the cache, which
 // they do after Pebble shows them and before they return.
 //
-// Entries are packed into byte slices, which the garbage collector does not have to walk.
+// It is one block of memory outside the Go heap. A hit touches one line of an index and the entry itself:
+// on this path the processor's cache misses cost more than everything else together.
 type newestCache struct {
 	seed   maphash.Seed
 	shards []newestShard
-	// generationBytes bounds each of a shard's two generations.
-	generationBytes int
+	memory []byte
 }
 
-// newestShard adds entries to young. When that is full, old is dropped and young takes its place.
-// An entry that is read while old becomes young again.
+// newestShard writes entries round and round a ring. One that is read shortly before it would be
+// overwritten is written again.
 type newestShard struct {
-	mu         sync.Mutex
-	young, old generation
-	writes     ticket
-	_          [48]byte // keeps shards on cache lines of their own
+	mu     sync.Mutex
+	writes ticket
+	// head counts the bytes ever written to the ring. A position on that count is valid for one round.
+	head uint64
+	// index is buckets of slots. A slot is a position, shifted above a few bits of its key's hash.
+	index, ring []byte
+	_           [56]byte // keeps shards on cache lines of their own
 }
 
 // ticket counts a shard's writes. What was read from Pebble may be cached only if none came since.
 type ticket uint64
 
-type generation struct {
-	offsets map[uint64]uint32
-	block   []byte
+const (
+	slotBytes   = 8
+	bucketBytes = 8 * slotBytes
+	tagBits     = 12
+	// An entry's header is its timestamp, its import, and the lengths of its key and value.
+	entryHeader = 24
+	// indexShare is the part of a shard, as a divisor, that goes to its index.
+	indexShare = 16
+)
+
+func newNewestCache(size int64) (*newestCache, error) {
+	shards := int(min(max(size>>16, 1), 1024))
+	buckets := max(int(size)/shards/indexShare/bucketBytes, 1)
+	shardBytes := buckets * bucketBytes * indexShare
+	memory, err := mapMemory(shards * shardBytes)
+	if err != nil {
+		return nil, err
+	}
+	n := &newestCache{seed: maphash.MakeSeed(), shards: make([]newestShard, shards), memory: memory}
+	for i := range n.shards {
+		s, own := &n.shards[i], memory[i*shardBytes:][:shardBytes]
+		s.index, s.ring = own[:buckets*bucketBytes], own[buckets*bucketBytes:]
+		s.forgetAll()
+	}
+	return n, nil
 }
 
-func newNewestCache(size int64) *newestCache {
-	shards := min(max(size>>16, 1), 1024)
-	return &newestCache{
-		seed:   maphash.MakeSeed(),
-		shards: make([]newestShard, shards),
-		// About a fifth of the memory goes to the maps.
-		generationBytes: int(min(size/shards*2/5, 1<<30)),
-	}
-}
+func (n *newestCache) close() error { return unmapMemory(n.memory) }
 
 func (n *newestCache) lock(key []byte) (*newestShard, uint64) {
 	hash := maphash.Bytes(n.seed, key)
-	s := &n.shards[(hash>>32)*uint64(len(n.shards))>>32]
+	s := &n.shards[(hash>>48)*uint64(len(n.shards))>>16]
 	s.mu.Lock()
 	return s, hash
 }
 
-func (g *generation) find(hash uint64, key []byte) (rows.Entry, bool) {
-	offset, ok := g.offsets[hash]
-	if !ok {
-		return rows.Entry{}, false
+func (s *newestShard) bucket(hash uint64) []byte {
+	i := uint64(uint32(hash>>tagBits)) * uint64(len(s.index)/bucketBytes) >> 32
+	return s.index[i*bucketBytes:][:bucketBytes]
+}
+
+// age returns how many bytes ago a slot's entry was written. It is gone once that exceeds the ring.
+func (s *newestShard) age(slot []byte) uint64 {
+	return s.head - binary.LittleEndian.Uint64(slot)>>tagBits
+}
+
+// find returns key's slot and its entry, which points into the ring, or a nil slot.
+func (s *newestShard) find(hash uint64, key []byte) (slot []byte, v rows.Entry) {
+	for slot = s.bucket(hash); len(slot) > 0; slot = slot[slotBytes:] {
+		packed := binary.LittleEndian.Uint64(slot)
+		if (packed^hash)<<(64-tagBits) != 0 || s.age(slot) > uint64(len(s.ring)) {
+			continue
+		}
+		entry := s.ring[packed>>tagBits%uint64(len(s.ring)):]
+		keyEnd := entryHeader + binary.LittleEndian.Uint32(entry[16:])
+		if bytes.Equal(entry[entryHeader:keyEnd], key) {
+			return slot, rows.Entry{
+				Key: key, Value: entry[keyEnd:][:binary.LittleEndian.Uint32(entry[20:])],
+				Timestamp: binary.LittleEndian.Uint64(entry), Import: binary.LittleEndian.Uint64(entry[8:]),
+			}
+		}
 	}
-	v, _, err := rows.Cut(g.block[offset:])
-	return v, err == nil && bytes.Equal(v.Key, key)
+	return nil, rows.Entry{}
+}
+
+// put writes an entry at the head. If slot is nil it takes the oldest one of its bucket.
+func (s *newestShard) put(slot []byte, hash uint64, v rows.Entry) {
+	size, capacity := uint64(entryHeader+len(v.Key)+len(v.Value)), uint64(len(s.ring))
+	if v.Deleted || size > capacity/8 {
+		return
+	}
+	if slot == nil {
+		slot = s.bucket(hash)
+		for other := slot; len(other) > 0; other = other[slotBytes:] {
+			if s.age(other) > s.age(slot) {
+				slot = other
+			}
+		}
+	}
+	if room := capacity - s.head%capacity; room < size {
+		s.head += room
+	}
+	binary.LittleEndian.PutUint64(slot, s.head<<tagBits|hash&(1<<tagBits-1))
+	s.write(slot, v)
+	s.head += size
+}
+
+func (s *newestShard) write(slot []byte, v rows.Entry) {
+	entry := s.ring[binary.LittleEndian.Uint64(slot)>>tagBits%uint64(len(s.ring)):]
+	binary.LittleEndian.PutUint64(entry, v.Timestamp)
+	binary.LittleEndian.PutUint64(entry[8:], v.Import)
+	binary.LittleEndian.PutUint32(entry[16:], uint32(len(v.Key)))
+	binary.LittleEndian.PutUint32(entry[20:], uint32(len(v.Value)))
+	copy(entry[entryHeader+copy(entry[entryHeader:], v.Key):], v.Value)
+}
+
+func (s *newestShard) forgetAll() {
+	s.writes++
+	s.head += uint64(len(s.ring)) + 1
 }
 
 // get returns a copy of key's newest version or, if that is not cached, a ticket for fill.
 func (n *newestCache) get(key []byte) (v rows.Entry, t ticket, ok bool) {
 	s, hash := n.lock(key)
 	defer s.mu.Unlock()
-	v, young := s.young.find(hash, key)
-	if !young {
-		if v, ok = s.old.find(hash, key); !ok {
-			return rows.Entry{}, s.writes, false
-		}
+	slot, v := s.find(hash, key)
+	if slot == nil {
+		return rows.Entry{}, s.writes, false
 	}
-	v.Key, v.Value = key, cloneValue(v.Value)
-	if !young {
-		n.put(s, hash, v)
+	v.Value = cloneValue(v.Value)
+	if s.age(slot) > uint64(len(s.ring))*3/4 {
+		s.put(slot, hash, v)
 	}
 	return v, 0, true
 }
@@ -84,8 +156,8 @@ func (n *newestCache) get(key []byte) (v rows.Entry, t ticket, ok bool) {
 func (n *newestCache) fill(v rows.Entry, t ticket) {
 	s, hash := n.lock(v.Key)
 	defer s.mu.Unlock()
-	if s.writes == t {
-		n.put(s, hash, v)
+	if slot, _ := s.find(hash, v.Key); slot == nil && s.writes == t {
+		s.put(nil, hash, v)
 	}
 }
 
@@ -94,40 +166,17 @@ func (n *newestCache) wrote(v rows.Entry) {
 	s, hash := n.lock(v.Key)
 	defer s.mu.Unlock()
 	s.writes++
-	cached, ok := s.young.find(hash, v.Key)
-	if !ok {
-		cached, ok = s.old.find(hash, v.Key)
+	slot, cached := s.find(hash, v.Key)
+	switch {
+	case slot == nil || v.Timestamp < cached.Timestamp:
+	case v.Import == 0 && !v.Deleted && len(v.Value) == len(cached.Value):
+		s.write(slot, v)
+	default:
+		clear(slot[:slotBytes])
+		if v.Import == 0 {
+			s.put(slot, hash, v)
+		}
 	}
-	if !ok || v.Timestamp < cached.Timestamp {
-		return
-	}
-	delete(s.young.offsets, hash)
-	delete(s.old.offsets, hash)
-	if v.Import == 0 {
-		n.put(s, hash, v)
-	}
-}
-
-func (n *newestCache) put(s *newestShard, hash uint64, v rows.Entry) {
-	const maxHeader = 32
-	size := len(v.Key) + len(v.Value) + maxHeader
-	if v.Deleted || size > n.generationBytes/4 {
-		return
-	}
-	if len(s.young.block)+size > n.generationBytes {
-		s.young, s.old = s.old, s.young
-		s.young.empty()
-	}
-	if s.young.offsets == nil {
-		s.young = generation{offsets: map[uint64]uint32{}, block: make([]byte, 0, n.generationBytes)}
-	}
-	s.young.offsets[hash] = uint32(len(s.young.block))
-	s.young.block = rows.Append(s.young.block, v)
-}
-
-func (g *generation) empty() {
-	clear(g.offsets)
-	g.block = g.block[:0]
 }
 
 // forgetAll empties the cache.
@@ -135,9 +184,7 @@ func (n *newestCache) forgetAll() {
 	for i := range n.shards {
 		s := &n.shards[i]
 		s.mu.Lock()
-		s.writes++
-		s.young.empty()
-		s.old.empty()
+		s.forgetAll()
 		s.mu.Unlock()
 	}
 }

@@ -77,6 +77,7 @@ func (r *Replica) member(serial uint32) *wire.Replica {
 }
 
 func (r *Replica) send(m *wire.RangeMessage) {
+	m.Urgent = r.Urgent()
 	if to := r.member(m.To); to != nil {
 		r.env.Host.Send(to.Store, m)
 	} else if store, ok := r.strangers[m.To]; ok {
@@ -115,6 +116,9 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
 	}
 	switch m.Kind {
 	case wire.RangeMessage_RAFT:
+		if m.Urgent && r.lead == nil {
+			r.urgent.Store(true)
+		}
 		if r.admits(lease.ID{Holder: store, Term: m.Term}, m) {
 			r.group.Step(m)
 		}

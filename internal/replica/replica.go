@@ -73,6 +73,7 @@ type Replica struct {
 
 	view     atomic.Pointer[view]
 	requests atomic.Uint64
+	urgent   atomic.Bool
 
 	machine command.Machine
 	// group is nil while the replica's data is being replaced or removed.
@@ -169,6 +170,19 @@ func (r *Replica) Route() *wire.Route { return r.view.Load().route }
 // Holder returns the holder if the lease is here, or nil. It may be called on any goroutine.
 func (r *Replica) Holder() *holder.Holder { return r.view.Load().holder }
 
+// Urgent reports whether, since the last tick, transactions have queued for a key of the range. Each then
+// waits for the last one's replication, so no step of that should wait for a batch to fill. It may be
+// called on any goroutine.
+func (r *Replica) Urgent() bool { return r.urgent.Load() }
+
+// wake has the loop take the holder's proposals.
+func (r *Replica) wake(urgent bool) {
+	if urgent {
+		r.urgent.Store(true)
+	}
+	r.env.Host.Post(r, nil)
+}
+
 // Requests counts the requests served here. It may be called on any goroutine.
 func (r *Replica) Requests() uint64 { return r.requests.Load() }
 
@@ -202,6 +216,7 @@ const Never = time.Duration(math.MaxInt64)
 // Tick does what is due at the monotonic time now, and returns when it should next be called. It must
 // be called sooner if something is posted to the replica or support between stores changes.
 func (r *Replica) Tick(now time.Duration) (due time.Duration) {
+	r.urgent.Store(false)
 	switch {
 	case r.group == nil:
 		return Never

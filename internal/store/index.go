@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/tidwall/btree"
 
@@ -20,10 +21,10 @@ type index struct {
 	// onPeers is told which stores share ranges with this one.
 	onPeers func([]wire.StoreID)
 	// byKey is a copy of tree that is never modified.
-	byKey atomic.Pointer[btree.BTreeG[*slot]]
+	byKey atomic.Pointer[slots]
 
 	mu   sync.RWMutex
-	tree *btree.BTreeG[*slot]
+	tree *slots
 	byID map[uint64]*slot
 	// arriving holds the spans of snapshots that are being received.
 	arriving map[uint64]span.Span
@@ -31,39 +32,33 @@ type index struct {
 	shared map[wire.StoreID]int
 }
 
+// slots is keyed by the start of their ranges.
+type slots = btree.Map[string, *slot]
+
 type slot struct {
-	start   []byte
 	desc    *wire.Descriptor
 	replica *replica.Replica
 }
 
 func (x *index) init(self wire.StoreID, onPeers func([]wire.StoreID)) {
 	x.self, x.onPeers = self, onPeers
-	x.tree = btree.NewBTreeGOptions(func(a, b *slot) bool { return bytes.Compare(a.start, b.start) < 0 }, btree.Options{NoLocks: true})
+	x.tree = &slots{}
 	x.byID, x.arriving, x.shared = map[uint64]*slot{}, map[uint64]span.Span{}, map[wire.StoreID]int{}
 	x.byKey.Store(x.tree.Copy())
 }
 
-// below returns the last slot that starts before key or, if inclusive, at it.
-func below(tree *btree.BTreeG[*slot], key []byte, inclusive bool) (found *slot) {
-	tree.Descend(&slot{start: key}, func(s *slot) bool {
-		if inclusive || !bytes.Equal(s.start, key) {
-			found = s
+func (x *index) find(key []byte, reverse bool) (found *replica.Replica) {
+	pivot := unsafe.String(unsafe.SliceData(key), len(key))
+	x.byKey.Load().Descend(pivot, func(start string, s *slot) bool {
+		if reverse && start == pivot {
+			return true
 		}
-		return found == nil
+		if order := bytes.Compare(key, s.desc.End); order < 0 || order == 0 && reverse {
+			found = s.replica
+		}
+		return false
 	})
 	return found
-}
-
-func (x *index) find(key []byte, reverse bool) *replica.Replica {
-	s := below(x.byKey.Load(), key, !reverse)
-	if s == nil {
-		return nil
-	}
-	if order := bytes.Compare(key, s.desc.End); order < 0 || order == 0 && reverse {
-		return s.replica
-	}
-	return nil
 }
 
 func (x *index) get(id uint64) *replica.Replica {
@@ -77,21 +72,21 @@ func (x *index) get(id uint64) *replica.Replica {
 
 func (x *index) all() []*replica.Replica {
 	var replicas []*replica.Replica
-	x.byKey.Load().Scan(func(s *slot) bool {
+	x.byKey.Load().Scan(func(_ string, s *slot) bool {
 		replicas = append(replicas, s.replica)
 		return true
 	})
 	return replicas
 }
 
-func overlapping(tree *btree.BTreeG[*slot], keys span.Span) (slots []*slot) {
-	tree.Descend(&slot{start: keys.End}, func(s *slot) bool {
+func overlapping(tree *slots, keys span.Span) (found []*slot) {
+	tree.Descend(string(keys.End), func(_ string, s *slot) bool {
 		if s.desc.Span().Overlaps(keys) {
-			slots = append(slots, s)
+			found = append(found, s)
 		}
-		return bytes.Compare(s.start, keys.Start) > 0
+		return bytes.Compare(s.desc.Start, keys.Start) > 0
 	})
-	return slots
+	return found
 }
 
 // put files replicas, all at once, under their present descriptors. It returns those that it displaced.
@@ -106,9 +101,9 @@ func (x *index) put(replicas ...*replica.Replica) (displaced []*replica.Replica)
 					displaced = append(displaced, old.replica)
 				}
 			}
-			s := &slot{start: d.Start, desc: d, replica: r}
+			s := &slot{desc: d, replica: r}
 			x.byID[d.Id] = s
-			x.tree.Set(s)
+			x.tree.Set(string(d.Start), s)
 		}
 		return peersChanged
 	})
@@ -121,7 +116,7 @@ func (x *index) remove(r *replica.Replica) {
 
 func (x *index) drop(s *slot) (peersChanged bool) {
 	delete(x.byID, s.desc.Id)
-	x.tree.Delete(s)
+	x.tree.Delete(string(s.desc.Start))
 	return x.count(s.desc, -1)
 }
 
@@ -160,7 +155,7 @@ func (x *index) reserve(d *wire.Descriptor, own *replica.Replica) (release func(
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, s := range overlapping(x.tree, d.Span()) {
-		absorbed := own != nil && bytes.Compare(s.start, d.Start) > 0 && s.desc.Generation < d.Generation
+		absorbed := own != nil && bytes.Compare(s.desc.Start, d.Start) > 0 && s.desc.Generation < d.Generation
 		if s.replica != own && !absorbed {
 			return nil, s.replica
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/mvcc"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/replica"
 )
@@ -15,6 +16,9 @@ var inboxFull = probe.New("raft_message_dropped_at_inbox")
 
 const (
 	tickTime = 25 * time.Millisecond
+	// turnTime is how long a busy loop lets events gather. A turn costs a write to the disk and a packet to
+	// each peer, however few entries it has.
+	turnTime = time.Millisecond
 	// maxInboxBytes bounds the entries that wait for a loop. Raft sends again what is dropped.
 	maxInboxBytes = 128 << 20
 )
@@ -32,7 +36,7 @@ type event struct {
 // loop drives a share of the store's replicas on one goroutine.
 type loop struct {
 	store *Store
-	wake  chan struct{}
+	pacer *pace.Pacer
 
 	mu         sync.Mutex
 	inbox      []event
@@ -42,16 +46,15 @@ type loop struct {
 	dirty, polled, awake []*replica.Replica
 	round                replica.Round
 	batch                *mvcc.Batch
-	pace                 pace
 }
 
-func newLoop(s *Store) *loop { return &loop{store: s, wake: make(chan struct{}, 1)} }
+func newLoop(s *Store) *loop { return &loop{store: s, pacer: pace.New(turnTime)} }
 
 func (s *Store) loopOf(r *replica.Replica) *loop { return s.loops[r.ID().Range%uint64(len(s.loops))] }
 
 func (l *loop) post(events ...event) {
+	urgent := false
 	l.mu.Lock()
-	idle := len(l.inbox) == 0
 	for _, e := range events {
 		if e.message != nil {
 			if l.inboxBytes > maxInboxBytes {
@@ -60,35 +63,37 @@ func (l *loop) post(events ...event) {
 			}
 			l.inboxBytes += e.message.SizeVT()
 		}
+		urgent = urgent || e.urgent()
 		l.inbox = append(l.inbox, e)
+		l.pacer.Added(len(l.inbox))
 	}
 	l.mu.Unlock()
-	if idle {
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
+	if urgent {
+		l.pacer.Hurry()
 	}
+}
+
+func (e event) urgent() bool {
+	return e.message.GetUrgent() || e.replica != nil && e.replica.Urgent() ||
+		slices.ContainsFunc(e.receipts, func(r replica.Receipt) bool { return r.Replica.Urgent() })
 }
 
 func (l *loop) run() {
 	l.batch = l.store.cfg.Engine.NewBatch()
 	defer l.batch.Close()
 	// The timer runs only while a replica is awake.
-	timer, ticking := time.NewTimer(tickTime), true
+	ticking := true
+	tick := event{run: func() {
+		ticking = false
+		l.tick()
+	}}
+	timer := time.AfterFunc(tickTime, func() { l.post(tick) })
 	defer timer.Stop()
 	var events []event
-	for l.store.ctx.Err() == nil {
-		select {
-		case <-l.wake:
-		case <-timer.C:
-			ticking = false
-			l.tick()
-		case <-l.store.ctx.Done():
-			return
-		}
+	for l.pacer.Wait(l.store.ctx.Done()) && l.store.ctx.Err() == nil {
 		l.mu.Lock()
 		events, l.inbox, l.inboxBytes = l.inbox, events[:0], 0
+		l.pacer.Taken(len(events))
 		l.mu.Unlock()
 		l.handle(events)
 		clear(events)
@@ -99,7 +104,6 @@ func (l *loop) run() {
 			timer.Reset(tickTime)
 			ticking = true
 		}
-		time.Sleep(l.pace.rest(l.store.env.Mono(), len(events)))
 	}
 }
 

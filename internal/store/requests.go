@@ -29,7 +29,7 @@ func (s *Store) Submit(req *wire.Request, done func(*wire.Response)) {
 		go s.hold(c, wait)
 		return
 	}
-	s.tasks.Done()
+	s.leave()
 }
 
 func routingKey(req *wire.Request) ([]byte, bool) {
@@ -41,7 +41,7 @@ func routingKey(req *wire.Request) ([]byte, bool) {
 
 func (s *Store) try(c *holder.Call) holder.Wait {
 	r := s.index.find(routingKey(c.Request))
-	if r == nil || s.ctx.Err() != nil {
+	if r == nil || s.closed.Load() {
 		c.Done(&wire.Response{Redirect: true})
 		return holder.Wait{}
 	}
@@ -50,7 +50,7 @@ func (s *Store) try(c *holder.Call) holder.Wait {
 
 // hold tries a call again and again, until it is answered or its time is up.
 func (s *Store) hold(c *holder.Call, wait holder.Wait) {
-	defer s.tasks.Done()
+	defer s.leave()
 	began := time.Now()
 	timer := time.NewTimer(wait.For)
 	defer timer.Stop()

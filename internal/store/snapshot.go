@@ -57,7 +57,7 @@ func (s *Store) ReceiveSnapshot(ctx context.Context, _ wire.StoreID, h *wire.Sna
 	if !s.enter() {
 		return errClosed
 	}
-	defer s.tasks.Done()
+	defer s.leave()
 	m, err := replica.Decode(h.State, h.Progress)
 	if err != nil {
 		return err

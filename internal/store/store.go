@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -71,10 +72,10 @@ type Store struct {
 
 	ctx    context.Context
 	cancel context.CancelFunc
-	// gate is held for reading by whoever may use the engine, and for writing to close it.
-	gate   sync.RWMutex
-	closed bool
-	tasks  sync.WaitGroup
+	// callers counts the calls from outside that may use the engine.
+	callers atomic.Int64
+	closed  atomic.Bool
+	tasks   sync.WaitGroup
 }
 
 // Open starts the replicas that the engine holds.
@@ -111,30 +112,34 @@ func Open(cfg Config) (*Store, error) {
 
 // Close stops the store, and answers the calls that wait in it.
 func (s *Store) Close() {
+	s.closed.Store(true)
 	s.cancel()
-	s.gate.Lock()
-	s.closed = true
-	s.gate.Unlock()
+	for s.callers.Load() > 0 {
+		time.Sleep(time.Millisecond)
+	}
 	s.tasks.Wait()
 	for _, r := range s.index.all() {
 		r.Close()
 	}
 }
 
-// enter reports whether the store is open, and if so keeps it open until tasks.Done is called.
+// enter reports whether the store is open, and if so keeps it open until leave is called.
 func (s *Store) enter() bool {
-	s.gate.RLock()
-	defer s.gate.RUnlock()
-	if !s.closed {
-		s.tasks.Add(1)
+	s.callers.Add(1)
+	if s.closed.Load() {
+		s.leave()
+		return false
 	}
-	return !s.closed
+	return true
 }
+
+func (s *Store) leave() { s.callers.Add(-1) }
 
 func (s *Store) fatal(err error) {
 	if s.ctx.Err() != nil {
 		return
 	}
+	s.closed.Store(true)
 	s.cancel()
 	if s.cfg.Fatal == nil {
 		panic(err)

@@ -9,12 +9,17 @@ import (
 // without asking again. It also ends any circle of waiters.
 const LockTime = 100 * time.Millisecond
 
+// maxQueue is about half a second of turns.
+const maxQueue = 512
+
 // Locks queues transactions that mean to write a key they read, so that they take turns instead of
 // conflicting. Commits never consult it, so losing a lock costs a retry at most.
 type Locks struct {
 	queues map[string][]*turn
 	// sweep is when to look for locks that were never released.
 	sweep time.Duration
+	// contended says that a lock has passed to a waiter.
+	contended bool
 }
 
 // turn is a place in a queue. The first one has the lock.
@@ -61,6 +66,18 @@ func (l *Locks) expire(now time.Duration) {
 	}
 }
 
+// Contended reports whether a lock has passed to a waiter since the last call.
+func (l *Locks) Contended() (contended bool) {
+	contended, l.contended = l.contended, false
+	return contended
+}
+
+// Crowded reports whether so many queue for key that a new owner should be turned away.
+func (l *Locks) Crowded(key []byte, owner uint64) bool {
+	queue := l.queues[string(key)]
+	return len(queue) >= maxQueue && !slices.ContainsFunc(queue, func(t *turn) bool { return t.owner == owner })
+}
+
 // Clear wakes all waiters and forgets every lock.
 func (l *Locks) Clear() {
 	for _, queue := range l.queues {
@@ -78,6 +95,7 @@ func (l *Locks) drop(key string, now time.Duration, leave func(*turn) bool) []*t
 		return nil
 	}
 	if first := queue[0]; first.granted != nil {
+		l.contended = true
 		first.wake()
 		first.expires = now + LockTime
 	}

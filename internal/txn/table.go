@@ -42,6 +42,12 @@ func (in *Intent) Within(bounds span.Span) bool {
 	return bounds.Contains(in.Part.Key) && within(bounds, in.Part.Reads, in.Writes)
 }
 
+// Holds reports whether a part locks the very keys that p reads and writes.
+func (in *Intent) Holds(p *Plan) bool {
+	return slices.EqualFunc(in.Writes, p.Writes, func(a, b *command.Version) bool { return bytes.Equal(a.Key, b.Key) }) &&
+		slices.EqualFunc(in.Part.Reads, p.Reads, func(a, b *wire.Span) bool { return a.Span().Equal(b.Span()) })
+}
+
 // Table holds a range's intents. Those that write the same key are in timestamp order.
 type Table struct{ intents []*Intent }
 

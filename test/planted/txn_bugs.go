@@ -23,7 +23,12 @@ var txnBugs = []bug{
 	},
 	{
 		"X4", "a resent commit is evaluated again",
-		[]edit{{"internal/holder/commit.go", "h.earlierAnswer(e.state, req); earlier != nil", "h.earlierAnswer(e.state, req); false"}},
+		[]edit{{"internal/holder/commit.go", "req, unseen); earlier != nil", "req, unseen); false"}},
+		storeTests, "TestResentCommitAppliesOnce",
+	},
+	{
+		"X4", "a split does not pass on which transactions may have outcomes",
+		[]edit{{"internal/holder/pipeline.go", "c.Right.Born = c.State.Born", "_ = c"}},
 		storeTests, "TestResentCommitAppliesOnce",
 	},
 	{

@@ -1,0 +1,42 @@
+package mvcc
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/rows"
+)
+
+// A cache far too small for its keys goes round its ring and overfills its buckets. It may miss, but a hit
+// is always the newest version.
+func TestCacheOfNewestVersionsIsNeverStale(t *testing.T) {
+	cache, err := newNewestCache(8 << 10)
+	require.NoError(t, err)
+	defer cache.close()
+	random := rand.New(rand.NewPCG(1, 2))
+	newest, hits := map[string]rows.Entry{}, 0
+	for ts := uint64(1); ts < 200_000; ts++ {
+		key := fmt.Append(nil, random.IntN(1+random.IntN(300)))
+		want, written := newest[string(key)]
+		switch draw := random.IntN(1000); {
+		case draw == 0:
+			cache.forgetAll()
+		case draw < 300 || !written:
+			v := rows.Entry{Key: key, Timestamp: ts, Value: fmt.Appendf(nil, "%*d", 8+50*random.IntN(3), ts), Deleted: draw%10 == 0}
+			newest[string(key)] = v
+			cache.wrote(v)
+		default:
+			got, ticket, hit := cache.get(key)
+			if !hit {
+				cache.fill(want, ticket)
+				continue
+			}
+			hits++
+			require.Equal(t, want, got)
+		}
+	}
+	require.Greater(t, hits, 10_000)
+}
