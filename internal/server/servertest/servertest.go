@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/crashfs"
 	"github.com/tallowmere/waybill/internal/kv"
 	"github.com/tallowmere/waybill/internal/rpc"
 	"github.com/tallowmere/waybill/internal/server"
@@ -35,7 +36,7 @@ type Cluster struct {
 
 type node struct {
 	port    *port
-	disk    *vfs.MemFS
+	disk    *crashfs.FS
 	running *server.Node
 }
 
@@ -75,7 +76,7 @@ func (c *Cluster) Add() int {
 	c.t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
-	n := &node{port: newPort(listener), disk: vfs.NewCrashableMem()}
+	n := &node{port: newPort(listener), disk: crashfs.New()}
 	c.t.Cleanup(n.port.close)
 	c.nodes = append(c.nodes, n)
 	return len(c.nodes) - 1
@@ -166,13 +167,13 @@ func (c *Cluster) Crash(i int) {
 }
 
 // CopyDisk returns what a node has synced so far.
-func (c *Cluster) CopyDisk(i int) *vfs.MemFS { return c.nodes[i].disk.CrashClone(vfs.CrashCloneCfg{}) }
+func (c *Cluster) CopyDisk(i int) *crashfs.FS { return c.nodes[i].disk.CrashClone(vfs.CrashCloneCfg{}) }
 
 // Disk returns a node's disk.
-func (c *Cluster) Disk(i int) *vfs.MemFS { return c.nodes[i].disk }
+func (c *Cluster) Disk(i int) *crashfs.FS { return c.nodes[i].disk }
 
 // SetDisk stops a node and gives it another disk.
-func (c *Cluster) SetDisk(i int, disk *vfs.MemFS) {
+func (c *Cluster) SetDisk(i int, disk *crashfs.FS) {
 	c.t.Helper()
 	c.Stop(i)
 	c.nodes[i].disk = disk
@@ -181,7 +182,7 @@ func (c *Cluster) SetDisk(i int, disk *vfs.MemFS) {
 // Wipe stops a node and gives it an empty disk.
 func (c *Cluster) Wipe(i int) {
 	c.t.Helper()
-	c.SetDisk(i, vfs.NewCrashableMem())
+	c.SetDisk(i, crashfs.New())
 }
 
 // AwaitExit waits for a node to stop by itself, and returns why it did.

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/crashfs"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/liveness"
@@ -38,7 +39,7 @@ type Cluster struct {
 // node is what outlasts a crash.
 type node struct {
 	id      wire.StoreID
-	fs      *vfs.MemFS
+	fs      *crashfs.FS
 	skew    atomic.Int64
 	cut     atomic.Bool
 	running atomic.Pointer[process]
@@ -61,7 +62,7 @@ func Run(t *testing.T, n int, test func(*Cluster)) {
 		c := &Cluster{T: t}
 		c.rangeID.Store(keys.FirstFreeRangeID)
 		for id := range wire.StoreID(n) {
-			c.nodes = append(c.nodes, &node{id: id + 1, fs: vfs.NewCrashableMem()})
+			c.nodes = append(c.nodes, &node{id: id + 1, fs: crashfs.New()})
 		}
 		defer func() {
 			for _, n := range c.nodes {
