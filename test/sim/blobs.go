@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/waybill/internal/blob"
+	"github.com/tallowmere/waybill/internal/blob/blobtest"
+)
+
+// beforeBlob delays each request and reply of the blob server, and loses some while it is failing.
+func (w *world) beforeBlob(ctx context.Context, _ blobtest.Call) error {
+	delay, failing := w.network.latency, w.blobFaults.Load() > 0
+	if failing && w.dice.oneIn(8) {
+		delay = between(w.dice, time.Millisecond, 2*time.Second)
+	}
+	if !sleep(ctx, delay) || failing && w.dice.oneIn(4) {
+		return blobtest.Unreachable()
+	}
+	return nil
+}
+
+// mortalStore takes no changes from a process that has crashed.
+type mortalStore struct {
+	blob.Store
+	process *process
+}
+
+func (s mortalStore) ifAlive(change func() error) error {
+	if !s.process.alive() {
+		return blobtest.Unreachable()
+	}
+	return change()
+}
+
+func (s mortalStore) Put(ctx context.Context, name string, data []byte) error {
+	return s.ifAlive(func() error { return s.Store.Put(ctx, name, data) })
+}
+
+func (s mortalStore) PutIfAbsent(ctx context.Context, name string, data []byte) error {
+	return s.ifAlive(func() error { return s.Store.PutIfAbsent(ctx, name, data) })
+}
+
+func (s mortalStore) Delete(ctx context.Context, name string) error {
+	return s.ifAlive(func() error { return s.Store.Delete(ctx, name) })
+}

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/test/history"
+	"github.com/tallowmere/waybill/test/load"
+)
+
+const prefix = "sim/"
+
+func (w *world) newLoad(d dice) *load.Load {
+	return load.New(load.Config{
+		DBs: w.clients, Seed: d.Uint64(), Prefix: prefix, Nodes: len(w.machines), Clients: 6,
+		Pause:        between(d, 50*time.Millisecond, 300*time.Millisecond),
+		JobPause:     between(d, 1500*time.Millisecond, 8*time.Second),
+		ReshapePause: between(d, 300*time.Millisecond, 3*time.Second),
+		Timeout:      3 * time.Second,
+		BackupURL:    "s3://backups/sim",
+		Before:       w.announce,
+	})
+}
+
+// announce passes a step of the workload to a fault that waits for one.
+func (w *world) announce(m load.Moment) {
+	if m.Key != "" {
+		w.lastKey.Store(&m.Key)
+	}
+	select {
+	case w.moments[m.Step] <- m:
+	default:
+	}
+}
+
+// checkHistory learns the outcomes that are still unknown, and judges all that the clients were told.
+func (w *world) checkHistory() {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
+	defer cancel()
+	if err := w.load.Settle(ctx); err != nil {
+		w.fail("the workload cannot finish after the faults: %v", err)
+		return
+	}
+	report := history.Check(w.load.Recorder().Record())
+	for _, name := range slices.Sorted(maps.Keys(report.Counts)) {
+		w.logf("calls: %d %s", report.Counts[name], name)
+	}
+	if err := report.Err(); err != nil {
+		w.fail("%v", err)
+	}
+}

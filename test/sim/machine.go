@@ -1,0 +1,187 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tallowmere/waybill/internal/blob"
+	"github.com/tallowmere/waybill/internal/server"
+)
+
+const storeDir = "/store"
+
+// machine is what outlasts a node's crash: its address, clock and disk.
+type machine struct {
+	world   *world
+	address address
+	// skew is how far the wall clock is ahead, and syncTime the most that a sync of the log takes.
+	skew, syncTime atomic.Int64
+	// full counts the faults that keep the log from growing.
+	full atomic.Int32
+	// busy is set while a fault has the machine down or is about to.
+	busy atomic.Bool
+
+	// node is the latest to have started.
+	node atomic.Pointer[server.Node]
+
+	// Only the fault that set busy may use these.
+	disk     *vfs.MemFS
+	process  *process
+	lostDisk bool
+}
+
+// process is one run of a node. After a crash it winds down on a disk that nobody will read, with no
+// way to reach the others.
+type process struct {
+	*machine
+	disk   *vfs.MemFS
+	socket *socket
+	node   *server.Node
+	// fuse counts down the changes to files that are left before a crash.
+	fuse     atomic.Int64
+	stopping atomic.Bool
+
+	once sync.Once
+	// dead is closed once remains is set.
+	dead    chan struct{}
+	remains *vfs.MemFS
+}
+
+func (p *process) alive() bool {
+	select {
+	case <-p.dead:
+		return false
+	default:
+		return true
+	}
+}
+
+// start runs a node on the machine. If fuse is not zero, the node crashes at that change to its files.
+func (m *machine) start(fuse int64) {
+	w := m.world
+	w.network.reset(w.pathsOf(m))
+	p := &process{machine: m, disk: m.disk, socket: w.network.open(m.address), dead: make(chan struct{})}
+	p.fuse.Store(fuse)
+	m.process = p
+	var err error
+	p.node, err = server.Start(server.Config{
+		FS: errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.beforeDisk)), Dir: storeDir,
+		Listener: p.socket.listener, Join: w.endpoints(), Dial: p.socket.dial, Wall: p.wall, Blobs: p.openBlobs,
+		Fatal: p.failed, Limits: w.limits,
+		Logger: slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{Level: w.logLevel, ReplaceAttr: dropTime})),
+	})
+	if err != nil {
+		p.failed(err)
+		return
+	}
+	m.node.Store(p.node)
+	w.tasks.Go(func() {
+		select {
+		case <-p.dead:
+			_ = p.node.Close() // Whatever goes wrong now never happened.
+		case <-p.node.Done():
+			// A node that is told to stop while its disk is full cannot finish its log, and says so.
+			if err := p.node.Close(); err != nil && (!p.stopping.Load() || !errors.Is(err, syscall.ENOSPC)) {
+				p.failed(err)
+			}
+		}
+	})
+}
+
+// stop closes the node. The task that watches it reports any error.
+func (p *process) stop() {
+	if p.node != nil {
+		p.stopping.Store(true)
+		_ = p.node.Close()
+	}
+}
+
+func (p *process) failed(err error) {
+	if p.alive() {
+		p.world.fail("%s stopped by itself: %v", p.address, err)
+	}
+}
+
+// crash cuts the process off, and only then copies its disk, so that nothing it has said can be
+// missing from what it had synced.
+func (p *process) crash() {
+	p.once.Do(func() {
+		d := p.world.dice
+		p.socket.unplug(d.oneIn(2))
+		kept := oneOf(d, 0, 0, 30, 70, 100)
+		p.remains = p.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: d.Rand})
+		close(p.dead)
+		p.world.logf("%s crashed, keeping %d%% of what was not synced", p.address, kept)
+	})
+}
+
+func (m *machine) crash() {
+	m.process.crash()
+	m.disk = m.process.remains
+}
+
+// beforeDisk runs before each call to the disk. Only the log is slow or full: Pebble waits for its
+// files under locks, and the simulated clock cannot move while a goroutine waits for a lock.
+func (p *process) beforeDisk(op errorfs.Op) error {
+	inLog := strings.HasSuffix(op.Path, ".seg")
+	switch op.Kind {
+	case errorfs.OpFileWriteAt:
+		if inLog && p.full.Load() > 0 && p.alive() {
+			return syscall.ENOSPC
+		}
+	case errorfs.OpFileSyncData, errorfs.OpFileSync, errorfs.OpCreate, errorfs.OpRename, errorfs.OpRemove, errorfs.OpLink:
+		if inLog && op.Kind == errorfs.OpFileSyncData {
+			p.stall()
+		} else if p.fuse.Add(-1) == 0 {
+			p.world.logf("%s is about to change %s", p.address, op.Path)
+			p.crash()
+		}
+		runtime.Gosched()
+	}
+	return nil
+}
+
+func (p *process) stall() {
+	select {
+	case <-time.After(time.Duration(1 + p.world.dice.Int64N(p.syncTime.Load()))):
+	case <-p.dead:
+	}
+}
+
+// wall also lets other goroutines go first now and then, since nodes read it in most of their steps.
+func (p *process) wall() time.Time {
+	if p.world.dice.oneIn(8) {
+		runtime.Gosched()
+	}
+	return time.Now().Add(time.Duration(p.skew.Load()))
+}
+
+// Write takes the node's log lines.
+func (p *process) Write(line []byte) (int, error) {
+	if p.alive() {
+		p.world.logf("%s: %s", p.address, strings.TrimSpace(string(line)))
+	}
+	return len(line), nil
+}
+
+func dropTime(_ []string, a slog.Attr) slog.Attr {
+	if a.Key == slog.TimeKey {
+		return slog.Attr{}
+	}
+	return a
+}
+
+func (p *process) openBlobs(ctx context.Context, url string) (blob.Store, error) {
+	store, err := p.world.blobs.Open(ctx, url)
+	return mortalStore{store, p}, err
+}

@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/command"
+	"github.com/tallowmere/waybill/internal/datadir"
+	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/mvcc"
+	"github.com/tallowmere/waybill/internal/raftlog"
+	"github.com/tallowmere/waybill/internal/replica"
+	"github.com/tallowmere/waybill/internal/span"
+)
+
+// stored is a replica as found on a stopped node's disk.
+type stored struct {
+	command.Machine
+	store wire.StoreID
+	// digest covers the replicated state, the records and all versions.
+	digest [sha256.Size]byte
+	// log describes its Raft state.
+	log string
+}
+
+func (r stored) String() string {
+	return fmt.Sprintf("node %d life %d (store %d): %v; %v; %s", wire.NodeOf(r.store), wire.LifeOf(r.store), r.store, r.State, r.Progress, r.log)
+}
+
+// compareReplicas stops the nodes and reads their disks. The ranges must tile the key space, and
+// replicas that have applied the same entries must be the same to the byte.
+func (w *world) compareReplicas() {
+	var closing sync.WaitGroup
+	for _, m := range w.machines {
+		closing.Go(m.process.stop)
+	}
+	closing.Wait()
+	ranges := map[uint64][]stored{}
+	for _, m := range w.machines {
+		replicas, err := m.readReplicas()
+		if err != nil {
+			w.fail("reading the disk of %s: %v", m.address, err)
+		}
+		for _, r := range replicas {
+			ranges[r.State.Range.Id] = append(ranges[r.State.Range.Id], r)
+		}
+	}
+	var descriptors []*wire.Descriptor
+	for _, id := range slices.Sorted(maps.Keys(ranges)) {
+		replicas := ranges[id]
+		slices.SortFunc(replicas, func(a, b stored) int { return cmp.Compare(b.Progress.Index, a.Progress.Index) })
+		descriptors = append(descriptors, replicas[0].State.Range)
+		for i, r := range replicas[1:] {
+			if other := replicas[i]; r.Progress.Index == other.Progress.Index && r.digest != other.digest {
+				w.fail("range %d differs between stores %d and %d", id, r.store, other.store)
+			}
+		}
+	}
+	w.checkTiling(descriptors)
+	if w.failed.Load() {
+		for _, d := range descriptors {
+			for _, r := range ranges[d.Id] {
+				w.logf("range %d on %v", d.Id, r)
+			}
+		}
+	}
+}
+
+// checkTiling passes over descriptors that a newer one overlaps: their replicas await removal.
+func (w *world) checkTiling(descriptors []*wire.Descriptor) {
+	var current []span.Span
+	for _, d := range descriptors {
+		outdated := false
+		for _, other := range descriptors {
+			if other != d && other.Span().Overlaps(d.Span()) {
+				outdated = outdated || other.Generation > d.Generation
+				if other.Generation == d.Generation {
+					w.fail("ranges overlap: %v and %v", d, other)
+				}
+			}
+		}
+		if !outdated {
+			current = append(current, d.Span())
+		}
+	}
+	if gaps := span.NewSet(current...).Gaps(keys.All); len(gaps) > 0 {
+		w.fail("no range holds %v", gaps)
+	}
+}
+
+func (m *machine) readReplicas() (replicas []stored, err error) {
+	dir, err := datadir.Open(m.disk, storeDir)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, dir.Close()) }()
+	identity, err := dir.Identity()
+	if err != nil {
+		return nil, err
+	}
+	if rejoined := wire.LifeOf(identity.GetStore()) > 0; rejoined != m.lostDisk {
+		return nil, fmt.Errorf("it was lost: %v, but the node rejoined with a new one: %v", m.lostDisk, rejoined)
+	}
+	engine, err := mvcc.Open(mvcc.Options{FS: m.disk, Dir: dir.Store().Engine, CacheBytes: 1 << 20, MemTableBytes: 64 << 10})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, engine.Close()) }()
+	log, err := raftlog.Open(raftlog.Options{FS: m.disk, Dir: dir.Store().Log, SegmentBytes: m.world.limits.SegmentBytes})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	ids, err := replica.Stored(engine)
+	if err != nil {
+		return nil, err
+	}
+	var held []span.Span
+	for _, id := range ids {
+		r, err := readReplica(engine, id)
+		if err != nil {
+			return nil, err
+		}
+		r.store = identity.GetStore()
+		group := log.Group(raftlog.GroupID{Range: id, Serial: r.State.Range.ReplicaOn(r.store).GetSerial()})
+		r.log = fmt.Sprintf("log %+v to %d, %+v", group.Base(), group.LastIndex(), group.State())
+		replicas, held = append(replicas, r), append(held, r.State.Range.Span())
+	}
+	return replicas, checkNoStrayRows(engine, span.NewSet(held...).Gaps(keys.All))
+}
+
+func readReplica(engine *mvcc.Engine, id uint64) (stored, error) {
+	view, err := engine.Pin()
+	if err != nil {
+		return stored{}, err
+	}
+	defer view.Close()
+	m, err := replica.Load(view.Local, id)
+	if err != nil {
+		return stored{}, err
+	}
+	contents := bytes.NewBuffer(append(command.Encode(m.State), command.Encode(m.Progress)...))
+	err = view.WriteSnapshot(contents, m.State.Range.Span())
+	return stored{Machine: m, digest: sha256.Sum256(contents.Bytes())}, err
+}
+
+// checkNoStrayRows looks for what a removed or replaced replica has left behind.
+func checkNoStrayRows(engine *mvcc.Engine, unheld []span.Span) error {
+	for _, s := range unheld {
+		page, err := engine.Export(s, mvcc.ExportOptions{End: 1<<63 - 1, MaxBytes: 1 << 10, MaxScanned: 1 << 10})
+		if err != nil {
+			return err
+		}
+		if len(page.Block) > 0 {
+			return fmt.Errorf("%v has rows, but no replica", s)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/internal/probe"
+)
+
+var (
+	oneSeed = flag.Uint64("seed", 0, "run this seed alone, in this process")
+	seeds   = flag.String("seeds", "1-16", "the first and last seed to run, each in a process of its own")
+	repeat  = flag.Int("repeat", 1, "how often to run each seed")
+	workers = flag.Int("workers", runtime.GOMAXPROCS(0), "how many seeds to run at once")
+	keep    = flag.String("keep", "", "a directory for the whole output of each seed that fails")
+	debug   = flag.Bool("debug", false, "show the nodes' debug logs")
+)
+
+// hangTime is real time. A seed takes about a second, and twenty times that under the race detector.
+const hangTime = 3 * time.Minute
+
+// TestSeeds checks promises P1 to P9 on whole clusters under faults.
+func TestSeeds(t *testing.T) {
+	if *oneSeed != 0 {
+		runHere(t, *oneSeed)
+		return
+	}
+	var first, last uint64
+	_, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last)
+	require.True(t, err == nil && 0 < first && first <= last, "-seeds takes FIRST-LAST, counted from 1")
+	total := tally{hits: map[string]uint64{}, runsWith: map[string]int{}}
+	var group errgroup.Group
+	group.SetLimit(*workers)
+	for seed := first; seed <= last; seed++ {
+		for run := range *repeat {
+			group.Go(func() error { return runApart(t, seed, run, &total) })
+		}
+	}
+	require.NoError(t, group.Wait())
+	t.Log(total.String())
+}
+
+func runHere(t *testing.T, seed uint64) {
+	// Most seeds take one core, which is cheapest. With eight, a store has several event loops.
+	runtime.GOMAXPROCS([]int{8, 2, 1, 1, 1, 1, 1, 1}[seed%8])
+	level := slog.LevelInfo
+	if *debug {
+		level = slog.LevelDebug
+	}
+	synctest.Test(t, func(t *testing.T) { Run(seed, printer{t}, level) })
+	for name, hits := range probe.Counts() {
+		fmt.Printf("probe %s %d\n", name, hits)
+	}
+}
+
+// printer writes at once, so that a panic or a hang loses no line.
+type printer struct{ t *testing.T }
+
+func (p printer) Logf(format string, args ...any) { fmt.Printf(format+"\n", args...) }
+
+func (p printer) Errorf(format string, args ...any) {
+	p.Logf(format, args...)
+	p.t.Fail()
+}
+
+var (
+	probeLine = regexp.MustCompile(`(?m)^probe (\w+) (\d+)\n`)
+	causeLine = regexp.MustCompile(`(?m)(VIOLATION|^panic|^fatal error|DATA RACE).*$`)
+)
+
+func runApart(t *testing.T, seed uint64, run int, total *tally) error {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*hangTime)
+	defer cancel()
+	worker := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSeeds$",
+		fmt.Sprint("-test.timeout=", hangTime), fmt.Sprint("-seed=", seed), fmt.Sprint("-debug=", *debug))
+	worker.Env = append(os.Environ(), "GOGC=400", "GORACE=atexit_sleep_ms=0")
+	output, err := worker.CombinedOutput()
+	if worker.ProcessState == nil {
+		return err
+	}
+	total.add(output, worker.ProcessState, err != nil)
+	if err == nil {
+		return nil
+	}
+	output = probeLine.ReplaceAll(output, nil)
+	if *keep == "" {
+		t.Errorf("seed %d: %v\n%s", seed, err, output)
+		return nil
+	}
+	t.Errorf("seed %d: %v: %.400s", seed, err, causeLine.Find(output))
+	return os.WriteFile(filepath.Join(*keep, fmt.Sprintf("seed-%d-%d.log", seed, run)), output, 0o600)
+}
+
+// tally sums up the runs, and the rare branches that they reached.
+type tally struct {
+	mu           sync.Mutex
+	runs, failed int
+	cpu          time.Duration
+	hits         map[string]uint64
+	runsWith     map[string]int
+}
+
+func (s *tally) add(output []byte, worker *os.ProcessState, failed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.runs++
+	if failed {
+		s.failed++
+	}
+	s.cpu += worker.UserTime() + worker.SystemTime()
+	for _, match := range probeLine.FindAllSubmatch(output, -1) {
+		name := string(match[1])
+		hits, _ := strconv.ParseUint(string(match[2]), 10, 64) // The pattern allows only digits.
+		if s.hits[name] += hits; hits > 0 {
+			s.runsWith[name]++
+		}
+	}
+}
+
+func (s *tally) String() string {
+	var text bytes.Buffer
+	var never []string
+	fmt.Fprintf(&text, "\n%-44s %10s %8s\n", "rare branch", "times", "runs")
+	for _, name := range slices.Sorted(maps.Keys(s.hits)) {
+		if s.hits[name] == 0 {
+			never = append(never, name)
+		} else {
+			fmt.Fprintf(&text, "%-44s %10d %8d\n", name, s.hits[name], s.runsWith[name])
+		}
+	}
+	fmt.Fprintf(&text, "never reached: %s\n", strings.Join(never, ", "))
+	fmt.Fprintf(&text, "%d runs, %d failed, %.2f s of CPU a run", s.runs, s.failed, s.cpu.Seconds()/float64(s.runs))
+	return text.String()
+}
