@@ -173,6 +173,15 @@ func TestBadClocksExcuseOnlyWhatNeedsThem(t *testing.T) {
 	require.Empty(t, findings(&s.Record))
 }
 
+func TestAForgetfulClusterKeepsTheNewestVersion(t *testing.T) {
+	s := newStory()
+	s.Forgetful = true
+	s.op("versions").Reads = saw(Key("a"), row("a", "a2", 20))
+	require.Empty(t, findings(&s.Record))
+	s.op("versions").Reads = saw(Key("a"), row("a", "a1", 10))
+	require.Equal(t, []string{"P1 versions"}, findings(&s.Record))
+}
+
 func TestAReadMayMissOrSeeAWriteInFlight(t *testing.T) {
 	for _, seen := range []Row{row("a", "a1", 10), row("a", "a2", 20)} {
 		s := newStory()

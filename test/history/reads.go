@@ -171,7 +171,7 @@ func (c *checker) checkFingerprint(op *Op) {
 }
 
 // checkVersions checks that a key's history has each commit once, and nothing else. It may leave out
-// the deletion of a key that was absent.
+// the deletion of a key that was absent and, if the cluster is forgetful, all but a live key's newest.
 func (c *checker) checkVersions(op *Op) {
 	for _, read := range op.Reads {
 		t, rows := c.model.timelines[read.From], read.Rows
@@ -182,6 +182,7 @@ func (c *checker) checkVersions(op *Op) {
 				rows = rows[1:]
 			case len(rows) > 0 && rows[0].Timestamp >= v.at:
 				n = 0
+			case c.Forgetful && (n < len(t) || !v.live):
 			case v.live || t.newest(n-1).live:
 				c.violate(promiseOf(v.op, "P1"), "versions", evidence(op, v.op), "%q has lost its version at %d", read.From, v.at)
 				return

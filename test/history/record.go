@@ -17,6 +17,8 @@ type Record struct {
 	Ops []*Op
 	// BadClocks is when the nodes' wall clocks may have been further apart than the documented bound.
 	BadClocks []Period
+	// Forgetful says that the cluster kept only a short history, so a key's older versions may be gone.
+	Forgetful bool
 }
 
 // Period is a stretch of the record's time, both ends included.

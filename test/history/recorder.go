@@ -58,7 +58,7 @@ func (r *Recorder) BadClocks() (over func()) {
 	}
 }
 
-// Record returns the record. Nothing may be added to it afterwards.
+// Record returns the record. Use it only while no Op is under way.
 func (r *Recorder) Record() *Record {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -37,6 +37,8 @@ type Config struct {
 	BackupURL string
 	// OpenArchive, if set, is used to read the backups directly.
 	OpenArchive func(ctx context.Context, url string) (*waybill.Archive, error)
+	// Forgetful says that the cluster keeps so little history that the run's own past may not be covered.
+	Forgetful bool
 	// Before is called just before each Moment, from any goroutine. It should return at once.
 	Before func(Moment)
 }
@@ -89,7 +91,9 @@ func New(config Config) *Load {
 	if config.Before == nil {
 		config.Before = func(Moment) {}
 	}
-	return &Load{Config: config, keys: keys(config.Prefix), recorder: history.NewRecorder()}
+	l := &Load{Config: config, keys: keys(config.Prefix), recorder: history.NewRecorder()}
+	l.recorder.Record().Forgetful = config.Forgetful
+	return l
 }
 
 // Recorder returns the recorder. Its record is complete once Settle has returned.

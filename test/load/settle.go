@@ -198,7 +198,13 @@ func (c *client) finalReads(ctx context.Context) error {
 		times = append(times, c.someTime())
 	}
 	for _, at := range times {
-		if err := c.persist(ctx, func(ctx context.Context) error { return c.scanAll(ctx, c.keys.all(), at) }); err != nil {
+		if err := c.persist(ctx, func(ctx context.Context) error {
+			err := c.scanAll(ctx, c.keys.all(), at)
+			if c.Forgetful && at != 0 && errors.Is(err, waybill.ErrNotCovered) {
+				return nil
+			}
+			return err
+		}); err != nil {
 			return err
 		}
 	}
