@@ -23,8 +23,13 @@ type Node struct {
 	Leases   int    `json:"leases"`
 	Zone     string `json:"zone"`
 	// Life is how often the node has started again from an empty disk.
-	Life           int    `json:"life"`
-	Draining       bool   `json:"draining"`
+	Life int `json:"life"`
+	// A node that is Decommissioning is Draining too.
+	Draining        bool `json:"draining"`
+	Decommissioning bool `json:"decommissioning"`
+	// Bytes is what its replicas take on disk. It and RequestsPerS are estimates.
+	Bytes          uint64 `json:"bytes"`
+	RequestsPerS   int    `json:"requests_per_s"`
 	DiskUsedBytes  uint64 `json:"disk_used_bytes"`
 	DiskTotalBytes uint64 `json:"disk_total_bytes"`
 	// CPUSeconds is the CPU time of the node's process since it started, or zero unless it is live.
@@ -38,6 +43,8 @@ type Range struct {
 	// Leaseholder is the node that serves the range, or zero if none does.
 	Leaseholder int
 	Replicas    []int
+	// Problem says why there is no leaseholder.
+	Problem string
 }
 
 // Status describes a cluster's health. Its counts include the cluster's own ranges.
@@ -122,7 +129,8 @@ func publicNodes(list []*api.Node) (nodes []Node) {
 	for _, n := range list {
 		nodes = append(nodes, Node{
 			ID: int(n.Id), Address: n.Address, Live: n.Live, Replicas: int(n.Replicas), Leases: int(n.Leases),
-			Zone: n.Zone, Life: int(n.Life), Draining: n.Draining,
+			Zone: n.Zone, Life: int(n.Life), Draining: n.Draining, Decommissioning: n.Decommissioning,
+			Bytes: n.Bytes, RequestsPerS: int(n.RequestsPerS),
 			DiskUsedBytes: n.DiskUsedBytes, DiskTotalBytes: n.DiskTotalBytes, CPUSeconds: n.CpuSeconds,
 		})
 	}
@@ -181,7 +189,7 @@ func (db *DB) listRanges(ctx context.Context, s Span, onlyUnavailable bool) iter
 }
 
 func publicRange(r *api.Range) Range {
-	out := Range{ID: r.Id, Span: Between(r.From, r.To), Leaseholder: int(r.Leaseholder)}
+	out := Range{ID: r.Id, Span: Between(r.From, r.To), Leaseholder: int(r.Leaseholder), Problem: r.Problem}
 	for _, node := range r.Replicas {
 		out.Replicas = append(out.Replicas, int(node))
 	}
@@ -223,11 +231,18 @@ func (db *DB) Merge(ctx context.Context, key []byte) error {
 // TransferLease returns once the node serves the range that holds key. If the node has no replica of
 // that range, one is moved there first.
 func (db *DB) TransferLease(ctx context.Context, key []byte, node int) error {
-	if node < 1 || node != int(uint32(node)) {
-		return api.Errorf(api.Code_INVALID, "%d is not a node's number", node)
+	if err := checkNode(node); err != nil {
+		return err
 	}
 	return db.administer(ctx, func(admin api.AdminClient) error {
 		_, err := admin.TransferLease(ctx, &api.TransferLeaseRequest{Key: key, Node: uint32(node)})
 		return err
 	})
+}
+
+func checkNode(node int) error {
+	if node < 1 || node != int(uint32(node)) {
+		return api.Errorf(api.Code_INVALID, "%d is not a node's number", node)
+	}
+	return nil
 }

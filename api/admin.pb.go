@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type OrderNodeRequest_Order int32
+
+const (
+	// Ends a drain, or a decommission that has not finished.
+	OrderNodeRequest_UNDRAIN      OrderNodeRequest_Order = 0
+	OrderNodeRequest_DRAIN        OrderNodeRequest_Order = 1
+	OrderNodeRequest_DECOMMISSION OrderNodeRequest_Order = 2
+)
+
+// Enum value maps for OrderNodeRequest_Order.
+var (
+	OrderNodeRequest_Order_name = map[int32]string{
+		0: "UNDRAIN",
+		1: "DRAIN",
+		2: "DECOMMISSION",
+	}
+	OrderNodeRequest_Order_value = map[string]int32{
+		"UNDRAIN":      0,
+		"DRAIN":        1,
+		"DECOMMISSION": 2,
+	}
+)
+
+func (x OrderNodeRequest_Order) Enum() *OrderNodeRequest_Order {
+	p := new(OrderNodeRequest_Order)
+	*p = x
+	return p
+}
+
+func (x OrderNodeRequest_Order) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OrderNodeRequest_Order) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (OrderNodeRequest_Order) Type() protoreflect.EnumType {
+	return &file_api_admin_proto_enumTypes[0]
+}
+
+func (x OrderNodeRequest_Order) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OrderNodeRequest_Order.Descriptor instead.
+func (OrderNodeRequest_Order) EnumDescriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{14, 0}
+}
+
 type InitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -121,7 +171,12 @@ type Node struct {
 	// The node's clock disagrees with most of its peers', so it does not serve.
 	ClockBad bool `protobuf:"varint,12,opt,name=clock_bad,json=clockBad,proto3" json:"clock_bad,omitempty"`
 	// The CPU time of the node's process since it started. Zero unless live.
-	CpuSeconds    float64 `protobuf:"fixed64,13,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	CpuSeconds float64 `protobuf:"fixed64,13,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	// The node is giving up its replicas, to leave the cluster. It is draining too.
+	Decommissioning bool `protobuf:"varint,14,opt,name=decommissioning,proto3" json:"decommissioning,omitempty"`
+	// What its replicas take on disk, and the requests that it serves, both by estimate.
+	Bytes         uint64 `protobuf:"varint,15,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	RequestsPerS  uint32 `protobuf:"varint,16,opt,name=requests_per_s,json=requestsPerS,proto3" json:"requests_per_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +298,27 @@ func (x *Node) GetClockBad() bool {
 func (x *Node) GetCpuSeconds() float64 {
 	if x != nil {
 		return x.CpuSeconds
+	}
+	return 0
+}
+
+func (x *Node) GetDecommissioning() bool {
+	if x != nil {
+		return x.Decommissioning
+	}
+	return false
+}
+
+func (x *Node) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Node) GetRequestsPerS() uint32 {
+	if x != nil {
+		return x.RequestsPerS
 	}
 	return 0
 }
@@ -372,7 +448,9 @@ type Range struct {
 	// Zero if no node served the range in time. The other fields are then the last known.
 	Leaseholder uint32 `protobuf:"varint,4,opt,name=leaseholder,proto3" json:"leaseholder,omitempty"`
 	// The nodes whose replicas vote.
-	Replicas      []uint32 `protobuf:"varint,5,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas []uint32 `protobuf:"varint,5,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	// Why the range has no leaseholder.
+	Problem       string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +518,13 @@ func (x *Range) GetReplicas() []uint32 {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *Range) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
 }
 
 // ListRangesRequest names the ranges that overlap a span. An empty end is unbounded.
@@ -752,6 +837,340 @@ func (*TransferLeaseResponse) Descriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
+type OrderNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Order         OrderNodeRequest_Order `protobuf:"varint,2,opt,name=order,proto3,enum=waybill.v1.OrderNodeRequest_Order" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderNodeRequest) Reset() {
+	*x = OrderNodeRequest{}
+	mi := &file_api_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderNodeRequest) ProtoMessage() {}
+
+func (x *OrderNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderNodeRequest.ProtoReflect.Descriptor instead.
+func (*OrderNodeRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *OrderNodeRequest) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *OrderNodeRequest) GetOrder() OrderNodeRequest_Order {
+	if x != nil {
+		return x.Order
+	}
+	return OrderNodeRequest_UNDRAIN
+}
+
+type OrderNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderNodeResponse) Reset() {
+	*x = OrderNodeResponse{}
+	mi := &file_api_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderNodeResponse) ProtoMessage() {}
+
+func (x *OrderNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderNodeResponse.ProtoReflect.Descriptor instead.
+func (*OrderNodeResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
+}
+
+type CheckOrderResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What is still to do, in words. Empty once the order is carried out.
+	Remaining     string `protobuf:"bytes,1,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckOrderResponse) Reset() {
+	*x = CheckOrderResponse{}
+	mi := &file_api_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckOrderResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckOrderResponse) ProtoMessage() {}
+
+func (x *CheckOrderResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckOrderResponse.ProtoReflect.Descriptor instead.
+func (*CheckOrderResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CheckOrderResponse) GetRemaining() string {
+	if x != nil {
+		return x.Remaining
+	}
+	return ""
+}
+
+type Setting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	DefaultValue  string                 `protobuf:"bytes,3,opt,name=default_value,json=defaultValue,proto3" json:"default_value,omitempty"`
+	Meaning       string                 `protobuf:"bytes,4,opt,name=meaning,proto3" json:"meaning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Setting) Reset() {
+	*x = Setting{}
+	mi := &file_api_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Setting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Setting) ProtoMessage() {}
+
+func (x *Setting) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Setting.ProtoReflect.Descriptor instead.
+func (*Setting) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Setting) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Setting) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *Setting) GetDefaultValue() string {
+	if x != nil {
+		return x.DefaultValue
+	}
+	return ""
+}
+
+func (x *Setting) GetMeaning() string {
+	if x != nil {
+		return x.Meaning
+	}
+	return ""
+}
+
+type ListSettingsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSettingsRequest) Reset() {
+	*x = ListSettingsRequest{}
+	mi := &file_api_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSettingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSettingsRequest) ProtoMessage() {}
+
+func (x *ListSettingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSettingsRequest.ProtoReflect.Descriptor instead.
+func (*ListSettingsRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
+}
+
+type ListSettingsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Settings      []*Setting             `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSettingsResponse) Reset() {
+	*x = ListSettingsResponse{}
+	mi := &file_api_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSettingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSettingsResponse) ProtoMessage() {}
+
+func (x *ListSettingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSettingsResponse.ProtoReflect.Descriptor instead.
+func (*ListSettingsResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListSettingsResponse) GetSettings() []*Setting {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+type SetSettingRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// "default" goes back to the default.
+	Value         string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSettingRequest) Reset() {
+	*x = SetSettingRequest{}
+	mi := &file_api_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSettingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSettingRequest) ProtoMessage() {}
+
+func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSettingRequest.ProtoReflect.Descriptor instead.
+func (*SetSettingRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SetSettingRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetSettingRequest) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -760,7 +1179,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +1191,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +1204,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 // StatusResponse describes a cluster, which is healthy if it has no problems.
@@ -807,7 +1226,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +1238,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +1251,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -892,7 +1311,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"waybill.v1\"\r\n" +
 	"\vInitRequest\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\xe9\x02\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\xcf\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -908,17 +1327,21 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tdisk_full\x18\v \x01(\bR\bdiskFull\x12\x1b\n" +
 	"\tclock_bad\x18\f \x01(\bR\bclockBad\x12\x1f\n" +
 	"\vcpu_seconds\x18\r \x01(\x01R\n" +
-	"cpuSeconds\"\x12\n" +
+	"cpuSeconds\x12(\n" +
+	"\x0fdecommissioning\x18\x0e \x01(\bR\x0fdecommissioning\x12\x14\n" +
+	"\x05bytes\x18\x0f \x01(\x04R\x05bytes\x12$\n" +
+	"\x0erequests_per_s\x18\x10 \x01(\rR\frequestsPerS\"\x12\n" +
 	"\x10ListNodesRequest\";\n" +
 	"\x11ListNodesResponse\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.waybill.v1.NodeR\x05nodes\"\x15\n" +
-	"\x13DescribeNodeRequest\"y\n" +
+	"\x13DescribeNodeRequest\"\x93\x01\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\fR\x02to\x12 \n" +
 	"\vleaseholder\x18\x04 \x01(\rR\vleaseholder\x12\x1a\n" +
-	"\breplicas\x18\x05 \x03(\rR\breplicas\"b\n" +
+	"\breplicas\x18\x05 \x03(\rR\breplicas\x12\x18\n" +
+	"\aproblem\x18\x06 \x01(\tR\aproblem\"b\n" +
 	"\x11ListRangesRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12)\n" +
@@ -932,7 +1355,28 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x14TransferLeaseRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\"\x17\n" +
-	"\x15TransferLeaseResponse\"\x0f\n" +
+	"\x15TransferLeaseResponse\"\x93\x01\n" +
+	"\x10OrderNodeRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x128\n" +
+	"\x05order\x18\x02 \x01(\x0e2\".waybill.v1.OrderNodeRequest.OrderR\x05order\"1\n" +
+	"\x05Order\x12\v\n" +
+	"\aUNDRAIN\x10\x00\x12\t\n" +
+	"\x05DRAIN\x10\x01\x12\x10\n" +
+	"\fDECOMMISSION\x10\x02\"\x13\n" +
+	"\x11OrderNodeResponse\"2\n" +
+	"\x12CheckOrderResponse\x12\x1c\n" +
+	"\tremaining\x18\x01 \x01(\tR\tremaining\"r\n" +
+	"\aSetting\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12#\n" +
+	"\rdefault_value\x18\x03 \x01(\tR\fdefaultValue\x12\x18\n" +
+	"\ameaning\x18\x04 \x01(\tR\ameaning\"\x15\n" +
+	"\x13ListSettingsRequest\"G\n" +
+	"\x14ListSettingsResponse\x12/\n" +
+	"\bsettings\x18\x01 \x03(\v2\x13.waybill.v1.SettingR\bsettings\"=\n" +
+	"\x11SetSettingRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x0f\n" +
 	"\rStatusRequest\"\x83\x02\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1a\n" +
@@ -943,7 +1387,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x12unavailable_ranges\x18\x06 \x01(\rR\x11unavailableRanges\x126\n" +
 	"\x17under_replicated_ranges\x18\a \x01(\rR\x15underReplicatedRanges2B\n" +
 	"\x05Setup\x129\n" +
-	"\x04Init\x12\x17.waybill.v1.InitRequest\x1a\x18.waybill.v1.InitResponse2\x8d\x04\n" +
+	"\x04Init\x12\x17.waybill.v1.InitRequest\x1a\x18.waybill.v1.InitResponse2\xb8\x06\n" +
 	"\x05Admin\x12?\n" +
 	"\x06Status\x12\x19.waybill.v1.StatusRequest\x1a\x1a.waybill.v1.StatusResponse\x12H\n" +
 	"\tListNodes\x12\x1c.waybill.v1.ListNodesRequest\x1a\x1d.waybill.v1.ListNodesResponse\x12A\n" +
@@ -952,7 +1396,13 @@ const file_api_admin_proto_rawDesc = "" +
 	"ListRanges\x12\x1d.waybill.v1.ListRangesRequest\x1a\x11.waybill.v1.Range0\x01\x12N\n" +
 	"\vSplitRanges\x12\x1e.waybill.v1.SplitRangesRequest\x1a\x1f.waybill.v1.SplitRangesResponse\x12N\n" +
 	"\vMergeRanges\x12\x1e.waybill.v1.MergeRangesRequest\x1a\x1f.waybill.v1.MergeRangesResponse\x12T\n" +
-	"\rTransferLease\x12 .waybill.v1.TransferLeaseRequest\x1a!.waybill.v1.TransferLeaseResponseB#Z!github.com/tallowmere/waybill/apib\x06proto3"
+	"\rTransferLease\x12 .waybill.v1.TransferLeaseRequest\x1a!.waybill.v1.TransferLeaseResponse\x12H\n" +
+	"\tOrderNode\x12\x1c.waybill.v1.OrderNodeRequest\x1a\x1d.waybill.v1.OrderNodeResponse\x12J\n" +
+	"\n" +
+	"CheckOrder\x12\x1c.waybill.v1.OrderNodeRequest\x1a\x1e.waybill.v1.CheckOrderResponse\x12Q\n" +
+	"\fListSettings\x12\x1f.waybill.v1.ListSettingsRequest\x1a .waybill.v1.ListSettingsResponse\x12@\n" +
+	"\n" +
+	"SetSetting\x12\x1d.waybill.v1.SetSettingRequest\x1a\x13.waybill.v1.SettingB#Z!github.com/tallowmere/waybill/apib\x06proto3"
 
 var (
 	file_api_admin_proto_rawDescOnce sync.Once
@@ -966,49 +1416,68 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_admin_proto_goTypes = []any{
-	(*InitRequest)(nil),           // 0: waybill.v1.InitRequest
-	(*InitResponse)(nil),          // 1: waybill.v1.InitResponse
-	(*Node)(nil),                  // 2: waybill.v1.Node
-	(*ListNodesRequest)(nil),      // 3: waybill.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),     // 4: waybill.v1.ListNodesResponse
-	(*DescribeNodeRequest)(nil),   // 5: waybill.v1.DescribeNodeRequest
-	(*Range)(nil),                 // 6: waybill.v1.Range
-	(*ListRangesRequest)(nil),     // 7: waybill.v1.ListRangesRequest
-	(*SplitRangesRequest)(nil),    // 8: waybill.v1.SplitRangesRequest
-	(*SplitRangesResponse)(nil),   // 9: waybill.v1.SplitRangesResponse
-	(*MergeRangesRequest)(nil),    // 10: waybill.v1.MergeRangesRequest
-	(*MergeRangesResponse)(nil),   // 11: waybill.v1.MergeRangesResponse
-	(*TransferLeaseRequest)(nil),  // 12: waybill.v1.TransferLeaseRequest
-	(*TransferLeaseResponse)(nil), // 13: waybill.v1.TransferLeaseResponse
-	(*StatusRequest)(nil),         // 14: waybill.v1.StatusRequest
-	(*StatusResponse)(nil),        // 15: waybill.v1.StatusResponse
+	(OrderNodeRequest_Order)(0),   // 0: waybill.v1.OrderNodeRequest.Order
+	(*InitRequest)(nil),           // 1: waybill.v1.InitRequest
+	(*InitResponse)(nil),          // 2: waybill.v1.InitResponse
+	(*Node)(nil),                  // 3: waybill.v1.Node
+	(*ListNodesRequest)(nil),      // 4: waybill.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),     // 5: waybill.v1.ListNodesResponse
+	(*DescribeNodeRequest)(nil),   // 6: waybill.v1.DescribeNodeRequest
+	(*Range)(nil),                 // 7: waybill.v1.Range
+	(*ListRangesRequest)(nil),     // 8: waybill.v1.ListRangesRequest
+	(*SplitRangesRequest)(nil),    // 9: waybill.v1.SplitRangesRequest
+	(*SplitRangesResponse)(nil),   // 10: waybill.v1.SplitRangesResponse
+	(*MergeRangesRequest)(nil),    // 11: waybill.v1.MergeRangesRequest
+	(*MergeRangesResponse)(nil),   // 12: waybill.v1.MergeRangesResponse
+	(*TransferLeaseRequest)(nil),  // 13: waybill.v1.TransferLeaseRequest
+	(*TransferLeaseResponse)(nil), // 14: waybill.v1.TransferLeaseResponse
+	(*OrderNodeRequest)(nil),      // 15: waybill.v1.OrderNodeRequest
+	(*OrderNodeResponse)(nil),     // 16: waybill.v1.OrderNodeResponse
+	(*CheckOrderResponse)(nil),    // 17: waybill.v1.CheckOrderResponse
+	(*Setting)(nil),               // 18: waybill.v1.Setting
+	(*ListSettingsRequest)(nil),   // 19: waybill.v1.ListSettingsRequest
+	(*ListSettingsResponse)(nil),  // 20: waybill.v1.ListSettingsResponse
+	(*SetSettingRequest)(nil),     // 21: waybill.v1.SetSettingRequest
+	(*StatusRequest)(nil),         // 22: waybill.v1.StatusRequest
+	(*StatusResponse)(nil),        // 23: waybill.v1.StatusResponse
 }
 var file_api_admin_proto_depIdxs = []int32{
-	2,  // 0: waybill.v1.ListNodesResponse.nodes:type_name -> waybill.v1.Node
-	2,  // 1: waybill.v1.StatusResponse.nodes:type_name -> waybill.v1.Node
-	0,  // 2: waybill.v1.Setup.Init:input_type -> waybill.v1.InitRequest
-	14, // 3: waybill.v1.Admin.Status:input_type -> waybill.v1.StatusRequest
-	3,  // 4: waybill.v1.Admin.ListNodes:input_type -> waybill.v1.ListNodesRequest
-	5,  // 5: waybill.v1.Admin.DescribeNode:input_type -> waybill.v1.DescribeNodeRequest
-	7,  // 6: waybill.v1.Admin.ListRanges:input_type -> waybill.v1.ListRangesRequest
-	8,  // 7: waybill.v1.Admin.SplitRanges:input_type -> waybill.v1.SplitRangesRequest
-	10, // 8: waybill.v1.Admin.MergeRanges:input_type -> waybill.v1.MergeRangesRequest
-	12, // 9: waybill.v1.Admin.TransferLease:input_type -> waybill.v1.TransferLeaseRequest
-	1,  // 10: waybill.v1.Setup.Init:output_type -> waybill.v1.InitResponse
-	15, // 11: waybill.v1.Admin.Status:output_type -> waybill.v1.StatusResponse
-	4,  // 12: waybill.v1.Admin.ListNodes:output_type -> waybill.v1.ListNodesResponse
-	2,  // 13: waybill.v1.Admin.DescribeNode:output_type -> waybill.v1.Node
-	6,  // 14: waybill.v1.Admin.ListRanges:output_type -> waybill.v1.Range
-	9,  // 15: waybill.v1.Admin.SplitRanges:output_type -> waybill.v1.SplitRangesResponse
-	11, // 16: waybill.v1.Admin.MergeRanges:output_type -> waybill.v1.MergeRangesResponse
-	13, // 17: waybill.v1.Admin.TransferLease:output_type -> waybill.v1.TransferLeaseResponse
-	10, // [10:18] is the sub-list for method output_type
-	2,  // [2:10] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	3,  // 0: waybill.v1.ListNodesResponse.nodes:type_name -> waybill.v1.Node
+	0,  // 1: waybill.v1.OrderNodeRequest.order:type_name -> waybill.v1.OrderNodeRequest.Order
+	18, // 2: waybill.v1.ListSettingsResponse.settings:type_name -> waybill.v1.Setting
+	3,  // 3: waybill.v1.StatusResponse.nodes:type_name -> waybill.v1.Node
+	1,  // 4: waybill.v1.Setup.Init:input_type -> waybill.v1.InitRequest
+	22, // 5: waybill.v1.Admin.Status:input_type -> waybill.v1.StatusRequest
+	4,  // 6: waybill.v1.Admin.ListNodes:input_type -> waybill.v1.ListNodesRequest
+	6,  // 7: waybill.v1.Admin.DescribeNode:input_type -> waybill.v1.DescribeNodeRequest
+	8,  // 8: waybill.v1.Admin.ListRanges:input_type -> waybill.v1.ListRangesRequest
+	9,  // 9: waybill.v1.Admin.SplitRanges:input_type -> waybill.v1.SplitRangesRequest
+	11, // 10: waybill.v1.Admin.MergeRanges:input_type -> waybill.v1.MergeRangesRequest
+	13, // 11: waybill.v1.Admin.TransferLease:input_type -> waybill.v1.TransferLeaseRequest
+	15, // 12: waybill.v1.Admin.OrderNode:input_type -> waybill.v1.OrderNodeRequest
+	15, // 13: waybill.v1.Admin.CheckOrder:input_type -> waybill.v1.OrderNodeRequest
+	19, // 14: waybill.v1.Admin.ListSettings:input_type -> waybill.v1.ListSettingsRequest
+	21, // 15: waybill.v1.Admin.SetSetting:input_type -> waybill.v1.SetSettingRequest
+	2,  // 16: waybill.v1.Setup.Init:output_type -> waybill.v1.InitResponse
+	23, // 17: waybill.v1.Admin.Status:output_type -> waybill.v1.StatusResponse
+	5,  // 18: waybill.v1.Admin.ListNodes:output_type -> waybill.v1.ListNodesResponse
+	3,  // 19: waybill.v1.Admin.DescribeNode:output_type -> waybill.v1.Node
+	7,  // 20: waybill.v1.Admin.ListRanges:output_type -> waybill.v1.Range
+	10, // 21: waybill.v1.Admin.SplitRanges:output_type -> waybill.v1.SplitRangesResponse
+	12, // 22: waybill.v1.Admin.MergeRanges:output_type -> waybill.v1.MergeRangesResponse
+	14, // 23: waybill.v1.Admin.TransferLease:output_type -> waybill.v1.TransferLeaseResponse
+	16, // 24: waybill.v1.Admin.OrderNode:output_type -> waybill.v1.OrderNodeResponse
+	17, // 25: waybill.v1.Admin.CheckOrder:output_type -> waybill.v1.CheckOrderResponse
+	20, // 26: waybill.v1.Admin.ListSettings:output_type -> waybill.v1.ListSettingsResponse
+	18, // 27: waybill.v1.Admin.SetSetting:output_type -> waybill.v1.Setting
+	16, // [16:28] is the sub-list for method output_type
+	4,  // [4:16] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -1021,13 +1490,14 @@ func file_api_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   16,
+			NumEnums:      1,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
 		GoTypes:           file_api_admin_proto_goTypes,
 		DependencyIndexes: file_api_admin_proto_depIdxs,
+		EnumInfos:         file_api_admin_proto_enumTypes,
 		MessageInfos:      file_api_admin_proto_msgTypes,
 	}.Build()
 	File_api_admin_proto = out.File

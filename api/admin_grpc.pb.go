@@ -136,6 +136,10 @@ const (
 	Admin_SplitRanges_FullMethodName   = "/waybill.v1.Admin/SplitRanges"
 	Admin_MergeRanges_FullMethodName   = "/waybill.v1.Admin/MergeRanges"
 	Admin_TransferLease_FullMethodName = "/waybill.v1.Admin/TransferLease"
+	Admin_OrderNode_FullMethodName     = "/waybill.v1.Admin/OrderNode"
+	Admin_CheckOrder_FullMethodName    = "/waybill.v1.Admin/CheckOrder"
+	Admin_ListSettings_FullMethodName  = "/waybill.v1.Admin/ListSettings"
+	Admin_SetSetting_FullMethodName    = "/waybill.v1.Admin/SetSetting"
 )
 
 // AdminClient is the client API for Admin service.
@@ -158,6 +162,16 @@ type AdminClient interface {
 	MergeRanges(ctx context.Context, in *MergeRangesRequest, opts ...grpc.CallOption) (*MergeRangesResponse, error)
 	// TransferLease returns once the node serves the range. It gets a replica first if it has none.
 	TransferLease(ctx context.Context, in *TransferLeaseRequest, opts ...grpc.CallOption) (*TransferLeaseResponse, error)
+	// OrderNode gives a node an order, and returns at once. It is REFUSED, naming the ranges in the way,
+	// if the order could not be carried out.
+	OrderNode(ctx context.Context, in *OrderNodeRequest, opts ...grpc.CallOption) (*OrderNodeResponse, error)
+	// CheckOrder says how far a node has come with its order. Once a decommissioned node has no replica
+	// left, this removes it from the cluster.
+	CheckOrder(ctx context.Context, in *OrderNodeRequest, opts ...grpc.CallOption) (*CheckOrderResponse, error)
+	// ListSettings gives every setting.
+	ListSettings(ctx context.Context, in *ListSettingsRequest, opts ...grpc.CallOption) (*ListSettingsResponse, error)
+	// SetSetting changes one setting. Nodes follow it within a few seconds.
+	SetSetting(ctx context.Context, in *SetSettingRequest, opts ...grpc.CallOption) (*Setting, error)
 }
 
 type adminClient struct {
@@ -247,6 +261,46 @@ func (c *adminClient) TransferLease(ctx context.Context, in *TransferLeaseReques
 	return out, nil
 }
 
+func (c *adminClient) OrderNode(ctx context.Context, in *OrderNodeRequest, opts ...grpc.CallOption) (*OrderNodeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OrderNodeResponse)
+	err := c.cc.Invoke(ctx, Admin_OrderNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) CheckOrder(ctx context.Context, in *OrderNodeRequest, opts ...grpc.CallOption) (*CheckOrderResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckOrderResponse)
+	err := c.cc.Invoke(ctx, Admin_CheckOrder_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListSettings(ctx context.Context, in *ListSettingsRequest, opts ...grpc.CallOption) (*ListSettingsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSettingsResponse)
+	err := c.cc.Invoke(ctx, Admin_ListSettings_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) SetSetting(ctx context.Context, in *SetSettingRequest, opts ...grpc.CallOption) (*Setting, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Setting)
+	err := c.cc.Invoke(ctx, Admin_SetSetting_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -267,6 +321,16 @@ type AdminServer interface {
 	MergeRanges(context.Context, *MergeRangesRequest) (*MergeRangesResponse, error)
 	// TransferLease returns once the node serves the range. It gets a replica first if it has none.
 	TransferLease(context.Context, *TransferLeaseRequest) (*TransferLeaseResponse, error)
+	// OrderNode gives a node an order, and returns at once. It is REFUSED, naming the ranges in the way,
+	// if the order could not be carried out.
+	OrderNode(context.Context, *OrderNodeRequest) (*OrderNodeResponse, error)
+	// CheckOrder says how far a node has come with its order. Once a decommissioned node has no replica
+	// left, this removes it from the cluster.
+	CheckOrder(context.Context, *OrderNodeRequest) (*CheckOrderResponse, error)
+	// ListSettings gives every setting.
+	ListSettings(context.Context, *ListSettingsRequest) (*ListSettingsResponse, error)
+	// SetSetting changes one setting. Nodes follow it within a few seconds.
+	SetSetting(context.Context, *SetSettingRequest) (*Setting, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -297,6 +361,18 @@ func (UnimplementedAdminServer) MergeRanges(context.Context, *MergeRangesRequest
 }
 func (UnimplementedAdminServer) TransferLease(context.Context, *TransferLeaseRequest) (*TransferLeaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TransferLease not implemented")
+}
+func (UnimplementedAdminServer) OrderNode(context.Context, *OrderNodeRequest) (*OrderNodeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method OrderNode not implemented")
+}
+func (UnimplementedAdminServer) CheckOrder(context.Context, *OrderNodeRequest) (*CheckOrderResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckOrder not implemented")
+}
+func (UnimplementedAdminServer) ListSettings(context.Context, *ListSettingsRequest) (*ListSettingsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSettings not implemented")
+}
+func (UnimplementedAdminServer) SetSetting(context.Context, *SetSettingRequest) (*Setting, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetSetting not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -438,6 +514,78 @@ func _Admin_TransferLease_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_OrderNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OrderNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).OrderNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_OrderNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).OrderNode(ctx, req.(*OrderNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_CheckOrder_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OrderNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).CheckOrder(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_CheckOrder_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).CheckOrder(ctx, req.(*OrderNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListSettings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSettingsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListSettings(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListSettings_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListSettings(ctx, req.(*ListSettingsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_SetSetting_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetSettingRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetSetting(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetSetting_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetSetting(ctx, req.(*SetSettingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -468,6 +616,22 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TransferLease",
 			Handler:    _Admin_TransferLease_Handler,
+		},
+		{
+			MethodName: "OrderNode",
+			Handler:    _Admin_OrderNode_Handler,
+		},
+		{
+			MethodName: "CheckOrder",
+			Handler:    _Admin_CheckOrder_Handler,
+		},
+		{
+			MethodName: "ListSettings",
+			Handler:    _Admin_ListSettings_Handler,
+		},
+		{
+			MethodName: "SetSetting",
+			Handler:    _Admin_SetSetting_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

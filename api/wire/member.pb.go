@@ -21,6 +21,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Order_Kind int32
+
+const (
+	Order_NONE Order_Kind = 0
+	// Hold no lease, and take no new replica.
+	Order_DRAIN Order_Kind = 1
+	// Give up every replica too.
+	Order_DECOMMISSION Order_Kind = 2
+	// It has done so, and is no member any more. This is final.
+	Order_REMOVED Order_Kind = 3
+)
+
+// Enum value maps for Order_Kind.
+var (
+	Order_Kind_name = map[int32]string{
+		0: "NONE",
+		1: "DRAIN",
+		2: "DECOMMISSION",
+		3: "REMOVED",
+	}
+	Order_Kind_value = map[string]int32{
+		"NONE":         0,
+		"DRAIN":        1,
+		"DECOMMISSION": 2,
+		"REMOVED":      3,
+	}
+)
+
+func (x Order_Kind) Enum() *Order_Kind {
+	p := new(Order_Kind)
+	*p = x
+	return p
+}
+
+func (x Order_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Order_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_wire_member_proto_enumTypes[0].Descriptor()
+}
+
+func (Order_Kind) Type() protoreflect.EnumType {
+	return &file_api_wire_member_proto_enumTypes[0]
+}
+
+func (x Order_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Order_Kind.Descriptor instead.
+func (Order_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_api_wire_member_proto_rawDescGZIP(), []int{3, 0}
+}
+
 type Member_State int32
 
 const (
@@ -52,11 +107,11 @@ func (x Member_State) String() string {
 }
 
 func (Member_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_wire_member_proto_enumTypes[0].Descriptor()
+	return file_api_wire_member_proto_enumTypes[1].Descriptor()
 }
 
 func (Member_State) Type() protoreflect.EnumType {
-	return &file_api_wire_member_proto_enumTypes[0]
+	return &file_api_wire_member_proto_enumTypes[1]
 }
 
 func (x Member_State) Number() protoreflect.EnumNumber {
@@ -65,7 +120,238 @@ func (x Member_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_State.Descriptor instead.
 func (Member_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{0, 0}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{4, 0}
+}
+
+type GaugeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GaugeRequest) Reset() {
+	*x = GaugeRequest{}
+	mi := &file_api_wire_member_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GaugeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GaugeRequest) ProtoMessage() {}
+
+func (x *GaugeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_member_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GaugeRequest.ProtoReflect.Descriptor instead.
+func (*GaugeRequest) Descriptor() ([]byte, []int) {
+	return file_api_wire_member_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GaugeRequest) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+type GaugeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The range has long been quiet. False if it is not held here.
+	Quiet         bool   `protobuf:"varint,1,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	Bytes         uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GaugeResponse) Reset() {
+	*x = GaugeResponse{}
+	mi := &file_api_wire_member_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GaugeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GaugeResponse) ProtoMessage() {}
+
+func (x *GaugeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_member_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GaugeResponse.ProtoReflect.Descriptor instead.
+func (*GaugeResponse) Descriptor() ([]byte, []int) {
+	return file_api_wire_member_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GaugeResponse) GetQuiet() bool {
+	if x != nil {
+		return x.Quiet
+	}
+	return false
+}
+
+func (x *GaugeResponse) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// Policy is what operators have decided for the whole cluster.
+type Policy struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Rises with every change.
+	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The settings that are not left at their defaults, as they were typed.
+	Settings map[string]string `protobuf:"bytes,3,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// In order of node number.
+	Orders        []*Order `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Policy) Reset() {
+	*x = Policy{}
+	mi := &file_api_wire_member_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Policy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Policy) ProtoMessage() {}
+
+func (x *Policy) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_member_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Policy.ProtoReflect.Descriptor instead.
+func (*Policy) Descriptor() ([]byte, []int) {
+	return file_api_wire_member_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Policy) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Policy) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Policy) GetSettings() map[string]string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Policy) GetOrders() []*Order {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+// Order says what a node is to do, in this life and any later one.
+type Order struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Kind  Order_Kind             `protobuf:"varint,2,opt,name=kind,proto3,enum=waybill.wire.Order_Kind" json:"kind,omitempty"`
+	// REMOVED: the highest node number at that time. A later node may take this one's place in its cell.
+	LastNode      uint32 `protobuf:"varint,3,opt,name=last_node,json=lastNode,proto3" json:"last_node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Order) Reset() {
+	*x = Order{}
+	mi := &file_api_wire_member_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order) ProtoMessage() {}
+
+func (x *Order) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_member_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order.ProtoReflect.Descriptor instead.
+func (*Order) Descriptor() ([]byte, []int) {
+	return file_api_wire_member_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Order) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Order) GetKind() Order_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Order_NONE
+}
+
+func (x *Order) GetLastNode() uint32 {
+	if x != nil {
+		return x.LastNode
+	}
+	return 0
 }
 
 // Member is what a node says of itself. Only that node changes it.
@@ -87,14 +373,16 @@ type Member struct {
 	DiskTotalBytes uint64 `protobuf:"varint,11,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
 	DiskFull       bool   `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// The node's clock disagrees with most of its peers', so it does not serve.
-	ClockBad      bool `protobuf:"varint,13,opt,name=clock_bad,json=clockBad,proto3" json:"clock_bad,omitempty"`
+	ClockBad bool `protobuf:"varint,13,opt,name=clock_bad,json=clockBad,proto3" json:"clock_bad,omitempty"`
+	// What its replicas take on disk, by estimate.
+	Bytes         uint64 `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_api_wire_member_proto_msgTypes[0]
+	mi := &file_api_wire_member_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +394,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[0]
+	mi := &file_api_wire_member_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,7 +407,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{0}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Member) GetStore() uint32 {
@@ -213,6 +501,13 @@ func (x *Member) GetClockBad() bool {
 	return false
 }
 
+func (x *Member) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // Gossip is a part of one node's member table.
 type Gossip struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -221,15 +516,16 @@ type Gossip struct {
 	Directory *Descriptor            `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
 	// A place in the callee's sequence of changes, which starts again with each session. A request
 	// asks for the changes after it, and a response says how far it goes.
-	Session       uint64 `protobuf:"fixed64,4,opt,name=session,proto3" json:"session,omitempty"`
-	Sequence      uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Session       uint64  `protobuf:"fixed64,4,opt,name=session,proto3" json:"session,omitempty"`
+	Sequence      uint64  `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Policy        *Policy `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_api_wire_member_proto_msgTypes[1]
+	mi := &file_api_wire_member_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +537,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[1]
+	mi := &file_api_wire_member_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +550,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{1}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Gossip) GetCluster() uint64 {
@@ -292,6 +588,13 @@ func (x *Gossip) GetSequence() uint64 {
 	return 0
 }
 
+func (x *Gossip) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 type IdentifyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -300,7 +603,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_api_wire_member_proto_msgTypes[2]
+	mi := &file_api_wire_member_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +615,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[2]
+	mi := &file_api_wire_member_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +628,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{2}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{6}
 }
 
 type IdentifyResponse struct {
@@ -344,7 +647,7 @@ type IdentifyResponse struct {
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_api_wire_member_proto_msgTypes[3]
+	mi := &file_api_wire_member_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +659,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[3]
+	mi := &file_api_wire_member_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +672,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IdentifyResponse) GetCluster() uint64 {
@@ -415,7 +718,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_api_wire_member_proto_msgTypes[4]
+	mi := &file_api_wire_member_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +730,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[4]
+	mi := &file_api_wire_member_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +743,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JoinRequest) GetWireVersion() uint32 {
@@ -489,7 +792,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_api_wire_member_proto_msgTypes[5]
+	mi := &file_api_wire_member_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +804,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[5]
+	mi := &file_api_wire_member_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +817,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JoinResponse) GetStore() uint32 {
@@ -545,7 +848,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_api_wire_member_proto_msgTypes[6]
+	mi := &file_api_wire_member_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +860,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[6]
+	mi := &file_api_wire_member_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +873,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Registration) GetVersion() uint32 {
@@ -614,7 +917,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_api_wire_member_proto_msgTypes[7]
+	mi := &file_api_wire_member_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +929,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[7]
+	mi := &file_api_wire_member_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +942,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Identity) GetCluster() uint64 {
@@ -667,7 +970,29 @@ var File_api_wire_member_proto protoreflect.FileDescriptor
 
 const file_api_wire_member_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/wire/member.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\xb8\x03\n" +
+	"\x15api/wire/member.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"$\n" +
+	"\fGaugeRequest\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\x04R\x05range\";\n" +
+	"\rGaugeResponse\x12\x14\n" +
+	"\x05quiet\x18\x01 \x01(\bR\x05quiet\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xe8\x01\n" +
+	"\x06Policy\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12>\n" +
+	"\bsettings\x18\x03 \x03(\v2\".waybill.wire.Policy.SettingsEntryR\bsettings\x12+\n" +
+	"\x06orders\x18\x04 \x03(\v2\x13.waybill.wire.OrderR\x06orders\x1a;\n" +
+	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x01\n" +
+	"\x05Order\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12,\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x18.waybill.wire.Order.KindR\x04kind\x12\x1b\n" +
+	"\tlast_node\x18\x03 \x01(\rR\blastNode\":\n" +
+	"\x04Kind\x12\b\n" +
+	"\x04NONE\x10\x00\x12\t\n" +
+	"\x05DRAIN\x10\x01\x12\x10\n" +
+	"\fDECOMMISSION\x10\x02\x12\v\n" +
+	"\aREMOVED\x10\x03\"\xce\x03\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x15\n" +
@@ -682,17 +1007,19 @@ const file_api_wire_member_proto_rawDesc = "" +
 	" \x01(\x04R\rdiskUsedBytes\x12(\n" +
 	"\x10disk_total_bytes\x18\v \x01(\x04R\x0ediskTotalBytes\x12\x1b\n" +
 	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12\x1b\n" +
-	"\tclock_bad\x18\r \x01(\bR\bclockBad\"!\n" +
+	"\tclock_bad\x18\r \x01(\bR\bclockBad\x12\x14\n" +
+	"\x05bytes\x18\x0e \x01(\x04R\x05bytes\"!\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
-	"\bDRAINING\x10\x01\"\xc0\x01\n" +
+	"\bDRAINING\x10\x01\"\xee\x01\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12.\n" +
 	"\amembers\x18\x02 \x03(\v2\x14.waybill.wire.MemberR\amembers\x126\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x18.waybill.wire.DescriptorR\tdirectory\x12\x18\n" +
 	"\asession\x18\x04 \x01(\x06R\asession\x12\x1a\n" +
-	"\bsequence\x18\x05 \x01(\x04R\bsequence\"\x11\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12,\n" +
+	"\x06policy\x18\x06 \x01(\v2\x14.waybill.wire.PolicyR\x06policy\"\x11\n" +
 	"\x0fIdentifyRequest\"t\n" +
 	"\x10IdentifyResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
@@ -721,7 +1048,9 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\bExchange\x12\x14.waybill.wire.Gossip\x1a\x14.waybill.wire.Gossip2\x95\x01\n" +
 	"\tEnrolment\x12I\n" +
 	"\bIdentify\x12\x1d.waybill.wire.IdentifyRequest\x1a\x1e.waybill.wire.IdentifyResponse\x12=\n" +
-	"\x04Join\x12\x19.waybill.wire.JoinRequest\x1a\x1a.waybill.wire.JoinResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\x04Join\x12\x19.waybill.wire.JoinRequest\x1a\x1a.waybill.wire.JoinResponse2J\n" +
+	"\x06Upkeep\x12@\n" +
+	"\x05Gauge\x12\x1a.waybill.wire.GaugeRequest\x1a\x1b.waybill.wire.GaugeResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_member_proto_rawDescOnce sync.Once
@@ -735,36 +1064,48 @@ func file_api_wire_member_proto_rawDescGZIP() []byte {
 	return file_api_wire_member_proto_rawDescData
 }
 
-var file_api_wire_member_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_member_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_wire_member_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_wire_member_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_wire_member_proto_goTypes = []any{
-	(Member_State)(0),        // 0: waybill.wire.Member.State
-	(*Member)(nil),           // 1: waybill.wire.Member
-	(*Gossip)(nil),           // 2: waybill.wire.Gossip
-	(*IdentifyRequest)(nil),  // 3: waybill.wire.IdentifyRequest
-	(*IdentifyResponse)(nil), // 4: waybill.wire.IdentifyResponse
-	(*JoinRequest)(nil),      // 5: waybill.wire.JoinRequest
-	(*JoinResponse)(nil),     // 6: waybill.wire.JoinResponse
-	(*Registration)(nil),     // 7: waybill.wire.Registration
-	(*Identity)(nil),         // 8: waybill.wire.Identity
-	(*Descriptor)(nil),       // 9: waybill.wire.Descriptor
+	(Order_Kind)(0),          // 0: waybill.wire.Order.Kind
+	(Member_State)(0),        // 1: waybill.wire.Member.State
+	(*GaugeRequest)(nil),     // 2: waybill.wire.GaugeRequest
+	(*GaugeResponse)(nil),    // 3: waybill.wire.GaugeResponse
+	(*Policy)(nil),           // 4: waybill.wire.Policy
+	(*Order)(nil),            // 5: waybill.wire.Order
+	(*Member)(nil),           // 6: waybill.wire.Member
+	(*Gossip)(nil),           // 7: waybill.wire.Gossip
+	(*IdentifyRequest)(nil),  // 8: waybill.wire.IdentifyRequest
+	(*IdentifyResponse)(nil), // 9: waybill.wire.IdentifyResponse
+	(*JoinRequest)(nil),      // 10: waybill.wire.JoinRequest
+	(*JoinResponse)(nil),     // 11: waybill.wire.JoinResponse
+	(*Registration)(nil),     // 12: waybill.wire.Registration
+	(*Identity)(nil),         // 13: waybill.wire.Identity
+	nil,                      // 14: waybill.wire.Policy.SettingsEntry
+	(*Descriptor)(nil),       // 15: waybill.wire.Descriptor
 }
 var file_api_wire_member_proto_depIdxs = []int32{
-	0, // 0: waybill.wire.Member.state:type_name -> waybill.wire.Member.State
-	1, // 1: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
-	9, // 2: waybill.wire.Gossip.directory:type_name -> waybill.wire.Descriptor
-	2, // 3: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
-	2, // 4: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
-	3, // 5: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
-	5, // 6: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
-	2, // 7: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
-	4, // 8: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
-	6, // 9: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	14, // 0: waybill.wire.Policy.settings:type_name -> waybill.wire.Policy.SettingsEntry
+	5,  // 1: waybill.wire.Policy.orders:type_name -> waybill.wire.Order
+	0,  // 2: waybill.wire.Order.kind:type_name -> waybill.wire.Order.Kind
+	1,  // 3: waybill.wire.Member.state:type_name -> waybill.wire.Member.State
+	6,  // 4: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
+	15, // 5: waybill.wire.Gossip.directory:type_name -> waybill.wire.Descriptor
+	4,  // 6: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
+	7,  // 7: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
+	7,  // 8: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
+	8,  // 9: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
+	10, // 10: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
+	2,  // 11: waybill.wire.Upkeep.Gauge:input_type -> waybill.wire.GaugeRequest
+	7,  // 12: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
+	9,  // 13: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
+	11, // 14: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
+	3,  // 15: waybill.wire.Upkeep.Gauge:output_type -> waybill.wire.GaugeResponse
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_member_proto_init() }
@@ -778,10 +1119,10 @@ func file_api_wire_member_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_member_proto_rawDesc), len(file_api_wire_member_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   8,
+			NumEnums:      2,
+			NumMessages:   13,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_api_wire_member_proto_goTypes,
 		DependencyIndexes: file_api_wire_member_proto_depIdxs,

@@ -1,6 +1,6 @@
-// Package admin serves the operator's view of the cluster, and moves leases and range bounds on
-// request. It keeps no state: each answer comes from the nodes and leaseholders that it concerns, so
-// any node gives the same one.
+// Package admin serves the operator's view of the cluster, and changes leases, range bounds and the
+// policy on request. It keeps no state: each answer comes from the nodes and leaseholders that it
+// concerns, so any node gives the same one.
 package admin
 
 import (
@@ -9,14 +9,18 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/kv"
 	"github.com/tallowmere/waybill/internal/member"
+	"github.com/tallowmere/waybill/internal/policy"
 	"github.com/tallowmere/waybill/internal/route"
 )
 
 // Config is what the service needs from its node.
 type Config struct {
-	Router  *route.Router
-	Members *member.Table
+	DB *kv.DB
+	// Defaults are the settings that apply where the policy has none.
+	Defaults policy.Values
+	Members  *member.Table
 	// Measure returns this node's own record with its present load.
 	Measure func() *wire.Member
 	// Held returns the ranges that this node serves.
@@ -30,11 +34,12 @@ type Config struct {
 // Service serves api.Admin.
 type Service struct {
 	api.UnimplementedAdminServer
-	cfg Config
+	cfg    Config
+	router *route.Router
 }
 
 // New returns a node's service.
-func New(cfg Config) *Service { return &Service{cfg: cfg} }
+func New(cfg Config) *Service { return &Service{cfg: cfg, router: cfg.DB.Router()} }
 
 // userKey checks and tags a key that an operator named.
 func userKey(key []byte) ([]byte, error) {

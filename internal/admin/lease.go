@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/balance"
+	"github.com/tallowmere/waybill/internal/member"
 )
 
 // transferTries bounds the tries of a transfer that meets other changes to its range.
@@ -19,11 +20,11 @@ func (s *Service) TransferLease(ctx context.Context, req *api.TransferLeaseReque
 	if err != nil {
 		return nil, err
 	}
-	target := s.cfg.Members.Node(req.Node)
+	target, err := s.member(req.Node)
 	switch {
-	case target == nil:
-		return nil, api.Errorf(api.Code_INVALID, "the cluster has no node %d: see 'waybill node list'", req.Node)
-	case target.State == wire.Member_DRAINING:
+	case err != nil:
+		return nil, err
+	case s.draining(ctx, target):
 		return nil, api.Errorf(api.Code_REFUSED, "node %d is draining, and takes no leases", req.Node)
 	case !s.answers(ctx, target.Store):
 		return nil, api.Errorf(api.Code_REFUSED, "node %d is not live", req.Node)
@@ -36,6 +37,15 @@ func (s *Service) TransferLease(ctx context.Context, req *api.TransferLeaseReque
 	return &api.TransferLeaseResponse{}, err
 }
 
+// draining asks the node itself before it says yes, since gossip may lag behind an undrain.
+func (s *Service) draining(ctx context.Context, m *wire.Member) bool {
+	if !member.Draining(s.cfg.Members.Policy(), m) {
+		return false
+	}
+	own := s.ask(ctx, m.Store)
+	return own == nil || own.Draining
+}
+
 func (s *Service) transfer(ctx context.Context, key []byte, target *wire.Member) error {
 	r, err := s.describe(ctx, key)
 	if err != nil {
@@ -43,11 +53,11 @@ func (s *Service) transfer(ctx context.Context, key []byte, target *wire.Member)
 	}
 	if !slices.Contains(voters(r.Range), target.Store) {
 		change := &wire.ChangeReplicas{Add: target.Store, Remove: s.displaced(r, target), Generation: r.Range.Generation}
-		if _, err := s.cfg.Router.Do(ctx, &wire.Request{Key: key, ChangeReplicas: change}); err != nil {
+		if _, err := s.router.Do(ctx, &wire.Request{Key: key, ChangeReplicas: change}); err != nil {
 			return err
 		}
 	}
-	_, err = s.cfg.Router.Do(ctx, &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: target.Store}})
+	_, err = s.router.Do(ctx, &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: target.Store}})
 	return err
 }
 
@@ -80,10 +90,7 @@ func (s *Service) displaced(r *wire.Route, target *wire.Member) wire.StoreID {
 // lease that is left has anywhere to go, or when ctx ends.
 func (s *Service) Drain(ctx context.Context) {
 	s.cfg.Members.Update(func(m *wire.Member) { m.State = wire.Member_DRAINING })
-	takesLeases := func(v wire.StoreID) bool {
-		return s.cfg.Members.Live(v) && s.cfg.Members.Node(wire.NodeOf(v)).State == wire.Member_ACTIVE
-	}
-	movable := func(d *wire.Descriptor) bool { return slices.ContainsFunc(voters(d), takesLeases) }
+	movable := func(d *wire.Descriptor) bool { return slices.ContainsFunc(voters(d), s.active) }
 	for slices.ContainsFunc(s.cfg.Held(), movable) {
 		if !pause(ctx) {
 			return

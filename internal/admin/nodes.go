@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/member"
 )
 
 const (
@@ -25,17 +26,19 @@ func CPUSeconds() float64 {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 }
 
-func nodeOf(m *wire.Member) *api.Node {
+func (s *Service) nodeOf(m *wire.Member) *api.Node {
+	policy := s.cfg.Members.Policy()
 	return &api.Node{
 		Id: wire.NodeOf(m.Store), Life: wire.LifeOf(m.Store), Address: m.Address, Zone: m.Zone,
-		Draining: m.State == wire.Member_DRAINING, Replicas: m.Replicas, Leases: m.Leases,
+		Draining: member.Draining(policy, m), Decommissioning: policy.OrderFor(wire.NodeOf(m.Store)).GetKind() == wire.Order_DECOMMISSION,
+		Replicas: m.Replicas, Leases: m.Leases, Bytes: m.Bytes, RequestsPerS: m.RequestsPerS,
 		DiskUsedBytes: m.DiskUsedBytes, DiskTotalBytes: m.DiskTotalBytes, DiskFull: m.DiskFull, ClockBad: m.ClockBad,
 	}
 }
 
 // DescribeNode implements api.Admin.
 func (s *Service) DescribeNode(context.Context, *api.DescribeNodeRequest) (*api.Node, error) {
-	node := nodeOf(s.cfg.Measure())
+	node := s.nodeOf(s.cfg.Measure())
 	node.Live, node.CpuSeconds = true, CPUSeconds()
 	return node, nil
 }
@@ -54,13 +57,35 @@ func (s *Service) nodes(ctx context.Context) []*api.Node {
 	for i, m := range members {
 		g.Go(func() error {
 			if nodes[i] = s.ask(ctx, m.Store); nodes[i].GetId() != wire.NodeOf(m.Store) {
-				nodes[i] = nodeOf(m)
+				nodes[i] = s.nodeOf(m)
 			}
 			return nil
 		})
 	}
 	_ = g.Wait()
 	return nodes
+}
+
+// member returns the node that an operator named.
+func (s *Service) member(node uint32) (*wire.Member, error) {
+	m := s.cfg.Members.Node(node)
+	switch {
+	case m == nil:
+		return nil, api.Errorf(api.Code_INVALID, "the cluster has no node %d: see 'waybill node list'", node)
+	case s.cfg.Members.Removed(m.Store):
+		return nil, errRemoved(node)
+	}
+	return m, nil
+}
+
+func errRemoved(node uint32) error {
+	return api.Errorf(api.Code_REFUSED, "node %d was decommissioned, and is no member any more", node)
+}
+
+// active reports whether a store is live and takes leases.
+func (s *Service) active(store wire.StoreID) bool {
+	members := s.cfg.Members
+	return members.Live(store) && !member.Draining(members.Policy(), members.Node(wire.NodeOf(store)))
 }
 
 // answers reports whether a store is live. Gossip may not know yet that it is back.
@@ -82,7 +107,7 @@ func (s *Service) ask(ctx context.Context, store wire.StoreID) *api.Node {
 	defer cancel()
 	// A connection that is backing off after the node's restart fails at once, so ask until the end.
 	for {
-		if conn, err := s.cfg.Router.Conn(ctx, store); err == nil {
+		if conn, err := s.router.Conn(ctx, store); err == nil {
 			if node, err := api.NewAdminClient(conn).DescribeNode(ctx, &api.DescribeNodeRequest{}); err == nil {
 				return node
 			}

@@ -23,7 +23,7 @@ const (
 
 // describe asks the holder of key's range for its route.
 func (s *Service) describe(ctx context.Context, key []byte) (*wire.Route, error) {
-	resp, err := s.cfg.Router.Do(ctx, &wire.Request{Key: key, Describe: &wire.Describe{}})
+	resp, err := s.router.Do(ctx, &wire.Request{Key: key, Describe: &wire.Describe{}})
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +79,7 @@ func (s *Service) survey(ctx context.Context, rest span.Span, visit func(*wire.R
 func (s *Service) hints(ctx context.Context, in span.Span) (hints []*wire.Descriptor, err error) {
 	lookup, cancel := context.WithTimeout(ctx, 2*describeTimeout)
 	defer cancel()
-	for r, failure := range s.cfg.Router.Ranges(lookup, in) {
+	for r, failure := range s.router.Ranges(lookup, in) {
 		if err = failure; err != nil || len(hints) == rangesAtOnce {
 			break
 		}
@@ -102,6 +102,9 @@ func (s *Service) ListRanges(req *api.ListRangesRequest, stream grpc.ServerStrea
 			out.Replicas = append(out.Replicas, wire.NodeOf(store))
 		}
 		slices.Sort(out.Replicas)
+		if r.Holder == 0 {
+			out.Problem = whyUnavailable(r.Range, s.cfg.Members.Live)
+		}
 		return stream.Send(out)
 	})
 }

@@ -25,7 +25,7 @@ func (s *Service) SplitRanges(ctx context.Context, req *api.SplitRangesRequest) 
 	}
 	slices.SortFunc(tagged, bytes.Compare)
 	err := bisect(ctx, slices.CompactFunc(tagged, bytes.Equal), func(ctx context.Context, key []byte) error {
-		if err := s.cfg.Router.Split(ctx, key, true); err != nil {
+		if err := s.router.Split(ctx, key, true); err != nil {
 			return fmt.Errorf("splitting at %q: %w", keys.Bare(key), err)
 		}
 		return nil

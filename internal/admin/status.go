@@ -11,9 +11,11 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backup"
 	"github.com/tallowmere/waybill/internal/balance"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/policy"
 )
 
 // maxExamples bounds the ranges that one problem names.
@@ -28,11 +30,12 @@ type findings struct {
 	chains    map[string]*wire.Protection
 	tablesErr error
 	now       hlc.Timestamp
+	settings  policy.Values
 }
 
 // Status implements api.Admin.
 func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
-	f := findings{now: s.cfg.Router.Time()}
+	f := findings{now: s.router.Time(), settings: s.cfg.Defaults.With(s.cfg.Members.Policy())}
 	var wg sync.WaitGroup
 	wg.Go(func() { f.nodes = s.nodes(ctx) })
 	wg.Go(func() {
@@ -77,7 +80,8 @@ func (f findings) judge() *api.StatusResponse {
 func (f findings) judgeNodes(r report) {
 	for _, n := range f.nodes {
 		if !n.Live {
-			r.problem("Node %d at %s does not answer. Start it again, with an empty store if its disk is lost.", n.Id, n.Address)
+			r.problem("Node %d at %s does not answer. Start it again, with an empty store if its disk is lost, "+
+				"or remove it with 'waybill node decommission %[1]d'.", n.Id, n.Address)
 			continue
 		}
 		if n.DiskFull {
@@ -87,8 +91,10 @@ func (f findings) judgeNodes(r report) {
 		if n.ClockBad {
 			r.problem("Node %d's clock is too far from the others', so it does not serve. Bring it within %v.", n.Id, hlc.MaxOffset)
 		}
-		if n.Draining {
-			r.note("Node %d is draining.", n.Id)
+		if n.Decommissioning {
+			r.note("Node %d is being decommissioned, and has %s left. 'waybill node decommission %[1]d' finishes that.", n.Id, count(int(n.Replicas), "replica"))
+		} else if n.Draining {
+			r.note("Node %d is draining, and holds %s. 'waybill node undrain %[1]d' ends that.", n.Id, count(int(n.Leases), "lease"))
 		}
 	}
 	if len(f.nodes) < balance.Replicas {
@@ -132,7 +138,12 @@ func (f findings) judgeJobs(r report) {
 	}
 	for _, url := range slices.Sorted(maps.Keys(f.chains)) {
 		age := max(hlc.Time(f.now).Sub(hlc.Time(f.chains[url].End)), 0)
-		r.note("The backup at %s is %v old.", url, age.Round(time.Second))
+		if kept := max(f.settings.History, backup.MaxHold); age > kept {
+			r.problem("The backup at %s is %v old, and history is kept for %v at most, so its chain may not continue. "+
+				"Run 'waybill backup create --full', or 'waybill backup release' if it is no longer wanted.", url, age.Round(time.Second), kept)
+		} else {
+			r.note("The backup at %s is %v old.", url, age.Round(time.Second))
+		}
 	}
 	for _, j := range f.jobs {
 		if j.State == api.Job_HELD {
@@ -141,6 +152,25 @@ func (f findings) judgeJobs(r report) {
 			r.note("Job %d (%s) is running.", j.Id, j.Kind)
 		}
 	}
+}
+
+// whyUnavailable says why no node serves a range.
+func whyUnavailable(d *wire.Descriptor, live func(wire.StoreID) bool) string {
+	var away []string
+	stores := voters(d)
+	for _, store := range stores {
+		if !live(store) {
+			away = append(away, fmt.Sprint(wire.NodeOf(store)))
+		}
+	}
+	if 2*len(away) < len(stores) {
+		return "most of its nodes are live, but none serves it: check their clocks, disks and the network between them"
+	}
+	slices.Sort(away)
+	if len(away) == 1 {
+		return fmt.Sprintf("it needs its replica on node %s, which is away", away[0])
+	}
+	return fmt.Sprintf("it needs %d of its %d replicas, and those on nodes %s are away", len(stores)/2+1, len(stores), strings.Join(away, " and "))
 }
 
 func count(n int, noun string) string {

@@ -11,11 +11,13 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/policy"
 )
 
 func healthy() findings {
 	return findings{
-		nodes: []*api.Node{{Id: 1, Live: true}, {Id: 2, Live: true}, {Id: 3, Live: true}},
+		settings: policy.Defaults(),
+		nodes:    []*api.Node{{Id: 1, Live: true}, {Id: 2, Live: true}, {Id: 3, Live: true}},
 		ranges: []*wire.Route{{Holder: 1, Range: &wire.Descriptor{
 			Id: 7, Start: keys.User([]byte("k")), Replicas: []*wire.Replica{{Store: 1}, {Store: 2}, {Store: 3}},
 		}}},
@@ -29,7 +31,10 @@ func TestEachFaultIsOneProblem(t *testing.T) {
 		`No node serves 1 range: range 7 from "k"`: func(f *findings) { f.ranges[0].Holder = 0 },
 		"Fewer than 3 live nodes hold 1 range":     func(f *findings) { f.nodes[2].Life = 1 },
 		"hold 1 range: range 7":                    func(f *findings) { f.ranges[0].Range.Replicas[2].Role = wire.Replica_LEARNER },
-		"Not all ranges could be checked":          func(f *findings) { f.rangesErr = api.Errorf(api.Code_UNAVAILABLE, "away") },
+		"its chain may not continue": func(f *findings) {
+			f.chains, f.now = map[string]*wire.Protection{"s3://b/p": {End: 1}}, hlc.Add(1, 169*time.Hour)
+		},
+		"Not all ranges could be checked": func(f *findings) { f.rangesErr = api.Errorf(api.Code_UNAVAILABLE, "away") },
 	} {
 		f := healthy()
 		spoil(&f)

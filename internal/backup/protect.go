@@ -20,8 +20,8 @@ import (
 const (
 	protectionTable   = "chain"
 	protectionVersion = 1
-	// maxHold is how long history is kept for a chain, and how long a running backup keeps what it began with.
-	maxHold = 7 * 24 * time.Hour
+	// MaxHold is how long history is kept for a chain, and how long a running backup keeps what it began with.
+	MaxHold = 7 * 24 * time.Hour
 )
 
 // Holds is the history that backups need, and that garbage collection must spare (B8).
@@ -48,7 +48,7 @@ func LoadHolds(ctx context.Context, db *kv.DB) (Holds, error) {
 }
 
 func newHolds(running []*wire.JobRecord, chains map[string]*wire.Protection, now hlc.Timestamp) (holds Holds, err error) {
-	limit := now - min(now, uint64(maxHold))
+	limit := now - min(now, uint64(MaxHold))
 	for _, p := range chains {
 		holds = append(holds, hold{chainpb.Set(p.Scope), max(p.End, limit)})
 	}

@@ -174,7 +174,7 @@ func TestCellsHoldEveryZoneWhateverTheOrderOfJoining(t *testing.T) {
 	for i := range 120 {
 		stores = append(stores, Store{ID: wire.StoreID(i + 1), Zone: fmt.Sprint(i / 40), Live: true})
 	}
-	c := NewCluster(stores)
+	c := NewCluster(stores, simLimits)
 	require.Len(t, c.cells, 10)
 	for _, cell := range c.cells {
 		count, zones := remaining(cell.stores)

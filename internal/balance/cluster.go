@@ -1,4 +1,4 @@
-// Package balance decides which replicas and leases should move. It does no I/O.
+// Package balance decides which replicas and leases should move, and where a busy range splits. It does no I/O.
 //
 // There is no master. Each store runs a Planner over its own replicas and a gossiped, slightly stale
 // view of the others. A range's holder repairs it. Balancing is done by giving alone: a store knows
@@ -14,6 +14,7 @@
 package balance
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -34,9 +35,18 @@ type Store struct {
 	// Live stores were heard from lately. Gone ones are not expected back, so their replicas are replaced.
 	Live, Gone bool
 	// A Draining store gives up its leases and takes nothing. A Full one takes no replicas.
-	Draining, Full   bool
+	Draining, Full bool
+	// A Leaving store is Draining, and its replicas are replaced.
+	Leaving bool
+	// VacantAfter is set for a store that was removed. A node with a higher number takes its place.
+	VacantAfter      uint32
 	Replicas, Leases int
+	// Load is the requests a second that it serves, and Bytes the size of its replicas.
+	Load, Bytes float64
 }
+
+// Limits says how large a range may be. Stores that differ by less are not worth levelling.
+type Limits struct{ SplitLoad, RangeSize float64 }
 
 type store struct {
 	Store
@@ -60,12 +70,14 @@ type Cluster struct {
 	byNode map[uint32]*store
 	cells  []*cell
 	// zones is how many zones a range can be spread over.
-	zones int
+	zones       int
+	limits      Limits
+	load, bytes scale
 }
 
 // NewCluster takes every node that ever joined, in order of node number.
-func NewCluster(stores []Store) *Cluster {
-	c := &Cluster{byNode: make(map[uint32]*store, len(stores))}
+func NewCluster(stores []Store, limits Limits) *Cluster {
+	c := &Cluster{limits: limits, byNode: make(map[uint32]*store, len(stores))}
 	for _, s := range stores {
 		c.byNode[wire.NodeOf(s.ID)] = &store{Store: s}
 		c.all.stores = append(c.all.stores, c.byNode[wire.NodeOf(s.ID)])
@@ -73,6 +85,10 @@ func NewCluster(stores []Store) *Cluster {
 	_, c.zones = remaining(c.all.stores)
 	c.cells = c.dissolveWeak(fillCells(c.all.stores))
 	c.all.measure()
+	c.load = newScale(filter(c.all.stores, (*store).takesLeases), loadTolerance, limits.SplitLoad/2,
+		func(s *store) (float64, int) { return s.Load, s.Leases })
+	c.bytes = newScale(filter(c.all.stores, (*store).takesReplicas), bytesTolerance, limits.RangeSize,
+		func(s *store) (float64, int) { return s.Bytes, s.Replicas })
 	for _, cell := range c.cells {
 		cell.measure()
 		for _, s := range cell.stores {
@@ -90,7 +106,15 @@ func fillCells(stores []*store) (cells []*cell) {
 		firstWithRoom[s.Zone] = 0
 	}
 	perZone := cellSize / min(max(len(firstWithRoom), 1), Replicas)
+	var removed []*store
 	for _, s := range stores {
+		removed = vacate(removed, s)
+		if s.VacantAfter != 0 {
+			removed = append(removed, s)
+		}
+		if s.cell != nil {
+			continue
+		}
 		i := firstWithRoom[s.Zone]
 		for i < len(cells) && (len(cells[i].stores) == cellSize || inZone(cells[i].stores, s.Zone) == perZone) {
 			i++
@@ -98,9 +122,20 @@ func fillCells(stores []*store) (cells []*cell) {
 		if firstWithRoom[s.Zone] = i; i == len(cells) {
 			cells = append(cells, &cell{})
 		}
-		cells[i].stores = append(cells[i].stores, s)
+		s.cell, cells[i].stores = cells[i], append(cells[i].stores, s)
 	}
 	return cells
+}
+
+// vacate gives a new store the place of one in its zone that was removed before it joined, if there is one.
+func vacate(removed []*store, s *store) []*store {
+	i := slices.IndexFunc(removed, func(old *store) bool { return old.Zone == s.Zone && old.VacantAfter < wire.NodeOf(s.ID) })
+	if i < 0 {
+		return removed
+	}
+	s.cell = removed[i].cell
+	s.cell.stores[slices.Index(s.cell.stores, removed[i])], removed[i].cell = s, nil
+	return slices.Delete(removed, i, i+1)
 }
 
 // dissolveWeak shares out the stores of cells that are too small, or lack a zone, among the others.
@@ -126,11 +161,11 @@ func (c *Cluster) dissolveWeak(cells []*cell) (sound []*cell) {
 	return sound
 }
 
-// remaining counts the stores that are not gone, and their zones up to Replicas.
+// remaining counts the stores that are neither gone nor leaving, and their zones up to Replicas.
 func remaining(stores []*store) (count, zones int) {
 	var distinct []*store
 	for _, s := range stores {
-		if s.Gone {
+		if s.Gone || s.Leaving {
 			continue
 		}
 		if count++; len(distinct) < Replicas && inZone(distinct, s.Zone) == 0 {

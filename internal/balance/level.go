@@ -44,10 +44,12 @@ func (l level) lack(receiver, giver int) float64 {
 // removed, but with its share of leases a store has twice as many followers to choose from.
 func (c *candidate) givable() bool { return !c.taken && !c.Held && c.healthy() && c.atHome() }
 
+// lendable reports whether this store may give the range's lease away for the sake of balance.
+func (c *candidate) lendable() bool { return !c.taken && c.Held && !c.Placed && !c.Fresh }
+
 // giveReplicas levels replicas among the stores of this cell that could stand in for each other.
 func (r *round) giveReplicas() {
-	// A store that has a surplus but nowhere to put it gives up after this many ranges.
-	tries := 8 * maxReplicaMoves
+	tries := maxTries
 	for i := 0; i < len(r.idle) && tries > 0 && r.mayMoveReplica(); i++ {
 		c := &r.idle[i]
 		if !c.givable() {
@@ -63,7 +65,7 @@ func (r *round) giveReplicas() {
 			continue
 		}
 		if to := draw(r.rand, peers, func(s *store) float64 {
-			if slices.Contains(c.voters, s) {
+			if slices.Contains(c.voters, s) || !r.cluster.bytes.fits(c.Bytes, r.bytesOn(s)) {
 				return 0
 			}
 			return l.lack(r.replicasOn(s), r.replicas)
@@ -104,7 +106,7 @@ func (r *round) giveLeases() {
 // leaseFor returns a range whose lease this store could give to another, or nil.
 func (r *round) leaseFor(to *store) *candidate {
 	for i := range r.idle {
-		if c := &r.idle[i]; c.Held && !c.Placed && !c.taken && slices.Contains(c.voters, to) {
+		if c := &r.idle[i]; c.lendable() && slices.Contains(c.voters, to) && r.cluster.load.fits(c.Load, r.loadOn(to)) {
 			return c
 		}
 	}
@@ -130,7 +132,7 @@ func (r *round) passRanges() {
 	}
 	for i := 0; i < len(r.idle) && r.passes > 0 && r.mayMoveReplica(); i++ {
 		c := &r.idle[i]
-		if !c.givable() {
+		if !c.givable() || r.cluster.bytes.heavy(c.Bytes) && r.bytes < r.cluster.bytes.mean {
 			continue
 		}
 		r.passes--

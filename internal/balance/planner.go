@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,6 +13,8 @@ const (
 	// How many moves of each kind one store may have under way.
 	maxReplicaMoves = 8
 	maxLeaseMoves   = 32
+	// maxTries is how many ranges a store that has a surplus but nowhere to put it looks at in a round.
+	maxTries = 8 * maxReplicaMoves
 	// failureRest is how long a range is left alone after a move of it failed.
 	failureRest = 500 * time.Millisecond
 )
@@ -21,15 +24,26 @@ type Range struct {
 	Descriptor *wire.Descriptor
 	// Held is whether the store has the lease, and Placed whether an operator put it there lately.
 	Held, Placed bool
+	// Load is the requests a second that the range gets, and is zero unless it is held. Fresh says that
+	// the lease has not been here long enough to tell.
+	Load, Bytes float64
+	Fresh       bool
 }
 
-// Move is a change to one range: of its lease if LeaseTo is set, and otherwise of its replicas.
+// Move is a change to one range: of its replicas if Add or Remove is set, and then of its lease if LeaseTo is.
 type Move struct {
 	Range                *wire.Descriptor
 	LeaseTo, Add, Remove wire.StoreID
+	// Via, if set, gets the lease first, because the holder's own replica is the one to go.
+	Via wire.StoreID
 	// Why is for the log.
 	Why string
+
+	load, bytes float64
 }
+
+// ChangesReplicas reports whether the move is of more than the lease.
+func (m Move) ChangesReplicas() bool { return m.Add != 0 || m.Remove != 0 }
 
 // Planner decides one store's moves. It is not safe for concurrent use. Times may be on any
 // monotonic scale.
@@ -44,6 +58,9 @@ type Planner struct {
 	// passes is how many ranges may still be sent to other cells before passesEnd.
 	passes    int
 	passesEnd time.Duration
+	// busySince is when the store's load went above its share, or zero. shedding says that it acts on that.
+	busySince time.Duration
+	shedding  bool
 }
 
 type finishedMove struct {
@@ -66,8 +83,10 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range) []Move {
 	r.drain()
 	r.eachHeld(r.repair)
 	r.eachHeld(r.tidy)
+	r.shedLoad()
 	r.passRanges()
 	r.giveReplicas()
+	r.shedBytes()
 	r.giveLeases()
 	return r.moves
 }
@@ -92,11 +111,17 @@ type round struct {
 	idle  []candidate
 	moves []Move
 
-	// replicas and leases are this store's counts once the moves under way have ended.
-	replicas, leases int
-	// These are what it lately gave to others.
-	gaveReplicas, gaveLeases map[*store]int
+	// share is what this store has once the moves under way have ended.
+	share
+	// gave is what it lately gave to others.
+	gave                     map[*store]share
 	replicaMoves, leaseMoves int
+}
+
+// share is a part of the cluster's work.
+type share struct {
+	replicas, leases int
+	load, bytes      float64
 }
 
 // candidate is a range with no change of replicas under way.
@@ -112,7 +137,7 @@ type candidate struct {
 func (p *Planner) newRound(now time.Duration, c *Cluster, ranges []Range) *round {
 	r := &round{
 		Planner: p, now: now, cluster: c, self: c.find(p.self), idle: make([]candidate, 0, len(ranges)),
-		gaveReplicas: map[*store]int{}, gaveLeases: map[*store]int{},
+		gave: map[*store]share{},
 	}
 	p.finished = slices.DeleteFunc(p.finished, func(f finishedMove) bool { return now-f.at > c.lag() })
 	for _, f := range p.finished {
@@ -133,6 +158,7 @@ func (p *Planner) newRound(now time.Duration, c *Cluster, ranges []Range) *round
 	// While ranges multiply, every store's own count is ahead of the gossiped mean. A gain counts
 	// only once gossip shows it too.
 	r.replicas, r.leases = min(r.replicas, r.self.Replicas), min(r.leases, r.self.Leases)
+	r.bytes = min(r.bytes, r.self.Bytes)
 	p.rand.Shuffle(len(r.idle), func(i, j int) { r.idle[i], r.idle[j] = r.idle[j], r.idle[i] })
 	return r
 }
@@ -146,9 +172,11 @@ func (r *round) consider(own Range, buffer []*store) []*store {
 	}
 	if m.Remove != r.self.ID {
 		r.replicas++
+		r.bytes += own.Bytes
 	}
 	if own.Held && m.LeaseTo == 0 {
 		r.leases++
+		r.load += own.Load
 	}
 	if _, resting := r.resting[d.Id]; moving || resting {
 		return buffer
@@ -170,39 +198,50 @@ func (r *round) consider(own Range, buffer []*store) []*store {
 }
 
 func (r *round) countGift(m Move) {
+	to := r.cluster.find(cmp.Or(m.LeaseTo, m.Add))
+	gift := r.gave[to]
 	if m.LeaseTo != 0 {
-		r.gaveLeases[r.cluster.find(m.LeaseTo)]++
-	} else if m.Add != 0 {
-		r.gaveReplicas[r.cluster.find(m.Add)]++
+		gift.leases++
+		gift.load += m.load
 	}
+	if m.Add != 0 {
+		gift.replicas++
+		gift.bytes += m.bytes
+	}
+	r.gave[to] = gift
 }
 
 func (r *round) countMove(m Move) {
-	if r.countGift(m); m.LeaseTo != 0 {
-		r.leaseMoves++
-	} else {
+	if r.countGift(m); m.ChangesReplicas() {
 		r.replicaMoves++
+	} else {
+		r.leaseMoves++
 	}
 }
 
-func (r *round) replicasOn(s *store) int { return s.Replicas + r.gaveReplicas[s] }
-func (r *round) leasesOn(s *store) int   { return s.Leases + r.gaveLeases[s] }
+func (r *round) replicasOn(s *store) int  { return s.Replicas + r.gave[s].replicas }
+func (r *round) leasesOn(s *store) int    { return s.Leases + r.gave[s].leases }
+func (r *round) loadOn(s *store) float64  { return s.Load + r.gave[s].load }
+func (r *round) bytesOn(s *store) float64 { return s.Bytes + r.gave[s].bytes }
 
 func (r *round) mayMoveReplica() bool { return r.replicaMoves < maxReplicaMoves }
 func (r *round) mayMoveLease() bool   { return r.leaseMoves < maxLeaseMoves }
 
 // start plans a move, unless too many of its kind are under way.
 func (r *round) start(c *candidate, m Move) {
-	if m.LeaseTo != 0 && !r.mayMoveLease() || m.LeaseTo == 0 && !r.mayMoveReplica() {
+	if !m.ChangesReplicas() && !r.mayMoveLease() || m.ChangesReplicas() && !r.mayMoveReplica() {
 		return
 	}
-	m.Range, c.taken = c.Descriptor, true
+	m.Range, m.load, m.bytes, c.taken = c.Descriptor, c.Load, c.Bytes, true
 	r.moves, r.moving[m.Range.Id] = append(r.moves, m), m
 	r.countMove(m)
 	if m.LeaseTo != 0 {
 		r.leases--
-	} else if m.Remove == r.self.ID {
+		r.load -= c.Load
+	}
+	if m.Remove == r.self.ID {
 		r.replicas--
+		r.bytes -= c.Bytes
 	}
 }
 

@@ -23,12 +23,13 @@ func (r *round) handOver(c *candidate, why string) {
 	}
 }
 
-// repair brings a range to Replicas voters, none of them gone.
+// repair brings a range to Replicas voters, none of them gone or leaving.
 func (r *round) repair(c *candidate) {
 	if !r.mayMoveReplica() {
 		return
 	}
 	gone := slices.IndexFunc(c.voters, func(s *store) bool { return s.Gone && s != r.self })
+	leaving := slices.IndexFunc(c.voters, func(s *store) bool { return s.Leaving && s != r.self })
 	switch {
 	case len(c.voters) > Replicas:
 		r.start(c, Move{Remove: r.leastNeeded(c).ID, Why: "too many replicas"})
@@ -40,13 +41,17 @@ func (r *round) repair(c *candidate) {
 		if to := r.bestPlace(c, c.voters); to != nil {
 			r.start(c, Move{Add: to.ID, Why: "too few replicas"})
 		}
+	case leaving >= 0:
+		if to := r.bestPlace(c, without(c.voters, c.voters[leaving])); to != nil {
+			r.start(c, Move{Add: to.ID, Remove: c.voters[leaving].ID, Why: "a replica's node is being decommissioned"})
+		}
 	}
 }
 
-// leastNeeded returns the follower to do without: a silent one, or else one that shares its zone.
+// leastNeeded returns the follower to do without: a silent or leaving one, or else one that shares its zone.
 func (r *round) leastNeeded(c *candidate) *store {
 	excess := func(s *store) int {
-		if !s.Live || s.Gone {
+		if !s.Live || s.Gone || s.Leaving {
 			return len(c.voters) + 1
 		}
 		return inZone(c.voters, s.Zone)
@@ -90,7 +95,7 @@ func (r *round) drawLight(stores []*store, count func(*store) int) *store {
 
 // healthy reports whether a range can afford a move that it does not need.
 func (c *candidate) healthy() bool {
-	return len(c.voters) == Replicas && !slices.ContainsFunc(c.voters, func(s *store) bool { return !s.Live || s.Gone })
+	return len(c.voters) == Replicas && !slices.ContainsFunc(c.voters, func(s *store) bool { return !s.Live || s.Gone || s.Leaving })
 }
 
 func (c *candidate) atHome() bool {

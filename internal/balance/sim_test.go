@@ -13,6 +13,8 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 )
 
+var simLimits = Limits{SplitLoad: 1000, RangeSize: 512}
+
 // sim is a cluster in which every move takes a second, and gossip is as stale as planners expect.
 type sim struct {
 	rand   *rand.Rand
@@ -32,9 +34,10 @@ type simNode struct {
 }
 
 type simRange struct {
-	descriptor *wire.Descriptor
-	holder     wire.StoreID
-	placed     bool
+	descriptor  *wire.Descriptor
+	holder      wire.StoreID
+	placed      bool
+	load, bytes float64
 }
 
 // newSim returns nodes in turn from each zone, with every range on the first alone.
@@ -77,7 +80,7 @@ func (s *sim) splitAll() {
 // count elects holders where they are missing, and brings each node's ranges and counts up to date.
 func (s *sim) count() {
 	for _, n := range s.nodes {
-		n.ranges, n.Replicas, n.Leases = n.ranges[:0], 0, 0
+		n.ranges, n.Replicas, n.Leases, n.Load, n.Bytes = n.ranges[:0], 0, 0, 0, 0
 	}
 	for _, r := range s.ranges {
 		for _, replica := range r.descriptor.Replicas {
@@ -88,10 +91,12 @@ func (s *sim) count() {
 				r.holder = replica.Store
 			}
 			n, held := s.node(replica.Store), r.holder == replica.Store
-			n.ranges = append(n.ranges, Range{Descriptor: r.descriptor, Held: held, Placed: held && r.placed})
-			if n.Replicas++; held {
+			own := Range{Descriptor: r.descriptor, Held: held, Placed: held && r.placed, Bytes: r.bytes}
+			if held {
+				own.Load = r.load
 				n.Leases++
 			}
+			n.ranges, n.Replicas, n.Load, n.Bytes = append(n.ranges, own), n.Replicas+1, n.Load+own.Load, n.Bytes+own.Bytes
 		}
 	}
 }
@@ -103,7 +108,7 @@ func (s *sim) step() (busy bool) {
 	for _, n := range s.nodes {
 		stores = append(stores, n.Store)
 	}
-	s.views = append(s.views, NewCluster(stores))
+	s.views = append(s.views, NewCluster(stores, simLimits))
 	s.views = s.views[max(len(s.views)-int(s.views[0].lag()/time.Second), 0):]
 	for _, n := range s.nodes {
 		if n.moves = nil; n.Live {
@@ -123,14 +128,19 @@ func (s *sim) step() (busy bool) {
 // apply refuses what a range's holder would.
 func (s *sim) apply(m Move) bool {
 	r := s.ranges[m.Range.Id]
-	if m.LeaseTo != 0 {
-		if r.descriptor.ReplicaOn(m.LeaseTo) == nil || !s.up(m.LeaseTo) {
-			return false
-		}
-		r.holder, r.placed = m.LeaseTo, false
-		s.leaseMoves++
-		return true
+	return (m.Via == 0 || s.lend(r, m.Via)) && (!m.ChangesReplicas() || s.change(r, m)) && (m.LeaseTo == 0 || s.lend(r, m.LeaseTo))
+}
+
+func (s *sim) lend(r *simRange, to wire.StoreID) bool {
+	if r.descriptor.ReplicaOn(to) == nil || !s.up(to) {
+		return false
 	}
+	r.holder, r.placed = to, false
+	s.leaseMoves++
+	return true
+}
+
+func (s *sim) change(r *simRange, m Move) bool {
 	if r.descriptor != m.Range || m.Remove == r.holder || m.Add != 0 && !s.up(m.Add) {
 		return false
 	}
@@ -159,7 +169,7 @@ func (s *sim) settle(t *testing.T) time.Duration {
 
 // spread returns how far the live store furthest from the mean is, and that mean.
 func (s *sim) spread(count func(*simNode) int) (furthest, mean float64) {
-	live := slices.DeleteFunc(slices.Clone(s.nodes), func(n *simNode) bool { return !n.Live })
+	live := slices.DeleteFunc(slices.Clone(s.nodes), func(n *simNode) bool { return !n.Live || n.Leaving })
 	for _, n := range live {
 		mean += float64(count(n)) / float64(len(live))
 	}

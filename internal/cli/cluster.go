@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill"
@@ -12,9 +13,9 @@ import (
 )
 
 func clusterCommands(a *app) []*cobra.Command {
-	node := &cobra.Command{Use: "node", Short: "Show the cluster's nodes"}
-	node.AddCommand(nodeListCommand(a))
-	return []*cobra.Command{initCommand(a), statusCommand(a), node}
+	node := &cobra.Command{Use: "node", Short: "Show, drain and remove nodes"}
+	node.AddCommand(nodeListCommand(a), drainCommand(a), undrainCommand(a), decommissionCommand(a))
+	return []*cobra.Command{initCommand(a), statusCommand(a), node, settingsCommand(a)}
 }
 
 func initCommand(a *app) *cobra.Command {
@@ -86,6 +87,18 @@ func showStatus(s waybill.Status) string {
 
 func diskPercent(n waybill.Node) uint64 { return 100 * n.DiskUsedBytes / max(n.DiskTotalBytes, 1) }
 
+func nodeState(n waybill.Node) string {
+	switch {
+	case !n.Live:
+		return "away"
+	case n.Decommissioning:
+		return "decommissioning"
+	case n.Draining:
+		return "draining"
+	}
+	return "live"
+}
+
 func nodeListCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "list",
@@ -96,10 +109,10 @@ func nodeListCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			t := a.table("ID", "ADDRESS", "ZONE", "LIVE", "REPLICAS", "LEASES", "DISK", "CPU")
+			t := a.table("ID", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEASES", "DATA", "REQUESTS/S", "DISK", "CPU")
 			for _, n := range nodes {
 				disk, cpu := fmt.Sprintf("%d%%", diskPercent(n)), fmt.Sprintf("%.1fs", n.CPUSeconds)
-				if err := t.row(n, n.ID, n.Address, n.Zone, n.Live, n.Replicas, n.Leases, disk, cpu); err != nil {
+				if err := t.row(n, n.ID, n.Address, n.Zone, nodeState(n), n.Replicas, n.Leases, humanize.IBytes(n.Bytes), n.RequestsPerS, disk, cpu); err != nil {
 					return err
 				}
 			}

@@ -28,6 +28,22 @@ func TestRangeAndNodeCommands(t *testing.T) {
 	s.fails(1, "invalid", "range", "transfer-lease", "d", "--to", "7")
 	s.fails(2, "invalid", "range", "transfer-lease", "d")
 
+	s.ok("range", "merge", "d")
+	require.Regexp(t, `"from":"c","to":""`, s.ok("range", "list", "--prefix", "d", "--json"))
+
+	s.ok("node", "drain", "2")
+	require.Contains(t, s.ok("status"), "Node 2 is draining, and holds 0 leases")
+	s.ok("node", "undrain", "2")
+	require.Contains(t, s.fails(1, "refused", "node", "decommission", "2"), "no other node can take its replica of 5 ranges")
+	s.fails(1, "invalid", "node", "drain", "9")
+	s.fails(2, "invalid", "node", "drain", "two")
+
+	require.Equal(t, "25h\n", s.ok("settings", "get", "history"))
+	require.Equal(t, "64MiB", s.fields("settings", "set", "range_size", "64 MiB")["value"])
+	require.Contains(t, s.ok("settings", "get", "--json"), `{"name":"range_size","value":"64MiB","default":"512MiB"`)
+	s.fails(1, "invalid", "settings", "set", "history", "0")
+	s.fails(1, "invalid", "settings", "get", "colour")
+
 	cluster.Stop(2)
 	nodes := s.ok("node", "list", "--json")
 	require.Contains(t, nodes, `{"id":2,"address":"`+cluster.Endpoints()[1]+`","live":true,"replicas":`)

@@ -30,12 +30,15 @@ func rangeListCommand(a *app) *cobra.Command {
 		if *unavailable {
 			list = db.UnavailableRanges
 		}
-		t := a.table("ID", "FROM", "TO", "LEASEHOLDER", "REPLICAS")
+		t := a.table("ID", "FROM", "TO", "LEASEHOLDER", "REPLICAS", "PROBLEM")
 		for r, err := range list(ctx, keys.span()) {
 			if err == nil {
 				object := shape.Object{}.With("id", r.ID).Bytes("from", r.Span.From).Bytes("to", r.Span.To).
 					With("leaseholder", r.Leaseholder).With("replicas", r.Replicas)
-				err = t.row(object, r.ID, strconv.Quote(string(r.Span.From)), strconv.Quote(string(r.Span.To)), r.Leaseholder, r.Replicas)
+				if r.Problem != "" {
+					object = object.With("problem", r.Problem)
+				}
+				err = t.row(object, r.ID, strconv.Quote(string(r.Span.From)), strconv.Quote(string(r.Span.To)), r.Leaseholder, r.Replicas, r.Problem)
 			}
 			if err != nil {
 				_ = t.flush() // The ranges before the failure are still worth showing.

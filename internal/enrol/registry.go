@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/kv"
+	"github.com/tallowmere/waybill/internal/policy"
 	"github.com/tallowmere/waybill/internal/systable"
 )
 
@@ -78,16 +79,30 @@ func (r registry) write(old, next *wire.Registration) error {
 	return systable.Put(r.tx, nodeKey(number), next)
 }
 
-// recognise returns the row of the node that asks, or nil if it is new.
-func (r registry) recognise(req *wire.JoinRequest) (*wire.Registration, error) {
-	if req.Previous != 0 {
-		return r.read(wire.NodeOf(req.Previous))
-	}
-	number, err := r.number(addressKey(req.Address))
+// recognise returns the row of the node that asks, or nil if it is new. An empty disk at the address of
+// a decommissioned node is new.
+func (r registry) recognise(req *wire.JoinRequest) (_ *wire.Registration, err error) {
+	number := wire.NodeOf(req.Previous)
 	if number == 0 {
-		return nil, err
+		if number, err = r.number(addressKey(req.Address)); number == 0 {
+			return nil, err
+		}
 	}
-	return r.read(number)
+	p, err := policy.ReadIn(r.tx)
+	switch {
+	case err != nil:
+		return nil, err
+	case p.OrderFor(number).GetKind() != wire.Order_REMOVED:
+		return r.read(number)
+	case req.Previous != 0:
+		return nil, Decommissioned(number)
+	}
+	return nil, nil
+}
+
+// Decommissioned is the error of a node that tries to run after its removal.
+func Decommissioned(node uint32) error {
+	return api.Errorf(api.Code_ABORTED, "this disk belonged to node %d, which was decommissioned: use an empty store directory to join as a new node", node)
 }
 
 func (r registry) newNode() (wire.StoreID, error) {

@@ -19,6 +19,8 @@ type History struct {
 	Collected hlc.Timestamp
 	// Written is at or above the time at which each version appeared.
 	Written hlc.Timestamp
+	// Importing says that an undecided import may yet add versions.
+	Importing bool
 }
 
 // History returns how much of the range's past is left.
@@ -28,6 +30,7 @@ func (h *Holder) History() History {
 	history := History{Oldest: h.state.Oldest, Collected: h.state.Collected, Written: h.newest}
 	for _, imp := range h.state.Imports {
 		history.Written = max(history.Written, h.state.Committed(imp.Id))
+		history.Importing = history.Importing || imp.Undecided()
 	}
 	return history
 }

@@ -1,5 +1,5 @@
-// Package member keeps each node's view of who is in the cluster, and of where the directory range
-// is. Everything in it is a hint that arrives by gossip: no safety rule rests on it.
+// Package member keeps each node's view of who is in the cluster, of its policy, and of where the
+// directory range is. Everything in it is a hint that arrives by gossip: no safety rule rests on it.
 //
 // A node alone writes its own record, and raises its version as a sign of life. Of two records of
 // one node, that of the later life wins, and then the higher version. Table holds the records and
@@ -36,6 +36,8 @@ type Table struct {
 	nodes             map[uint32]*entry
 	directory         *wire.Descriptor
 	directorySequence uint64
+	policy            *wire.Policy
+	policySequence    uint64
 	sequence          uint64 // counts changes, so that a peer can ask for those it lacks
 	changed           chan struct{}
 }
@@ -66,8 +68,15 @@ func (t *Table) Cluster() uint64 { return t.cluster }
 // Self returns this node's store.
 func (t *Table) Self() wire.StoreID { return t.self }
 
-// Members returns the latest life of every node, this one included, in order of node number.
+// Members returns the latest life of every node that has not been removed, this one included, in order
+// of node number.
 func (t *Table) Members() []*wire.Member {
+	policy := t.Policy()
+	return slices.DeleteFunc(t.Everyone(), func(m *wire.Member) bool { return removed(policy, m.Store) })
+}
+
+// Everyone is Members with the nodes that have been removed.
+func (t *Table) Everyone() []*wire.Member {
 	t.mu.RLock()
 	members := make([]*wire.Member, 0, len(t.nodes))
 	for _, e := range t.nodes {
@@ -99,9 +108,9 @@ func (t *Table) Node(number uint32) *wire.Member {
 	return nil
 }
 
-// Address returns where a store listens, unless it is unknown or superseded.
+// Address returns where a store listens, unless it is unknown, superseded or removed.
 func (t *Table) Address(store wire.StoreID) (string, bool) {
-	if m := t.Node(wire.NodeOf(store)); m != nil && m.Store == store {
+	if m := t.Node(wire.NodeOf(store)); m != nil && m.Store == store && !t.Removed(store) {
 		return m.Address, true
 	}
 	return "", false
@@ -174,7 +183,7 @@ func (t *Table) Update(edit func(*wire.Member)) {
 }
 
 // Changed returns a channel that is closed at the next change of any member's life, address, zone
-// or state, or of the directory range, and when a silent member is heard again.
+// or state, of the policy or the directory range, and when a silent member is heard again.
 func (t *Table) Changed() <-chan struct{} {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
@@ -220,6 +229,7 @@ func (t *Table) Merge(news *wire.Gossip) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.setDirectory(news.Directory)
+	t.setPolicy(news.Policy)
 	for _, m := range news.Members {
 		known := t.nodes[wire.NodeOf(m.Store)]
 		switch {
@@ -256,6 +266,9 @@ func (t *Table) Since(sequence uint64) *wire.Gossip {
 	news := &wire.Gossip{Cluster: t.cluster, Session: t.session, Sequence: t.sequence}
 	if t.directorySequence > sequence {
 		news.Directory = t.directory
+	}
+	if t.policySequence > sequence {
+		news.Policy = t.policy
 	}
 	now := time.Now()
 	for _, e := range t.nodes {

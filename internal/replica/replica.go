@@ -71,9 +71,9 @@ type Replica struct {
 		Due          time.Duration
 	}
 
-	view     atomic.Pointer[view]
-	requests atomic.Uint64
-	urgent   atomic.Bool
+	view    atomic.Pointer[view]
+	traffic traffic
+	urgent  atomic.Bool
 
 	machine command.Machine
 	// group is nil while the replica's data is being replaced or removed.
@@ -183,9 +183,6 @@ func (r *Replica) wake(urgent bool) {
 	r.env.Host.Post(r, nil)
 }
 
-// Requests counts the requests served here. It may be called on any goroutine.
-func (r *Replica) Requests() uint64 { return r.requests.Load() }
-
 // Serve makes one try at a call. It may be called on any goroutine. A call that meets a handoff or an
 // election is held until the replica knows where to send it (L7).
 func (r *Replica) Serve(c *holder.Call) holder.Wait {
@@ -193,7 +190,7 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 	wait := holder.Until(nil)
 	if v.holder != nil {
 		if wait = v.holder.Serve(c); !wait.Pending() {
-			r.requests.Add(1)
+			r.traffic.note(c.Request)
 		}
 		if !wait.Unserved {
 			return wait

@@ -108,6 +108,7 @@ func TestStatusNamesALostMajority(t *testing.T) {
 	for r, err := range c.db.UnavailableRanges(c.ctx, waybill.Span{}) {
 		require.NoError(t, err)
 		require.Zero(t, r.Leaseholder)
+		require.Contains(t, r.Problem, "those on nodes 2 and 3 are away")
 		from = append(from, string(r.Span.From))
 	}
 	require.True(t, slices.Equal(from, []string{"", "k000", "k001"}), from)

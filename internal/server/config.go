@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/importer/extsort"
 	"github.com/tallowmere/waybill/internal/ingest"
+	"github.com/tallowmere/waybill/internal/policy"
 	"github.com/tallowmere/waybill/internal/restore"
 	"github.com/tallowmere/waybill/internal/rpc"
 	"github.com/tallowmere/waybill/internal/transport"
@@ -57,7 +59,7 @@ type Limits struct {
 	SegmentBytes, LogKeepBytes, LogCacheBytes int64
 	// PageBytes and PageScanned bound the work of one scan, export or clear.
 	PageBytes, PageScanned int
-	// SplitBytes and DeadAfter go to upkeep.
+	// SplitBytes and DeadAfter replace the defaults of the settings range_size and dead_after.
 	SplitBytes uint64
 	DeadAfter  time.Duration
 	// MaxInFlight bounds the clients' requests that the node works on at once.
@@ -68,6 +70,12 @@ type Limits struct {
 	Sort      extsort.Limits
 	Backup    backup.Limits
 	Restore   restore.Limits
+}
+
+func (l Limits) settings() policy.Values {
+	v := policy.Defaults()
+	v.RangeSize, v.DeadAfter = cmp.Or(l.SplitBytes, v.RangeSize), cmp.Or(l.DeadAfter, v.DeadAfter)
+	return v
 }
 
 func (c *Config) setDefaults() {

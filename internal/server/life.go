@@ -59,7 +59,9 @@ func startLife(n *Node, identity *wire.Identity) (*life, error) {
 		return nil, err
 	}
 	l.members = member.NewTable(identity.Cluster, &wire.Member{Store: identity.Store, Address: n.cfg.Advertise, Zone: n.cfg.Zone})
-	l.members.Merge(saved)
+	if l.members.Merge(saved); l.members.Removed(identity.Store) {
+		return nil, enrol.Decommissioned(wire.NodeOf(identity.Store))
+	}
 	if l.storage, err = n.openStorage(identity, l.log); err != nil {
 		return nil, err
 	}
@@ -73,7 +75,7 @@ func startLife(n *Node, identity *wire.Identity) (*life, error) {
 		Table: l.members, Seeds: n.others(n.cfg.Join), Dial: n.cfg.dial, FS: n.cfg.FS, Path: n.dir.Store().Members, Logger: l.log,
 	})
 	wire.RegisterMembersServer(l.server, gossip)
-	l.publish(0)
+	l.publish()
 	l.background(gossip.Run, l.keepPublishing, l.register)
 	return l, nil
 }
@@ -163,7 +165,7 @@ func (l *life) ready() error {
 	default:
 		return api.Errorf(api.Code_UNAVAILABLE, "the node has not reached a majority since it started")
 	}
-	if l.ownRecord().State == wire.Member_DRAINING {
+	if member.Draining(l.members.Policy(), l.ownRecord()) {
 		return api.Errorf(api.Code_UNAVAILABLE, "the node is draining")
 	}
 	if !l.liveness.ClockOK() {

@@ -13,14 +13,12 @@ const (
 	diskFullPercent = 95
 )
 
-// measure returns this node's record with its present load, and the requests that its ranges have
-// served so far.
-func (l *life) measure() (m *wire.Member, requests uint64) {
-	m = l.ownRecord().CloneVT()
+// measure returns this node's record with its present counts.
+func (l *life) measure() *wire.Member {
+	m := l.ownRecord().CloneVT()
 	m.Replicas, m.Leases, m.ClockBad = 0, 0, !l.liveness.ClockOK()
 	for _, r := range l.store.Ranges() {
 		m.Replicas++
-		requests += r.Requests
 		if r.Held {
 			m.Leases++
 		}
@@ -30,7 +28,7 @@ func (l *life) measure() (m *wire.Member, requests uint64) {
 		m.DiskUsedBytes, m.DiskTotalBytes = disk.UsedBytes, disk.UsedBytes+disk.AvailBytes
 		m.DiskFull = m.DiskTotalBytes > 0 && 100*m.DiskUsedBytes >= diskFullPercent*m.DiskTotalBytes
 	}
-	return m, requests
+	return m
 }
 
 func (l *life) held() []*wire.Descriptor {
@@ -43,27 +41,21 @@ func (l *life) held() []*wire.Descriptor {
 	return held
 }
 
-// publish gives gossip the node's load and its view of the directory range. It takes and returns the
-// count of requests, from which it works out their rate.
-func (l *life) publish(before uint64) (requests uint64) {
-	now, requests := l.measure()
+// publish gives gossip the node's counts and its view of the directory range.
+func (l *life) publish() {
+	now := l.measure()
 	if l.diskFull.Swap(now.DiskFull) != now.DiskFull {
 		l.log.Warn("the disk crossed its limit", "full", now.DiskFull, "used", now.DiskUsedBytes, "total", now.DiskTotalBytes)
 	}
 	l.members.Update(func(m *wire.Member) {
 		m.Replicas, m.Leases, m.ClockBad = now.Replicas, now.Leases, now.ClockBad
 		m.DiskUsedBytes, m.DiskTotalBytes, m.DiskFull = now.DiskUsedBytes, now.DiskTotalBytes, now.DiskFull
-		// The count falls when a replica leaves, and the last rate then stands.
-		if requests >= before {
-			m.RequestsPerS = uint32(float64(requests-before) / publishEvery.Seconds())
-		}
 	})
 	l.members.SetDirectoryRange(l.store.Lookup(keys.Directory.Start, false).GetRange())
-	return requests
 }
 
 func (l *life) keepPublishing(ctx context.Context) {
-	for requests := uint64(0); sleep(ctx, publishEvery); {
-		requests = l.publish(requests)
+	for sleep(ctx, publishEvery) {
+		l.publish()
 	}
 }

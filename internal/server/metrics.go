@@ -28,10 +28,10 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	if l == nil {
 		return
 	}
-	own, _ := l.measure()
+	own := l.measure()
 	emit(gauge, "replicas", "Replicas on this node.", float64(own.Replicas))
 	emit(gauge, "leases", "Ranges that this node serves.", float64(own.Leases))
-	emit(gauge, "requests_per_second", "Requests that those ranges served in the last second.", float64(own.RequestsPerS))
+	emit(gauge, "requests_per_second", "Reads and commits that those ranges serve, averaged over a few seconds.", float64(own.RequestsPerS))
 	emit(gauge, "disk_used_bytes", "Used space on the store's file system.", float64(own.DiskUsedBytes))
 	emit(gauge, "disk_total_bytes", "Used and available space on it.", float64(own.DiskTotalBytes))
 	emit(gauge, "disk_full", "1 if writes are refused for lack of space.", oneIf(own.DiskFull))

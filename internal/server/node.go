@@ -30,8 +30,12 @@ var (
 	probeRetired = probe.New("server_store_retired")
 )
 
-// lingerTime lets the requests that were sent before a drain get their redirects.
-const lingerTime = 100 * time.Millisecond
+const (
+	// lingerTime lets the requests that were sent before a drain get their redirects.
+	lingerTime = 100 * time.Millisecond
+	// farewellTime lets a decommissioned node save and spread that news, and finish its requests.
+	farewellTime = 2 * time.Second
+)
 
 // Node is a running node.
 type Node struct {
@@ -139,7 +143,14 @@ func (n *Node) run() (err error) {
 // live returns when the node is closed, or after the life has ended.
 func (n *Node) live(l *life) error {
 	for {
+		changed := l.members.Changed()
+		if l.members.Removed(l.identity.Store) {
+			l.log.Info("this node is decommissioned, and stops")
+			sleep(n.ctx, farewellTime)
+			n.cancel()
+		}
 		select {
+		case <-changed:
 		case <-n.ctx.Done():
 			return nil
 		case req := <-n.inits:
@@ -220,7 +231,7 @@ func (n *Node) Drain(ctx context.Context) {
 	}
 }
 
-// Done is closed once the node has stopped, whether it was closed or could not go on.
+// Done is closed once the node has stopped, whether it was closed, was decommissioned or could not go on.
 func (n *Node) Done() <-chan struct{} { return n.done }
 
 // Close stops the node. If it had stopped by itself, the error says why.

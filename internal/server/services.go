@@ -11,19 +11,13 @@ import (
 	"github.com/tallowmere/waybill/internal/importer"
 	"github.com/tallowmere/waybill/internal/ingest"
 	"github.com/tallowmere/waybill/internal/job"
+	"github.com/tallowmere/waybill/internal/policy"
 	"github.com/tallowmere/waybill/internal/restore"
 	"github.com/tallowmere/waybill/internal/upkeep"
 )
 
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
 func (l *life) startServices() {
-	l.background(func(ctx context.Context) {
-		upkeep.Run(ctx, upkeep.Config{
-			Members: l.members, Ranges: l.store.Ranges, Router: l.db.Router(), Engine: l.storage.engine, Logger: l.log,
-			SplitBytes: l.cfg.Limits.SplitBytes, DeadAfter: l.cfg.Limits.DeadAfter,
-		})
-	})
-
 	gateway.Register(l.server, l.db)
 	l.api = gateway.Handler(l.db)
 
@@ -46,13 +40,19 @@ func (l *life) startServices() {
 	jobs.Start()
 	l.onClose(jobs.Close)
 
+	keeper := upkeep.New(upkeep.Config{
+		Members: l.members, Store: l.store, Router: l.db.Router(), Engine: l.storage.engine, Logger: l.log,
+		Defaults:   l.cfg.Limits.settings(),
+		ReadHolds:  func(ctx context.Context) (upkeep.Holds, error) { return backup.LoadHolds(ctx, l.db) },
+		ReadPolicy: func(ctx context.Context) (*wire.Policy, error) { return policy.Read(ctx, l.db) },
+	})
+	wire.RegisterUpkeepServer(l.server, keeper)
+	l.background(keeper.Run)
+
 	l.admin = admin.New(admin.Config{
-		Router: l.db.Router(), Members: l.members, Held: l.held, Unfinished: jobs.Unfinished,
+		DB: l.db, Defaults: l.cfg.Limits.settings(), Members: l.members,
+		Measure: l.measure, Held: l.held, Unfinished: jobs.Unfinished,
 		Chains: func(ctx context.Context) (map[string]*wire.Protection, error) { return backup.Protections(ctx, l.db) },
-		Measure: func() *wire.Member {
-			own, _ := l.measure()
-			return own
-		},
 	})
 	api.RegisterAdminServer(l.server, l.admin)
 }

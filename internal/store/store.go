@@ -152,8 +152,8 @@ type RangeInfo struct {
 	Route *wire.Route
 	// Held says that the replica holds the lease.
 	Held bool
-	// Requests counts those that it has served.
-	Requests uint64
+	// Requests counts the reads and commits that it has served, and Applied its log's entries.
+	Requests, Applied uint64
 	// Placed is when an operator last asked for the lease to be here, if ever.
 	Placed time.Time
 	// History is known only where the range is held.
@@ -164,13 +164,22 @@ type RangeInfo struct {
 func (s *Store) Ranges() []RangeInfo {
 	var infos []RangeInfo
 	for _, r := range s.index.all() {
-		info := RangeInfo{Route: r.Route(), Requests: r.Requests()}
+		info := RangeInfo{Route: r.Route()}
+		info.Requests, info.Applied = r.Traffic()
 		if h := r.Holder(); h != nil {
 			info.Held, info.Placed, info.History = true, h.Placed(), h.History()
 		}
 		infos = append(infos, info)
 	}
 	return infos
+}
+
+// Sample is [replica.Replica.Sample] for the replica here that holds key, if there is one.
+func (s *Store) Sample(key []byte, oneIn uint64, keys chan<- []byte) (stop func()) {
+	if r := s.index.find(key, false); r != nil {
+		return r.Sample(oneIn, keys)
+	}
+	return func() {}
 }
 
 // Lookup returns what a replica here knows of the range that holds key or, if reverse, the keys just

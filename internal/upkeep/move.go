@@ -17,7 +17,7 @@ const (
 	retryPeriod = 100 * time.Millisecond
 
 	// placedRest is how long a lease stays where an operator put it.
-	placedRest = 10 * time.Minute
+	placedRest = time.Minute
 
 	leaseMoveTimeout = 5 * time.Second
 	// replicaMoveTimeout has to allow for a paced snapshot that waits behind others.
@@ -26,11 +26,9 @@ const (
 
 // mover runs the planner and its moves. Only its own goroutine touches it.
 type mover struct {
-	Config
+	*Keeper
 	planner *balance.Planner
 	started time.Time
-	// silent has the time at which each silent store was first seen to be so.
-	silent  map[wire.StoreID]time.Time
 	running map[uint64]runningMove
 	ended   chan endedMove
 }
@@ -45,10 +43,10 @@ type endedMove struct {
 	err error
 }
 
-func newMover(c Config) *mover {
+func newMover(k *Keeper) *mover {
 	return &mover{
-		Config:  c,
-		planner: balance.NewPlanner(c.Members.Self(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		Keeper:  k,
+		planner: balance.NewPlanner(k.Members.Self(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		started: time.Now(),
 		running: map[uint64]runningMove{},
 		ended:   make(chan endedMove),
@@ -87,12 +85,16 @@ func (m *mover) wait(ctx context.Context, pause time.Duration, changed <-chan st
 
 // round starts the moves that are called for, and returns when the next round is due.
 func (m *mover) round(ctx context.Context) time.Duration {
-	stores, live := m.stores()
+	cluster, live := m.cluster()
 	next := period
-	infos := m.Ranges()
+	infos := m.Store.Ranges()
 	ranges := make([]balance.Range, len(infos))
 	for i, info := range infos {
-		ranges[i] = balance.Range{Descriptor: info.Route.Range, Held: info.Held, Placed: time.Since(info.Placed) < placedRest}
+		u := m.meter.of(info)
+		ranges[i] = balance.Range{
+			Descriptor: info.Route.Range, Held: info.Held, Placed: time.Since(info.Placed) < placedRest,
+			Load: u.load, Bytes: float64(u.bytes), Fresh: u.readings == 0,
+		}
 		if info.Held && len(info.Route.Range.Replicas) < min(live, balance.Replicas) {
 			next = retryPeriod
 		}
@@ -102,51 +104,40 @@ func (m *mover) round(ctx context.Context) time.Duration {
 			move.cancel()
 		}
 	}
-	for _, move := range m.planner.Plan(time.Since(m.started), balance.NewCluster(stores), ranges) {
+	for _, move := range m.planner.Plan(time.Since(m.started), cluster, ranges) {
 		m.start(ctx, move)
 	}
 	return next
 }
 
-// stores returns the member table as the planner sees it, and how many stores are live.
-func (m *mover) stores() (stores []balance.Store, live int) {
-	silent := map[wire.StoreID]time.Time{}
-	for _, member := range m.Members.Members() {
-		s := balance.Store{
-			ID: member.Store, Zone: member.Zone, Live: m.Members.Live(member.Store),
-			Draining: member.State == wire.Member_DRAINING || member.ClockBad, Full: member.DiskFull,
-			Replicas: int(member.Replicas), Leases: int(member.Leases),
-		}
-		if since, known := m.silent[s.ID]; s.Live {
-			live++
-		} else if known {
-			silent[s.ID], s.Gone = since, time.Since(since) >= m.DeadAfter
-		} else {
-			silent[s.ID] = time.Now()
-		}
-		stores = append(stores, s)
-	}
-	// A node that hears nobody is the one that is cut off, and learns nothing of who is dead.
-	if m.silent = silent; live <= 1 {
-		m.silent = nil
-	}
-	return stores, live
-}
-
 func (m *mover) start(ctx context.Context, move balance.Move) {
-	req, timeout := &wire.Request{Key: move.Range.Start}, replicaMoveTimeout
-	if move.LeaseTo != 0 {
-		req.TransferLease, timeout = &wire.TransferLease{Store: move.LeaseTo, Automatic: true}, leaseMoveTimeout
-	} else {
-		req.ChangeReplicas = &wire.ChangeReplicas{Add: move.Add, Remove: move.Remove, Generation: move.Range.Generation}
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithCancel(ctx)
 	m.running[move.Range.Id] = runningMove{move, cancel}
 	go func() {
 		defer cancel()
-		_, err := m.Router.Do(ctx, req)
-		m.ended <- endedMove{move, err}
+		m.ended <- endedMove{move, m.carryOut(ctx, move)}
 	}()
+}
+
+func (m *mover) carryOut(ctx context.Context, move balance.Move) error {
+	if err := m.lend(ctx, move.Range, move.Via); err != nil {
+		return err
+	}
+	if move.ChangesReplicas() {
+		change := &wire.ChangeReplicas{Add: move.Add, Remove: move.Remove, Generation: move.Range.Generation}
+		if _, err := m.ask(ctx, replicaMoveTimeout, &wire.Request{Key: move.Range.Start, ChangeReplicas: change}); err != nil {
+			return err
+		}
+	}
+	return m.lend(ctx, move.Range, move.LeaseTo)
+}
+
+// lend moves a range's lease to a store, if one is named.
+func (m *mover) lend(ctx context.Context, d *wire.Descriptor, to wire.StoreID) (err error) {
+	if to != 0 {
+		_, err = m.ask(ctx, leaseMoveTimeout, &wire.Request{Key: d.Start, TransferLease: &wire.TransferLease{Store: to, Automatic: true}})
+	}
+	return err
 }
 
 func (m *mover) end(move endedMove) {

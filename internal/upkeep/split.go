@@ -1,71 +1,112 @@
 package upkeep
 
 import (
+	"bytes"
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/balance"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/probe"
+)
+
+var (
+	probeBusySplit = probe.New("split_by_load")
+	probeTailSplit = probe.New("split_off_busy_tail")
 )
 
 const (
-	// measuredPerPeriod bounds what measuring costs a node, however many ranges it holds.
-	measuredPerPeriod = 64
-	splitTimeout      = 30 * time.Second
+	// busyReadings is how many periods in a row a range must be busy before it splits.
+	busyReadings = 2
+	// A split is chosen from about sampleKeys keys, taken over sampleTime.
+	sampleKeys = 256
+	sampleTime = 900 * time.Millisecond
+	// tailRest is how long a range that follows sequential keys stays whole.
+	tailRest      = 20 * time.Second
+	sampledAtOnce = 16
 )
 
-// splitLarge goes round the ranges held here, and halves those above the size limit.
-func splitLarge(ctx context.Context, c Config) {
-	tick := time.NewTicker(period)
-	defer tick.Stop()
-	var queue []*wire.Descriptor
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick.C:
+func (u *usage) splittable() bool { return u.Held && !keys.Directory.Contains(u.desc().Start) }
+
+// splitLarge halves the ranges held here that are above the size limit.
+func (k *Keeper) splitLarge(ctx context.Context) {
+	limit := k.settings().RangeSize
+	for _, u := range k.meter.pick(func(u *usage) bool { return u.splittable() && u.bytes > limit }) {
+		key, err := k.middle(u.desc(), limit)
+		if key != nil && err == nil {
+			err = k.split(ctx, key)
+		} else {
+			// A range of one key is left alone until it is measured again.
+			k.meter.edit(u.desc().Id, func(u *usage) { u.bytes = min(u.bytes, limit) })
 		}
-		if len(queue) == 0 {
-			queue = splittable(c)
-		}
-		for n := 0; n < measuredPerPeriod && len(queue) > 0 && ctx.Err() == nil; n++ {
-			if err := splitIfLarge(ctx, c, queue[0]); err != nil && ctx.Err() == nil {
-				c.Logger.Warn("a range could not be measured or split; it will be tried again", "range", queue[0].Id, "error", err)
-			}
-			queue = queue[1:]
-		}
+		k.failed(ctx, "split", u.desc(), err)
 	}
 }
 
-func splittable(c Config) (ranges []*wire.Descriptor) {
-	for _, info := range c.Ranges() {
-		if info.Held && !keys.Directory.Contains(info.Route.Range.Start) {
-			ranges = append(ranges, info.Route.Range)
-		}
+// middle returns where to halve a range, if it is still here and too large.
+func (k *Keeper) middle(d *wire.Descriptor, limit uint64) ([]byte, error) {
+	size, err := k.Engine.Size(d.Span())
+	if err != nil || size <= limit || !k.stillHeld(d) {
+		return nil, err
 	}
-	return ranges
+	return k.Engine.SplitKey(d.Span())
 }
 
-func splitIfLarge(ctx context.Context, c Config, d *wire.Descriptor) error {
-	size, err := c.Engine.Size(d.Span())
-	if err != nil || size <= c.SplitBytes || !stillHeld(c, d) {
-		return err
-	}
-	key, err := c.Engine.SplitKey(d.Span())
-	if err != nil || key == nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, splitTimeout)
+func (k *Keeper) split(ctx context.Context, key []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	return c.Router.Split(ctx, key, false)
+	return k.Router.Split(ctx, key, false)
 }
 
-// stillHeld reports whether a range that waited in the queue is held here with the same bounds.
-func stillHeld(c Config, d *wire.Descriptor) bool {
-	for _, now := range splittable(c) {
-		if now.Id == d.Id {
-			return now.Span().Equal(d.Span())
+// splitBusy cuts up the ranges held here that get too many requests, so that the pieces can move apart.
+func (k *Keeper) splitBusy(ctx context.Context) {
+	var group errgroup.Group
+	group.SetLimit(sampledAtOnce)
+	var limit float64
+	for _, u := range k.meter.pick(func(u *usage) bool {
+		limit = k.meter.splitLoad
+		return u.splittable() && u.busy >= busyReadings && u.load > limit
+	}) {
+		group.Go(func() error {
+			k.failed(ctx, "split", u.desc(), k.cutUp(ctx, u, u.load/limit))
+			return nil
+		})
+	}
+	_ = group.Wait()
+}
+
+func (k *Keeper) cutUp(ctx context.Context, u usage, overload float64) error {
+	d := u.desc()
+	cuts, tail := balance.Cuts(k.sample(ctx, u), overload)
+	if tail && time.Since(u.shaped) < tailRest || !k.stillHeld(d) {
+		return nil
+	}
+	for _, key := range cuts {
+		if bytes.Equal(key, d.Start) || !d.Span().Contains(key) {
+			continue
+		}
+		if err := k.split(ctx, key); err != nil {
+			return err
+		}
+		if probeBusySplit.Hit(); tail {
+			probeTailSplit.Hit()
 		}
 	}
-	return false
+	return nil
+}
+
+// sample returns the keys of some of a range's next requests, in the order that they came.
+func (k *Keeper) sample(ctx context.Context, u usage) [][]byte {
+	keys := make(chan []byte, 2*sampleKeys)
+	stop := k.Store.Sample(u.desc().Start, uint64(u.load*sampleTime.Seconds()/sampleKeys), keys)
+	sleep(ctx, sampleTime)
+	stop()
+	sample := make([][]byte, len(keys))
+	for i := range sample {
+		sample[i] = <-keys
+	}
+	return sample
 }

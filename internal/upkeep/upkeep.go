@@ -1,5 +1,6 @@
-// Package upkeep keeps a node's ranges replicated, balanced and of a workable size. It carries out
-// what package balance decides, with the same requests that an operator could send.
+// Package upkeep keeps a node's ranges replicated, balanced, of a workable size and free of old versions.
+// It measures them, and carries out what package balance decides, with the same requests that an
+// operator could send.
 //
 // It keeps nothing on disk. A range finishes or undoes a change whose asker went away, and the next
 // round plans afresh from what it sees.
@@ -12,7 +13,11 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/policy"
 	"github.com/tallowmere/waybill/internal/span"
 	"github.com/tallowmere/waybill/internal/store"
 )
@@ -20,51 +25,143 @@ import (
 // Members is the gossiped member table.
 type Members interface {
 	Self() wire.StoreID
-	// Members lists every node's latest store, in order of node number.
-	Members() []*wire.Member
+	// Everyone lists the latest store of every node that ever joined, in order of node number.
+	Everyone() []*wire.Member
 	Live(wire.StoreID) bool
+	// Update edits this node's own record.
+	Update(func(*wire.Member))
+	Policy() *wire.Policy
+	SetPolicy(*wire.Policy)
 	// Changed returns a channel that is closed at the next change.
 	Changed() <-chan struct{}
+}
+
+// Store is this node's replicas.
+type Store interface {
+	Ranges() []store.RangeInfo
+	Lookup(key []byte, reverse bool) *wire.Route
+	Sample(key []byte, oneIn uint64, keys chan<- []byte) (stop func())
 }
 
 // Router sends requests to ranges' holders.
 type Router interface {
 	Do(context.Context, *wire.Request) (*wire.Response, error)
 	Split(ctx context.Context, key []byte, pinned bool) error
+	Conn(context.Context, wire.StoreID) (grpc.ClientConnInterface, error)
+	Time() hlc.Timestamp
 }
 
-// Engine measures this store's data.
+// Engine measures this store's data, as far as that is flushed.
 type Engine interface {
 	Size(span.Span) (uint64, error)
 	SplitKey(span.Span) ([]byte, error)
+	Flush() error
 }
 
-// Config is what upkeep works with. Limits left at zero take their defaults.
+// Holds is the history that backups need.
+type Holds interface {
+	// Limit returns how far the oldest readable time of a span may rise, which is wanted at most.
+	Limit(s span.Span, wanted hlc.Timestamp) hlc.Timestamp
+}
+
+// Config is what upkeep works with.
 type Config struct {
 	Members Members
-	// Ranges lists this store's replicas.
-	Ranges func() []store.RangeInfo
-	Router Router
-	Engine Engine
-	Logger *slog.Logger
-
-	// SplitBytes is the size on disk above which a range is split. The default is 512 MiB.
-	SplitBytes uint64
-	// DeadAfter is how long a node may be silent before its replicas are rebuilt elsewhere. The
-	// default is five minutes.
-	DeadAfter time.Duration
+	Store   Store
+	Router  Router
+	Engine  Engine
+	Logger  *slog.Logger
+	// Defaults are the settings that apply where the policy has none.
+	Defaults policy.Values
+	// ReadPolicy and ReadHolds read the cluster's own tables.
+	ReadPolicy func(context.Context) (*wire.Policy, error)
+	ReadHolds  func(context.Context) (Holds, error)
 }
 
-// period is how often a node with nothing to do looks at its ranges.
-const period = time.Second
+const (
+	// period is how often a node with nothing to do looks at its ranges.
+	period = time.Second
+	// policyPeriod is how often the holder of the policy's row reads it.
+	policyPeriod = 5 * time.Second
+	// stepTimeout bounds a split, a page of a collection, or a read of the cluster's tables.
+	stepTimeout = 30 * time.Second
+)
+
+// Keeper does one node's upkeep. It serves wire.Upkeep.
+type Keeper struct {
+	wire.UnimplementedUpkeepServer
+	Config
+	meter   meter
+	silence silence
+}
+
+// New returns a keeper that does nothing until it runs.
+func New(c Config) *Keeper {
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	return &Keeper{Config: c}
+}
 
 // Run works until ctx ends, and returns once all that it started has stopped.
-func Run(ctx context.Context, c Config) {
-	c.SplitBytes = cmp.Or(c.SplitBytes, 512<<20)
-	c.DeadAfter = cmp.Or(c.DeadAfter, 5*time.Minute)
-	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+func (k *Keeper) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	loops.Go(func() { newMover(c).run(ctx) })
-	loops.Go(func() { splitLarge(ctx, c) })
+	loops.Go(func() { newMover(k).run(ctx) })
+	// The chores are apart, since each may wait for a range that is away.
+	for _, chore := range []func(context.Context){k.measure, k.splitLarge, k.splitBusy, k.mergeQuiet, (&collector{Keeper: k}).round} {
+		loops.Go(func() { every(ctx, period, chore) })
+	}
+	loops.Go(func() { every(ctx, policyPeriod, k.spreadPolicy) })
 	loops.Wait()
+}
+
+func every(ctx context.Context, period time.Duration, chore func(context.Context)) {
+	tick := time.NewTicker(period)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+			chore(ctx)
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+func (k *Keeper) settings() policy.Values { return k.Defaults.With(k.Members.Policy()) }
+
+// spreadPolicy makes up for a node that changed the policy and died before it told another.
+func (k *Keeper) spreadPolicy(ctx context.Context) {
+	if k.Store.Lookup(policy.Key(), false).GetHolder() != k.Members.Self() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	if p, err := k.ReadPolicy(ctx); err == nil {
+		k.Members.SetPolicy(p)
+	}
+}
+
+func (k *Keeper) ask(ctx context.Context, timeout time.Duration, req *wire.Request) (*wire.Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return k.Router.Do(ctx, req)
+}
+
+// stillHeld reports whether a range that was measured a moment ago is held here with the same bounds.
+func (k *Keeper) stillHeld(d *wire.Descriptor) bool {
+	now := k.Store.Lookup(d.Start, false)
+	return now.GetHolder() == k.Members.Self() && now.Range.Span().Equal(d.Span())
+}
+
+// failed logs a chore's error, unless the node is stopping.
+func (k *Keeper) failed(ctx context.Context, chore string, d *wire.Descriptor, err error) {
+	if err != nil && ctx.Err() == nil {
+		k.Logger.Warn("a range could not be "+chore+"; it will be tried again", "range", d.Id, "error", err)
+	}
 }

@@ -1,7 +1,9 @@
 package upkeep
 
 import (
+	"cmp"
 	"context"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -9,9 +11,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/policy"
 	"github.com/tallowmere/waybill/internal/span"
 	"github.com/tallowmere/waybill/internal/store"
 )
@@ -27,6 +32,11 @@ type world struct {
 	splits  []string
 	// stuck is a store whose snapshot never ends.
 	stuck wire.StoreID
+	// gossiped is what the node has heard of the stored policy.
+	gossiped, stored *wire.Policy
+	// hold is the time that a backup needs, and collected the oldest times that were asked for.
+	hold      hlc.Timestamp
+	collected []hlc.Timestamp
 }
 
 func newWorld(nodes int, voters ...wire.StoreID) *world {
@@ -34,21 +44,28 @@ func newWorld(nodes int, voters ...wire.StoreID) *world {
 	for i := range nodes {
 		w.members = append(w.members, &wire.Member{Store: wire.StoreID(i + 1), Replicas: 1})
 	}
-	w.hold(keys.Users, voters...)
+	w.add(keys.Users, voters...)
 	return w
 }
 
-func (w *world) hold(s span.Span, voters ...wire.StoreID) {
+func (w *world) add(s span.Span, voters ...wire.StoreID) {
 	d := &wire.Descriptor{Id: uint64(len(w.ranges) + 1), Start: s.Start, End: s.End}
 	for _, voter := range voters {
 		d.Replicas = append(d.Replicas, &wire.Replica{Store: voter})
 	}
-	w.ranges = append(w.ranges, store.RangeInfo{Route: &wire.Route{Range: d}, Held: true})
+	w.ranges = append(w.ranges, store.RangeInfo{Route: &wire.Route{Range: d, Holder: 1}, Held: true})
 }
 
 func (w *world) start(t *testing.T) {
 	var running sync.WaitGroup
-	running.Go(func() { Run(t.Context(), Config{Members: w, Ranges: w.list, Router: w, Engine: w}) })
+	k := New(Config{
+		Members: w, Store: w, Router: w, Engine: w, Defaults: policy.Defaults(),
+		ReadPolicy: func(context.Context) (*wire.Policy, error) {
+			return locked(w, func() *wire.Policy { return w.stored }), nil
+		},
+		ReadHolds: func(context.Context) (Holds, error) { return w, nil },
+	})
+	running.Go(func() { k.Run(t.Context()) })
 	t.Cleanup(running.Wait)
 }
 
@@ -69,7 +86,7 @@ func (w *world) change(edit func()) {
 func (w *world) Self() wire.StoreID        { return 1 }
 func (w *world) Live(id wire.StoreID) bool { return locked(w, func() bool { return !w.silent[id] }) }
 
-func (w *world) Members() []*wire.Member {
+func (w *world) Everyone() []*wire.Member {
 	return locked(w, func() []*wire.Member { return slices.Clone(w.members) })
 }
 
@@ -77,8 +94,33 @@ func (w *world) Changed() <-chan struct{} {
 	return locked(w, func() chan struct{} { return w.changed })
 }
 
-func (w *world) list() []store.RangeInfo {
+func (w *world) Ranges() []store.RangeInfo {
 	return locked(w, func() []store.RangeInfo { return slices.Clone(w.ranges) })
+}
+
+func (w *world) Update(func(*wire.Member)) {}
+func (w *world) Policy() *wire.Policy      { return locked(w, func() *wire.Policy { return w.gossiped }) }
+func (w *world) SetPolicy(p *wire.Policy)  { w.change(func() { w.gossiped = p }) }
+func (w *world) Flush() error              { return nil }
+func (w *world) Time() hlc.Timestamp       { return hlc.Timestamp(time.Now().UnixNano()) }
+
+func (w *world) Sample([]byte, uint64, chan<- []byte) func() { return func() {} }
+
+func (w *world) Conn(context.Context, wire.StoreID) (grpc.ClientConnInterface, error) {
+	return nil, net.ErrClosed
+}
+
+func (w *world) Limit(_ span.Span, wanted hlc.Timestamp) hlc.Timestamp {
+	return min(wanted, locked(w, func() hlc.Timestamp { return cmp.Or(w.hold, hlc.Max) }))
+}
+
+func (w *world) Lookup(key []byte, _ bool) *wire.Route {
+	for _, r := range w.Ranges() {
+		if r.Route.Range.Span().Contains(key) {
+			return r.Route
+		}
+	}
+	return nil
 }
 
 func (w *world) Size(span.Span) (uint64, error) {
@@ -97,6 +139,9 @@ func (w *world) Do(ctx context.Context, req *wire.Request) (*wire.Response, erro
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
+	if req.Observe != nil {
+		return &wire.Response{Timestamp: w.Time()}, nil
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	info := &w.ranges[slices.IndexFunc(w.ranges, func(r store.RangeInfo) bool { return r.Route.Range.Span().Contains(req.Key) })]
@@ -104,6 +149,8 @@ func (w *world) Do(ctx context.Context, req *wire.Request) (*wire.Response, erro
 		info.Route = info.Route.CloneVT()
 		d := info.Route.Range
 		d.Replicas = slices.DeleteFunc(append(d.Replicas, &wire.Replica{Store: change.Add}), func(r *wire.Replica) bool { return r.Store == change.Remove })
+	} else if oldest := req.Collect.GetOldest(); oldest != 0 {
+		info.History.Oldest, info.History.Collected, w.collected = oldest, oldest, append(w.collected, oldest)
 	} else {
 		info.Held = false
 	}
@@ -111,7 +158,7 @@ func (w *world) Do(ctx context.Context, req *wire.Request) (*wire.Response, erro
 }
 
 func (w *world) voters() (stores []wire.StoreID) {
-	for _, r := range w.list()[0].Route.Range.Replicas {
+	for _, r := range w.Ranges()[0].Route.Range.Replicas {
 		stores = append(stores, r.Store)
 	}
 	slices.Sort(stores)
@@ -178,13 +225,13 @@ func TestMoveToNodeThatFellSilentIsGivenUp(t *testing.T) {
 func TestOperatorsLeasesRestBeforeTheyAreBalanced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(3, 1, 2, 3)
-		w.hold(keys.Systems, 1, 2, 3)
-		w.hold(keys.Txns, 1, 2, 3)
+		w.add(keys.Systems, 1, 2, 3)
+		w.add(keys.Txns, 1, 2, 3)
 		w.members[0].Leases = 3
 		for i := range w.ranges {
 			w.ranges[i].Placed = time.Now()
 		}
-		held := func() int { return len(slices.DeleteFunc(w.list(), func(r store.RangeInfo) bool { return !r.Held })) }
+		held := func() int { return len(slices.DeleteFunc(w.Ranges(), func(r store.RangeInfo) bool { return !r.Held })) }
 		w.start(t)
 		time.Sleep(placedRest - period)
 		require.Equal(t, 3, held())
@@ -196,15 +243,71 @@ func TestOperatorsLeasesRestBeforeTheyAreBalanced(t *testing.T) {
 func TestLargeRangeIsSplitButNeverTheDirectory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(1, 1)
-		w.hold(keys.Directory, 1)
+		w.add(keys.Directory, 1)
 		slices.Reverse(w.ranges)
 		w.size = 512 << 20
 		w.start(t)
 		splits := func() []string { return locked(w, func() []string { return w.splits }) }
 		time.Sleep(10 * period)
 		require.Empty(t, splits())
-		w.change(func() { w.size++ })
+		w.change(func() { w.size, w.ranges[0].Applied, w.ranges[1].Applied = w.size+1, 1, 1 })
 		time.Sleep(10 * period)
 		require.Equal(t, []string{string(span.Next(keys.Users.Start))}, splits())
+	})
+}
+
+func TestPolicyThatGossipMissedIsSpreadByItsHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(1, 1)
+		w.add(keys.Systems, 1)
+		w.stored = &wire.Policy{Revision: 3}
+		w.start(t)
+		time.Sleep(policyPeriod + period)
+		require.Same(t, w.stored, w.Policy())
+	})
+}
+
+// collecting starts a world whose range was last written a minute after it began, and returns that beginning.
+func collecting(t *testing.T, prepare func(w *world)) (w *world, oldest func() time.Duration) {
+	w = newWorld(1, 1)
+	born := w.Time()
+	w.ranges[0].History.Oldest, w.ranges[0].History.Written = born, hlc.Add(born, time.Minute)
+	w.gossiped = &wire.Policy{Settings: map[string]string{"history": "4m"}}
+	w.stored = w.gossiped
+	prepare(w)
+	w.start(t)
+	return w, func() time.Duration { return time.Duration(w.Ranges()[0].History.Oldest - born) }
+}
+
+func TestRangeIsCollectedOnlyWhileItCanHaveGarbage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, oldest := collecting(t, func(*world) {})
+		time.Sleep(4 * time.Minute)
+		require.Zero(t, oldest())
+		time.Sleep(20 * time.Minute)
+		require.InDelta(t, time.Minute, oldest(), float64(2*period))
+		require.Len(t, locked(w, func() []hlc.Timestamp { return w.collected }), 1)
+	})
+}
+
+// B8.
+func TestCollectionStopsAtWhatABackupHolds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, oldest := collecting(t, func(w *world) {
+			w.hold, w.ranges[0].History.Written = hlc.Add(w.Time(), 90*time.Second), hlc.Add(w.Time(), time.Hour)
+		})
+		time.Sleep(20 * time.Minute)
+		require.LessOrEqual(t, oldest(), 90*time.Second)
+		w.change(func() { w.hold = 0 })
+		time.Sleep(2 * time.Minute)
+		require.Greater(t, oldest(), 15*time.Minute)
+	})
+}
+
+func TestCollectionFollowsTheStoredHistoryWhenGossipIsStale(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, oldest := collecting(t, func(w *world) { w.stored = &wire.Policy{} })
+		time.Sleep(20 * time.Minute)
+		require.Zero(t, oldest())
 	})
 }

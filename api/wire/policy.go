@@ -1,0 +1,29 @@
+package wire
+
+import (
+	"cmp"
+	"slices"
+)
+
+// OrderFor returns the order that a node is under, or nil. The policy may be nil.
+func (p *Policy) OrderFor(node uint32) *Order {
+	if i, found := p.findOrder(node); found {
+		return p.Orders[i]
+	}
+	return nil
+}
+
+// SetOrder replaces a node's order. One of no kind is left out.
+func (p *Policy) SetOrder(order *Order) {
+	i, found := p.findOrder(order.Node)
+	if found {
+		p.Orders = slices.Delete(p.Orders, i, i+1)
+	}
+	if order.Kind != Order_NONE {
+		p.Orders = slices.Insert(p.Orders, i, order)
+	}
+}
+
+func (p *Policy) findOrder(node uint32) (int, bool) {
+	return slices.BinarySearchFunc(p.GetOrders(), node, func(o *Order, node uint32) int { return cmp.Compare(o.Node, node) })
+}

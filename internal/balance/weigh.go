@@ -1,0 +1,148 @@
+package balance
+
+import (
+	"cmp"
+	"slices"
+)
+
+// How far above the cluster's mean a store's load and bytes may be before anything moves.
+const (
+	loadTolerance  = 0.15
+	bytesTolerance = 0.10
+)
+
+// scale is how a weight, load or bytes, lies on the cluster's stores.
+//
+// Counts and weights are levelled by different ranges, so that neither undoes the other. A store sheds
+// weight only with heavy ranges, and a heavy range moves for the sake of counts only if it fits.
+type scale struct {
+	mean, slack float64
+	// typical is the mean weight of a range.
+	typical float64
+}
+
+// newScale takes the least excess that is worth a move, and each store's weight and count of ranges.
+func newScale(stores []*store, tolerance, least float64, of func(*store) (weight float64, count int)) scale {
+	total, ranges := 0.0, 0
+	for _, s := range stores {
+		weight, count := of(s)
+		total, ranges = total+weight, ranges+count
+	}
+	mean := total / float64(max(len(stores), 1))
+	return scale{mean: mean, slack: max(mean*tolerance, least), typical: total / float64(max(ranges, 1))}
+}
+
+func (s scale) heavy(weight float64) bool { return weight > 1.1*s.typical }
+
+func (s scale) fits(weight, receiver float64) bool {
+	return !s.heavy(weight) || receiver+weight <= s.mean+s.slack
+}
+
+// over reports whether a store should shed weight. One that has begun goes on to half the slack.
+func (s scale) over(own float64, begun bool) bool {
+	return own > s.mean+s.slack || begun && own > s.mean+s.slack/2
+}
+
+// lack weighs a receiver. It is zero unless the move leaves both stores clearly below what the giver had.
+func (s scale) lack(weight, receiver, giver float64) float64 {
+	if receiver+1.25*weight+s.slack/2 >= giver {
+		return 0
+	}
+	return s.mean - receiver
+}
+
+// heaviest returns the idle ranges that are heavy and that ok accepts, heaviest first.
+func (r *round) heaviest(s scale, weight func(*candidate) float64, ok func(*candidate) bool) (heavy []*candidate) {
+	for i := range r.idle {
+		if c := &r.idle[i]; s.heavy(weight(c)) && ok(c) {
+			heavy = append(heavy, c)
+		}
+	}
+	slices.SortFunc(heavy, func(a, b *candidate) int { return cmp.Compare(weight(b), weight(a)) })
+	return heavy[:min(len(heavy), maxTries)]
+}
+
+// outlets returns the stores that this one may shed weight to: its cell's, unless that is heavy as a whole.
+func (r *round) outlets(s scale, weight func(*store) float64) []*store {
+	own, total := filter(r.self.cell.stores, (*store).takesReplicas), 0.0
+	for _, peer := range own {
+		total += weight(peer)
+	}
+	if s.over(total/float64(max(len(own), 1)), true) {
+		own = filter(r.cluster.all.stores, (*store).takesReplicas)
+	}
+	return filter(own, func(to *store) bool { return weight(to) < s.mean })
+}
+
+// shedLoad moves busy leases off this store, once it has been too busy for longer than gossip takes to
+// show whether all the others are too.
+func (r *round) shedLoad() {
+	s := r.cluster.load
+	if !s.over(r.load, r.busySince != 0 && r.shedding) {
+		r.busySince, r.shedding = 0, false
+		return
+	}
+	if r.busySince = cmp.Or(r.busySince, r.now); r.now-r.busySince < r.cluster.lag() {
+		return
+	}
+	r.shedding = true
+	outlets := r.outlets(s, r.loadOn)
+	for _, c := range r.heaviest(s, func(c *candidate) float64 { return c.Load }, (*candidate).lendable) {
+		if !s.over(r.load, true) {
+			return
+		}
+		lack := func(to *store) float64 { return s.lack(c.Load, r.loadOn(to), r.load) }
+		voters := filter(c.voters, func(to *store) bool { return to != r.self && to.takesLeases() && to.cell == c.home })
+		if to := draw(r.rand, voters, lack); to != nil {
+			r.start(c, Move{LeaseTo: to.ID, Why: "this node has more than its share of the load"})
+		} else if c.healthy() && c.atHome() {
+			r.sendAway(c, outlets, lack)
+		}
+	}
+}
+
+// sendAway moves a lease to a store that has to get a replica first.
+func (r *round) sendAway(c *candidate, outlets []*store, lack func(*store) float64) {
+	to := draw(r.rand, filter(outlets, func(s *store) bool { return !slices.Contains(c.voters, s) }), lack)
+	if to == nil {
+		return
+	}
+	m := Move{Add: to.ID, LeaseTo: to.ID, Why: "this node and the range's others are all busy"}
+	followers := without(c.voters, r.self)
+	// The zones stay as they are if the replica that makes way is in the new one's zone, or shares its own.
+	from := r.leastNeeded(c)
+	if i := slices.IndexFunc(followers, func(s *store) bool { return s.Zone == to.Zone }); i >= 0 && inZone(c.voters, from.Zone) == 1 {
+		from = followers[i]
+	} else if r.self.Zone == to.Zone && inZone(c.voters, from.Zone) == 1 {
+		via := r.drawLight(filter(followers, (*store).takesLeases), func(s *store) int { return int(r.loadOn(s)) })
+		if via == nil {
+			return
+		}
+		from, m.Via = r.self, via.ID
+	}
+	m.Remove = from.ID
+	r.start(c, m)
+}
+
+// shedBytes moves large replicas off this store.
+func (r *round) shedBytes() {
+	s := r.cluster.bytes
+	if !s.over(r.bytes, false) || !r.mayMoveReplica() {
+		return
+	}
+	outlets := r.outlets(s, r.bytesOn)
+	for _, c := range r.heaviest(s, func(c *candidate) float64 { return c.Bytes }, (*candidate).givable) {
+		if !s.over(r.bytes, true) {
+			return
+		}
+		kept := without(c.voters, r.self)
+		if to := draw(r.rand, outlets, func(to *store) float64 {
+			if slices.Contains(c.voters, to) || inZone(kept, to.Zone) > inZone(kept, r.self.Zone) {
+				return 0
+			}
+			return s.lack(c.Bytes, r.bytesOn(to), r.bytes)
+		}); to != nil {
+			r.start(c, Move{Add: to.ID, Remove: r.self.ID, Why: "this node has more than its share of the bytes"})
+		}
+	}
+}

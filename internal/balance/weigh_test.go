@@ -1,0 +1,147 @@
+package balance
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+// heaviestNode returns how many times the mean the heaviest node has.
+func (s *sim) heaviestNode(weight func(*simNode) float64) float64 {
+	s.count()
+	most, mean := 0.0, 0.0
+	for _, n := range s.nodes {
+		most, mean = max(most, weight(n)), mean+weight(n)/float64(len(s.nodes))
+	}
+	return most / mean
+}
+
+func load(n *simNode) float64 { return n.Load }
+
+// heat gives new ranges a load, all on the stores of an old one, as splits of that one would.
+func (s *sim) heat(parent *simRange, pieces int, load float64) {
+	for range pieces {
+		piece := &simRange{descriptor: parent.descriptor.CloneVT(), holder: parent.holder, load: load}
+		piece.descriptor.Id = uint64(len(s.ranges))
+		s.ranges = append(s.ranges, piece)
+	}
+}
+
+func TestMovingHotBandIsSpreadAndSettles(t *testing.T) {
+	for _, c := range []struct{ nodes, zones int }{{3, 1}, {6, 3}, {12, 1}, {30, 3}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			s := settled(t, c.nodes, c.zones, 40*c.nodes)
+			for band := range 3 {
+				for _, r := range s.ranges {
+					r.load = 10
+				}
+				s.heat(s.ranges[band], 4*c.nodes, 1000)
+				for range 30 {
+					s.step()
+				}
+				t.Logf("after 30 s the busiest node has %.2f times the mean", s.heaviestNode(load))
+				require.Less(t, s.heaviestNode(load), 1.6)
+				s.settle(t)
+				s.requireLevel(t)
+				require.Less(t, s.heaviestNode(load), 1.5)
+			}
+			s.requireReplicated(t, min(c.zones, Replicas))
+		})
+	}
+}
+
+func TestOneHotRangeIsNotPassedAround(t *testing.T) {
+	s := settled(t, 6, 1, 120)
+	s.ranges[0].load = 50_000
+	require.Zero(t, s.settle(t))
+}
+
+func TestLoadThatRisesEverywhereMovesNothing(t *testing.T) {
+	s := settled(t, 6, 1, 600)
+	for _, r := range s.ranges {
+		r.load = 200
+	}
+	require.Zero(t, s.settle(t))
+}
+
+func TestBytesLevelAlongWithCounts(t *testing.T) {
+	for _, c := range []struct{ nodes, zones int }{{5, 1}, {9, 3}, {24, 3}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			s := settled(t, c.nodes, c.zones, 60*c.nodes)
+			for _, r := range s.ranges {
+				if r.bytes = 50 * s.rand.Float64(); r.descriptor.ReplicaOn(1) != nil {
+					r.bytes += 450
+				}
+			}
+			s.settle(t)
+			s.requireReplicated(t, c.zones)
+			s.requireLevel(t)
+			require.Less(t, s.heaviestNode(func(n *simNode) float64 { return n.Bytes }), 1.25)
+			require.Less(t, s.replicaMoves, len(s.ranges)*3/2)
+		})
+	}
+}
+
+func TestLeavingStoreIsEmptiedAndItsPlaceTaken(t *testing.T) {
+	s := settled(t, 24, 3, 800)
+	n := s.node(5)
+	n.Draining, n.Leaving = true, true
+	require.Less(t, s.settle(t), 2*time.Minute)
+	require.Zero(t, n.Replicas)
+
+	n.Live, n.Gone, n.VacantAfter = false, true, 24
+	s.join(n.Zone)
+	s.settle(t)
+	view := s.views[len(s.views)-1]
+	require.Same(t, view.find(1).cell, view.find(wire.StoreID(25)).cell)
+	s.requireReplicated(t, Replicas)
+	s.requireLevel(t)
+}
+
+func sampleOf(key func(i int) int) (sample [][]byte) {
+	for i := range 256 {
+		sample = append(sample, fmt.Appendf(nil, "%06d", key(i)))
+	}
+	return sample
+}
+
+func TestCutsDivideTheLoadEvenly(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	sample := sampleOf(func(int) int { return int(1000 * math.Pow(random.Float64(), 2)) })
+	cuts, tail := Cuts(sample, 3.5)
+	require.False(t, tail)
+	require.Len(t, cuts, 3)
+	pieces := make([]int, 4)
+	for _, key := range sample {
+		pieces[len(slices.DeleteFunc(slices.Clone(cuts), func(cut []byte) bool { return string(cut) > string(key) }))]++
+	}
+	for _, n := range pieces {
+		require.InDelta(t, 64, n, 12)
+	}
+}
+
+func TestHotKeyIsSetApartButNeverSplit(t *testing.T) {
+	cuts, _ := Cuts(sampleOf(func(int) int { return 7 }), 5)
+	require.Empty(t, cuts)
+	cuts, _ = Cuts(sampleOf(func(i int) int { return []int{500, 500, 500, 100 + i%7, 900}[i%5] }), 1.5)
+	require.Equal(t, [][]byte{[]byte("000500")}, cuts[:1])
+}
+
+func TestSequentialKeysCutOffTheTail(t *testing.T) {
+	for _, step := range []int{10, -10} {
+		sample := sampleOf(func(i int) int { return 5000 + step*i + i%3*20 })
+		cuts, tail := Cuts(sample, 5)
+		require.True(t, tail)
+		require.Equal(t, sample[255:], cuts)
+	}
+	cuts, tail := Cuts(sampleOf(func(i int) int { return i%2*100_000 + i }), 1.5)
+	require.False(t, tail, "two queues can be divided")
+	require.Equal(t, [][]byte{[]byte("100001")}, cuts)
+}

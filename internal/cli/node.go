@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/waybill"
+)
+
+// onNode makes a command's function out of one that takes a node's number.
+func onNode(a *app, done string, order func(*waybill.DB, context.Context, int) error) func(context.Context, *waybill.DB, []string) error {
+	return func(ctx context.Context, db *waybill.DB, args []string) error {
+		node, err := strconv.Atoi(args[0])
+		if err != nil || node < 1 {
+			return usagef("%q is not a node's number, as in 'waybill node list'", args[0])
+		}
+		if err := order(db, ctx, node); err != nil {
+			return err
+		}
+		return a.print(struct{}{}, "node %d %s", node, done)
+	}
+}
+
+func drainCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "drain N",
+		Short: "Move every lease off a node, and keep them off",
+		Long: `Move every lease off a node. It keeps its replicas, and takes no leases or new replicas
+until 'waybill node undrain', even after a restart.`,
+		Example: "  waybill node drain 2",
+		Args:    cobra.ExactArgs(1),
+		RunE:    a.request(onNode(a, "is drained", (*waybill.DB).Drain)),
+	}
+}
+
+func undrainCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "undrain N",
+		Short:   "End a drain, or a decommission that has not finished",
+		Example: "  waybill node undrain 2",
+		Args:    cobra.ExactArgs(1),
+		RunE:    a.request(onNode(a, "takes leases and replicas again", (*waybill.DB).Undrain)),
+	}
+}
+
+func decommissionCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "decommission N",
+		Short: "Move every replica off a node, live or dead, and remove it for good",
+		Long: `Move every replica off a node, live or dead, and remove it from the cluster for good. Its process exits.
+If the command is interrupted the replicas go on moving: run it again to finish, or 'waybill node undrain' to stop.`,
+		Example: "  waybill node decommission 4",
+		Args:    cobra.ExactArgs(1),
+		RunE: a.job(onNode(a, "is decommissioned", func(db *waybill.DB, ctx context.Context, node int) error {
+			told := time.Now()
+			return db.Decommission(ctx, node, func(remaining string) {
+				if time.Since(told) >= 3*time.Second {
+					told = time.Now()
+					a.logf("node %d: %s", node, remaining)
+				}
+			})
+		})),
+	}
+}

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+// traffic counts the reads and commits that a replica serves and, while asked to, samples their keys.
+// It also counts the entries that the replica applies.
+type traffic struct {
+	requests, entries atomic.Uint64
+	sampler           atomic.Pointer[sampler]
+}
+
+type sampler struct {
+	oneIn uint64
+	keys  chan<- []byte
+}
+
+func (t *traffic) note(req *wire.Request) {
+	if req.Get == nil && req.Commit == nil && req.Scan == nil && req.Prepare == nil {
+		return
+	}
+	t.requests.Add(1)
+	if s := t.sampler.Load(); s != nil && rand.Uint64N(s.oneIn) == 0 {
+		select {
+		case s.keys <- bytes.Clone(req.Key):
+		default:
+		}
+	}
+}
+
+// Traffic counts the reads and commits served here, and the entries applied. It may be called on any goroutine.
+func (r *Replica) Traffic() (requests, entries uint64) {
+	return r.traffic.requests.Load(), r.traffic.entries.Load()
+}
+
+// Sample sends the keys of about one in so many of those requests to a channel, if it has room, until
+// stop is called. It may be called on any goroutine.
+func (r *Replica) Sample(oneIn uint64, keys chan<- []byte) (stop func()) {
+	s := &sampler{max(oneIn, 1), keys}
+	r.traffic.sampler.Store(s)
+	return func() { r.traffic.sampler.CompareAndSwap(s, nil) }
+}
