@@ -18,6 +18,8 @@ type Call struct {
 	arrival hlc.Timestamp
 	// timestamp is the one that a current read has settled on.
 	timestamp hlc.Timestamp
+	// merged is the range's latest merge when those two were chosen.
+	merged uint64
 	// begun says that a replica change or merge has passed its first checks.
 	begun bool
 	// awaiting is a state with a promised import that covers the call's keys, if the last try stopped at

@@ -126,6 +126,10 @@ func (h *Holder) resolve(c *Call, _ hlc.Timestamp) verdict {
 	req := c.Request.Resolve
 	in := h.intents.Part(c.Request.Key, req.Attempt)
 	if in == nil {
+		// Above the ceiling, a successor that this holder does not know of may have the part (L4).
+		if v := h.adopt(req.Timestamp); v.stops() {
+			return v
+		}
 		return respond(&wire.Response{})
 	}
 	if in.Resolving {

@@ -75,6 +75,10 @@ func (h *Holder) startRead(c *Call, ts, until hlc.Timestamp) (r reading, v verdi
 }
 
 func (h *Holder) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) {
+	// Keys that a merge has brought since were written by another holder's clock (T2).
+	if c.merged != h.state.Merged {
+		c.merged, c.arrival, c.timestamp = h.state.Merged, 0, 0
+	}
 	r := h.begin(c.Request, cmp.Or(ts, c.timestamp))
 	if r.at != 0 {
 		if v := h.reach(r.at, now); v.stops() {
