@@ -283,10 +283,7 @@ const file_api_wire_peer_proto_rawDesc = "" +
 	"\x03Ack\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x01 \x01(\bR\n" +
-	"superseded2~\n" +
-	"\x04Peer\x12:\n" +
-	"\bMessages\x12\x17.waybill.wire.PeerBatch\x1a\x11.waybill.wire.Ack(\x010\x01\x12:\n" +
-	"\bSnapshot\x12\x17.waybill.wire.PeerBatch\x1a\x11.waybill.wire.Ack(\x010\x01B(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"supersededB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_peer_proto_rawDescOnce sync.Once
@@ -314,12 +311,8 @@ var file_api_wire_peer_proto_depIdxs = []int32{
 	3, // 1: waybill.wire.PeerBatch.messages:type_name -> waybill.wire.RangeMessage
 	4, // 2: waybill.wire.PeerBatch.heartbeats:type_name -> waybill.wire.Heartbeat
 	5, // 3: waybill.wire.PeerBatch.header:type_name -> waybill.wire.SnapshotHeader
-	1, // 4: waybill.wire.Peer.Messages:input_type -> waybill.wire.PeerBatch
-	1, // 5: waybill.wire.Peer.Snapshot:input_type -> waybill.wire.PeerBatch
-	2, // 6: waybill.wire.Peer.Messages:output_type -> waybill.wire.Ack
-	2, // 7: waybill.wire.Peer.Snapshot:output_type -> waybill.wire.Ack
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
 	4, // [4:4] is the sub-list for extension extendee
 	0, // [0:4] is the sub-list for field type_name
@@ -340,7 +333,7 @@ func file_api_wire_peer_proto_init() {
 			NumEnums:      0,
 			NumMessages:   3,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_api_wire_peer_proto_goTypes,
 		DependencyIndexes: file_api_wire_peer_proto_depIdxs,

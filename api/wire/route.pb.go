@@ -78,7 +78,8 @@ func (LookupRequest_Source) EnumDescriptor() ([]byte, []int) {
 	return file_api_wire_route_proto_rawDescGZIP(), []int{2, 0}
 }
 
-// RequestBatch is whatever a router had queued for one node.
+// RequestBatch is whatever a router had queued for one node. It is one frame of a request stream,
+// on which the node speaks first, with an empty ResponseBatch.
 type RequestBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -141,7 +142,8 @@ func (x *RequestBatch) GetPing() bool {
 	return false
 }
 
-// ResponseBatch is whatever a node had queued for one router.
+// ResponseBatch is whatever a node had queued for one router. The responses are encoded first, and
+// each starts with its ID, so that a router can hand them out without decoding them.
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -622,14 +624,11 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\n" +
 	"NowRequest\"+\n" +
 	"\vNowResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp2\x95\x02\n" +
-	"\aRouting\x12G\n" +
-	"\bRequests\x12\x1a.waybill.wire.RequestBatch\x1a\x1b.waybill.wire.ResponseBatch(\x010\x01\x12C\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp2\xcc\x01\n" +
+	"\aRouting\x12C\n" +
 	"\x06Lookup\x12\x1b.waybill.wire.LookupRequest\x1a\x1c.waybill.wire.LookupResponse\x12@\n" +
 	"\x05Nodes\x12\x1a.waybill.wire.NodesRequest\x1a\x1b.waybill.wire.NodesResponse\x12:\n" +
-	"\x03Now\x12\x18.waybill.wire.NowRequest\x1a\x19.waybill.wire.NowResponse2V\n" +
-	"\vNodeRouting\x12G\n" +
-	"\bRequests\x12\x1a.waybill.wire.RequestBatch\x1a\x1b.waybill.wire.ResponseBatch(\x010\x01B(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\x03Now\x12\x18.waybill.wire.NowRequest\x1a\x19.waybill.wire.NowResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_route_proto_rawDescOnce sync.Once
@@ -669,18 +668,14 @@ var file_api_wire_route_proto_depIdxs = []int32{
 	0,  // 4: waybill.wire.LookupRequest.source:type_name -> waybill.wire.LookupRequest.Source
 	13, // 5: waybill.wire.LookupResponse.routes:type_name -> waybill.wire.Route
 	9,  // 6: waybill.wire.NodesResponse.nodes:type_name -> waybill.wire.NodesResponse.Node
-	1,  // 7: waybill.wire.Routing.Requests:input_type -> waybill.wire.RequestBatch
-	3,  // 8: waybill.wire.Routing.Lookup:input_type -> waybill.wire.LookupRequest
-	5,  // 9: waybill.wire.Routing.Nodes:input_type -> waybill.wire.NodesRequest
-	7,  // 10: waybill.wire.Routing.Now:input_type -> waybill.wire.NowRequest
-	1,  // 11: waybill.wire.NodeRouting.Requests:input_type -> waybill.wire.RequestBatch
-	2,  // 12: waybill.wire.Routing.Requests:output_type -> waybill.wire.ResponseBatch
-	4,  // 13: waybill.wire.Routing.Lookup:output_type -> waybill.wire.LookupResponse
-	6,  // 14: waybill.wire.Routing.Nodes:output_type -> waybill.wire.NodesResponse
-	8,  // 15: waybill.wire.Routing.Now:output_type -> waybill.wire.NowResponse
-	2,  // 16: waybill.wire.NodeRouting.Requests:output_type -> waybill.wire.ResponseBatch
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
+	3,  // 7: waybill.wire.Routing.Lookup:input_type -> waybill.wire.LookupRequest
+	5,  // 8: waybill.wire.Routing.Nodes:input_type -> waybill.wire.NodesRequest
+	7,  // 9: waybill.wire.Routing.Now:input_type -> waybill.wire.NowRequest
+	4,  // 10: waybill.wire.Routing.Lookup:output_type -> waybill.wire.LookupResponse
+	6,  // 11: waybill.wire.Routing.Nodes:output_type -> waybill.wire.NodesResponse
+	8,  // 12: waybill.wire.Routing.Now:output_type -> waybill.wire.NowResponse
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -701,7 +696,7 @@ func file_api_wire_route_proto_init() {
 			NumEnums:      1,
 			NumMessages:   9,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   1,
 		},
 		GoTypes:           file_api_wire_route_proto_goTypes,
 		DependencyIndexes: file_api_wire_route_proto_depIdxs,

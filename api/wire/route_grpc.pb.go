@@ -19,10 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Routing_Requests_FullMethodName = "/waybill.wire.Routing/Requests"
-	Routing_Lookup_FullMethodName   = "/waybill.wire.Routing/Lookup"
-	Routing_Nodes_FullMethodName    = "/waybill.wire.Routing/Nodes"
-	Routing_Now_FullMethodName      = "/waybill.wire.Routing/Now"
+	Routing_Lookup_FullMethodName = "/waybill.wire.Routing/Lookup"
+	Routing_Nodes_FullMethodName  = "/waybill.wire.Routing/Nodes"
+	Routing_Now_FullMethodName    = "/waybill.wire.Routing/Now"
 )
 
 // RoutingClient is the client API for Routing service.
@@ -31,8 +30,6 @@ const (
 //
 // Routing serves clients that find the holders of ranges by themselves.
 type RoutingClient interface {
-	// Requests carries client operations on users' keys. The node speaks first, with an empty batch.
-	Requests(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ResponseBatch], error)
 	// Lookup says which ranges hold a span.
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error)
 	// Nodes lists the cluster's members.
@@ -48,19 +45,6 @@ type routingClient struct {
 func NewRoutingClient(cc grpc.ClientConnInterface) RoutingClient {
 	return &routingClient{cc}
 }
-
-func (c *routingClient) Requests(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ResponseBatch], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Routing_ServiceDesc.Streams[0], Routing_Requests_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[RequestBatch, ResponseBatch]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Routing_RequestsClient = grpc.BidiStreamingClient[RequestBatch, ResponseBatch]
 
 func (c *routingClient) Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -98,8 +82,6 @@ func (c *routingClient) Now(ctx context.Context, in *NowRequest, opts ...grpc.Ca
 //
 // Routing serves clients that find the holders of ranges by themselves.
 type RoutingServer interface {
-	// Requests carries client operations on users' keys. The node speaks first, with an empty batch.
-	Requests(grpc.BidiStreamingServer[RequestBatch, ResponseBatch]) error
 	// Lookup says which ranges hold a span.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	// Nodes lists the cluster's members.
@@ -116,9 +98,6 @@ type RoutingServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRoutingServer struct{}
 
-func (UnimplementedRoutingServer) Requests(grpc.BidiStreamingServer[RequestBatch, ResponseBatch]) error {
-	return status.Error(codes.Unimplemented, "method Requests not implemented")
-}
 func (UnimplementedRoutingServer) Lookup(context.Context, *LookupRequest) (*LookupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Lookup not implemented")
 }
@@ -148,13 +127,6 @@ func RegisterRoutingServer(s grpc.ServiceRegistrar, srv RoutingServer) {
 	}
 	s.RegisterService(&Routing_ServiceDesc, srv)
 }
-
-func _Routing_Requests_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(RoutingServer).Requests(&grpc.GenericServerStream[RequestBatch, ResponseBatch]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Routing_RequestsServer = grpc.BidiStreamingServer[RequestBatch, ResponseBatch]
 
 func _Routing_Lookup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LookupRequest)
@@ -230,115 +202,6 @@ var Routing_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Routing_Now_Handler,
 		},
 	},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Requests",
-			Handler:       _Routing_Requests_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
-	},
-	Metadata: "api/wire/route.proto",
-}
-
-const (
-	NodeRouting_Requests_FullMethodName = "/waybill.wire.NodeRouting/Requests"
-)
-
-// NodeRoutingClient is the client API for NodeRouting service.
-//
-// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
-//
-// NodeRouting serves other nodes.
-type NodeRoutingClient interface {
-	// Requests carries any operation on any key.
-	Requests(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ResponseBatch], error)
-}
-
-type nodeRoutingClient struct {
-	cc grpc.ClientConnInterface
-}
-
-func NewNodeRoutingClient(cc grpc.ClientConnInterface) NodeRoutingClient {
-	return &nodeRoutingClient{cc}
-}
-
-func (c *nodeRoutingClient) Requests(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ResponseBatch], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &NodeRouting_ServiceDesc.Streams[0], NodeRouting_Requests_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[RequestBatch, ResponseBatch]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type NodeRouting_RequestsClient = grpc.BidiStreamingClient[RequestBatch, ResponseBatch]
-
-// NodeRoutingServer is the server API for NodeRouting service.
-// All implementations must embed UnimplementedNodeRoutingServer
-// for forward compatibility.
-//
-// NodeRouting serves other nodes.
-type NodeRoutingServer interface {
-	// Requests carries any operation on any key.
-	Requests(grpc.BidiStreamingServer[RequestBatch, ResponseBatch]) error
-	mustEmbedUnimplementedNodeRoutingServer()
-}
-
-// UnimplementedNodeRoutingServer must be embedded to have
-// forward compatible implementations.
-//
-// NOTE: this should be embedded by value instead of pointer to avoid a nil
-// pointer dereference when methods are called.
-type UnimplementedNodeRoutingServer struct{}
-
-func (UnimplementedNodeRoutingServer) Requests(grpc.BidiStreamingServer[RequestBatch, ResponseBatch]) error {
-	return status.Error(codes.Unimplemented, "method Requests not implemented")
-}
-func (UnimplementedNodeRoutingServer) mustEmbedUnimplementedNodeRoutingServer() {}
-func (UnimplementedNodeRoutingServer) testEmbeddedByValue()                     {}
-
-// UnsafeNodeRoutingServer may be embedded to opt out of forward compatibility for this service.
-// Use of this interface is not recommended, as added methods to NodeRoutingServer will
-// result in compilation errors.
-type UnsafeNodeRoutingServer interface {
-	mustEmbedUnimplementedNodeRoutingServer()
-}
-
-func RegisterNodeRoutingServer(s grpc.ServiceRegistrar, srv NodeRoutingServer) {
-	// If the following call panics, it indicates UnimplementedNodeRoutingServer was
-	// embedded by pointer and is nil.  This will cause panics if an
-	// unimplemented method is ever invoked, so we test this at initialization
-	// time to prevent it from happening at runtime later due to I/O.
-	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
-		t.testEmbeddedByValue()
-	}
-	s.RegisterService(&NodeRouting_ServiceDesc, srv)
-}
-
-func _NodeRouting_Requests_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(NodeRoutingServer).Requests(&grpc.GenericServerStream[RequestBatch, ResponseBatch]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type NodeRouting_RequestsServer = grpc.BidiStreamingServer[RequestBatch, ResponseBatch]
-
-// NodeRouting_ServiceDesc is the grpc.ServiceDesc for NodeRouting service.
-// It's only intended for direct use with grpc.RegisterService,
-// and not to be introspected or modified (even as a copy)
-var NodeRouting_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "waybill.wire.NodeRouting",
-	HandlerType: (*NodeRoutingServer)(nil),
-	Methods:     []grpc.MethodDesc{},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Requests",
-			Handler:       _NodeRouting_Requests_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
-	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "api/wire/route.proto",
 }

@@ -35,11 +35,11 @@ func (db *DB) Delete(ctx context.Context, key []byte) (hlc.Timestamp, error) {
 }
 
 // commit sends a transaction. ownID is the caller's name for it, if it has one.
-func (db *DB) commit(ctx context.Context, ownID string, c *wire.Commit) (*wire.Response, error) {
+func (db *DB) commit(ctx context.Context, ownID string, c *wire.Commit, urgent bool) (*wire.Response, error) {
 	if err := checkTxnBytes(txnBytes(c.Txn)); err != nil {
 		return nil, err
 	}
-	resp, err := db.router.Commit(ctx, c)
+	resp, err := db.router.SendCommit(ctx, c, urgent)
 	if api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
 		return nil, &UnknownOutcome{id: shownID(ownID, c.Id), cause: err}
 	}

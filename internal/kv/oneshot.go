@@ -25,7 +25,7 @@ func (db *DB) Exec(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, 
 		if err != nil {
 			return nil, err
 		}
-		resp, err := db.commit(ctx, req.Id, c)
+		resp, err := db.commit(ctx, req.Id, c, false)
 		if err == nil {
 			return db.results(ctx, shownID(req.Id, c.Id), txn, resp)
 		}

@@ -25,6 +25,8 @@ type Tx struct {
 
 	lockOwner uint64
 	locked    [][]byte
+	// urgent is set once the transaction has had to queue for a lock, since others probably do too.
+	urgent bool
 
 	// err fails every further call. It is set by a conflict, by a refused write, since the others
 	// must not commit without it, and by the transaction's end.
@@ -72,12 +74,14 @@ func (tx *Tx) get(key []byte, lock bool) (*wire.Row, error) {
 	read := &wire.Span{Start: key}
 	// A lock is no use on a stale value, so a locking read is never certain.
 	resp, _, err := tx.read(read, !lock && tx.snapshot.isFresh(read), func(at, uncertainUntil hlc.Timestamp) *wire.Request {
-		return getRequest(key, at, uncertainUntil, owner)
+		req := getRequest(key, at, uncertainUntil, owner)
+		req.Urgent = tx.urgent
+		return req
 	})
 	if err != nil {
 		return nil, err
 	}
-	tx.snapshot.reads = append(tx.snapshot.reads, read)
+	tx.snapshot.reads, tx.urgent = append(tx.snapshot.reads, read), tx.urgent || resp.Contended
 	return live(rowOf(key, resp))
 }
 
@@ -141,7 +145,7 @@ func (tx *Tx) Commit() (hlc.Timestamp, error) {
 		Reads:         reads,
 		Writes:        tx.writes.list,
 		LockOwner:     tx.lockOwner,
-	}})
+	}}, tx.urgent)
 	if err != nil {
 		return 0, err
 	}
@@ -159,7 +163,7 @@ func (tx *Tx) Rollback() {
 	ctx, cancel := context.WithTimeout(tx.ctx, unlockTimeout)
 	defer cancel()
 	_ = inParallel(ctx, len(locked), fanOut, func(ctx context.Context, i int) error {
-		_, err := tx.db.router.Do(ctx, &wire.Request{Key: locked[i], Unlock: &wire.Unlock{LockOwner: tx.lockOwner}})
+		_, err := tx.db.router.Do(ctx, &wire.Request{Key: locked[i], Urgent: tx.urgent, Unlock: &wire.Unlock{LockOwner: tx.lockOwner}})
 		return err
 	})
 }

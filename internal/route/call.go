@@ -12,6 +12,15 @@ import (
 var (
 	probeForwarded  = probe.New("request_forwarded")
 	probeOverloaded = probe.New("request_met_overload")
+	probeShed       = probe.New("request_failed_for_overload")
+)
+
+const (
+	// A call that was refused for overload backs off as if it had failed this often, or for 50 to 100 ms.
+	overloadFailures = 8
+	// maxBackingOff bounds such calls in a client. Callers that each wait for their answer seldom reach
+	// it, and just slow down. Those that keep coming would pile up for ever, so they are refused in turn.
+	maxBackingOff = 4096
 )
 
 // Do sends a request to its range's holder, again and again if need be. It neither changes nor keeps
@@ -60,6 +69,7 @@ type call struct {
 	relay  bool
 
 	doubt    bool
+	refused  bool  // the last round ended with OVERLOADED
 	cause    error // why the request has not been served yet
 	silences int   // how often it has stopped waiting for a node
 	// While the call is a range's scout: that range, and the holder that it last had.
@@ -84,6 +94,10 @@ func (c *call) run(ctx context.Context) (resp *wire.Response, err error) {
 		if resp := c.goRound(ctx); resp != nil {
 			return resp, nil
 		}
+		if c.refused && c.sheds() {
+			probeShed.Hit()
+			return nil, c.cause
+		}
 		if r.ended(ctx) != nil || !c.pause(ctx) {
 			return nil, c.failure(ctx)
 		}
@@ -96,7 +110,7 @@ func (c *call) run(ctx context.Context) (resp *wire.Response, err error) {
 // goRound returns nil if no store served the request in this round.
 func (c *call) goRound(ctx context.Context) *wire.Response {
 	r := c.router
-	c.first = int(rand.Uint32() >> 16)
+	c.first, c.refused = int(rand.Uint32()>>16), false
 	for r.ended(ctx) == nil {
 		h, ok := c.next(r.reachable)
 		if !ok {
@@ -113,7 +127,7 @@ func (c *call) goRound(ctx context.Context) *wire.Response {
 			c.follow(h, resp.Routes)
 		case resp.Error.GetCode() == api.Code_OVERLOADED:
 			probeOverloaded.Hit()
-			c.cause, c.informant = resp.Error, h.store
+			c.cause, c.informant, c.refused = resp.Error, h.store, true
 			return nil
 		default:
 			c.served(h, resp)
@@ -192,7 +206,20 @@ func (c *call) pause(ctx context.Context) bool {
 	if source, lookUp := c.endRound(); lookUp {
 		r.refresh(c.key(), c.req.Reverse(), source)
 	}
-	return Backoff(ctx, c.round)
+	if !c.refused {
+		return Backoff(ctx, c.round)
+	}
+	if !c.req.Begins() {
+		return Backoff(ctx, c.round+overloadFailures/2)
+	}
+	r.backingOff.Add(1)
+	defer r.backingOff.Add(-1)
+	return Backoff(ctx, overloadFailures)
+}
+
+// sheds reports whether a call that has met overload should fail at once.
+func (c *call) sheds() bool {
+	return c.router.node == nil && c.req.Begins() && !c.doubt && c.router.backingOff.Load() >= maxBackingOff
 }
 
 func (c *call) stopScouting() {
@@ -209,6 +236,9 @@ func (c *call) failure(ctx context.Context) error {
 	}
 	if c.doubt && c.req.Commit != nil {
 		return outcomeUnknown(cause)
+	}
+	if c.router.node == nil && api.HasCode(cause, api.Code_OVERLOADED) {
+		return api.Errorf(api.Code_OVERLOADED, "%v (%v)", cause, c.router.ended(ctx))
 	}
 	return api.Errorf(api.Code_UNAVAILABLE, "range %d is unavailable: %v (%v)", c.route.Range.Id, cause, c.router.ended(ctx))
 }
@@ -231,28 +261,11 @@ func (r *Router) ended(ctx context.Context) error {
 // exchange sends one copy of a request and waits for its answer.
 func (r *Router) exchange(ctx context.Context, h hop, req *wire.Request, silences int) reply {
 	if r.isSelf(h.store) {
-		return r.exchangeLocally(ctx, req)
+		return r.exchangeLocally(ctx, req, silences)
 	}
 	s, err := r.link(h.store).await(ctx)
 	if err != nil {
 		return reply{err: err}
 	}
 	return r.exchangeOn(ctx, s, req, h.forward, silences)
-}
-
-func (r *Router) exchangeLocally(ctx context.Context, req *wire.Request) reply {
-	local, err := r.attached()
-	if err != nil {
-		return reply{err: err}
-	}
-	w := r.waiters.Get().(*waiter)
-	local.Submit(req.CloneVT(), func(resp *wire.Response) { w.replies <- reply{resp: resp} })
-	select {
-	case got := <-w.replies:
-		r.waiters.Put(w)
-		return got
-	case <-ctx.Done():
-	case <-r.tasks.ctx.Done():
-	}
-	return reply{sent: true, err: api.Errorf(api.Code_UNAVAILABLE, "node %d has not answered", wire.NodeOf(r.node.Self))}
 }

@@ -14,10 +14,15 @@ var probeSettled = probe.New("commit_settled_after_doubt")
 // OUTCOME_UNKNOWN means that this call applied nothing and never will. If the answer that counted was
 // lost, the response is marked as repeated and has no rows.
 func (r *Router) Commit(ctx context.Context, commit *wire.Commit) (*wire.Response, error) {
+	return r.SendCommit(ctx, commit, false)
+}
+
+// SendCommit is Commit for a transaction that is urgent if others queue for its locks.
+func (r *Router) SendCommit(ctx context.Context, commit *wire.Commit, urgent bool) (*wire.Response, error) {
 	if commit.Id == nil {
 		return nil, api.Errorf(api.Code_INVALID, "the commit has no transaction ID")
 	}
-	req := &wire.Request{Key: commit.Id.Anchor, Commit: commit}
+	req := &wire.Request{Key: commit.Id.Anchor, Commit: commit, Urgent: urgent}
 	resp, doubt, err := r.Send(ctx, req)
 	switch {
 	case err == nil || !doubt || api.HasCode(err, api.Code_OUTCOME_UNKNOWN):

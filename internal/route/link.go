@@ -12,10 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/rpc"
 )
 
@@ -70,7 +69,7 @@ func (r *Router) reachable(store wire.StoreID) bool {
 	}
 	select {
 	case <-l.tried:
-		signal(l.wanted)
+		pace.Signal(l.wanted)
 		return l.up() != nil
 	default:
 		return true
@@ -119,7 +118,7 @@ func (l *link) await(ctx context.Context) (*session, error) {
 	if s := l.up(); s != nil && ctx.Err() == nil {
 		return s, nil
 	}
-	signal(l.wanted)
+	pace.Signal(l.wanted)
 	return nil, l.fault()
 }
 
@@ -182,32 +181,32 @@ func (l *link) connect(ctx context.Context, turn int) error {
 	defer cancel()
 
 	overdue := time.AfterFunc(connectTimeout, cancel)
-	stream, err := l.greet(ctx, conn)
+	stream, err := l.greet(ctx, addr)
 	if !overdue.Stop() {
 		return fmt.Errorf("%s did not answer within %v", addr, connectTimeout)
 	}
 	if err != nil {
 		return err
 	}
-	s := newSession(l, conn)
-	sender.Go(func() { s.send(ctx, stream) })
+	s := newSession(l, conn, stream)
+	sender.Go(s.send)
 	l.session.Store(s)
 	l.markTried()
-	return s.receive(stream)
+	return s.receive()
 }
 
 // greet opens a stream and checks who is at its other end.
-func (l *link) greet(ctx context.Context, conn *grpc.ClientConn) (requestStream, error) {
-	open := wire.NewRoutingClient(conn).Requests
+func (l *link) greet(ctx context.Context, addr string) (*rpc.Stream, error) {
+	kind := rpc.ClientRequests
 	if l.router.node != nil {
-		open = wire.NewNodeRoutingClient(conn).Requests
+		kind = rpc.NodeRequests
 	}
-	stream, err := open(ctx)
+	stream, err := rpc.OpenStream(ctx, addr, kind, l.router.rpc)
 	if err != nil {
 		return nil, err
 	}
-	first, err := stream.Recv()
-	if err != nil {
+	first := &wire.ResponseBatch{}
+	if err := stream.Recv(first); err != nil {
 		return nil, err
 	}
 	if first.Cluster != l.router.cluster || first.Store != l.store {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/rpc"
 )
 
@@ -165,7 +166,7 @@ func (ro *roster) address(store wire.StoreID, turn int) (string, bool) {
 	defer ro.mu.Unlock()
 	addr, listed := ro.advertised[store]
 	if !listed || turn > 0 {
-		signal(ro.stale)
+		pace.Signal(ro.stale)
 	}
 	if seed, ok := ro.seeds[store]; ok && (turn%2 == 0 || !listed) {
 		return seed, true

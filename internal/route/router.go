@@ -6,7 +6,8 @@
 //
 // Every request is safe to send again, so a call goes on through lease moves, splits and dead or
 // silent nodes until it is served or its context ends. It then fails with UNAVAILABLE, or with
-// OUTCOME_UNKNOWN if it is a commit that may have reached a holder.
+// OUTCOME_UNKNOWN if it is a commit that may have reached a holder. A client's call that was being
+// refused for overload fails with OVERLOADED instead, and at once if thousands of others already wait.
 package route
 
 import (
@@ -35,6 +36,7 @@ type Router struct {
 	refreshes   chan struct{} // one slot for each lookup in the background
 	refreshTurn atomic.Uint32 // sends each of those to another node
 	waiters     sync.Pool
+	backingOff  atomic.Int64 // calls that wait to bring new work to an overloaded node again
 
 	started     time.Time
 	clockOffset atomic.Int64 // the cluster's time when the router started
@@ -67,7 +69,7 @@ type NodeConfig struct {
 
 // Local is the node that a router runs in, which it reaches without the network.
 type Local interface {
-	// Submit calls done once, and may keep req.
+	// Submit does not wait, even for the disk. It calls done once, and may keep req.
 	Submit(req *wire.Request, done func(*wire.Response))
 	Lookup(context.Context, *wire.LookupRequest) []*wire.Route
 	// Settled waits out the bound on clock offsets.

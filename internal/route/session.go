@@ -1,6 +1,7 @@
 package route
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -9,30 +10,24 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/rpc"
 )
 
 const (
 	// A batch takes no more requests once it has this many bytes.
 	batchBytes = 256 << 10
-
-	// A packet costs a node as much as dozens of reads, so batches must grow with the load. A link with
-	// a crowd of requests unanswered waits for some answer before it sends more. One whose last batch was
-	// itself a crowd lets the next grow as large, which takes no time if the same callers come straight
-	// back. Neither waits until more than maxHold after the last batch.
-	crowd     = 8
-	fullBatch = 256
-	maxHold   = time.Millisecond
+	// maxHold is how long after the last batch the next may wait to grow.
+	maxHold = time.Millisecond
 )
 
-type requestStream = grpc.BidiStreamingClient[wire.RequestBatch, wire.ResponseBatch]
-
-// session is one connection to a node, and the request stream on it.
+// session is one request stream to a node, and a connection for the node's gRPC services, which is
+// made when it is first used.
 type session struct {
 	link     *link
 	conn     *grpc.ClientConn
-	queued   chan struct{} // the sender has work
-	filled   chan struct{} // the queue has reached fill
+	stream   *rpc.Stream
+	pacer    *pace.Pacer
 	answered chan struct{} // a batch has come in
 	heard    atomic.Bool   // since the last tick
 	silent   atomic.Bool
@@ -41,7 +36,6 @@ type session struct {
 	// queueMu is the only lock that callers take. It is taken after mu.
 	queueMu sync.Mutex
 	queue   []*waiter
-	fill    int   // the length of the last queue, up to fullBatch
 	err     error // set once the stream has ended
 
 	mu       sync.Mutex
@@ -53,29 +47,28 @@ type session struct {
 	idle     int // ticks with nothing to wait for
 }
 
-func newSession(l *link, conn *grpc.ClientConn) *session {
+func newSession(l *link, conn *grpc.ClientConn, stream *rpc.Stream) *session {
 	return &session{
-		link: l, conn: conn,
-		queued: make(chan struct{}, 1), filled: make(chan struct{}, 1), answered: make(chan struct{}, 1),
+		link: l, conn: conn, stream: stream, pacer: pace.New(maxHold), answered: make(chan struct{}, 1),
 		sent: map[uint64]*waiter{}, watchers: map[uint64]context.CancelFunc{},
 	}
 }
 
-func (s *session) enqueue(w *waiter) {
+func (s *session) enqueue(w *waiter, urgent bool) {
 	s.queueMu.Lock()
 	err := s.err
 	if err == nil {
 		s.queue = append(s.queue, w)
 	}
-	length, fill := len(s.queue), s.fill
+	length := len(s.queue)
 	s.queueMu.Unlock()
 	switch {
 	case err != nil:
 		w.replies <- reply{err: err}
-	case length == 1:
-		signal(s.queued)
-	case length == fill:
-		signal(s.filled)
+	case urgent:
+		s.pacer.Hurry()
+	default:
+		s.pacer.Added(length)
 	}
 }
 
@@ -84,126 +77,104 @@ func (s *session) swapQueue(spare []*waiter) []*waiter {
 	s.queueMu.Lock()
 	defer s.queueMu.Unlock()
 	queue := s.queue
-	s.queue, s.fill = spare[:0], min(len(queue), fullBatch)
-	select {
-	case <-s.filled:
-	default:
-	}
+	s.queue = spare[:0]
+	s.pacer.Taken(len(queue))
 	return queue
 }
 
-// send writes batches until ctx or the stream ends.
-func (s *session) send(ctx context.Context, stream requestStream) {
-	hold := time.NewTimer(maxHold)
-	defer hold.Stop()
-	var last []*waiter
-	var lastSent time.Time
-	for {
-		select {
-		case <-s.queued:
-		case <-ctx.Done():
-			return
+// send writes batches until the stream ends.
+func (s *session) send() {
+	var spare []*waiter
+	var frames []*rpc.Frame
+	for s.pacer.Wait(s.stream.Context().Done()) {
+		// A node with time to spare answers so quickly that the pacer alone would never see a crowd.
+		if len(spare) < pace.Crowd && s.unanswered() >= pace.Crowd {
+			s.pacer.Hold(s.answered)
 		}
-		if until := s.holdUntil(len(last)); until != nil {
-			if left := maxHold - time.Since(lastSent); left > 0 {
-				hold.Reset(left)
-				select {
-				case <-until:
-					hold.Stop()
-				case <-hold.C:
-				}
+		spare, frames = s.takeBatches(spare, frames[:0])
+		for i, f := range frames {
+			if s.stream.SendFrame(f) != nil {
+				return
 			}
-		}
-		var batches [][]byte
-		last, batches = s.takeBatches(last)
-		lastSent = time.Now()
-		for _, batch := range batches {
-			if stream.SendMsg(rpc.Encoded(batch)) != nil {
-				return // receive learns why
-			}
+			frames[i] = nil
 		}
 	}
 }
 
-// holdUntil returns what the next batch should wait for, or nil.
-func (s *session) holdUntil(lastBatch int) <-chan struct{} {
-	if lastBatch >= crowd {
-		return s.filled
-	}
+func (s *session) unanswered() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.sent) >= crowd {
-		return s.answered
-	}
-	return nil
+	return len(s.sent)
 }
 
-// takeBatches encodes the queue. From here on, its requests may have reached the node.
-func (s *session) takeBatches(spare []*waiter) (taken []*waiter, batches [][]byte) {
+// takeBatches encodes the queue, and appends it to frames. From here on, its requests may have reached
+// the node.
+func (s *session) takeBatches(spare []*waiter, frames []*rpc.Frame) ([]*waiter, []*rpc.Frame) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	taken = s.swapQueue(spare)
+	taken := s.swapQueue(spare)
 	select {
 	case <-s.answered:
 	default:
 	}
-	size := 0
-	for _, w := range taken {
-		size += w.batchSize()
-	}
-	batch := make([]byte, 0, min(size, batchBytes))
+	f := rpc.NewFrame()
 	for _, w := range taken {
 		if w.claimed.Swap(true) {
 			continue // its caller has left
 		}
 		s.lastID++
 		s.sent[s.lastID], w.sentAt = w, s.ticks
-		if batch = w.appendTo(batch, s.lastID); len(batch) >= batchBytes {
+		if f.Bytes = w.appendTo(f.Bytes, s.lastID); f.Size() >= batchBytes {
 			// The ping keeps a node audible while it takes in a long queue.
-			batches, batch = append(batches, appendPing(batch)), nil
+			f.Bytes = appendPing(f.Bytes)
+			frames, f = append(frames, f), rpc.NewFrame()
 		}
 	}
 	if s.ping.Swap(false) {
-		batch = appendPing(batch)
+		f.Bytes = appendPing(f.Bytes)
 	}
-	if len(batch) > 0 {
-		batches = append(batches, batch)
+	if f.Size() > 0 {
+		frames = append(frames, f)
 	}
 	clear(taken)
-	return taken, batches
+	return taken, frames
 }
 
-// receive hands out responses until the stream ends.
-func (s *session) receive(stream requestStream) error {
-	var waiters []*waiter
+// receive hands out responses until the stream ends. Their callers decode them, in parallel.
+func (s *session) receive() error {
+	var answers []answer
 	for {
-		in, err := stream.Recv()
+		frame, err := s.stream.RecvFrame()
 		if err != nil {
+			return err
+		}
+		news := &wire.ResponseBatch{}
+		if answers, err = splitBatch(answers[:0], frame, news); err != nil {
 			return err
 		}
 		s.heard.Store(true)
 		s.silent.Store(false)
-		s.link.hear(in)
-		waiters = s.claim(waiters[:0], in.Responses)
-		for i, w := range waiters {
-			if w != nil {
-				w.replies <- reply{resp: in.Responses[i]}
+		s.link.hear(news)
+		s.claim(answers)
+		for _, a := range answers {
+			if a.waiter != nil {
+				a.waiter.replies <- reply{encoded: bytes.Clone(a.encoded)}
 			}
 		}
-		clear(waiters)
-		signal(s.answered)
+		clear(answers)
+		pace.Signal(s.answered)
 	}
 }
 
-// claim appends each response's waiter, or nil if that was given up.
-func (s *session) claim(waiters []*waiter, responses []*wire.Response) []*waiter {
+// claim finds each answer's waiter, unless that was given up.
+func (s *session) claim(answers []answer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, resp := range responses {
-		waiters = append(waiters, s.sent[resp.Id])
-		delete(s.sent, resp.Id)
+	for i := range answers {
+		a := &answers[i]
+		a.waiter = s.sent[a.id]
+		delete(s.sent, a.id)
 	}
-	return waiters
 }
 
 // end fails the waiting calls, and all later ones.
@@ -222,7 +193,11 @@ func (s *session) end(err error) {
 
 // failQueue fails the calls that are known not to have been sent.
 func (s *session) failQueue(err error) {
-	for _, w := range s.swapQueue(nil) {
+	s.queueMu.Lock()
+	queue := s.queue
+	s.queue = nil
+	s.queueMu.Unlock()
+	for _, w := range queue {
 		w.replies <- reply{err: err}
 	}
 }

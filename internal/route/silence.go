@@ -64,7 +64,7 @@ func (r *Router) watchLinks(ctx context.Context) {
 		for _, l := range *r.links.Load() {
 			if s := l.session.Load(); s != nil {
 				if s.tick() {
-					_ = s.conn.Close() // ends the stream, and with it the session
+					s.stream.Close() // and with it the session
 				}
 				offsets = append(offsets, l.clockOffset.Load())
 			}
@@ -95,7 +95,7 @@ func (s *session) tick() (dead bool) {
 	case len(s.sent) > 0 || len(s.watchers) > 0 || s.idle >= idleTicks:
 		s.quiet = 1
 		s.ping.Store(true)
-		signal(s.queued)
+		s.pacer.Hurry()
 	default:
 		s.idle++
 	}

@@ -4,18 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-)
-
-// Field numbers in wire.RequestBatch and wire.Request.
-const (
-	requestsField  = 1
-	forwardedField = 2
-	pingField      = 3
-	idField        = 1
 )
 
 // A waiter that is reused keeps a buffer of at most this size.
@@ -24,6 +16,8 @@ const keptBytes = 4 << 10
 // reply is how one copy of a request ended.
 type reply struct {
 	resp *wire.Response
+	// encoded stands for resp on the way from a session to the caller.
+	encoded []byte
 	// Without a response: why, and whether the node may have got the request.
 	err    error
 	sent   bool
@@ -42,6 +36,7 @@ type waiter struct {
 	// claimed is set by the sender or by a caller that leaves, whichever comes first.
 	claimed atomic.Bool
 	replies chan reply
+	overdue *time.Timer // made by the first call to the router's own node
 }
 
 func newWaiter() any { return &waiter{replies: make(chan reply, 1)} }
@@ -52,36 +47,61 @@ func (r *Router) exchangeOn(ctx context.Context, s *session, req *wire.Request, 
 	w := r.waiters.Get().(*waiter)
 	w.encoded = slices.Grow(w.encoded[:0], size)[:size]
 	_, _ = req.MarshalToSizedBufferVT(w.encoded) // fails only for messages without generated code
+	w.encoded = appendTimeout(w.encoded, timeoutOf(ctx))
 	w.forward, w.patience = forward, patienceFor(req, size, silences)
 	w.claimed.Store(false)
-	s.enqueue(w)
+	s.enqueue(w, req.Urgent)
 	select {
 	case got := <-w.replies:
-		if got.resp != nil && cap(w.encoded) <= keptBytes {
+		if got.encoded == nil {
+			return got
+		}
+		if cap(w.encoded) <= keptBytes {
 			r.waiters.Put(w)
 		}
-		return got
+		return decode(got.encoded)
 	case <-ctx.Done():
 		return reply{sent: w.claimed.Swap(true), err: s.link.errorf("has not answered")}
 	}
 }
 
-// appendTo adds the request to an encoded batch. The ID goes after the request's own fields, where it
-// overrides any that they have.
-func (w *waiter) appendTo(batch []byte, id uint64) []byte {
-	field := protowire.Number(requestsField)
-	if w.forward {
-		field = forwardedField
+// exchangeLocally has the router's own node serve one copy of a request. A hung disk keeps it no longer
+// than it would one from another node.
+func (r *Router) exchangeLocally(ctx context.Context, req *wire.Request, silences int) reply {
+	local, err := r.attached()
+	if err != nil {
+		return reply{err: err}
 	}
-	batch = protowire.AppendTag(batch, field, protowire.BytesType)
-	batch = protowire.AppendVarint(batch, uint64(len(w.encoded)+protowire.SizeTag(idField)+protowire.SizeVarint(id)))
-	batch = append(batch, w.encoded...)
-	return protowire.AppendVarint(protowire.AppendTag(batch, idField, protowire.VarintType), id)
+	w := r.waiters.Get().(*waiter)
+	patience := time.Duration(patienceFor(req, req.SizeVT(), silences).answer) * tickEvery
+	if w.overdue == nil {
+		w.overdue = time.NewTimer(patience)
+	} else {
+		w.overdue.Reset(patience)
+	}
+	own := req.CloneVT()
+	own.TimeoutMs = timeoutOf(ctx)
+	local.Submit(own, func(resp *wire.Response) { w.replies <- reply{resp: resp} })
+	silent := false
+	select {
+	case got := <-w.replies:
+		w.overdue.Stop()
+		r.waiters.Put(w)
+		return got
+	case <-w.overdue.C:
+		probeOverdue.Hit()
+		silent = true
+	case <-ctx.Done():
+	case <-r.tasks.ctx.Done():
+	}
+	return reply{sent: true, silent: silent, err: api.Errorf(api.Code_UNAVAILABLE, "node %d has not answered", wire.NodeOf(r.node.Self))}
 }
 
-// batchSize is at least the bytes that appendTo adds.
-func (w *waiter) batchSize() int { return len(w.encoded) + 16 }
-
-func appendPing(batch []byte) []byte {
-	return protowire.AppendVarint(protowire.AppendTag(batch, pingField, protowire.VarintType), 1)
+// timeoutOf returns a request's timeout_ms.
+func timeoutOf(ctx context.Context) uint32 {
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		return 0
+	}
+	return uint32(min(max(time.Until(deadline), 0), time.Hour)/time.Millisecond) + 1
 }

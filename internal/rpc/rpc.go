@@ -1,8 +1,9 @@
-// Package rpc sets up gRPC in the same way for every client and server in Waybill.
+// Package rpc sets up connections in the same way for every client and server in Waybill.
 //
-// Messages are standard protobuf on the wire. Any error that a handler returns reaches the caller as
-// an *api.Error, as do the failures of the connection itself, which are UNAVAILABLE. The end of a
-// stream is still io.EOF.
+// A node's one port takes gRPC, for its services, and a plain [Stream] of frames, for the requests and
+// Raft messages that make up nearly all traffic. Messages are standard protobuf in both. Any error that
+// a handler returns reaches the caller as an *api.Error, as do the failures of the connection itself,
+// which are UNAVAILABLE. The end of a gRPC stream is still io.EOF.
 package rpc
 
 import (
@@ -20,7 +21,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 )
 
-// MaxMessageBytes bounds one gRPC message. It leaves room for a transaction of the largest size
+// MaxMessageBytes bounds one message. It leaves room for a transaction of the largest size
 // that is made of tiny rows.
 const MaxMessageBytes = 128 << 20
 
@@ -84,23 +85,4 @@ func Dial(addr string, o Options) (*grpc.ClientConn, error) {
 		return nil, api.Errorf(api.Code_INVALID, "%q is not an address of the form HOST:PORT: %v", addr, err)
 	}
 	return conn, nil
-}
-
-// NewServer returns a server with no services. Its Stop waits for the handlers to return.
-func NewServer(o Options, extra ...grpc.ServerOption) *grpc.Server {
-	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(o.credentials()),
-		grpc.ForceServerCodecV2(codec{}),
-		grpc.StaticStreamWindowSize(streamWindow),
-		grpc.StaticConnWindowSize(connWindow),
-		grpc.ReadBufferSize(bufferBytes),
-		grpc.WriteBufferSize(bufferBytes),
-		grpc.MaxRecvMsgSize(MaxMessageBytes),
-		grpc.MaxSendMsgSize(MaxMessageBytes),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveEvery, Timeout: keepaliveTimeout}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.WaitForHandlers(true),
-		grpc.UnaryInterceptor(classifyHandler),
-		grpc.StreamInterceptor(classifyStreamHandler),
-	}, extra...)...)
 }

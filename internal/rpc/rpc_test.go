@@ -3,7 +3,6 @@ package rpc_test
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"testing"
 
@@ -27,15 +26,7 @@ func (service) Lookup(_ context.Context, req *wire.LookupRequest) (*wire.LookupR
 	return &wire.LookupResponse{Routes: []*wire.Route{{Range: &wire.Descriptor{Start: req.Key}}}}, nil
 }
 
-func (service) Requests(stream wire.Routing_RequestsServer) error {
-	in, err := stream.Recv()
-	if err == nil && !in.Ping {
-		return api.Errorf(api.Code_REFUSED, "not a ping")
-	}
-	return err
-}
-
-func start(t *testing.T) (*grpc.Server, *grpc.ClientConn, string) {
+func start(t *testing.T) (*rpc.Server, *grpc.ClientConn, string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := rpc.NewServer(rpc.Options{})
@@ -61,16 +52,6 @@ func TestErrorsKeepTheirCodes(t *testing.T) {
 	_, err := client.Lookup(t.Context(), &wire.LookupRequest{})
 	requireError(t, api.Code_SPAN_BUSY, err)
 	require.EqualError(t, err, "looking up: busy")
-
-	streamEnd := func(batch *wire.RequestBatch) error {
-		stream, err := client.Requests(t.Context())
-		require.NoError(t, err)
-		require.NoError(t, stream.Send(batch))
-		_, err = stream.Recv()
-		return err
-	}
-	requireError(t, api.Code_REFUSED, streamEnd(&wire.RequestBatch{}))
-	require.Equal(t, io.EOF, streamEnd(&wire.RequestBatch{Ping: true}))
 
 	server.Stop()
 	_, err = client.Lookup(t.Context(), &wire.LookupRequest{})

@@ -57,13 +57,13 @@ func startIdealNode(tb testing.TB, address string) string {
 	node := idealNode{address: listener.Addr().String(), value: make([]byte, 256)}
 	router := route.NewNode(route.NodeConfig{Self: 1, Clock: hlc.NewClock(time.Now), Members: node})
 	server := serve.Start(serve.Config{Store: node, Router: router})
-	grpcServer := rpc.NewServer(rpc.Options{})
-	serve.Register(grpcServer).Open(server)
-	go func() { _ = grpcServer.Serve(listener) }()
+	rpcServer := rpc.NewServer(rpc.Options{})
+	server.Register(rpcServer)
+	go func() { _ = rpcServer.Serve(listener) }()
 	tb.Cleanup(func() {
 		router.Close()
 		server.Close()
-		grpcServer.Stop()
+		rpcServer.Stop()
 	})
 	return node.address
 }

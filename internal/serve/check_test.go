@@ -16,15 +16,18 @@ import (
 )
 
 // stream opens a client's request stream without a router.
-func (c *cluster) stream(store wire.StoreID) wire.Routing_RequestsClient {
-	conn, err := rpc.Dial(address(store), c.options(client))
+func (c *cluster) stream(store wire.StoreID) rawStream {
+	stream, err := rpc.OpenStream(c.t.Context(), address(store), rpc.ClientRequests, c.options(client))
 	require.NoError(c.t, err)
-	c.t.Cleanup(func() { _ = conn.Close() })
-	stream, err := wire.NewRoutingClient(conn).Requests(c.t.Context())
-	require.NoError(c.t, err)
-	_, err = stream.Recv()
-	require.NoError(c.t, err)
-	return stream
+	require.NoError(c.t, stream.Recv(&wire.ResponseBatch{}))
+	return rawStream{stream}
+}
+
+type rawStream struct{ *rpc.Stream }
+
+func (s rawStream) Recv() (*wire.ResponseBatch, error) {
+	in := &wire.ResponseBatch{}
+	return in, s.Stream.Recv(in)
 }
 
 func commitWith(edit func(*wire.Commit)) *wire.Request {

@@ -80,12 +80,23 @@ func TestSlowRequestsFinish(t *testing.T) {
 }
 
 func TestNodeWithAHungDiskDoesNotKeepCalls(t *testing.T) {
-	simulate(t, func(c *cluster) {
-		r := c.open(1)
-		c.intercept(1, func(*wire.Request, func() *wire.Response, func(*wire.Response)) {})
-		time.AfterFunc(failover, func() { c.place(key("a"), 3) })
-		require.LessOrEqual(c.t, c.mustGet(r, "a"), 3*time.Second)
-	})
+	for _, own := range []bool{false, true} {
+		simulate(t, func(c *cluster) {
+			r := c.nodes[1].router
+			if !own {
+				r = c.open(1)
+			}
+			c.mustGet(r, "a")
+			defer c.hang(1)()
+			began := time.Now()
+			_, err := r.Do(c.within(100*time.Millisecond), get("a"))
+			requireCode(c.t, api.Code_UNAVAILABLE, err)
+			require.Equal(c.t, 100*time.Millisecond, time.Since(began))
+
+			time.AfterFunc(failover, func() { c.place(key("a"), 3) })
+			require.LessOrEqual(c.t, c.mustGet(r, "a"), 3*time.Second)
+		})
+	}
 }
 
 func TestSilentNodeIsUsedAgainOnceItAnswers(t *testing.T) {
@@ -147,30 +158,6 @@ func TestRepliesCarryLeaseMoves(t *testing.T) {
 		c.takeRequests()
 		c.mustGet(r, "z")
 		require.Equal(c.t, 1, c.takeRequests())
-	})
-}
-
-func TestOverloadIsRefusedAtOnceAndRetried(t *testing.T) {
-	simulate(t, func(c *cluster) {
-		release := make(chan struct{})
-		c.intercept(1, func(_ *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
-			go func() { <-release; done(serve()) }()
-		})
-		r := c.open(1)
-		var calls sync.WaitGroup
-		for range maxInFlight + 50 {
-			calls.Go(func() {
-				_, err := r.Do(c.t.Context(), get("a"))
-				assert.NoError(c.t, err)
-			})
-			time.Sleep(1100 * time.Microsecond)
-		}
-		_, err := r.Commit(c.within(time.Second), increment("a", 1))
-		requireCode(c.t, api.Code_UNAVAILABLE, err)
-		require.ErrorContains(c.t, err, "too many requests")
-		require.Equal(c.t, maxInFlight, c.takeRequests())
-		close(release)
-		calls.Wait()
 	})
 }
 

@@ -26,6 +26,7 @@ const (
 	// client stands for the clients where a store's ID is expected.
 	client      = 0
 	maxInFlight = 256
+	unsentBytes = 32 << 20
 )
 
 // cluster is real routers, servers and directories over fake stores, on simulated time.
@@ -54,12 +55,12 @@ func simulate(t *testing.T, test func(*cluster)) {
 		}
 		for id, n := range c.nodes {
 			n.router = route.NewNode(route.NodeConfig{Cluster: "test", Self: id, Clock: hlc.NewClock(time.Now), Members: c, RPC: c.options(id)})
-			n.server = serve.Start(serve.Config{Store: n.store, Router: n.router, MaxInFlight: maxInFlight})
-			grpcServer := rpc.NewServer(rpc.Options{})
-			serve.Register(grpcServer).Open(n.server)
-			go func() { _ = grpcServer.Serve(n.listener) }()
+			n.server = serve.Start(serve.Config{Store: n.store, Router: n.router, MaxInFlight: maxInFlight, UnsentBytes: unsentBytes})
+			rpcServer := rpc.NewServer(rpc.Options{})
+			n.server.Register(rpcServer)
+			go func() { _ = rpcServer.Serve(n.listener) }()
 			n.kill = sync.OnceFunc(func() {
-				grpcServer.Stop()
+				rpcServer.Stop()
 				n.router.Close()
 				n.server.Close()
 			})

@@ -13,7 +13,40 @@ const (
 	helpAfter = time.Millisecond
 	// A job starts with one worker for this many requests.
 	requestsPerWorker = 128
+	// Workers that have taken nothing from their queue for this long are stuck on the disk.
+	stuckAfter = 500 * time.Millisecond
 )
+
+// offer queues work for the workers, and returns false if it cannot.
+func (s *Server) offer(work func()) bool {
+	if len(s.jobs) == 0 {
+		s.lastTaken.Store(int64(s.mono()))
+	} else if s.stuck() {
+		return false
+	}
+	select {
+	case s.jobs <- work:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *Server) stuck() bool {
+	return len(s.jobs) > 0 && s.mono()-time.Duration(s.lastTaken.Load()) > stuckAfter
+}
+
+func (s *Server) work(ctx context.Context) {
+	for {
+		select {
+		case work := <-s.jobs:
+			s.lastTaken.Store(int64(s.mono()))
+			work()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
 
 // job is a batch of requests on its way to the store.
 //
@@ -23,57 +56,55 @@ const (
 type job struct {
 	stream   *stream
 	requests []*wire.Request
+	arrived  time.Duration
 	taken    atomic.Int64
 	left     atomic.Int64 // requests whose Submit has yet to return
 	corked   atomic.Bool
 	slow     atomic.Pointer[time.Timer]
 }
 
-// startJob returns false if the queue is full.
-func startJob(st *stream, requests []*wire.Request) bool {
-	j := &job{stream: st, requests: requests}
-	j.left.Store(int64(len(requests)))
-	return j.offer()
-}
-
-func (j *job) offer() bool {
-	select {
-	case j.stream.server.jobs <- j:
-		return true
-	default:
+// startJob returns false if the workers cannot take it.
+func startJob(st *stream, requests []*wire.Request, arrived time.Duration) bool {
+	j, count := &job{stream: st, requests: requests, arrived: arrived}, int64(len(requests))
+	j.left.Store(count)
+	st.server.unstarted.length.Add(count)
+	if !j.offer() {
+		st.server.unstarted.length.Add(-count)
 		return false
 	}
+	return true
 }
 
-func (s *Server) work(ctx context.Context) {
-	for {
-		select {
-		case j := <-s.jobs:
-			j.run()
-		case <-ctx.Done():
-			return
-		}
-	}
-}
+func (j *job) offer() bool { return j.stream.server.offer(j.run) }
 
 func (j *job) run() {
+	st, served := j.stream, int64(0)
+	waited := st.server.mono() - j.arrived
 	for {
 		i := int(j.taken.Add(1)) - 1
 		if i >= len(j.requests) {
-			return
+			break
 		}
-		if i == 0 && len(j.requests) > 1 {
-			j.begin()
+		if i == 0 {
+			j.begin(waited)
 		}
-		j.stream.serve(j.requests[i])
-		if j.left.Add(-1) == 0 {
-			j.end()
-		}
+		st.serve(j.requests[i], waited)
+		served++
+	}
+	st.server.unstarted.length.Add(-served)
+	if served > 0 && j.left.Add(-served) == 0 {
+		j.end()
 	}
 }
 
-func (j *job) begin() {
-	j.stream.cork(1)
+func (j *job) begin(waited time.Duration) {
+	if j.stream.fromClient {
+		j.stream.server.noteWait(waited)
+	}
+	if len(j.requests) == 1 {
+		return
+	}
+	j.stream.out.cork()
 	j.corked.Store(true)
 	j.slow.Store(time.AfterFunc(helpAfter, j.help))
 	for range len(j.requests) / requestsPerWorker {
@@ -90,7 +121,7 @@ func (j *job) end() {
 
 func (j *job) uncork() {
 	if j.corked.Swap(false) {
-		j.stream.cork(-1)
+		j.stream.out.uncork()
 	}
 }
 

@@ -3,6 +3,9 @@
 // Nothing reaches the store unless it is well formed and within the limits, and nothing from a
 // client's stream unless it is a client operation on users' keys. A commit that the store finds to
 // cross ranges goes on to the node's coordinator.
+//
+// Under overload the node refuses at once, with OVERLOADED, what it could only have queued. It first
+// refuses clients' new work, once a queue has stood for a while, and anything else only at a hard bound.
 package serve
 
 import (
@@ -11,22 +14,40 @@ import (
 	"log/slog"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/coordinate"
 	"github.com/tallowmere/waybill/internal/directory"
 	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/route"
 )
 
 const (
 	defaultMaxInFlight = 32 << 10
+	defaultUnsentBytes = 128 << 20
+	// The levels to which standing queues are cut back, as shares of MaxInFlight.
+	unstartedShare = 32
+	commitsShare   = 8
 	// Workers mostly wait for the disk, so there are several for each core.
 	workersPerCore = 4
 	minWorkers     = 32
+	maxWorkers     = 128
+	minBulkWorkers = 4
 	// maxQueuedJobs bounds the batches that wait for a worker.
 	maxQueuedJobs = 4096
+)
+
+var (
+	probeRefused   = probe.New("request_refused_overloaded")
+	probeStuck     = probe.New("request_sent_away_by_stuck_workers")
+	probeAbandoned = probe.New("request_dropped_for_want_of_a_caller")
+
+	errOverloaded = api.Errorf(api.Code_OVERLOADED, "the node has too many requests in flight; send fewer, or add nodes")
+	errExpired    = api.Errorf(api.Code_UNAVAILABLE, "the request waited at the node for longer than its timeout")
+	errNotServing = api.Errorf(api.Code_UNAVAILABLE, "the node is stopping")
 )
 
 // Store is the node's replicas.
@@ -46,8 +67,10 @@ type Config struct {
 	ClockOK func() bool
 	Logger  *slog.Logger
 	// MaxInFlight bounds the requests from clients that the node has taken and not yet answered, and
-	// separately those from nodes. A large request counts as several. Zero means the default.
+	// separately those from nodes, and bulk. A large request counts as several. Zero means the default.
 	MaxInFlight int
+	// UnsentBytes bounds the responses that wait for routers to read them. Zero means the default.
+	UnsentBytes int
 }
 
 // Server serves requests from streams and from the node's own router.
@@ -59,25 +82,20 @@ type Server struct {
 	clockOK     func() bool
 	coordinator *coordinate.Coordinator
 	tasks       *route.Tasks
-	jobs        chan *job
+	started     time.Time
 
+	jobs      chan func()
+	lastTaken atomic.Int64 // when a worker last took a job, or none was waiting
 	// Nodes have a budget of their own, since their requests finish what clients have begun.
 	clients, nodes budget
-}
+	unsent         budget // in bytes
+	// unstarted is the requests that wait for workers, and commits those that wait for replication.
+	unstarted, commits backlog
 
-// budget counts requests in flight.
-type budget struct {
-	limit int64
-	used  atomic.Int64
-}
-
-// take lets one claim through whatever its size, so that none is too large ever to be served.
-func (b *budget) take(n int64) bool {
-	if used := b.used.Add(n); used > b.limit && used > n {
-		b.used.Add(-n)
-		return false
-	}
-	return true
+	bulk       chan bulkRequest
+	bulkBudget budget
+	bulkTurn   chan struct{}
+	busyUntil  atomic.Int64
 }
 
 // Start starts a server and attaches it to the router.
@@ -87,12 +105,21 @@ func Start(config Config) *Server {
 		store:     config.Store, router: config.Router, node: config.Router.Node(), clockOK: config.ClockOK,
 		coordinator: coordinate.New(config.Router),
 		tasks:       route.NewTasks(),
-		jobs:        make(chan *job, maxQueuedJobs),
+		started:     time.Now(),
+		jobs:        make(chan func(), maxQueuedJobs),
+		bulk:        make(chan bulkRequest, maxQueuedBulk),
+		bulkTurn:    make(chan struct{}, 1),
 	}
-	s.clients.limit = int64(cmp.Or(config.MaxInFlight, defaultMaxInFlight))
-	s.nodes.limit = s.clients.limit
-	for range max(minWorkers, workersPerCore*runtime.GOMAXPROCS(0)) {
+	limit := int64(cmp.Or(config.MaxInFlight, defaultMaxInFlight))
+	s.clients.limit, s.nodes.limit, s.bulkBudget.limit = limit, limit, limit
+	s.unstarted.level, s.commits.level = limit/unstartedShare, limit/commitsShare
+	s.unsent.limit = int64(cmp.Or(config.UnsentBytes, defaultUnsentBytes))
+	cores := runtime.GOMAXPROCS(0)
+	for range min(max(minWorkers, workersPerCore*cores), maxWorkers) {
 		s.tasks.Go(s.work)
+	}
+	for range max(minBulkWorkers, cores) {
+		s.tasks.Go(s.workOnBulk)
 	}
 	config.Router.Attach(s)
 	return s
@@ -105,28 +132,82 @@ func (s *Server) Close() {
 	s.Directory.Close()
 }
 
-// Submit serves a request from the node's own router, as Store.Submit does.
+func (s *Server) mono() time.Duration { return time.Since(s.started) }
+
+// Submit serves a request from the node's own router. Unlike Store.Submit, it never touches the disk,
+// so its caller is free to give up.
 func (s *Server) Submit(req *wire.Request, done func(*wire.Response)) {
 	if err := check(req); err != nil {
 		done(wire.Failure(err))
 		return
 	}
-	s.submit(req, done)
+	if req.Bulk() {
+		s.startBulk(req, done)
+		return
+	}
+	cost, arrived := units(req), s.mono()
+	if !s.nodes.take(cost) {
+		done(s.refusal())
+		return
+	}
+	finish := func(resp *wire.Response) {
+		s.nodes.give(cost)
+		done(resp)
+	}
+	if !s.offer(func() { s.submit(req, s.mono()-arrived, finish) }) {
+		finish(s.refusal())
+	}
 }
 
-// submit serves a request that has been checked.
-func (s *Server) submit(req *wire.Request, done func(*wire.Response)) {
-	if req.Commit == nil || req.Commit.Attempt != nil {
+// refusal answers a request that there is no room for. A node whose disk hangs is about to lose its
+// leases, so it sends the request to the other replicas instead of having it come back.
+func (s *Server) refusal() *wire.Response {
+	if s.stuck() {
+		probeStuck.Hit()
+		return &wire.Response{Redirect: true}
+	}
+	probeRefused.Hit()
+	return &wire.Response{Error: errOverloaded}
+}
+
+// submit serves a request that has been checked, unless it has waited for longer than its caller would.
+func (s *Server) submit(req *wire.Request, waited time.Duration, done func(*wire.Response)) {
+	switch {
+	case req.TimeoutMs != 0 && waited > time.Duration(req.TimeoutMs)*time.Millisecond:
+		probeAbandoned.Hit()
+		done(&wire.Response{Error: errExpired})
+	case req.Commit != nil && req.Commit.Attempt == nil:
+		s.commit(req, done)
+	case req.Get.GetLockOwner() != 0:
+		s.lock(req, done)
+	default:
 		s.store.Submit(req, done)
-		return
+	}
+}
+
+// lock serves a locking read, and marks it contended if it has to wait.
+func (s *Server) lock(req *wire.Request, done func(*wire.Response)) {
+	var waiting atomic.Bool
+	s.store.Submit(req, func(resp *wire.Response) {
+		resp.Contended = resp.Contended || waiting.Load() && !resp.Redirect && resp.Error == nil
+		done(resp)
+	})
+	waiting.Store(true)
+}
+
+func (s *Server) commit(req *wire.Request, done func(*wire.Response)) {
+	s.commits.length.Add(1)
+	finish := func(resp *wire.Response) {
+		s.commits.length.Add(-1)
+		done(resp)
 	}
 	s.store.Submit(req, func(resp *wire.Response) {
 		if !resp.CrossesRanges {
-			done(resp)
+			finish(resp)
 			return
 		}
 		s.router.Learn(resp.Routes...)
-		s.coordinator.Commit(req.Commit, done)
+		s.coordinator.Commit(req.Commit, finish)
 	})
 }
 

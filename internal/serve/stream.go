@@ -2,155 +2,187 @@ package serve
 
 import (
 	"context"
-	"errors"
-	"io"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
-	"google.golang.org/grpc"
-
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
-)
-
-const (
-	// A request counts once more against the budget for each bytesPerUnit that it holds.
-	bytesPerUnit = 16 << 10
-	// A batch takes no more responses once it has this many bytes.
-	batchBytes = 1 << 20
-	// A stream is not read while its router leaves this many responses unread.
-	maxUnsent = 16 << 10
+	"github.com/tallowmere/waybill/internal/rpc"
 )
 
 var (
-	probeRefused  = probe.New("request_refused_overloaded")
-	errOverloaded = api.Errorf(api.Code_OVERLOADED, "the node has too many requests in flight")
+	probeDeferred = probe.New("request_deferred_for_a_slow_reader")
+	probeOverflow = probe.New("response_dropped_for_a_slow_reader")
 )
-
-type requestStream = grpc.BidiStreamingServer[wire.RequestBatch, wire.ResponseBatch]
 
 // stream is the node's end of one router's request stream.
 type stream struct {
-	server *Server
-	conn   requestStream
-	budget *budget
-	check  func(*wire.Request) error
-	wake   chan struct{} // the sender has work
-	sent   chan struct{} // the sender has caught up
+	server     *Server
+	conn       *rpc.Stream
+	fromClient bool
+	budget     *budget
+	check      func(*wire.Request) error
+	out        outbox
+	pinged     atomic.Bool
+	sent       chan struct{} // the sender has written what it took
 
-	mu     sync.Mutex
-	unsent []*wire.Response
-	owed   int64 // the budget that those responses hold
-	pinged bool
-	// corks counts the jobs that will wake the sender soon, so that responses need not.
-	corks  int
-	closed bool
+	// deferred holds the reads that met congestion. They have given back their budget, so a router that
+	// has stopped reading holds up only itself: its stream is not read until they have started again.
+	deferredMu sync.Mutex
+	deferred   []*wire.Request
 }
 
-// serveStream runs in the gRPC handler, whose return is what ends a blocked Send or Recv.
-func (s *Server) serveStream(conn requestStream, b *budget, check func(*wire.Request) error) error {
-	st := &stream{server: s, conn: conn, budget: b, check: check, wake: make(chan struct{}, 1), sent: make(chan struct{}, 1)}
-	defer st.close()
-	ended := make(chan error, 2)
-	if !s.tasks.Go(func(context.Context) { ended <- st.send() }) || !s.tasks.Go(func(context.Context) { ended <- st.receive() }) {
-		return errNotServing
+func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
+	defer context.AfterFunc(s.tasks.Context(), conn.Close)()
+	st := &stream{server: s, conn: conn, fromClient: fromClient, budget: &s.nodes, check: check, sent: make(chan struct{}, 1)}
+	if fromClient {
+		st.budget, st.check = &s.clients, checkForClient
 	}
-	select {
-	case err := <-ended:
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		return err
-	case <-s.tasks.Context().Done():
-		return errNotServing
-	}
+	st.out.pacer, st.out.total = pace.New(maxHold), &s.unsent
+	var sender sync.WaitGroup
+	sender.Go(st.send)
+	st.receive()
+	conn.Close()
+	sender.Wait()
+	st.out.close()
+	return nil
 }
 
-func (st *stream) close() {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	st.closed = true
-	st.budget.used.Add(-st.owed)
-	st.unsent, st.owed = nil, 0
-}
-
-func (st *stream) receive() error {
-	for {
-		in, err := st.conn.Recv()
-		if err != nil {
-			return err
+func (st *stream) receive() {
+	for st.awaitRoom() {
+		in := &wire.RequestBatch{}
+		if st.conn.Recv(in) != nil {
+			return
 		}
+		st.out.owed.Add(int64(len(in.Requests) + len(in.Forwarded)))
 		st.start(in.Requests)
 		for _, req := range in.Forwarded {
 			st.relay(req)
 		}
-		for st.backlog(in.Ping) > maxUnsent {
-			select {
-			case <-st.sent:
-			case <-st.conn.Context().Done():
-				return st.conn.Context().Err()
-			}
+		if in.Ping {
+			st.pinged.Store(true)
+			st.out.pacer.Hurry()
 		}
 	}
 }
 
-// backlog returns how many responses wait for the sender, and has it answer a ping.
-func (st *stream) backlog(ping bool) int {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	if ping {
-		st.pinged = true
-		signal(st.wake)
+// awaitRoom returns false if the stream ends first.
+func (st *stream) awaitRoom() bool {
+	for st.out.congested() || st.deferring() {
+		select {
+		case <-st.sent:
+		case <-st.conn.Context().Done():
+			return false
+		}
 	}
-	return len(st.unsent)
+	return true
 }
 
-// units is a request's share of the budget. Only those that carry rows can be large.
-func units(req *wire.Request) int64 {
-	if req.Commit == nil && req.Prepare == nil && req.ImportStep == nil {
-		return 1
-	}
-	return 1 + int64(req.SizeVT()/bytesPerUnit)
-}
-
-// start hands a batch to the workers, or refuses all of it at once.
+// start hands a batch to the workers, less what the node has no room for, which it refuses at once.
 func (st *stream) start(requests []*wire.Request) {
+	s, now := st.server, st.server.mono()
+	if !st.fromClient {
+		requests = slices.DeleteFunc(requests, st.startedAsBulk)
+	} else if shed := (shedding{all: s.unstarted.standing(now), writes: s.commits.standing(now)}); shed.all || shed.writes {
+		requests = slices.DeleteFunc(requests, func(req *wire.Request) bool { return shed.refuses(req) && st.refuse(req) })
+	}
 	if len(requests) == 0 {
 		return
 	}
-	var total int64
-	for _, req := range requests {
-		total += units(req)
-	}
-	if st.budget.take(total) {
-		if startJob(st, requests) {
+	urgentFirst(requests)
+	if total := totalUnits(requests); st.budget.take(total) {
+		if startJob(st, requests, now) {
 			return
 		}
-		st.budget.used.Add(-total)
+		st.budget.give(total)
 	}
 	for _, req := range requests {
 		st.refuse(req)
 	}
 }
 
-func (st *stream) refuse(req *wire.Request) {
-	probeRefused.Hit()
-	st.respond(req.Id, 0, &wire.Response{Error: errOverloaded})
+func urgentFirst(requests []*wire.Request) {
+	front := 0
+	for i, req := range requests {
+		if req.Urgent {
+			requests[front], requests[i] = req, requests[front]
+			front++
+		}
+	}
 }
 
-func (st *stream) serve(req *wire.Request) {
-	id, cost := req.Id, units(req)
-	if err := st.check(req); err != nil {
-		st.respond(id, cost, wire.Failure(err))
+func (st *stream) startedAsBulk(req *wire.Request) bool {
+	if !req.Bulk() {
+		return false
+	}
+	id, read := req.Id, req.Export != nil
+	st.server.Submit(req, func(resp *wire.Response) { st.respond(id, read, resp) })
+	return true
+}
+
+func (st *stream) refuse(req *wire.Request) (refused bool) {
+	st.respond(req.Id, false, st.server.refusal())
+	return true
+}
+
+// serve runs on a worker, with the request's share of the budget.
+func (st *stream) serve(req *wire.Request, waited time.Duration) {
+	id, cost, read := req.Id, units(req), isRead(req)
+	if st.conn.Context().Err() != nil {
+		probeAbandoned.Hit()
+		st.budget.give(cost)
 		return
 	}
-	st.server.submit(req, func(resp *wire.Response) { st.respond(id, cost, resp) })
+	if read && st.out.congested() {
+		st.budget.give(cost)
+		st.putOff(req)
+		return
+	}
+	done := func(resp *wire.Response) {
+		st.budget.give(cost)
+		st.respond(id, read, resp)
+	}
+	if err := st.check(req); err != nil {
+		done(wire.Failure(err))
+		return
+	}
+	st.server.submit(req, waited, done)
+}
+
+// isRead reports whether the request returns rows, and leaves nothing behind that its router must hear of.
+func isRead(req *wire.Request) bool { return req.Get != nil || req.Scan != nil || req.History != nil }
+
+func (st *stream) putOff(req *wire.Request) {
+	probeDeferred.Hit()
+	st.deferredMu.Lock()
+	st.deferred = append(st.deferred, req)
+	st.deferredMu.Unlock()
+	st.out.pacer.Hurry() // in case the sender has just caught up
+}
+
+func (st *stream) deferring() bool {
+	st.deferredMu.Lock()
+	defer st.deferredMu.Unlock()
+	return len(st.deferred) > 0
+}
+
+func (st *stream) resume() {
+	st.deferredMu.Lock()
+	requests := st.deferred
+	st.deferred = nil
+	st.deferredMu.Unlock()
+	if len(requests) > 0 {
+		st.start(requests)
+	}
 }
 
 // relay passes on a request whose holder the stream's router cannot reach.
 func (st *stream) relay(req *wire.Request) {
 	if err := st.check(req); err != nil {
-		st.respond(req.Id, 0, wire.Failure(err))
+		st.respond(req.Id, false, wire.Failure(err))
 		return
 	}
 	cost := units(req)
@@ -158,95 +190,48 @@ func (st *stream) relay(req *wire.Request) {
 		st.refuse(req)
 		return
 	}
-	pass := func(context.Context) { st.respond(req.Id, cost, st.server.router.Relay(st.conn.Context(), req)) }
-	if !st.server.tasks.Go(pass) {
-		st.respond(req.Id, cost, wire.Failure(errNotServing))
+	done := func(resp *wire.Response) {
+		st.budget.give(cost)
+		st.respond(req.Id, isRead(req), resp)
+	}
+	if !st.server.tasks.Go(func(context.Context) { done(st.server.router.Relay(st.conn.Context(), req)) }) {
+		done(wire.Failure(errNotServing))
 	}
 }
 
-// respond queues a response. It never waits, since it may run on one of the store's loops.
-func (st *stream) respond(id uint64, cost int64, resp *wire.Response) {
+// respond queues a response. That to a read may be exchanged for a refusal, since it can be made again.
+func (st *stream) respond(id uint64, read bool, resp *wire.Response) {
 	resp.Id = id
-	st.mu.Lock()
-	if st.closed {
-		st.mu.Unlock()
-		st.budget.used.Add(-cost)
-		return
-	}
-	st.unsent = append(st.unsent, resp)
-	st.owed += cost
-	corked := st.corks > 0
-	st.mu.Unlock()
-	if !corked {
-		signal(st.wake)
-	}
+	st.out.add(resp, read)
 }
 
-// cork adds or removes a cork. Removing any lets the queued responses go.
-func (st *stream) cork(change int) {
-	st.mu.Lock()
-	st.corks += change
-	waiting := len(st.unsent) > 0
-	st.mu.Unlock()
-	if waiting && change < 0 {
-		signal(st.wake)
-	}
-}
-
-func (st *stream) send() error {
+func (st *stream) send() {
 	s := st.server
 	_, moveSeq := s.store.MovesSince(0)
-	if err := st.conn.Send(&wire.ResponseBatch{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Now()}); err != nil {
-		return err
+	if st.conn.Send(&wire.ResponseBatch{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Now()}) != nil {
+		return
 	}
-	var responses []*wire.Response
-	for {
-		select {
-		case <-st.wake:
-		case <-st.conn.Context().Done():
-			return st.conn.Context().Err()
+	var frames []*rpc.Frame
+	news := &wire.ResponseBatch{}
+	for st.out.pacer.Wait(st.conn.Context().Done()) {
+		frames = st.out.take(frames)
+		if st.pinged.Swap(false) && len(frames) == 0 {
+			frames = append(frames, rpc.NewFrame())
 		}
-		var pinged bool
-		responses, pinged = st.take(responses)
-		for rest := responses; pinged || len(rest) > 0; pinged = false {
-			out := &wire.ResponseBatch{Clock: s.node.Clock.Now()}
-			out.Responses, rest = cutBatch(rest)
-			out.Moves, moveSeq = s.store.MovesSince(moveSeq)
-			if err := st.conn.Send(out); err != nil {
-				return err
+		for i, f := range frames {
+			size := f.Size()
+			news.Clock = s.node.Clock.Now()
+			news.Moves, moveSeq = s.store.MovesSince(moveSeq)
+			f.Append(news, news.SizeVT())
+			if st.conn.SendFrame(f) != nil {
+				return
 			}
+			st.out.grow(-size)
+			frames[i] = nil
 		}
-		clear(responses)
-		signal(st.sent)
-	}
-}
-
-// take swaps the queue for a spare slice. It frees the budget now, so that a router which has stopped
-// reading holds up only its own later requests.
-func (st *stream) take(spare []*wire.Response) (responses []*wire.Response, pinged bool) {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	st.budget.used.Add(-st.owed)
-	responses, pinged = st.unsent, st.pinged
-	st.unsent, st.owed, st.pinged = spare[:0], 0, false
-	return responses, pinged
-}
-
-func cutBatch(responses []*wire.Response) (batch, rest []*wire.Response) {
-	size := 0
-	for i, resp := range responses {
-		if size >= batchBytes {
-			return responses[:i], responses[i:]
+		if !st.out.congested() {
+			st.resume()
 		}
-		size += resp.SizeVT()
-	}
-	return responses, nil
-}
-
-// signal leaves a token in a channel of capacity one, unless it has one.
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
+		pace.Signal(st.sent)
 	}
 }

@@ -8,9 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/tallowmere/waybill/internal/inlet"
+	"github.com/tallowmere/waybill/internal/rpc"
 )
 
 // front hands one listener's connections to one gRPC server after another, since a server's services
@@ -36,7 +35,7 @@ type door struct {
 
 // show makes server take the new connections. A lobby's server is stopped by the front once it is
 // replaced, and gracefully, since the call that initialised the node is still running on it.
-func (f *front) show(server *grpc.Server, lobby bool) {
+func (f *front) show(server *rpc.Server, lobby bool) {
 	d := &door{inlet.New(f.listener.Addr()), make(chan struct{})}
 	f.wg.Go(func() { _ = server.Serve(d) }) // A door fails only by closing.
 	if lobby {
@@ -49,7 +48,7 @@ func (f *front) show(server *grpc.Server, lobby bool) {
 	}
 }
 
-func (f *front) dismiss(server *grpc.Server, d *door) {
+func (f *front) dismiss(server *rpc.Server, d *door) {
 	select {
 	case <-d.replaced:
 		f.wg.Go(server.GracefulStop)

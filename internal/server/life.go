@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/admin"
@@ -20,6 +18,7 @@ import (
 	"github.com/tallowmere/waybill/internal/liveness"
 	"github.com/tallowmere/waybill/internal/member"
 	"github.com/tallowmere/waybill/internal/route"
+	"github.com/tallowmere/waybill/internal/rpc"
 	"github.com/tallowmere/waybill/internal/serve"
 	"github.com/tallowmere/waybill/internal/store"
 	"github.com/tallowmere/waybill/internal/transport"
@@ -30,7 +29,7 @@ type life struct {
 	cfg      *Config
 	identity *wire.Identity
 	log      *slog.Logger
-	server   *grpc.Server
+	server   *rpc.Server
 
 	storage  storage
 	members  *member.Table
@@ -85,7 +84,7 @@ func (l *life) startRanges(n *Node) (err error) {
 	self, markStale := l.identity.Store, sync.OnceFunc(func() { close(l.stale) })
 	network := transport.New(transport.Config{
 		Cluster: l.identity.Cluster, Self: self, Members: l.members, Clock: n.clock, Position: l.storage.raft.Position,
-		Dial: l.cfg.dial, Superseded: markStale, Limits: l.cfg.Limits.Transport, Logger: l.log,
+		RPC: l.cfg.rpcOptions(), Superseded: markStale, Limits: l.cfg.Limits.Transport, Logger: l.log,
 	})
 	l.onClose(network.Close)
 	l.liveness, err = liveness.Start(liveness.Config{
@@ -110,8 +109,8 @@ func (l *life) startRanges(n *Node) (err error) {
 	requests := serve.Start(serve.Config{
 		Store: l.store, Router: router, ClockOK: l.liveness.ClockOK, Logger: l.log, MaxInFlight: l.cfg.Limits.MaxInFlight,
 	})
-	serve.Register(l.server).Open(requests)
-	network.Start(l.server, l.liveness, l.store)
+	requests.Register(l.server)
+	network.Start(l.server, l.liveness, l.store, requests.Busy)
 	l.db = kv.New(router)
 	l.onClose(func() {
 		// Each of these may be waiting for those before it, and none may outlast the store.

@@ -28,7 +28,7 @@ type setup struct {
 }
 
 // newServer returns a server that has setup alone.
-func (n *Node) newServer(options ...grpc.ServerOption) *grpc.Server {
+func (n *Node) newServer(options ...grpc.ServerOption) *rpc.Server {
 	server := rpc.NewServer(n.cfg.rpcOptions(), append(options, grpc.ConnectionTimeout(handshakeTimeout))...)
 	api.RegisterSetupServer(server, setup{n: n})
 	wire.RegisterEnrolmentServer(server, setup{n: n})

@@ -12,8 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/inlet"
@@ -64,6 +62,7 @@ type end struct {
 
 	position, admittedPosition atomic.Uint64
 	supersedes                 atomic.Uint32
+	busy                       atomic.Bool
 	unchecked, toldSuperseded  atomic.Bool
 	heartbeats, batches        atomic.Int64
 	messages                   chan *wire.RangeMessage
@@ -100,7 +99,7 @@ func (w *world) start(store wire.StoreID, options ...func(*Config)) *end {
 	e := &end{messages: make(chan *wire.RangeMessage, 2000)}
 	cfg := Config{
 		Cluster: 1, Self: store, Members: e, Clock: hlc.NewClock(time.Now), Position: e.position.Load,
-		Dial:       func(address string) (*grpc.ClientConn, error) { return rpc.Dial(address, rpc.Options{Dial: w.dial}) },
+		RPC:        rpc.Options{Dial: w.dial},
 		Superseded: func() { e.toldSuperseded.Store(true) },
 		Logger:     slog.New(slog.DiscardHandler),
 	}
@@ -109,7 +108,7 @@ func (w *world) start(store wire.StoreID, options ...func(*Config)) *end {
 	}
 	e.Transport = New(cfg)
 	server, listener := rpc.NewServer(rpc.Options{}), inlet.New(&net.TCPAddr{})
-	e.Start(server, e, e)
+	e.Start(server, e, e, e.busy.Load)
 	w.listeners.Store(addressOf(store), listener)
 	go func() { _ = server.Serve(listener) }()
 	e.stop = func() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/probe"
+	"github.com/tallowmere/waybill/internal/rpc"
 )
 
 var probeSilent = probe.New("transport_connection_went_silent")
@@ -23,13 +24,16 @@ const (
 	idlePeriod = time.Minute
 )
 
-var errSilent = errors.New("the peer stopped answering")
+var (
+	errSilent = errors.New("the peer stopped answering")
+	errIdle   = errors.New("the stream was idle")
+)
 
 // lane sends one queue to one peer, connecting whenever there is something to send.
 type lane struct {
 	t        *Transport
 	to       wire.StoreID
-	queue    queue
+	queue    *queue
 	patience time.Duration
 	// dependent reconnects when this lane goes silent.
 	dependent *lane
@@ -37,17 +41,17 @@ type lane struct {
 }
 
 func (t *Transport) newLane(to wire.StoreID, patience time.Duration) *lane {
-	return &lane{t: t, to: to, patience: patience, queue: queue{limits: t.cfg.Limits, ready: make(chan struct{}, 1)}}
+	return &lane{t: t, to: to, patience: patience, queue: newQueue(t.cfg.Limits)}
 }
 
 func (l *lane) run() {
 	ctx := l.t.ctx
-	for receive(ctx, l.t.started) && receive(ctx, l.queue.ready) {
-		s, err := l.t.connect(ctx, l.to, wire.PeerClient.Messages)
+	for receive(ctx, l.t.started) && l.queue.pacer.Wait(ctx.Done()) {
+		s, err := l.t.connect(ctx, l.to, rpc.PeerMessages)
 		if err != nil {
 			l.queue.discard()
 		} else {
-			signal(l.queue.ready)
+			l.queue.pacer.Hurry()
 			err = l.serve(s)
 		}
 		if err != nil && ctx.Err() == nil {
@@ -70,8 +74,8 @@ func receive(ctx context.Context, c <-chan struct{}) bool {
 func (l *lane) serve(s *session) error {
 	l.current.Store(s)
 	watch := newWatch(l.patience, func() { l.wentSilent(s) })
-	var reader sync.WaitGroup
-	reader.Go(func() {
+	var helpers sync.WaitGroup
+	helpers.Go(func() {
 		for {
 			if err := s.awaitAck(); err != nil {
 				s.cancel(err)
@@ -80,9 +84,11 @@ func (l *lane) serve(s *session) error {
 			watch.answered()
 		}
 	})
-	err := l.pump(s, watch)
+	var used atomic.Bool
+	helpers.Go(func() { closeWhenIdle(s, &used) })
+	err := l.pump(s, watch, &used)
 	s.close()
-	reader.Wait()
+	helpers.Wait()
 	watch.timer.Stop()
 	return err
 }
@@ -97,28 +103,31 @@ func (l *lane) wentSilent(s *session) {
 	}
 }
 
-func (l *lane) pump(s *session, watch *watch) error {
-	idle := time.NewTicker(idlePeriod)
-	defer idle.Stop()
-	batch, used := &wire.PeerBatch{}, false
+func (l *lane) pump(s *session, watch *watch, used *atomic.Bool) error {
+	batch := &wire.PeerBatch{}
+	for l.queue.pacer.Wait(s.ctx.Done()) {
+		if !l.queue.take(batch) {
+			continue
+		}
+		used.Store(true)
+		batch.Ping = watch.pingDue()
+		if err := s.Send(l.t.stamp(batch)); err != nil {
+			return err
+		}
+		clear(batch.Messages)
+	}
+	return context.Cause(s.ctx)
+}
+
+func closeWhenIdle(s *session, used *atomic.Bool) {
 	for {
 		select {
+		case <-time.After(idlePeriod):
+			if !used.Swap(false) {
+				s.cancel(errIdle)
+			}
 		case <-s.ctx.Done():
-			return context.Cause(s.ctx)
-		case <-idle.C:
-			if !used {
-				return nil
-			}
-			used = false
-		case <-l.queue.ready:
-			if !l.queue.take(batch) {
-				continue
-			}
-			batch.Ping, used = watch.pingDue(), true
-			if err := s.Send(l.t.stamp(batch)); err != nil {
-				return err
-			}
-			clear(batch.Messages)
+			return
 		}
 	}
 }

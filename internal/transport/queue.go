@@ -3,26 +3,46 @@ package transport
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 )
 
 var probeQueueFull = probe.New("transport_queue_full")
 
-// maxHeartbeats bounds the heartbeats that wait for one peer. The oldest give way.
-const maxHeartbeats = 8
+const (
+	// maxHeartbeats bounds the heartbeats that wait for one peer. The oldest give way.
+	maxHeartbeats = 8
+	// A message of this weight is bulk, such as an import's rows.
+	bulkBytes = 128 << 10
+	// maxHold is how long a busy lane lets a batch grow.
+	maxHold = time.Millisecond
+)
 
 // queue holds what waits for one lane.
+//
+// Bulk waits in a line of its own, with whatever follows it in the same range. A batch takes from both
+// lines, so neither can fill the other's room or keep it waiting for longer than one batch.
 type queue struct {
 	limits Limits
-	// ready holds a token whenever something may be waiting.
-	ready chan struct{}
+	pacer  *pace.Pacer
 
-	mu         sync.Mutex
-	messages   []*wire.RangeMessage
-	bytes      int
-	heartbeats []*wire.Heartbeat
+	mu          sync.Mutex
+	small, bulk line
+	inBulk      map[uint64]int // how many messages each range has there
+	heartbeats  []*wire.Heartbeat
+}
+
+// line is messages in order.
+type line struct {
+	messages []*wire.RangeMessage
+	bytes    int
+}
+
+func newQueue(limits Limits) *queue {
+	return &queue{limits: limits, pacer: pace.New(maxHold), inBulk: map[uint64]int{}}
 }
 
 // weight estimates the memory that a message takes, more cheaply than its encoded size.
@@ -35,18 +55,29 @@ func weight(m *wire.RangeMessage) int {
 	return n
 }
 
-// addMessage drops the message if the queue is full. One that exceeds the whole limit still passes.
+// addMessage drops the message if its line is full. One that exceeds the whole limit still passes.
 func (q *queue) addMessage(m *wire.RangeMessage) {
 	n := weight(m)
 	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.bytes >= q.limits.QueueBytes {
+	l, isBulk := &q.small, n >= bulkBytes || q.inBulk[m.Range] > 0
+	if isBulk {
+		l = &q.bulk
+	}
+	if l.bytes >= q.limits.QueueBytes {
+		q.mu.Unlock()
 		probeQueueFull.Hit()
 		return
 	}
-	q.messages, q.bytes = append(q.messages, m), q.bytes+n
-	if len(q.messages) == 1 {
-		signal(q.ready)
+	l.messages, l.bytes = append(l.messages, m), l.bytes+n
+	if isBulk {
+		q.inBulk[m.Range]++
+	}
+	length := len(l.messages)
+	q.mu.Unlock()
+	if isBulk || m.Urgent {
+		q.pacer.Hurry()
+	} else {
+		q.pacer.Added(length)
 	}
 }
 
@@ -57,7 +88,7 @@ func (q *queue) addHeartbeat(h *wire.Heartbeat) {
 		q.heartbeats = slices.Delete(q.heartbeats, 0, 1)
 	}
 	q.heartbeats = append(q.heartbeats, h)
-	signal(q.ready)
+	q.pacer.Hurry()
 }
 
 // take moves a batch's worth into b, reusing its slices, and reports whether there was anything.
@@ -65,30 +96,40 @@ func (q *queue) take(b *wire.PeerBatch) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	b.Heartbeats, q.heartbeats = q.heartbeats, b.Heartbeats[:0]
-	if q.bytes <= q.limits.BatchBytes {
-		b.Messages, q.messages, q.bytes = q.messages, b.Messages[:0], 0
-		return len(b.Messages)+len(b.Heartbeats) > 0
+	b.Messages = q.small.take(b.Messages[:0], q.limits.BatchBytes)
+	small := len(b.Messages)
+	// A range's bulk must not pass its own earlier messages, which only a full batch leaves behind.
+	if !slices.ContainsFunc(q.small.messages, func(m *wire.RangeMessage) bool { return q.inBulk[m.Range] > 0 }) {
+		b.Messages = q.bulk.take(b.Messages, q.limits.BatchBytes)
 	}
-	count, taken := 0, 0
-	for ; taken < q.limits.BatchBytes; count++ {
-		taken += weight(q.messages[count])
+	for _, m := range b.Messages[small:] {
+		if q.inBulk[m.Range]--; q.inBulk[m.Range] == 0 {
+			delete(q.inBulk, m.Range)
+		}
 	}
-	b.Messages = append(b.Messages[:0], q.messages[:count]...)
-	clear(q.messages[:count])
-	q.messages, q.bytes = q.messages[count:], q.bytes-taken
-	signal(q.ready)
-	return true
+	q.pacer.Taken(small)
+	if q.small.bytes+q.bulk.bytes > 0 {
+		q.pacer.Hurry()
+	}
+	return len(b.Messages)+len(b.Heartbeats) > 0
+}
+
+// take moves messages to the end of batch, until they weigh limit.
+func (l *line) take(batch []*wire.RangeMessage, limit int) []*wire.RangeMessage {
+	count, taken := len(l.messages), l.bytes
+	if taken > limit {
+		for count, taken = 0, 0; taken < limit; count++ {
+			taken += weight(l.messages[count])
+		}
+	}
+	batch = append(batch, l.messages[:count]...)
+	l.messages, l.bytes = slices.Delete(l.messages, 0, count), l.bytes-taken
+	return batch
 }
 
 func (q *queue) discard() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.messages, q.bytes, q.heartbeats = nil, 0, nil
-}
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
+	q.small, q.bulk, q.heartbeats = line{}, line{}, nil
+	clear(q.inBulk)
 }

@@ -3,11 +3,10 @@ package transport
 import (
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/probe"
+	"github.com/tallowmere/waybill/internal/rpc"
 )
 
 var (
@@ -19,15 +18,9 @@ var (
 const (
 	admitGrace = 500 * time.Millisecond
 	admitPoll  = 2 * time.Millisecond
+	// A sender closes its own idle stream sooner than this.
+	receivePatience = 3 * idlePeriod
 )
-
-type inbound = grpc.BidiStreamingServer[wire.PeerBatch, wire.Ack]
-
-// receiver serves wire.Peer.
-type receiver struct {
-	wire.UnimplementedPeerServer
-	t *Transport
-}
 
 // CheckVersion refuses a node that speaks another wire version.
 func CheckVersion(version uint32) error {
@@ -38,12 +31,12 @@ func CheckVersion(version uint32) error {
 }
 
 // accept checks a stream's hello, and returns the sender.
-func (r receiver) accept(stream inbound) (*sender, error) {
-	first, err := stream.Recv()
-	if err != nil {
+func (t *Transport) accept(stream *rpc.Stream) (*sender, error) {
+	first := &wire.PeerBatch{}
+	if err := stream.Recv(first); err != nil {
 		return nil, err
 	}
-	hello, cfg := first.Hello, &r.t.cfg
+	hello, cfg := first.Hello, &t.cfg
 	if err := CheckVersion(hello.GetWireVersion()); err != nil {
 		return nil, err
 	}
@@ -55,7 +48,7 @@ func (r receiver) accept(stream inbound) (*sender, error) {
 		return nil, api.Errorf(api.Code_REFUSED, "this is life %d of node %d, not life %d of node %d",
 			wire.LifeOf(cfg.Self), wire.NodeOf(cfg.Self), wire.LifeOf(hello.To), wire.NodeOf(hello.To))
 	}
-	from := &sender{receiver: r, stream: stream, id: hello.From}
+	from := &sender{t: t, stream: stream, id: hello.From}
 	return from, from.acknowledge()
 }
 
@@ -71,8 +64,8 @@ func (s *sender) acknowledge() error {
 
 // sender is the other end of one stream.
 type sender struct {
-	receiver
-	stream inbound
+	t      *Transport
+	stream *rpc.Stream
 	id     wire.StoreID
 	waited time.Duration
 }
@@ -93,9 +86,9 @@ func (s *sender) admit(b *wire.PeerBatch) bool {
 	return true
 }
 
-// Messages delivers a peer's batches.
-func (r receiver) Messages(stream inbound) error {
-	from, err := r.accept(stream)
+// receiveMessages delivers a peer's batches.
+func (t *Transport) receiveMessages(stream *rpc.Stream) error {
+	from, err := t.accept(stream)
 	for err == nil {
 		err = from.deliverNext()
 	}
@@ -103,8 +96,8 @@ func (r receiver) Messages(stream inbound) error {
 }
 
 func (s *sender) deliverNext() error {
-	b, err := s.stream.Recv()
-	if err != nil {
+	b := &wire.PeerBatch{}
+	if err := s.stream.Recv(b); err != nil {
 		return err
 	}
 	if b.Ping {

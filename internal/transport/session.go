@@ -2,15 +2,12 @@ package transport
 
 import (
 	"context"
-	"errors"
-	"io"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/rpc"
 )
 
 const (
@@ -20,55 +17,39 @@ const (
 	// After this many failures, what was waiting to be sent is given up.
 	maxFailures = 4
 	// attemptTimeout bounds one attempt, from dialling to the answer to its hello.
-	attemptTimeout = 2 * time.Second
+	// It falls between attempts, so that a queue is not given up just as one of them gets through.
+	attemptTimeout = 2*time.Second + attemptEvery/2
 )
 
 // session is an outgoing stream whose hello was accepted, on a connection of its own.
 type session struct {
-	grpc.BidiStreamingClient[wire.PeerBatch, wire.Ack]
+	*rpc.Stream
 	t      *Transport
-	conn   *grpc.ClientConn
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 }
 
-// method is a stream of the Peer service.
-type method func(wire.PeerClient, context.Context, ...grpc.CallOption) (grpc.BidiStreamingClient[wire.PeerBatch, wire.Ack], error)
-
-func (s *session) close() {
-	s.cancel(nil)
-	s.conn.Close()
-}
+func (s *session) close() { s.cancel(nil) }
 
 func (s *session) awaitAck() error {
-	ack, err := s.Recv()
-	if ack.GetSuperseded() {
+	ack := &wire.Ack{}
+	err := s.Recv(ack)
+	if ack.Superseded {
 		s.t.cfg.Superseded()
 		return api.Errorf(api.Code_REFUSED, "this store has been superseded")
 	}
 	return err
 }
 
-// send is Send, with the peer's reason when the peer has ended the stream.
-func (s *session) send(b *wire.PeerBatch) error {
-	err := s.Send(b)
-	if errors.Is(err, io.EOF) {
-		if reason := s.awaitAck(); reason != nil {
-			return reason
-		}
-	}
-	return err
-}
-
 // connect returns the first of several overlapping attempts to succeed. The session ends with ctx.
-func (t *Transport) connect(ctx context.Context, to wire.StoreID, open method) (*session, error) {
+func (t *Transport) connect(ctx context.Context, to wire.StoreID, kind rpc.Kind) (*session, error) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	racing, decided := context.WithCancel(ctx)
 	defer decided()
 	won, failed := make(chan *session), make(chan error)
 	try := func() {
-		s, err := t.attempt(ctx, racing, to, open)
+		s, err := t.attempt(ctx, racing, to, kind)
 		if err != nil {
 			offer(racing, failed, err)
 		} else if !offer(racing, won, s) {
@@ -105,21 +86,17 @@ func offer[T any](ctx context.Context, c chan<- T, v T) bool {
 }
 
 // attempt dials and greets a peer, giving up when racing ends.
-func (t *Transport) attempt(ctx, racing context.Context, to wire.StoreID, open method) (*session, error) {
+func (t *Transport) attempt(ctx, racing context.Context, to wire.StoreID, kind rpc.Kind) (*session, error) {
 	address, ok := t.cfg.Members.Address(to)
 	if !ok {
 		return nil, api.Errorf(api.Code_UNAVAILABLE, "life %d of node %d has no known address", wire.LifeOf(to), wire.NodeOf(to))
 	}
-	conn, err := t.cfg.Dial(address)
-	if err != nil {
-		return nil, err
-	}
-	s := &session{t: t, conn: conn}
+	s := &session{t: t}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	racing, release := context.WithTimeout(racing, attemptTimeout)
 	defer release()
 	stop := context.AfterFunc(racing, func() { s.cancel(errSilent) })
-	err = s.greet(to, open)
+	err := s.greet(address, to, kind)
 	if !stop() {
 		err = api.Errorf(api.Code_UNAVAILABLE, "node %d at %s does not answer", wire.NodeOf(to), address)
 	}
@@ -130,12 +107,12 @@ func (t *Transport) attempt(ctx, racing context.Context, to wire.StoreID, open m
 	return s, nil
 }
 
-func (s *session) greet(to wire.StoreID, open method) (err error) {
-	if s.BidiStreamingClient, err = open(wire.NewPeerClient(s.conn), s.ctx); err != nil {
+func (s *session) greet(address string, to wire.StoreID, kind rpc.Kind) (err error) {
+	if s.Stream, err = rpc.OpenStream(s.ctx, address, kind, s.t.cfg.RPC); err != nil {
 		return err
 	}
 	hello := &wire.Hello{WireVersion: WireVersion, Cluster: s.t.cfg.Cluster, From: s.t.cfg.Self, To: to}
-	if err := s.send(&wire.PeerBatch{Hello: hello}); err != nil {
+	if err := s.Send(&wire.PeerBatch{Hello: hello}); err != nil {
 		return err
 	}
 	return s.awaitAck()

@@ -3,17 +3,21 @@ package transport
 import (
 	"bufio"
 	"context"
-	"errors"
 	"io"
 	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/rpc"
 )
 
-// snapshotPatience bounds the wait for a peer to take a chunk, or to apply the whole.
-const snapshotPatience = 30 * time.Second
+const (
+	// snapshotPatience bounds the wait for a peer to take a chunk, or to apply the whole.
+	snapshotPatience = 30 * time.Second
+	// busySlowdown is how many times slower snapshots go while clients' requests wait.
+	busySlowdown = 4
+)
 
 // SendSnapshot streams what write produces, and returns once the peer has applied it. It waits its
 // turn while too many others are under way.
@@ -30,7 +34,7 @@ func (t *Transport) SendSnapshot(ctx context.Context, to wire.StoreID, h *wire.S
 	}
 	defer func() { <-connections }()
 	// Connecting comes first, so that a peer that is away takes no turn from the others.
-	s, err := t.connect(ctx, to, wire.PeerClient.Snapshot)
+	s, err := t.connect(ctx, to, rpc.PeerSnapshot)
 	if err != nil {
 		return err
 	}
@@ -40,22 +44,32 @@ func (t *Transport) SendSnapshot(ctx context.Context, to wire.StoreID, h *wire.S
 	}
 	defer func() { <-t.sending }()
 
+	// The peer may refuse at any moment, and is heard only by reading.
+	answer := make(chan error, 1)
+	go func() { answer <- s.awaitAck() }()
 	chunks := &chunkWriter{s: s, stalled: time.AfterFunc(snapshotPatience, func() { s.cancel(errSilent) })}
 	defer chunks.stalled.Stop()
-	if err := s.send(t.stamp(&wire.PeerBatch{Header: h})); err != nil {
+	if err = chunks.sendAll(h, write); err == nil || s.Context().Err() != nil {
+		return <-answer
+	}
+	s.close()
+	<-answer
+	return err
+}
+
+func (w *chunkWriter) sendAll(h *wire.SnapshotHeader, write func(io.Writer) error) error {
+	s, t := w.s, w.s.t
+	if err := s.Send(t.stamp(&wire.PeerBatch{Header: h})); err != nil {
 		return err
 	}
-	body := bufio.NewWriterSize(chunks, t.cfg.Limits.ChunkBytes)
+	body := bufio.NewWriterSize(w, t.cfg.Limits.ChunkBytes)
 	if err := write(body); err != nil {
 		return err
 	}
 	if err := body.Flush(); err != nil {
 		return err
 	}
-	if err := s.send(&wire.PeerBatch{End: true}); err != nil {
-		return err
-	}
-	return s.awaitAck()
+	return s.Send(&wire.PeerBatch{End: true})
 }
 
 func acquire(ctx context.Context, tokens chan<- struct{}) error {
@@ -73,10 +87,10 @@ type chunkWriter struct {
 
 func (w *chunkWriter) Write(data []byte) (written int, err error) {
 	for chunk := range slices.Chunk(data, w.s.t.cfg.Limits.ChunkBytes) {
-		if err := w.s.t.pace.WaitN(w.s.ctx, len(chunk)); err != nil {
+		if err := w.pace(len(chunk)); err != nil {
 			return written, api.Errorf(api.Code_UNAVAILABLE, "sending a snapshot: %v", err)
 		}
-		if err := w.s.send(&wire.PeerBatch{Chunk: chunk}); err != nil {
+		if err := w.s.Send(&wire.PeerBatch{Chunk: chunk}); err != nil {
 			return written, err
 		}
 		w.stalled.Reset(snapshotPatience)
@@ -85,14 +99,25 @@ func (w *chunkWriter) Write(data []byte) (written int, err error) {
 	return written, nil
 }
 
-// Snapshot hands a peer's snapshot to the store.
-func (r receiver) Snapshot(stream inbound) error {
-	from, err := r.accept(stream)
+func (w *chunkWriter) pace(bytes int) (err error) {
+	times := 1
+	if w.s.t.busy() {
+		times = busySlowdown
+	}
+	for ; times > 0 && err == nil; times-- {
+		err = w.s.t.pace.WaitN(w.s.ctx, bytes)
+	}
+	return err
+}
+
+// receiveSnapshot hands a peer's snapshot to the store.
+func (t *Transport) receiveSnapshot(stream *rpc.Stream) error {
+	from, err := t.accept(stream)
 	if err != nil {
 		return err
 	}
-	first, err := stream.Recv()
-	if err != nil {
+	first := &wire.PeerBatch{}
+	if err := stream.Recv(first); err != nil {
 		return err
 	}
 	if first.Header.GetRange() == nil {
@@ -101,15 +126,15 @@ func (r receiver) Snapshot(stream inbound) error {
 	if !from.admit(first) {
 		return api.Errorf(api.Code_UNAVAILABLE, "node %d's disk has not been checked since it started", wire.NodeOf(from.id))
 	}
-	if err := acquire(stream.Context(), r.t.receiving); err != nil {
+	if err := acquire(stream.Context(), t.receiving); err != nil {
 		return err
 	}
-	defer func() { <-r.t.receiving }()
+	defer func() { <-t.receiving }()
 	body := &chunkReader{stream: stream}
-	if err := r.t.store.ReceiveSnapshot(stream.Context(), from.id, first.Header, body); err != nil {
+	if err := t.store.ReceiveSnapshot(stream.Context(), from.id, first.Header, body); err != nil {
 		return err
 	}
-	// The store may have had no use for the rest, but the sender listens only after its end.
+	// The store may have had no use for the rest, but the sender expects to reach its end.
 	if _, err := io.Copy(io.Discard, body); err != nil {
 		return err
 	}
@@ -118,7 +143,7 @@ func (r receiver) Snapshot(stream inbound) error {
 
 // chunkReader reads a snapshot's body. It gives io.EOF only at the end that the sender marked.
 type chunkReader struct {
-	stream inbound
+	stream *rpc.Stream
 	rest   []byte
 	ended  bool
 }
@@ -128,10 +153,8 @@ func (r *chunkReader) Read(p []byte) (int, error) {
 		if r.ended {
 			return 0, io.EOF
 		}
-		b, err := r.stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return 0, io.ErrUnexpectedEOF
-		} else if err != nil {
+		b := &wire.PeerBatch{}
+		if err := r.stream.Recv(b); err != nil {
 			return 0, err
 		}
 		r.rest, r.ended = b.Chunk, b.End

@@ -36,6 +36,11 @@ func TestSnapshotArrivesWholeAndPaced(t *testing.T) {
 		require.NoError(t, a.sendSnapshot(2, body, nil))
 		require.Equal(t, body, got)
 		require.InDelta(t, 7, time.Since(began).Seconds(), 0.2)
+
+		a.busy.Store(true)
+		began = time.Now()
+		require.NoError(t, a.sendSnapshot(2, body, nil))
+		require.InDelta(t, 7*busySlowdown, time.Since(began).Seconds(), 0.2, "clients go first")
 	})
 }
 

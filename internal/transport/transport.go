@@ -1,9 +1,9 @@
 // Package transport carries range messages, heartbeats and snapshots between stores.
 //
-// A store has two lanes to each peer, each a gRPC stream on its own connection: one for the messages
-// of all ranges and one for heartbeats, which therefore never wait behind bulk. A lane sends
-// whatever has queued as one batch. Sending never blocks. A message may be lost, or delayed by a few
-// seconds; messages arrive in order except around a reconnection.
+// A store has two lanes to each peer, each a stream on its own connection: one for the messages of all
+// ranges and one for heartbeats, which therefore never wait behind bulk. A lane sends whatever has
+// queued as one batch. Sending never blocks. A message may be lost, or delayed by a few seconds. A
+// range's messages arrive in order except around a reconnection, and may pass another range's large ones.
 //
 // A stream is addressed to one life of one node in one cluster, and any other listener refuses it.
 package transport
@@ -16,10 +16,10 @@ import (
 	"sync"
 
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/rpc"
 )
 
 // WireVersion rises with each change that nodes of the last version could not follow.
@@ -46,7 +46,8 @@ type Store interface {
 
 // Limits bound memory and bandwidth. A zero field takes its default.
 type Limits struct {
-	// QueueBytes bounds the range messages that wait for one peer. The default is 32 MiB.
+	// QueueBytes bounds the range messages that wait for one peer, and apart from them the large
+	// ones. The default is 32 MiB.
 	QueueBytes int
 	// BatchBytes is the size at which a batch is full. The default is 1 MiB.
 	BatchBytes int
@@ -55,7 +56,8 @@ type Limits struct {
 	// Snapshots bounds the snapshots being sent, and apart from them those being received. The
 	// default is 4.
 	Snapshots int
-	// SnapshotBytesPerSecond paces all outgoing snapshots together. The default is 128 MiB.
+	// SnapshotBytesPerSecond paces all outgoing snapshots together. The default is 128 MiB. They get
+	// a quarter of it while the node is busy.
 	SnapshotBytesPerSecond int
 }
 
@@ -77,7 +79,7 @@ type Config struct {
 	Clock   *hlc.Clock
 	// Position returns the synced position of the store's log.
 	Position func() uint64
-	Dial     func(address string) (*grpc.ClientConn, error)
+	RPC      rpc.Options
 	// Superseded is called, perhaps more than once, when a peer knows a later life of this node.
 	Superseded func()
 	Limits     Limits
@@ -90,10 +92,11 @@ type Transport struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	// started is closed once liveness and store are set.
+	// started is closed once liveness, store and busy are set.
 	started  chan struct{}
 	liveness Liveness
 	store    Store
+	busy     func() bool
 
 	links sync.Map   // wire.StoreID to *link
 	mu    sync.Mutex // orders the start of a link's goroutines before Close
@@ -124,10 +127,12 @@ func New(cfg Config) *Transport {
 	return t
 }
 
-// Start begins sending, and registers the receiving end on a server that is not yet serving.
-func (t *Transport) Start(server grpc.ServiceRegistrar, liveness Liveness, store Store) {
-	t.liveness, t.store = liveness, store
-	wire.RegisterPeerServer(server, receiver{t: t})
+// Start begins sending, and registers the receiving end on a server that is not yet serving. busy
+// reports whether clients' requests are having to wait.
+func (t *Transport) Start(server *rpc.Server, liveness Liveness, store Store, busy func() bool) {
+	t.liveness, t.store, t.busy = liveness, store, busy
+	server.Handle(rpc.PeerMessages, receivePatience, t.receiveMessages)
+	server.Handle(rpc.PeerSnapshot, receivePatience, t.receiveSnapshot)
 	close(t.started)
 }
 

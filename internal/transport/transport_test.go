@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/rpc"
 )
 
 func simulate(t *testing.T, test func(*testing.T, *world)) {
@@ -88,10 +89,31 @@ func TestHeartbeatsPassAStoreThatTakesNoMessages(t *testing.T) {
 		}
 		a.chatter(2, 5*time.Second)
 		require.EqualValues(t, 20, b.heartbeats.Load())
-		q := &a.link(2).ranges.queue
+		q := a.link(2).ranges.queue
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		require.Len(t, q.messages, 2, "the queue is full, and has dropped the rest")
+		require.Len(t, q.bulk.messages, 2, "the queue is full, and has dropped the rest")
+	})
+}
+
+func TestSmallMessagesPassBulkOfOtherRangesOnly(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		a := w.start(1, func(c *Config) { c.Limits.QueueBytes = 4 << 20 })
+		for i := range uint64(8) { // half of them find no room
+			m := bulk(1 << 20)
+			m.Range, m.Index = 1+i%2, i
+			a.Send(2, m)
+			a.Send(2, &wire.RangeMessage{Range: 1, Index: i, Commit: 1})
+		}
+		a.Send(2, &wire.RangeMessage{Range: 3})
+		b := w.start(2)
+		require.EqualValues(t, 3, (<-b.messages).Range)
+		var order []string
+		for range 7 {
+			m := <-b.messages
+			order = append(order, fmt.Sprint(m.Index, len(m.Entries) > 0))
+		}
+		require.Equal(t, []string{"0 true", "0 false", "1 true", "1 false", "2 true", "2 false", "3 true"}, order)
 	})
 }
 
@@ -161,14 +183,10 @@ func TestStreamForAnotherLifeOrClusterIsRefused(t *testing.T) {
 
 func TestOtherWireVersionIsRefused(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
-		conn, err := w.start(2).cfg.Dial("2")
-		require.NoError(t, err)
-		defer conn.Close()
-		stream, err := wire.NewPeerClient(conn).Messages(t.Context())
+		stream, err := rpc.OpenStream(t.Context(), "2", rpc.PeerMessages, w.start(2).cfg.RPC)
 		require.NoError(t, err)
 		require.NoError(t, stream.Send(&wire.PeerBatch{Hello: &wire.Hello{WireVersion: WireVersion + 1, Cluster: 1, From: 1, To: 2}}))
-		_, err = stream.Recv()
-		require.ErrorContains(t, err, "wire version")
+		require.ErrorContains(t, stream.Recv(&wire.Ack{}), "wire version")
 	})
 }
 

@@ -1,0 +1,15 @@
+package wire
+
+// Begins reports whether the request starts new work for a client. The others finish what has begun, or
+// give up locks, so refusing them under overload would waste work and keep others waiting.
+func (r *Request) Begins() bool {
+	if r.Commit != nil {
+		return r.Commit.Txn.GetReadTimestamp() == 0
+	}
+	return r.Get != nil || r.Scan != nil || r.History != nil || r.Observe != nil
+}
+
+// Bulk reports whether the request is a page of background work, which clients' requests go before.
+func (r *Request) Bulk() bool {
+	return r.Export != nil || r.Collect != nil || r.ImportStep.GetStep() == ImportStep_INGEST
+}

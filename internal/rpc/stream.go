@@ -1,0 +1,177 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"sync/atomic"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+// Kind says what a stream carries.
+type Kind byte
+
+// The kinds of stream, whose messages are in package wire.
+const (
+	ClientRequests Kind = 'c' // RequestBatch and ResponseBatch, for client operations on users' keys
+	NodeRequests   Kind = 'n' // the same, for any operation
+	PeerMessages   Kind = 'm' // PeerBatch and Ack
+	PeerSnapshot   Kind = 's' // the same, for one copy of a range
+)
+
+// A stream starts with streamMagic, which no HTTP/2 connection does, then the version and the kind.
+const (
+	streamMagic   = "WB"
+	streamVersion = 1
+	prefaceBytes  = len(streamMagic) + 2
+)
+
+// Stream carries frames both ways on a connection of its own. Unlike a gRPC stream it has no goroutines:
+// its callers write to and read from the socket themselves. One goroutine may send while another
+// receives. Every error is an *api.Error, and ends the stream.
+type Stream struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	conn   io.ReadWriter
+	in     *bufio.Reader
+	large  *Frame      // holds the last frame, if that did not fit in's buffer
+	heard  atomic.Bool // since the server last looked
+}
+
+// newStream returns a stream over conn that closes raw, the connection below any TLS, when it ends.
+func newStream(ctx context.Context, conn io.ReadWriter, raw io.Closer) *Stream {
+	s := &Stream{conn: conn, in: bufio.NewReaderSize(conn, bufferBytes)}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	context.AfterFunc(s.ctx, func() { _ = raw.Close() })
+	return s
+}
+
+// OpenStream connects to HOST:PORT. The stream ends with ctx, if it is not closed before.
+func OpenStream(ctx context.Context, addr string, kind Kind, o Options) (*Stream, error) {
+	if overGRPC(kind) {
+		return openOverGRPC(ctx, addr, kind, o)
+	}
+	raw, err := o.dial(ctx, addr)
+	if err != nil {
+		return nil, broken(err)
+	}
+	conn, _, err := o.credentials().ClientHandshake(ctx, addr, raw)
+	if err != nil {
+		_ = raw.Close()
+		return nil, broken(err)
+	}
+	s := newStream(ctx, conn, raw)
+	if _, err := conn.Write(append([]byte(streamMagic), streamVersion, byte(kind))); err != nil {
+		return nil, s.fail(err)
+	}
+	return s, nil
+}
+
+func (o Options) dial(ctx context.Context, addr string) (net.Conn, error) {
+	if o.Dial != nil {
+		return o.Dial(ctx, addr)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+}
+
+func broken(err error) error {
+	return api.Errorf(api.Code_UNAVAILABLE, "the connection failed: %v", err)
+}
+
+func (s *Stream) fail(err error) error {
+	s.cancel()
+	return broken(err)
+}
+
+// Context ends with the stream. In a server it names the peer, as a gRPC handler's does.
+func (s *Stream) Context() context.Context { return s.ctx }
+
+// Close ends the stream, and any Send or Recv that waits.
+func (s *Stream) Close() { s.cancel() }
+
+// SendFrame writes a frame, which the caller must not use again.
+func (s *Stream) SendFrame(f *Frame) error { return s.write(f, 0) }
+
+// Send writes a message, and does not keep it.
+func (s *Stream) Send(m Message) error { return s.write(frameOf(m), 0) }
+
+func frameOf(m Message) *Frame {
+	f := NewFrame()
+	f.Append(m, m.SizeVT())
+	return f
+}
+
+func (s *Stream) write(f *Frame, flags uint32) error {
+	defer f.release()
+	size := f.Size()
+	if size > MaxMessageBytes {
+		return s.fail(tooLarge(size))
+	}
+	binary.BigEndian.PutUint32(f.Bytes, uint32(size)|flags)
+	if _, err := s.conn.Write(f.Bytes); err != nil {
+		return s.fail(err)
+	}
+	return nil
+}
+
+func tooLarge(size int) error {
+	return api.Errorf(api.Code_INVALID, "a frame of %d bytes is over the limit of %d", size, MaxMessageBytes)
+}
+
+// RecvFrame returns the next frame's payload, which is good until the next call. If the other end's
+// handler has failed, it returns that error.
+func (s *Stream) RecvFrame() ([]byte, error) {
+	header, err := s.read(headerBytes)
+	if err != nil {
+		return nil, s.fail(err)
+	}
+	word := binary.BigEndian.Uint32(header)
+	payload, err := s.read(int(word &^ failureBit))
+	if err != nil {
+		return nil, s.fail(err)
+	}
+	s.heard.Store(true)
+	if word&failureBit == 0 {
+		return payload, nil
+	}
+	failure := &api.Error{}
+	if err := failure.UnmarshalVT(payload); err != nil {
+		return nil, s.fail(err)
+	}
+	s.cancel()
+	return nil, failure
+}
+
+func (s *Stream) read(size int) ([]byte, error) {
+	if s.large != nil {
+		s.large.release()
+		s.large = nil
+	}
+	if size > MaxMessageBytes {
+		return nil, tooLarge(size)
+	}
+	if size <= s.in.Size() {
+		data, err := s.in.Peek(size)
+		_, _ = s.in.Discard(len(data))
+		return data, err
+	}
+	s.large = NewFrame()
+	data := s.large.extend(size)
+	_, err := io.ReadFull(s.in, data)
+	return data, err
+}
+
+// Recv decodes the next frame into an empty message.
+func (s *Stream) Recv(m Message) error {
+	payload, err := s.RecvFrame()
+	if err != nil {
+		return err
+	}
+	if err := m.UnmarshalVT(payload); err != nil {
+		return s.fail(err)
+	}
+	return nil
+}

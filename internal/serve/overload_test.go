@@ -1,0 +1,271 @@
+package serve_test
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+// workers is how many a server has.
+func workers() int { return min(max(32, 4*runtime.GOMAXPROCS(0)), 128) }
+
+// hang makes a store's Submit block, as on a disk that does not answer.
+func (c *cluster) hang(store wire.StoreID) (release func()) {
+	released := make(chan struct{})
+	c.intercept(store, func(_ *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+		<-released
+		done(serve())
+	})
+	return func() { close(released) }
+}
+
+// throttle makes a store serve one request at a time, at a cost for each.
+func (c *cluster) throttle(store wire.StoreID, cost time.Duration) {
+	core := make(chan struct{}, 1)
+	c.intercept(store, func(_ *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+		core <- struct{}{}
+		time.Sleep(cost)
+		<-core
+		done(serve())
+	})
+}
+
+// ask sends one request on a stream, and returns its response.
+func (c *cluster) ask(stream rawStream, req *wire.Request) *wire.Response {
+	require.NoError(c.t, stream.Send(&wire.RequestBatch{Requests: []*wire.Request{req}}))
+	in, err := stream.Recv()
+	require.NoError(c.t, err)
+	return in.Responses[0]
+}
+
+func TestRequestsPastTheBoundAreRefusedAtOnceAndRetried(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		release := make(chan struct{})
+		c.intercept(1, func(_ *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+			go func() { <-release; done(serve()) }()
+		})
+		r := c.open(1)
+		var calls sync.WaitGroup
+		for range maxInFlight + 50 {
+			calls.Go(func() {
+				_, err := r.Do(c.t.Context(), get("a"))
+				assert.NoError(c.t, err)
+			})
+			time.Sleep(1100 * time.Microsecond)
+		}
+		_, err := r.Commit(c.within(time.Second), increment("a", 1))
+		requireCode(c.t, api.Code_OVERLOADED, err)
+		require.Equal(c.t, maxInFlight, c.takeRequests())
+		close(release)
+		calls.Wait()
+	})
+}
+
+func TestTwiceTheLoadKeepsGoodputAndBoundsWaitingCalls(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const cost, offered = 200 * time.Microsecond, 15_000
+		c.throttle(1, cost)
+		r := c.open(1)
+		c.mustGet(r, "a")
+		ctx, cancel := context.WithCancel(c.t.Context())
+		var calls sync.WaitGroup
+		var waiting, served, refusedAtOnce atomic.Int64
+		for range offered {
+			calls.Go(func() {
+				began := time.Now()
+				waiting.Add(1)
+				defer waiting.Add(-1)
+				if _, err := r.Do(ctx, get("a")); err == nil {
+					served.Add(1)
+				} else if api.HasCode(err, api.Code_OVERLOADED) && time.Since(began) < 5*time.Millisecond {
+					refusedAtOnce.Add(1)
+				}
+			})
+			time.Sleep(cost / 2)
+		}
+		assert.Greater(c.t, served.Load(), int64(offered/2*8/10))
+		assert.Greater(c.t, refusedAtOnce.Load(), int64(100))
+		assert.Less(c.t, waiting.Load(), int64(4096+2*maxInFlight))
+		cancel()
+		calls.Wait()
+		time.Sleep(time.Second)
+	})
+}
+
+func TestStandingQueueRefusesNewWorkButNotWhatHasBegun(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		c.intercept(1, func(req *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+			if string(req.Key) == string(key("slow")) {
+				time.Sleep(time.Second)
+			}
+			done(serve())
+		})
+		slow, stream := &wire.RequestBatch{}, c.stream(1)
+		for range 16 {
+			slow.Requests = append(slow.Requests, get("slow"))
+		}
+		require.NoError(c.t, c.stream(1).Send(slow))
+		for range 3 {
+			time.Sleep(40 * time.Millisecond)
+			require.Nil(c.t, c.ask(stream, get("a")).Error, "so far it is a burst")
+		}
+		time.Sleep(40 * time.Millisecond)
+		requireCode(c.t, api.Code_OVERLOADED, c.ask(stream, get("a")).Err())
+		require.Nil(c.t, c.ask(stream, commitWith(func(c *wire.Commit) { c.Txn.ReadTimestamp = 1 })).Error)
+		time.Sleep(time.Second)
+		require.Nil(c.t, c.ask(stream, get("a")).Error)
+	})
+}
+
+// occupy gives each of node 1's workers a request that hangs, and queues one more.
+func (c *cluster) occupy() (release func()) {
+	release = c.hang(1)
+	for range workers() + 1 {
+		c.nodes[1].server.Submit(get("a"), func(*wire.Response) {})
+		synctest.Wait()
+	}
+	return release
+}
+
+func TestNodeWhoseWorkersAllHangSendsRequestsAway(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		r := c.open(1)
+		c.mustGet(r, "a")
+		defer c.occupy()()
+		time.Sleep(time.Second)
+		c.place(key("a"), 3)
+		require.Less(c.t, c.mustGet(r, "a"), 100*time.Millisecond)
+	})
+}
+
+func TestWorkWhoseCallerHasGivenUpIsDropped(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		timedOut, closed := c.open(1), c.open(1)
+		c.mustGet(timedOut, "a")
+		c.mustGet(closed, "a")
+		release := c.occupy()
+		_, err := timedOut.Commit(c.within(50*time.Millisecond), increment("b", 1))
+		requireCode(c.t, api.Code_OUTCOME_UNKNOWN, err)
+		time.AfterFunc(50*time.Millisecond, closed.Close)
+		_, err = closed.Commit(c.t.Context(), increment("b", 2))
+		requireCode(c.t, api.Code_OUTCOME_UNKNOWN, err)
+		synctest.Wait()
+		release()
+		time.Sleep(time.Second)
+		require.Empty(c.t, c.value("b"))
+	})
+}
+
+func TestRouterThatStopsReadingHoldsUpOnlyItself(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const asked = 200
+		value := make([]byte, api.MaxValueBytes)
+		c.intercept(1, func(_ *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
+			done(&wire.Response{Rows: []*wire.Row{{Value: value}}})
+		})
+		stream, batch := c.stream(1), &wire.RequestBatch{}
+		for range asked {
+			batch.Requests = append(batch.Requests, get("a"))
+		}
+		require.NoError(c.t, stream.Send(batch))
+		time.Sleep(time.Second)
+		require.Less(c.t, c.takeRequests(), 8, "no responses pile up")
+		require.Zero(c.t, c.mustGet(c.open(1), "a"))
+
+		for answered := 0; answered < asked; {
+			in, err := stream.Recv()
+			require.NoError(c.t, err)
+			for _, resp := range in.Responses {
+				require.Len(c.t, resp.Rows, 1)
+				answered++
+			}
+		}
+	})
+}
+
+func TestReadsAnsweredAllAtOnceCannotOutgrowTheBound(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const asked = 100
+		value := make([]byte, api.MaxValueBytes)
+		c.intercept(1, func(_ *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
+			time.AfterFunc(time.Second, func() { done(&wire.Response{Rows: []*wire.Row{{Value: value}}}) })
+		})
+		stream, batch := c.stream(1), &wire.RequestBatch{}
+		for range asked {
+			batch.Requests = append(batch.Requests, get("a"))
+		}
+		require.NoError(c.t, stream.Send(batch))
+		time.Sleep(2 * time.Second)
+		refused := 0
+		for answered := 0; answered < asked; {
+			in, err := stream.Recv()
+			require.NoError(c.t, err)
+			for _, resp := range in.Responses {
+				if answered++; api.HasCode(resp.Err(), api.Code_OVERLOADED) {
+					refused++
+				}
+			}
+		}
+		require.Greater(c.t, refused, asked/3)
+	})
+}
+
+func TestBulkGivesWayToClientsButGoesOn(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const pageTime = 10 * time.Millisecond
+		var pages atomic.Int64
+		c.intercept(1, func(req *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
+			if time.Sleep(pageTime); req.Export != nil {
+				pages.Add(1)
+			}
+			done(&wire.Response{})
+		})
+		ctx, cancel := context.WithCancel(c.t.Context())
+		var calls sync.WaitGroup
+		repeat := func(callers int, do func()) {
+			for range callers {
+				calls.Go(func() {
+					for ctx.Err() == nil {
+						do()
+					}
+				})
+			}
+		}
+		export := &wire.Request{Key: key("a"), End: key("b"), Export: &wire.Export{End: 1}}
+		repeat(4, func() { _, _ = c.nodes[2].router.Do(ctx, export) })
+		time.Sleep(time.Second)
+		assert.Greater(c.t, pages.Load(), int64(300), "an idle node holds nothing back")
+
+		r := c.open(1)
+		repeat(2*workers(), func() { _, _ = c.nodes[1].router.Do(ctx, get("a")) })
+		repeat(1, func() { _, _ = r.Do(ctx, get("a")) })
+		time.Sleep(time.Second)
+		pages.Store(0)
+		time.Sleep(time.Second)
+		assert.InDelta(c.t, int64(time.Second/(2*pageTime)), pages.Load(), 10)
+		cancel()
+		calls.Wait()
+		time.Sleep(time.Second)
+	})
+}
+
+func TestLockThatWasWaitedForIsContended(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		stream, locking := c.stream(1), &wire.Request{Key: key("a"), Get: &wire.Get{LockOwner: 1}}
+		require.False(c.t, c.ask(stream, locking).Contended)
+		c.intercept(1, func(_ *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+			time.AfterFunc(time.Millisecond, func() { done(serve()) })
+		})
+		require.True(c.t, c.ask(stream, locking).Contended)
+	})
+}
