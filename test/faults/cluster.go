@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/tallowmere/waybill"
@@ -34,27 +33,6 @@ type cluster struct {
 	// operator's connections suffer no faults of their own.
 	operator *waybill.DB
 	nextPort int
-}
-
-// member is one node.
-type member struct {
-	*dev.Process
-	party          proxy.Party
-	id             int
-	address, store string
-
-	mu         sync.Mutex
-	conditions node.Conditions
-}
-
-func (m *member) String() string { return "node " + strconv.Itoa(m.id) }
-
-// change alters the conditions of the member's machine.
-func (m *member) change(alter func(*node.Conditions)) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	alter(&m.conditions)
-	return m.conditions.Save(m.store + ".conditions")
 }
 
 func (c *cluster) start(ctx context.Context, o options) error {

@@ -25,7 +25,7 @@ func (s *strike) sicken(mayStop bool, alter func(*node.Conditions)) error {
 	sleep(s.ctx, time.Second)
 	if stopped := m.Crashed(); stopped != nil {
 		s.logf("%v stopped", m)
-		err = errors.Join(err, m.Start())
+		err = errors.Join(err, m.revive())
 	}
 	return err
 }
@@ -89,10 +89,10 @@ func (s *strike) loseDisk(harm func(m *member, reborn func(context.Context) erro
 	return err
 }
 
-func (m *member) startEmpty() error { return errors.Join(os.RemoveAll(m.store), m.Start()) }
-
 func (s *strike) diskEmpty() error {
-	return s.loseDisk(func(m *member, _ func(context.Context) error) error { return m.startEmpty() })
+	return s.loseDisk(func(m *member, _ func(context.Context) error) error {
+		return errors.Join(os.RemoveAll(m.store), m.Start())
+	})
 }
 
 // diskOld puts back a copy of the store from a few seconds before.
@@ -127,7 +127,7 @@ func (s *strike) diskCorrupt() error {
 		}
 		s.logf("replacing the disk; %v had stopped: %t", m, m.Crashed() != nil)
 		m.Kill()
-		return m.startEmpty()
+		return errors.Join(os.RemoveAll(m.store), m.revive())
 	})
 }
 
@@ -135,6 +135,9 @@ func (s *strike) corrupt(m *member) error {
 	kind := [...]string{".seg", ".seg", ".sst", ".sst", "MANIFEST", ""}[s.IntN(6)]
 	var all, ofKind []string
 	if err := filepath.WalkDir(filepath.Join(m.store, "data"), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Name() == "scratch" {
+			return fs.SkipDir
+		}
 		if err != nil || entry.IsDir() {
 			return err
 		}

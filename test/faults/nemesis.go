@@ -246,7 +246,7 @@ func (s *strike) aim() *member {
 				victim = part
 			}
 		}
-		s.logf("%v, during a %s at %s", victim, step, m.Key)
+		s.logf("%v, aimed at %s, key %s", victim, step, m.Key)
 		time.Sleep(s.between(0, 30*time.Millisecond>>s.IntN(6)))
 	case <-time.After(2 * time.Second):
 		s.logf("%v", victim)
