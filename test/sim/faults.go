@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallowmere/waybill/internal/crashfs"
 	"github.com/tallowmere/waybill/internal/hlc"
 )
 
@@ -21,7 +22,7 @@ type fault struct {
 	ctx    context.Context
 	target *machine
 	// oldDisks has an early copy of each machine's disk. The one fault that may lose a disk takes it.
-	oldDisks *atomic.Pointer[map[*machine]*vfs.MemFS]
+	oldDisks *atomic.Pointer[map[*machine]*crashfs.FS]
 }
 
 // injectFaults starts faults of a few kinds at random times. Leaving most kinds out of each run lets
@@ -55,13 +56,13 @@ func (w *world) injectFaults(d dice) {
 
 // copyDisks waits after copying until every peer has stored a later position, which is what the
 // promise about old disks assumes.
-func (w *world) copyDisks() *atomic.Pointer[map[*machine]*vfs.MemFS] {
-	copies := map[*machine]*vfs.MemFS{}
+func (w *world) copyDisks() *atomic.Pointer[map[*machine]*crashfs.FS] {
+	copies := map[*machine]*crashfs.FS{}
 	for _, m := range w.machines {
 		copies[m] = m.disk.CrashClone(vfs.CrashCloneCfg{})
 	}
 	time.Sleep(time.Second)
-	var p atomic.Pointer[map[*machine]*vfs.MemFS]
+	var p atomic.Pointer[map[*machine]*crashfs.FS]
 	p.Store(&copies)
 	return &p
 }
@@ -161,7 +162,7 @@ func (f fault) loseDisk() {
 		f.target.lostDisk = true
 		empty := f.dice.oneIn(2)
 		if f.target.disk = (*old)[f.target]; empty {
-			f.target.disk = vfs.NewCrashableMem()
+			f.target.disk = crashfs.New()
 		}
 		f.logf("%s has lost its disk (empty, not old: %v)", f.target.address, empty)
 	})

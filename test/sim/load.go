@@ -16,7 +16,7 @@ func (w *world) newLoad(d dice) *load.Load {
 	return load.New(load.Config{
 		DBs: w.clients, Seed: d.Uint64(), Prefix: prefix, Nodes: len(w.machines), Clients: 6,
 		Pause:        between(d, 50*time.Millisecond, 300*time.Millisecond),
-		JobPause:     between(d, 1500*time.Millisecond, 8*time.Second),
+		JobPause:     between(d, 700*time.Millisecond, 8*time.Second),
 		ReshapePause: between(d, 300*time.Millisecond, 3*time.Second),
 		Timeout:      3 * time.Second,
 		BackupURL:    "s3://backups/sim",

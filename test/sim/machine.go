@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallowmere/waybill/internal/blob"
+	"github.com/tallowmere/waybill/internal/crashfs"
 	"github.com/tallowmere/waybill/internal/server"
 )
 
@@ -35,7 +36,7 @@ type machine struct {
 	node atomic.Pointer[server.Node]
 
 	// Only the fault that set busy may use these.
-	disk     *vfs.MemFS
+	disk     *crashfs.FS
 	process  *process
 	lostDisk bool
 }
@@ -44,7 +45,7 @@ type machine struct {
 // way to reach the others.
 type process struct {
 	*machine
-	disk   *vfs.MemFS
+	disk   *crashfs.FS
 	socket *socket
 	node   *server.Node
 	// fuse counts down the changes to files that are left before a crash.
@@ -54,7 +55,7 @@ type process struct {
 	once sync.Once
 	// dead is closed once remains is set.
 	dead    chan struct{}
-	remains *vfs.MemFS
+	remains *crashfs.FS
 }
 
 func (p *process) alive() bool {

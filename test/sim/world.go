@@ -14,10 +14,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/crashfs"
 	"github.com/tallowmere/waybill/internal/server"
 	"github.com/tallowmere/waybill/test/load"
 )
@@ -101,7 +100,7 @@ func newWorld(d dice, r Reporter, logLevel slog.Level) *world {
 	}
 	w.blobs.SetFault(w.beforeBlob)
 	for i := range oneOf(d, 3, 3, 4, 4, 5) {
-		m := &machine{world: w, address: address(fmt.Sprintf("n%d:1", i+1)), disk: vfs.NewCrashableMem()}
+		m := &machine{world: w, address: address(fmt.Sprintf("n%d:1", i+1)), disk: crashfs.New()}
 		m.syncTime.Store(int64(between(d, 100*time.Microsecond, 10*time.Millisecond)))
 		m.skew.Store(int64(tolerableSkew(d)))
 		w.machines, w.addresses = append(w.machines, m), append(w.addresses, m.address)
