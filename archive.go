@@ -30,13 +30,14 @@ type Archive struct {
 	catalog  chain.Catalog
 }
 
-// OpenArchive reads the manifests under an s3:// URL. Credentials come from the standard AWS sources.
+// OpenArchive reads the manifests under an s3:// URL. Credentials come from the standard AWS sources,
+// and an encrypted backup's keys from the file that WAYBILL_BACKUP_KEY_FILE names.
 func OpenArchive(ctx context.Context, url string) (*Archive, error) {
 	location, err := blob.ParseURL(url)
 	if err != nil {
 		return nil, err
 	}
-	store, err := blob.Open(ctx, url)
+	store, err := archive.Opener(blob.Open, archive.KeyFile)(ctx, url)
 	if err != nil {
 		return nil, err
 	}
@@ -67,11 +68,14 @@ func (a *Archive) Windows(s *Span) ([]Window, error) {
 	if err != nil {
 		return nil, err
 	}
-	var windows []Window
-	for _, w := range a.catalog.Windows(want) {
+	return newWindows(a.catalog.Windows(want)), nil
+}
+
+func newWindows(messages []*api.Window) (windows []Window) {
+	for _, w := range messages {
 		windows = append(windows, Window{Timestamp(w.Start), Timestamp(w.End)})
 	}
-	return windows, nil
+	return windows
 }
 
 // Verified says how much Verify read.

@@ -3,8 +3,6 @@ package waybill
 import (
 	"context"
 
-	"google.golang.org/grpc"
-
 	"github.com/tallowmere/waybill/api"
 )
 
@@ -46,10 +44,7 @@ func (db *DB) Backup(ctx context.Context, url string, o BackupOptions) (Link, er
 // StartBackup is Backup without the wait.
 func (db *DB) StartBackup(ctx context.Context, url string, o BackupOptions) (JobID, error) {
 	req := &api.StartBackupRequest{Job: api.NewJobID(), Url: url, Span: o.Span.message(), Full: o.Full}
-	err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		_, err := api.NewBackupsClient(conn).StartBackup(ctx, req)
-		return err
-	})
+	_, err := callBackups(ctx, db, api.BackupsClient.StartBackup, req)
 	return JobID(req.Job), unknownIfUnanswered(JobID(req.Job), err)
 }
 
@@ -81,15 +76,4 @@ func (s *Span) message() *api.BackupSpan {
 		return nil
 	}
 	return &api.BackupSpan{From: s.From, To: s.To}
-}
-
-// ReleaseBackup ends the hold that the chain at a URL has on the cluster's history, and reports whether
-// it had one. The backup itself stays. Its next link, if that succeeds, renews the hold.
-func (db *DB) ReleaseBackup(ctx context.Context, url string) (released bool, err error) {
-	err = db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		resp, err := api.NewBackupsClient(conn).ReleaseBackup(ctx, &api.ReleaseBackupRequest{Url: url})
-		released = resp.GetReleased()
-		return err
-	})
-	return released, err
 }

@@ -52,7 +52,7 @@ const (
 // Job is work that outlives the call that started it, and the loss of any node.
 type Job struct {
 	ID JobID
-	// Kind is "import", "backup" or "restore".
+	// Kind is "import", "backup", "restore", "compaction" or "expiry".
 	Kind        string
 	State       JobState
 	Description string

@@ -83,7 +83,10 @@ type StartBackupRequest struct {
 	// takes all keys.
 	Span *BackupSpan `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
 	// Start a new chain.
-	Full          bool `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
+	Full bool `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
+	// If not zero, start a new chain with the old one's scope once its full backup is this many
+	// nanoseconds old, or once it cannot be continued.
+	FullEvery     int64 `protobuf:"varint,5,opt,name=full_every,json=fullEvery,proto3" json:"full_every,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +147,13 @@ func (x *StartBackupRequest) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *StartBackupRequest) GetFullEvery() int64 {
+	if x != nil {
+		return x.FullEvery
+	}
+	return 0
 }
 
 type ReleaseBackupRequest struct {
@@ -235,6 +245,536 @@ func (x *ReleaseBackupResponse) GetReleased() bool {
 	return false
 }
 
+// BackupSchedule has the cluster back up to a URL by itself.
+type BackupSchedule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// Nanoseconds between backups, and between full ones.
+	Every     int64 `protobuf:"varint,2,opt,name=every,proto3" json:"every,omitempty"`
+	FullEvery int64 `protobuf:"varint,3,opt,name=full_every,json=fullEvery,proto3" json:"full_every,omitempty"`
+	// As in StartBackupRequest.
+	Span *BackupSpan `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
+	// The cluster sets the rest: when the next backup is due, and the latest that it started.
+	Next          uint64 `protobuf:"fixed64,5,opt,name=next,proto3" json:"next,omitempty"`
+	Last          *Job   `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupSchedule) Reset() {
+	*x = BackupSchedule{}
+	mi := &file_api_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupSchedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupSchedule) ProtoMessage() {}
+
+func (x *BackupSchedule) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupSchedule.ProtoReflect.Descriptor instead.
+func (*BackupSchedule) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BackupSchedule) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *BackupSchedule) GetEvery() int64 {
+	if x != nil {
+		return x.Every
+	}
+	return 0
+}
+
+func (x *BackupSchedule) GetFullEvery() int64 {
+	if x != nil {
+		return x.FullEvery
+	}
+	return 0
+}
+
+func (x *BackupSchedule) GetSpan() *BackupSpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *BackupSchedule) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *BackupSchedule) GetLast() *Job {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+type ListSchedulesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSchedulesRequest) Reset() {
+	*x = ListSchedulesRequest{}
+	mi := &file_api_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSchedulesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSchedulesRequest) ProtoMessage() {}
+
+func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSchedulesRequest.ProtoReflect.Descriptor instead.
+func (*ListSchedulesRequest) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{5}
+}
+
+type ListSchedulesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Schedules     []*BackupSchedule      `protobuf:"bytes,1,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSchedulesResponse) Reset() {
+	*x = ListSchedulesResponse{}
+	mi := &file_api_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSchedulesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSchedulesResponse) ProtoMessage() {}
+
+func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSchedulesResponse.ProtoReflect.Descriptor instead.
+func (*ListSchedulesResponse) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListSchedulesResponse) GetSchedules() []*BackupSchedule {
+	if x != nil {
+		return x.Schedules
+	}
+	return nil
+}
+
+type RemoveScheduleRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveScheduleRequest) Reset() {
+	*x = RemoveScheduleRequest{}
+	mi := &file_api_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveScheduleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveScheduleRequest) ProtoMessage() {}
+
+func (x *RemoveScheduleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveScheduleRequest.ProtoReflect.Descriptor instead.
+func (*RemoveScheduleRequest) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RemoveScheduleRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+type RemoveScheduleResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// There was one.
+	Removed       bool `protobuf:"varint,1,opt,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveScheduleResponse) Reset() {
+	*x = RemoveScheduleResponse{}
+	mi := &file_api_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveScheduleResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveScheduleResponse) ProtoMessage() {}
+
+func (x *RemoveScheduleResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveScheduleResponse.ProtoReflect.Descriptor instead.
+func (*RemoveScheduleResponse) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RemoveScheduleResponse) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
+type StartCompactionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// See Job.id.
+	Job           uint64 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	Url           string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartCompactionRequest) Reset() {
+	*x = StartCompactionRequest{}
+	mi := &file_api_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartCompactionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartCompactionRequest) ProtoMessage() {}
+
+func (x *StartCompactionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartCompactionRequest.ProtoReflect.Descriptor instead.
+func (*StartCompactionRequest) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StartCompactionRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *StartCompactionRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+type CompactionResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chain uint32                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	// The merged links that were added, and the size of their objects.
+	Merged uint32 `protobuf:"varint,2,opt,name=merged,proto3" json:"merged,omitempty"`
+	Bytes  uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// How many links, merged or not, a restore of the latest time now reads.
+	Reads         uint32 `protobuf:"varint,4,opt,name=reads,proto3" json:"reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompactionResult) Reset() {
+	*x = CompactionResult{}
+	mi := &file_api_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompactionResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompactionResult) ProtoMessage() {}
+
+func (x *CompactionResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompactionResult.ProtoReflect.Descriptor instead.
+func (*CompactionResult) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CompactionResult) GetChain() uint32 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *CompactionResult) GetMerged() uint32 {
+	if x != nil {
+		return x.Merged
+	}
+	return 0
+}
+
+func (x *CompactionResult) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *CompactionResult) GetReads() uint32 {
+	if x != nil {
+		return x.Reads
+	}
+	return 0
+}
+
+type StartExpiryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// See Job.id.
+	Job uint64 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	Url string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// Every time from this one on stays restorable.
+	Before uint64 `protobuf:"fixed64,3,opt,name=before,proto3" json:"before,omitempty"`
+	// Without it, the job only reports what it would do.
+	Apply         bool `protobuf:"varint,4,opt,name=apply,proto3" json:"apply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartExpiryRequest) Reset() {
+	*x = StartExpiryRequest{}
+	mi := &file_api_backup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartExpiryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartExpiryRequest) ProtoMessage() {}
+
+func (x *StartExpiryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartExpiryRequest.ProtoReflect.Descriptor instead.
+func (*StartExpiryRequest) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StartExpiryRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *StartExpiryRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *StartExpiryRequest) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *StartExpiryRequest) GetApply() bool {
+	if x != nil {
+		return x.Apply
+	}
+	return false
+}
+
+type ExpiryResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The chains that go, and those that would but for a running job.
+	Chains []uint32 `protobuf:"varint,1,rep,packed,name=chains,proto3" json:"chains,omitempty"`
+	InUse  []uint32 `protobuf:"varint,2,rep,packed,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	// The files that go, failed attempts' included.
+	Objects uint64 `protobuf:"varint,3,opt,name=objects,proto3" json:"objects,omitempty"`
+	Bytes   uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// What can still be restored.
+	Windows       []*Window `protobuf:"bytes,5,rep,name=windows,proto3" json:"windows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryResult) Reset() {
+	*x = ExpiryResult{}
+	mi := &file_api_backup_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryResult) ProtoMessage() {}
+
+func (x *ExpiryResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryResult.ProtoReflect.Descriptor instead.
+func (*ExpiryResult) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ExpiryResult) GetChains() []uint32 {
+	if x != nil {
+		return x.Chains
+	}
+	return nil
+}
+
+func (x *ExpiryResult) GetInUse() []uint32 {
+	if x != nil {
+		return x.InUse
+	}
+	return nil
+}
+
+func (x *ExpiryResult) GetObjects() uint64 {
+	if x != nil {
+		return x.Objects
+	}
+	return 0
+}
+
+func (x *ExpiryResult) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ExpiryResult) GetWindows() []*Window {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
 // BackupLink is one link of a chain: the versions that its scope got in (start, end].
 type BackupLink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -255,7 +795,7 @@ type BackupLink struct {
 
 func (x *BackupLink) Reset() {
 	*x = BackupLink{}
-	mi := &file_api_backup_proto_msgTypes[4]
+	mi := &file_api_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +807,7 @@ func (x *BackupLink) String() string {
 func (*BackupLink) ProtoMessage() {}
 
 func (x *BackupLink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[4]
+	mi := &file_api_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +820,7 @@ func (x *BackupLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupLink.ProtoReflect.Descriptor instead.
 func (*BackupLink) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{4}
+	return file_api_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupLink) GetChain() uint32 {
@@ -358,7 +898,7 @@ type StartRestoreRequest struct {
 
 func (x *StartRestoreRequest) Reset() {
 	*x = StartRestoreRequest{}
-	mi := &file_api_backup_proto_msgTypes[5]
+	mi := &file_api_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +910,7 @@ func (x *StartRestoreRequest) String() string {
 func (*StartRestoreRequest) ProtoMessage() {}
 
 func (x *StartRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[5]
+	mi := &file_api_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +923,7 @@ func (x *StartRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestoreRequest.ProtoReflect.Descriptor instead.
 func (*StartRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{5}
+	return file_api_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StartRestoreRequest) GetJob() uint64 {
@@ -442,7 +982,7 @@ type RestoreResult struct {
 
 func (x *RestoreResult) Reset() {
 	*x = RestoreResult{}
-	mi := &file_api_backup_proto_msgTypes[6]
+	mi := &file_api_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +994,7 @@ func (x *RestoreResult) String() string {
 func (*RestoreResult) ProtoMessage() {}
 
 func (x *RestoreResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[6]
+	mi := &file_api_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +1007,7 @@ func (x *RestoreResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResult.ProtoReflect.Descriptor instead.
 func (*RestoreResult) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{6}
+	return file_api_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestoreResult) GetAsOf() uint64 {
@@ -503,20 +1043,56 @@ var File_api_backup_proto protoreflect.FileDescriptor
 const file_api_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/backup.proto\x12\n" +
-	"waybill.v1\x1a\rapi/job.proto\"0\n" +
+	"waybill.v1\x1a\x0fapi/error.proto\x1a\rapi/job.proto\"0\n" +
 	"\n" +
 	"BackupSpan\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\fR\x02to\"x\n" +
+	"\x02to\x18\x02 \x01(\fR\x02to\"\x97\x01\n" +
 	"\x12StartBackupRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12*\n" +
 	"\x04span\x18\x03 \x01(\v2\x16.waybill.v1.BackupSpanR\x04span\x12\x12\n" +
-	"\x04full\x18\x04 \x01(\bR\x04full\"(\n" +
+	"\x04full\x18\x04 \x01(\bR\x04full\x12\x1d\n" +
+	"\n" +
+	"full_every\x18\x05 \x01(\x03R\tfullEvery\"(\n" +
 	"\x14ReleaseBackupRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\"3\n" +
 	"\x15ReleaseBackupResponse\x12\x1a\n" +
-	"\breleased\x18\x01 \x01(\bR\breleased\"\xf6\x01\n" +
+	"\breleased\x18\x01 \x01(\bR\breleased\"\xbc\x01\n" +
+	"\x0eBackupSchedule\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
+	"\x05every\x18\x02 \x01(\x03R\x05every\x12\x1d\n" +
+	"\n" +
+	"full_every\x18\x03 \x01(\x03R\tfullEvery\x12*\n" +
+	"\x04span\x18\x04 \x01(\v2\x16.waybill.v1.BackupSpanR\x04span\x12\x12\n" +
+	"\x04next\x18\x05 \x01(\x06R\x04next\x12#\n" +
+	"\x04last\x18\x06 \x01(\v2\x0f.waybill.v1.JobR\x04last\"\x16\n" +
+	"\x14ListSchedulesRequest\"Q\n" +
+	"\x15ListSchedulesResponse\x128\n" +
+	"\tschedules\x18\x01 \x03(\v2\x1a.waybill.v1.BackupScheduleR\tschedules\")\n" +
+	"\x15RemoveScheduleRequest\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\"2\n" +
+	"\x16RemoveScheduleResponse\x12\x18\n" +
+	"\aremoved\x18\x01 \x01(\bR\aremoved\"<\n" +
+	"\x16StartCompactionRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\"l\n" +
+	"\x10CompactionResult\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x16\n" +
+	"\x06merged\x18\x02 \x01(\rR\x06merged\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
+	"\x05reads\x18\x04 \x01(\rR\x05reads\"f\n" +
+	"\x12StartExpiryRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
+	"\x06before\x18\x03 \x01(\x06R\x06before\x12\x14\n" +
+	"\x05apply\x18\x04 \x01(\bR\x05apply\"\x9b\x01\n" +
+	"\fExpiryResult\x12\x16\n" +
+	"\x06chains\x18\x01 \x03(\rR\x06chains\x12\x15\n" +
+	"\x06in_use\x18\x02 \x03(\rR\x05inUse\x12\x18\n" +
+	"\aobjects\x18\x03 \x01(\x04R\aobjects\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12,\n" +
+	"\awindows\x18\x05 \x03(\v2\x12.waybill.v1.WindowR\awindows\"\xf6\x01\n" +
 	"\n" +
 	"BackupLink\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x12\n" +
@@ -541,10 +1117,15 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp2\x9f\x01\n" +
+	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp2\x9d\x04\n" +
 	"\aBackups\x12>\n" +
 	"\vStartBackup\x12\x1e.waybill.v1.StartBackupRequest\x1a\x0f.waybill.v1.Job\x12T\n" +
-	"\rReleaseBackup\x12 .waybill.v1.ReleaseBackupRequest\x1a!.waybill.v1.ReleaseBackupResponse2L\n" +
+	"\rReleaseBackup\x12 .waybill.v1.ReleaseBackupRequest\x1a!.waybill.v1.ReleaseBackupResponse\x12F\n" +
+	"\x0fStartCompaction\x12\".waybill.v1.StartCompactionRequest\x1a\x0f.waybill.v1.Job\x12>\n" +
+	"\vStartExpiry\x12\x1e.waybill.v1.StartExpiryRequest\x1a\x0f.waybill.v1.Job\x12E\n" +
+	"\vSetSchedule\x12\x1a.waybill.v1.BackupSchedule\x1a\x1a.waybill.v1.BackupSchedule\x12T\n" +
+	"\rListSchedules\x12 .waybill.v1.ListSchedulesRequest\x1a!.waybill.v1.ListSchedulesResponse\x12W\n" +
+	"\x0eRemoveSchedule\x12!.waybill.v1.RemoveScheduleRequest\x1a\".waybill.v1.RemoveScheduleResponse2L\n" +
 	"\bRestores\x12@\n" +
 	"\fStartRestore\x12\x1f.waybill.v1.StartRestoreRequest\x1a\x0f.waybill.v1.JobB#Z!github.com/tallowmere/waybill/apib\x06proto3"
 
@@ -560,33 +1141,57 @@ func file_api_backup_proto_rawDescGZIP() []byte {
 	return file_api_backup_proto_rawDescData
 }
 
-var file_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_backup_proto_goTypes = []any{
-	(*BackupSpan)(nil),            // 0: waybill.v1.BackupSpan
-	(*StartBackupRequest)(nil),    // 1: waybill.v1.StartBackupRequest
-	(*ReleaseBackupRequest)(nil),  // 2: waybill.v1.ReleaseBackupRequest
-	(*ReleaseBackupResponse)(nil), // 3: waybill.v1.ReleaseBackupResponse
-	(*BackupLink)(nil),            // 4: waybill.v1.BackupLink
-	(*StartRestoreRequest)(nil),   // 5: waybill.v1.StartRestoreRequest
-	(*RestoreResult)(nil),         // 6: waybill.v1.RestoreResult
-	(*Job)(nil),                   // 7: waybill.v1.Job
+	(*BackupSpan)(nil),             // 0: waybill.v1.BackupSpan
+	(*StartBackupRequest)(nil),     // 1: waybill.v1.StartBackupRequest
+	(*ReleaseBackupRequest)(nil),   // 2: waybill.v1.ReleaseBackupRequest
+	(*ReleaseBackupResponse)(nil),  // 3: waybill.v1.ReleaseBackupResponse
+	(*BackupSchedule)(nil),         // 4: waybill.v1.BackupSchedule
+	(*ListSchedulesRequest)(nil),   // 5: waybill.v1.ListSchedulesRequest
+	(*ListSchedulesResponse)(nil),  // 6: waybill.v1.ListSchedulesResponse
+	(*RemoveScheduleRequest)(nil),  // 7: waybill.v1.RemoveScheduleRequest
+	(*RemoveScheduleResponse)(nil), // 8: waybill.v1.RemoveScheduleResponse
+	(*StartCompactionRequest)(nil), // 9: waybill.v1.StartCompactionRequest
+	(*CompactionResult)(nil),       // 10: waybill.v1.CompactionResult
+	(*StartExpiryRequest)(nil),     // 11: waybill.v1.StartExpiryRequest
+	(*ExpiryResult)(nil),           // 12: waybill.v1.ExpiryResult
+	(*BackupLink)(nil),             // 13: waybill.v1.BackupLink
+	(*StartRestoreRequest)(nil),    // 14: waybill.v1.StartRestoreRequest
+	(*RestoreResult)(nil),          // 15: waybill.v1.RestoreResult
+	(*Job)(nil),                    // 16: waybill.v1.Job
+	(*Window)(nil),                 // 17: waybill.v1.Window
 }
 var file_api_backup_proto_depIdxs = []int32{
-	0, // 0: waybill.v1.StartBackupRequest.span:type_name -> waybill.v1.BackupSpan
-	0, // 1: waybill.v1.BackupLink.scope:type_name -> waybill.v1.BackupSpan
-	0, // 2: waybill.v1.BackupLink.introduced:type_name -> waybill.v1.BackupSpan
-	0, // 3: waybill.v1.StartRestoreRequest.span:type_name -> waybill.v1.BackupSpan
-	1, // 4: waybill.v1.Backups.StartBackup:input_type -> waybill.v1.StartBackupRequest
-	2, // 5: waybill.v1.Backups.ReleaseBackup:input_type -> waybill.v1.ReleaseBackupRequest
-	5, // 6: waybill.v1.Restores.StartRestore:input_type -> waybill.v1.StartRestoreRequest
-	7, // 7: waybill.v1.Backups.StartBackup:output_type -> waybill.v1.Job
-	3, // 8: waybill.v1.Backups.ReleaseBackup:output_type -> waybill.v1.ReleaseBackupResponse
-	7, // 9: waybill.v1.Restores.StartRestore:output_type -> waybill.v1.Job
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0,  // 0: waybill.v1.StartBackupRequest.span:type_name -> waybill.v1.BackupSpan
+	0,  // 1: waybill.v1.BackupSchedule.span:type_name -> waybill.v1.BackupSpan
+	16, // 2: waybill.v1.BackupSchedule.last:type_name -> waybill.v1.Job
+	4,  // 3: waybill.v1.ListSchedulesResponse.schedules:type_name -> waybill.v1.BackupSchedule
+	17, // 4: waybill.v1.ExpiryResult.windows:type_name -> waybill.v1.Window
+	0,  // 5: waybill.v1.BackupLink.scope:type_name -> waybill.v1.BackupSpan
+	0,  // 6: waybill.v1.BackupLink.introduced:type_name -> waybill.v1.BackupSpan
+	0,  // 7: waybill.v1.StartRestoreRequest.span:type_name -> waybill.v1.BackupSpan
+	1,  // 8: waybill.v1.Backups.StartBackup:input_type -> waybill.v1.StartBackupRequest
+	2,  // 9: waybill.v1.Backups.ReleaseBackup:input_type -> waybill.v1.ReleaseBackupRequest
+	9,  // 10: waybill.v1.Backups.StartCompaction:input_type -> waybill.v1.StartCompactionRequest
+	11, // 11: waybill.v1.Backups.StartExpiry:input_type -> waybill.v1.StartExpiryRequest
+	4,  // 12: waybill.v1.Backups.SetSchedule:input_type -> waybill.v1.BackupSchedule
+	5,  // 13: waybill.v1.Backups.ListSchedules:input_type -> waybill.v1.ListSchedulesRequest
+	7,  // 14: waybill.v1.Backups.RemoveSchedule:input_type -> waybill.v1.RemoveScheduleRequest
+	14, // 15: waybill.v1.Restores.StartRestore:input_type -> waybill.v1.StartRestoreRequest
+	16, // 16: waybill.v1.Backups.StartBackup:output_type -> waybill.v1.Job
+	3,  // 17: waybill.v1.Backups.ReleaseBackup:output_type -> waybill.v1.ReleaseBackupResponse
+	16, // 18: waybill.v1.Backups.StartCompaction:output_type -> waybill.v1.Job
+	16, // 19: waybill.v1.Backups.StartExpiry:output_type -> waybill.v1.Job
+	4,  // 20: waybill.v1.Backups.SetSchedule:output_type -> waybill.v1.BackupSchedule
+	6,  // 21: waybill.v1.Backups.ListSchedules:output_type -> waybill.v1.ListSchedulesResponse
+	8,  // 22: waybill.v1.Backups.RemoveSchedule:output_type -> waybill.v1.RemoveScheduleResponse
+	16, // 23: waybill.v1.Restores.StartRestore:output_type -> waybill.v1.Job
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_backup_proto_init() }
@@ -594,6 +1199,7 @@ func file_api_backup_proto_init() {
 	if File_api_backup_proto != nil {
 		return
 	}
+	file_api_error_proto_init()
 	file_api_job_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -601,7 +1207,7 @@ func file_api_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_backup_proto_rawDesc), len(file_api_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -19,8 +19,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Backups_StartBackup_FullMethodName   = "/waybill.v1.Backups/StartBackup"
-	Backups_ReleaseBackup_FullMethodName = "/waybill.v1.Backups/ReleaseBackup"
+	Backups_StartBackup_FullMethodName     = "/waybill.v1.Backups/StartBackup"
+	Backups_ReleaseBackup_FullMethodName   = "/waybill.v1.Backups/ReleaseBackup"
+	Backups_StartCompaction_FullMethodName = "/waybill.v1.Backups/StartCompaction"
+	Backups_StartExpiry_FullMethodName     = "/waybill.v1.Backups/StartExpiry"
+	Backups_SetSchedule_FullMethodName     = "/waybill.v1.Backups/SetSchedule"
+	Backups_ListSchedules_FullMethodName   = "/waybill.v1.Backups/ListSchedules"
+	Backups_RemoveSchedule_FullMethodName  = "/waybill.v1.Backups/RemoveSchedule"
 )
 
 // BackupsClient is the client API for Backups service.
@@ -33,6 +38,16 @@ type BackupsClient interface {
 	StartBackup(ctx context.Context, in *StartBackupRequest, opts ...grpc.CallOption) (*Job, error)
 	// ReleaseBackup ends a chain's hold on history, until its next link.
 	ReleaseBackup(ctx context.Context, in *ReleaseBackupRequest, opts ...grpc.CallOption) (*ReleaseBackupResponse, error)
+	// StartCompaction starts a job whose result is a CompactionResult. Repeating it starts nothing new.
+	StartCompaction(ctx context.Context, in *StartCompactionRequest, opts ...grpc.CallOption) (*Job, error)
+	// StartExpiry starts a job whose result is an ExpiryResult. Repeating it starts nothing new.
+	StartExpiry(ctx context.Context, in *StartExpiryRequest, opts ...grpc.CallOption) (*Job, error)
+	// SetSchedule makes or replaces a URL's schedule.
+	SetSchedule(ctx context.Context, in *BackupSchedule, opts ...grpc.CallOption) (*BackupSchedule, error)
+	// ListSchedules returns every schedule, in order of URL.
+	ListSchedules(ctx context.Context, in *ListSchedulesRequest, opts ...grpc.CallOption) (*ListSchedulesResponse, error)
+	// RemoveSchedule ends a URL's schedule. A backup that it has started goes on.
+	RemoveSchedule(ctx context.Context, in *RemoveScheduleRequest, opts ...grpc.CallOption) (*RemoveScheduleResponse, error)
 }
 
 type backupsClient struct {
@@ -63,6 +78,56 @@ func (c *backupsClient) ReleaseBackup(ctx context.Context, in *ReleaseBackupRequ
 	return out, nil
 }
 
+func (c *backupsClient) StartCompaction(ctx context.Context, in *StartCompactionRequest, opts ...grpc.CallOption) (*Job, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Job)
+	err := c.cc.Invoke(ctx, Backups_StartCompaction_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupsClient) StartExpiry(ctx context.Context, in *StartExpiryRequest, opts ...grpc.CallOption) (*Job, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Job)
+	err := c.cc.Invoke(ctx, Backups_StartExpiry_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupsClient) SetSchedule(ctx context.Context, in *BackupSchedule, opts ...grpc.CallOption) (*BackupSchedule, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BackupSchedule)
+	err := c.cc.Invoke(ctx, Backups_SetSchedule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupsClient) ListSchedules(ctx context.Context, in *ListSchedulesRequest, opts ...grpc.CallOption) (*ListSchedulesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSchedulesResponse)
+	err := c.cc.Invoke(ctx, Backups_ListSchedules_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupsClient) RemoveSchedule(ctx context.Context, in *RemoveScheduleRequest, opts ...grpc.CallOption) (*RemoveScheduleResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RemoveScheduleResponse)
+	err := c.cc.Invoke(ctx, Backups_RemoveSchedule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupsServer is the server API for Backups service.
 // All implementations must embed UnimplementedBackupsServer
 // for forward compatibility.
@@ -73,6 +138,16 @@ type BackupsServer interface {
 	StartBackup(context.Context, *StartBackupRequest) (*Job, error)
 	// ReleaseBackup ends a chain's hold on history, until its next link.
 	ReleaseBackup(context.Context, *ReleaseBackupRequest) (*ReleaseBackupResponse, error)
+	// StartCompaction starts a job whose result is a CompactionResult. Repeating it starts nothing new.
+	StartCompaction(context.Context, *StartCompactionRequest) (*Job, error)
+	// StartExpiry starts a job whose result is an ExpiryResult. Repeating it starts nothing new.
+	StartExpiry(context.Context, *StartExpiryRequest) (*Job, error)
+	// SetSchedule makes or replaces a URL's schedule.
+	SetSchedule(context.Context, *BackupSchedule) (*BackupSchedule, error)
+	// ListSchedules returns every schedule, in order of URL.
+	ListSchedules(context.Context, *ListSchedulesRequest) (*ListSchedulesResponse, error)
+	// RemoveSchedule ends a URL's schedule. A backup that it has started goes on.
+	RemoveSchedule(context.Context, *RemoveScheduleRequest) (*RemoveScheduleResponse, error)
 	mustEmbedUnimplementedBackupsServer()
 }
 
@@ -88,6 +163,21 @@ func (UnimplementedBackupsServer) StartBackup(context.Context, *StartBackupReque
 }
 func (UnimplementedBackupsServer) ReleaseBackup(context.Context, *ReleaseBackupRequest) (*ReleaseBackupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReleaseBackup not implemented")
+}
+func (UnimplementedBackupsServer) StartCompaction(context.Context, *StartCompactionRequest) (*Job, error) {
+	return nil, status.Error(codes.Unimplemented, "method StartCompaction not implemented")
+}
+func (UnimplementedBackupsServer) StartExpiry(context.Context, *StartExpiryRequest) (*Job, error) {
+	return nil, status.Error(codes.Unimplemented, "method StartExpiry not implemented")
+}
+func (UnimplementedBackupsServer) SetSchedule(context.Context, *BackupSchedule) (*BackupSchedule, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetSchedule not implemented")
+}
+func (UnimplementedBackupsServer) ListSchedules(context.Context, *ListSchedulesRequest) (*ListSchedulesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSchedules not implemented")
+}
+func (UnimplementedBackupsServer) RemoveSchedule(context.Context, *RemoveScheduleRequest) (*RemoveScheduleResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveSchedule not implemented")
 }
 func (UnimplementedBackupsServer) mustEmbedUnimplementedBackupsServer() {}
 func (UnimplementedBackupsServer) testEmbeddedByValue()                 {}
@@ -146,6 +236,96 @@ func _Backups_ReleaseBackup_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backups_StartCompaction_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StartCompactionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).StartCompaction(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_StartCompaction_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).StartCompaction(ctx, req.(*StartCompactionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backups_StartExpiry_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StartExpiryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).StartExpiry(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_StartExpiry_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).StartExpiry(ctx, req.(*StartExpiryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backups_SetSchedule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BackupSchedule)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).SetSchedule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_SetSchedule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).SetSchedule(ctx, req.(*BackupSchedule))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backups_ListSchedules_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSchedulesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).ListSchedules(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_ListSchedules_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).ListSchedules(ctx, req.(*ListSchedulesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backups_RemoveSchedule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveScheduleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).RemoveSchedule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_RemoveSchedule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).RemoveSchedule(ctx, req.(*RemoveScheduleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Backups_ServiceDesc is the grpc.ServiceDesc for Backups service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,6 +340,26 @@ var Backups_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReleaseBackup",
 			Handler:    _Backups_ReleaseBackup_Handler,
+		},
+		{
+			MethodName: "StartCompaction",
+			Handler:    _Backups_StartCompaction_Handler,
+		},
+		{
+			MethodName: "StartExpiry",
+			Handler:    _Backups_StartExpiry_Handler,
+		},
+		{
+			MethodName: "SetSchedule",
+			Handler:    _Backups_SetSchedule_Handler,
+		},
+		{
+			MethodName: "ListSchedules",
+			Handler:    _Backups_ListSchedules_Handler,
+		},
+		{
+			MethodName: "RemoveSchedule",
+			Handler:    _Backups_RemoveSchedule_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

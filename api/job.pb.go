@@ -83,7 +83,7 @@ type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller who starts the job, so that starting it twice starts it once. Never zero.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	// "import", "backup" or "restore".
+	// "import", "backup", "restore", "compaction" or "expiry".
 	Kind        string    `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	State       Job_State `protobuf:"varint,3,opt,name=state,proto3,enum=waybill.v1.Job_State" json:"state,omitempty"`
 	Description string    `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`

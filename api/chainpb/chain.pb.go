@@ -67,7 +67,7 @@ func (x Ref_Codec) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ref_Codec.Descriptor instead.
 func (Ref_Codec) EnumDescriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{3, 0}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Span is the keys from start up to, but not including, end.
@@ -272,6 +272,209 @@ func (x *Manifest) GetWriters() []string {
 	return nil
 }
 
+// Merged stands in for a run of links, in restores to the end of the last or later. For each key it
+// holds only the version that counts then.
+type Merged struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chain uint32                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	First uint32                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last  uint32                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	Job   uint64                 `protobuf:"fixed64,4,opt,name=job,proto3" json:"job,omitempty"`
+	// The hash of the last link.
+	Link []byte `protobuf:"bytes,5,opt,name=link,proto3" json:"link,omitempty"`
+	// As in a Manifest.
+	Root          []*Ref   `protobuf:"bytes,6,rep,name=root,proto3" json:"root,omitempty"`
+	Bytes         uint64   `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Writers       []string `protobuf:"bytes,8,rep,name=writers,proto3" json:"writers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Merged) Reset() {
+	*x = Merged{}
+	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Merged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Merged) ProtoMessage() {}
+
+func (x *Merged) ProtoReflect() protoreflect.Message {
+	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Merged.ProtoReflect.Descriptor instead.
+func (*Merged) Descriptor() ([]byte, []int) {
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Merged) GetChain() uint32 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *Merged) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Merged) GetLast() uint32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Merged) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Merged) GetLink() []byte {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *Merged) GetRoot() []*Ref {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *Merged) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Merged) GetWriters() []string {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
+// Expired records that a chain was given up, before any of its files is deleted.
+type Expired struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The jobs that wrote its objects.
+	Jobs          []uint64 `protobuf:"fixed64,1,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expired) Reset() {
+	*x = Expired{}
+	mi := &file_api_chainpb_chain_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expired) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expired) ProtoMessage() {}
+
+func (x *Expired) ProtoReflect() protoreflect.Message {
+	mi := &file_api_chainpb_chain_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expired.ProtoReflect.Descriptor instead.
+func (*Expired) Descriptor() ([]byte, []int) {
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Expired) GetJobs() []uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+// Pin keeps a chain that a job is using from expiring.
+type Pin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chain         uint32                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	Until         uint64                 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pin) Reset() {
+	*x = Pin{}
+	mi := &file_api_chainpb_chain_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pin) ProtoMessage() {}
+
+func (x *Pin) ProtoReflect() protoreflect.Message {
+	mi := &file_api_chainpb_chain_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pin.ProtoReflect.Descriptor instead.
+func (*Pin) Descriptor() ([]byte, []int) {
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Pin) GetChain() uint32 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *Pin) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // Outcome is one import's entry in the ledger.
 type Outcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -284,7 +487,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	mi := &file_api_chainpb_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +499,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	mi := &file_api_chainpb_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +512,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{2}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Outcome) GetImport() uint64 {
@@ -342,14 +545,16 @@ type Ref struct {
 	Sha256 []byte    `protobuf:"bytes,7,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	Codec  Ref_Codec `protobuf:"varint,8,opt,name=codec,proto3,enum=waybill.chain.Ref_Codec" json:"codec,omitempty"`
 	// The uncompressed size of the versions in or beneath the block.
-	Weight        uint64 `protobuf:"varint,9,opt,name=weight,proto3" json:"weight,omitempty"`
+	Weight uint64 `protobuf:"varint,9,opt,name=weight,proto3" json:"weight,omitempty"`
+	// If set, the block is encrypted with this key, which serves no other.
+	Key           []byte `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[3]
+	mi := &file_api_chainpb_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +566,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[3]
+	mi := &file_api_chainpb_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +579,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{3}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ref) GetStart() []byte {
@@ -440,6 +645,13 @@ func (x *Ref) GetWeight() uint64 {
 	return 0
 }
 
+func (x *Ref) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 // Index is the content of a block above level 0.
 type Index struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -450,7 +662,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[4]
+	mi := &file_api_chainpb_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +674,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[4]
+	mi := &file_api_chainpb_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +687,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{4}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Index) GetRefs() []*Ref {
@@ -496,7 +708,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[5]
+	mi := &file_api_chainpb_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +720,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[5]
+	mi := &file_api_chainpb_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +733,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{5}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Head) GetManifest() []byte {
@@ -541,7 +753,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[6]
+	mi := &file_api_chainpb_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +765,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[6]
+	mi := &file_api_chainpb_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +778,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{6}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Owner) GetCluster() string {
@@ -583,14 +795,19 @@ type Plan struct {
 	Spans  []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	Ledger []*Outcome             `protobuf:"bytes,3,rep,name=ledger,proto3" json:"ledger,omitempty"`
 	// Newest first.
-	Layers        []*Layer `protobuf:"bytes,4,rep,name=layers,proto3" json:"layers,omitempty"`
+	Layers []*Layer `protobuf:"bytes,4,rep,name=layers,proto3" json:"layers,omitempty"`
+	// If some of layers are merged links, the same plan without any.
+	Originals []*Layer `protobuf:"bytes,5,rep,name=originals,proto3" json:"originals,omitempty"`
+	// The chain, and the hash of the newest link used, which vouches for all before it.
+	Chain         uint32 `protobuf:"varint,6,opt,name=chain,proto3" json:"chain,omitempty"`
+	Link          []byte `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[7]
+	mi := &file_api_chainpb_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +819,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[7]
+	mi := &file_api_chainpb_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +832,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{7}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Plan) GetAsOf() uint64 {
@@ -646,6 +863,27 @@ func (x *Plan) GetLayers() []*Layer {
 	return nil
 }
 
+func (x *Plan) GetOriginals() []*Layer {
+	if x != nil {
+		return x.Originals
+	}
+	return nil
+}
+
+func (x *Plan) GetChain() uint32 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *Plan) GetLink() []byte {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
 // Layer is one link's part in a Plan.
 type Layer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -659,7 +897,7 @@ type Layer struct {
 
 func (x *Layer) Reset() {
 	*x = Layer{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[8]
+	mi := &file_api_chainpb_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +909,7 @@ func (x *Layer) String() string {
 func (*Layer) ProtoMessage() {}
 
 func (x *Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[8]
+	mi := &file_api_chainpb_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +922,7 @@ func (x *Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layer.ProtoReflect.Descriptor instead.
 func (*Layer) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{8}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Layer) GetStart() uint64 {
@@ -732,10 +970,24 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	" \x03(\v2\x16.waybill.chain.OutcomeR\x06ledger\x12&\n" +
 	"\x04root\x18\v \x03(\v2\x12.waybill.chain.RefR\x04root\x12\x14\n" +
 	"\x05bytes\x18\f \x01(\x04R\x05bytes\x12\x18\n" +
-	"\awriters\x18\r \x03(\tR\awriters\"?\n" +
+	"\awriters\x18\r \x03(\tR\awriters\"\xc6\x01\n" +
+	"\x06Merged\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\rR\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\rR\x04last\x12\x10\n" +
+	"\x03job\x18\x04 \x01(\x06R\x03job\x12\x12\n" +
+	"\x04link\x18\x05 \x01(\fR\x04link\x12&\n" +
+	"\x04root\x18\x06 \x03(\v2\x12.waybill.chain.RefR\x04root\x12\x14\n" +
+	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x18\n" +
+	"\awriters\x18\b \x03(\tR\awriters\"\x1d\n" +
+	"\aExpired\x12\x12\n" +
+	"\x04jobs\x18\x01 \x03(\x06R\x04jobs\"1\n" +
+	"\x03Pin\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x06R\x05until\"?\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12\x1c\n" +
-	"\tcommitted\x18\x02 \x01(\x06R\tcommitted\"\x86\x02\n" +
+	"\tcommitted\x18\x02 \x01(\x06R\tcommitted\"\x98\x02\n" +
 	"\x03Ref\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -745,7 +997,9 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x04size\x18\x06 \x01(\rR\x04size\x12\x16\n" +
 	"\x06sha256\x18\a \x01(\fR\x06sha256\x12.\n" +
 	"\x05codec\x18\b \x01(\x0e2\x18.waybill.chain.Ref.CodecR\x05codec\x12\x16\n" +
-	"\x06weight\x18\t \x01(\x04R\x06weight\"\x1d\n" +
+	"\x06weight\x18\t \x01(\x04R\x06weight\x12\x10\n" +
+	"\x03key\x18\n" +
+	" \x01(\fR\x03key\"\x1d\n" +
 	"\x05Codec\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
@@ -755,12 +1009,15 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x04Head\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"!\n" +
 	"\x05Owner\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\xa4\x01\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\x82\x02\n" +
 	"\x04Plan\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12)\n" +
 	"\x05spans\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05spans\x12.\n" +
 	"\x06ledger\x18\x03 \x03(\v2\x16.waybill.chain.OutcomeR\x06ledger\x12,\n" +
-	"\x06layers\x18\x04 \x03(\v2\x14.waybill.chain.LayerR\x06layers\"p\n" +
+	"\x06layers\x18\x04 \x03(\v2\x14.waybill.chain.LayerR\x06layers\x122\n" +
+	"\toriginals\x18\x05 \x03(\v2\x14.waybill.chain.LayerR\toriginals\x12\x14\n" +
+	"\x05chain\x18\x06 \x01(\rR\x05chain\x12\x12\n" +
+	"\x04link\x18\a \x01(\fR\x04link\"p\n" +
 	"\x05Layer\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12)\n" +
 	"\x05spans\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05spans\x12&\n" +
@@ -779,36 +1036,41 @@ func file_api_chainpb_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_api_chainpb_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_chainpb_chain_proto_goTypes = []any{
 	(Ref_Codec)(0),   // 0: waybill.chain.Ref.Codec
 	(*Span)(nil),     // 1: waybill.chain.Span
 	(*Manifest)(nil), // 2: waybill.chain.Manifest
-	(*Outcome)(nil),  // 3: waybill.chain.Outcome
-	(*Ref)(nil),      // 4: waybill.chain.Ref
-	(*Index)(nil),    // 5: waybill.chain.Index
-	(*Head)(nil),     // 6: waybill.chain.Head
-	(*Owner)(nil),    // 7: waybill.chain.Owner
-	(*Plan)(nil),     // 8: waybill.chain.Plan
-	(*Layer)(nil),    // 9: waybill.chain.Layer
+	(*Merged)(nil),   // 3: waybill.chain.Merged
+	(*Expired)(nil),  // 4: waybill.chain.Expired
+	(*Pin)(nil),      // 5: waybill.chain.Pin
+	(*Outcome)(nil),  // 6: waybill.chain.Outcome
+	(*Ref)(nil),      // 7: waybill.chain.Ref
+	(*Index)(nil),    // 8: waybill.chain.Index
+	(*Head)(nil),     // 9: waybill.chain.Head
+	(*Owner)(nil),    // 10: waybill.chain.Owner
+	(*Plan)(nil),     // 11: waybill.chain.Plan
+	(*Layer)(nil),    // 12: waybill.chain.Layer
 }
 var file_api_chainpb_chain_proto_depIdxs = []int32{
 	1,  // 0: waybill.chain.Manifest.scope:type_name -> waybill.chain.Span
 	1,  // 1: waybill.chain.Manifest.introduced:type_name -> waybill.chain.Span
-	3,  // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
-	4,  // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
-	0,  // 4: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
-	4,  // 5: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
-	1,  // 6: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
-	3,  // 7: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
-	9,  // 8: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
-	1,  // 9: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
-	4,  // 10: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
+	7,  // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
+	7,  // 4: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
+	0,  // 5: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
+	7,  // 6: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
+	1,  // 7: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
+	6,  // 8: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
+	12, // 9: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
+	12, // 10: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
+	1,  // 11: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
+	7,  // 12: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_chainpb_chain_proto_init() }
@@ -822,7 +1084,7 @@ func file_api_chainpb_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_chainpb_chain_proto_rawDesc), len(file_api_chainpb_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

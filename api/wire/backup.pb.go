@@ -7,6 +7,7 @@
 package wire
 
 import (
+	api "github.com/tallowmere/waybill/api"
 	chainpb "github.com/tallowmere/waybill/api/chainpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -268,7 +269,9 @@ type BackupCheckpoint struct {
 	// What the names of the objects for this draft start with.
 	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Some owner may have sent a manifest.
-	Publishing    bool `protobuf:"varint,3,opt,name=publishing,proto3" json:"publishing,omitempty"`
+	Publishing bool `protobuf:"varint,3,opt,name=publishing,proto3" json:"publishing,omitempty"`
+	// A scheduled backup has turned to starting a new chain.
+	Renew         bool `protobuf:"varint,4,opt,name=renew,proto3" json:"renew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +327,189 @@ func (x *BackupCheckpoint) GetPublishing() bool {
 	return false
 }
 
+func (x *BackupCheckpoint) GetRenew() bool {
+	if x != nil {
+		return x.Renew
+	}
+	return false
+}
+
+type CompactUnitRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// As in ExportSpansRequest.
+	Prefix string        `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Span   *chainpb.Span `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
+	Plan   *chainpb.Plan `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
+	// The plan starts at link 0, so its deletions hide nothing further.
+	Bottom        bool `protobuf:"varint,5,opt,name=bottom,proto3" json:"bottom,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompactUnitRequest) Reset() {
+	*x = CompactUnitRequest{}
+	mi := &file_api_wire_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompactUnitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompactUnitRequest) ProtoMessage() {}
+
+func (x *CompactUnitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompactUnitRequest.ProtoReflect.Descriptor instead.
+func (*CompactUnitRequest) Descriptor() ([]byte, []int) {
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CompactUnitRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *CompactUnitRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *CompactUnitRequest) GetSpan() *chainpb.Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *CompactUnitRequest) GetPlan() *chainpb.Plan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *CompactUnitRequest) GetBottom() bool {
+	if x != nil {
+		return x.Bottom
+	}
+	return false
+}
+
+// CompactCheckpoint keeps a compaction with the chain that it began on.
+type CompactCheckpoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chain         uint32                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompactCheckpoint) Reset() {
+	*x = CompactCheckpoint{}
+	mi := &file_api_wire_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompactCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompactCheckpoint) ProtoMessage() {}
+
+func (x *CompactCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompactCheckpoint.ProtoReflect.Descriptor instead.
+func (*CompactCheckpoint) Descriptor() ([]byte, []int) {
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CompactCheckpoint) GetChain() uint32 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+// ScheduleRow is a row of the system table of schedules.
+type ScheduleRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Schedule      *api.BackupSchedule    `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScheduleRow) Reset() {
+	*x = ScheduleRow{}
+	mi := &file_api_wire_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScheduleRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScheduleRow) ProtoMessage() {}
+
+func (x *ScheduleRow) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScheduleRow.ProtoReflect.Descriptor instead.
+func (*ScheduleRow) Descriptor() ([]byte, []int) {
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ScheduleRow) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ScheduleRow) GetSchedule() *api.BackupSchedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
 // ExportReceipt says that all of a span is stored. A span with no versions has one too.
 type ExportReceipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -336,7 +522,7 @@ type ExportReceipt struct {
 
 func (x *ExportReceipt) Reset() {
 	*x = ExportReceipt{}
-	mi := &file_api_wire_backup_proto_msgTypes[5]
+	mi := &file_api_wire_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +534,7 @@ func (x *ExportReceipt) String() string {
 func (*ExportReceipt) ProtoMessage() {}
 
 func (x *ExportReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[5]
+	mi := &file_api_wire_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +547,7 @@ func (x *ExportReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportReceipt.ProtoReflect.Descriptor instead.
 func (*ExportReceipt) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExportReceipt) GetSpan() *chainpb.Span {
@@ -399,7 +585,7 @@ type RestoreUnitRequest struct {
 
 func (x *RestoreUnitRequest) Reset() {
 	*x = RestoreUnitRequest{}
-	mi := &file_api_wire_backup_proto_msgTypes[6]
+	mi := &file_api_wire_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +597,7 @@ func (x *RestoreUnitRequest) String() string {
 func (*RestoreUnitRequest) ProtoMessage() {}
 
 func (x *RestoreUnitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[6]
+	mi := &file_api_wire_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +610,7 @@ func (x *RestoreUnitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreUnitRequest.ProtoReflect.Descriptor instead.
 func (*RestoreUnitRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestoreUnitRequest) GetUrl() string {
@@ -467,7 +653,7 @@ type RestoreSum struct {
 
 func (x *RestoreSum) Reset() {
 	*x = RestoreSum{}
-	mi := &file_api_wire_backup_proto_msgTypes[7]
+	mi := &file_api_wire_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +665,7 @@ func (x *RestoreSum) String() string {
 func (*RestoreSum) ProtoMessage() {}
 
 func (x *RestoreSum) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[7]
+	mi := &file_api_wire_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +678,7 @@ func (x *RestoreSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSum.ProtoReflect.Descriptor instead.
 func (*RestoreSum) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreSum) GetRows() uint64 {
@@ -519,7 +705,7 @@ func (x *RestoreSum) GetLow() uint64 {
 // RestoreCheckpoint is how far a restore has come.
 type RestoreCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// What the request's time and span came to mean when the job began, and the hash of their plan.
+	// What the request's time and span came to mean when the job began, and the hash of their plan's link.
 	AsOf  uint64          `protobuf:"fixed64,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	Spans []*chainpb.Span `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	Plan  []byte          `protobuf:"bytes,3,opt,name=plan,proto3" json:"plan,omitempty"`
@@ -532,7 +718,7 @@ type RestoreCheckpoint struct {
 
 func (x *RestoreCheckpoint) Reset() {
 	*x = RestoreCheckpoint{}
-	mi := &file_api_wire_backup_proto_msgTypes[8]
+	mi := &file_api_wire_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +730,7 @@ func (x *RestoreCheckpoint) String() string {
 func (*RestoreCheckpoint) ProtoMessage() {}
 
 func (x *RestoreCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[8]
+	mi := &file_api_wire_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +743,7 @@ func (x *RestoreCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCheckpoint.ProtoReflect.Descriptor instead.
 func (*RestoreCheckpoint) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{8}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RestoreCheckpoint) GetAsOf() uint64 {
@@ -608,7 +794,7 @@ type Protection struct {
 
 func (x *Protection) Reset() {
 	*x = Protection{}
-	mi := &file_api_wire_backup_proto_msgTypes[9]
+	mi := &file_api_wire_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +806,7 @@ func (x *Protection) String() string {
 func (*Protection) ProtoMessage() {}
 
 func (x *Protection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[9]
+	mi := &file_api_wire_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +819,7 @@ func (x *Protection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Protection.ProtoReflect.Descriptor instead.
 func (*Protection) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{9}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Protection) GetVersion() uint32 {
@@ -668,7 +854,7 @@ var File_api_wire_backup_proto protoreflect.FileDescriptor
 
 const file_api_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/wire/backup.proto\x12\fwaybill.wire\x1a\x17api/chainpb/chain.proto\"\x96\x01\n" +
+	"\x15api/wire/backup.proto\x12\fwaybill.wire\x1a\x10api/backup.proto\x1a\x17api/chainpb/chain.proto\"\x96\x01\n" +
 	"\x12ExportSpansRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x14\n" +
@@ -684,13 +870,25 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"I\n" +
 	"\x0eExportProgress\x127\n" +
-	"\x05calls\x18\x01 \x03(\v2!.waybill.wire.ExportSpansResponseR\x05calls\"y\n" +
+	"\x05calls\x18\x01 \x03(\v2!.waybill.wire.ExportSpansResponseR\x05calls\"\x8f\x01\n" +
 	"\x10BackupCheckpoint\x12-\n" +
 	"\x05draft\x18\x01 \x01(\v2\x17.waybill.chain.ManifestR\x05draft\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1e\n" +
 	"\n" +
 	"publishing\x18\x03 \x01(\bR\n" +
-	"publishing\"\x95\x01\n" +
+	"publishing\x12\x14\n" +
+	"\x05renew\x18\x04 \x01(\bR\x05renew\"\xa8\x01\n" +
+	"\x12CompactUnitRequest\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12'\n" +
+	"\x04span\x18\x03 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12'\n" +
+	"\x04plan\x18\x04 \x01(\v2\x13.waybill.chain.PlanR\x04plan\x12\x16\n" +
+	"\x06bottom\x18\x05 \x01(\bR\x06bottom\")\n" +
+	"\x11CompactCheckpoint\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\rR\x05chain\"_\n" +
+	"\vScheduleRow\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
+	"\bschedule\x18\x02 \x01(\v2\x1a.waybill.v1.BackupScheduleR\bschedule\"\x95\x01\n" +
 	"\rExportReceipt\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x123\n" +
 	"\n" +
@@ -719,9 +917,10 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12)\n" +
 	"\x05scope\x18\x03 \x03(\v2\x13.waybill.chain.SpanR\x05scope\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\x06R\x03end2b\n" +
+	"\x03end\x18\x04 \x01(\x06R\x03end2\xb6\x01\n" +
 	"\fBackupWorker\x12R\n" +
-	"\vExportSpans\x12 .waybill.wire.ExportSpansRequest\x1a!.waybill.wire.ExportSpansResponse2Z\n" +
+	"\vExportSpans\x12 .waybill.wire.ExportSpansRequest\x1a!.waybill.wire.ExportSpansResponse\x12R\n" +
+	"\vCompactUnit\x12 .waybill.wire.CompactUnitRequest\x1a!.waybill.wire.ExportSpansResponse2Z\n" +
 	"\rRestoreWorker\x12I\n" +
 	"\vRestoreUnit\x12 .waybill.wire.RestoreUnitRequest\x1a\x18.waybill.wire.RestoreSumB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
@@ -737,46 +936,55 @@ func file_api_wire_backup_proto_rawDescGZIP() []byte {
 	return file_api_wire_backup_proto_rawDescData
 }
 
-var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_wire_backup_proto_goTypes = []any{
 	(*ExportSpansRequest)(nil),  // 0: waybill.wire.ExportSpansRequest
 	(*ExportSpan)(nil),          // 1: waybill.wire.ExportSpan
 	(*ExportSpansResponse)(nil), // 2: waybill.wire.ExportSpansResponse
 	(*ExportProgress)(nil),      // 3: waybill.wire.ExportProgress
 	(*BackupCheckpoint)(nil),    // 4: waybill.wire.BackupCheckpoint
-	(*ExportReceipt)(nil),       // 5: waybill.wire.ExportReceipt
-	(*RestoreUnitRequest)(nil),  // 6: waybill.wire.RestoreUnitRequest
-	(*RestoreSum)(nil),          // 7: waybill.wire.RestoreSum
-	(*RestoreCheckpoint)(nil),   // 8: waybill.wire.RestoreCheckpoint
-	(*Protection)(nil),          // 9: waybill.wire.Protection
-	(*chainpb.Span)(nil),        // 10: waybill.chain.Span
-	(*chainpb.Manifest)(nil),    // 11: waybill.chain.Manifest
-	(*chainpb.Ref)(nil),         // 12: waybill.chain.Ref
-	(*chainpb.Plan)(nil),        // 13: waybill.chain.Plan
+	(*CompactUnitRequest)(nil),  // 5: waybill.wire.CompactUnitRequest
+	(*CompactCheckpoint)(nil),   // 6: waybill.wire.CompactCheckpoint
+	(*ScheduleRow)(nil),         // 7: waybill.wire.ScheduleRow
+	(*ExportReceipt)(nil),       // 8: waybill.wire.ExportReceipt
+	(*RestoreUnitRequest)(nil),  // 9: waybill.wire.RestoreUnitRequest
+	(*RestoreSum)(nil),          // 10: waybill.wire.RestoreSum
+	(*RestoreCheckpoint)(nil),   // 11: waybill.wire.RestoreCheckpoint
+	(*Protection)(nil),          // 12: waybill.wire.Protection
+	(*chainpb.Span)(nil),        // 13: waybill.chain.Span
+	(*chainpb.Manifest)(nil),    // 14: waybill.chain.Manifest
+	(*chainpb.Plan)(nil),        // 15: waybill.chain.Plan
+	(*api.BackupSchedule)(nil),  // 16: waybill.v1.BackupSchedule
+	(*chainpb.Ref)(nil),         // 17: waybill.chain.Ref
 }
 var file_api_wire_backup_proto_depIdxs = []int32{
 	1,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
-	10, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
-	5,  // 2: waybill.wire.ExportSpansResponse.receipts:type_name -> waybill.wire.ExportReceipt
+	13, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
+	8,  // 2: waybill.wire.ExportSpansResponse.receipts:type_name -> waybill.wire.ExportReceipt
 	2,  // 3: waybill.wire.ExportProgress.calls:type_name -> waybill.wire.ExportSpansResponse
-	11, // 4: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
-	10, // 5: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
-	10, // 6: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
-	12, // 7: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
-	13, // 8: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
-	10, // 9: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
-	10, // 10: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
-	7,  // 11: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
-	10, // 12: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
-	0,  // 13: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
-	6,  // 14: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
-	2,  // 15: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
-	7,  // 16: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
-	15, // [15:17] is the sub-list for method output_type
-	13, // [13:15] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 4: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
+	13, // 5: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
+	15, // 6: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
+	16, // 7: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
+	13, // 8: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
+	13, // 9: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
+	17, // 10: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
+	15, // 11: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
+	13, // 12: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
+	13, // 13: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
+	10, // 14: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
+	13, // 15: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
+	0,  // 16: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
+	5,  // 17: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
+	9,  // 18: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
+	2,  // 19: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
+	2,  // 20: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
+	10, // 21: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_backup_proto_init() }
@@ -790,7 +998,7 @@ func file_api_wire_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_backup_proto_rawDesc), len(file_api_wire_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	BackupWorker_ExportSpans_FullMethodName = "/waybill.wire.BackupWorker/ExportSpans"
+	BackupWorker_CompactUnit_FullMethodName = "/waybill.wire.BackupWorker/CompactUnit"
 )
 
 // BackupWorkerClient is the client API for BackupWorker service.
@@ -30,6 +31,8 @@ const (
 type BackupWorkerClient interface {
 	// ExportSpans copies spans to new objects, and answers once all of those are stored.
 	ExportSpans(ctx context.Context, in *ExportSpansRequest, opts ...grpc.CallOption) (*ExportSpansResponse, error)
+	// CompactUnit merges a plan into new objects, and answers with one receipt once those are stored.
+	CompactUnit(ctx context.Context, in *CompactUnitRequest, opts ...grpc.CallOption) (*ExportSpansResponse, error)
 }
 
 type backupWorkerClient struct {
@@ -50,6 +53,16 @@ func (c *backupWorkerClient) ExportSpans(ctx context.Context, in *ExportSpansReq
 	return out, nil
 }
 
+func (c *backupWorkerClient) CompactUnit(ctx context.Context, in *CompactUnitRequest, opts ...grpc.CallOption) (*ExportSpansResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExportSpansResponse)
+	err := c.cc.Invoke(ctx, BackupWorker_CompactUnit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupWorkerServer is the server API for BackupWorker service.
 // All implementations must embed UnimplementedBackupWorkerServer
 // for forward compatibility.
@@ -58,6 +71,8 @@ func (c *backupWorkerClient) ExportSpans(ctx context.Context, in *ExportSpansReq
 type BackupWorkerServer interface {
 	// ExportSpans copies spans to new objects, and answers once all of those are stored.
 	ExportSpans(context.Context, *ExportSpansRequest) (*ExportSpansResponse, error)
+	// CompactUnit merges a plan into new objects, and answers with one receipt once those are stored.
+	CompactUnit(context.Context, *CompactUnitRequest) (*ExportSpansResponse, error)
 	mustEmbedUnimplementedBackupWorkerServer()
 }
 
@@ -70,6 +85,9 @@ type UnimplementedBackupWorkerServer struct{}
 
 func (UnimplementedBackupWorkerServer) ExportSpans(context.Context, *ExportSpansRequest) (*ExportSpansResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExportSpans not implemented")
+}
+func (UnimplementedBackupWorkerServer) CompactUnit(context.Context, *CompactUnitRequest) (*ExportSpansResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CompactUnit not implemented")
 }
 func (UnimplementedBackupWorkerServer) mustEmbedUnimplementedBackupWorkerServer() {}
 func (UnimplementedBackupWorkerServer) testEmbeddedByValue()                      {}
@@ -110,6 +128,24 @@ func _BackupWorker_ExportSpans_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _BackupWorker_CompactUnit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CompactUnitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupWorkerServer).CompactUnit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BackupWorker_CompactUnit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupWorkerServer).CompactUnit(ctx, req.(*CompactUnitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // BackupWorker_ServiceDesc is the grpc.ServiceDesc for BackupWorker service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -120,6 +156,10 @@ var BackupWorker_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ExportSpans",
 			Handler:    _BackupWorker_ExportSpans_Handler,
+		},
+		{
+			MethodName: "CompactUnit",
+			Handler:    _BackupWorker_CompactUnit_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -9,6 +9,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -30,43 +32,78 @@ const parallelReads = 16
 
 // Load reads the manifests under a URL. Damage is recorded in the catalog, and is no error here.
 func Load(ctx context.Context, store blob.Store) (chain.Catalog, error) {
-	found, err := readFiles(ctx, store)
-	if err != nil {
-		return nil, err
-	}
-	return chain.Assemble(found), nil
+	s, err := readShelf(ctx, store)
+	return s.catalog, err
 }
 
-func readFiles(ctx context.Context, store blob.Store) (map[chain.ID]chain.Files, error) {
-	ids := map[chain.ID]bool{}
-	for _, prefix := range []string{chain.HeadsPrefix, chain.LinksPrefix} {
+// shelf is what a URL holds besides objects.
+type shelf struct {
+	catalog chain.Catalog
+	// files is the manifests and head markers, by name.
+	files   map[string][]byte
+	expired []uint32
+	// unusable says what is wrong with the merged links that are left out.
+	unusable []error
+}
+
+func readShelf(ctx context.Context, store blob.Store) (shelf, error) {
+	files, err := readAll(ctx, store, chain.HeadsPrefix, chain.LinksPrefix, chain.MergedPrefix)
+	if err != nil {
+		return shelf{}, err
+	}
+	// An expiry's marker precedes its deletions, so reading it last explains any of those that were seen.
+	s := shelf{files: files}
+	for object, err := range store.List(ctx, chain.ExpiredPrefix) {
+		if err != nil {
+			return shelf{}, fmt.Errorf("listing the backup: %w", err)
+		}
+		if number, ok := chain.NumberIn(object.Name, chain.ExpiredPrefix); ok {
+			s.expired = append(s.expired, number)
+		}
+	}
+	found := map[chain.ID]chain.Files{}
+	for name := range files {
+		if id, ok := chain.ParseName(name); ok && !slices.Contains(s.expired, id.Chain) {
+			found[id] = chain.Files{Manifest: files[id.ManifestName()], Head: files[id.HeadName()]}
+		}
+	}
+	s.catalog = chain.Assemble(found)
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		number, ok := chain.NumberIn(name, chain.MergedPrefix)
+		if c := s.catalog.Find(number); ok && c != nil && files[name] != nil {
+			if err := c.AddMerged(name, files[name]); err != nil {
+				s.unusable = append(s.unusable, err)
+			}
+		}
+	}
+	return s, nil
+}
+
+// readAll reads the files under some prefixes. One that is gone by the time it is read is nil.
+func readAll(ctx context.Context, store blob.Store, prefixes ...string) (map[string][]byte, error) {
+	var names []string
+	for _, prefix := range prefixes {
 		for object, err := range store.List(ctx, prefix) {
 			if err != nil {
 				return nil, fmt.Errorf("listing the backup: %w", err)
 			}
-			if id, ok := chain.ParseName(object.Name); ok {
-				ids[id] = true
-			}
+			names = append(names, object.Name)
 		}
 	}
 	var mu sync.Mutex
-	found := make(map[chain.ID]chain.Files, len(ids))
+	files := make(map[string][]byte, len(names))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReads)
-	for id := range ids {
-		group.Go(func() (err error) {
-			var files chain.Files
-			if files.Head, err = get(ctx, store, id.HeadName()); err != nil {
-				return err
-			}
-			files.Manifest, err = get(ctx, store, id.ManifestName())
+	for _, name := range names {
+		group.Go(func() error {
+			file, err := get(ctx, store, name)
 			mu.Lock()
 			defer mu.Unlock()
-			found[id] = files
+			files[name] = file
 			return err
 		})
 	}
-	return found, group.Wait()
+	return files, group.Wait()
 }
 
 // get returns a file, or nil if it is surely absent.
@@ -81,33 +118,6 @@ func get(ctx context.Context, store blob.Store, name string) ([]byte, error) {
 		return []byte{}, nil
 	}
 	return file, nil
-}
-
-// Claim makes a URL the cluster's own, unless it is another's. It refuses a server that does not
-// honour put-if-absent, on which racing backups could replace each other's manifests.
-func Claim(ctx context.Context, store blob.Store, cluster string) error {
-	file, err := get(ctx, store, chain.OwnerName)
-	if err == nil && file == nil {
-		file, err = create(ctx, store, chain.OwnerName, chain.Seal(&chainpb.Owner{Cluster: cluster}))
-	}
-	if err != nil {
-		return err
-	}
-	var owner chainpb.Owner
-	if err := chain.Unseal(file, &owner); err != nil {
-		return fmt.Errorf("the backup's file %q %w", chain.OwnerName, err)
-	}
-	if err := chain.CheckOwner(owner.Cluster, cluster); err != nil {
-		return err
-	}
-	switch err := store.PutIfAbsent(ctx, chain.OwnerName, file); {
-	case err == nil:
-		return api.Errorf(api.Code_REFUSED, "this server ignores conditional writes (If-None-Match), so it cannot keep a chain safe: use another")
-	case api.HasCode(err, api.Code_ALREADY_EXISTS):
-		return nil
-	default:
-		return fmt.Errorf("trying a conditional write: %w", err)
-	}
 }
 
 // createAttempts bounds how often a write whose fate is unknown is made again.
@@ -156,4 +166,12 @@ func Publish(ctx context.Context, store blob.Store, m *chainpb.Manifest) (chain.
 func Mark(ctx context.Context, store blob.Store, link chain.Link) error {
 	_, err := create(ctx, store, link.ID().HeadName(), chain.Seal(&chainpb.Head{Manifest: link.Hash}))
 	return err
+}
+
+// PublishMerged stores a merged link, all of whose objects must be stored. It returns the file that then
+// has the name, which is a rival's if that came first.
+func PublishMerged(ctx context.Context, store blob.Store, m *chainpb.Merged) (name string, file []byte, err error) {
+	name = chain.MergedName(m)
+	file, err = create(ctx, store, name, chain.Seal(m))
+	return name, file, err
 }

@@ -2,16 +2,21 @@ package archive
 
 import (
 	"bytes"
-	"container/heap"
+	"cmp"
 	"context"
 	"iter"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/chain"
+	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/pack"
+	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/rows"
+	"github.com/tallowmere/waybill/internal/span"
 )
 
 const (
@@ -21,75 +26,107 @@ const (
 	maxBatchBytes = 2 << 20
 )
 
+var probeFellBack = probe.New("merged_link_damaged")
+
 // State yields, in key order, the rows that are live at the plan's time. Their timestamps say when
 // they appeared, and they carry no import's mark. Rows stay valid. It ends after an error.
 func State(ctx context.Context, src pack.Source, plan *chainpb.Plan) iter.Seq2[rows.Entry, error] {
 	return func(yield func(rows.Entry, error) bool) {
 		var decided []byte
-		for e, err := range visible(ctx, src, plan) {
-			if err == nil && bytes.Equal(e.Key, decided) {
-				continue
+		err := OrOriginals(plan, func(plan *chainpb.Plan) error {
+			if decided != nil {
+				plan = chain.Clip(plan, span.Span{Start: span.Next(decided), End: keys.Users.End})
 			}
-			decided, e.Import = e.Key, 0
-			if !e.Deleted && !yield(e, err) {
-				return
-			}
-		}
-	}
-}
-
-// visible merges all of a plan's links at once, and yields the versions that had appeared by the plan's
-// time, in key order and newest first. There are no partial merges in which a deletion could be lost.
-func visible(ctx context.Context, src pack.Source, plan *chainpb.Plan) iter.Seq2[rows.Entry, error] {
-	return func(yield func(rows.Entry, error) bool) {
-		if err := merge(ctx, src, plan, yield); err != nil {
+			return merge(ctx, src, plan, func(e *rows.Entry, appeared hlc.Timestamp) bool {
+				if appeared > plan.AsOf || bytes.Equal(e.Key, decided) {
+					return true
+				}
+				decided = e.Key
+				return e.Deleted || yield(rows.Entry{Key: e.Key, Value: e.Value, Timestamp: appeared}, nil)
+			})
+		})
+		if err != nil {
 			yield(rows.Entry{}, err)
 		}
 	}
 }
 
-func merge(ctx context.Context, src pack.Source, plan *chainpb.Plan, yield func(rows.Entry, error) bool) error {
+// OrOriginals calls read with a plan and, if that meets damage, with the plan that uses no merged link.
+func OrOriginals(plan *chainpb.Plan, read func(*chainpb.Plan) error) error {
+	err := read(plan)
+	if len(plan.Originals) > 0 && api.HasCode(err, api.Code_DAMAGED) {
+		probeFellBack.Hit()
+		return read(chain.Unmerged(plan))
+	}
+	return err
+}
+
+// Compact gives w the versions of a plan that can still count at its time or later: each key's deciding
+// version, and any above it whose import may yet commit. A deciding deletion is needed only to hide the
+// links below the plan's, so it is dropped at the bottom of the chain.
+func Compact(ctx context.Context, src pack.Source, plan *chainpb.Plan, bottom bool, w *pack.Writer) error {
+	var decided []byte
+	var failure error
+	err := merge(ctx, src, plan, func(e *rows.Entry, appeared hlc.Timestamp) bool {
+		if bytes.Equal(e.Key, decided) {
+			return true
+		}
+		if appeared <= plan.AsOf {
+			if decided = e.Key; e.Deleted && bottom {
+				return true
+			}
+		}
+		failure = w.Add(ctx, *e)
+		return failure == nil
+	})
+	return cmp.Or(err, failure)
+}
+
+// visible yields the versions that had appeared by the plan's time, in key order and newest first.
+func visible(ctx context.Context, src pack.Source, plan *chainpb.Plan) iter.Seq2[rows.Entry, error] {
+	return func(yield func(rows.Entry, error) bool) {
+		err := merge(ctx, src, plan, func(e *rows.Entry, appeared hlc.Timestamp) bool {
+			return appeared > plan.AsOf || yield(rows.Entry{Key: e.Key, Value: e.Value, Timestamp: appeared, Deleted: e.Deleted}, nil)
+		})
+		if err != nil {
+			yield(rows.Entry{}, err)
+		}
+	}
+}
+
+// merge visits the versions of all of a plan's layers at once, in key order and newest first, until
+// visit returns false. There are no partial merges in which a deletion could be lost.
+func merge(ctx context.Context, src pack.Source, plan *chainpb.Plan, visit func(e *rows.Entry, appeared hlc.Timestamp) bool) error {
 	readers := openReaders(ctx, src, plan.Layers)
 	defer func() {
 		for _, r := range readers {
 			r.Close()
 		}
 	}()
-	next := &queue[*pack.Reader]{less: func(a, b *pack.Reader) bool { return pack.Compare(a.Entry, b.Entry) < 0 }}
-	for _, r := range readers {
+	firsts := make([][]byte, len(readers))
+	for i, r := range readers {
 		if r.Next() {
-			heap.Push(next, r)
+			firsts[i] = r.Entry.Key
 		} else if r.Err() != nil {
 			return r.Err()
 		}
 	}
-	ledger := chain.Ledger(plan.Ledger)
-	for next.Len() > 0 {
-		e := next.items[0].Entry
-		var err error
-		if e.Timestamp, err = ledger.VisibleFrom(e); err != nil {
+	// Layers cover separate times and the newest comes first, which is how the tournament breaks ties.
+	ledger, order := chain.Ledger(plan.Ledger), newTournament(firsts)
+	for i, more := order.winner(); more; i, more = order.winner() {
+		r := readers[i]
+		appeared, err := ledger.VisibleFrom(r.Entry)
+		if err != nil || !visit(&r.Entry, appeared) {
 			return err
 		}
-		if e.Timestamp <= plan.AsOf && !yield(e, nil) {
-			return nil
+		switch {
+		case r.Next():
+			order.replace(r.Entry.Key)
+		case r.Err() != nil:
+			return r.Err()
+		default:
+			order.replace(nil)
 		}
-		if err := advance(next); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// advance moves the reader on top to its next version.
-func advance(next *queue[*pack.Reader]) error {
-	top := next.items[0]
-	key := top.Entry.Key
-	switch {
-	case !top.Next():
-		heap.Pop(next)
-		return top.Err()
-	case !bytes.Equal(key, top.Entry.Key): // links cover separate times, so a key's next version is still first
-		heap.Fix(next, 0)
 	}
 	return nil
 }

@@ -31,6 +31,7 @@ func history(ctx context.Context, src pack.Source, catalog chain.Catalog, key sp
 		if err != nil {
 			return err
 		}
+		plan = chain.Unmerged(plan)
 		floor := plan.Layers[len(plan.Layers)-1].Start
 		oldest := floor == asOf
 		for e, err := range visible(ctx, src, plan) {

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/chain"
 	"github.com/tallowmere/waybill/internal/pack"
+	"github.com/tallowmere/waybill/internal/span"
 )
 
 // Report says how much Verify read.
@@ -25,7 +26,7 @@ type Report struct {
 // Verify reads back every byte that the backup under a URL refers to. It fails with DAMAGED, naming
 // each damaged link and file, or with whatever kept it from reading.
 func Verify(ctx context.Context, store blob.Store) (Report, error) {
-	found, err := readFiles(ctx, store)
+	s, err := readShelf(ctx, store)
 	if err != nil {
 		return Report{}, err
 	}
@@ -33,36 +34,44 @@ func Verify(ctx context.Context, store blob.Store) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	catalog := chain.Assemble(found)
-	if len(catalog) == 0 {
+	if len(s.catalog) == 0 {
 		return Report{}, chain.NoBackup()
 	}
-	links := catalog.Links()
-	versions, failures := make([]uint64, len(links)), make([]error, len(links))
-	var group errgroup.Group
+	var report Report
+	var trees []tree
+	failures := slices.Concat(s.catalog.Damage(), s.unusable, []error{verifyMarker(chain.OwnerName, owner, &chainpb.Owner{})})
+	for _, c := range s.catalog {
+		for _, l := range c.Links {
+			report.Links, report.Bytes = report.Links+1, report.Bytes+l.Bytes
+			failures = append(failures, verifyMarker(l.ID().HeadName(), s.files[l.ID().HeadName()], &chainpb.Head{}))
+			trees = append(trees, tree{l.ID().String(), l.Root, c.Links[l.Link : l.Link+1]})
+		}
+		for _, m := range c.Merged {
+			report.Bytes += m.Bytes
+			trees = append(trees, tree{chain.MergedName(m), m.Root, c.Links[m.First : m.Last+1]})
+		}
+	}
+	versions, damage := make([]uint64, len(trees)), make([]error, len(trees))
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReads)
-	for i, link := range links {
-		group.Go(func() error {
-			if versions[i], failures[i] = verifyLink(ctx, store, link); failures[i] != nil {
-				failures[i] = fmt.Errorf("%v: %w", link.ID(), failures[i])
-			}
-			if api.HasCode(failures[i], api.Code_DAMAGED) {
+	for i, t := range trees {
+		group.Go(func() (err error) {
+			if versions[i], err = t.verify(ctx, store); err == nil {
 				return nil
 			}
-			return failures[i]
+			if damage[i] = fmt.Errorf("%s: %w", t.name, err); api.HasCode(err, api.Code_DAMAGED) {
+				return nil
+			}
+			return damage[i]
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return Report{}, err
 	}
-	report := Report{Links: len(links)}
-	failures = append(failures, verifyMarker(chain.OwnerName, owner, &chainpb.Owner{}))
-	for i, link := range links {
-		report.Versions += versions[i]
-		report.Bytes += link.Bytes
-		failures = append(failures, verifyMarker(link.ID().HeadName(), found[link.ID()].Head, &chainpb.Head{}))
+	for _, n := range versions {
+		report.Versions += n
 	}
-	if err := errors.Join(slices.Concat(catalog.Damage(), failures)...); err != nil {
+	if err := errors.Join(append(failures, damage...)...); err != nil {
 		return report, api.Errorf(api.AsError(err).Code, "%s", strings.ReplaceAll(err.Error(), "\n", "; "))
 	}
 	return report, nil
@@ -79,16 +88,27 @@ func verifyMarker(name string, file []byte, m chain.Message) error {
 	return nil
 }
 
-func verifyLink(ctx context.Context, src pack.Source, link chain.Link) (versions uint64, err error) {
-	r := pack.NewReader(ctx, src, link.Root, chainpb.Set(link.Scope), maxBatchBytes)
+// tree is the blocks of a link, or of the merged link that stands in for several.
+type tree struct {
+	name  string
+	root  []*chainpb.Ref
+	links []chain.Link
+}
+
+func (t tree) verify(ctx context.Context, src pack.Source) (versions uint64, err error) {
+	first, last := t.links[0], t.links[len(t.links)-1]
+	var introduced span.Set
+	for _, l := range t.links {
+		introduced = chain.Union(introduced, chainpb.Set(l.Introduced))
+	}
+	r := pack.NewReader(ctx, src, t.root, chainpb.Set(last.Scope), maxBatchBytes)
 	defer r.Close()
-	introduced := chainpb.Set(link.Introduced)
 	for ; r.Next(); versions++ {
 		e := r.Entry
-		if _, err := chain.Ledger(link.Ledger).VisibleFrom(e); err != nil {
+		if _, err := chain.Ledger(last.Ledger).VisibleFrom(e); err != nil {
 			return versions, err
 		}
-		if e.Timestamp > link.End || e.Timestamp <= link.Start && !chain.Holds(introduced, e.Key) {
+		if e.Timestamp > last.End || e.Timestamp <= first.Start && !chain.Holds(introduced, e.Key) {
 			return versions, api.Errorf(api.Code_DAMAGED, "it holds a version from %d, outside its own times", e.Timestamp)
 		}
 	}

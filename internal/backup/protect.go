@@ -83,7 +83,7 @@ func (s *Service) ReleaseBackup(ctx context.Context, req *api.ReleaseBackupReque
 
 // rowKey returns the key of a URL's row in a system table.
 func rowKey(table string, location blob.Location) []byte {
-	return keys.System(table, []byte(location.String()))
+	return keys.System(table, []byte(location.Servers()[0].String()))
 }
 
 // deleteRow removes a URL's row from a system table, and reports whether it was there.

@@ -86,6 +86,9 @@ func (r *run) startsOver(err error) bool {
 	case api.HasCode(err, api.Code_ALREADY_EXISTS):
 	case api.HasCode(err, api.Code_NOT_COVERED) && r.saved.Draft.Link == 0:
 		probeHistoryWent.Hit() // a collection that began before the hold was saved
+	case api.HasCode(err, api.Code_NOT_COVERED) && r.req.FullEvery > 0:
+		r.Logger.Warn("history since the last backup is gone, so a new chain starts after a gap", "url", r.req.Url, "error", err)
+		r.saved.Renew = true
 	default:
 		return false
 	}
@@ -104,6 +107,11 @@ func (r *run) addLink(ctx context.Context) (chain.Link, error) {
 		return link, archive.Mark(ctx, r.store, link)
 	}
 	if err := r.draft(ctx, catalog); err != nil {
+		return chain.Link{}, err
+	}
+	stopRenewing, err := archive.Pin(ctx, r.store, r.handle.ID(), r.saved.Draft.Chain, r.DB.Router().Time)
+	defer stopRenewing()
+	if err != nil {
 		return chain.Link{}, err
 	}
 	manifest, err := r.write(ctx)
@@ -127,7 +135,13 @@ func (r *run) draft(ctx context.Context, catalog chain.Catalog) error {
 	if err != nil {
 		return err
 	}
-	draft, err := catalog.Draft(r.Cluster, want, r.req.Full)
+	if now, every := r.DB.Router().Time(), uint64(r.req.FullEvery); every > 0 && !r.req.Full {
+		r.saved.Renew = r.saved.Renew || catalog.Stale(now-min(now, every))
+	}
+	if scope := catalog.Scope(); r.saved.Renew && scope != nil {
+		want = chain.Union(scope, want)
+	}
+	draft, err := catalog.Draft(r.Cluster, want, r.req.Full || r.saved.Renew)
 	if err != nil || resumes(r.saved.Draft, draft) {
 		return err
 	}
@@ -170,6 +184,8 @@ func (r runner) Undo(ctx context.Context, h *job.Handle) error {
 		r.tidy(ctx, run.store, h.ID(), nil)
 	case published(ctx, run.store, h.ID()):
 		return job.ErrTookEffect
+	default:
+		archive.Unpin(ctx, run.store, h.ID())
 	}
 	return nil
 }
@@ -182,9 +198,10 @@ func published(ctx context.Context, store blob.Store, id uint64) bool {
 	return err == nil && found
 }
 
-// tidy deletes a job's objects, except those of some writers. What it cannot delete costs only space.
+// tidy deletes a job's pin and objects, except those of some writers. What it cannot delete costs only space.
 func (c Config) tidy(ctx context.Context, store blob.Store, id uint64, keep []string) {
-	if _, err := archive.Sweep(ctx, store, id, keep, true); err != nil {
+	archive.Unpin(ctx, store, id)
+	if err := archive.Sweep(ctx, store, id, keep); err != nil {
 		c.Logger.Warn("unused backup objects remain until `waybill backup expire`", "job", id, "error", err)
 	}
 }

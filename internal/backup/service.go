@@ -1,4 +1,5 @@
-// Package backup is the job that adds a link to a chain.
+// Package backup is the job that adds a link to a chain, and the upkeep of chains: their hold on
+// history, schedules, compaction and expiry.
 //
 // The node that owns the job picks the link's times and hands its scope out in pieces, each to the node
 // that holds it. Those nodes page through the ranges' exports, write objects straight to blob storage,
@@ -59,9 +60,10 @@ type Config struct {
 	DB       *kv.DB
 	Jobs     *job.Manager
 	Protocol *ingest.Protocol
-	Blobs    blob.Opener
-	Limits   Limits
-	Logger   *slog.Logger
+	// Blobs opens backup URLs: see archive.Opener.
+	Blobs  blob.Opener
+	Limits Limits
+	Logger *slog.Logger
 }
 
 // Service is one node's api.BackupsServer and wire.BackupWorkerServer.
@@ -69,31 +71,48 @@ type Service struct {
 	api.UnimplementedBackupsServer
 	wire.UnimplementedBackupWorkerServer
 
-	cfg   Config
-	slots *semaphore.Weighted
+	cfg Config
+	// slots bounds the node's exports, and merges its compactions.
+	slots, merges *semaphore.Weighted
 }
 
-// New returns the service, and registers its runner with cfg.Jobs.
+// New returns the service, and registers its runners with cfg.Jobs.
 func New(cfg Config) *Service {
-	s := &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.exports()))}
+	s := &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.exports())), merges: semaphore.NewWeighted(mergesPerNode)}
 	cfg.Jobs.Register(kind, runner{cfg})
+	cfg.Jobs.Register(compactionKind, compactor{cfg})
+	cfg.Jobs.Register(expiryKind, expirer{cfg})
 	return s
 }
 
 // StartBackup implements api.BackupsServer.
 func (s *Service) StartBackup(ctx context.Context, req *api.StartBackupRequest) (*api.Job, error) {
-	location, err := blob.ParseURL(req.Url)
-	if err != nil {
+	if _, err := chain.Wanted(req.Span); err != nil {
 		return nil, err
 	}
-	if _, err := chain.Wanted(req.Span); err != nil {
+	if req.FullEvery < 0 {
+		return nil, api.Errorf(api.Code_INVALID, "the time between full backups cannot be negative")
+	}
+	return s.submit(ctx, kind, "to ", req)
+}
+
+// request starts one of this package's jobs, and is its spec.
+type request interface {
+	GetJob() uint64
+	GetUrl() string
+	MarshalVT() ([]byte, error)
+}
+
+func (s *Service) submit(ctx context.Context, kind, preposition string, req request) (*api.Job, error) {
+	location, err := blob.ParseURL(req.GetUrl())
+	if err != nil {
 		return nil, err
 	}
 	spec, err := req.MarshalVT()
 	if err != nil {
 		return nil, err
 	}
-	return s.cfg.Jobs.Submit(ctx, job.Request{ID: req.Job, Kind: kind, Description: "to " + location.String(), Spec: spec})
+	return s.cfg.Jobs.Submit(ctx, job.Request{ID: req.GetJob(), Kind: kind, Description: preposition + location.String(), Spec: spec})
 }
 
 // ExportSpans implements wire.BackupWorkerServer.

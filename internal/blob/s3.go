@@ -28,6 +28,9 @@ func Open(_ context.Context, url string) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(loc.Stripes) > 0 || loc.Encrypt {
+		return nil, badURL("only a backup can have several endpoints or be encrypted")
+	}
 	host, options := connection(loc)
 	client, err := minio.NewCore(host, options)
 	if err != nil {

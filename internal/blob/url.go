@@ -3,6 +3,7 @@ package blob
 import (
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7/pkg/s3utils"
@@ -19,13 +20,18 @@ type Location struct {
 	Endpoint string
 	// Region is empty unless the URL names one.
 	Region string
+
+	// Stripes is the endpoints after the first, and Encrypt says that the content is encrypted.
+	// Only backups know these two: see package archive.
+	Stripes []string
+	Encrypt bool
 }
 
 // IsURL reports whether s is meant as a blob URL rather than a local file name.
 func IsURL(s string) bool { return strings.HasPrefix(s, "s3://") }
 
-// ParseURL parses s3://BUCKET/PATH[?endpoint=http[s]://HOST:PORT][&region=R]. Its errors never
-// repeat the URL, which may hold a secret by mistake.
+// ParseURL parses s3://BUCKET/PATH[?endpoint=http[s]://HOST:PORT]...[&region=R][&encrypt=true].
+// Its errors never repeat the URL, which may hold a secret by mistake.
 func ParseURL(raw string) (Location, error) {
 	u, err := url.Parse(raw)
 	if err != nil || u.Scheme != "s3" || u.Opaque != "" || u.Fragment != "" {
@@ -59,17 +65,28 @@ func (l *Location) setOptions(query string) error {
 		switch {
 		case namesCredential(name):
 			return errCredentialsInURL()
-		case name != "endpoint" && name != "region":
-			return badURL("its only options are endpoint and region")
-		case len(values) > 1:
-			return badURL("this version takes one " + name)
+		case name != "endpoint" && name != "region" && name != "encrypt":
+			return badURL("its only options are endpoint, region and encrypt")
+		case name != "endpoint" && len(values) > 1:
+			return badURL("it takes one " + name)
+		case name == "encrypt" && values[0] != "true":
+			return badURL("write encrypt=true or leave it out; the key goes in the file that WAYBILL_BACKUP_KEY_FILE names")
 		}
 	}
-	l.Region = options.Get("region")
-	if options.Has("endpoint") {
-		l.Endpoint, err = parseEndpoint(options.Get("endpoint"))
+	l.Region, l.Encrypt = options.Get("region"), options.Has("encrypt")
+	for _, raw := range options["endpoint"] {
+		switch endpoint, err := parseEndpoint(raw); {
+		case err != nil:
+			return err
+		case l.Endpoint == "":
+			l.Endpoint = endpoint
+		case endpoint == l.Endpoint || slices.Contains(l.Stripes, endpoint):
+			return badURL("it names an endpoint twice")
+		default:
+			l.Stripes = append(l.Stripes, endpoint)
+		}
 	}
-	return err
+	return nil
 }
 
 func namesCredential(option string) bool {
@@ -104,11 +121,26 @@ func (l Location) String() string {
 	if l.Endpoint != "" {
 		options = append(options, "endpoint="+l.Endpoint)
 	}
+	for _, endpoint := range l.Stripes {
+		options = append(options, "endpoint="+endpoint)
+	}
 	if l.Region != "" {
 		options = append(options, "region="+url.QueryEscape(l.Region))
 	}
+	if l.Encrypt {
+		options = append(options, "encrypt=true")
+	}
 	u := url.URL{Scheme: "s3", Host: l.Bucket, Path: l.Path, RawQuery: strings.Join(options, "&")}
 	return u.String()
+}
+
+// Servers returns the plain directory on each of the location's servers. The first identifies it.
+func (l Location) Servers() []Location {
+	servers := []Location{{Bucket: l.Bucket, Path: l.Path, Endpoint: l.Endpoint, Region: l.Region}}
+	for _, endpoint := range l.Stripes {
+		servers = append(servers, Location{Bucket: l.Bucket, Path: l.Path, Endpoint: endpoint, Region: l.Region})
+	}
+	return servers
 }
 
 // Key returns the path in the bucket of the object, or name prefix, called name.

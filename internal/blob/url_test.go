@@ -17,6 +17,9 @@ func TestParseURL(t *testing.T) {
 		"s3://bucket/a?region=eu-west-1&endpoint=https://host:9000/": {
 			Bucket: "bucket", Path: "a", Endpoint: "https://host:9000", Region: "eu-west-1",
 		},
+		"s3://bucket?endpoint=http://b&encrypt=true&endpoint=http://a": {
+			Bucket: "bucket", Endpoint: "http://b", Stripes: []string{"http://a"}, Encrypt: true,
+		},
 	} {
 		got, err := ParseURL(raw)
 		require.NoError(t, err)
@@ -39,7 +42,8 @@ func TestBadURLsGetAdviceAndAreNotRepeated(t *testing.T) {
 		"s3://bucket?endpoint=localhost:9000": "http://HOST:PORT",
 		"s3://bucket?endpoint=":               "http://HOST:PORT",
 		"s3://bucket?endpiont=http://host":    "only options",
-		"s3://bucket?endpoint=http://a&endpoint=http://b": "one endpoint",
+		"s3://bucket?endpoint=http://a&endpoint=http://a": "twice",
+		"s3://bucket?encrypt=hunter2":                     "WAYBILL_BACKUP_KEY_FILE",
 		"s3://user:hunter2@bucket":                        "credentials",
 		"s3://bucket?AWS_SECRET_ACCESS_KEY=hunter2":       "credentials",
 		"s3://bucket?endpoint=http://user:hunter2@host":   "credentials",

@@ -29,6 +29,10 @@ type Chain struct {
 	Links []Link
 	// Damage says why the chain had more links than Links, or is nil.
 	Damage error
+	// Merged stand in for runs of Links. They change what a restore reads, and never what it gives.
+	Merged []*chainpb.Merged
+	// Jobs wrote the chain's objects, those of links past the damage included.
+	Jobs []uint64
 }
 
 // Last returns the newest of Links, which must not be empty.
@@ -50,17 +54,23 @@ func Assemble(found map[ID]Files) Catalog {
 		if len(catalog) == 0 || catalog[len(catalog)-1].Number != id.Chain {
 			catalog = append(catalog, Chain{Number: id.Chain})
 		}
-		if c := &catalog[len(catalog)-1]; c.Damage == nil {
-			c.extend(found)
+		c := &catalog[len(catalog)-1]
+		link, err := decodeLink(id, found[id])
+		if err == nil {
+			c.Jobs = append(c.Jobs, link.Job)
+		}
+		if next := (ID{c.Number, uint32(len(c.Links))}); next != id {
+			id, err = next, damaged("is missing")
+		}
+		if c.Damage == nil {
+			c.extend(found, id, link, err)
 		}
 	}
 	return catalog
 }
 
 // extend adds the next link, which some file shows to have existed, or records why it cannot.
-func (c *Chain) extend(found map[ID]Files) {
-	id := ID{c.Number, uint32(len(c.Links))}
-	link, err := decodeLink(id, found[id])
+func (c *Chain) extend(found map[ID]Files, id ID, link Link, err error) {
 	if err == nil && id.Link > 0 {
 		err = link.continues(c.Last())
 		// If no marker vouches for the parent, it may be the stranger of the two, as may its own parents.
@@ -158,4 +168,12 @@ func (c Catalog) ByJob(job uint64) (Link, bool) {
 		}
 	}
 	return Link{}, false
+}
+
+// Find returns the chain of a number, or nil.
+func (c Catalog) Find(number uint32) *Chain {
+	if i := slices.IndexFunc(c, func(chain Chain) bool { return chain.Number == number }); i >= 0 {
+		return &c[i]
+	}
+	return nil
 }

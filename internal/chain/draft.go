@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/span"
 )
@@ -42,6 +43,19 @@ func (c Catalog) Draft(cluster string, want span.Set, full bool) (*chainpb.Manif
 	m.Chain, m.Link, m.Parent = parent.Chain, parent.Link+1, parent.Hash
 	m.Scope, m.Introduced = chainpb.Spans(Union(held, want)), chainpb.Spans(Minus(want, held))
 	return m, nil
+}
+
+// Stale reports whether the newest chain cannot be continued, or has a full backup that ended by a time.
+func (c Catalog) Stale(by hlc.Timestamp) bool {
+	return len(c) > 0 && (c[len(c)-1].Damage != nil || c[len(c)-1].Links[0].End <= by)
+}
+
+// Scope returns the keys of the newest trusted link, or nil if there is none.
+func (c Catalog) Scope() span.Set {
+	if links := c.Links(); len(links) > 0 {
+		return chainpb.Set(links[len(links)-1].Scope)
+	}
+	return nil
 }
 
 // CheckOwner refuses to let a cluster write among another's backups.

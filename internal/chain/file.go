@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"strings"
 
 	"github.com/tallowmere/waybill/api"
 )
@@ -19,15 +20,22 @@ import (
 const Version = 1
 
 const (
-	magic      = "WAYBILLB"
-	headerSize = len(magic) + 4
+	magic = "WAYBILLB"
+	// encryptedMagic starts a file whose content is a sealed file, encrypted.
+	encryptedMagic = "WAYBILLE"
+	headerSize     = len(magic) + 4
 )
 
 // Names under a backup's URL.
 const (
-	OwnerName   = "owner"
-	LinksPrefix = "links/"
-	HeadsPrefix = "heads/"
+	OwnerName     = "owner"
+	LinksPrefix   = "links/"
+	HeadsPrefix   = "heads/"
+	MergedPrefix  = "merged/"
+	ExpiredPrefix = "expired/"
+	PinsPrefix    = "pins/"
+	ProbesPrefix  = "probes/"
+	ObjectsPrefix = "data/"
 )
 
 // ID is a link's place under a URL.
@@ -44,7 +52,22 @@ func (id ID) ManifestName() string {
 func (id ID) HeadName() string { return fmt.Sprintf("%s%06d-%06d", HeadsPrefix, id.Chain, id.Link) }
 
 // DataPrefix returns what the names of all of a job's objects start with.
-func DataPrefix(job uint64) string { return fmt.Sprintf("data/%d/", job) }
+func DataPrefix(job uint64) string { return fmt.Sprintf("%s%d/", ObjectsPrefix, job) }
+
+// JobOf returns the job that wrote an object.
+func JobOf(name string) (job uint64, ok bool) {
+	_, err := fmt.Sscanf(name, ObjectsPrefix+"%d/", &job)
+	return job, err == nil && strings.HasPrefix(name, DataPrefix(job))
+}
+
+// ExpiredName returns the name of the marker that says that a chain was given up.
+func ExpiredName(chain uint32) string { return fmt.Sprintf("%s%06d", ExpiredPrefix, chain) }
+
+// NumberIn returns the chain of a manifest or marker whose name starts with prefix.
+func NumberIn(name, prefix string) (chain uint32, ok bool) {
+	_, err := fmt.Sscanf(name, prefix+"%d", &chain)
+	return chain, err == nil && strings.HasPrefix(name, fmt.Sprintf("%s%06d", prefix, chain))
+}
 
 // ParseName returns the link whose manifest or head marker has the name.
 func ParseName(name string) (ID, bool) {
@@ -70,7 +93,14 @@ func Seal(m Message) []byte {
 	if err != nil {
 		panic(err) // the generated encoders have no failing path
 	}
-	file := append(binary.BigEndian.AppendUint32([]byte(magic), Version), body...)
+	return wrap(magic, body)
+}
+
+// SealEncrypted is Seal for what has been encrypted.
+func SealEncrypted(ciphertext []byte) []byte { return wrap(encryptedMagic, ciphertext) }
+
+func wrap(kind string, body []byte) []byte {
+	file := append(binary.BigEndian.AppendUint32([]byte(kind), Version), body...)
 	sum := sha256.Sum256(file)
 	return append(file, sum[:]...)
 }
@@ -80,20 +110,33 @@ func Hash(file []byte) []byte { return bytes.Clone(file[len(file)-sha256.Size:])
 
 // Unseal checks a file and decodes it into m. Its errors read on from the file's name.
 func Unseal(file []byte, m Message) error {
-	end := len(file) - sha256.Size
-	if end < headerSize || string(file[:len(magic)]) != magic {
-		return damaged("is cut off or is no backup file")
+	body, encrypted, err := Unwrap(file)
+	if err != nil {
+		return err
 	}
-	if sum := sha256.Sum256(file[:end]); !bytes.Equal(sum[:], file[end:]) {
-		return damaged("fails its checksum")
+	if encrypted {
+		return api.Errorf(api.Code_REFUSED, "is encrypted: add encrypt=true to the URL's options")
 	}
-	if version := binary.BigEndian.Uint32(file[len(magic):]); version != Version {
-		return api.Errorf(api.Code_REFUSED, "has format version %d, and this program reads version %d: use a newer one", version, Version)
-	}
-	if err := m.UnmarshalVT(file[headerSize:end]); err != nil {
+	if err := m.UnmarshalVT(body); err != nil {
 		return damaged("is malformed: %v", err)
 	}
 	return nil
+}
+
+// Unwrap checks a file of either kind, and returns what lies between its header and its hash.
+func Unwrap(file []byte) (body []byte, encrypted bool, err error) {
+	end := len(file) - sha256.Size
+	encrypted = bytes.HasPrefix(file, []byte(encryptedMagic))
+	if end < headerSize || !encrypted && !bytes.HasPrefix(file, []byte(magic)) {
+		return nil, false, damaged("is cut off or is no backup file")
+	}
+	if sum := sha256.Sum256(file[:end]); !bytes.Equal(sum[:], file[end:]) {
+		return nil, false, damaged("fails its checksum")
+	}
+	if version := binary.BigEndian.Uint32(file[len(magic):]); version != Version {
+		return nil, false, api.Errorf(api.Code_REFUSED, "has format version %d, and this program reads version %d: use a newer one", version, Version)
+	}
+	return file[headerSize:end], encrypted, nil
 }
 
 func damaged(format string, args ...any) error { return api.Errorf(api.Code_DAMAGED, format, args...) }

@@ -67,7 +67,7 @@ func (c Catalog) Plan(asOf hlc.Timestamp, want span.Set) (*chainpb.Plan, error) 
 		spans := chain.wanted(want)
 		for _, l := range chain.holding(spans) {
 			if l.Start <= asOf && asOf <= l.End {
-				return plan(chain.Links[:l.Link+1], asOf, spans), nil
+				return chain.plan(Run{0, l.Link}, asOf, spans), nil
 			}
 		}
 	}
@@ -81,35 +81,61 @@ func (c Catalog) Plan(asOf hlc.Timestamp, want span.Set) (*chainpb.Plan, error) 
 	return nil, c.refusal(api.Code_NOT_COVERED, want, "the backup does not cover "+what)
 }
 
-// plan takes each key from its last introduction onward. Links after the given ones, and their
-// introductions, have no say.
-func plan(links []Link, asOf hlc.Timestamp, want span.Set) *chainpb.Plan {
-	p := &chainpb.Plan{AsOf: asOf, Spans: chainpb.Spans(want), Ledger: links[len(links)-1].Ledger}
-	live := p.Spans
-	for _, l := range slices.Backward(links) {
-		if len(want) == 0 {
-			break
-		}
-		p.Layers = append(p.Layers, &chainpb.Layer{Start: l.Start, Spans: live, Root: l.Root})
-		if len(l.Introduced) > 0 {
-			want = Minus(want, chainpb.Set(l.Introduced))
-			live = chainpb.Spans(want)
-		}
+// plan returns what to merge of a run of links. Later links, and their introductions, have no say.
+func (c Chain) plan(run Run, asOf hlc.Timestamp, want span.Set) *chainpb.Plan {
+	last, steps := c.Links[run.Last], c.route(run, asOf)
+	p := &chainpb.Plan{
+		AsOf: asOf, Spans: chainpb.Spans(want), Ledger: last.Ledger, Chain: c.Number, Link: last.Hash, Layers: c.layers(steps, want),
+	}
+	if len(steps) < run.Len() {
+		c.Merged = nil
+		p.Originals = c.layers(c.route(run, asOf), want)
 	}
 	return p
 }
 
-// Clip returns the part of a plan that lies in s.
-func Clip(p *chainpb.Plan, s span.Span) *chainpb.Plan {
-	part := &chainpb.Plan{AsOf: p.AsOf, Spans: clipSpans(p.Spans, s), Ledger: p.Ledger}
-	for _, layer := range p.Layers {
-		spans := clipSpans(layer.Spans, s)
-		root := slices.DeleteFunc(slices.Clone(layer.Root), func(r *chainpb.Ref) bool { return !r.Span().Overlaps(s) })
-		if len(spans) > 0 && len(root) > 0 {
-			part.Layers = append(part.Layers, &chainpb.Layer{Start: layer.Start, Spans: spans, Root: root})
+// layers takes each key from its last introduction onward.
+func (c Chain) layers(steps []step, want span.Set) (layers []*chainpb.Layer) {
+	live := chainpb.Spans(want)
+	for _, s := range steps {
+		if len(want) == 0 {
+			break
+		}
+		layers = append(layers, &chainpb.Layer{Start: c.Links[s.First].Start, Spans: live, Root: s.root})
+		for _, l := range c.Links[s.First : s.Last+1] {
+			if len(l.Introduced) > 0 {
+				want = Minus(want, chainpb.Set(l.Introduced))
+				live = chainpb.Spans(want)
+			}
 		}
 	}
-	return part
+	return layers
+}
+
+// Unmerged returns the plan that gives the same state from original links alone.
+func Unmerged(p *chainpb.Plan) *chainpb.Plan {
+	if len(p.Originals) == 0 {
+		return p
+	}
+	return &chainpb.Plan{AsOf: p.AsOf, Spans: p.Spans, Ledger: p.Ledger, Layers: p.Originals}
+}
+
+// Clip returns the part of a plan that lies in s.
+func Clip(p *chainpb.Plan, s span.Span) *chainpb.Plan {
+	return &chainpb.Plan{
+		AsOf: p.AsOf, Spans: clipSpans(p.Spans, s), Ledger: p.Ledger, Layers: clipLayers(p.Layers, s), Originals: clipLayers(p.Originals, s),
+	}
+}
+
+func clipLayers(layers []*chainpb.Layer, to span.Span) (kept []*chainpb.Layer) {
+	for _, layer := range layers {
+		spans := clipSpans(layer.Spans, to)
+		root := slices.DeleteFunc(slices.Clone(layer.Root), func(r *chainpb.Ref) bool { return !r.Span().Overlaps(to) })
+		if len(spans) > 0 && len(root) > 0 {
+			kept = append(kept, &chainpb.Layer{Start: layer.Start, Spans: spans, Root: root})
+		}
+	}
+	return kept
 }
 
 func clipSpans(spans []*chainpb.Span, to span.Span) []*chainpb.Span {

@@ -15,13 +15,15 @@ func backupCommands(a *app) []*cobra.Command {
 	backup := &cobra.Command{
 		Use:   "backup",
 		Short: "Make, check and query backups",
-		Long: `Make, check and query backups. Only "create" needs a cluster.
+		Long: `Make, check and query backups. Listing, verifying and querying need no cluster.
 
 A URL is s3://BUCKET/PATH, with ?endpoint=http[s]://HOST:PORT for servers other than Amazon's.
-Credentials come from the standard AWS sources.`,
+Repeating endpoint stripes it over several servers. Credentials come from the standard AWS sources.
+With encrypt=true it is encrypted, under the key in the file that WAYBILL_BACKUP_KEY_FILE names.`,
 	}
 	backup.AddCommand(backupCreateCommand(a), backupListCommand(a), backupWindowsCommand(a), backupVerifyCommand(a))
 	backup.AddCommand(archiveCommands(a)...)
+	backup.AddCommand(upkeepCommands(a)...)
 	return []*cobra.Command{backup, restoreCommand(a)}
 }
 
@@ -90,7 +92,10 @@ func backupWindowsCommand(a *app) *cobra.Command {
 			return err
 		}
 		table := a.table("START", "END")
-		for _, w := range windows {
+		for i, w := range windows {
+			if i > 0 && !a.json {
+				defer a.logf("gap: nothing can be restored between %s and %s", showTime(windows[i-1].End), showTime(w.Start))
+			}
 			if err := table.row(shape.Window(uint64(w.Start), uint64(w.End)), showTime(w.Start), showTime(w.End)); err != nil {
 				return err
 			}

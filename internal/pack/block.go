@@ -47,6 +47,12 @@ func check(ref *chainpb.Ref, stored []byte) error {
 
 // expand returns the content of a block that has been checked.
 func expand(ref *chainpb.Ref, stored []byte) ([]byte, error) {
+	if len(ref.Key) > 0 {
+		var err error
+		if stored, err = decrypt(ref.Key, stored); err != nil {
+			return nil, damaged(ref, "cannot be decrypted")
+		}
+	}
 	switch ref.Codec {
 	case chainpb.Ref_NONE:
 		return stored, nil

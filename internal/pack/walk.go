@@ -71,7 +71,7 @@ func fetch(ctx context.Context, src Source, blocks []*block) error {
 	}
 	data, err := src.GetRange(ctx, first.Object, int64(first.Offset), int64(blocks[len(blocks)-1].end()-first.Offset))
 	if api.HasCode(err, api.Code_NOT_FOUND) {
-		return api.Errorf(api.Code_DAMAGED, "the backup's object %s is missing", first.Object)
+		return api.Errorf(api.Code_DAMAGED, "the backup's object %s is missing from every server that the URL names", first.Object)
 	} else if err != nil {
 		return fmt.Errorf("reading %s: %w", first.Object, err)
 	}

@@ -144,6 +144,10 @@ func (w *Writer) place(ctx context.Context, ref *chainpb.Ref, content []byte) er
 	if w.compressed = s2.EncodeSnappy(w.compressed[:cap(w.compressed)], content); len(w.compressed) < len(content) {
 		content, ref.Codec = w.compressed, chainpb.Ref_SNAPPY
 	}
+	if _, secret := w.store.(Confidential); secret {
+		ref.Key, w.compressed = encrypt(w.compressed[:0], content)
+		content = w.compressed
+	}
 	if len(w.object)+len(content) > w.limits.ObjectBytes {
 		if err := w.endObject(ctx); err != nil {
 			return err

@@ -3,7 +3,6 @@ package restore
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -45,6 +44,7 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 			return nil, err
 		}
 	}
+	r.unpin(ctx, h)
 	sum := decodeSum(run.saved.Sum)
 	result := &api.RestoreResult{AsOf: run.saved.AsOf, Rows: sum.Rows, Fingerprint: sum.String()}
 	if !run.req.DryRun {
@@ -58,7 +58,23 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	return result.MarshalVT()
 }
 
-func (r runner) Undo(ctx context.Context, h *job.Handle) error { return r.Protocol.Undo(ctx, h) }
+func (r runner) Undo(ctx context.Context, h *job.Handle) error {
+	err := r.Protocol.Undo(ctx, h)
+	if err == nil && h.Checkpoint() != nil {
+		r.unpin(ctx, h)
+	}
+	return err
+}
+
+func (r runner) unpin(ctx context.Context, h *job.Handle) {
+	var req api.StartRestoreRequest
+	if req.UnmarshalVT(h.Spec()) != nil {
+		return
+	}
+	if store, err := r.Blobs(ctx, req.Url); err == nil {
+		archive.Unpin(ctx, store, h.ID())
+	}
+}
 
 func (r *run) planned() bool { return r.saved.Plan != nil }
 
@@ -76,14 +92,20 @@ func (r *run) ingest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	units, err := r.cut(ctx, store, plan)
+	// A restore may have no right to write here. It then runs unpinned, and fails if its chain expires.
+	stopRenewing, err := archive.Pin(ctx, store, r.handle.ID(), plan.Chain, r.DB.Router().Time)
+	if api.HasCode(err, api.Code_NOT_COVERED) {
+		return err
+	}
+	defer stopRenewing()
+	sections, err := archive.Sections(ctx, store, plan, r.unitBytes(plan, archive.Weight(plan.Layers)))
 	if err != nil {
 		return err
 	}
-	if err := r.reserve(ctx, units); err != nil {
+	if err := r.reserve(ctx, sections); err != nil {
 		return err
 	}
-	if err := r.mergeAll(ctx, plan, units); err != nil {
+	if err := r.mergeAll(ctx, store, plan, sections); err != nil {
 		return err
 	}
 	if !r.ingested() {
@@ -92,7 +114,7 @@ func (r *run) ingest(ctx context.Context) error {
 	return r.save(ctx, r.saved)
 }
 
-// plan returns the same plan for every owner of the job, whatever was added to the chain meanwhile.
+// plan returns a plan for the same state to every owner of the job, whatever was added to the chain meanwhile.
 func (r *run) plan(ctx context.Context, store blob.Store) (*chainpb.Plan, error) {
 	catalog, err := archive.Load(ctx, store)
 	if err != nil {
@@ -111,23 +133,14 @@ func (r *run) plan(ctx context.Context, store blob.Store) (*chainpb.Plan, error)
 	if err != nil {
 		return nil, err
 	}
-	hash, err := hashPlan(plan)
 	switch {
-	case err != nil:
-		return nil, err
 	case !r.planned():
-		r.saved = &wire.RestoreCheckpoint{AsOf: plan.AsOf, Spans: plan.Spans, Plan: hash}
+		r.saved = &wire.RestoreCheckpoint{AsOf: plan.AsOf, Spans: plan.Spans, Plan: plan.Link}
 		return plan, r.save(ctx, r.saved)
-	case !bytes.Equal(hash, r.saved.Plan):
+	case !bytes.Equal(plan.Link, r.saved.Plan):
 		return nil, api.Errorf(api.Code_REFUSED, "the backup's links changed during the restore: run it again")
 	}
 	return plan, nil
-}
-
-func hashPlan(plan *chainpb.Plan) ([]byte, error) {
-	encoded, err := plan.MarshalVT()
-	sum := sha256.Sum256(encoded)
-	return sum[:], err
 }
 
 func (r *run) save(ctx context.Context, checkpoint *wire.RestoreCheckpoint) error {
@@ -139,7 +152,7 @@ func (r *run) save(ctx context.Context, checkpoint *wire.RestoreCheckpoint) erro
 }
 
 // reserve claims the key space that the rows will land in, and splits it to take them.
-func (r *run) reserve(ctx context.Context, units []archive.Unit) error {
+func (r *run) reserve(ctx context.Context, sections []archive.Unit) error {
 	into := target(chain.Hull(chainpb.Set(r.saved.Spans)), r.req.IntoPrefix)
 	// Begin is the check that counts. This one keeps a restore that will be refused from splitting anything.
 	for row, err := range r.DB.Scan(ctx, into, kv.ScanOptions{Limit: 1}) {
@@ -153,14 +166,21 @@ func (r *run) reserve(ctx context.Context, units []archive.Unit) error {
 	if r.req.DryRun {
 		return nil
 	}
+	if err := r.presplit(ctx, sections); err != nil {
+		return err
+	}
+	return r.Protocol.Begin(ctx, r.handle.ID(), into, wire.ImportStep_RESERVE)
+}
+
+func (r *run) presplit(ctx context.Context, units []archive.Unit) error {
+	if r.req.DryRun || len(units) < 2 {
+		return nil
+	}
 	var samples []ingest.Sample
 	for _, unit := range units {
 		if start := target(unit.Span, r.req.IntoPrefix).Start; len(keys.Bare(start)) <= api.MaxKeyBytes {
 			samples = append(samples, ingest.Sample{Key: start, Bytes: unit.Weight})
 		}
 	}
-	if err := r.Protocol.Presplit(ctx, samples); err != nil {
-		return err
-	}
-	return r.Protocol.Begin(ctx, r.handle.ID(), into, wire.ImportStep_RESERVE)
+	return r.Protocol.Presplit(ctx, samples)
 }

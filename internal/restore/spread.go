@@ -1,10 +1,13 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -16,56 +19,48 @@ import (
 	"github.com/tallowmere/waybill/internal/span"
 )
 
-const (
-	minUnitBytes = 8 << 20
-	maxUnitBytes = 256 << 20
-	// minBytesPerLink keeps the block of each link that straddles a unit's bound, and so is read twice,
-	// a small part of the work.
-	minBytesPerLink = 256 << 10
-	// unitsPerMerge lets the nodes finish at about the same time.
-	unitsPerMerge = 3
-)
+// sectionsAtOnce lets one section be cut, and another end, while a third keeps the nodes busy.
+const sectionsAtOnce = 3
 
-// cut divides a plan into units that keep all nodes busy.
-func (r *run) cut(ctx context.Context, store blob.Store, plan *chainpb.Plan) ([]archive.Unit, error) {
-	size := r.unitBytes(plan, archive.Weight(plan.Layers))
-	units, err := archive.Units(ctx, store, plan, size)
-	if err != nil {
-		return nil, err
-	}
-	// Only now is it known how much of the links a narrow span takes.
-	if smaller := r.unitBytes(plan, weigh(units)); smaller < size/2 {
-		return archive.Units(ctx, store, plan, smaller)
-	}
-	return units, nil
-}
-
+// unitBytes returns the size of unit that keeps all nodes busy with total bytes of a plan.
 func (r *run) unitBytes(plan *chainpb.Plan, total uint64) uint64 {
-	if r.Limits.UnitBytes > 0 {
-		return r.Limits.UnitBytes
-	}
-	wanted := uint64(max(len(r.DB.Router().Stores()), 1) * r.Limits.Merges * unitsPerMerge)
-	return min(max(total/wanted, minUnitBytes, uint64(len(plan.Layers))*minBytesPerLink), maxUnitBytes)
-}
-
-func weigh(units []archive.Unit) (total uint64) {
-	for _, unit := range units {
-		total += unit.Weight
-	}
-	return total
+	return cmp.Or(r.Limits.UnitBytes, archive.UnitBytes(plan, total, len(r.DB.Router().Stores())*r.Limits.Merges))
 }
 
 // mergeAll has the nodes merge whatever is not done yet. Progress is kept as keys, so it holds however
 // a later owner cuts its units.
-func (r *run) mergeAll(ctx context.Context, plan *chainpb.Plan, units []archive.Unit) error {
-	p := &progress{run: r, total: weigh(units), lastSave: time.Now()}
-	p.left = p.total
-	done := chainpb.Set(r.saved.Done)
-	var tasks []dispatch.Task
+func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan, sections []archive.Unit) error {
+	p := &progress{run: r, total: archive.Total(sections), lastSave: time.Now()}
+	done, unitBytes := chainpb.Set(r.saved.Done), r.unitBytes(plan, p.total)
+	p.report(0)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(sectionsAtOnce)
+	for _, section := range sections {
+		group.Go(func() error {
+			part := chain.Clip(plan, section.Span)
+			if len(chain.Minus(chainpb.Set(part.Spans), done)) == 0 {
+				p.report(section.Weight)
+				return nil
+			}
+			units, err := archive.Units(ctx, store, part, unitBytes)
+			if err != nil {
+				return err
+			}
+			if err := r.presplit(ctx, units); err != nil {
+				return err
+			}
+			return dispatch.Run(ctx, r.DB.Router(), dispatch.Limits{PerNode: r.Limits.Merges, Patience: r.Limits.Patience}, p.tasks(part, units, done))
+		})
+	}
+	return group.Wait()
+}
+
+// tasks returns the merges for the parts of units that are not done.
+func (p *progress) tasks(plan *chainpb.Plan, units []archive.Unit, done span.Set) (tasks []dispatch.Task) {
 	for _, unit := range units {
 		gaps := done.Gaps(unit.Span)
 		if len(gaps) == 0 {
-			p.left -= unit.Weight
+			p.report(unit.Weight)
 		}
 		for _, gap := range gaps {
 			part := archive.Unit{Span: gap, Weight: unit.Weight / uint64(len(gaps))}
@@ -74,20 +69,24 @@ func (r *run) mergeAll(ctx context.Context, plan *chainpb.Plan, units []archive.
 			}})
 		}
 	}
-	p.report()
-	return dispatch.Run(ctx, r.DB.Router(), dispatch.Limits{PerNode: r.Limits.Merges, Patience: r.Limits.Patience}, tasks)
+	return tasks
 }
 
 // progress adds finished units to a run's checkpoint.
 type progress struct {
 	*run
-	mu          sync.Mutex
-	total, left uint64
-	lastSave    time.Time
-	saving      bool
+	total  uint64
+	merged atomic.Uint64
+
+	mu       sync.Mutex
+	lastSave time.Time
+	saving   bool
 }
 
-func (p *progress) report() { p.handle.Report("restoring", p.total-p.left, p.total, "bytes") }
+// report counts further bytes as done. A block that straddles two sections counts in both.
+func (p *progress) report(bytes uint64) {
+	p.handle.Report("restoring", min(p.merged.Add(bytes), p.total), p.total, "bytes")
+}
 
 func (p *progress) merge(ctx context.Context, conn grpc.ClientConnInterface, plan *chainpb.Plan, unit archive.Unit) error {
 	req := &wire.RestoreUnitRequest{Url: p.req.Url, Plan: chain.Clip(plan, unit.Span), IntoPrefix: p.req.IntoPrefix}
@@ -117,8 +116,7 @@ func (p *progress) finish(unit archive.Unit, unitSum *wire.RestoreSum) *wire.Res
 	sum.Merge(decodeSum(unitSum))
 	p.saved.Sum = encodeSum(sum)
 	p.saved.Done = chainpb.Spans(chain.Union(chainpb.Set(p.saved.Done), span.Set{unit.Span}))
-	p.left -= unit.Weight
-	p.report()
+	p.report(unit.Weight)
 	if p.saving || time.Since(p.lastSave) < p.Limits.SaveEvery {
 		return nil
 	}

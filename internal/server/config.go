@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/archive"
 	"github.com/tallowmere/waybill/internal/backup"
 	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/importer/extsort"
@@ -44,6 +45,8 @@ type Config struct {
 	Dial  rpc.Dialer
 	Wall  func() time.Time
 	Blobs blob.Opener
+	// BackupKeys defaults to the file that the environment names.
+	BackupKeys archive.Keys
 	// Fatal is told of a failed write to the store, and must stop the node. The default panics.
 	Fatal  func(error)
 	Logger *slog.Logger
@@ -90,6 +93,9 @@ func (c *Config) setDefaults() {
 	}
 	if c.Blobs == nil {
 		c.Blobs = blob.Open
+	}
+	if c.BackupKeys == nil {
+		c.BackupKeys = archive.KeyFile
 	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)

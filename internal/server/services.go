@@ -6,6 +6,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/admin"
+	"github.com/tallowmere/waybill/internal/archive"
 	"github.com/tallowmere/waybill/internal/backup"
 	"github.com/tallowmere/waybill/internal/gateway"
 	"github.com/tallowmere/waybill/internal/importer"
@@ -28,17 +29,19 @@ func (l *life) startServices() {
 		DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: l.cfg.Blobs,
 		FS: l.cfg.FS, Dir: l.cfg.FS.PathJoin(l.cfg.Dir, "sort"), Sort: l.cfg.Limits.Sort,
 	}))
+	archives := archive.Opener(l.cfg.Blobs, l.cfg.BackupKeys)
 	backups := backup.New(backup.Config{
-		Cluster: admin.ClusterName(l.identity.Cluster), DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: l.cfg.Blobs,
+		Cluster: admin.ClusterName(l.identity.Cluster), DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: archives,
 		Limits: l.cfg.Limits.Backup, Logger: l.log,
 	})
 	api.RegisterBackupsServer(l.server, backups)
 	wire.RegisterBackupWorkerServer(l.server, backups)
-	restores := restore.New(restore.Config{DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: l.cfg.Blobs, Limits: l.cfg.Limits.Restore})
+	restores := restore.New(restore.Config{DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: l.cfg.Limits.Restore})
 	api.RegisterRestoresServer(l.server, restores)
 	wire.RegisterRestoreWorkerServer(l.server, restores)
 	jobs.Start()
 	l.onClose(jobs.Close)
+	l.background(backups.RunSchedules)
 
 	keeper := upkeep.New(upkeep.Config{
 		Members: l.members, Store: l.store, Router: l.db.Router(), Engine: l.storage.engine, Logger: l.log,

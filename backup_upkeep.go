@@ -1,0 +1,142 @@
+package waybill
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+// callBackups makes a call that is safe to repeat.
+func callBackups[Req, Resp any](ctx context.Context, db *DB, method func(api.BackupsClient, context.Context, Req, ...grpc.CallOption) (Resp, error), req Req) (resp Resp, err error) {
+	err = db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+		resp, err = method(api.NewBackupsClient(conn), ctx, req)
+		return err
+	})
+	return resp, err
+}
+
+// ReleaseBackup ends the hold that the chain at a URL has on the cluster's history, and reports whether
+// it had one. The backup itself stays. Its next link, if that succeeds, renews the hold.
+func (db *DB) ReleaseBackup(ctx context.Context, url string) (released bool, err error) {
+	resp, err := callBackups(ctx, db, api.BackupsClient.ReleaseBackup, &api.ReleaseBackupRequest{Url: url})
+	return resp.GetReleased(), err
+}
+
+// BackupSchedule has the cluster back up to a URL by itself.
+type BackupSchedule struct {
+	URL string
+	// A new chain starts once the last full backup is FullEvery old, or its chain cannot be continued.
+	Every, FullEvery time.Duration
+	// Span is as in BackupOptions. A new chain keeps the scope of the old one.
+	Span *Span
+
+	// Next and Last are set by the cluster: when a backup is due, and the latest that it started, if any.
+	Next Timestamp
+	Last *Job
+}
+
+// SetBackupSchedule makes or replaces the schedule of a URL. Its first backup is due at once.
+func (db *DB) SetBackupSchedule(ctx context.Context, s BackupSchedule) (BackupSchedule, error) {
+	set, err := callBackups(ctx, db, api.BackupsClient.SetSchedule,
+		&api.BackupSchedule{Url: s.URL, Every: int64(s.Every), FullEvery: int64(s.FullEvery), Span: s.Span.message()})
+	if err != nil {
+		return BackupSchedule{}, err
+	}
+	set.Last = nil
+	return newSchedule(set), nil
+}
+
+// BackupSchedules returns every schedule, in order of URL.
+func (db *DB) BackupSchedules(ctx context.Context) (schedules []BackupSchedule, err error) {
+	resp, err := callBackups(ctx, db, api.BackupsClient.ListSchedules, &api.ListSchedulesRequest{})
+	for _, s := range resp.GetSchedules() {
+		schedules = append(schedules, newSchedule(s))
+	}
+	return schedules, err
+}
+
+// RemoveBackupSchedule ends the schedule of a URL, and reports whether there was one. The chain keeps
+// its hold on history until [DB.ReleaseBackup].
+func (db *DB) RemoveBackupSchedule(ctx context.Context, url string) (removed bool, err error) {
+	resp, err := callBackups(ctx, db, api.BackupsClient.RemoveSchedule, &api.RemoveScheduleRequest{Url: url})
+	return resp.GetRemoved(), err
+}
+
+func newSchedule(s *api.BackupSchedule) BackupSchedule {
+	schedule := BackupSchedule{URL: s.Url, Every: time.Duration(s.Every), FullEvery: time.Duration(s.FullEvery), Next: Timestamp(s.Next)}
+	if s.Span != nil {
+		schedule.Span = &Span{From: s.Span.From, To: s.Span.To}
+	}
+	if s.Last != nil {
+		schedule.Last = new(newJob(s.Last))
+	}
+	return schedule
+}
+
+// Compacted is the result of a compaction.
+type Compacted struct {
+	Chain uint32
+	// Merged is how many merged links were added, and Bytes their size.
+	Merged int
+	Bytes  uint64
+	// Reads is how many links, merged or not, a restore of the chain's end now reads.
+	Reads int
+}
+
+// CompactBackup adds merged links to the newest chain at a URL, which make restores read less. It
+// removes nothing, so every time stays restorable. If ctx ends first, the job goes on.
+func (db *DB) CompactBackup(ctx context.Context, url string) (Compacted, error) {
+	id, err := db.StartCompaction(ctx, url)
+	if err != nil {
+		return Compacted{}, err
+	}
+	return db.WaitCompaction(ctx, id, nil)
+}
+
+// StartCompaction is CompactBackup without the wait.
+func (db *DB) StartCompaction(ctx context.Context, url string) (JobID, error) {
+	id := api.NewJobID()
+	_, err := callBackups(ctx, db, api.BackupsClient.StartCompaction, &api.StartCompactionRequest{Job: id, Url: url})
+	return JobID(id), unknownIfUnanswered(JobID(id), err)
+}
+
+// WaitCompaction waits for a compaction job and returns its result. watch may be nil.
+func (db *DB) WaitCompaction(ctx context.Context, id JobID, watch func(Job)) (Compacted, error) {
+	var r api.CompactionResult
+	err := db.jobResult(ctx, id, watch, &r)
+	return Compacted{r.Chain, int(r.Merged), r.Bytes, int(r.Reads)}, err
+}
+
+// ExpireOptions say what an expiry keeps.
+type ExpireOptions struct {
+	// Before is the oldest time to keep. Every time from then on that can be restored stays so.
+	Before Timestamp
+	// Apply deletes. Without it, the expiry only reports what it would do.
+	Apply bool
+}
+
+// Expired is the result of an expiry.
+type Expired struct {
+	// Chains are those that go. InUse would go too, but for a running restore, backup or compaction.
+	Chains, InUse []uint32
+	// Objects and Bytes count the files that go, those of failed attempts included.
+	Objects, Bytes uint64
+	// Windows is what can still be restored.
+	Windows []Window
+}
+
+// ExpireBackup deletes the chains at a URL that end before a time, except the newest, and the objects
+// that failed backups left. If ctx ends first, the job goes on.
+func (db *DB) ExpireBackup(ctx context.Context, url string, o ExpireOptions) (Expired, error) {
+	id := JobID(api.NewJobID())
+	_, err := callBackups(ctx, db, api.BackupsClient.StartExpiry, &api.StartExpiryRequest{Job: uint64(id), Url: url, Before: uint64(o.Before), Apply: o.Apply})
+	if err != nil {
+		return Expired{}, unknownIfUnanswered(id, err)
+	}
+	var r api.ExpiryResult
+	err = db.jobResult(ctx, id, nil, &r)
+	return Expired{r.Chains, r.InUse, r.Objects, r.Bytes, newWindows(r.Windows)}, err
+}

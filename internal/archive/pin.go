@@ -1,0 +1,88 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/blob"
+	"github.com/tallowmere/waybill/internal/chain"
+	"github.com/tallowmere/waybill/internal/hlc"
+)
+
+const (
+	// pinFor is how long a pin outlasts a cluster that has died.
+	pinFor      = time.Hour
+	renewEvery  = pinFor / 12
+	unpinWithin = 2 * time.Second
+)
+
+func pinName(job uint64) string { return fmt.Sprint(chain.PinsPrefix, job) }
+
+// Pin keeps a chain from expiring while a job uses it, and fails with NOT_COVERED if it is too late.
+// The pin lies with the backup, because the job may run in another cluster than the expiry does.
+//
+// It is renewed until stop is called, which must be done even after an error. It then stays, for the
+// job's next owner, until it lapses or [Unpin] is called.
+func Pin(ctx context.Context, store blob.Store, job uint64, number uint32, now func() hlc.Timestamp) (stop func(), err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	write := func() error {
+		return store.Put(ctx, pinName(job), chain.Seal(&chainpb.Pin{Chain: number, Until: hlc.Add(now(), pinFor)}))
+	}
+	var renewing sync.WaitGroup
+	renewing.Go(func() {
+		for {
+			select {
+			case <-time.After(renewEvery):
+				_ = write() // There are many more tries before the pin lapses.
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	stop = func() {
+		cancel()
+		renewing.Wait()
+	}
+	if err := write(); err != nil {
+		return stop, fmt.Errorf("storing %s: %w", pinName(job), err)
+	}
+	// An expiry writes its marker and then looks for pins, so one of the two sees the other.
+	marker, err := get(ctx, store, chain.ExpiredName(number))
+	if marker != nil {
+		err = api.Errorf(api.Code_NOT_COVERED, "chain %d of this backup has expired, as the file %s says", number, chain.ExpiredName(number))
+	}
+	return stop, err
+}
+
+// Unpin removes a job's pin, if the server allows. Otherwise the pin lapses.
+func Unpin(ctx context.Context, store blob.Store, job uint64) {
+	ctx, cancel := context.WithTimeout(ctx, unpinWithin)
+	defer cancel()
+	_ = store.Delete(ctx, pinName(job))
+}
+
+// readPins returns the chains that are in use, and the names of the pins that have lapsed.
+func readPins(ctx context.Context, store blob.Store, now hlc.Timestamp) (inUse map[uint32]bool, lapsed map[string]bool, err error) {
+	files, err := readAll(ctx, store, chain.PinsPrefix)
+	if err != nil {
+		return nil, nil, err
+	}
+	inUse, lapsed = map[uint32]bool{}, map[string]bool{}
+	for name, file := range files {
+		var pin chainpb.Pin
+		switch err := chain.Unseal(file, &pin); {
+		case file == nil:
+		case err != nil:
+			return nil, nil, fmt.Errorf("the file %s %w; delete it once that job has finished", name, err)
+		case pin.Until < now:
+			lapsed[name] = true
+		default:
+			inUse[pin.Chain] = true
+		}
+	}
+	return inUse, lapsed, nil
+}
