@@ -27,10 +27,11 @@ func pinName(job uint64) string { return fmt.Sprint(chain.PinsPrefix, job) }
 //
 // It is renewed until stop is called, which must be done even after an error. It then stays, for the
 // job's next owner, until it lapses or [Unpin] is called.
-func Pin(ctx context.Context, store blob.Store, job uint64, number uint32, now func() hlc.Timestamp) (stop func(), err error) {
+func Pin(ctx context.Context, store blob.Store, job uint64, number uint32, now hlc.Timestamp) (stop func(), err error) {
 	ctx, cancel := context.WithCancel(ctx)
+	began := time.Now()
 	write := func() error {
-		return store.Put(ctx, pinName(job), chain.Seal(&chainpb.Pin{Chain: number, Until: hlc.Add(now(), pinFor)}))
+		return store.Put(ctx, pinName(job), chain.Seal(&chainpb.Pin{Chain: number, Until: hlc.Add(now, time.Since(began)+pinFor)}))
 	}
 	var renewing sync.WaitGroup
 	renewing.Go(func() {

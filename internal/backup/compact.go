@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/internal/dispatch"
 	"github.com/tallowmere/waybill/internal/job"
 	"github.com/tallowmere/waybill/internal/pack"
+	"github.com/tallowmere/waybill/internal/systable"
 )
 
 const (
@@ -173,7 +174,11 @@ func (c *compaction) target(ctx context.Context) (*chain.Chain, error) {
 }
 
 func (c *compaction) compact(ctx context.Context, target *chain.Chain) error {
-	stopRenewing, err := archive.Pin(ctx, c.store, c.handle.ID(), target.Number, c.DB.Router().Time)
+	now, err := systable.Now(ctx, c.DB)
+	if err != nil {
+		return err
+	}
+	stopRenewing, err := archive.Pin(ctx, c.store, c.handle.ID(), target.Number, now)
 	defer stopRenewing()
 	for runs := target.Compactions(); len(runs) > 0 && err == nil; runs = target.Compactions() {
 		err = c.mergeAll(ctx, target, runs)

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/chain"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/job"
+	"github.com/tallowmere/waybill/internal/systable"
 )
 
 const expiryKind = "expiry"
@@ -36,7 +37,7 @@ func (e expirer) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	}
 	h.Report("expiring", 0, 0, "")
 	// Only a job that had finished before the chains are read has surely left all its manifests in them.
-	began, err := e.DB.Router().Now(ctx)
+	began, err := systable.Now(ctx, e.DB)
 	if err != nil {
 		return nil, err
 	}

@@ -44,7 +44,11 @@ func LoadHolds(ctx context.Context, db *kv.DB) (Holds, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newHolds(running, chains, db.Router().Time())
+	now, err := systable.Now(ctx, db)
+	if err != nil {
+		return nil, err
+	}
+	return newHolds(running, chains, now)
 }
 
 func newHolds(running []*wire.JobRecord, chains map[string]*wire.Protection, now hlc.Timestamp) (holds Holds, err error) {

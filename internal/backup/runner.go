@@ -13,8 +13,10 @@ import (
 	"github.com/tallowmere/waybill/internal/archive"
 	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/chain"
+	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/job"
 	"github.com/tallowmere/waybill/internal/probe"
+	"github.com/tallowmere/waybill/internal/systable"
 )
 
 const (
@@ -106,10 +108,14 @@ func (r *run) addLink(ctx context.Context) (chain.Link, error) {
 	if link, ok := catalog.ByJob(r.handle.ID()); ok {
 		return link, archive.Mark(ctx, r.store, link)
 	}
-	if err := r.draft(ctx, catalog); err != nil {
+	now, err := systable.Now(ctx, r.DB)
+	if err != nil {
 		return chain.Link{}, err
 	}
-	stopRenewing, err := archive.Pin(ctx, r.store, r.handle.ID(), r.saved.Draft.Chain, r.DB.Router().Time)
+	if err := r.draft(ctx, catalog, now); err != nil {
+		return chain.Link{}, err
+	}
+	stopRenewing, err := archive.Pin(ctx, r.store, r.handle.ID(), r.saved.Draft.Chain, now)
 	defer stopRenewing()
 	if err != nil {
 		return chain.Link{}, err
@@ -130,12 +136,12 @@ func (r *run) addLink(ctx context.Context) (chain.Link, error) {
 }
 
 // draft saves what the next link will be, unless an earlier owner's draft is still that.
-func (r *run) draft(ctx context.Context, catalog chain.Catalog) error {
+func (r *run) draft(ctx context.Context, catalog chain.Catalog, now hlc.Timestamp) error {
 	want, err := chain.Wanted(r.req.Span)
 	if err != nil {
 		return err
 	}
-	if now, every := r.DB.Router().Time(), uint64(r.req.FullEvery); every > 0 && !r.req.Full {
+	if every := uint64(r.req.FullEvery); every > 0 && !r.req.Full {
 		r.saved.Renew = r.saved.Renew || catalog.Stale(now-min(now, every))
 	}
 	if scope := catalog.Scope(); r.saved.Renew && scope != nil {

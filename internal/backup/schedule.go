@@ -41,8 +41,8 @@ func (s *Service) SetSchedule(ctx context.Context, req *api.BackupSchedule) (*ap
 		return nil, err
 	}
 	set := &api.BackupSchedule{Url: location.String(), Every: req.Every, FullEvery: req.FullEvery, Span: req.Span}
-	return set, s.editSchedule(ctx, location, func(old *api.BackupSchedule) *api.BackupSchedule {
-		set.Next, set.Last = s.cfg.DB.Router().Time(), old.GetLast()
+	return set, s.editSchedule(ctx, location, func(old *api.BackupSchedule, now hlc.Timestamp) *api.BackupSchedule {
+		set.Next, set.Last = now, old.GetLast()
 		return set
 	})
 }
@@ -100,7 +100,7 @@ func (s *Service) ListSchedules(ctx context.Context, _ *api.ListSchedulesRequest
 }
 
 // editSchedule replaces a URL's schedule, or its absence, with what edit returns, unless that is nil.
-func (s *Service) editSchedule(ctx context.Context, location blob.Location, edit func(*api.BackupSchedule) *api.BackupSchedule) error {
+func (s *Service) editSchedule(ctx context.Context, location blob.Location, edit func(old *api.BackupSchedule, now hlc.Timestamp) *api.BackupSchedule) error {
 	key := rowKey(scheduleTable, location)
 	_, err := s.cfg.DB.Update(ctx, func(tx *kv.Tx) error {
 		row, err := tx.Get(key)
@@ -108,7 +108,7 @@ func (s *Service) editSchedule(ctx context.Context, location blob.Location, edit
 		if err != nil {
 			return err
 		}
-		if edited := edit(stored.GetSchedule()); edited != nil {
+		if edited := edit(stored.GetSchedule(), tx.ReadTimestamp()); edited != nil {
 			return systable.Put(tx, key, &wire.ScheduleRow{Version: scheduleVersion, Schedule: edited})
 		}
 		return nil
@@ -136,21 +136,28 @@ func (s *Service) startDue(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, lookWithin)
 	defer cancel()
 	all, err := s.ListSchedules(ctx, nil)
-	for _, schedule := range all.GetSchedules() {
-		err = errors.Join(err, s.advance(ctx, schedule))
+	if len(all.GetSchedules()) == 0 {
+		return err
+	}
+	now, err := systable.Now(ctx, s.cfg.DB)
+	if err != nil {
+		return err
+	}
+	for _, schedule := range all.Schedules {
+		err = errors.Join(err, s.advance(ctx, schedule, now))
 	}
 	return err
 }
 
 // advance starts a schedule's next backup if that is due and the last one has finished.
-func (s *Service) advance(ctx context.Context, seen *api.BackupSchedule) error {
+func (s *Service) advance(ctx context.Context, seen *api.BackupSchedule, now hlc.Timestamp) error {
 	location, err := blob.ParseURL(seen.Url)
 	if err != nil {
 		return err
 	}
-	if now := s.cfg.DB.Router().Time(); now >= seen.Next && (seen.Last == nil || seen.Last.State.Finished()) {
+	if now >= seen.Next && (seen.Last == nil || seen.Last.State.Finished()) {
 		lastID := seen.Last.GetId()
-		err := s.editSchedule(ctx, location, func(current *api.BackupSchedule) *api.BackupSchedule {
+		err := s.editSchedule(ctx, location, func(current *api.BackupSchedule, now hlc.Timestamp) *api.BackupSchedule {
 			if seen = nil; current != nil && current.Last.GetId() == lastID {
 				current.Last, current.Next = &api.Job{Id: api.NewJobID()}, nextDue(current, now)
 				seen = current

@@ -4,7 +4,8 @@
 // with their owners' claims, so that finding abandoned work is one point read however many jobs have
 // finished. An owner renews its claims every second, and another node adopts a job whose claim has
 // lapsed. Every change to a record checks the claim in the same transaction, which fences the old
-// owner. Clocks decide only when a job is adopted.
+// owner. Time decides only when a job is adopted, and it is that of the roster's holder, which one node's
+// wrong clock cannot move.
 //
 // The old owner may go on running for a while, so whatever a [Runner] does outside its record must be
 // safe to repeat, and safe to do late.

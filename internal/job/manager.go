@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/kv"
 	"github.com/tallowmere/waybill/internal/probe"
+	"github.com/tallowmere/waybill/internal/systable"
 )
 
 const (
@@ -165,10 +166,10 @@ func (m *Manager) renew(ctx context.Context) error {
 	if len(handles) == 0 {
 		return nil
 	}
-	roster, err := m.table.changeRoster(ctx, func(_ *kv.Tx, roster *wire.JobRoster) error {
+	roster, err := m.table.changeRoster(ctx, func(tx *kv.Tx, roster *wire.JobRoster) error {
 		for _, h := range handles {
 			if c := claimOf(roster, h.id); c.GetToken() == h.token {
-				c.Due, c.Progress = hlc.Add(m.table.db.Router().Time(), claimFor), h.progress.Load()
+				c.Due, c.Progress = hlc.Add(tx.ReadTimestamp(), claimFor), h.progress.Load()
 			}
 		}
 		return nil
@@ -189,7 +190,12 @@ func (m *Manager) nextLook() time.Duration {
 }
 
 func (m *Manager) adoptLapsed(ctx context.Context) error {
-	roster, err := m.table.roster(ctx)
+	var roster *wire.JobRoster
+	now, err := m.table.db.View(ctx, func(tx *kv.Tx) error {
+		row, err := tx.Get(rosterKey())
+		roster, err = systable.Decode[wire.JobRoster](row, err, formatVersion)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -197,7 +203,7 @@ func (m *Manager) adoptLapsed(ctx context.Context) error {
 		m.mu.Lock()
 		mine := m.owned[c.Token] != nil
 		m.mu.Unlock()
-		if mine || m.runners[c.Kind] == nil || m.table.db.Router().Time() < c.Due {
+		if mine || m.runners[c.Kind] == nil || now < c.Due {
 			continue
 		}
 		if _, err := m.claim(ctx, c.Job, existing(c.Job, adoptCounted)); err != nil {

@@ -143,7 +143,7 @@ func (t table) change(ctx context.Context, id uint64, edit func(*state) error) (
 		if err != nil {
 			return err
 		}
-		s = &state{now: t.db.Router().Time(), record: record, claim: claimOf(roster, id)}
+		s = &state{now: tx.ReadTimestamp(), record: record, claim: claimOf(roster, id)}
 		if err := edit(s); err != nil {
 			return err
 		}

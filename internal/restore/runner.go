@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/internal/kv"
 	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/span"
+	"github.com/tallowmere/waybill/internal/systable"
 )
 
 var probeResumed = probe.New("restore_resumed")
@@ -92,8 +93,12 @@ func (r *run) ingest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	now, err := systable.Now(ctx, r.DB)
+	if err != nil {
+		return err
+	}
 	// A restore may have no right to write here. It then runs unpinned, and fails if its chain expires.
-	stopRenewing, err := archive.Pin(ctx, store, r.handle.ID(), plan.Chain, r.DB.Router().Time)
+	stopRenewing, err := archive.Pin(ctx, store, r.handle.ID(), plan.Chain, now)
 	if api.HasCode(err, api.Code_NOT_COVERED) {
 		return err
 	}

@@ -2,8 +2,11 @@
 package systable
 
 import (
+	"context"
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/kv"
 )
 
@@ -44,4 +47,15 @@ func Put(tx *kv.Tx, key []byte, m interface{ MarshalVT() ([]byte, error) }) erro
 		return err
 	}
 	return tx.Put(key, value)
+}
+
+// Now returns the time at the holder of the system tables. A holder serves only while its peers agree
+// with its clock, so unlike this node's own time, it is fit to be stored or compared with a stored one.
+func Now(ctx context.Context, db *kv.DB) (hlc.Timestamp, error) {
+	return db.View(ctx, func(tx *kv.Tx) error {
+		if _, err := tx.Get(keys.System("now", nil)); !api.HasCode(err, api.Code_NOT_FOUND) {
+			return err
+		}
+		return nil
+	})
 }
