@@ -120,5 +120,5 @@ func (h *Holder) report(c *Call, e evaluation, failure error) verdict {
 	if len(e.unapplied) == 0 {
 		return refuse(failure)
 	}
-	return h.propose(&proposal{command: &command.Command{}, call: c, response: wire.Failure(failure)})
+	return h.confirm(c, wire.Failure(failure))
 }

@@ -34,7 +34,7 @@ func (h *Holder) mergeStep(c *Call, _ hlc.Timestamp) verdict {
 	case req.Step == wire.MergeStep_FREEZE:
 		return h.freeze(req)
 	case req.Step == wire.MergeStep_THAW:
-		return h.thaw(req.Right)
+		return h.thaw(c, req.Right)
 	case h.state.FrozenFor != 0:
 		return waitFor(Wait{For: longestWait, Unserved: true})
 	case req.Step == wire.MergeStep_BEGIN:
@@ -111,9 +111,9 @@ func (h *Holder) freeze(req *wire.MergeStep) verdict {
 	return refuse(api.Errorf(api.Code_REFUSED, "range %d has changed since the merge was planned", req.Right.Id))
 }
 
-func (h *Holder) thaw(right *wire.Descriptor) verdict {
+func (h *Holder) thaw(c *Call, right *wire.Descriptor) verdict {
 	if before, frozen := h.stage(right); !before && !frozen {
-		return h.describe()
+		return h.confirm(c, &wire.Response{})
 	}
 	return h.change(&command.Command{State: h.nextGeneration(func(s *command.State) { s.FrozenFor = 0 })})
 }

@@ -76,6 +76,12 @@ func (h *Holder) propose(p *proposal) verdict {
 	return verdict{proposed: true}
 }
 
+// confirm answers a call once all earlier commands have applied under this lease. Unlike the lease's own
+// checks, that proves the holder's state to be current even if its clocks have stood still.
+func (h *Holder) confirm(c *Call, response *wire.Response) verdict {
+	return h.propose(&proposal{command: &command.Command{}, call: c, response: response})
+}
+
 // room makes a write wait while the pipeline is full.
 func (h *Holder) room() verdict {
 	if len(h.log.waiting) >= maxWaiting || h.log.bytes >= maxWaitingBytes {

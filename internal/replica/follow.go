@@ -112,11 +112,16 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 	r.election.due, r.election.backoff, r.election.auditDue = 0, 0, 0
 	r.setHint(id)
 	answer := &wire.RangeMessage{Kind: wire.RangeMessage_BACKING, Term: term, Epoch: epoch, Generation: r.Route().Range.Generation}
-	if prior.Term != 0 {
-		report := r.backing.Report(prior)
-		answer.PriorHolder, answer.PriorTerm, answer.Ceiling, answer.Exact = prior.Holder, prior.Term, report.Ceiling, report.Exact
+	if prior.Term == 0 {
+		r.tell(leader, answer)
+		return
 	}
-	r.tell(leader, answer)
+	// A report is final only if no crash can take this replica back to the earlier term, in which it might
+	// back the old holder again under a higher ceiling.
+	report := r.backing.Report(prior)
+	answer.PriorHolder, answer.PriorTerm, answer.Ceiling, answer.Exact = prior.Holder, prior.Term, report.Ceiling, report.Exact
+	answer.Range, answer.From, answer.To = r.id.Range, r.id.Serial, leader.Serial
+	r.reports = append(r.reports, answer)
 }
 
 // backAgain tells the leader that this replica has applied a new descriptor.

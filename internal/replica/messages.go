@@ -22,12 +22,16 @@ type Receipt struct {
 	Replica *Replica
 	group   *consensus.Group
 	held    consensus.Held
+	reports []*wire.RangeMessage
 }
 
 // Deliver releases the messages.
 func (rc Receipt) Deliver() {
 	if r := rc.Replica; r.group == rc.group {
 		r.group.Stored(rc.held, r.send)
+		for _, m := range rc.reports {
+			r.send(m)
+		}
 	}
 }
 
@@ -37,6 +41,14 @@ func (r *Replica) Poll(round *Round, now time.Duration) {
 		return
 	}
 	r.proposeQueued(now)
+	r.pollGroup(round, now)
+	if len(r.reports) > 0 {
+		round.Receipts = append(round.Receipts, Receipt{Replica: r, group: r.group, reports: r.reports})
+		r.reports = nil
+	}
+}
+
+func (r *Replica) pollGroup(round *Round, now time.Duration) {
 	for {
 		out, ok := r.group.Poll(round.buffer[:0], r.lead == nil || now < r.lead.promptUntil)
 		if !ok {
@@ -55,7 +67,7 @@ func (r *Replica) Poll(round *Round, now time.Duration) {
 			round.Writes = append(round.Writes, out.Write)
 		}
 		if len(out.Held) > 0 {
-			round.Receipts = append(round.Receipts, Receipt{r, r.group, out.Held})
+			round.Receipts = append(round.Receipts, Receipt{Replica: r, group: r.group, held: out.Held})
 		}
 		r.committed = append(r.committed, out.Committed...)
 		for _, serial := range out.Stranded {

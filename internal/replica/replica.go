@@ -92,7 +92,9 @@ type Replica struct {
 	// removed says that the replica has no future, and retired that another one has taken its data.
 	removed, retired bool
 
-	backing  lease.Backing
+	backing lease.Backing
+	// reports wait until the term that they answer is durable.
+	reports  []*wire.RangeMessage
 	election election
 	// newborn says that the range began after the store did, so no promise can have been forgotten.
 	newborn bool
