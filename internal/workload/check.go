@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/workload/driver"
 )
 
 // check compares the cluster with the record once traffic has stopped, and then the restores.
@@ -35,7 +36,7 @@ func (r *run) check(ctx context.Context) (err error) {
 // the cluster as of that moment, so that a difference can be laid at the right door.
 func (r *run) checkMoment(ctx context.Context, m moment, prefix string) error {
 	name := fmt.Sprintf("%s (%v)", m.name, m.at)
-	live, err := r.ledger.AuditAsOf(ctx, "the scan as of "+name, uint64(m.at), scanner(r.db.AsOf(m.at), ""))
+	live, err := r.ledger.AuditAsOf(ctx, "the scan as of "+name, uint64(m.at), driver.Scanner(r.db.AsOf(m.at), ""))
 	if err != nil {
 		return err
 	}
@@ -45,7 +46,7 @@ func (r *run) checkMoment(ctx context.Context, m moment, prefix string) error {
 		return err
 	}
 	took := time.Since(started)
-	rows, err := r.ledger.AuditAsOf(ctx, "the restore to "+name, uint64(m.at), scanner(r.db, prefix))
+	rows, err := r.ledger.AuditAsOf(ctx, "the restore to "+name, uint64(m.at), driver.Scanner(r.db, prefix))
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/workload/driver"
 	"github.com/tallowmere/waybill/internal/workload/ledger"
 )
 
@@ -66,7 +67,7 @@ func (m *mover) run(ctx context.Context, perSecond float64) {
 func (m *mover) keepListing(ctx context.Context) {
 	for {
 		began := time.Now()
-		if ranges, err := listRanges(ctx, m.db, m.span); err == nil {
+		if ranges, err := driver.Ranges(ctx, m.db, m.span); err == nil {
 			m.mu.Lock()
 			m.ranges, m.listed = ranges, began
 			m.mu.Unlock()
@@ -115,34 +116,4 @@ func (m *mover) move(ctx context.Context, r waybill.Range, target int) {
 	}
 	m.done.Add(1)
 	m.moved[r.ID] = lastMove{to: target, at: time.Now()}
-}
-
-func listRanges(ctx context.Context, db *waybill.DB, span waybill.Span) (ranges []waybill.Range, err error) {
-	for r, err := range db.Ranges(ctx, span) {
-		if err != nil {
-			return nil, err
-		}
-		ranges = append(ranges, r)
-	}
-	return ranges, nil
-}
-
-// spreadLeases deals out the leases of newly split ranges, which all start on one node.
-func spreadLeases(ctx context.Context, db *waybill.DB, span waybill.Span) error {
-	ranges, err := listRanges(ctx, db, span)
-	if err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(16)
-	for i, r := range ranges {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, moveLimit)
-			defer cancel()
-			// A move fails if its target is down, and the run can do without it.
-			_ = db.TransferLease(ctx, r.Span.From, slices.Sorted(slices.Values(r.Replicas))[i%len(r.Replicas)])
-			return nil
-		})
-	}
-	return group.Wait()
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/internal/workload/driver"
 	"github.com/tallowmere/waybill/internal/workload/ledger"
 )
 
@@ -27,9 +28,6 @@ const (
 
 	warmUp    = time.Second
 	trialTime = 3 * time.Second
-	// A quiet run at the highest rate is repeated this often, slower each time, to meet the limits.
-	slowerRuns = 5
-	slowerBy   = 0.92
 )
 
 // Config describes a run.
@@ -106,7 +104,7 @@ func execute(ctx context.Context, db *waybill.DB, cluster *dev.Cluster, config C
 	r := &run{
 		Config: config, db: db, cluster: cluster, span: waybill.Prefix(name + "/"),
 		report: Report{Seed: config.Seed, Mix: config.Mix.Name, Prefix: name + "/", Shipments: config.Shipments, Ranges: config.Ranges},
-		ledger: ledger.New(driver{db}, ledger.Config{
+		ledger: ledger.New(driver.New(db), ledger.Config{
 			Prefix: name + "/", Seed: config.Seed, Shipments: uint32(config.Shipments),
 			Mix: config.Mix, Ranges: config.Ranges, Imports: !config.Quiet,
 		}),
@@ -142,11 +140,8 @@ func (r *run) steps(ctx context.Context, name string) (err error) {
 
 func (r *run) load(ctx context.Context) error {
 	r.Logf("seed %d: loading %d shipments into %d ranges under %s", r.Seed, r.Shipments, r.Ranges, r.report.Prefix)
-	if err := r.db.Split(ctx, r.ledger.SplitKeys()...); err != nil {
-		return fmt.Errorf("split the ranges: %w", err)
-	}
-	if err := spreadLeases(ctx, r.db, r.span); err != nil {
-		return fmt.Errorf("spread the leases: %w", err)
+	if err := driver.Split(ctx, r.db, r.ledger.SplitKeys()); err != nil {
+		return err
 	}
 	if _, err := r.ledger.Load(ctx); err != nil {
 		return fmt.Errorf("load the shipments: %w", err)
@@ -162,27 +157,27 @@ func (r *run) serve(ctx context.Context) error {
 	}
 	rate := r.Rate
 	if rate == 0 {
-		rate = ledger.HighestRate(ctx, func(rate float64) bool { return r.trial(ctx, rate) })
+		rate = ledger.HighestRate(ctx, func(rate float64) ledger.Verdict { return r.trial(ctx, rate) })
 	} else {
 		r.ledger.Run(ctx, rate, min(warmUp, r.Duration))
 	}
-	for repeats := 0; ; repeats++ {
+	for rate := range ledger.SlowerRates(rate) {
 		done, failed := moves.done.Load(), moves.failed.Load()
 		if err := r.measure(ctx, rate); err != nil {
 			return err
 		}
 		r.report.LeaseMoves, r.report.LeaseMovesFailed = moves.done.Load()-done, moves.failed.Load()-failed
-		if r.report.WithinLimits || r.Rate != 0 || !r.Quiet || repeats == slowerRuns {
-			return nil
+		if r.report.WithinLimits || r.Rate != 0 || !r.Quiet {
+			break
 		}
-		rate *= slowerBy
 	}
+	return nil
 }
 
-func (r *run) trial(ctx context.Context, rate float64) bool {
+func (r *run) trial(ctx context.Context, rate float64) ledger.Verdict {
 	calm := r.ledger.Run(ctx, rate, min(trialTime, r.Duration)).Calm
 	r.Logf("trial at %.0f requests/s: p99 %v for reads, %v for transactions", rate, calm.Read(99), calm.Txn(99))
-	return calm.WithinLimits()
+	return calm.Verdict()
 }
 
 // measure runs the timed traffic and its events.

@@ -24,6 +24,8 @@ type Result struct {
 	Duration time.Duration
 	// Disturbed has the requests that met a fault, and Calm all the others.
 	Calm, Disturbed *Tally
+	// Late counts the answers that came after the schedule had ended. The tallies include them.
+	Late int64
 	// Slowest has, for each second, the longest wait of a request that fell due in it.
 	Slowest []time.Duration
 }
@@ -93,4 +95,17 @@ func (t *Tally) Txn(percentile float64) time.Duration {
 // WithinLimits reports whether some requests were answered, and within the latency limits.
 func (t *Tally) WithinLimits() bool {
 	return t.Requests > 0 && t.Read(99) <= ReadLimit && t.Txn(99) <= TxnLimit
+}
+
+// Verdict judges a trial. A store has fallen behind if even the median read is over the limit, or if
+// the misses alone put the p99 over it.
+func (t *Tally) Verdict() Verdict {
+	switch {
+	case t.WithinLimits():
+		return Within
+	case t.Read(50) > ReadLimit || 100*t.Misses >= t.Requests:
+		return Swamped
+	default:
+		return Slow
+	}
 }

@@ -18,9 +18,10 @@ const (
 	// idlePerLane is how many clients wait for a request. More would slow every garbage collection
 	// long after the stall that brought them into being.
 	idlePerLane = 256
-	// headroomPerRate is of the order of the garbage that a request leaves in a store's client.
-	headroomPerRate = 512
-	maxHeadroom     = 256 << 20
+	// headroomPerRate is the garbage that a few requests leave in a store's client, so that
+	// collections come seconds apart at any rate.
+	headroomPerRate = 2048
+	maxHeadroom     = 1 << 30
 	// catchUpLimit is how long after the stop overdue requests are still sent. The rest are misses.
 	catchUpLimit = time.Second
 	// drainLimit is how long after the stop answers are awaited.
@@ -57,6 +58,7 @@ type lane struct {
 	mu              sync.Mutex
 	calm, disturbed *Tally
 	slowest         slowest
+	late            int64
 }
 
 // Start begins to send rate requests a second. The caller must call [Traffic.Stop].
@@ -94,6 +96,7 @@ func (t *Traffic) Stop() Result {
 	t.running.Wait()
 	var slowest slowest
 	for _, ln := range t.lanes {
+		result.Late += ln.late
 		result.Calm.merge(ln.calm)
 		result.Disturbed.merge(ln.disturbed)
 		for second, latency := range ln.slowest {
@@ -179,5 +182,8 @@ func (ln *lane) count(r request, err error) {
 	ln.mu.Lock()
 	defer ln.mu.Unlock()
 	tally.add(r.kind, latency, err)
+	if err == nil && int64(due+latency) > ln.stoppedAt.Load() {
+		ln.late++
+	}
 	ln.slowest.add(int(due/time.Second), latency)
 }

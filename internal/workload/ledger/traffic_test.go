@@ -114,14 +114,37 @@ func TestDisturbedRequestsAreCountedApart(t *testing.T) {
 func TestHighestRate(t *testing.T) {
 	for _, capacity := range []float64{700, 4000, 412_345} {
 		trials := 0
-		got := HighestRate(t.Context(), func(rate float64) bool {
-			trials++
-			return rate <= capacity && trials != 1 // the first trial meets a stall
+		got := HighestRate(t.Context(), func(rate float64) Verdict {
+			switch trials++; {
+			case rate > 1.5*capacity:
+				return Swamped
+			case rate > capacity || trials == 1: // the first trial meets a stall
+				return Slow
+			default:
+				return Within
+			}
 		})
 		require.LessOrEqual(t, got, capacity)
 		require.Greater(t, got*searchPrecision, capacity)
 	}
-	require.Less(t, HighestRate(t.Context(), func(float64) bool { return false }), 2.0*lowestTrialRate)
+	for _, always := range []Verdict{Slow, Swamped} {
+		require.EqualValues(t, lowestTrialRate, HighestRate(t.Context(), func(float64) Verdict { return always }))
+	}
+}
+
+// Latency need not rise with load: the first trials can meet the compactions that follow the loading.
+func TestHighestRateLooksPastSlowLowRates(t *testing.T) {
+	got := HighestRate(t.Context(), func(rate float64) Verdict {
+		switch {
+		case rate < 20_000:
+			return Slow
+		case rate <= 100_000:
+			return Within
+		default:
+			return Swamped
+		}
+	})
+	require.InEpsilon(t, 100_000, got, searchPrecision-1)
 }
 
 func TestZipfMatchesItsDefinition(t *testing.T) {

@@ -1,4 +1,5 @@
-package workload
+// Package driver connects the ledger's traffic to a Waybill cluster.
+package driver
 
 import (
 	"bytes"
@@ -10,7 +11,9 @@ import (
 	"github.com/tallowmere/waybill/internal/workload/ledger"
 )
 
-// driver is the [ledger.Store] for Waybill. Each request is one call to the public client.
+// New returns the store in which each request is one call to the public client.
+func New(db *waybill.DB) ledger.Store { return driver{db} }
+
 type driver struct{ db *waybill.DB }
 
 func (d driver) Load(ctx context.Context, rows []ledger.Row) error {
@@ -63,16 +66,16 @@ func (d driver) settler(id string) func(context.Context) (bool, uint64, error) {
 }
 
 func (d driver) Scan(ctx context.Context, from, to []byte, visit func(ledger.Row)) error {
-	return scanner(d.db, "")(ctx, from, to, visit)
+	return Scanner(d.db, "")(ctx, from, to, visit)
 }
 
-// scannable is a cluster, now or as of some time.
-type scannable interface {
+// Scannable is a cluster, now or as of some time.
+type Scannable interface {
 	Scan(context.Context, waybill.Span, ...waybill.ScanOption) iter.Seq2[waybill.Row, error]
 }
 
-// scanner reads the rows that have prefix before their keys, as if they had not.
-func scanner(source scannable, prefix string) ledger.Scanner {
+// Scanner reads the rows that have prefix before their keys, as if they had not.
+func Scanner(source Scannable, prefix string) ledger.Scanner {
 	return func(ctx context.Context, from, to []byte, visit func(ledger.Row)) error {
 		for row, err := range source.Scan(ctx, waybill.Between(prefix+string(from), prefix+string(to))) {
 			if err != nil {
