@@ -98,12 +98,28 @@ func (l *loop) run() {
 		l.handle(events)
 		clear(events)
 		for len(l.dirty) > 0 && l.store.ctx.Err() == nil {
-			l.turn()
+			if err := l.turn(); err != nil {
+				l.store.fatal(err)
+				return
+			}
 		}
 		if !ticking && len(l.awake) > 0 {
 			timer.Reset(tickTime)
 			ticking = true
 		}
+	}
+	l.saveAll()
+}
+
+// saveAll leaves a stopped store with just the rows of its applied indexes, and nothing to apply twice.
+func (l *loop) saveAll() {
+	for _, r := range l.store.index.all() {
+		if l.store.loopOf(r) == l {
+			r.Save(l.batch)
+		}
+	}
+	if err := l.batch.Commit(); err != nil {
+		l.store.cfg.Logger.Warn("the last entries will be applied again at the next start", "error", err)
 	}
 }
 
@@ -158,7 +174,7 @@ func (l *loop) tick() {
 }
 
 // turn polls the dirty replicas, hands their entries to the log, and applies what they have committed.
-func (l *loop) turn() {
+func (l *loop) turn() error {
 	l.polled, l.dirty = l.dirty, l.polled[:0]
 	replicas, round, now := l.polled, &l.round, l.store.env.Mono()
 	for _, r := range replicas {
@@ -177,12 +193,12 @@ func (l *loop) turn() {
 		r.Stage(l.batch)
 	}
 	if err := l.batch.Commit(); err != nil {
-		l.store.fatal(err)
-		return
+		return err
 	}
 	for _, r := range replicas {
 		if r.Applied() {
 			l.soil(r)
 		}
 	}
+	return nil
 }
