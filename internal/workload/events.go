@@ -88,7 +88,7 @@ func (r *run) abortImport(ctx context.Context) error {
 	r.chain.remember("inside the aborted import", link.End)
 	r.chain.remember("just after the abort", after)
 	r.report.ImportsAborted++
-	r.Logf("imported %d rows, backed them up and aborted the import", held.Rows)
+	r.Logf("imported %d rows, took a backup and aborted the import", held.Rows)
 	return nil
 }
 
@@ -103,9 +103,13 @@ func outlast(parent context.Context, by time.Duration) (context.Context, context
 }
 
 func (r *run) commitImport(ctx context.Context) error {
-	done, err := r.db.ImportRows(ctx, importRows(r.ledger.CommittedImport()), waybill.ImportOptions{Repeatable: true})
+	rows, skipped := r.ledger.CommittedImport()
+	done, err := r.db.ImportRows(ctx, importRows(rows), waybill.ImportOptions{OnExisting: waybill.SkipExisting, Repeatable: true})
 	if err != nil {
 		return fmt.Errorf("run the import that is to commit: %w", err)
+	}
+	if done.Skipped != skipped {
+		r.ledger.Violatef("the import skipped %d rows, but %d of its keys exist", done.Skipped, skipped)
 	}
 	r.ledger.Imported(uint64(done.Timestamp))
 	r.chain.remember("just before the import's commit", done.Timestamp-1)

@@ -106,7 +106,7 @@ func execute(ctx context.Context, db *waybill.DB, cluster *dev.Cluster, config C
 		report: Report{Seed: config.Seed, Mix: config.Mix.Name, Prefix: name + "/", Shipments: config.Shipments, Ranges: config.Ranges},
 		ledger: ledger.New(driver.New(db), ledger.Config{
 			Prefix: name + "/", Seed: config.Seed, Shipments: uint32(config.Shipments),
-			Mix: config.Mix, Ranges: config.Ranges, Imports: !config.Quiet,
+			Mix: config.Mix, Ranges: config.Ranges,
 		}),
 	}
 	err := r.watched(ctx, func(ctx context.Context) error { return r.steps(ctx, name) })

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	importedRows   = 4 // for each shipment in the import's band
+	importedRows   = 4  // for each shipment in the import's band
+	skippedEvery   = 16 // one shipment in so many has its header in the import that commits
 	purgeBatchRows = 256
 )
 
@@ -38,7 +39,7 @@ func (l *Ledger) SplitKeys() [][]byte {
 	return append(keys, l.end())
 }
 
-// importBand lies in the middle, so that both of its neighbours take writes.
+// importBand returns the shipments of a sixth of the ranges, in the middle.
 func (l *Ledger) importBand() (from, to uint32) {
 	first := l.config.Ranges / 3
 	return l.boundary(first), l.boundary(first + l.config.Ranges/6)
@@ -56,12 +57,20 @@ func (l *Ledger) AbortedImport() iter.Seq2[[]byte, []byte] {
 	})
 }
 
-// CommittedImport returns, unsorted, the rows of an import that all have new keys. Report its commit
-// with [Ledger.Imported].
-func (l *Ledger) CommittedImport() iter.Seq2[[]byte, []byte] {
-	return l.importRows(func(shipment, number uint32) Row {
+// CommittedImport returns, unsorted, the rows of an import that must skip existing keys, and how many it
+// must skip: some are headers, which the traffic keeps writing. Report its commit with [Ledger.Imported].
+func (l *Ledger) CommittedImport() (rows iter.Seq2[[]byte, []byte], skipped uint64) {
+	fresh := l.importRows(func(shipment, number uint32) Row {
 		return l.row(stamp{kind: kindImported, shipment: shipment, number: number})
 	})
+	return func(yield func(key, value []byte) bool) {
+		for shipment := l.importFrom; shipment < l.importTo; shipment += skippedEvery {
+			if !yield(l.key(nil, stamp{kind: kindHeader, shipment: shipment}), l.value(nil, stamp{kind: kindAborted, shipment: shipment})) {
+				return
+			}
+		}
+		fresh(yield)
+	}, uint64(l.importTo-l.importFrom+skippedEvery-1) / skippedEvery
 }
 
 // Imported records when the rows of [Ledger.CommittedImport] appeared.

@@ -21,7 +21,7 @@ type bench struct {
 
 func newBench(t *testing.T, mix Mix) bench {
 	store := &fake{}
-	l := New(store, Config{Prefix: "run/", Seed: 7, Shipments: 60, Mix: mix, Ranges: 12, Imports: true})
+	l := New(store, Config{Prefix: "run/", Seed: 7, Shipments: 60, Mix: mix, Ranges: 12})
 	_, err := l.Load(t.Context())
 	require.NoError(t, err)
 	return bench{Ledger: l, T: t, store: store}
@@ -54,6 +54,14 @@ func (b bench) ingest(rows iter.Seq2[[]byte, []byte]) uint64 {
 	return b.store.apply(all)
 }
 
+// skipExisting returns the rows of the import that commits, without the headers.
+func (b bench) skipExisting() iter.Seq2[[]byte, []byte] {
+	rows, _ := b.CommittedImport()
+	return func(yield func(key, value []byte) bool) {
+		rows(func(key, value []byte) bool { return key[len(key)-1] == 'h' || yield(key, value) })
+	}
+}
+
 func (b bench) found() string {
 	_, findings := b.Violations()
 	return strings.Join(findings, "\n")
@@ -79,7 +87,7 @@ func TestACorrectStorePassesAtEveryMoment(t *testing.T) {
 				_ = c.do(t.Context(), b.draw(random, time.Now()))
 			}
 			if round == 1 {
-				b.Imported(b.ingest(b.CommittedImport()))
+				b.Imported(b.ingest(b.skipExisting()))
 			}
 			n, err := b.Purge(t.Context())
 			require.NoError(t, err)
@@ -134,7 +142,7 @@ func TestPlantedWrongAnswersAreCaught(t *testing.T) {
 		"scan damages a row": {"nobody wrote", tampered(flipBit, bench.audit)},
 		"restore too early":  {"instead of header 2", func(b bench) { b.auditAsOf(b.store.clock, b.store.clock-1) }},
 		"restore too late":   {"should not be there", func(b bench) { b.auditAsOf(b.store.clock-1, b.store.clock) }},
-		"aborted import":     {"row of the aborted import", func(b bench) { b.ingest(b.AbortedImport()); b.audit() }},
+		"aborted import":     {"aborted or skipped row", func(b bench) { b.ingest(b.AbortedImport()); b.audit() }},
 		"lost import":        {"imported row", func(b bench) { b.Imported(b.store.clock); b.audit() }},
 		"another shipment's header": {"of shipment 2", func(b bench) {
 			b.store.tamper = changeFirst(func(row *Row) { row.Value = b.value(nil, stamp{kind: kindHeader, shipment: 2}) })

@@ -24,13 +24,13 @@ const (
 	kindEvent
 	kindIndex
 	kindImported
-	kindAborted // a row of the import that aborts, which nobody may ever read
+	kindAborted // an import's row that is aborted or skipped, which nobody may ever read
 	kinds
 )
 
 var (
 	valueBytes = [kinds]int{256, 128, 32, 128, 128}
-	kindNames  = [kinds]string{"header", "event", "index row", "imported row", "row of the aborted import"}
+	kindNames  = [kinds]string{"header", "event", "index row", "imported row", "aborted or skipped row"}
 )
 
 // writer identifies the attempt that wrote a version. The loaded version has attempt 0.

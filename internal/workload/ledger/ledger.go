@@ -42,8 +42,6 @@ type Config struct {
 	Mix       Mix
 	// Ranges is how many pieces [Ledger.SplitKeys] cuts the data into.
 	Ranges int
-	// Imports keeps writes away from the shipments of a sixth of the ranges, for imports to land among.
-	Imports bool
 }
 
 // Ledger is one run. Its methods are safe for concurrent use, except where they say otherwise.
@@ -56,7 +54,7 @@ type Ledger struct {
 	started       time.Time
 	runs          atomic.Uint64
 
-	// Shipments in [importFrom, importTo) are never written by traffic.
+	// Imports land among the shipments in [importFrom, importTo).
 	importFrom, importTo uint32
 
 	histories []atomic.Pointer[history]
@@ -90,7 +88,7 @@ func New(store Store, config Config) *Ledger {
 	if !config.Mix.HeadersOnly {
 		l.firstEvents = timelineEvents
 	}
-	if config.Imports {
+	if config.Ranges > l.indexRanges() {
 		l.importFrom, l.importTo = l.importBand()
 	}
 	return l

@@ -44,12 +44,8 @@ func (l *Ledger) draw(random *rand.Rand, due time.Time) request {
 		r.shipment = l.shipment(l.reads.rank(random.Float64()), due)
 		return r
 	}
-	for {
-		r.shipment = l.shipment(l.writes.rank(random.Float64()), due)
-		if r.shipment < l.importFrom || r.shipment >= l.importTo {
-			return r
-		}
-	}
+	r.shipment = l.shipment(l.writes.rank(random.Float64()), due)
+	return r
 }
 
 // client sends one request at a time and checks its answer.

@@ -188,8 +188,8 @@ func TestTheHotSetIsScatteredAndMoves(t *testing.T) {
 	require.NotEqual(t, l.shipment(0, l.started), l.shipment(0, l.started.Add(hotSetLife)))
 }
 
-func TestImportsCoverASixthOfTheRangesAndNoWrites(t *testing.T) {
-	l := New(nil, Config{Prefix: "run/", Shipments: 5000, Mix: Mixes()[0], Ranges: 24, Imports: true})
+func TestImportsCoverASixthOfTheRanges(t *testing.T) {
+	l := New(nil, Config{Prefix: "run/", Shipments: 5000, Mix: Mixes()[0], Ranges: 24})
 	splits := l.SplitKeys()
 	require.Len(t, splits, 25)
 	require.True(t, slices.IsSortedFunc(splits, bytes.Compare))
@@ -202,15 +202,6 @@ func TestImportsCoverASixthOfTheRangesAndNoWrites(t *testing.T) {
 	}
 	require.Len(t, touched, 4)
 	require.False(t, slices.IsSortedFunc(keys, bytes.Compare))
-
-	first, last := slices.MinFunc(keys, bytes.Compare), slices.MaxFunc(keys, bytes.Compare)
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 20_000 {
-		if r := l.draw(random, l.started); r.kind >= post {
-			key := l.key(nil, stamp{kind: kindHeader, shipment: r.shipment})
-			require.True(t, bytes.Compare(key, first) < 0 || bytes.Compare(key, last) > 0)
-		}
-	}
 }
 
 func TestValuesCompressAboutTwoToOne(t *testing.T) {
