@@ -11,5 +11,10 @@ func (r *Request) Begins() bool {
 
 // Bulk reports whether the request is a page of background work, which clients' requests go before.
 func (r *Request) Bulk() bool {
-	return r.Export != nil || r.Collect != nil || r.ImportStep.GetStep() == ImportStep_INGEST
+	switch r.ImportStep.GetStep() {
+	case ImportStep_INGEST, ImportStep_RECONCILE, ImportStep_COUNT, ImportStep_CLEAR:
+		return true
+	default:
+		return r.Export != nil || r.Collect != nil
+	}
 }

@@ -851,9 +851,12 @@ func (x *Ingest) GetBlock() []byte {
 
 // Clear physically removes an import's rows: all of them or, if it has committed, the dormant ones.
 type Clear struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Import        uint64                 `protobuf:"fixed64,1,opt,name=import,proto3" json:"import,omitempty"`
-	Span          *wire.Span             `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Import uint64                 `protobuf:"fixed64,1,opt,name=import,proto3" json:"import,omitempty"`
+	Span   *wire.Span             `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	// Unless search is set, this block names the rows, and replicas need not look for them.
+	Keys          []byte `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
+	Search        bool   `protobuf:"varint,4,opt,name=search,proto3" json:"search,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +903,20 @@ func (x *Clear) GetSpan() *wire.Span {
 		return x.Span
 	}
 	return nil
+}
+
+func (x *Clear) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Clear) GetSearch() bool {
+	if x != nil {
+		return x.Search
+	}
+	return false
 }
 
 // Acquire is a lease record.
@@ -1204,10 +1221,12 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\x06Ingest\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x14\n" +
-	"\x05block\x18\x03 \x01(\fR\x05block\"G\n" +
+	"\x05block\x18\x03 \x01(\fR\x05block\"s\n" +
 	"\x05Clear\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12&\n" +
-	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\"@\n" +
+	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x12\n" +
+	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x16\n" +
+	"\x06search\x18\x04 \x01(\bR\x06search\"@\n" +
 	"\aAcquire\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\rR\x06holder\x12\x1d\n" +
 	"\n" +

@@ -156,13 +156,13 @@ func (h *Holder) ingest(c *Call) Wait {
 		return c.conclude(v)
 	}
 	checked := r
-	block, response, err := h.newRows(step, checked)
-	if err != nil || len(response.Rows) > 0 {
-		return h.finish(c, checked, response, err)
+	block, next, err := h.share(step, checked)
+	response := &wire.Response{Resume: resume(req, checked.span, next)}
+	if err == nil {
+		block, err = h.applyRule(step.Import, checked.state, block, response)
 	}
-	response.Resume = resume(req, checked.span, nil)
-	if len(block) == 0 {
-		return h.finish(c, checked, response, nil)
+	if err != nil || len(block) == 0 {
+		return h.finish(c, checked, response, err)
 	}
 	return h.locked(c, func(c *Call, now hlc.Timestamp) verdict {
 		if v := ready(c, now); v.stops() {
@@ -182,30 +182,48 @@ func (h *Holder) proposeBulk(c *Call, cmd *command.Command, response *wire.Respo
 	return h.propose(h.log.exclusive)
 }
 
-// newRows returns the rows of an INGEST step that this range should take. One that is skipped lies dormant,
-// in case its key is deleted before the commit.
-func (h *Holder) newRows(step *wire.ImportStep, r reading) ([]byte, *wire.Response, error) {
-	imp := r.state.Import(step.Import)
-	block, err := rowsIn(step.Block, r.span, imp.Covered())
-	if err != nil || imp.OnExisting == wire.ImportStep_REPLACE || imp.Reserves() {
-		return block, &wire.Response{}, err
+// share returns the rows of an INGEST step that this range takes now and, if it leaves some of its own, the
+// first of those keys. Among live rows it takes only a few, so that transactions get their turns in between.
+func (h *Holder) share(step *wire.ImportStep, r reading) (block, next []byte, err error) {
+	block, err = rowsIn(step.Block, r.span, r.state.Import(step.Import).Covered())
+	small := h.env.Engine.SmallBytes()
+	if err != nil || len(block) <= small {
+		return block, nil, err
 	}
-	existing, err := h.env.Engine.Existing(block, r.state.Committed)
+	const farEnough = 1000
+	live, err := h.env.Engine.Scan(r.span, mvcc.ScanOptions{At: hlc.Max, Limit: 1, MaxScanned: farEnough, Outcomes: r.state.Committed})
+	if err != nil || len(live.Rows) == 0 {
+		return block, nil, err
+	}
+	block, next, err = rows.Head(block, small)
+	return block, bytes.Clone(next), err
+}
+
+// applyRule returns a block as it is to be stored, and notes in the response what the import's rule made of it.
+// A row that is skipped lies dormant, in case its key is deleted before the commit.
+func (h *Holder) applyRule(id uint64, state *command.State, block []byte, response *wire.Response) ([]byte, error) {
+	imp := state.Import(id)
+	if imp.OnExisting == wire.ImportStep_REPLACE || imp.Reserves() {
+		return block, nil
+	}
+	existing, err := h.env.Engine.Existing(block, state.Committed)
 	if err != nil || len(existing) == 0 {
-		return block, &wire.Response{}, err
+		return block, err
 	}
 	if imp.OnExisting != wire.ImportStep_SKIP {
-		return nil, exists(existing[0]), nil
+		response.Rows = exists(existing[0]).Rows
+		return nil, nil
 	}
+	response.Skipped = uint64(len(existing))
 	marked := make([]byte, 0, len(block))
 	for e, err := range rows.All(block) {
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		_, e.Deleted = slices.BinarySearchFunc(existing, e.Key, bytes.Compare)
 		marked = rows.Append(marked, e)
 	}
-	return marked, &wire.Response{Skipped: uint64(len(existing))}, nil
+	return marked, nil
 }
 
 // rowsIn returns the run of a block's rows that lie in s. A bad block must be caught here, because

@@ -33,7 +33,7 @@ func (h *Holder) reconcile(c *Call) Wait {
 	imp := r.state.Import(step.Import)
 	contests, next, err := h.env.Engine.Contests(r.span, mvcc.ContestOptions{
 		Undecided: undecided(imp), Outcomes: r.state.Committed, StoredAbove: changesAbove(r.state, imp),
-		MaxBytes: h.env.PageBytes, MaxScanned: h.env.PageScanned,
+		MaxBytes: h.env.Engine.SmallBytes(), MaxScanned: h.env.PageScanned,
 	})
 	block, live := judge(imp, contests)
 	if err != nil || live != nil {

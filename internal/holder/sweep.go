@@ -40,7 +40,9 @@ func (h *Holder) sweep(c *Call) Wait {
 		if h.log.exclusive != nil || h.version.Load() != r.version {
 			return waitFor(again)
 		}
-		cmd := &command.Command{Timestamp: h.mark.Next(now), Fresh: true, Clear: &command.Clear{Import: step.Import, Span: wire.NewSpan(page)}}
+		cmd := &command.Command{Timestamp: h.mark.Next(now), Fresh: true, Clear: &command.Clear{
+			Import: step.Import, Span: wire.NewSpan(page), Keys: left.Keys, Search: left.Rows > 0 && left.Keys == nil,
+		}}
 		if !committed {
 			cmd.State = h.state.WithImport(step.Import, func(imp *command.Import) {
 				if imp.Uncover(page); cheapToIntroduce(left) {

@@ -15,7 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/span"
 )
 
-var probeBlockCut = probe.New("import_block_met_split")
+var probeBlockCut = probe.New("import_block_taken_in_part")
 
 // Counts says what would become of a Writer's rows if their keys did not change before the commit.
 type Counts struct {
@@ -116,15 +116,24 @@ func (w *Writer) flush() error {
 	return nil
 }
 
-// send ingests a block, in several parts if its range has split.
-func (w *Writer) send(block, end []byte) error {
-	for len(block) > 0 {
+// send ingests a block, in several parts if its range has split or takes only a little at a time.
+func (w *Writer) send(block, blockEnd []byte) error {
+	for offer := len(block); len(block) > 0; {
 		first, _, err := rows.Cut(block)
 		if err != nil {
 			return err
 		}
-		resp, err := w.p.router.Do(w.ctx, &wire.Request{Key: bytes.Clone(first.Key), End: end, ImportStep: &wire.ImportStep{
-			Import: w.id, Step: wire.ImportStep_INGEST, Block: block,
+		part, end := block, blockEnd
+		if offer < len(block) {
+			if part, end, err = rows.Head(block, offer); err != nil {
+				return err
+			}
+		}
+		if end == nil {
+			end = blockEnd
+		}
+		resp, err := w.p.router.Do(w.ctx, &wire.Request{Key: bytes.Clone(first.Key), End: bytes.Clone(end), ImportStep: &wire.ImportStep{
+			Import: w.id, Step: wire.ImportStep_INGEST, Block: part,
 		}})
 		if err != nil {
 			return err
@@ -137,10 +146,13 @@ func (w *Writer) send(block, end []byte) error {
 			probeBlockCut.Hit()
 			covered = resp.Resume
 		}
-		var count uint64
-		if count, block, err = dropBelow(block, covered); err != nil {
+		count, rest, err := dropBelow(block, covered)
+		if err != nil {
 			return err
 		}
+		// What the range leaves has been sent in vain, so the next part is only a little larger than what it took.
+		taken := len(block) - len(rest)
+		block, offer = rest, max(taken+taken/4, w.p.limits.BlockBytes/32, 1)
 		w.delivered.Add(count)
 		w.skipped.Add(resp.Skipped)
 		if w.progress != nil {

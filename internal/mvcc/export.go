@@ -54,6 +54,7 @@ func (e *Engine) Export(s span.Span, o ExportOptions) (ExportPage, error) {
 	}
 	x.c = e.spanCursor(x.span)
 	x.hint = hint{c: x.c, span: x.span, above: min(o.StoredAbove, o.Start), upTo: o.End}
+	x.hint.wanted = func(v rows.Entry) bool { return o.Outcomes.visible(&v, o.End) > o.Start }
 	x.run()
 	x.hint.close()
 	if err := x.c.close(); err != nil {

@@ -5,17 +5,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/cockroachkvs"
 
 	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/rows"
 	"github.com/tallowmere/waybill/internal/span"
 )
 
-// hint finds the keys of a cursor's span that may have a version stored in (above, upTo]. It skips blocks
-// that have no such timestamp. That also skips the physical deletions in them, so what it finds is only a
-// place for the cursor to look.
+// hint finds the keys of a cursor's span that may have a wanted version stored in (above, upTo]. It skips
+// blocks that have no such timestamp. That also skips the physical deletions in them, so what it finds is
+// only a place for the cursor to look.
 type hint struct {
 	c           *cursor
 	span        span.Span
 	above, upTo hlc.Timestamp
-	it          *pebble.Iterator
+	// wanted may be nil, for any version.
+	wanted func(rows.Entry) bool
+	it     *pebble.Iterator
 }
 
 // skip moves the cursor on to the next such key, or to wherever the search is when the page is full.
@@ -38,13 +41,26 @@ func (h *hint) skip(full func() bool) {
 		if c.fail(err); err != nil {
 			return
 		}
-		if c.moves++; h.above < ts && ts <= h.upTo || full() {
+		if c.moves++; h.above < ts && ts <= h.upTo && h.atWanted() || full() {
 			c.seek(key, latest)
 			return
 		}
 	}
 	c.valid = false
 	c.fail(h.it.Error())
+}
+
+// atWanted leaves any damage for the cursor to find.
+func (h *hint) atWanted() bool {
+	if h.wanted == nil {
+		return true
+	}
+	value, err := h.it.ValueAndErr()
+	if err != nil {
+		return true
+	}
+	v, err := decodeVersion(h.it.Key(), value)
+	return err != nil || h.wanted(v)
 }
 
 func (h *hint) close() {

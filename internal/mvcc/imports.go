@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/rows"
 	"github.com/tallowmere/waybill/internal/span"
@@ -110,11 +112,14 @@ type Leftovers struct {
 	Rows, Bytes uint64
 	// LiveBytes measures the rows that reads see.
 	LiveBytes uint64
+	// Keys is a block of those rows without their values, for Erase. It is nil if that would not be small.
+	Keys []byte
 }
 
-// Leftovers reads the first page of s, which has about maxScanned versions.
+// Leftovers reads the first page of s, which has about maxScanned versions. Among live rows, it also ends
+// while erasing it is still a small change.
 func (e *Engine) Leftovers(s span.Span, importID uint64, outcomes Outcomes, maxScanned int) (Leftovers, error) {
-	left := Leftovers{End: s.End}
+	left, listing := Leftovers{End: s.End}, true
 	c := e.spanCursor(s)
 	for c.first(); c.valid; {
 		shown := false
@@ -122,17 +127,42 @@ func (e *Engine) Leftovers(s span.Span, importID uint64, outcomes Outcomes, maxS
 			size := uint64(rowBytes(c.Key, c.Value))
 			switch hidden := outcomes.hides(&c.Entry); {
 			case hidden && c.Import == importID:
-				left.Rows, left.Bytes = left.Rows+1, left.Bytes+size
+				if left.Rows, left.Bytes = left.Rows+1, left.Bytes+size; listing {
+					left.Keys = rows.Append(left.Keys, rows.Entry{Key: c.Key, Timestamp: c.Timestamp})
+				}
 			case !hidden && !shown:
 				if shown = true; !c.Deleted {
 					left.LiveBytes += size
 				}
 			}
 		}
-		if c.valid && c.moves >= maxScanned {
+		listFull := len(left.Keys) >= e.SmallBytes()
+		if listFull && left.LiveBytes == 0 {
+			left.Keys, listing, listFull = nil, false, false
+		}
+		if c.valid && (listFull || c.moves >= maxScanned) {
 			left.End = bytes.Clone(c.Key)
 			break
 		}
 	}
 	return left, c.close()
 }
+
+// Erase physically removes the hidden rows that a block names by key and position, atomically with the locals.
+func (e *Engine) Erase(block []byte, locals ...Local) error {
+	b := e.newBulk()
+	defer b.close()
+	var key []byte
+	for row, err := range rows.All(block) {
+		if err != nil {
+			return err
+		}
+		key = appendVersionKey(key[:0], row.Key, row.Timestamp)
+		b.write(pebble.InternalKeyKindDelete, key, nil)
+	}
+	return b.commit(locals)
+}
+
+// SmallBytes is the size up to which a block is ingested or erased as a batch. A larger one may take a file,
+// which must wait for a flush if the range is also taking writes, and holds those up meanwhile.
+func (e *Engine) SmallBytes() int { return max(e.opts.BulkBytes/2, 1) }

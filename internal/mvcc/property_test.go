@@ -144,8 +144,17 @@ func (p *pair) decide(t *rapid.T) {
 		p.m.committed[p.importing] = p.tick()
 	}
 	if s := drawSpan(t); !s.Empty() {
-		require.NoError(t, p.e.ClearImport(s, p.importing, p.m.outcome))
 		p.m.clear(s, p.importing)
+		for !s.Empty() {
+			left, err := p.e.Leftovers(s, p.importing, p.m.outcome, drawBudget(t, "scanned"))
+			require.NoError(t, err)
+			if left.Keys != nil {
+				require.NoError(t, p.e.Erase(left.Keys))
+			} else {
+				require.NoError(t, p.e.ClearImport(span.Span{Start: s.Start, End: left.End}, p.importing, p.m.outcome))
+			}
+			s.Start = left.End
+		}
 	}
 	p.importing, p.opened = p.importing+1, 0
 }

@@ -37,6 +37,8 @@ func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *comm
 	switch {
 	case c.Ingest != nil:
 		return engine.Ingest(c.Ingest.Block, c.Timestamp, c.Ingest.Import, locals...)
+	case c.Clear != nil && !c.Clear.Search:
+		return engine.Erase(c.Clear.Keys, locals...)
 	case c.Clear != nil:
 		return engine.ClearImport(c.Clear.Span.Span(), c.Clear.Import, state.Committed, locals...)
 	case c.Collect != nil:

@@ -61,6 +61,18 @@ func Cut(block []byte) (first Entry, rest []byte, err error) {
 	}, block[end:], nil
 }
 
+// Head returns a block's entries up to the one at which they reach size bytes, and the key of the next, if any.
+func Head(block []byte, size int) (head, next []byte, err error) {
+	for rest := block; len(rest) > 0; {
+		e, after, err := Cut(rest)
+		if taken := len(block) - len(rest); err != nil || taken >= size {
+			return block[:taken], e.Key, err
+		}
+		rest = after
+	}
+	return block, nil, nil
+}
+
 // All yields a block's entries. It ends after yielding an error.
 func All(block []byte) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {

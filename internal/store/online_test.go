@@ -98,6 +98,18 @@ func requireHeld(c *Cluster, req *wire.Request) <-chan *wire.Response {
 	return held
 }
 
+// A file would have to wait for a flush, with the range's writes behind it.
+func TestRangeWithLiveRowsTakesABlockLittleByLittle(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		l := beginLoad(c, 1, imported, wire.ImportStep_FAIL)
+		require.Len(t, walk(c, l.ingestRequest("h", "j", "l")), 1)
+		c.Must(Put("n", "live"))
+		require.Len(t, walk(c, l.ingestRequest("i", "k", "m")), 3)
+		l.commit(l.promise())
+		require.Len(t, c.Must(&wire.Request{Key: Key("g"), End: Key("p"), Scan: &wire.Scan{}}).Rows, 7)
+	})
+}
+
 // I4: "h" is written before the first pass, "i" between the two, and "j" in both gaps.
 func TestImportedRowsRiseAboveWhatWasWrittenMeanwhile(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
