@@ -1,0 +1,152 @@
+// Command bench measures Waybill against its targets, in turn with PostgreSQL and etcd on the same
+// cores. It needs Linux. docs/performance.md has the commands and the figures.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/waybill/bench/system"
+)
+
+// bench is the settings that all measurements share.
+type bench struct {
+	system.Config
+	systems  []string
+	rows     int
+	seed     uint64
+	duration time.Duration
+	// rates are in requests a second.
+	rates []float64
+}
+
+func main() {
+	if len(os.Args) > 1 && os.Args[1] == system.EtcdCommand {
+		system.ServeEtcd(os.Args[1:])
+		return
+	}
+	log.SetFlags(0)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := rootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func rootCommand() *cobra.Command {
+	b := &bench{}
+	root := &cobra.Command{
+		Use: "bench", Short: "Measure Waybill, and compare it with PostgreSQL and etcd", SilenceUsage: true,
+		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
+		PersistentPreRunE: func(*cobra.Command, []string) error {
+			log.Printf("seed %d", b.seed)
+			return b.validate()
+		},
+	}
+	flags := root.PersistentFlags()
+	flags.StringVar(&b.Waybill, "waybill", "waybill", "the waybill `program`, built from the same commit as this one")
+	flags.StringVar(&b.Cache, "cache", "", "each Waybill node's cache `size` (default the node's own)")
+	flags.StringVar(&b.Postgres, "postgres", "", "the `directory` with initdb and postgres (default on the PATH)")
+	flags.StringVar(&b.CPUs, "cpus", "0-11", "the servers' `cores`; start this program on the others, with taskset")
+	flags.IntVar(&b.Port, "port", 29500, "the first of a hundred loopback ports for the peers")
+	flags.StringSliceVar(&b.systems, "systems", system.Names(), "what to compare")
+	flags.IntVar(&b.rows, "rows", 1_000_000, "how many shipments or rows to load")
+	flags.Uint64Var(&b.seed, "seed", uint64(rand.Uint32()), "decides the data and the requests")
+	flags.DurationVar(&b.duration, "duration", 10*time.Second, "the length of each timed run")
+	flags.Float64SliceVar(&b.rates, "rates", nil, "requests a second (default: traffic searches, and the others send 50000)")
+	for _, c := range []struct {
+		name, short string
+		run         func(context.Context) error
+	}{
+		{"traffic", "The simple mix on each system: its highest rate within the latency limits", b.traffic},
+		{"bulk", "Import, backup and restore, against COPY, pg_dump and etcd's restore", b.bulk},
+		{"chain", "Incremental backups, and the restore of a long chain against that of a full backup", b.chain},
+		{"hot", "Commits a second to one key, on each system", b.hot},
+		{"handoff", "The latency of requests that meet a lease handoff", b.handoff},
+		{"lone", "One client's latency through the Go client, plain gRPC and the command line", b.lone},
+		{"tail", "The ledger mix alone, during backups and during imports", b.tail},
+		{"faults", "The simple mix while a node is killed, paused and cut off", b.faults},
+		{"idle", "The CPU and memory of idle nodes with 1,500 replicas", b.idle},
+	} {
+		root.AddCommand(&cobra.Command{
+			Use: c.name, Short: c.short, Args: cobra.NoArgs,
+			RunE: func(cmd *cobra.Command, _ []string) error { return c.run(cmd.Context()) },
+		})
+	}
+	return root
+}
+
+func (b *bench) validate() error {
+	const minRows, maxRows = 10_000, 100_000_000
+	if b.rows < minRows || b.rows > maxRows {
+		return fmt.Errorf("--rows must be from %d to %d", minRows, maxRows)
+	}
+	if b.duration < time.Second {
+		return fmt.Errorf("--duration must be at least a second, not %v", b.duration)
+	}
+	for _, rate := range b.rates {
+		if !(rate >= 1 && rate <= 1e8) {
+			return fmt.Errorf("--rates must be from 1 to 100000000, not %v", rate)
+		}
+	}
+	return nil
+}
+
+// rate is for the measurements that send at only one.
+func (b *bench) rate() float64 {
+	if len(b.rates) == 0 {
+		return 50_000
+	}
+	return b.rates[0]
+}
+
+// each measures the chosen systems in turn, each alone on the cores.
+func (b *bench) each(ctx context.Context, measure func(name string, s system.System) error) error {
+	for _, name := range b.systems {
+		s, err := b.Start(ctx, name)
+		if err != nil {
+			return err
+		}
+		err = measure(name, s)
+		s.Close()
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// report prints one row of a table of figures.
+func report(system, measure string, value float64, unit string) {
+	fmt.Printf("%-19s %-34s %12.2f %s\n", system, measure, value, unit)
+}
+
+func ms(d time.Duration) float64 { return d.Seconds() * 1000 }
+
+// timed reports how long work took, unless it failed.
+func timed(system, measure string, work func() error) error {
+	started := time.Now()
+	if err := work(); err != nil {
+		return fmt.Errorf("%s: %w", measure, err)
+	}
+	report(system, measure, time.Since(started).Seconds(), "s")
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

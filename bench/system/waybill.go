@@ -1,0 +1,68 @@
+package system
+
+import (
+	"context"
+	"os"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/internal/workload/driver"
+	"github.com/tallowmere/waybill/internal/workload/ledger"
+)
+
+// Waybill is three nodes with default settings, and a blob server on this program's own cores.
+type Waybill struct {
+	DB      *waybill.DB
+	Cluster *dev.Cluster
+	dir     string
+}
+
+// StartWaybill starts an empty cluster. The nodes of a partitionable one talk through proxies.
+func (c Config) StartWaybill(ctx context.Context, partitionable bool) (w *Waybill, err error) {
+	w = &Waybill{}
+	if w.dir, err = os.MkdirTemp("", "bench-waybill-"); err != nil {
+		return nil, err
+	}
+	w.Cluster, err = dev.Start(ctx, dev.Config{
+		Binary: c.Waybill, Dir: w.dir, Nodes: replicas, CPUs: c.CPUs, Cache: c.Cache, Partitionable: partitionable,
+	})
+	if err == nil {
+		w.DB, err = w.Cluster.Open(ctx)
+	}
+	if err != nil {
+		w.Close()
+		return nil, err
+	}
+	return w, nil
+}
+
+// Store implements [System].
+func (w *Waybill) Store() ledger.Store { return driver.New(w.DB) }
+
+// Load implements [System].
+func (w *Waybill) Load(ctx context.Context, l *ledger.Ledger) error {
+	if err := driver.Split(ctx, w.DB, l.SplitKeys()); err != nil {
+		return err
+	}
+	_, err := l.Load(ctx)
+	return err
+}
+
+// Servers implements [System].
+func (w *Waybill) Servers() (nodes []*dev.Process) {
+	for _, n := range w.Cluster.Nodes {
+		nodes = append(nodes, n.Process)
+	}
+	return nodes
+}
+
+// Close implements [System].
+func (w *Waybill) Close() {
+	if w.DB != nil {
+		w.DB.Close()
+	}
+	if w.Cluster != nil {
+		w.Cluster.Close()
+	}
+	os.RemoveAll(w.dir)
+}
