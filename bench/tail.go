@@ -16,7 +16,7 @@ func (b *bench) tail(ctx context.Context) error {
 		return err
 	}
 	defer w.Close()
-	l, err := b.load(ctx, w, ledger.Config{Mix: mix("ledger"), Ranges: machineRanges, Imports: true})
+	l, err := b.load(ctx, w, ledger.Config{Mix: mix("ledger"), Ranges: machineRanges})
 	if err != nil {
 		return err
 	}
