@@ -78,7 +78,7 @@ func (x Import_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Import_Phase.Descriptor instead.
 func (Import_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // State is the part of a range's replicated state that seldom changes.
@@ -100,7 +100,9 @@ type State struct {
 	// What oldest was when a collection last reached the end of the range.
 	Collected uint64 `protobuf:"fixed64,8,opt,name=collected,proto3" json:"collected,omitempty"`
 	// Like Progress.born, for the outcomes that came with the range's keys in a split or merge.
-	Born          uint64 `protobuf:"fixed64,9,opt,name=born,proto3" json:"born,omitempty"`
+	Born uint64 `protobuf:"fixed64,9,opt,name=born,proto3" json:"born,omitempty"`
+	// In key order, the keys that can be read before oldest, because they had more history when they merged.
+	Deeper        []*Depth `protobuf:"bytes,10,rep,name=deeper,proto3" json:"deeper,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +200,66 @@ func (x *State) GetBorn() uint64 {
 	return 0
 }
 
+func (x *State) GetDeeper() []*Depth {
+	if x != nil {
+		return x.Deeper
+	}
+	return nil
+}
+
+// Depth is the earliest timestamp at which some keys can be read.
+type Depth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *wire.Span             `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Oldest        uint64                 `protobuf:"fixed64,2,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Depth) Reset() {
+	*x = Depth{}
+	mi := &file_internal_command_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Depth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Depth) ProtoMessage() {}
+
+func (x *Depth) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_command_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Depth.ProtoReflect.Descriptor instead.
+func (*Depth) Descriptor() ([]byte, []int) {
+	return file_internal_command_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Depth) GetSpan() *wire.Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Depth) GetOldest() uint64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
 // Merge is a range's intent to take over its right neighbour.
 type Merge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -209,7 +271,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_command_command_proto_msgTypes[1]
+	mi := &file_internal_command_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +283,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[1]
+	mi := &file_internal_command_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +296,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{1}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Merge) GetRight() *wire.Descriptor {
@@ -277,7 +339,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_command_command_proto_msgTypes[2]
+	mi := &file_internal_command_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +351,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[2]
+	mi := &file_internal_command_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +364,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Import) GetId() uint64 {
@@ -400,7 +462,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_command_command_proto_msgTypes[3]
+	mi := &file_internal_command_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +474,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[3]
+	mi := &file_internal_command_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +487,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Progress) GetIndex() uint64 {
@@ -525,7 +587,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_command_command_proto_msgTypes[4]
+	mi := &file_internal_command_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +599,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[4]
+	mi := &file_internal_command_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +612,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Command) GetSequence() uint64 {
@@ -670,7 +732,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_internal_command_command_proto_msgTypes[5]
+	mi := &file_internal_command_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +744,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[5]
+	mi := &file_internal_command_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +757,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Version) GetKey() []byte {
@@ -732,7 +794,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_command_command_proto_msgTypes[6]
+	mi := &file_internal_command_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +806,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[6]
+	mi := &file_internal_command_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +819,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Record) GetKind() uint32 {
@@ -800,7 +862,7 @@ type Ingest struct {
 
 func (x *Ingest) Reset() {
 	*x = Ingest{}
-	mi := &file_internal_command_command_proto_msgTypes[7]
+	mi := &file_internal_command_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +874,7 @@ func (x *Ingest) String() string {
 func (*Ingest) ProtoMessage() {}
 
 func (x *Ingest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[7]
+	mi := &file_internal_command_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +887,7 @@ func (x *Ingest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
 func (*Ingest) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ingest) GetImport() uint64 {
@@ -863,7 +925,7 @@ type Clear struct {
 
 func (x *Clear) Reset() {
 	*x = Clear{}
-	mi := &file_internal_command_command_proto_msgTypes[8]
+	mi := &file_internal_command_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +937,7 @@ func (x *Clear) String() string {
 func (*Clear) ProtoMessage() {}
 
 func (x *Clear) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[8]
+	mi := &file_internal_command_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +950,7 @@ func (x *Clear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clear.ProtoReflect.Descriptor instead.
 func (*Clear) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Clear) GetImport() uint64 {
@@ -932,7 +994,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_internal_command_command_proto_msgTypes[9]
+	mi := &file_internal_command_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1006,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[9]
+	mi := &file_internal_command_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1019,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Acquire) GetHolder() uint32 {
@@ -990,7 +1052,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_command_command_proto_msgTypes[10]
+	mi := &file_internal_command_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1064,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[10]
+	mi := &file_internal_command_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1077,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcome) GetTimestamp() uint64 {
@@ -1063,7 +1125,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_command_command_proto_msgTypes[11]
+	mi := &file_internal_command_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1137,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_command_proto_msgTypes[11]
+	mi := &file_internal_command_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1150,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_command_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_command_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Part) GetKey() []byte {
@@ -1144,7 +1206,7 @@ var File_internal_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_command_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xb3\x02\n" +
+	"\x1einternal/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xe3\x02\n" +
 	"\x05State\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\x12\x18\n" +
@@ -1155,7 +1217,12 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"frozen_for\x18\x06 \x01(\x04R\tfrozenFor\x12\x16\n" +
 	"\x06merged\x18\a \x01(\x04R\x06merged\x12\x1c\n" +
 	"\tcollected\x18\b \x01(\x06R\tcollected\x12\x12\n" +
-	"\x04born\x18\t \x01(\x06R\x04born\"Q\n" +
+	"\x04born\x18\t \x01(\x06R\x04born\x12.\n" +
+	"\x06deeper\x18\n" +
+	" \x03(\v2\x16.waybill.command.DepthR\x06deeper\"G\n" +
+	"\x05Depth\x12&\n" +
+	"\x04span\x18\x01 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x16\n" +
+	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\"Q\n" +
 	"\x05Merge\x12.\n" +
 	"\x05right\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05right\x12\x18\n" +
 	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xb3\x03\n" +
@@ -1258,59 +1325,62 @@ func file_internal_command_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_command_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_command_command_proto_goTypes = []any{
 	(Import_Phase)(0),               // 0: waybill.command.Import.Phase
 	(*State)(nil),                   // 1: waybill.command.State
-	(*Merge)(nil),                   // 2: waybill.command.Merge
-	(*Import)(nil),                  // 3: waybill.command.Import
-	(*Progress)(nil),                // 4: waybill.command.Progress
-	(*Command)(nil),                 // 5: waybill.command.Command
-	(*Version)(nil),                 // 6: waybill.command.Version
-	(*Record)(nil),                  // 7: waybill.command.Record
-	(*Ingest)(nil),                  // 8: waybill.command.Ingest
-	(*Clear)(nil),                   // 9: waybill.command.Clear
-	(*Acquire)(nil),                 // 10: waybill.command.Acquire
-	(*Outcome)(nil),                 // 11: waybill.command.Outcome
-	(*Part)(nil),                    // 12: waybill.command.Part
-	(*wire.Descriptor)(nil),         // 13: waybill.wire.Descriptor
-	(*wire.Span)(nil),               // 14: waybill.wire.Span
-	(wire.ImportStep_OnExisting)(0), // 15: waybill.wire.ImportStep.OnExisting
-	(*api.Error)(nil),               // 16: waybill.v1.Error
-	(*wire.TxnID)(nil),              // 17: waybill.wire.TxnID
-	(*wire.Attempt)(nil),            // 18: waybill.wire.Attempt
-	(*wire.Row)(nil),                // 19: waybill.wire.Row
+	(*Depth)(nil),                   // 2: waybill.command.Depth
+	(*Merge)(nil),                   // 3: waybill.command.Merge
+	(*Import)(nil),                  // 4: waybill.command.Import
+	(*Progress)(nil),                // 5: waybill.command.Progress
+	(*Command)(nil),                 // 6: waybill.command.Command
+	(*Version)(nil),                 // 7: waybill.command.Version
+	(*Record)(nil),                  // 8: waybill.command.Record
+	(*Ingest)(nil),                  // 9: waybill.command.Ingest
+	(*Clear)(nil),                   // 10: waybill.command.Clear
+	(*Acquire)(nil),                 // 11: waybill.command.Acquire
+	(*Outcome)(nil),                 // 12: waybill.command.Outcome
+	(*Part)(nil),                    // 13: waybill.command.Part
+	(*wire.Descriptor)(nil),         // 14: waybill.wire.Descriptor
+	(*wire.Span)(nil),               // 15: waybill.wire.Span
+	(wire.ImportStep_OnExisting)(0), // 16: waybill.wire.ImportStep.OnExisting
+	(*api.Error)(nil),               // 17: waybill.v1.Error
+	(*wire.TxnID)(nil),              // 18: waybill.wire.TxnID
+	(*wire.Attempt)(nil),            // 19: waybill.wire.Attempt
+	(*wire.Row)(nil),                // 20: waybill.wire.Row
 }
 var file_internal_command_command_proto_depIdxs = []int32{
-	13, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
-	3,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
-	2,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
-	13, // 3: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
-	0,  // 4: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
-	14, // 5: waybill.command.Import.spans:type_name -> waybill.wire.Span
-	14, // 6: waybill.command.Import.stamped:type_name -> waybill.wire.Span
-	15, // 7: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	6,  // 8: waybill.command.Command.writes:type_name -> waybill.command.Version
-	7,  // 9: waybill.command.Command.records:type_name -> waybill.command.Record
-	1,  // 10: waybill.command.Command.state:type_name -> waybill.command.State
-	1,  // 11: waybill.command.Command.right:type_name -> waybill.command.State
-	8,  // 12: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
-	9,  // 13: waybill.command.Command.clear:type_name -> waybill.command.Clear
-	10, // 14: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
-	14, // 15: waybill.command.Command.collect:type_name -> waybill.wire.Span
-	14, // 16: waybill.command.Ingest.span:type_name -> waybill.wire.Span
-	14, // 17: waybill.command.Clear.span:type_name -> waybill.wire.Span
-	16, // 18: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	17, // 19: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	18, // 20: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	14, // 21: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	6,  // 22: waybill.command.Part.writes:type_name -> waybill.command.Version
-	19, // 23: waybill.command.Part.results:type_name -> waybill.wire.Row
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	14, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
+	4,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
+	3,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
+	2,  // 3: waybill.command.State.deeper:type_name -> waybill.command.Depth
+	15, // 4: waybill.command.Depth.span:type_name -> waybill.wire.Span
+	14, // 5: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
+	0,  // 6: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
+	15, // 7: waybill.command.Import.spans:type_name -> waybill.wire.Span
+	15, // 8: waybill.command.Import.stamped:type_name -> waybill.wire.Span
+	16, // 9: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	7,  // 10: waybill.command.Command.writes:type_name -> waybill.command.Version
+	8,  // 11: waybill.command.Command.records:type_name -> waybill.command.Record
+	1,  // 12: waybill.command.Command.state:type_name -> waybill.command.State
+	1,  // 13: waybill.command.Command.right:type_name -> waybill.command.State
+	9,  // 14: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
+	10, // 15: waybill.command.Command.clear:type_name -> waybill.command.Clear
+	11, // 16: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
+	15, // 17: waybill.command.Command.collect:type_name -> waybill.wire.Span
+	15, // 18: waybill.command.Ingest.span:type_name -> waybill.wire.Span
+	15, // 19: waybill.command.Clear.span:type_name -> waybill.wire.Span
+	17, // 20: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
+	18, // 21: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	19, // 22: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	15, // 23: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	7,  // 24: waybill.command.Part.writes:type_name -> waybill.command.Version
+	20, // 25: waybill.command.Part.results:type_name -> waybill.wire.Row
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_command_command_proto_init() }
@@ -1324,7 +1394,7 @@ func file_internal_command_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_command_command_proto_rawDesc), len(file_internal_command_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

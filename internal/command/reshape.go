@@ -11,6 +11,7 @@ func (s *State) Split(key []byte, id uint64, pinned bool) (left, right *State) {
 	right.Range.Id, right.Range.Start, right.Range.Pinned = id, left.Range.End, pinned
 	left.clipImports()
 	right.clipImports()
+	left.Deeper, right.Deeper = s.depthsBelow(s.Oldest, left.Range.Span()), s.depthsBelow(s.Oldest, right.Range.Span())
 	return left, right
 }
 
@@ -20,6 +21,7 @@ func (s *State) Absorb(right *State) *State {
 	next.Range.End = right.Range.End
 	next.Range.Generation = max(s.Range.Generation, right.Range.Generation) + 1
 	next.Oldest, next.Horizon = max(s.Oldest, right.Oldest), max(s.Horizon, right.Horizon)
+	next.Deeper = append(s.depthsBelow(next.Oldest, s.Range.Span()), right.depthsBelow(next.Oldest, right.Range.Span())...)
 	next.Born = max(s.Born, right.Born)
 	next.Collected = min(s.Collected, right.Collected)
 	next.Merge, next.Merged = nil, next.Range.Generation

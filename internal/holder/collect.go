@@ -44,7 +44,11 @@ func (h *Holder) collect(c *Call) Wait {
 		if len(req.End) == 0 || oldest > now {
 			return refuse(api.Errorf(api.Code_INVALID, "a collection needs a span, and a time in the past"))
 		}
-		if oldest > h.state.Oldest {
+		if oldest > h.state.Oldest || len(h.state.Deeper) > 0 {
+			// The caller has asked what the backups need, but only of the keys and the time that it names (B8).
+			if oldest < h.state.Oldest || h.state.Merged != 0 && !req.Span().Covers(h.state.Range.Span()) {
+				return refuse(api.Errorf(api.Code_REFUSED, "range %d has merged since the collection was planned", h.state.Range.Id))
+			}
 			return h.change(&command.Command{State: withOldest(h.state, oldest)})
 		}
 		r = h.begin(req, 0)
@@ -73,7 +77,7 @@ func (h *Holder) collect(c *Call) Wait {
 // withOldest also forgets the aborted imports that no export can be asked about any more.
 func withOldest(state *command.State, oldest hlc.Timestamp) *command.State {
 	next := state.CloneVT()
-	next.Oldest = oldest
+	next.Oldest, next.Deeper = oldest, nil
 	next.Imports = slices.DeleteFunc(next.Imports, func(imp *command.Import) bool {
 		return imp.Phase == command.Import_FENCED && len(imp.Spans) == 0 && max(imp.Timestamp, imp.Cleared) < oldest
 	})

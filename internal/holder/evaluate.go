@@ -35,7 +35,7 @@ func (h *Holder) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, now hlc.T
 		return evaluation{}, v
 	}
 	if ts := plan.Txn.ReadTimestamp; len(plan.Txn.Reads) > 0 && ts >= h.state.Oldest {
-		if v := h.reach(ts, now); v.stops() {
+		if v := h.reach(c.Request, ts, now); v.stops() {
 			return evaluation{}, v
 		}
 		h.mark.Record(ts)

@@ -28,7 +28,7 @@ func (h *Holder) export(c *Call) Wait {
 	var r reading
 	v := h.admitted(c, func(c *Call, now hlc.Timestamp) (v verdict) {
 		// B6: versions that the link needs may be gone.
-		if v = h.reach(export.Start, now); v.stops() {
+		if v = h.reach(c.Request, export.Start, now); v.stops() {
 			return v
 		}
 		if r, v = h.pick(c, now, export.End, 0); v.stops() {
@@ -56,7 +56,7 @@ func (h *Holder) export(c *Call) Wait {
 		MaxScanned: cmp.Or(int(export.MaxScanned), h.env.PageScanned),
 	})
 	return h.finish(c, r, &wire.Response{
-		Timestamp: r.at, Oldest: r.state.Oldest, Block: page.Block, Introduced: introduce,
+		Timestamp: r.at, Oldest: r.state.OldestIn(r.span), Block: page.Block, Introduced: introduce,
 		Resume: resume(req, piece, page.Resume), ResumeBelow: page.ResumeBelow,
 	}, err)
 }

@@ -208,11 +208,15 @@ func waitForClock(now, ts hlc.Timestamp) Wait { return Wait{For: hlc.Pause(now, 
 
 // reach lets a request go on at a timestamp that a client named, once the range has got there by
 // itself. A client can thus neither raise a clock nor push writes into the future (T1).
-func (h *Holder) reach(ts, now hlc.Timestamp) verdict {
-	if ts < h.state.Oldest || ts > hlc.Add(h.mark.Present(now), hlc.MaxOffset) {
+func (h *Holder) reach(req *wire.Request, ts, now hlc.Timestamp) verdict {
+	oldest := h.state.Oldest
+	if ts < oldest {
+		oldest = h.state.OldestIn(req.Span())
+	}
+	if ts < oldest || ts > hlc.Add(h.mark.Present(now), hlc.MaxOffset) {
 		err := api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: the cluster covers %s to %s",
-			showTime(ts), showTime(h.state.Oldest), showTime(now))
-		err.Windows = []*api.Window{{Start: h.state.Oldest, End: now}}
+			showTime(ts), showTime(oldest), showTime(now))
+		err.Windows = []*api.Window{{Start: oldest, End: now}}
 		return refuse(err)
 	}
 	if ts > h.mark.Present(now) {

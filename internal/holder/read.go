@@ -81,7 +81,7 @@ func (h *Holder) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) 
 	}
 	r := h.begin(c.Request, cmp.Or(ts, c.timestamp))
 	if r.at != 0 {
-		if v := h.reach(r.at, now); v.stops() {
+		if v := h.reach(c.Request, r.at, now); v.stops() {
 			return r, v
 		}
 		return r, h.track(c, r, min(until, h.arrived(c)))
@@ -218,7 +218,7 @@ func (h *Holder) observe(c *Call) Wait {
 	if v.stops() {
 		return c.conclude(v)
 	}
-	return c.answer(&wire.Response{Timestamp: r.at, Oldest: r.state.Oldest, Resume: resume(c.Request, r.span, nil)})
+	return c.answer(&wire.Response{Timestamp: r.at, Oldest: r.state.OldestIn(c.Request.Span()), Resume: resume(c.Request, r.span, nil)})
 }
 
 func (h *Holder) refresh(c *Call) Wait {

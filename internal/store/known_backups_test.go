@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/keys"
 	. "github.com/tallowmere/waybill/internal/store/storetest"
 )
 
@@ -52,7 +53,7 @@ func TestCollectionPlannedBeforeASplitSparesTheNewRange(t *testing.T) {
 		first := c.Must(Put("m", "first")).Timestamp
 		second := c.Must(Put("m", "second")).Timestamp
 		time.Sleep(time.Second)
-		planned := &wire.Request{Key: Key("a"), End: Key("z"), Collect: &wire.Collect{Oldest: second}}
+		planned := &wire.Request{Key: keys.Users.Start, End: keys.Users.End, Collect: &wire.Collect{Oldest: second}}
 		c.Split("k")
 		require.Equal(t, Key("k"), c.Must(planned).Resume)
 		require.Equal(t, "first", Value(c.Must(Get("m", first))))
@@ -100,5 +101,28 @@ func TestDeposedHolderExportsNothingOfItsSuccessorsTime(t *testing.T) {
 		}
 		require.Greater(t, certified, start)
 		require.Greater(t, c.Must(Put("m", "new")).Timestamp, certified)
+	})
+}
+
+// B8: a chain may need history on one side of a bound that the other side has given up. Neither a merge,
+// nor a collection that was planned for the other side, may take it away.
+func TestMergeKeepsTheLongerHistory(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Split("k")
+		first := c.Must(Put("m", "first")).Timestamp
+		second := c.Must(Put("m", "second")).Timestamp
+		time.Sleep(time.Second)
+		left := &wire.Request{Key: keys.Users.Start, End: Key("k"), Collect: &wire.Collect{Oldest: second}}
+		walk(c, left)
+		c.Must(c.Merge("a"))
+		requireCode(c, api.Code_REFUSED, left)
+		c.Split("l")
+		c.Transfer("m", 2)
+		require.Equal(t, "first", Value(c.Must(Get("m", first))))
+		require.NotEmpty(t, c.Must(&wire.Request{Key: Key("m"), End: Key("z"), Export: &wire.Export{Start: first, End: second}}).Block)
+		requireCode(c, api.Code_NOT_COVERED, &wire.Request{Key: Key("j"), End: Key("z"), Export: &wire.Export{Start: first, End: second}})
+
+		walk(c, &wire.Request{Key: keys.Users.Start, End: keys.Users.End, Collect: &wire.Collect{Oldest: second}})
+		requireCode(c, api.Code_NOT_COVERED, Get("m", first))
 	})
 }
