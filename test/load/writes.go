@@ -177,6 +177,12 @@ func (c *client) named(ctx context.Context) {
 // resend repeats a named transaction, which gives it an outcome if it has none.
 func (c *client) resend(ctx context.Context, op *history.Op) error {
 	result, err := c.db.Exec(ctx, oneShot(op).WithID(op.TxnID))
+	// A repeat reads its counters from history, and says so if that is gone. The outcome is still kept.
+	if c.Forgetful && errors.Is(err, waybill.ErrOutcomeUnknown) {
+		if outcome, _ := c.db.TxnStatus(ctx, op.TxnID); outcome.State == waybill.TxnCommitted {
+			result.Timestamp, err = outcome.Timestamp, nil
+		}
+	}
 	if err != nil && !errors.Is(err, waybill.ErrConditionFailed) {
 		return err
 	}
