@@ -159,8 +159,13 @@ func (f fault) loseDisk() {
 		if old == nil {
 			return
 		}
-		f.target.lostDisk = true
 		empty := f.dice.oneIn(2)
+		// A node that never had a replica has no peer to remember it, and has lost nothing.
+		replicas, err := f.target.readReplicas()
+		if err != nil {
+			f.fail("reading the disk of %s after its crash: %v", f.target.address, err)
+		}
+		f.target.mayRejoin, f.target.mustRejoin = true, empty || len(replicas) > 0
 		if f.target.disk = (*old)[f.target]; empty {
 			f.target.disk = crashfs.New()
 		}

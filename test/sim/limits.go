@@ -12,6 +12,18 @@ import (
 	"github.com/tallowmere/waybill/internal/transport"
 )
 
+// tinySettings has the cluster collect, split and merge by itself in some runs.
+func tinySettings(d dice) map[string]string {
+	settings := map[string]string{}
+	if d.oneIn(3) {
+		settings["history"] = between(d, 2*time.Second, 6*time.Second).String()
+	}
+	if d.oneIn(3) {
+		settings["merge_after"], settings["split_load"] = between(d, time.Second, 4*time.Second).String(), "10"
+	}
+	return settings
+}
+
 // tinyLimits makes a few hundred rows enough to turn pages, fill caches, cut logs and split ranges.
 func tinyLimits(d dice) server.Limits {
 	segment := between[int64](d, 4<<10, 32<<10)

@@ -10,16 +10,19 @@ import (
 	"github.com/tallowmere/waybill/test/load"
 )
 
-const prefix = "sim/"
+const (
+	prefix    = "sim/"
+	backupURL = "s3://backups/sim"
+)
 
-func (w *world) newLoad(d dice) *load.Load {
+func (w *world) newLoad(d dice, forgetful bool) *load.Load {
 	return load.New(load.Config{
-		DBs: w.clients, Seed: d.Uint64(), Prefix: prefix, Nodes: len(w.machines), Clients: 6,
+		DBs: w.clients, Seed: d.Uint64(), Prefix: prefix, Nodes: len(w.machines), Clients: 6, Forgetful: forgetful,
 		Pause:        between(d, 50*time.Millisecond, 300*time.Millisecond),
 		JobPause:     between(d, 700*time.Millisecond, 8*time.Second),
 		ReshapePause: between(d, 300*time.Millisecond, 3*time.Second),
 		Timeout:      3 * time.Second,
-		BackupURL:    "s3://backups/sim",
+		BackupURL:    backupURL,
 		Before:       w.announce,
 	})
 }

@@ -36,9 +36,10 @@ type machine struct {
 	node atomic.Pointer[server.Node]
 
 	// Only the fault that set busy may use these.
-	disk     *crashfs.FS
-	process  *process
-	lostDisk bool
+	disk    *crashfs.FS
+	process *process
+	// mayRejoin says that the disk was lost, and mustRejoin that the cluster has to notice.
+	mayRejoin, mustRejoin bool
 }
 
 // process is one run of a node. After a crash it winds down on a disk that nobody will read, with no

@@ -105,8 +105,8 @@ func (m *machine) readReplicas() (replicas []stored, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if rejoined := wire.LifeOf(identity.GetStore()) > 0; rejoined != m.lostDisk {
-		return nil, fmt.Errorf("it was lost: %v, but the node rejoined with a new one: %v", m.lostDisk, rejoined)
+	if rejoined := wire.LifeOf(identity.GetStore()) > 0; rejoined && !m.mayRejoin || !rejoined && m.mustRejoin {
+		return nil, fmt.Errorf("it was lost: %v, but the node rejoined with a new one: %v", m.mayRejoin, rejoined)
 	}
 	engine, err := mvcc.Open(mvcc.Options{FS: m.disk, Dir: dir.Store().Engine, CacheBytes: 1 << 20, MemTableBytes: 64 << 10})
 	if err != nil {

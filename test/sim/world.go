@@ -163,7 +163,14 @@ func (w *world) found(d dice) error {
 		}
 		w.clients = append(w.clients, db)
 	}
-	w.load = w.newLoad(d)
+	settings := tinySettings(d)
+	w.logf("settings %v", settings)
+	for name, value := range settings {
+		if _, err := w.clients[0].SetSetting(ctx, name, value); err != nil {
+			return err
+		}
+	}
+	w.load = w.newLoad(d, settings["history"] != "")
 	return w.load.Prepare(ctx)
 }
 
