@@ -41,6 +41,7 @@ func allFaults() []fault {
 		{"kill-two", (*strike).killTwo, 0},
 		{"kill-all", (*strike).killAll, 0},
 		{"restart", (*strike).restart, 0},
+		{"drain", (*strike).drain, 0},
 		{"pause", (*strike).pause, 0},
 		{"stutter", (*strike).stutter, 0},
 		{"failover-kill", (*strike).failoverKill, alone},

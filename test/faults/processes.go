@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"time"
 )
@@ -54,6 +55,18 @@ func (s *strike) restart() error {
 	m := s.aim()
 	m.Stop(10 * time.Second)
 	return m.Start()
+}
+
+// drain takes a node out of service, kills it while its leases leave, and brings it back.
+func (s *strike) drain() error {
+	m := s.aim()
+	ctx, cancel := context.WithTimeout(s.ctx, s.between(0, 2*time.Second)>>s.IntN(6))
+	defer cancel()
+	s.logf("drained: %v", s.operator.Drain(ctx, m.id))
+	if err := s.down(m); err != nil {
+		return err
+	}
+	return s.await(s.ctx, "the end of a drain", func(ctx context.Context) error { return s.operator.Undrain(ctx, m.id) })
 }
 
 func (s *strike) pause() error {

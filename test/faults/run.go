@@ -101,7 +101,7 @@ func (s *suite) rounds(ctx context.Context, endpoints []string, opts ...waybill.
 func (s *suite) newLoad(round int) *load.Load {
 	config := load.Config{
 		DBs: s.dbs, Seed: s.seed<<16 + uint64(round), Prefix: fmt.Sprintf("faults/%d/%03d/", s.seed, round),
-		Clients: s.clients, Pause: s.pause, Nodes: s.nodes, OpenArchive: waybill.OpenArchive,
+		Clients: s.clients, Pause: s.pause, Nodes: s.nodes, OpenArchive: waybill.OpenArchive, Forgetful: hasty(round),
 	}
 	if path, query, _ := strings.Cut(s.backupURL, "?"); path != "" {
 		config.BackupURL = fmt.Sprintf("%s/%d-%d?%s", path, s.seed, round, query)
@@ -112,11 +112,29 @@ func (s *suite) newLoad(round int) *load.Load {
 	return load.New(config)
 }
 
+// hasty rounds make the cluster collect garbage, split, merge and give up on nodes within seconds.
+func hasty(round int) bool { return round%2 == 0 }
+
+func (s *suite) changeSettings(ctx context.Context, round int) error {
+	if round == 1 {
+		return nil
+	}
+	for name, value := range map[string]string{"history": "10s", "merge_after": "5s", "split_load": "300", "dead_after": "4s"} {
+		if !hasty(round) {
+			value = "default"
+		}
+		if _, err := s.dbs[0].SetSetting(ctx, name, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *suite) runRound(ctx context.Context, round int, length time.Duration) error {
 	l := s.newLoad(round)
 	preparing, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if err := l.Prepare(preparing); err != nil {
+	if err := errors.Join(s.changeSettings(preparing, round), l.Prepare(preparing)); err != nil {
 		return err
 	}
 	s.log.Printf("round %d starts; its record's time is %v", round, l.Recorder().Time())

@@ -1,7 +1,9 @@
 package load
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/test/history"
@@ -24,6 +26,29 @@ func (c *client) addLink(ctx context.Context, full bool) error {
 		c.links = append(c.links, link)
 	}
 	return err
+}
+
+// tidyBackup compacts the chain, or expires all but the times that acknowledged links cover. Neither
+// may change a restore, so they are recorded only to be counted.
+func (c *client) tidyBackup(ctx context.Context) {
+	ctx, cancel := c.job(ctx)
+	defer cancel()
+	c.mu.Lock()
+	links := slices.Clone(c.links)
+	c.mu.Unlock()
+	if len(links) == 0 {
+		return
+	}
+	var err error
+	op := c.recorder.Begin(history.Txn, "compact")
+	if c.oneIn(3) {
+		op.Name = "expire"
+		first := slices.MinFunc(links, func(a, b waybill.Link) int { return cmp.Compare(a.Start, b.Start) })
+		_, err = c.db.ExpireBackup(ctx, c.BackupURL, waybill.ExpireOptions{Before: first.Start + 1, Apply: true})
+	} else {
+		_, err = c.db.CompactBackup(ctx, c.BackupURL)
+	}
+	c.end(op, 0, err)
 }
 
 // coveredTime returns a time that an acknowledged link covers, or zero if there is no link.

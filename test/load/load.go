@@ -129,6 +129,7 @@ func (l *Load) Run(ctx context.Context) {
 		repeat(l.JobPause, (*client).backUp)
 		repeat(4*l.JobPause, (*client).backUp)
 		repeat(2*l.JobPause, (*client).useBackup)
+		repeat(8*l.JobPause, (*client).tidyBackup)
 	}
 	wg.Wait()
 }

@@ -181,6 +181,24 @@ func (c *client) finalBackup(ctx context.Context) error {
 		// No fault is left, so these get one try.
 		err = use(ctx, c.keys.data(), at)
 	}
+	if err == nil && c.OpenArchive != nil {
+		err = c.verifyBackup(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return c.persist(ctx, func(ctx context.Context) error {
+		_, err := c.db.ReleaseBackup(ctx, c.BackupURL)
+		return err
+	})
+}
+
+// verifyBackup checks that no interrupted backup, compaction or expiry has left damage.
+func (c *client) verifyBackup(ctx context.Context) error {
+	archive, err := c.OpenArchive(ctx, c.BackupURL)
+	if err == nil {
+		_, err = archive.Verify(ctx)
+	}
 	return err
 }
 

@@ -183,6 +183,13 @@ func (c *client) resend(ctx context.Context, op *history.Op) error {
 			result.Timestamp, err = outcome.Timestamp, nil
 		}
 	}
+	if c.Forgetful && errors.Is(err, waybill.ErrOutcomeUnknown) {
+		// A repeat reads its counters back from history, which may be gone. Its status then tells.
+		if outcome, err := c.db.TxnStatus(ctx, op.TxnID); err == nil && outcome.State == waybill.TxnCommitted {
+			c.learn(op, replyOf(outcome.Timestamp, nil))
+			return nil
+		}
+	}
 	if err != nil && !errors.Is(err, waybill.ErrConditionFailed) {
 		return err
 	}
