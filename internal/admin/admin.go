@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/kv"
 	"github.com/tallowmere/waybill/internal/member"
 	"github.com/tallowmere/waybill/internal/policy"
+	"github.com/tallowmere/waybill/internal/reshape"
 	"github.com/tallowmere/waybill/internal/route"
 )
 
@@ -23,6 +24,8 @@ type Config struct {
 	Members  *member.Table
 	// Measure returns this node's own record with its present load.
 	Measure func() *wire.Member
+	// Places returns where new ranges should go.
+	Places func() reshape.Places
 	// Held returns the ranges that this node serves.
 	Held func() []*wire.Descriptor
 	// Unfinished returns the cluster's jobs that are running or held.

@@ -3,16 +3,15 @@ package admin
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/reshape"
 )
 
-const splitsAtOnce = 128
+// gossipTime is how long a node that has just started or joined may take to be heard by all.
+const gossipTime = 2 * time.Second
 
 // SplitRanges implements api.Admin. It checks all keys before it splits at any.
 func (s *Service) SplitRanges(ctx context.Context, req *api.SplitRangesRequest) (*api.SplitRangesResponse, error) {
@@ -23,33 +22,20 @@ func (s *Service) SplitRanges(ctx context.Context, req *api.SplitRangesRequest) 
 			return nil, err
 		}
 	}
+	if len(tagged) > 4*len(s.cfg.Members.Members()) {
+		s.awaitGossip(ctx)
+	}
 	slices.SortFunc(tagged, bytes.Compare)
-	err := bisect(ctx, slices.CompactFunc(tagged, bytes.Equal), func(ctx context.Context, key []byte) error {
-		if err := s.router.Split(ctx, key, true); err != nil {
-			return fmt.Errorf("splitting at %q: %w", keys.Bare(key), err)
-		}
-		return nil
-	})
-	return &api.SplitRangesResponse{}, err
+	return &api.SplitRangesResponse{}, reshape.Split(ctx, s.router, s.cfg.Places(), slices.CompactFunc(tagged, bytes.Equal), true)
 }
 
-// bisect splits at the middle key, then at the quarters, and so on. The splits of one round fall in
-// different ranges, so they run together.
-func bisect(ctx context.Context, sorted [][]byte, split func(context.Context, []byte) error) error {
-	for groups := [][][]byte{sorted}; len(groups) > 0; {
-		g, ctx := errgroup.WithContext(ctx)
-		g.SetLimit(splitsAtOnce)
-		var halves [][][]byte
-		for _, group := range groups {
-			if middle := len(group) / 2; len(group) > 0 {
-				g.Go(func() error { return split(ctx, group[middle]) })
-				halves = append(halves, group[:middle], group[middle+1:])
-			}
+// awaitGossip keeps the nodes of a new cluster from being taken for dead, and dealt no ranges.
+func (s *Service) awaitGossip(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, gossipTime)
+	defer cancel()
+	for _, store := range s.cfg.Members.Stores() {
+		for !s.cfg.Members.Live(store) && pause(ctx) {
+			continue
 		}
-		if err := g.Wait(); err != nil {
-			return err
-		}
-		groups = halves
 	}
-	return nil
 }

@@ -181,3 +181,19 @@ func TestCellsHoldEveryZoneWhateverTheOrderOfJoining(t *testing.T) {
 		require.Equal(t, []int{cellSize, Replicas}, []int{count, zones})
 	}
 }
+
+func TestDealtRangesNeedNoReplicaMoves(t *testing.T) {
+	for _, c := range []struct{ nodes, zones int }{{4, 1}, {6, 3}, {13, 1}, {30, 3}} {
+		s := settled(t, c.nodes, c.zones, 1)
+		for _, home := range s.views[0].Deal(2 * c.nodes) {
+			d := &wire.Descriptor{NextSerial: Replicas}
+			for serial, store := range home {
+				d.Replicas = append(d.Replicas, &wire.Replica{Store: store, Serial: uint32(serial)})
+			}
+			s.heat(&simRange{descriptor: d, holder: home[0]}, 20, 0)
+		}
+		s.settle(t)
+		s.requireReplicated(t, c.zones)
+		require.Less(t, s.replicaMoves, len(s.ranges)/10, "%+v", c)
+	}
+}

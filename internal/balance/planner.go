@@ -28,6 +28,8 @@ type Range struct {
 	// the lease has not been here long enough to tell.
 	Load, Bytes float64
 	Fresh       bool
+	// Young says that the replica split or arrived within the last few seconds.
+	Young bool
 }
 
 // Move is a change to one range: of its replicas if Add or Remove is set, and then of its lease if LeaseTo is.
@@ -84,9 +86,12 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range) []Move {
 	r.eachHeld(r.repair)
 	r.eachHeld(r.tidy)
 	r.shedLoad()
-	r.passRanges()
-	r.giveReplicas()
-	r.shedBytes()
+	// While its ranges multiply, a store cannot tell where its count will end, nor what a range will become.
+	if r.young <= 2+r.replicas/50 {
+		r.passRanges()
+		r.giveReplicas()
+		r.shedBytes()
+	}
 	r.giveLeases()
 	return r.moves
 }
@@ -114,8 +119,8 @@ type round struct {
 	// share is what this store has once the moves under way have ended.
 	share
 	// gave is what it lately gave to others.
-	gave                     map[*store]share
-	replicaMoves, leaseMoves int
+	gave                            map[*store]share
+	replicaMoves, leaseMoves, young int
 }
 
 // share is a part of the cluster's work.
@@ -174,6 +179,9 @@ func (r *round) consider(own Range, buffer []*store) []*store {
 		r.replicas++
 		r.bytes += own.Bytes
 	}
+	if own.Young {
+		r.young++
+	}
 	if own.Held && m.LeaseTo == 0 {
 		r.leases++
 		r.load += own.Load
@@ -182,6 +190,8 @@ func (r *round) consider(own Range, buffer []*store) []*store {
 		return buffer
 	}
 	c := candidate{Range: own}
+	// An idle store has no busy lease.
+	c.Fresh = c.Fresh && r.self.Load > r.cluster.load.slack
 	start, newest := len(buffer), uint32(0)
 	for _, replica := range d.Replicas {
 		if replica.Role != wire.Replica_VOTER {

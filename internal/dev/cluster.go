@@ -39,6 +39,8 @@ type Config struct {
 	// Dir holds the stores, the blobs and the logs. If it has a cluster, that one is reopened.
 	Dir   string
 	Nodes int
+	// Spares is how many more nodes get ports and commands, but are left for the caller to start.
+	Spares int
 	// Port is the first node's. Zero picks free ports.
 	Port int
 	// Partitionable routes the traffic between nodes through proxies, for [Cluster.CutOff].
@@ -52,8 +54,8 @@ type Config struct {
 // Cluster is a set of running processes. Its methods are safe for concurrent use.
 type Cluster struct {
 	// Nodes are in the order of their ports.
-	Nodes []*Node
-	Blob  *Process
+	Nodes, Spares []*Node
+	Blob          *Process
 
 	dir         string
 	blobAddress string
@@ -317,7 +319,7 @@ func (c *Cluster) Close() { c.Shutdown(0) }
 
 func (c *Cluster) processes() []*Process {
 	processes := []*Process{c.Blob}
-	for _, n := range c.Nodes {
+	for _, n := range slices.Concat(c.Nodes, c.Spares) {
 		processes = append(processes, n.Process)
 	}
 	return processes

@@ -82,6 +82,8 @@ func choosePorts(config Config) (ports, error) {
 
 // plan works out every address and command, and starts nothing.
 func plan(config Config) (*Cluster, error) {
+	started := config.Nodes
+	config.Nodes += config.Spares
 	p, err := choosePorts(config)
 	if err != nil {
 		return nil, err
@@ -102,10 +104,11 @@ func plan(config Config) (*Cluster, error) {
 		}
 		c.Nodes = append(c.Nodes, n)
 	}
-	join := strings.Join(c.Endpoints()[:min(replicas, config.Nodes)], ",")
+	join := strings.Join(c.Endpoints()[:min(replicas, started)], ",")
 	for _, n := range c.Nodes {
 		n.Process = &Process{Command: n.command(config, join), Log: n.Store + ".log"}
 	}
+	c.Nodes, c.Spares = c.Nodes[:started:started], c.Nodes[started:]
 	return c, nil
 }
 

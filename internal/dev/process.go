@@ -96,6 +96,9 @@ func (p *Process) Resume() error { return p.latest.Load().process.Signal(syscall
 // Crashed returns an error, with the end of the log, if the latest run ended without being told to.
 func (p *Process) Crashed() error {
 	r := p.latest.Load()
+	if r == nil {
+		return nil
+	}
 	select {
 	case <-r.ended:
 		if !r.wanted.Load() {

@@ -46,8 +46,8 @@ func (d *Directory) Lookup(ctx context.Context, req *wire.LookupRequest) []*wire
 		d.survey(ctx, req, len(routes) == 0)
 		routes = walk(req, d.known)
 	}
-	if read {
-		d.heal(routes, rows)
+	if read && len(routes) > 0 {
+		d.heal(routes[0].Range, rows)
 	}
 	return routes
 }
@@ -129,14 +129,13 @@ func (d *Directory) rowsFor(ctx context.Context, req *wire.LookupRequest) ([]*wi
 	return append(first, below...), err
 }
 
-// heal publishes the routes that are newer than their rows. A holder that dies just after a split
-// may never have published it.
-func (d *Directory) heal(routes []*wire.Route, rows map[uint64]uint64) {
-	for _, route := range routes {
-		if generation, ok := rows[route.Range.Id]; !ok || generation < route.Range.Generation {
-			probeHealed.Hit()
-			d.enqueue(route.Range)
-		}
+// heal publishes a descriptor that is newer than its row. A holder that dies just after a split may
+// never have published it. The neighbours of a key that was looked up are left to their own holders,
+// or a burst of splits would have every lookup publish a page of rows.
+func (d *Directory) heal(desc *wire.Descriptor, rows map[uint64]uint64) {
+	if generation, ok := rows[desc.Id]; !ok || generation < desc.Generation {
+		probeHealed.Hit()
+		d.enqueue(desc)
 	}
 }
 

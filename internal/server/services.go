@@ -53,7 +53,7 @@ func (l *life) startServices() {
 	l.background(keeper.Run)
 
 	l.admin = admin.New(admin.Config{
-		DB: l.db, Defaults: l.cfg.Limits.settings(), Members: l.members,
+		DB: l.db, Defaults: l.cfg.Limits.settings(), Members: l.members, Places: keeper.Places,
 		Measure: l.measure, Held: l.held, Unfinished: jobs.Unfinished,
 		Chains: func(ctx context.Context) (map[string]*wire.Protection, error) { return backup.Protections(ctx, l.db) },
 	})

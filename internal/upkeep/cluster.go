@@ -7,12 +7,19 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/balance"
 	"github.com/tallowmere/waybill/internal/member"
+	"github.com/tallowmere/waybill/internal/reshape"
 )
 
 // silence has the time at which each silent store was first seen to be so.
 type silence struct {
 	mu    sync.Mutex
 	since map[wire.StoreID]time.Time
+}
+
+// Places returns where new ranges should go.
+func (k *Keeper) Places() reshape.Places {
+	cluster, _ := k.cluster()
+	return cluster
 }
 
 // cluster returns the member table as the planner sees it, and how many stores are live.

@@ -9,8 +9,8 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/balance"
 	"github.com/tallowmere/waybill/internal/member"
-	"github.com/tallowmere/waybill/internal/merge"
 	"github.com/tallowmere/waybill/internal/probe"
+	"github.com/tallowmere/waybill/internal/reshape"
 )
 
 var probeQuietMerge = probe.New("merge_of_quiet_ranges")
@@ -72,7 +72,7 @@ func (k *Keeper) mergeLeft(ctx context.Context, d *wire.Descriptor, room uint64)
 	}
 	ctx, cancel := context.WithTimeout(ctx, replicaMoveTimeout)
 	defer cancel()
-	return merge.At(ctx, k.Router, d.Start, func(left, right *wire.Route) error {
+	return reshape.Merge(ctx, k.Router, d.Start, func(left, right *wire.Route) error {
 		if right.Range.Pinned || !right.Range.Span().Equal(d.Span()) || !k.steady(left.Range) || !k.steady(right.Range) {
 			return errStayApart
 		}

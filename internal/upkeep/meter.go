@@ -106,28 +106,34 @@ func (m *meter) all() iter.Seq[*usage] {
 	}
 }
 
-// take notes the replicas' present counts.
-func (m *meter) take(infos []store.RangeInfo, splitLoad float64) {
+// take notes the replicas' present counts, and returns the requests a second since the last time.
+func (m *meter) take(infos []store.RangeInfo, splitLoad float64) (load float64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now, next := time.Now(), make(map[uint64]*usage, len(infos))
 	for _, info := range infos {
 		d := info.Route.Range
-		u := m.byID[d.Id]
+		u, requests := m.byID[d.Id], info.Requests
+		if u != nil && u.Requests <= requests {
+			requests -= u.Requests
+		}
+		rate := float64(requests) / now.Sub(m.taken).Seconds()
+		load += rate
 		switch {
-		case u == nil || !d.Span().Covers(u.desc().Span()) || info.Requests < u.Requests:
+		case u == nil || !d.Span().Covers(u.desc().Span()):
 			u = &usage{shaped: now, quiet: now}
 		case !u.desc().Span().Covers(d.Span()):
 			u.sized = time.Time{}
 		}
 		if u.Held && info.Held {
-			u.read(now, float64(info.Requests-u.Requests)/now.Sub(m.taken).Seconds(), splitLoad)
+			u.read(now, rate, splitLoad)
 		} else {
 			u.load, u.readings, u.busy = 0, 0, 0
 		}
 		u.RangeInfo, next[d.Id] = info, u
 	}
 	m.byID, m.taken, m.splitLoad = next, now, splitLoad
+	return load
 }
 
 func (u *usage) read(now time.Time, load, splitLoad float64) {
@@ -144,14 +150,15 @@ func (u *usage) read(now time.Time, load, splitLoad float64) {
 // measure takes the replicas' loads and some of their sizes, and gives gossip the sums.
 func (k *Keeper) measure(ctx context.Context) {
 	cluster, _ := k.cluster()
-	k.meter.take(k.Store.Ranges(), cluster.SplitLoad())
+	latest := k.meter.take(k.Store.Ranges(), cluster.SplitLoad())
 	k.flushForSizes()
 	k.takeSizes(ctx)
 	load, bytes := 0.0, uint64(0)
 	for u := range k.meter.all() {
 		load, bytes = load+u.load, bytes+u.bytes
 	}
-	k.Members.Update(func(m *wire.Member) { m.RequestsPerS, m.Bytes = uint32(load), bytes })
+	// A range that has just split or arrived has no load yet, and must not make the node look idle.
+	k.Members.Update(func(m *wire.Member) { m.RequestsPerS, m.Bytes = uint32(max(load, latest)), bytes })
 }
 
 func (k *Keeper) flushForSizes() {

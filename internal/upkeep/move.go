@@ -19,6 +19,9 @@ const (
 	// placedRest is how long a lease stays where an operator put it.
 	placedRest = time.Minute
 
+	// youngTime is how long a replica counts as young after it split or arrived.
+	youngTime = 4 * time.Second
+
 	leaseMoveTimeout = 5 * time.Second
 	// replicaMoveTimeout has to allow for a paced snapshot that waits behind others.
 	replicaMoveTimeout = 15 * time.Minute
@@ -93,7 +96,7 @@ func (m *mover) round(ctx context.Context) time.Duration {
 		u := m.meter.of(info)
 		ranges[i] = balance.Range{
 			Descriptor: info.Route.Range, Held: info.Held, Placed: time.Since(info.Placed) < placedRest,
-			Load: u.load, Bytes: float64(u.bytes), Fresh: u.readings == 0,
+			Load: u.load, Bytes: float64(u.bytes), Fresh: u.readings == 0, Young: u.Route == nil || time.Since(u.shaped) < youngTime,
 		}
 		if info.Held && len(info.Route.Range.Replicas) < min(live, balance.Replicas) {
 			next = retryPeriod

@@ -1,0 +1,118 @@
+package reshape
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/probe"
+)
+
+var probeScattered = probe.New("split_scattered_range")
+
+const (
+	splitsAtOnce = 128
+	// seedsPerStore is how many ranges are scattered for each store, at least, and leastOffspring how
+	// many more each must be about to yield for that to pay.
+	seedsPerStore  = 2
+	leastOffspring = 3
+	// scatterTime bounds the scattering, since ranges that hold much data move slowly.
+	scatterTime = 2 * time.Minute
+)
+
+// Places says where new ranges should go.
+type Places interface {
+	// Open is how many stores take replicas.
+	Open() int
+	// Deal returns the stores of each of n ranges, holder first, so that all get about as many.
+	Deal(n int) [][]wire.StoreID
+}
+
+// Split starts a range at each key, which must be sorted and distinct. It splits at the middle key, then
+// at the quarters, and so on: the splits of one round fall in different ranges, so they run together.
+//
+// A range is born on its parent's stores. So once there are a few for each store, Split deals them out
+// before it goes on. That takes a few moves for each store, where balancing afterwards would take three
+// for each range.
+func Split(ctx context.Context, router Router, places Places, sorted [][]byte, pinned bool) error {
+	seeds := seedsPerStore * places.Open()
+	if len(sorted) >= seeds*(1+leastOffspring) && seeds > 0 {
+		if homes := places.Deal(seeds); homes != nil {
+			var starts [][]byte
+			var groups [][][]byte
+			for i := range seeds {
+				group := sorted[i*len(sorted)/seeds : (i+1)*len(sorted)/seeds]
+				starts, groups = append(starts, group[0]), append(groups, group[1:])
+			}
+			if err := bisect(ctx, router, [][][]byte{starts}, pinned); err != nil {
+				return err
+			}
+			scatter(ctx, router, groups, starts, homes)
+			return bisect(ctx, router, groups, pinned)
+		}
+	}
+	return bisect(ctx, router, [][][]byte{sorted}, pinned)
+}
+
+func bisect(ctx context.Context, router Router, groups [][][]byte, pinned bool) error {
+	for len(groups) > 0 {
+		g, ctx := errgroup.WithContext(ctx)
+		g.SetLimit(splitsAtOnce)
+		var halves [][][]byte
+		for _, group := range groups {
+			if len(group) == 0 {
+				continue
+			}
+			middle := len(group) / 2
+			halves = append(halves, group[:middle], group[middle+1:])
+			g.Go(func() error {
+				if err := router.Split(ctx, group[middle], pinned); err != nil {
+					return fmt.Errorf("splitting at %q: %w", keys.Bare(group[middle]), err)
+				}
+				return nil
+			})
+		}
+		if err := g.Wait(); err != nil {
+			return err
+		}
+		groups = halves
+	}
+	return nil
+}
+
+// scatter moves the range at each start to its home, if all of its group of keys are still in it. The
+// balancer makes up for any that it fails to move.
+func scatter(ctx context.Context, router Router, groups [][][]byte, starts [][]byte, homes [][]wire.StoreID) {
+	limit := scatterTime
+	if deadline, ok := ctx.Deadline(); ok {
+		limit = min(limit, time.Until(deadline)/3)
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	var g errgroup.Group
+	g.SetLimit(splitsAtOnce / 2)
+	for i, start := range starts {
+		g.Go(func() error {
+			return pursue(ctx, router, func() (*wire.Request, bool, error) {
+				r, err := describe(ctx, router, start)
+				if err != nil || !r.Range.Span().Contains(groups[i][len(groups[i])-1]) {
+					return nil, true, err
+				}
+				req, arrived := towards(r, homes[i])
+				switch {
+				case !arrived:
+					return req, false, nil
+				case r.Holder != homes[i][0]:
+					return lend(r.Range, homes[i][0]), false, nil
+				}
+				probeScattered.Hit()
+				return nil, true, nil
+			})
+		})
+	}
+	_ = g.Wait()
+}

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/dev"
+)
+
+const (
+	// calmTime lets the last moves, flushes and compactions end.
+	calmTime = 15 * time.Second
+	idleTime = 20 * time.Second
+)
+
+// idle measures the nodes while nothing is asked of them, and then one's restart.
+func (f *fleet) idle(ctx context.Context) error {
+	if err := sleep(ctx, calmTime); err != nil {
+		return err
+	}
+	before, err := f.db.Nodes(ctx)
+	if err != nil {
+		return err
+	}
+	if err := sleep(ctx, idleTime); err != nil {
+		return err
+	}
+	after, err := f.db.Nodes(ctx)
+	if err != nil {
+		return err
+	}
+	cpu := spreadOf(after, func(n waybill.Node) float64 {
+		i := slices.IndexFunc(before, func(was waybill.Node) bool { return was.ID == n.ID })
+		return 100 * (n.CPUSeconds - before[i].CPUSeconds) / idleTime.Seconds()
+	})
+	resident := map[string]float64{}
+	for _, n := range f.running {
+		if resident[n.Address], err = residentMiB(ctx, n); err != nil {
+			return err
+		}
+	}
+	f.logf("idle with %v replicas: %.1f%% to %.1f%% of a core (mean %.1f%%), and %v MiB with a cache of %s; machine load %s",
+		spreadOf(after, func(n waybill.Node) float64 { return float64(n.Replicas) }), cpu.least, cpu.most, cpu.mean,
+		spreadOf(after, func(n waybill.Node) float64 { return resident[n.Address] }), f.cache, machineLoad())
+	return f.restart(ctx, f.running[len(f.running)/2])
+}
+
+func residentMiB(ctx context.Context, n *dev.Node) (float64, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTP+"/metrics", nil)
+	if err != nil {
+		return 0, err
+	}
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer reply.Body.Close()
+	text, err := io.ReadAll(reply.Body)
+	match := regexp.MustCompile(`(?m)^process_resident_memory_bytes (.*)$`).FindSubmatch(text)
+	if match == nil {
+		return 0, err
+	}
+	bytes, err := strconv.ParseFloat(string(match[1]), 64)
+	return bytes / (1 << 20), err
+}
+
+// restart kills a node, starts it at once, and times how soon it is ready and serves a range.
+func (f *fleet) restart(ctx context.Context, n *dev.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var key []byte
+	for r, err := range f.db.Ranges(ctx, waybill.Span{}) {
+		if err != nil {
+			return err
+		}
+		if r.Leaseholder == n.ID && len(r.Span.From) > 0 {
+			key = r.Span.From
+			break
+		}
+	}
+	if key == nil {
+		return fmt.Errorf("node %d holds no range", n.ID)
+	}
+	n.Kill()
+	began := time.Now()
+	if err := n.Start(); err != nil {
+		return err
+	}
+	if err := n.AwaitReady(ctx); err != nil {
+		return err
+	}
+	ready := time.Since(began)
+	if err := f.db.TransferLease(ctx, key, n.ID); err != nil {
+		return err
+	}
+	served := time.Since(began)
+	resident, err := residentMiB(ctx, n)
+	f.logf("after a kill, node %d was ready in %.1f s and served a range in %.1f s, with %.0f MiB", n.ID, ready.Seconds(), served.Seconds(), resident)
+	return err
+}

@@ -1,0 +1,92 @@
+// Scale runs a large cluster of real processes on one machine, and measures how it looks after itself.
+//
+//	go run ./test/scale --nodes 30 --ranges 15000
+//
+// It runs the checked ledger workload while nodes are added, killed and decommissioned, waits for the
+// counts to level, moves a hot band about, and measures an idle node and its restart. It exits 1 after
+// a wrong answer or a step that fails. Timings are only reported. See docs/scale.md.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tallowmere/waybill/internal/cli"
+)
+
+// options describe a run.
+type options struct {
+	nodes, ranges, port int
+	rate, moves, band   float64
+	duration            time.Duration
+	dir, cache, steps   string
+}
+
+func main() {
+	os.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	// The program starts itself as the nodes and the blob server.
+	if len(os.Args) > 1 && slices.Contains([]string{"start", "blob"}, os.Args[1]) {
+		os.Exit(cli.Main())
+	}
+	var o options
+	flag.IntVar(&o.nodes, "nodes", 30, "how many nodes to start, from 3 up")
+	flag.IntVar(&o.ranges, "ranges", 15000, "how many ranges the ledger has")
+	flag.Float64Var(&o.rate, "rate", 5000, "the ledger's requests a second")
+	flag.Float64Var(&o.moves, "lease-moves", 500, "lease moves a second during the ledger")
+	flag.Float64Var(&o.band, "band-rate", 20000, "reads a second of the hot band")
+	flag.DurationVar(&o.duration, "duration", time.Minute, "how long the ledger runs, at least")
+	flag.StringVar(&o.dir, "dir", "", "a directory for stores and logs, which is kept (default temporary)")
+	flag.StringVar(&o.cache, "cache", "16MiB", "each node's --cache")
+	flag.StringVar(&o.steps, "steps", "ledger,level,band,idle", "which of split, ledger, level, band, burst and idle to run, as `A,B`")
+	flag.IntVar(&o.port, "port", 0, "use ports from this one up (default free ones)")
+	flag.Parse()
+	if flag.NArg() > 0 || o.nodes < 3 {
+		flag.Usage()
+		os.Exit(2)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx, o)
+	if stop(); err != nil {
+		fmt.Fprintln(os.Stderr, "FAILED:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context, o options) error {
+	f := &fleet{options: o, began: time.Now()}
+	steps := map[string]func(context.Context) error{
+		"split": f.split, "ledger": f.ledger, "level": f.level, "band": f.hotBand, "burst": f.burst, "idle": f.idle,
+	}
+	names := strings.Split(o.steps, ",")
+	if i := slices.IndexFunc(names, func(name string) bool { return steps[name] == nil }); i >= 0 {
+		return fmt.Errorf("there is no step %q", names[i])
+	}
+	if f.dir == "" {
+		dir, err := os.MkdirTemp("", "waybill-scale-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(dir)
+		f.dir = dir
+	}
+	if err := f.start(ctx); err != nil {
+		return err
+	}
+	defer f.close()
+	for _, name := range names {
+		if err := steps[name](ctx); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		if err := f.crashed(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
