@@ -78,19 +78,26 @@ func (h *Holder) run(e evaluation) ([]*wire.Row, error) {
 }
 
 func (h *Holder) writable(e evaluation) error {
+	noRoom := h.checkDisks(e.state.Range)
 	for _, w := range e.plan.Writes {
 		if imp := e.state.Undecided(w.Key, nil, (*command.Import).Reserves); imp != nil {
 			return api.Errorf(api.Code_SPAN_BUSY, "key %q takes no writes until job %d, a restore, has ended", keys.Bare(w.Key), imp.Id)
 		}
-		if !w.Deleted && keys.Users.Contains(w.Key) && h.env.DiskFull() {
-			return h.diskFull()
+		if !w.Deleted && keys.Users.Contains(w.Key) && noRoom != nil {
+			return noRoom
 		}
 	}
 	return nil
 }
 
-func (h *Holder) diskFull() error {
-	return api.Errorf(api.Code_DISK_FULL, "the disk of node %d is nearly full: free some space or add nodes", wire.NodeOf(h.env.Store))
+// checkDisks fails if any replica's disk is nearly full, since a follower cannot refuse what it is sent.
+func (h *Holder) checkDisks(d *wire.Descriptor) error {
+	for _, r := range d.Replicas {
+		if h.env.DiskFull(r.Store) {
+			return api.Errorf(api.Code_DISK_FULL, "the disk of node %d is nearly full: free some space or add nodes", wire.NodeOf(r.Store))
+		}
+	}
+	return nil
 }
 
 // leave ends an evaluation with a step that runs only if the range is still as it was at the start,

@@ -43,7 +43,7 @@ type Env struct {
 	Engine   *mvcc.Engine
 	Clock    *hlc.Clock
 	Mono     func() time.Duration
-	DiskFull func() bool
+	DiskFull func(wire.StoreID) bool
 	// Horizon says before when transactions must have been born for their outcomes to be gone.
 	Horizon *atomic.Uint64
 	// PageBytes and PageScanned bound the work of one scan, export or clear.

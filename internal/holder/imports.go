@@ -143,8 +143,8 @@ func (h *Holder) ingest(c *Call) Wait {
 		if imp == nil || imp.Phase != command.Import_OPEN {
 			return outOfStep(step, imp)
 		}
-		if h.env.DiskFull() {
-			return refuse(h.diskFull())
+		if err := h.checkDisks(h.state.Range); err != nil {
+			return refuse(err)
 		}
 		r = h.begin(req, imp.Opened)
 		if v := h.drained(imp); v.stops() {

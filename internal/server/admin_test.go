@@ -139,6 +139,36 @@ func (g gauged) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 100 << 30, UsedBytes: used, AvailBytes: 100<<30 - used}, nil
 }
 
+func TestFullDiskOfAFollowerRefusesWritesAndImports(t *testing.T) {
+	t.Parallel()
+	var percent atomic.Uint64
+	c := connect(t, servertest.Start(t, 3, func(cfg *server.Config) {
+		if cfg.Listener.Addr().String() == cfg.Join[2] {
+			cfg.FS = gauged{cfg.FS, &percent}
+		}
+	}))
+	require.NoError(t, c.db.TransferLease(c.ctx, []byte(key), 1))
+	c.put("v")
+	percent.Store(95)
+	eventually(t, func(t *assert.CollectT) {
+		_, err := c.db.Put(c.ctx, []byte("other"), nil)
+		require.ErrorIs(t, err, waybill.ErrDiskFull)
+		require.ErrorContains(t, err, "node 3")
+	})
+	oneRow := func(yield func(waybill.Row, error) bool) { yield(waybill.Row{Key: []byte("imported")}, nil) }
+	_, err := c.db.ImportRows(c.ctx, oneRow, waybill.ImportOptions{})
+	require.ErrorIs(t, err, waybill.ErrDiskFull)
+	c.requireValue("v")
+	_, err = c.db.Delete(c.ctx, []byte(key))
+	require.NoError(t, err)
+
+	percent.Store(90)
+	eventually(t, func(t *assert.CollectT) {
+		_, err := c.db.Put(c.ctx, []byte("other"), nil)
+		require.NoError(t, err)
+	})
+}
+
 func TestFullDiskRefusesWritesButNotReadsOrDeletes(t *testing.T) {
 	t.Parallel()
 	var percent atomic.Uint64

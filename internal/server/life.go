@@ -43,7 +43,8 @@ type life struct {
 	stale chan struct{}
 	// registered is closed once the cluster's table of nodes has this one's address.
 	registered chan struct{}
-	diskFull   atomic.Bool
+	// fullStores lists the live stores whose disks are nearly full.
+	fullStores atomic.Pointer[[]wire.StoreID]
 	// stops undo the steps that started the life, and run in reverse.
 	stops []func()
 }
@@ -99,7 +100,7 @@ func (l *life) startRanges(n *Node) (err error) {
 	})
 	l.store, err = store.Open(store.Config{
 		ID: self, Engine: l.storage.engine, Log: l.storage.raft, Clock: n.clock, Liveness: l.liveness,
-		Network: network, Cluster: router, DiskFull: l.diskFull.Load, Logger: l.log, Fatal: l.cfg.Fatal,
+		Network: network, Cluster: router, DiskFull: l.diskFull, Logger: l.log, Fatal: l.cfg.Fatal,
 		PageBytes: l.cfg.Limits.PageBytes, PageScanned: l.cfg.Limits.PageScanned,
 	})
 	if err != nil {

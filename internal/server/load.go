@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -44,7 +45,7 @@ func (l *life) held() []*wire.Descriptor {
 // publish gives gossip the node's counts and its view of the directory range.
 func (l *life) publish() {
 	now := l.measure()
-	if l.diskFull.Swap(now.DiskFull) != now.DiskFull {
+	if l.diskFull(l.identity.Store) != now.DiskFull {
 		l.log.Warn("the disk crossed its limit", "full", now.DiskFull, "used", now.DiskUsedBytes, "total", now.DiskTotalBytes)
 	}
 	l.members.Update(func(m *wire.Member) {
@@ -52,6 +53,19 @@ func (l *life) publish() {
 		m.DiskUsedBytes, m.DiskTotalBytes, m.DiskFull = now.DiskUsedBytes, now.DiskTotalBytes, now.DiskFull
 	})
 	l.members.SetDirectoryRange(l.store.Lookup(keys.Directory.Start, false).GetRange())
+
+	var full []wire.StoreID
+	for _, m := range l.members.Everyone() {
+		if m.DiskFull && l.members.Live(m.Store) {
+			full = append(full, m.Store)
+		}
+	}
+	l.fullStores.Store(&full)
+}
+
+func (l *life) diskFull(store wire.StoreID) bool {
+	full := l.fullStores.Load()
+	return full != nil && slices.Contains(*full, store)
 }
 
 func (l *life) keepPublishing(ctx context.Context) {

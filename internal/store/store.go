@@ -46,7 +46,8 @@ type Config struct {
 	Liveness *liveness.Table
 	Network  Network
 	Cluster  Cluster
-	DiskFull func() bool
+	// DiskFull reports whether a store, this one or another, has no room for more rows.
+	DiskFull func(wire.StoreID) bool
 	Logger   *slog.Logger
 	// Fatal is told of a failure that leaves the store's state in doubt, after which the store does
 	// nothing more. It must not block. The default is to panic.
@@ -86,7 +87,7 @@ func Open(cfg Config) (*Store, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	cfg.OutcomeTime = cmp.Or(cfg.OutcomeTime, time.Hour)
 	if cfg.DiskFull == nil {
-		cfg.DiskFull = func() bool { return false }
+		cfg.DiskFull = func(wire.StoreID) bool { return false }
 	}
 	s := &Store{cfg: cfg, copying: make(chan struct{}, maxCopies)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
