@@ -1,5 +1,12 @@
 package wire
 
+import "time"
+
+// Expired reports whether the request's caller has given up, once it has waited at a node for so long.
+func (r *Request) Expired(waited time.Duration) bool {
+	return r.TimeoutMs != 0 && waited > time.Duration(r.TimeoutMs)*time.Millisecond
+}
+
 // Begins reports whether the request starts new work for a client. The others finish what has begun, or
 // give up locks, so refusing them under overload would waste work and keep others waiting.
 func (r *Request) Begins() bool {

@@ -173,7 +173,7 @@ func (s *Server) refusal() *wire.Response {
 // submit serves a request that has been checked, unless it has waited for longer than its caller would.
 func (s *Server) submit(req *wire.Request, waited time.Duration, done func(*wire.Response)) {
 	switch {
-	case req.TimeoutMs != 0 && waited > time.Duration(req.TimeoutMs)*time.Millisecond:
+	case req.Expired(waited):
 		probeAbandoned.Hit()
 		done(&wire.Response{Error: errExpired})
 	case req.Commit != nil && req.Commit.Attempt == nil:

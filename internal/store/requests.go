@@ -65,6 +65,11 @@ func (s *Store) hold(c *holder.Call, wait holder.Wait) {
 		case <-timer.C:
 		case <-s.ctx.Done():
 		}
+		// A prepare that outlived its coordinator's wait would lock its keys until it counts as abandoned.
+		if c.Request.Expired(time.Since(began)) {
+			s.sendBack(c, wait)
+			return
+		}
 	}
 }
 

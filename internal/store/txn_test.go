@@ -195,3 +195,22 @@ func TestCountersSurviveTurmoil(t *testing.T) {
 		}
 	})
 }
+
+// A prepare that was still held when its coordinator gave up used to go ahead, after its abort had come
+// and found nothing. It then locked its keys for seconds.
+func TestHeldPrepareIsDroppedAtItsTimeout(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		prepare := func(nonce uint64, timeoutMs uint32) *wire.Request {
+			now := uint64(time.Now().UnixNano())
+			attempt := &wire.Attempt{Nonce: nonce, Born: now, Priority: now - nonce*uint64(time.Millisecond)}
+			return &wire.Request{Key: Key("m"), TimeoutMs: timeoutMs, Prepare: &wire.Prepare{
+				Id: NewID(Key("z")), Attempt: attempt, Txn: increment("m").Commit.Txn,
+			}}
+		}
+		c.Must(prepare(1, 0))
+		older := c.Start(1, prepare(100, 50))
+		time.Sleep(55 * time.Millisecond)
+		c.Must(&wire.Request{Key: Key("m"), Resolve: &wire.Resolve{Attempt: 1}})
+		require.True(t, (<-older).Redirect)
+	})
+}
