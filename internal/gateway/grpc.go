@@ -6,6 +6,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -23,11 +24,14 @@ const (
 	// 4 MiB that gRPC libraries accept by default.
 	maxMessageBytes = 1 << 20
 	rowOverhead     = 24
+	// maxCalls bounds the calls in progress, each of which has a goroutine.
+	maxCalls = 4096
 )
 
 type service struct {
 	api.UnimplementedKVServer
-	db *kv.DB
+	db    *kv.DB
+	calls atomic.Int64
 }
 
 func newService(db *kv.DB) *service {
@@ -39,21 +43,39 @@ func newService(db *kv.DB) *service {
 // Register adds the KV service to a server.
 func Register(server grpc.ServiceRegistrar, db *kv.DB) { api.RegisterKVServer(server, newService(db)) }
 
-func bounded(ctx context.Context) (context.Context, context.CancelFunc) {
-	if _, ok := ctx.Deadline(); ok {
-		return ctx, func() {}
+var errOverloaded = api.Errorf(api.Code_OVERLOADED, "the node has %d calls in progress, which is the limit; send fewer, or add nodes", maxCalls)
+
+// admit runs a call, unless too many are in progress.
+func (s *service) admit(call func() error) error {
+	defer s.calls.Add(-1)
+	if s.calls.Add(1) > maxCalls {
+		return errOverloaded
 	}
-	return context.WithTimeout(ctx, defaultTimeout)
+	return call()
+}
+
+// bounded is admit for a call with one answer, which also gets a deadline if it has none.
+func bounded[T any](ctx context.Context, s *service, call func(context.Context) (T, error)) (answer T, err error) {
+	if _, ok := ctx.Deadline(); !ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, defaultTimeout)
+		defer cancel()
+	}
+	err = s.admit(func() (err error) {
+		answer, err = call(ctx)
+		return err
+	})
+	return answer, err
 }
 
 func (s *service) Get(ctx context.Context, req *api.GetRequest) (*api.GetResponse, error) {
-	ctx, cancel := bounded(ctx)
-	defer cancel()
-	row, at, err := s.db.Read(ctx, keys.User(req.Key), req.AsOf)
-	if err != nil {
-		return nil, err
-	}
-	return &api.GetResponse{Row: kv.PublicRow(row), ReadTimestamp: at}, nil
+	return bounded(ctx, s, func(ctx context.Context) (*api.GetResponse, error) {
+		row, at, err := s.db.Read(ctx, keys.User(req.Key), req.AsOf)
+		if err != nil {
+			return nil, err
+		}
+		return &api.GetResponse{Row: kv.PublicRow(row), ReadTimestamp: at}, nil
+	})
 }
 
 func (s *service) Scan(req *api.ScanRequest, stream grpc.ServerStreamingServer[api.ScanResponse]) error {
@@ -62,6 +84,10 @@ func (s *service) Scan(req *api.ScanRequest, stream grpc.ServerStreamingServer[a
 
 // scan calls send at least once, unless it fails first.
 func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api.ScanResponse) error) error {
+	return s.admit(func() error { return s.sendPages(ctx, req, send) })
+}
+
+func (s *service) sendPages(ctx context.Context, req *api.ScanRequest, send func(*api.ScanResponse) error) error {
 	span := keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo())
 	first := true
 	for page, err := range s.db.Pages(ctx, span, kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse}) {
@@ -89,23 +115,23 @@ func oneMessage(rows []*wire.Row) (public []*api.KeyValue) {
 }
 
 func (s *service) Txn(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
-	ctx, cancel := bounded(ctx)
-	defer cancel()
-	return s.db.Exec(ctx, req)
+	return bounded(ctx, s, func(ctx context.Context) (*api.TxnResponse, error) {
+		return s.db.Exec(ctx, req)
+	})
 }
 
 func (s *service) TxnStatus(ctx context.Context, req *api.TxnStatusRequest) (*api.TxnStatusResponse, error) {
-	ctx, cancel := bounded(ctx)
-	defer cancel()
-	return s.db.Status(ctx, req.Id)
+	return bounded(ctx, s, func(ctx context.Context) (*api.TxnStatusResponse, error) {
+		return s.db.Status(ctx, req.Id)
+	})
 }
 
 func (s *service) Now(ctx context.Context, _ *api.NowRequest) (*api.NowResponse, error) {
-	ctx, cancel := bounded(ctx)
-	defer cancel()
-	now, err := s.db.Router().Now(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return &api.NowResponse{Timestamp: now}, nil
+	return bounded(ctx, s, func(ctx context.Context) (*api.NowResponse, error) {
+		now, err := s.db.Router().Now(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return &api.NowResponse{Timestamp: now}, nil
+	})
 }

@@ -1,0 +1,29 @@
+package gateway
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+func TestCallsPastTheLimitAreRefusedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, release := &service{}, make(chan struct{})
+		var calls sync.WaitGroup
+		for range maxCalls {
+			calls.Go(func() { assert.NoError(t, s.admit(func() error { <-release; return nil })) })
+		}
+		synctest.Wait()
+		_, err := s.Get(t.Context(), &api.GetRequest{Key: []byte("k")})
+		require.ErrorIs(t, err, errOverloaded)
+		require.ErrorIs(t, s.scan(t.Context(), &api.ScanRequest{}, nil), errOverloaded)
+		close(release)
+		calls.Wait()
+		require.NoError(t, s.admit(func() error { return nil }))
+	})
+}
