@@ -3,6 +3,7 @@ package kv
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -10,6 +11,9 @@ import (
 	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/probe"
 )
+
+// readWindow bounds the reads that GetMany has in flight.
+const readWindow = 512
 
 var getManyReread = probe.New("get_many_read_again")
 
@@ -71,11 +75,7 @@ func (db *DB) GetMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([
 			return nil, err
 		}
 	}
-	rows, readAt := make([]*wire.Row, len(wanted)), make([]hlc.Timestamp, len(wanted))
-	err := inParallel(ctx, len(wanted), fanOut, func(ctx context.Context, i int) (err error) {
-		rows[i], readAt[i], err = db.Read(ctx, wanted[i], at)
-		return err
-	})
+	rows, readAt, err := db.readAll(ctx, wanted, at)
 	if err != nil || at != 0 {
 		return rows, err
 	}
@@ -86,14 +86,49 @@ func (db *DB) GetMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([
 		at = max(at, row.Timestamp)
 	}
 	var behind []int
+	var again [][]byte
 	for i := range rows {
 		if readAt[i] < at {
 			getManyReread.Hit()
-			behind = append(behind, i)
+			behind, again = append(behind, i), append(again, wanted[i])
 		}
 	}
-	return rows, inParallel(ctx, len(behind), fanOut, func(ctx context.Context, i int) (err error) {
-		rows[behind[i]], _, err = db.Read(ctx, wanted[behind[i]], at)
+	reread, _, err := db.readAll(ctx, again, at)
+	for i, row := range reread {
+		rows[behind[i]] = row
+	}
+	return rows, err
+}
+
+// readAll is Read for each of several keys.
+func (db *DB) readAll(ctx context.Context, wanted [][]byte, at hlc.Timestamp) (rows []*wire.Row, readAt []hlc.Timestamp, err error) {
+	rows, readAt = make([]*wire.Row, 0, len(wanted)), make([]hlc.Timestamp, 0, len(wanted))
+	for window := range slices.Chunk(wanted, readWindow) {
+		reads := make([]*wire.Request, len(window))
+		for i, key := range window {
+			reads[i] = getRequest(key, at, 0, 0)
+		}
+		responses, err := db.doReads(ctx, reads)
+		if err != nil {
+			return nil, nil, err
+		}
+		for i, resp := range responses {
+			rows, readAt = append(rows, rowOf(window[i], resp)), append(readAt, resp.Timestamp)
+		}
+	}
+	return rows, readAt, nil
+}
+
+func (db *DB) doReads(ctx context.Context, reads []*wire.Request) ([]*wire.Response, error) {
+	responses := db.router.TryReads(ctx, reads)
+	var left []int
+	for i, resp := range responses {
+		if resp == nil {
+			left = append(left, i)
+		}
+	}
+	return responses, inParallel(ctx, len(left), fanOut, func(ctx context.Context, i int) (err error) {
+		responses[left[i]], err = db.router.Do(ctx, reads[left[i]])
 		return err
 	})
 }

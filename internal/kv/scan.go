@@ -2,9 +2,12 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"math"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -57,22 +60,45 @@ func (db *DB) Pages(ctx context.Context, s span.Span, o ScanOptions) iter.Seq2[P
 			yield(Page{At: at}, err)
 			return
 		}
-		for at := o.At; !c.done(); {
-			resp, err := db.snapshotPage(ctx, &c, at)
-			if err != nil {
-				yield(Page{}, err)
-				return
-			}
-			if at == 0 {
-				at = resp.Timestamp
-			}
-			c.pass(resp)
-			c.left -= len(resp.Rows)
-			if !yield(Page{Rows: resp.Rows, At: at}, nil) {
-				return
-			}
-		}
+		db.yieldPages(ctx, c, o.At, yield)
 	}
+}
+
+// yieldPages fetches each page while the caller works through the one before.
+func (db *DB) yieldPages(ctx context.Context, c cursor, at hlc.Timestamp, yield func(Page, error) bool) {
+	resp, err := db.snapshotPage(ctx, &c, at)
+	for more := true; more; {
+		if err != nil {
+			yield(Page{}, err)
+			return
+		}
+		at = cmp.Or(at, resp.Timestamp)
+		c.pass(resp)
+		c.left -= len(resp.Rows)
+		page := Page{Rows: resp.Rows, At: at}
+		if c.done() {
+			yield(page, nil)
+			return
+		}
+		resp, err = db.pageDuring(ctx, c.request(at, 0), func() bool { more = yield(page, nil); return more })
+	}
+}
+
+// pageDuring fetches a page while work runs, and gives it up if that returns false.
+func (db *DB) pageDuring(ctx context.Context, req *wire.Request, work func() bool) (*wire.Response, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var resp *wire.Response
+	var fetch errgroup.Group
+	fetch.Go(func() (err error) {
+		resp, err = db.page(ctx, req)
+		return err
+	})
+	if !work() {
+		cancel()
+	}
+	err := fetch.Wait()
+	return resp, err
 }
 
 // snapshotPage reads the cursor's next page. If at is zero it picks a timestamp that is fresh for

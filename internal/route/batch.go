@@ -19,6 +19,8 @@ const (
 	responsesField = 1
 	idField        = 1
 	timeoutField   = 14
+
+	timeoutBytes = 6 // at most
 )
 
 // appendTo adds the request to an encoded batch. The ID goes after the request's own fields, where it

@@ -43,14 +43,23 @@ func newWaiter() any { return &waiter{replies: make(chan reply, 1)} }
 
 // exchangeOn sends one copy of a request on a session, and waits for its reply.
 func (r *Router) exchangeOn(ctx context.Context, s *session, req *wire.Request, forward bool, silences int) reply {
+	w := r.newCopy(ctx, req, forward, silences)
+	s.enqueue(w, req.Urgent)
+	return r.await(ctx, s, w)
+}
+
+func (r *Router) newCopy(ctx context.Context, req *wire.Request, forward bool, silences int) *waiter {
 	size := req.SizeVT()
 	w := r.waiters.Get().(*waiter)
-	w.encoded = slices.Grow(w.encoded[:0], size)[:size]
+	w.encoded = slices.Grow(w.encoded[:0], size+timeoutBytes)[:size]
 	_, _ = req.MarshalToSizedBufferVT(w.encoded) // fails only for messages without generated code
 	w.encoded = appendTimeout(w.encoded, timeoutOf(ctx))
 	w.forward, w.patience = forward, patienceFor(req, size, silences)
 	w.claimed.Store(false)
-	s.enqueue(w, req.Urgent)
+	return w
+}
+
+func (r *Router) await(ctx context.Context, s *session, w *waiter) reply {
 	select {
 	case got := <-w.replies:
 		if got.encoded == nil {
