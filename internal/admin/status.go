@@ -110,10 +110,10 @@ func (f findings) judgeRanges(r report) {
 	want := min(balance.Replicas, len(f.nodes))
 	var unavailable, short []*wire.Descriptor
 	for _, route := range f.ranges {
-		working := slices.DeleteFunc(voters(route.Range), func(v wire.StoreID) bool { return !live[v] })
+		working, _ := LiveVoters(route.Range, live)
 		if route.Holder == 0 {
 			unavailable = append(unavailable, route.Range)
-		} else if len(working) < want {
+		} else if working < want {
 			short = append(short, route.Range)
 		}
 	}

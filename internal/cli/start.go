@@ -51,7 +51,7 @@ A node with an empty store waits for 'waybill init', or joins the cluster that -
 	flags.StringSliceVar(&f.join, "join", nil, "a few of the cluster's nodes, as `A,B,C`; may include this one")
 	flags.StringVar(&f.advertise, "advertise", "", "the address `A` at which others reach this node (default --listen)")
 	flags.StringVar(&f.zone, "zone", "", "the failure zone `Z`; a range's replicas go to different zones")
-	flags.StringVar(&f.http, "http", "", "the address `A` for /ready, /metrics and the JSON API (default none)")
+	flags.StringVar(&f.http, "http", "", "the address `A` for the console, /ready, /metrics and the JSON API (default none)")
 	flags.StringVar(&f.cache, "cache", humanize.IBytes(server.DefaultCacheBytes), "the `SIZE` of the data caches")
 	flags.BoolVar(&f.insecure, "insecure", false, "listen beyond loopback without TLS or authentication")
 	flags.TextVar(&f.level, "log-level", slog.LevelInfo, "the least `LEVEL` to log: debug, info, warn or error")

@@ -71,6 +71,8 @@ type Config struct {
 	MaxInFlight int
 	// UnsentBytes bounds the responses that wait for routers to read them. Zero means the default.
 	UnsentBytes int
+	// Watch, if set, may wrap the done of each request that has waited so long for a worker.
+	Watch func(req *wire.Request, waited time.Duration, done func(*wire.Response)) func(*wire.Response)
 }
 
 // Server serves requests from streams and from the node's own router.
@@ -80,6 +82,7 @@ type Server struct {
 	router      *route.Router
 	node        *route.NodeConfig
 	clockOK     func() bool
+	watch       func(*wire.Request, time.Duration, func(*wire.Response)) func(*wire.Response)
 	coordinator *coordinate.Coordinator
 	tasks       *route.Tasks
 	started     time.Time
@@ -102,7 +105,7 @@ type Server struct {
 func Start(config Config) *Server {
 	s := &Server{
 		Directory: directory.Start(config.Store, config.Router, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))),
-		store:     config.Store, router: config.Router, node: config.Router.Node(), clockOK: config.ClockOK,
+		store:     config.Store, router: config.Router, node: config.Router.Node(), clockOK: config.ClockOK, watch: config.Watch,
 		coordinator: coordinate.New(config.Router),
 		tasks:       route.NewTasks(),
 		started:     time.Now(),
@@ -172,6 +175,9 @@ func (s *Server) refusal() *wire.Response {
 
 // submit serves a request that has been checked, unless it has waited for longer than its caller would.
 func (s *Server) submit(req *wire.Request, waited time.Duration, done func(*wire.Response)) {
+	if s.watch != nil {
+		done = s.watch(req, waited, done)
+	}
 	switch {
 	case req.Expired(waited):
 		probeAbandoned.Hit()

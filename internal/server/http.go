@@ -15,20 +15,30 @@ import (
 	"github.com/tallowmere/waybill/internal/shape"
 )
 
+// httpRoutes lists everything that the HTTP listener serves. Nothing is mounted anywhere else.
+func (n *Node) httpRoutes() map[string]http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(metrics{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return map[string]http.Handler{
+		"GET /ready":               http.HandlerFunc(n.serveReady),
+		"GET /metrics":             promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
+		"/v1/":                     http.HandlerFunc(n.serveAPI),
+		"/":                        http.HandlerFunc(n.serveConsole),
+		"GET /debug/pprof/":        http.HandlerFunc(pprof.Index),
+		"GET /debug/pprof/profile": http.HandlerFunc(pprof.Profile),
+		"GET /debug/pprof/trace":   http.HandlerFunc(pprof.Trace),
+	}
+}
+
 // serveHTTP serves the node's HTTP listener, if it has one, until the node is closed.
 func (n *Node) serveHTTP() {
 	if n.cfg.HTTP == nil {
 		return
 	}
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(metrics{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /ready", n.serveReady)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("/v1/", n.serveAPI)
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	for pattern, handler := range n.httpRoutes() {
+		mux.Handle(pattern, handler)
+	}
 	server := &http.Server{
 		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
 		BaseContext: func(net.Listener) context.Context { return n.ctx },

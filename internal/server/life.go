@@ -14,9 +14,11 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/admin"
 	"github.com/tallowmere/waybill/internal/enrol"
+	"github.com/tallowmere/waybill/internal/job"
 	"github.com/tallowmere/waybill/internal/kv"
 	"github.com/tallowmere/waybill/internal/liveness"
 	"github.com/tallowmere/waybill/internal/member"
+	"github.com/tallowmere/waybill/internal/monitor"
 	"github.com/tallowmere/waybill/internal/route"
 	"github.com/tallowmere/waybill/internal/rpc"
 	"github.com/tallowmere/waybill/internal/serve"
@@ -37,7 +39,10 @@ type life struct {
 	store    *store.Store
 	db       *kv.DB
 	admin    *admin.Service
+	jobs     *job.Manager
 	api      http.Handler
+	console  http.Handler
+	meter    monitor.Meter
 
 	// stale is closed when a peer proves that the store must not go on.
 	stale chan struct{}
@@ -109,6 +114,7 @@ func (l *life) startRanges(n *Node) (err error) {
 	}
 	requests := serve.Start(serve.Config{
 		Store: l.store, Router: router, ClockOK: l.liveness.ClockOK, Logger: l.log, MaxInFlight: l.cfg.Limits.MaxInFlight,
+		Watch: l.meter.Watch,
 	})
 	requests.Register(l.server)
 	network.Start(l.server, l.liveness, l.store, requests.Busy)

@@ -58,4 +58,7 @@ func (l *life) startServices() {
 		Chains: func(ctx context.Context) (map[string]*wire.Protection, error) { return backup.Protections(ctx, l.db) },
 	})
 	api.RegisterAdminServer(l.server, l.admin)
+
+	l.jobs = jobs
+	l.startConsole(keeper)
 }

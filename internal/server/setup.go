@@ -32,6 +32,7 @@ func (n *Node) newServer(options ...grpc.ServerOption) *rpc.Server {
 	server := rpc.NewServer(n.cfg.rpcOptions(), append(options, grpc.ConnectionTimeout(handshakeTimeout))...)
 	api.RegisterSetupServer(server, setup{n: n})
 	wire.RegisterEnrolmentServer(server, setup{n: n})
+	n.registerStandardServices(server.Server)
 	return server
 }
 

@@ -1,0 +1,103 @@
+package console
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// A page waits this long for a load, and then shows the result of the one before.
+	pagePatience = 1500 * time.Millisecond
+	loadTimeout  = 2 * time.Minute
+	// A result is used for restFactor times as long as it took to load, within bounds.
+	restFactor = 10
+	minRest    = time.Second
+	maxRest    = 30 * time.Second
+)
+
+// cache holds the results of dear reads, so that open browsers, however many, cause one at a time.
+type cache[T any] struct {
+	load   func(ctx context.Context, key string) (T, error)
+	ctx    context.Context
+	cancel context.CancelFunc
+	loads  sync.WaitGroup
+
+	mu      sync.Mutex
+	entries map[string]*entry[T]
+}
+
+type entry[T any] struct {
+	result[T]
+	due time.Time
+	// loading is closed when the load under way ends. It is nil if there is none.
+	loading chan struct{}
+}
+
+// result is one load's. It is zero until the first has ended.
+type result[T any] struct {
+	Value  T
+	Err    error
+	loaded time.Time
+}
+
+// Pending reports whether there is nothing to show yet.
+func (r result[T]) Pending() bool { return r.loaded.IsZero() }
+
+// Age returns how long ago the load ended.
+func (r result[T]) Age() time.Duration { return time.Since(r.loaded) }
+
+func newCache[T any](load func(context.Context, string) (T, error)) *cache[T] {
+	c := &cache[T]{load: load, entries: map[string]*entry[T]{}}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c
+}
+
+func (c *cache[T]) get(ctx context.Context, key string) result[T] {
+	e, loading := c.refresh(key)
+	if loading != nil {
+		select {
+		case <-loading:
+		case <-time.After(pagePatience):
+		case <-ctx.Done():
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return e.result
+}
+
+// refresh starts a load if one is due.
+func (c *cache[T]) refresh(key string) (*entry[T], <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e := c.entries[key]
+	if e == nil {
+		e = &entry[T]{}
+		c.entries[key] = e
+	}
+	if e.loading == nil && !time.Now().Before(e.due) && c.ctx.Err() == nil {
+		e.loading = make(chan struct{})
+		c.loads.Go(func() { c.fill(e, key) })
+	}
+	return e, e.loading
+}
+
+func (c *cache[T]) fill(e *entry[T], key string) {
+	ctx, cancel := context.WithTimeout(c.ctx, loadTimeout)
+	defer cancel()
+	began := time.Now()
+	value, err := c.load(ctx, key)
+	now := time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	close(e.loading)
+	*e = entry[T]{result: result[T]{value, err, now}, due: now.Add(min(max(restFactor*now.Sub(began), minRest), maxRest))}
+}
+
+func (c *cache[T]) close() {
+	c.mu.Lock()
+	c.cancel()
+	c.mu.Unlock()
+	c.loads.Wait()
+}
