@@ -92,7 +92,7 @@ func runApart(t *testing.T, seed uint64, run int, total *tally) error {
 	defer cancel()
 	worker := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSeeds$",
 		fmt.Sprint("-test.timeout=", hangTime), fmt.Sprint("-seed=", seed), fmt.Sprint("-debug=", *debug))
-	worker.Env = append(os.Environ(), "GOGC=400", "GORACE=atexit_sleep_ms=0")
+	worker.Env = append(os.Environ(), "GOGC=800", "GORACE=atexit_sleep_ms=0")
 	output, err := worker.CombinedOutput()
 	if worker.ProcessState == nil {
 		return err

@@ -114,16 +114,22 @@ func (c *cluster) fault() {
 		s.down = true
 		c.after(length>>c.IntN(10), s.boot)
 	case 1:
-		jump := c.upTo(8*time.Second) - 4*time.Second
-		c.note("clock jump", s.id, jump)
-		s.skew += jump
-		c.after(2*length, func() { s.skew -= jump })
+		s.jump(2 * length)
 	default:
-		c.cut(s, length)
+		if c.cut(s, length); c.oneIn(2) {
+			s.jump(length)
+		}
 		if c.freezing && !s.frozen && c.oneIn(2) {
 			s.freeze(length)
 		}
 	}
+}
+
+func (s *store) jump(length time.Duration) {
+	by := s.upTo(8*time.Second) - 4*time.Second
+	s.note("clock jump", s.id, by)
+	s.skew += by
+	s.after(length, func() { s.skew -= by })
 }
 
 func (c *cluster) cut(s *store, length time.Duration) {

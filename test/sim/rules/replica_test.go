@@ -273,15 +273,18 @@ func (s *store) write() {
 	s.propose(&command.Command{Sequence: lead.sequence, Timestamp: ts, Fresh: true, Writes: writes})
 }
 
-// handOff sends its order at once, so the target may well campaign without the release in its log.
+// handOff sends its order first, so the target may well campaign without the release in its log.
 func (s *store) handOff(to *store) {
 	lead := s.lead
 	lead.serving = false
-	s.propose(&command.Command{Sequence: lead.sequence + 1, Timestamp: lead.mark.Summary(), ReleaseTo: to.id})
 	s.send(to, func() {
 		if to.term == lead.Term {
 			to.backing.Superseded(lead.Term + 1)
 			to.campaign(true)
 		}
 	})
+	if s.oneIn(4) {
+		s.cut(s, s.upTo(2*time.Second))
+	}
+	s.propose(&command.Command{Sequence: lead.sequence + 1, Timestamp: lead.mark.Summary(), ReleaseTo: to.id})
 }
