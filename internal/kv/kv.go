@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/route"
 )
 
@@ -56,7 +57,7 @@ func inParallel(ctx context.Context, n, width int, do func(ctx context.Context, 
 	for i := range n {
 		group.Go(func() error {
 			if err := groupCtx.Err(); err != nil {
-				return err
+				return api.AsError(err)
 			}
 			return do(groupCtx, i)
 		})
