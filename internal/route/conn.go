@@ -45,6 +45,7 @@ func (c nodeConn) current(ctx context.Context) (*grpc.ClientConn, error) {
 	for tries := 1; ; tries++ {
 		s, err := c.link.await(ctx)
 		if err == nil {
+			s.use()
 			return s.conn, nil
 		}
 		if tries == connTries || !Backoff(ctx, tries) {

@@ -43,6 +43,7 @@ type session struct {
 	sent     map[uint64]*waiter
 	watchers map[uint64]context.CancelFunc
 	ticks    int
+	usedAt   int // the tick of the last call
 	quiet    int // ticks since a ping that is still unanswered
 	idle     int // ticks with nothing to wait for
 }
@@ -123,7 +124,7 @@ func (s *session) takeBatches(spare []*waiter, frames []*rpc.Frame) ([]*waiter, 
 			continue // its caller has left
 		}
 		s.lastID++
-		s.sent[s.lastID], w.sentAt = w, s.ticks
+		s.sent[s.lastID], w.sentAt, s.usedAt = w, s.ticks, s.ticks
 		if f.Bytes = w.appendTo(f.Bytes, s.lastID); f.Size() >= batchBytes {
 			// The ping keeps a node audible while it takes in a long queue.
 			f.Bytes = appendPing(f.Bytes)

@@ -17,8 +17,10 @@ const (
 	silentTicks = 4
 	// After deadTicks, its connection is replaced.
 	deadTicks = 60
-	// A link with no calls is pinged this often.
-	idleTicks = 20
+	// A link with no calls is pinged every idleTicks, and more rarely once it has had none for unusedTicks.
+	idleTicks   = 20
+	unusedTicks = 300
+	rareTicks   = 200
 	// A node whose disk hangs still answers pings, so a request is also sent again once it is overdue.
 	overdueTicks = 25
 	importTicks  = 600
@@ -92,7 +94,7 @@ func (s *session) tick() (dead bool) {
 		if s.quiet++; s.quiet >= silentTicks {
 			s.giveUp()
 		}
-	case len(s.sent) > 0 || len(s.watchers) > 0 || s.idle >= idleTicks:
+	case len(s.sent) > 0 || len(s.watchers) > 0 || s.idle >= s.pingEvery():
 		s.quiet = 1
 		s.ping.Store(true)
 		s.pacer.Hurry()
@@ -100,6 +102,20 @@ func (s *session) tick() (dead bool) {
 		s.idle++
 	}
 	return s.quiet >= deadTicks && len(s.sent) == 0
+}
+
+func (s *session) pingEvery() int {
+	if s.ticks-s.usedAt > unusedTicks {
+		return rareTicks
+	}
+	return idleTicks
+}
+
+// use notes a call on the session's gRPC connection.
+func (s *session) use() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.usedAt = s.ticks
 }
 
 func (s *session) sweep() {

@@ -29,6 +29,9 @@ const (
 	prefaceBytes  = len(streamMagic) + 2
 )
 
+// readBytes is kept for every stream, even an idle one. Larger frames borrow a buffer.
+const readBytes = 16 << 10
+
 // Stream carries frames both ways on a connection of its own. Unlike a gRPC stream it has no goroutines:
 // its callers write to and read from the socket themselves. One goroutine may send while another
 // receives. Every error is an *api.Error, and ends the stream.
@@ -43,7 +46,7 @@ type Stream struct {
 
 // newStream returns a stream over conn that closes raw, the connection below any TLS, when it ends.
 func newStream(ctx context.Context, conn io.ReadWriter, raw io.Closer) *Stream {
-	s := &Stream{conn: conn, in: bufio.NewReaderSize(conn, bufferBytes)}
+	s := &Stream{conn: conn, in: bufio.NewReaderSize(conn, readBytes)}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	context.AfterFunc(s.ctx, func() { _ = raw.Close() })
 	return s

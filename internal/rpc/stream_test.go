@@ -72,7 +72,7 @@ func roundTrip(t *testing.T, stream *rpc.Stream, value []byte) *wire.Row {
 func TestStreamCarriesFramesOfAnySizeAndItsHandlersError(t *testing.T) {
 	_, options := startEcho(t, nil)
 	stream := open(t, rpc.ClientRequests, options)
-	for _, size := range []int{0, 1, 64<<10 - 4, 64<<10 - 3, api.MaxTxnBytes, 2} {
+	for _, size := range []int{0, 1, 16<<10 - 3, 16<<10 - 2, api.MaxTxnBytes, 2} {
 		require.Len(t, roundTrip(t, stream, make([]byte, size)).Value, size)
 	}
 	require.NoError(t, stream.Send(&wire.Row{Deleted: true}))

@@ -99,6 +99,16 @@ func TestNodeWithAHungDiskDoesNotKeepCalls(t *testing.T) {
 	}
 }
 
+func TestUnusedStreamStaysOpen(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		r := c.open(1)
+		c.mustGet(r, "a")
+		require.NoError(c.t, c.nodes[1].listener.Close())
+		time.Sleep(5 * time.Minute)
+		require.Zero(c.t, c.mustGet(r, "a"))
+	})
+}
+
 func TestSilentNodeIsUsedAgainOnceItAnswers(t *testing.T) {
 	for _, silence := range []time.Duration{time.Second, 30 * time.Second} {
 		simulate(t, func(c *cluster) {
