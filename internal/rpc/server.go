@@ -54,7 +54,6 @@ func NewServer(o Options, extra ...grpc.ServerOption) *Server {
 		grpc.UnaryInterceptor(classifyHandler),
 		grpc.StreamInterceptor(classifyStreamHandler),
 	}, extra...)...)
-	s.registerOverGRPC()
 	return s
 }
 

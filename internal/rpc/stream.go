@@ -38,14 +38,14 @@ const readBytes = 16 << 10
 type Stream struct {
 	ctx    context.Context
 	cancel context.CancelFunc
-	conn   io.ReadWriter
+	conn   net.Conn
 	in     *bufio.Reader
 	large  *Frame      // holds the last frame, if that did not fit in's buffer
 	heard  atomic.Bool // since the server last looked
 }
 
 // newStream returns a stream over conn that closes raw, the connection below any TLS, when it ends.
-func newStream(ctx context.Context, conn io.ReadWriter, raw io.Closer) *Stream {
+func newStream(ctx context.Context, conn, raw net.Conn) *Stream {
 	s := &Stream{conn: conn, in: bufio.NewReaderSize(conn, readBytes)}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	context.AfterFunc(s.ctx, func() { _ = raw.Close() })
@@ -54,9 +54,6 @@ func newStream(ctx context.Context, conn io.ReadWriter, raw io.Closer) *Stream {
 
 // OpenStream connects to HOST:PORT. The stream ends with ctx, if it is not closed before.
 func OpenStream(ctx context.Context, addr string, kind Kind, o Options) (*Stream, error) {
-	if overGRPC(kind) {
-		return openOverGRPC(ctx, addr, kind, o)
-	}
 	raw, err := o.dial(ctx, addr)
 	if err != nil {
 		return nil, broken(err)
