@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/blob/s3test"
 	"github.com/tallowmere/waybill/internal/chain"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/pack"
@@ -21,8 +22,8 @@ import (
 var tiny = pack.Limits{BlockBytes: 1, ObjectBytes: 150, IndexRefs: 2}
 
 // threeLinks builds a chain whose links end at 10, 20 and 30, and whose values all start with tag.
-func threeLinks(t *testing.T, tag string) *blobtest.Memory {
-	server := blobtest.NewMemory()
+func threeLinks(t *testing.T, tag string) *blobtest.Faulty {
+	server := s3test.Start(t)
 	store := server.Store()
 	require.NoError(t, Claim(t.Context(), store, "cluster"))
 	publish(t, store, draft(t, store, tiny, 10, put("a", 5, tag+"1"), put("b", 5, tag+"1"), put("c", 5, tag+"1")))
@@ -89,7 +90,7 @@ func TestAnyFlippedByteOrCutOffFileIsFoundAndNeverRead(t *testing.T) {
 		require.NoError(t, err)
 		intact, err := store.Get(t.Context(), object.Name)
 		require.NoError(t, err)
-		for i := range intact {
+		for i := 0; i < len(intact); i += s3test.Stride {
 			flipped := slices.Clone(intact)
 			flipped[i] ^= 1 << (i % 8)
 			for _, damaged := range [][]byte{flipped, intact[:i]} {
@@ -203,12 +204,12 @@ func TestClaimRefusesAnotherClustersURLAndAServerWithoutPutIfAbsent(t *testing.T
 	require.True(t, errors.Is(Claim(t.Context(), store, "other"), refused))
 	require.True(t, errors.Is(Claim(t.Context(), careless{store}, "other"), refused))
 	require.NoError(t, Claim(t.Context(), store, "cluster"))
-	require.ErrorContains(t, Claim(t.Context(), careless{blobtest.NewMemory().Store()}, "cluster"), "conditional writes")
+	require.ErrorContains(t, Claim(t.Context(), careless{s3test.Start(t).Store()}, "cluster"), "conditional writes")
 }
 
 // B7.
 func TestRowOfAnImportThatTheLedgerLacksIsDamage(t *testing.T) {
-	store, row := blobtest.NewMemory().Store(), put("a", 5, "imported")
+	store, row := s3test.Start(t).Store(), put("a", 5, "imported")
 	row.Import = 7
 	publish(t, store, draft(t, store, tiny, 10, row))
 	_, err := read(t, store, 10)

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,9 +47,19 @@ func liveHeap() int64 {
 	return int64(stats.HeapAlloc)
 }
 
-// planWide cuts a chain in which every link has an entry for every span, and reports the most memory that
-// was live meanwhile. The links share one stored index, which the planner cannot tell.
-func planWide(t testing.TB, links, spans int, unitBytes uint64) (units []Unit, peak, requests int64) {
+// planned is what planning a chain took.
+type planned struct {
+	units []Unit
+	// peak is the most memory that was live.
+	peak int64
+	// Requests and time until the first section was cut, and until all were.
+	firstRequests, requests int64
+	first, all              time.Duration
+}
+
+// planWide cuts, as a restore does, a chain in which every link has an entry for every span. Each read
+// takes latency. The links share one stored index, which the planner cannot tell.
+func planWide(t testing.TB, links, spans int, unitBytes uint64, latency time.Duration) (p planned) {
 	store := blobtest.NewMemory().Store()
 	refs := make([]*chainpb.Ref, spans)
 	for i := range refs {
@@ -64,35 +76,57 @@ func planWide(t testing.TB, links, spans int, unitBytes uint64) (units []Unit, p
 		m.Root = root
 		publish(t, store, m)
 	}
-	before := liveHeap()
+	var mu sync.Mutex
+	before, began := liveHeap(), time.Now()
 	src := &metered{Source: store, sample: func(request int64) {
-		if request%int64(8*links) == int64(4*links) {
-			peak = max(peak, liveHeap()-before)
+		if time.Sleep(latency); request%int64(16*links) == int64(4*links) {
+			live := liveHeap() - before
+			mu.Lock()
+			defer mu.Unlock()
+			p.peak = max(p.peak, live)
 		}
 	}}
 	catalog, err := Load(t.Context(), store)
 	require.NoError(t, err)
 	plan, err := catalog.Plan(chain.Latest, nil)
 	require.NoError(t, err)
-	units, err = Units(t.Context(), src, plan, unitBytes)
+	sections, err := Sections(t.Context(), src, plan, unitBytes)
 	require.NoError(t, err)
-	return units, peak, src.requests.Load()
+	for i, section := range sections {
+		units, err := Units(t.Context(), src, chain.Clip(plan, section.Span), unitBytes)
+		require.NoError(t, err)
+		if p.units = append(p.units, units...); i == 0 {
+			p.first, p.firstRequests = time.Since(began), src.requests.Load()
+		}
+	}
+	p.all, p.requests = time.Since(began), src.requests.Load()
+	return p
 }
 
 // B7: span entries are streamed. Held at once, these would take over 100 MiB.
-func TestPlanningHoldsOnePathOfEachIndex(t *testing.T) {
-	units, peak, _ := planWide(t, 40, 10_000, 400<<20)
-	require.InDelta(t, 1000, len(units), 10)
-	require.Positive(t, peak)
-	require.Less(t, peak, int64(20<<20))
+func TestPlanningHoldsOnePathOfEachIndexAndCutsTheFirstUnitsEarly(t *testing.T) {
+	p := planWide(t, 40, 20_000, 120<<20, 0)
+	require.InDelta(t, 20_000/3, len(p.units), 100)
+	require.Less(t, p.firstRequests, p.requests/10)
+	require.Positive(t, p.peak)
+	require.Less(t, p.peak, int64(20<<20))
+	for i, unit := range p.units[1:] {
+		require.Equal(t, p.units[i].End, unit.Start)
+	}
 }
 
 func BenchmarkPlan170LinksOf60000Spans(b *testing.B) {
-	for b.Loop() {
-		units, peak, requests := planWide(b, 170, 60_000, 256<<20)
-		b.ReportMetric(float64(len(units)), "units")
-		b.ReportMetric(float64(peak>>20), "peak-MiB")
-		b.ReportMetric(float64(requests), "requests")
+	for _, latency := range []time.Duration{0, 20 * time.Millisecond} {
+		b.Run(fmt.Sprint("reads take ", latency), func(b *testing.B) {
+			for b.Loop() {
+				p := planWide(b, 170, 60_000, 256<<20, latency)
+				b.ReportMetric(float64(len(p.units)), "units")
+				b.ReportMetric(float64(p.peak>>20), "peak-MiB")
+				b.ReportMetric(float64(p.requests), "requests")
+				b.ReportMetric(p.first.Seconds(), "s-to-first-unit")
+				b.ReportMetric(p.all.Seconds(), "s-to-last-unit")
+			}
+		})
 	}
 }
 

@@ -56,11 +56,11 @@ func (e expirer) settledAt(ctx context.Context, at hlc.Timestamp) func(uint64, c
 		if _, published := kept.ByJob(id); published {
 			return true, nil
 		}
-		record, err := job.RecordAt(ctx, e.DB, id, at)
+		record, err := job.Record(ctx, e.DB, id)
 		if api.HasCode(err, api.Code_NOT_FOUND) {
 			return false, nil
 		}
-		return err == nil && abandoned(record, kept, gone), err
+		return err == nil && record.Job.Finished <= at && abandoned(record, kept, gone), err
 	}
 }
 

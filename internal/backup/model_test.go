@@ -221,10 +221,7 @@ func (w *world) backUp(t *rapid.T) {
 	w.bounds = drawBounds(t)
 	limits := Limits{
 		PageBytes: rapid.IntRange(1, 80).Draw(t, "page"), PageScanned: rapid.IntRange(1, 12).Draw(t, "scanned"),
-		Pack: pack.Limits{
-			BlockBytes: rapid.IntRange(1, 80).Draw(t, "block"), ObjectBytes: rapid.IntRange(1, 400).Draw(t, "object"),
-			IndexRefs: rapid.IntRange(2, 10).Draw(t, "index"),
-		},
+		Pack: drawPackLimits(t),
 	}
 	want := span.Set{between(0, len(alphabet))}
 	if rapid.IntRange(0, 3).Draw(t, "narrow") == 3 {
@@ -232,6 +229,52 @@ func (w *world) backUp(t *rapid.T) {
 	}
 	full := rapid.IntRange(0, 7).Draw(t, "full") == 7
 	w.links = append(w.links, addLink(t, w.source, w.store, limits, want, full, w.now, chain.NewLedger(w.outcomes), drawBounds(t)))
+}
+
+func drawPackLimits(t *rapid.T) pack.Limits {
+	return pack.Limits{
+		BlockBytes: rapid.IntRange(1, 80).Draw(t, "block"), ObjectBytes: rapid.IntRange(1, 400).Draw(t, "object"),
+		IndexRefs: rapid.IntRange(2, 10).Draw(t, "index"),
+	}
+}
+
+// compact merges what a compaction would merge next or, since any run must be safe, a random one.
+func (w *world) compact(t *rapid.T) {
+	ctx := t.Context()
+	catalog, err := archive.Load(ctx, w.store)
+	if require.NoError(t, err); len(catalog) == 0 {
+		return
+	}
+	c := rapid.SampledFrom(catalog).Draw(t, "chain")
+	runs := c.Compactions()
+	if last := c.Last().Link; last > 0 && rapid.Bool().Draw(t, "any run") {
+		first := rapid.Uint32Range(0, last-1).Draw(t, "first")
+		runs = []chain.Run{{First: first, Last: rapid.Uint32Range(first+1, last).Draw(t, "last")}}
+	}
+	for _, run := range runs {
+		m, plan := c.DraftMerged(run)
+		requests, err := unitRequests(ctx, w.store, m, plan, rapid.Uint64Range(1, 300).Draw(t, "unit"))
+		require.NoError(t, err)
+		var calls []*wire.ExportSpansResponse
+		for _, req := range requests {
+			req.Plan = chain.Clip(plan, req.Span.Span())
+			call, err := compactUnit(ctx, w.store, drawPackLimits(t), req)
+			require.NoError(t, err)
+			calls = append(calls, call)
+		}
+		require.NoError(t, completeMerged(ctx, m, plan, calls, w.store, drawPackLimits(t)))
+		_, _, err = archive.PublishMerged(ctx, w.store, m)
+		require.NoError(t, err)
+	}
+}
+
+// drawStore returns a store that may be striped, and may be encrypted.
+func drawStore(t *rapid.T) blob.Store {
+	options := rapid.SampledFrom([]string{"", "?encrypt=true", "?endpoint=http://a&endpoint=http://b"}).Draw(t, "options")
+	open := func(context.Context, string) (blob.Store, error) { return blobtest.NewMemory().Store(), nil }
+	store, err := archive.Opener(open, func() ([][]byte, error) { return [][]byte{make([]byte, 32)}, nil })(t.Context(), "s3://test"+options)
+	require.NoError(t, err)
+	return store
 }
 
 func (w *world) checkRestore(t *rapid.T, catalog chain.Catalog, at hlc.Timestamp) {
@@ -283,15 +326,16 @@ func (w *world) checkQueries(t *rapid.T, catalog chain.Catalog) {
 }
 
 // P7, B4, B6, B7, B8: whatever the range bounds, the sizes of pages, blocks, objects and units, and the
-// times of backups, a chain gives the committed state at every time that it covers, and refuses others.
-func TestSplitsPagesAndBackupTimesNeverChangeARestore(t *testing.T) {
+// times of backups and compactions, a chain gives the committed state at every time that it covers, and
+// refuses others.
+func TestSplitsPagesBackupTimesAndCompactionNeverChangeARestore(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := &world{
-			source: newSource(t), store: blobtest.NewMemory().Store(),
+			source: newSource(t), store: drawStore(t),
 			states: []map[string]string{{}}, history: map[string][]rows.Entry{},
 		}
 		defer w.Close()
-		t.Repeat(map[string]func(*rapid.T){"transact": w.transact, "ingest": w.ingest, "decide": w.decide, "back up": w.backUp})
+		t.Repeat(map[string]func(*rapid.T){"transact": w.transact, "ingest": w.ingest, "decide": w.decide, "back up": w.backUp, "compact": w.compact})
 		w.backUp(t)
 		catalog, err := archive.Load(t.Context(), w.store)
 		require.NoError(t, err)

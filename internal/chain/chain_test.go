@@ -2,6 +2,7 @@ package chain
 
 import (
 	"crypto/sha256"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -167,4 +168,79 @@ func FuzzManifest(f *testing.F) {
 			}
 		}
 	})
+}
+
+// compacted returns a chain of links that weigh as given, once it has been compacted, and the runs merged.
+func compacted(t *testing.T, weights ...uint64) (c Chain, merged []Run) {
+	s := shelf{}
+	for i, weight := range weights {
+		s.add(t, nil, false, hlc.Timestamp(10*(i+1)), func(m *chainpb.Manifest) { m.Root = []*chainpb.Ref{{Weight: weight}} })
+	}
+	c = Assemble(s)[0]
+	for runs := c.Compactions(); len(runs) > 0; runs = c.Compactions() {
+		for _, run := range runs {
+			m, plan := c.DraftMerged(run)
+			for _, layer := range plan.Layers {
+				m.Root = append(m.Root, layer.Root...)
+			}
+			require.NoError(t, c.AddMerged(MergedName(m), Seal(m)))
+		}
+		merged = append(merged, runs...)
+	}
+	return c, merged
+}
+
+// B8: a merged link serves only from its end on.
+func TestCompactionShortensTheWayToEveryTimeAndServesNoneBeforeItsEnd(t *testing.T) {
+	c, merged := compacted(t, slices.Repeat([]uint64{1 << 20}, 170)...)
+	require.Len(t, merged, 21+2+1)
+	require.Equal(t, 1, c.Reads())
+	for at := hlc.Timestamp(1); at < 1700; at++ {
+		plan, err := Catalog{c}.Plan(at, nil)
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(plan.Layers), 1+2+7+7+1)
+		require.Len(t, Unmerged(plan).Layers, int(at+9)/10)
+		if at%10 != 0 {
+			require.Equal(t, at/10*10, plan.Layers[0].Start, "the link that holds %d is read itself", at)
+		}
+	}
+}
+
+func TestCompactionCopiesTheFullBackupOnlyUnderHeavyIncrements(t *testing.T) {
+	for _, c := range []struct {
+		weights []uint64
+		want    []Run
+	}{
+		{[]uint64{100}, nil},
+		{[]uint64{100, 1}, nil},
+		{[]uint64{100, 1, 1, 1}, []Run{{1, 3}}},
+		{[]uint64{100, 30, 30}, []Run{{0, 2}}},
+	} {
+		_, merged := compacted(t, c.weights...)
+		require.Equal(t, c.want, merged, c.weights)
+	}
+}
+
+func TestMergedLinkOfAnotherChainOrPlaceIsLeftOut(t *testing.T) {
+	c, _ := compacted(t, 100, 1)
+	m, _ := c.DraftMerged(Run{0, 1})
+	require.Error(t, c.AddMerged("merged/000001-000000-000002.manifest", Seal(m)))
+	m.Link = c.Links[0].Hash
+	require.Error(t, c.AddMerged(MergedName(m), Seal(m)))
+	require.Empty(t, c.Merged)
+}
+
+// An expiry keeps the full backup that anchors the window, however old that is.
+func TestOnlyChainsThatEndBeforeTheKeptTimeExpire(t *testing.T) {
+	s := shelf{}
+	for end := hlc.Timestamp(10); end <= 60; end += 10 {
+		s.add(t, nil, end%20 == 10, end)
+	}
+	for before, want := range map[hlc.Timestamp][]uint32{20: nil, 21: {1}, 40: {1}, 41: {1, 2}, hlc.Max: {1, 2}} {
+		require.Equal(t, want, Assemble(s).Expirable(before), "before %d", before)
+	}
+	s[ID{1, 1}] = Files{Head: s[ID{1, 1}].Head}
+	require.Empty(t, Assemble(s).Expirable(15), "the lost manifest may be put back")
+	s[ID{3, 0}] = Files{}
+	require.Equal(t, []uint32{1}, Assemble(s).Expirable(hlc.Max), "the last chain that can be read stays")
 }

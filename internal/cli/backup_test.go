@@ -3,8 +3,6 @@ package cli_test
 import (
 	"encoding/json"
 	"fmt"
-	"log/slog"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,21 +10,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallowmere/waybill/internal/blob/blobserver"
+	"github.com/tallowmere/waybill/internal/blob/s3test"
 )
 
 // backupBucket starts a blob server, and returns a backup URL on it and the directory of its bucket.
 func backupBucket(t *testing.T) (url, bucket string) {
-	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
-	dir := t.TempDir()
-	blobs, err := blobserver.Open(dir, slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
-	server := httptest.NewServer(blobs)
-	t.Cleanup(func() {
-		server.Close()
-		blobs.Close()
-	})
-	return "s3://backups/ledger?endpoint=" + server.URL, filepath.Join(dir, "backups")
+	endpoint, dir := s3test.Serve(t)
+	return "s3://backups/ledger?endpoint=" + endpoint, filepath.Join(dir, "backups")
 }
 
 type printedLink struct {
@@ -95,4 +85,61 @@ func TestBackupCommands(t *testing.T) {
 	require.Empty(t, s.ok("scan", "--prefix", "again/"))
 	s.run(0, "job", "wait", s.fields("backup", "create", url, "--full", "--detach")["job"])
 	require.Equal(t, "changed\n", offline.ok("backup", "get", url, "k/2", "--as-of", next.End), "a new chain covers what the damage lost")
+}
+
+func TestBackupUpkeepCommands(t *testing.T) {
+	url, _ := backupBucket(t)
+	s := clusterShell(t)
+	s.fails(1, "not_covered", "backup", "compact", url)
+	s.fails(1, "not_covered", "backup", "expire", url, "--before", "-1h")
+	var links []printedLink
+	for i := range 3 {
+		s.ok("put", "k", fmt.Sprint(i))
+		links = append(links, decoded[printedLink](s, "backup", "create", url))
+	}
+	require.Equal(t, struct{ Merged, Reads int }{1, 1}, decoded[struct{ Merged, Reads int }](s, "backup", "compact", url))
+	require.Equal(t, "1\n", s.ok("backup", "get", url, "k", "--as-of", links[1].End))
+
+	full := decoded[printedLink](s, "backup", "create", url, "--full")
+	s.fails(2, "invalid", "backup", "expire", url)
+	require.Contains(t, s.ok("backup", "expire", url, "--before", full.End), "add --yes")
+	require.Equal(t, links[0].Start, s.fields("backup", "windows", url)["start"])
+	require.Equal(t, []int{1}, decoded[struct{ Chains []int }](s, "backup", "expire", url, "--before", full.End, "--yes").Chains)
+	require.Equal(t, map[string]string{"start": full.Start, "end": full.End}, s.fields("backup", "windows", url))
+	require.JSONEq(t, `{"released":true}`, s.ok("backup", "release", url, "--json"))
+
+	s.fails(1, "invalid", "backup", "schedule", "set", url, "--every", "1ms")
+	s.ok("backup", "schedule", "set", url)
+	require.Contains(t, s.ok("backup", "schedule", "list", "--json"), `"every":"1h0m0s","full_every":"168h0m0s"`)
+	require.JSONEq(t, `{"removed":true}`, s.ok("backup", "schedule", "remove", url, "--json"))
+	require.JSONEq(t, `{"removed":false}`, s.ok("backup", "schedule", "remove", url, "--json"))
+	require.Empty(t, s.ok("backup", "schedule", "list", "--json"))
+}
+
+func TestStripedEncryptedBackupNeedsItsKeyAndShowsItNowhere(t *testing.T) {
+	url, _ := backupBucket(t)
+	second, secondDir := s3test.Serve(t)
+	url += "&endpoint=" + second + "&encrypt=true"
+	key, keyFile := strings.Repeat("5a", 32), filepath.Join(t.TempDir(), "keys")
+	t.Setenv("WAYBILL_BACKUP_KEY_FILE", key)
+	s := clusterShell(t)
+	require.NotContains(t, s.fails(1, "permission_denied", "backup", "create", url), key)
+
+	t.Setenv("WAYBILL_BACKUP_KEY_FILE", keyFile)
+	require.NoError(t, os.WriteFile(keyFile, []byte(key+"\n"), 0o600))
+	for i := 0; len(objectsIn(secondDir)) == 0; i++ {
+		s.ok("put", fmt.Sprint("k", i), "secret")
+		s.run(0, "backup", "create", url)
+	}
+	s.run(0, "restore", url, "--as-of", "latest", "--into-prefix", "copy/")
+	require.Equal(t, "secret\n", s.ok("get", "copy/k0"))
+	require.NotContains(t, s.ok("job", "list", "--json"), key)
+
+	require.NoError(t, os.WriteFile(keyFile, []byte(key[2:]), 0o600))
+	require.NotContains(t, s.fails(1, "permission_denied", "backup", "get", url, "k0"), key[2:])
+}
+
+func objectsIn(dir string) []string {
+	names, _ := filepath.Glob(filepath.Join(dir, "backups", "ledger", "data", "*", "*.pack"))
+	return names
 }

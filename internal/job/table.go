@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/kv"
 	"github.com/tallowmere/waybill/internal/systable"
@@ -53,16 +52,16 @@ func (t table) roster(ctx context.Context) (*wire.JobRoster, error) {
 
 // get reads a job, and adds its owner and progress from roster.
 func (t table) get(ctx context.Context, id uint64, roster *wire.JobRoster) (*api.Job, error) {
-	record, err := RecordAt(ctx, t.db, id, 0)
+	record, err := Record(ctx, t.db, id)
 	if err != nil {
 		return nil, err
 	}
 	return join(record, roster), nil
 }
 
-// RecordAt returns a job with its spec and checkpoint as of a time, or now for zero, or NOT_FOUND.
-func RecordAt(ctx context.Context, db *kv.DB, id uint64, at hlc.Timestamp) (*wire.JobRecord, error) {
-	row, err := db.Get(ctx, recordKey(id), at)
+// Record returns a job with its spec and checkpoint, or NOT_FOUND.
+func Record(ctx context.Context, db *kv.DB, id uint64) (*wire.JobRecord, error) {
+	row, err := db.Get(ctx, recordKey(id), 0)
 	record, err := systable.Decode[wire.JobRecord](row, err, formatVersion)
 	if err == nil && record == nil {
 		return nil, errNoJob(id)
@@ -81,7 +80,7 @@ func Active(ctx context.Context, db *kv.DB, kind string) ([]*wire.JobRecord, err
 		if c.Kind != kind {
 			continue
 		}
-		record, err := RecordAt(ctx, db, c.Job, 0)
+		record, err := Record(ctx, db, c.Job)
 		if err != nil {
 			return nil, err
 		}

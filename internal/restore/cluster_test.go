@@ -38,12 +38,12 @@ type cluster struct {
 	*servertest.Cluster
 	t      *testing.T
 	db     *waybill.DB
-	blobs  *blobtest.Memory
+	blobs  *blobtest.Faulty
 	record state
 	copies atomic.Int32
 }
 
-func start(t *testing.T, nodes int, blobs *blobtest.Memory, options ...func(*server.Config)) *cluster {
+func start(t *testing.T, nodes int, blobs *blobtest.Faulty, options ...func(*server.Config)) *cluster {
 	tiny := func(cfg *server.Config) {
 		cfg.Blobs = blobs.Open
 		cfg.Limits.Backup = backup.Limits{

@@ -10,7 +10,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/archive"
-	"github.com/tallowmere/waybill/internal/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/blob/s3test"
 	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/pack"
 	"github.com/tallowmere/waybill/internal/rows"
@@ -73,7 +73,7 @@ func requireIntroduced(t *testing.T, link waybill.Link, rows state) {
 func TestOldLinksNeverReplayAnAbortedImportsRows(t *testing.T) {
 	t.Parallel()
 	const aborted = "aborted"
-	source := start(t, 3, blobtest.NewMemory())
+	source := start(t, 3, s3test.Start(t))
 	source.split("m/", "m/020", "m/040", "z")
 	source.write(state{"a": "outside", "z": "outside"})
 	source.write(numbered("m/", 60, 3, "live"))
@@ -143,7 +143,7 @@ func TestOldLinksNeverReplayAnAbortedImportsRows(t *testing.T) {
 // Its rows are in the next, and appear at exactly their commit timestamp.
 func TestSecondImportBeforeTheNextLinkHidesNoAbortAndLosesNoRow(t *testing.T) {
 	t.Parallel()
-	c := start(t, 1, blobtest.NewMemory())
+	c := start(t, 1, s3test.Start(t))
 	c.split("m/010")
 	c.write(numbered("m/", 20, 5, "live"))
 	first := c.hold(numbered("m/", 20, 2, "aborted"))
@@ -166,7 +166,7 @@ func TestSecondImportBeforeTheNextLinkHidesNoAbortAndLosesNoRow(t *testing.T) {
 // from the first cluster.
 func TestRestoreOfARestoreHasNoStaleImportMarks(t *testing.T) {
 	t.Parallel()
-	source := start(t, 1, blobtest.NewMemory())
+	source := start(t, 1, s3test.Start(t))
 	rows := numbered("m/", 20, 2, "imported")
 	_, err := source.db.CommitImport(t.Context(), source.hold(rows))
 	require.NoError(t, err)

@@ -14,13 +14,14 @@ import (
 	"github.com/tallowmere/waybill/internal/archive"
 	"github.com/tallowmere/waybill/internal/backup"
 	"github.com/tallowmere/waybill/internal/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/blob/s3test"
 	"github.com/tallowmere/waybill/internal/chain"
 	"github.com/tallowmere/waybill/internal/server"
 )
 
 func seeded(t *testing.T, nodes int, options ...func(*server.Config)) *cluster {
 	t.Parallel()
-	c := start(t, nodes, blobtest.NewMemory(), options...)
+	c := start(t, nodes, s3test.Start(t), options...)
 	c.split("k/050", "k/100", "k/150")
 	c.write(numbered("k/", 200, 1, "a value of some length"))
 	return c
@@ -213,7 +214,7 @@ func TestSlowBlobServerHoldsExportsWithinTheNodesBudget(t *testing.T) {
 	c := seeded(t, 1, func(cfg *server.Config) { cfg.Limits.Backup.BufferBytes = 1 })
 	var uploading, overlaps atomic.Int32
 	c.blobs.SetFault(func(_ context.Context, call blobtest.Call) error {
-		if calls(blobtest.OpPut, "data/", false)(call) && !strings.Contains(call.Name, "index") {
+		if calls(blobtest.OpPut, "data/", false)(call) && strings.HasSuffix(call.Name, ".pack") && !strings.Contains(call.Name, "index") {
 			overlaps.Add(uploading.Add(1) - 1)
 			time.Sleep(10 * time.Millisecond)
 			uploading.Add(-1)

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/archive"
 	"github.com/tallowmere/waybill/internal/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/blob/s3test"
 	"github.com/tallowmere/waybill/internal/keys"
 )
 
@@ -41,7 +42,7 @@ func (c *cluster) requireChainMatchesCluster(times ...waybill.Timestamp) {
 // B1: the ranges have voted before the backup picks its end, and the ledger is set only after that.
 func TestCommitRecordedAfterTheLinksEndStillCounts(t *testing.T) {
 	t.Parallel()
-	c := start(t, 1, blobtest.NewMemory())
+	c := start(t, 1, s3test.Start(t))
 	c.split("m/")
 	c.backUp()
 	c.write(numbered("a/", 50, 1, "exported while the import's range waits"))
@@ -70,7 +71,7 @@ func TestCommitRecordedAfterTheLinksEndStillCounts(t *testing.T) {
 // P7: backups run back to back while transactions, imports, splits and lease moves go on around them.
 func TestChainMatchesTheClusterAtEveryDecisionUnderTraffic(t *testing.T) {
 	t.Parallel()
-	c := start(t, 3, blobtest.NewMemory())
+	c := start(t, 3, s3test.Start(t))
 	c.split("k/010", "m/", "m/010")
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()

@@ -1,6 +1,9 @@
 package restore_test
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,9 +15,11 @@ import (
 	"github.com/tallowmere/waybill/internal/archive"
 	"github.com/tallowmere/waybill/internal/backup"
 	"github.com/tallowmere/waybill/internal/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/chain"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/server"
+	"github.com/tallowmere/waybill/internal/server/servertest"
 )
 
 // heldFrom returns the oldest time that backups need of users' keys.
@@ -77,4 +82,238 @@ func TestAdoptedBackupKeepsItsTimesAndExportsOnlyTheRest(t *testing.T) {
 	require.True(t, slices.ContainsFunc(c.objects("data/"), func(name string) bool { return slices.Contains(first, name) }), "objects are kept")
 	c.requireNoWaste()
 	require.Equal(t, before.rows, c.restored(chainURL, link.End))
+}
+
+func (c *cluster) catalog() chain.Catalog {
+	catalog, err := archive.Load(c.t.Context(), c.store(chainURL))
+	require.NoError(c.t, err)
+	return catalog
+}
+
+func (c *cluster) backUpInFull() waybill.Link {
+	link, err := c.db.Backup(c.t.Context(), chainURL, waybill.BackupOptions{Full: true})
+	require.NoError(c.t, err)
+	return link
+}
+
+func (c *cluster) expire(before waybill.Timestamp, apply bool) waybill.Expired {
+	expired, err := c.db.ExpireBackup(c.t.Context(), chainURL, waybill.ExpireOptions{Before: before, Apply: apply})
+	require.NoError(c.t, err)
+	return expired
+}
+
+func (c *cluster) eventually(what string, done func() bool) {
+	c.t.Helper()
+	for began := time.Now(); !done(); time.Sleep(20 * time.Millisecond) {
+		require.Less(c.t, time.Since(began), servertest.Patience, what)
+	}
+}
+
+// collectedPast writes until the cluster can no longer read a key as of a time.
+func (c *cluster) collectedPast(key string, at waybill.Timestamp) {
+	c.eventually("history is collected", func() bool {
+		c.write(state{key: time.Now().String()})
+		_, err := c.db.AsOf(at).Get(c.t.Context(), []byte(key))
+		return errors.Is(err, waybill.ErrNotCovered)
+	})
+}
+
+// B8.
+func TestChainOutlastsTheClustersHistoryUntilReleasedAndThenAScheduleStartsANewOne(t *testing.T) {
+	c := seeded(t, 1)
+	c.split("l")
+	_, err := c.db.SetSetting(t.Context(), "history", "2s")
+	require.NoError(t, err)
+	first, err := c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{Span: new(waybill.Prefix("k/"))})
+	require.NoError(t, err)
+	c.write(state{"k/000": "kept for the chain"})
+	held := c.now("held")
+	c.write(state{"k/000": "overwritten"})
+	c.collectedPast("outside", c.now("").at)
+	last := c.backUp()
+	require.Equal(t, held.rows, c.restored(chainURL, held.at))
+
+	_, err = c.db.ReleaseBackup(t.Context(), chainURL)
+	require.NoError(t, err)
+	c.collectedPast("k/000", last.End)
+	_, err = c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{})
+	require.ErrorIs(t, err, waybill.ErrNotCovered)
+	require.ErrorContains(t, err, "seven days")
+
+	_, err = c.db.SetBackupSchedule(t.Context(), waybill.BackupSchedule{URL: chainURL, Every: time.Hour, FullEvery: time.Hour})
+	require.NoError(t, err)
+	c.eventually("a new chain", func() bool { return len(c.catalog()) == 2 })
+	windows := c.catalog().Windows(nil)
+	require.Len(t, windows, 2, "the gap is listed")
+	require.Equal(t, []uint64{uint64(first.Start), uint64(last.End)}, []uint64{windows[0].Start, windows[0].End})
+	require.Equal(t, c.scan("k/")["000"], c.restored(chainURL, waybill.Latest)["k/000"])
+	require.NotContains(t, c.restored(chainURL, waybill.Latest), "outside", "the new chain has the old one's scope")
+}
+
+func TestScheduleMakesEachBackupOnceAndRenewsItsChain(t *testing.T) {
+	c := seeded(t, 3)
+	began := time.Now()
+	_, err := c.db.SetBackupSchedule(t.Context(), waybill.BackupSchedule{URL: chainURL, Every: time.Second, FullEvery: 3 * time.Second})
+	require.NoError(t, err)
+	c.eventually("a first backup", func() bool { return len(c.catalog()) > 0 })
+	c.Crash(0)
+	c.eventually("a second chain", func() bool { return len(c.catalog()) > 1 })
+	schedules, err := c.db.BackupSchedules(t.Context())
+	require.NoError(t, err)
+	require.NotNil(t, schedules[0].Last)
+	jobs, err := c.db.Jobs(t.Context())
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(jobs), 1+int(time.Since(began).Seconds()))
+	require.Len(t, c.catalog().Windows(nil), 1)
+	require.Equal(t, c.record, c.restored(chainURL, waybill.Latest))
+}
+
+// B8.
+func TestCompactionSurvivesItsOwnersDeathAndKeepsEveryTime(t *testing.T) {
+	c := seeded(t, 3)
+	var moments []moment
+	for i := range 10 {
+		c.write(numbered("k/", 200, 2+i, []string{"", fmt.Sprint("a value written for link ", i)}[min(i%3, 1)]))
+		moments = append(moments, c.now(fmt.Sprint("within link ", i)), c.at(fmt.Sprint("the end of link ", i), c.backUp().End))
+	}
+	gate := c.gate(1, calls(blobtest.OpPutIfAbsent, chain.MergedPrefix, true))
+	id, err := c.db.StartCompaction(t.Context(), chainURL)
+	require.NoError(t, err)
+	gate.await(t)
+	c.crashOwner(id)
+	gate.open()
+	result, err := c.db.WaitCompaction(t.Context(), id, nil)
+	require.NoError(t, err)
+	require.Equal(t, waybill.Compacted{Chain: 1, Merged: 2, Bytes: result.Bytes, Reads: 1}, result)
+	c.requireNoWaste()
+	c.requireRestores(moments[len(moments)-5:]...)
+
+	// What compaction wrote can be recomputed, so its loss costs only time.
+	for _, name := range c.objects(chain.DataPrefix(uint64(id)))[1:] {
+		require.NoError(t, c.store(chainURL).Delete(t.Context(), name))
+	}
+	c.requireRestores(moments[len(moments)-2:]...)
+	_, err = archive.Verify(t.Context(), c.store(chainURL))
+	require.ErrorContains(t, err, chain.MergedPrefix)
+}
+
+func TestExpiryPreviewsKeepsEveryLaterTimeAndFinishesAfterAFailure(t *testing.T) {
+	c := seeded(t, 1)
+	old := c.backUp()
+	c.write(numbered("k/", 200, 1, "overwritten by a longer value"))
+	c.backUp()
+	_, err := c.db.CompactBackup(t.Context(), chainURL)
+	require.NoError(t, err)
+	c.backUpInFull()
+	c.write(state{"k/000": "in the second chain"})
+	kept := c.now("the oldest time kept")
+	c.backUp()
+	c.backUpInFull()
+
+	all := c.objects("")
+	preview := c.expire(kept.at, false)
+	require.Equal(t, []uint32{1}, preview.Chains)
+	require.Equal(t, all, c.objects(""))
+
+	c.blobs.SetFault(func(_ context.Context, call blobtest.Call) error {
+		if call.Op == blobtest.OpDelete && call.Name == (chain.ID{Chain: 1, Link: 1}).ManifestName() {
+			return blobtest.Unreachable()
+		}
+		return nil
+	})
+	_, err = c.db.ExpireBackup(t.Context(), chainURL, waybill.ExpireOptions{Before: kept.at, Apply: true})
+	require.ErrorIs(t, err, waybill.ErrUnavailable)
+	require.Empty(t, c.catalog().Damage(), "a chain that is half deleted is not seen at all")
+	c.blobs.SetFault(nil)
+	require.Equal(t, preview.Windows, c.expire(kept.at, true).Windows)
+	require.Len(t, c.objects(""), len(all)-int(preview.Objects)+1, "and the marker")
+	c.requireNoWaste()
+	c.requireRestores(kept)
+	_, err = c.db.Restore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: old.End, IntoPrefix: []byte("gone/")})
+	require.ErrorIs(t, err, waybill.ErrNotCovered)
+}
+
+func TestExpirySparesWhatARestoreInAnotherClusterOrABackupIsUsing(t *testing.T) {
+	c := seeded(t, 1)
+	old := c.at("the old chain", c.backUp().End)
+	c.backUpInFull()
+	c.write(state{"k/000": "for the slow backup"})
+	publishing := c.gate(1, calls(blobtest.OpPutIfAbsent, chain.LinksPrefix, false))
+	slow, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
+	require.NoError(t, err)
+	publishing.await(t)
+	reading := c.gate(1, calls(blobtest.OpGetRange, "data/", false))
+	other := start(t, 1, c.blobs)
+	restore, err := other.db.StartRestore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: old.at})
+	require.NoError(t, err)
+	reading.await(t)
+
+	end := c.backUpInFull().End
+	spared := c.expire(end, true)
+	require.Equal(t, waybill.Expired{InUse: []uint32{1, 2}, Windows: spared.Windows}, spared)
+	publishing.open()
+	reading.open()
+	_, err = other.db.WaitRestore(t.Context(), restore, nil)
+	require.NoError(t, err)
+	require.Equal(t, old.rows, other.scan(""))
+	_, err = c.db.WaitBackup(t.Context(), slow, nil)
+	require.NoError(t, err)
+	c.requireNoWaste()
+	require.Equal(t, []uint32{1, 2}, c.expire(end, true).Chains)
+}
+
+func TestExpiryRemovesFailedAttemptsButNothingThatAManifestMayYetNeed(t *testing.T) {
+	c := seeded(t, 1)
+	c.backUp()
+	c.write(numbered("k/", 200, 1, "changed"))
+	failAt := func(point func(blobtest.Call) bool) string {
+		c.blobs.SetFault(func(_ context.Context, call blobtest.Call) error {
+			if call.Op == blobtest.OpDelete || point(call) {
+				return blobtest.Unreachable()
+			}
+			return nil
+		})
+		defer c.blobs.SetFault(nil)
+		id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
+		require.NoError(t, err)
+		_, err = c.db.WaitBackup(t.Context(), id, nil)
+		require.Error(t, err)
+		require.NotEmpty(t, c.objects(chain.DataPrefix(uint64(id))))
+		return chain.DataPrefix(uint64(id))
+	}
+	early := failAt(func(call blobtest.Call) bool { return strings.Contains(call.Name, "index") })
+	inDoubt := failAt(calls(blobtest.OpPutIfAbsent, chain.LinksPrefix, false))
+	c.expire(0, true)
+	require.Empty(t, c.objects(early))
+	require.NotEmpty(t, c.objects(inDoubt), "its manifest may still arrive")
+
+	c.backUp()
+	store, name := c.store(chainURL), chain.ID{Chain: 1, Link: 1}.ManifestName()
+	manifest, err := store.Get(t.Context(), name)
+	require.NoError(t, err)
+	require.NoError(t, store.Delete(t.Context(), name))
+	require.Zero(t, c.expire(0, true).Objects, "a lost manifest may be put back")
+	require.NoError(t, store.Put(t.Context(), name, manifest))
+	c.expire(0, true)
+	c.requireNoWaste()
+}
+
+func TestRestoreNeedsNoRightToWriteToTheBackup(t *testing.T) {
+	c := seeded(t, 1)
+	end := c.at("the end", c.backUp().End)
+	c.blobs.SetFault(func(_ context.Context, call blobtest.Call) error {
+		if call.Op == blobtest.OpPut || call.Op == blobtest.OpDelete {
+			return waybill.ErrPermissionDenied
+		}
+		return nil
+	})
+	c.requireRestores(end)
+}
+
+// B7: units of a few bytes make this a restore of many sections.
+func TestRestoreInManySectionsGivesEveryRowOnce(t *testing.T) {
+	c := seeded(t, 1, func(cfg *server.Config) { cfg.Limits.Restore.UnitBytes = 4 })
+	c.backUp()
+	c.write(numbered("k/", 200, 3, ""))
+	c.requireRestores(c.at("the end", c.backUp().End))
 }
