@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -221,4 +222,22 @@ func TestScanThatWaitsThroughAMergeIsFreshOnTheRight(t *testing.T) {
 			}
 		})
 	}
+}
+
+// P1: two changes that bring in the same store must not each take a replica away for it.
+func TestChangesThatShareANewVoterLeaveThreeReplicas(t *testing.T) {
+	Run(t, 4, func(c *Cluster) {
+		var changes sync.WaitGroup
+		generation := c.Route("m").Range.Generation
+		for _, remove := range []wire.StoreID{2, 3} {
+			changes.Go(func() {
+				_, _ = c.Do(&wire.Request{Key: Key("m"), ChangeReplicas: &wire.ChangeReplicas{Add: 4, Remove: remove, Generation: generation}})
+			})
+		}
+		changes.Wait()
+		time.Sleep(10 * time.Second)
+		d := c.Route("m").Range
+		require.Len(t, d.Replicas, 3)
+		require.NotNil(t, d.ReplicaOn(4))
+	})
 }
