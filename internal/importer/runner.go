@@ -29,6 +29,8 @@ type task struct {
 	spec *api.ImportSpec
 	// saved is the job's checkpoint, or nil.
 	saved *wire.ImportCheckpoint
+	// sorted is the input, if this turn at the job has read it.
+	sorted *input
 }
 
 func (r runner) Undo(ctx context.Context, h *job.Handle) error {
@@ -46,6 +48,11 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	}
 	result := t.saved.GetIngested()
 	if result == nil {
+		closeSort, err := t.startSort(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer closeSort()
 		if result, err = t.load(ctx); err != nil {
 			return nil, err
 		}
@@ -96,8 +103,11 @@ func (t *task) commit(ctx context.Context, ingested *api.ImportResult) (_ *api.I
 		committed, err = t.cfg.Protocol.Commit(ctx, t.job.ID())
 	}
 	if exists, ok := errors.AsType[*ingest.ExistsError](err); ok {
-		return nil, api.Errorf(api.Code_ALREADY_EXISTS,
-			"key %q was written while the import ran; pass --on-existing skip or replace to go on", keys.Bare(exists.Key))
+		// Requests may be waiting for the outcome, and the search for the line takes a while.
+		if err := t.cfg.Protocol.Undo(ctx, t.job); err != nil {
+			return nil, err
+		}
+		return nil, t.errExists(exists.Key)
 	}
 	return &api.ImportResult{
 		Rows: ingested.Rows + ingested.Skipped - committed.Skipped, Skipped: committed.Skipped,
@@ -105,16 +115,32 @@ func (t *task) commit(ctx context.Context, ingested *api.ImportResult) (_ *api.I
 	}, err
 }
 
-// load reads and sorts the input, and ingests it unless this is a dry run.
-func (t *task) load(ctx context.Context) (*api.ImportResult, error) {
-	// An earlier turn at the same job may still be at work on this node, so the ID is not enough.
-	dir := t.cfg.FS.PathJoin(t.cfg.Dir, fmt.Sprintf("%d-%x", t.job.ID(), rand.Uint32()))
+// errExists names the line that holds a key, if the input is still at hand.
+func (t *task) errExists(key []byte) error {
+	if t.sorted != nil {
+		return t.sorted.locateExisting(key)
+	}
+	return api.Errorf(api.Code_ALREADY_EXISTS,
+		"key %q was written while the import was undecided; pass --on-existing skip or replace to go on", keys.Bare(key))
+}
+
+// startSort waits until the node has room for another sort.
+func (t *task) startSort(ctx context.Context) (closeSort func(), err error) {
 	if err := t.sorts.Acquire(ctx, 1); err != nil {
 		return nil, t.refuseUpload(err)
 	}
-	defer t.sorts.Release(1)
-	in := &input{spec: t.spec, sorter: extsort.New(ctx, t.cfg.FS, dir, t.cfg.Sort)}
-	defer in.sorter.Close()
+	// An earlier turn at the same job may still be at work on this node, so the ID is not enough.
+	dir := t.cfg.FS.PathJoin(t.cfg.Dir, fmt.Sprintf("%d-%x", t.job.ID(), rand.Uint32()))
+	t.sorted = &input{spec: t.spec, sorter: extsort.New(ctx, t.cfg.FS, dir, t.cfg.Sort)}
+	return func() {
+		_ = t.sorted.sorter.Close() // What is left only takes up space.
+		t.sorts.Release(1)
+	}, nil
+}
+
+// load reads and sorts the input, and ingests it unless this is a dry run.
+func (t *task) load(ctx context.Context) (*api.ImportResult, error) {
+	in := t.sorted
 	checksums, err := t.gather(ctx, in)
 	if err != nil {
 		return nil, err
