@@ -164,6 +164,25 @@ func (db *DB) CommitImport(ctx context.Context, id JobID) (Timestamp, error) {
 	return Timestamp(result.Timestamp), nil
 }
 
+// WaitImport waits until an import is held or has committed, and returns its result. The counts of a held
+// import are a forecast, which its commit replaces. Unless it is nil, watch is told of its progress.
+func (db *DB) WaitImport(ctx context.Context, id JobID, watch func(Job)) (ImportResult, error) {
+	j, err := db.awaitJob(ctx, id, watch, stopped)
+	if err != nil {
+		return ImportResult{}, err
+	}
+	if err := j.CheckKind(api.KindImport); err != nil {
+		return ImportResult{}, err
+	}
+	return importResult(j)
+}
+
+func importResult(j *api.Job) (ImportResult, error) {
+	var r api.ImportResult
+	err := resultOf(j, &r)
+	return ImportResult{JobID(j.Id), r.Rows, r.Skipped, r.Duplicates, Timestamp(r.Timestamp)}, err
+}
+
 // AbortImport aborts a running or held import, and returns once its rows are cleared. It succeeds for
 // one that was aborted before, and fails with [ErrRefused] for one that has committed.
 func (db *DB) AbortImport(ctx context.Context, id JobID) error {

@@ -35,9 +35,7 @@ func (db *DB) runImport(ctx context.Context, spec *api.ImportSpec, opts ImportOp
 		if j.Error.GetCode() == api.Code_UNAVAILABLE && produce != nil && opts.Repeatable && jobs < maxJobs {
 			continue
 		}
-		var r api.ImportResult
-		err = resultOf(j, &r)
-		return ImportResult{JobID(j.Id), r.Rows, r.Skipped, r.Duplicates, Timestamp(r.Timestamp)}, err
+		return importResult(j)
 	}
 }
 

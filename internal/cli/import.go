@@ -19,11 +19,14 @@ func importCommands(a *app) []*cobra.Command {
 	group.AddCommand(importRunCommand(a), &cobra.Command{
 		Use: "commit JOB", Short: "Commit a held import", Args: oneJob,
 		RunE: a.job(withJob(func(ctx context.Context, db *waybill.DB, id waybill.JobID) error {
-			at, err := db.CommitImport(ctx, id)
-			if err != nil {
+			if _, err := db.CommitImport(ctx, id); err != nil {
 				return err
 			}
-			return a.print(shape.Object{}.With("timestamp", at), "import %s committed at %s", id, showTime(at))
+			result, err := db.WaitImport(ctx, id, nil)
+			if err != nil {
+				return jobFailure(err)
+			}
+			return a.printImport(result, waybill.ImportOptions{})
 		})),
 	}, &cobra.Command{
 		Use: "abort JOB", Short: "Abort a running or held import, and wait until its rows are cleared", Args: oneJob,
@@ -45,8 +48,8 @@ func importRunCommand(a *app) *cobra.Command {
 		Long: `Import CSV or JSON Lines files, plain or gzip, local or at s3:// URLs.
 
 Records have the fields key and value (or key_base64 and value_base64), in any order of keys.
-All rows appear at one timestamp, or none does. From when the input is sorted until the import is
-decided, writes between its lowest and highest key are refused. Reads go on.`,
+All rows appear at one timestamp, or none does. Reads, writes and other imports go on meanwhile,
+and --on-existing goes by the rows that are live when the import commits.`,
 		Example: `  waybill import run rows.csv more.jsonl.gz
   waybill import run events.csv --key 'shipment/{id}/{seq}' --on-existing skip
   waybill import run s3://drop/night.csv.gz --hold`,
@@ -102,7 +105,7 @@ func (a *app) printImport(r waybill.ImportResult, opts waybill.ImportOptions) er
 	case opts.DryRun:
 		return a.print(object, "dry run: would import %s", rows)
 	default:
-		return a.print(object, "import %[1]s holds %[2]s, and writes to their span are refused until you run one of:\n"+
+		return a.print(object, "import %[1]s holds %[2]s, hidden until you run one of:\n"+
 			"  waybill import commit %[1]s\n  waybill import abort %[1]s", r.Job, rows)
 	}
 }

@@ -852,10 +852,11 @@ func (x *Record) GetValue() []byte {
 
 // Ingest stores an import's rows at the command's timestamp. A row that has a timestamp moves from there.
 type Ingest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Import        uint64                 `protobuf:"fixed64,1,opt,name=import,proto3" json:"import,omitempty"`
-	Span          *wire.Span             `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
-	Block         []byte                 `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Import uint64                 `protobuf:"fixed64,1,opt,name=import,proto3" json:"import,omitempty"`
+	Span   *wire.Span             `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	// A block of rows, compressed with S2.
+	Packed        []byte `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,9 +905,9 @@ func (x *Ingest) GetSpan() *wire.Span {
 	return nil
 }
 
-func (x *Ingest) GetBlock() []byte {
+func (x *Ingest) GetPacked() []byte {
 	if x != nil {
-		return x.Block
+		return x.Packed
 	}
 	return nil
 }
@@ -1284,11 +1285,11 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x14\n" +
-	"\x05value\x18\x04 \x01(\fR\x05value\"^\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\"`\n" +
 	"\x06Ingest\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12&\n" +
-	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x14\n" +
-	"\x05block\x18\x03 \x01(\fR\x05block\"s\n" +
+	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x16\n" +
+	"\x06packed\x18\x03 \x01(\fR\x06packed\"s\n" +
 	"\x05Clear\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x12\n" +

@@ -4,10 +4,20 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/span"
 )
+
+// NewIngest returns the command's part that stores a block of an import's rows in s.
+func NewIngest(id uint64, s span.Span, block []byte) *Ingest {
+	return &Ingest{Import: id, Span: wire.NewSpan(s), Packed: s2.Encode(nil, block)}
+}
+
+// Block returns the rows to store.
+func (in *Ingest) Block() ([]byte, error) { return s2.Decode(nil, in.Packed) }
 
 // Import returns what the range knows of an import, or nil.
 func (s *State) Import(id uint64) *Import {

@@ -164,6 +164,7 @@ func (h *Holder) ingest(c *Call) Wait {
 	if err != nil || len(block) == 0 {
 		return h.finish(c, checked, response, err)
 	}
+	ingest := command.NewIngest(step.Import, checked.span, block)
 	return h.locked(c, func(c *Call, now hlc.Timestamp) verdict {
 		if v := ready(c, now); v.stops() {
 			return v
@@ -171,7 +172,6 @@ func (h *Holder) ingest(c *Call) Wait {
 		if r.version != checked.version {
 			return waitFor(again)
 		}
-		ingest := &command.Ingest{Import: step.Import, Span: wire.NewSpan(r.span), Block: block}
 		return h.proposeBulk(c, &command.Command{Timestamp: r.at, Ingest: ingest}, response)
 	})
 }

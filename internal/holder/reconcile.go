@@ -39,6 +39,7 @@ func (h *Holder) reconcile(c *Call) Wait {
 	if err != nil || live != nil {
 		return h.finish(c, r, exists(live), err)
 	}
+	ingest := command.NewIngest(imp.Id, r.span, block)
 	return h.locked(c, func(c *Call, now hlc.Timestamp) verdict {
 		// Another copy of this request may have moved the same rows.
 		if h.log.exclusive != nil || h.log.bulks != bulks || h.version.Load() != r.version {
@@ -48,7 +49,7 @@ func (h *Holder) reconcile(c *Call) Wait {
 		if len(block) == 0 {
 			return respond(response)
 		}
-		cmd := &command.Command{Timestamp: imp.Closed, Ingest: &command.Ingest{Import: imp.Id, Span: wire.NewSpan(r.span), Block: block}}
+		cmd := &command.Command{Timestamp: imp.Closed, Ingest: ingest}
 		if rowsMoved.Hit(); imp.Promised() {
 			rowsMovedLate.Hit()
 			cmd.Timestamp, cmd.Fresh = response.Timestamp, true

@@ -19,11 +19,13 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/importer"
 	"github.com/tallowmere/waybill/internal/importer/extsort"
 	"github.com/tallowmere/waybill/internal/ingest"
 	"github.com/tallowmere/waybill/internal/job"
+	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/rpc"
 	"github.com/tallowmere/waybill/internal/server"
 	"github.com/tallowmere/waybill/internal/server/servertest"
@@ -229,6 +231,46 @@ func TestHeldImportTakesOneDecision(t *testing.T) {
 		e.requireShuffled(40, at)
 	}
 	require.ErrorIs(t, e.db.AbortImport(e.ctx, 12345), waybill.ErrNotFound)
+}
+
+// I4: the first import is stopped just short of its commit, so the second ingests before the key exists.
+func TestKeyThatAppearsBeforeTheCommitFailsTheImportAtItsLine(t *testing.T) {
+	e := start(t, 1)
+	first, err := e.db.ImportFiles(e.ctx, []string{e.file("first.csv", "key,value\nb,first")}, waybill.ImportOptions{Hold: true})
+	require.NoError(t, err)
+	step := func(step wire.ImportStep_Step, at uint64) uint64 {
+		resp, err := e.cluster.KV(0).Router().Do(e.ctx, &wire.Request{
+			Key: keys.User([]byte("b")), End: keys.User([]byte("c")), ImportStep: &wire.ImportStep{Import: uint64(first.Job), Step: step, Timestamp: at},
+		})
+		require.NoError(t, err)
+		return resp.Timestamp
+	}
+	step(wire.ImportStep_RECONCILE, 0)
+	vote := step(wire.ImportStep_PROMISE, 0)
+	second, err := e.db.ImportFiles(e.ctx, []string{e.file("second.csv", "key,value\nc,second\nb,second")}, waybill.ImportOptions{Detach: true})
+	require.NoError(t, err)
+	step(wire.ImportStep_COMMIT, vote)
+	_, err = e.db.WaitImport(e.ctx, second.Job, nil)
+	require.ErrorContains(t, err, `second.csv line 3: key "b" already exists`)
+	require.Equal(t, map[string]string{"b": "first"}, e.state())
+}
+
+func TestHeldImportCountsWhatItSkipsAtItsCommit(t *testing.T) {
+	e := start(t, 1)
+	_, err := e.db.Put(e.ctx, []byte("a"), []byte("old"))
+	require.NoError(t, err)
+	held, err := e.db.ImportFiles(e.ctx, []string{e.file("rows.csv", "key,value\na,new\nb,new\nc,new")},
+		waybill.ImportOptions{Hold: true, OnExisting: waybill.SkipExisting})
+	require.NoError(t, err)
+	require.Equal(t, waybill.ImportResult{Job: held.Job, Rows: 2, Skipped: 1}, held)
+	_, err = e.db.Exec(e.ctx, waybill.NewTxn().Delete([]byte("a")).Put([]byte("b"), []byte("mine")).Put([]byte("c"), []byte("mine")))
+	require.NoError(t, err)
+	at, err := e.db.CommitImport(e.ctx, held.Job)
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"a": "new", "b": "mine", "c": "mine"}, e.state())
+	done, err := e.db.WaitImport(e.ctx, held.Job, nil)
+	require.NoError(t, err)
+	require.Equal(t, waybill.ImportResult{Job: held.Job, Rows: 1, Skipped: 2, Timestamp: at}, done)
 }
 
 func TestRacingDecisionsAgree(t *testing.T) {

@@ -1,7 +1,7 @@
 // Package importer is the import job and its service.
 //
 // A job first takes in all of its input, from the caller's stream or from blobs, and sorts it. Only
-// then does it reserve a span, so input that does not parse changes nothing. It ingests the sorted
+// then does it touch a range, so input that does not parse changes nothing. It ingests the sorted
 // rows and commits through package ingest.
 //
 // The sorted input lives on one node. If that node is lost before all rows are ingested, a job that

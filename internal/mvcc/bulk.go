@@ -14,12 +14,20 @@ import (
 )
 
 // Ingest stores a block's rows, which are in key order, at ts and marked with the import. A row with an
-// earlier timestamp of its own moves from there. It is atomic with the locals.
+// earlier timestamp of its own moves from there. It is atomic with the locals. Nothing else may write
+// those keys meanwhile.
 func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals ...Local) error {
 	if ts == 0 || importID == 0 {
 		return api.Errorf(api.Code_INVALID, "an ingest needs a timestamp and an import")
 	}
-	if _, err := blockSpan(block); err != nil {
+	covered, err := blockSpan(block)
+	if err != nil {
+		return err
+	}
+	// Only a key that has a version can be cached, and most large imports fill empty spans.
+	c := e.spanCursor(covered)
+	mayBeCached := c.first()
+	if err := c.close(); err != nil {
 		return err
 	}
 	b := e.newBulk()
@@ -37,7 +45,7 @@ func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals 
 			b.write(pebble.InternalKeyKindDelete, key, nil)
 		}
 	}
-	if err := b.commit(locals); err != nil {
+	if err := b.commit(locals); err != nil || !mayBeCached {
 		return err
 	}
 	for row := range checkedRows(block) {

@@ -36,7 +36,11 @@ func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *comm
 	engine := r.env.Engine
 	switch {
 	case c.Ingest != nil:
-		return engine.Ingest(c.Ingest.Block, c.Timestamp, c.Ingest.Import, locals...)
+		block, err := c.Ingest.Block()
+		if err != nil {
+			return err
+		}
+		return engine.Ingest(block, c.Timestamp, c.Ingest.Import, locals...)
 	case c.Clear != nil && !c.Clear.Search:
 		return engine.Erase(c.Clear.Keys, locals...)
 	case c.Clear != nil:

@@ -70,7 +70,7 @@ func (s *strike) timeFailover(lose func(*member) (heal func() error)) error {
 	return errors.Join(err, heal())
 }
 
-// probe deletes and reads a key that the load never uses. An import's refusal is an answer too.
+// probe deletes and reads a key that the load never uses. A restore's refusal is an answer too.
 func (s *strike) probe(ctx context.Context, r waybill.Range, began time.Time) error {
 	db, key := s.suite.dbs[0], []byte(max(string(r.Span.From), s.load.Prefix)+"\x00probe")
 	_, err := db.Delete(ctx, key)

@@ -88,11 +88,32 @@ type bufferCursor struct {
 	buffer *buffer
 	rest   []slot
 	row    Row
+	// touched keeps the compiler from dropping the reads of touchAhead.
+	touched byte
+}
+
+// Records are read in an order that no cache foresees. Touching several at once lets their misses overlap.
+const (
+	touchedRecords = 16
+	touchedBytes   = 192
+	cacheLine      = 64
+)
+
+func (c *bufferCursor) touchAhead() {
+	data := c.buffer.data
+	for _, s := range c.rest[:min(touchedRecords, len(c.rest))] {
+		for i := s.offset; i < min(s.offset+touchedBytes, len(data)); i += cacheLine {
+			c.touched += data[i]
+		}
+	}
 }
 
 func (c *bufferCursor) next() (*Row, error) {
 	if len(c.rest) == 0 {
 		return nil, nil
+	}
+	if len(c.rest)%touchedRecords == 0 {
+		c.touchAhead()
 	}
 	c.row, c.rest = c.buffer.row(c.rest[0]), c.rest[1:]
 	return &c.row, nil
