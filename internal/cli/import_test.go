@@ -56,7 +56,7 @@ func TestHeldImportsAndTheirJobs(t *testing.T) {
 	detached := s.jobFields(0, "import", "run", file, "--hold", "--detach")
 	require.Len(t, detached, 1)
 	committed := detached["job"].(string)
-	require.Equal(t, s.fields("import", "commit", committed), s.fields("import", "commit", committed))
+	require.Equal(t, s.jobFields(0, "import", "commit", committed), s.jobFields(0, "import", "commit", committed))
 	s.fails(1, "refused", "import", "abort", committed)
 	s.fails(1, "refused", "job", "cancel", committed)
 	require.Equal(t, "succeeded", s.jobFields(0, "job", "show", committed)["state"])

@@ -56,9 +56,14 @@ func outOfStep(req *wire.ImportStep, imp *command.Import) verdict {
 	return refuse(api.Errorf(api.Code_REFUSED, "job %d cannot %s here, where it is %s", req.Import, req.Step, imp.Phase))
 }
 
-// stepDone answers a step that has nothing more to do in this range.
-func (h *Holder) stepDone(req *wire.Request, ts hlc.Timestamp) verdict {
-	return respond(&wire.Response{Timestamp: ts, Resume: resume(req, h.state.Range.Span(), nil)})
+// stepDone answers a step that has nothing more to do in this range. A range that knows nothing of the import
+// says so through the log, since a holder that has been replaced unawares would know nothing either.
+func (h *Holder) stepDone(c *Call, ts hlc.Timestamp) verdict {
+	response := &wire.Response{Timestamp: ts, Resume: resume(c.Request, h.state.Range.Span(), nil)}
+	if h.state.Import(c.Request.ImportStep.Import) == nil {
+		return h.confirm(c, response)
+	}
+	return respond(response)
 }
 
 func (h *Holder) enterPhase(id uint64, phase command.Import_Phase, ts hlc.Timestamp) verdict {
@@ -111,7 +116,7 @@ func (h *Holder) beginImport(c *Call) Wait {
 		case !covered:
 			return h.openImport(step, r.span, now)
 		case !open || !imp.Reserves():
-			return h.stepDone(req, 0)
+			return h.stepDone(c, 0)
 		}
 		// No new write gets into the span now. Once the prepared ones are in, its rows stand still.
 		if in := h.intents.Writer(r.span.Start, r.span.End, hlc.Max); in != nil {
@@ -261,7 +266,7 @@ func (h *Holder) commitImport(c *Call, now hlc.Timestamp) verdict {
 	step := c.Request.ImportStep
 	imp := h.state.Import(step.Import)
 	if imp == nil || imp.Phase == command.Import_COMMITTED {
-		return h.stepDone(c.Request, step.Timestamp)
+		return h.stepDone(c, step.Timestamp)
 	}
 	if imp.Phase != command.Import_PROMISED || step.Timestamp < imp.Timestamp {
 		return outOfStep(step, imp)
@@ -281,7 +286,7 @@ func (h *Holder) fenceImport(c *Call, now hlc.Timestamp) verdict {
 	step := c.Request.ImportStep
 	switch imp := h.state.Import(step.Import); imp.GetPhase() {
 	case command.Import_FENCED:
-		return h.stepDone(c.Request, 0)
+		return h.stepDone(c, 0)
 	case command.Import_COMMITTED:
 		return outOfStep(step, imp)
 	default:

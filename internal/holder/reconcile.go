@@ -26,7 +26,7 @@ func (h *Holder) reconcile(c *Call) Wait {
 	var bulks uint64
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) verdict {
 		r, bulks = h.begin(req, 0), h.log.bulks
-		return h.readyToReconcile(req, now)
+		return h.readyToReconcile(c, now)
 	}); v.stops() {
 		return c.conclude(v)
 	}
@@ -59,8 +59,8 @@ func (h *Holder) reconcile(c *Call) Wait {
 }
 
 // readyToReconcile takes the import to the step's phase, and waits for what was under way when that began.
-func (h *Holder) readyToReconcile(req *wire.Request, now hlc.Timestamp) verdict {
-	step := req.ImportStep
+func (h *Holder) readyToReconcile(c *Call, now hlc.Timestamp) verdict {
+	step := c.Request.ImportStep
 	from, to := command.Import_OPEN, command.Import_CLOSED
 	if step.Step == wire.ImportStep_PROMISE {
 		from, to = command.Import_CLOSED, command.Import_PROMISED
@@ -68,9 +68,9 @@ func (h *Holder) readyToReconcile(req *wire.Request, now hlc.Timestamp) verdict 
 	imp := h.state.Import(step.Import)
 	switch {
 	case imp == nil:
-		return h.stepDone(req, 0)
+		return h.stepDone(c, 0)
 	case imp.Phase == command.Import_COMMITTED:
-		return h.stepDone(req, imp.Timestamp)
+		return h.stepDone(c, imp.Timestamp)
 	case imp.Phase == from && h.rivalPromised(imp):
 		rivalPromised.Hit()
 		return waitFor(soon)

@@ -25,7 +25,7 @@ func (h *Holder) sweep(c *Call) Wait {
 			r.span = r.span.Intersect(covered[i])
 			return h.turn()
 		}
-		return h.stepDone(req, 0)
+		return h.stepDone(c, 0)
 	}); v.stops() {
 		return c.conclude(v)
 	}

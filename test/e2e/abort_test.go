@@ -136,8 +136,8 @@ func TestAbortAcrossManyRanges(t *testing.T) {
 
 func requireState(t *testing.T, rows iter.Seq2[waybill.Row, error], prefixBytes int, changes []change, at waybill.Timestamp) {
 	want, got := map[string]string{}, map[string]string{}
-	for row := range wideRows(2, "live") {
-		want[string(row.Key)] = string(row.Value)
+	for i := 0; i < *abortRanges*rowsPerRange; i += 2 {
+		want[string(wideKey(i))] = "live"
 	}
 	for _, c := range changes {
 		if c.at <= at {
