@@ -216,3 +216,16 @@ func TestLongOutagesStayCheap(t *testing.T) {
 	}
 	require.Contains(t, findings(&s.Record), "P5 linearizable")
 }
+
+// Deletes cannot be told apart, and one that is settled only at the end could go anywhere.
+func TestLateDeletesStayCheap(t *testing.T) {
+	s := &story{named: map[string]*Op{}}
+	for i := range uint64(100) {
+		s.add(fmt.Sprint("put ", i), Op{Reply: at(2*i + 1), Writes: puts("k", fmt.Sprint(i))})
+		s.add(fmt.Sprint("delete ", i), Op{Reply: at(2*i + 2), Writes: []Write{{Verb: Delete, Key: "k"}}, Late: true})
+		s.op(fmt.Sprint("delete ", i)).Return = time.Hour
+	}
+	require.Empty(t, findings(&s.Record))
+	s.add("get", Op{Fresh: true, Reads: saw(Key("k"), row("k", "0", 1))})
+	require.Contains(t, findings(&s.Record), "P5 linearizable")
+}

@@ -15,8 +15,8 @@ type access struct {
 	op            *Op
 }
 
-// checkRegisters checks that each key that is only put and deleted is linearizable, without using any
-// timestamp. It takes the commits, and the current reads of that key alone.
+// checkRegisters checks that each key that is only put and deleted is linearizable. It takes the
+// commits, and the current reads of that key alone. No timestamp can make it pass.
 func (c *checker) checkRegisters() {
 	register := porcupine.Model{
 		Init: func() any { return "" },
@@ -31,7 +31,7 @@ func (c *checker) checkRegisters() {
 	}
 	byKey := c.accesses()
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
-		if !porcupine.CheckOperations(register, operations(byKey[key])) {
+		if !porcupine.CheckOperations(register, operations(byKey[key], c.model.timelines[key])) {
 			c.violate("P5", "linearizable", nil, "no order of the %d calls on %q fits their times and results", len(byKey[key]), key)
 		}
 	}
@@ -73,8 +73,9 @@ func stateOf(value string, live bool) string {
 
 // operations keeps the search small when calls stay open for long, as they do in an outage. Values are
 // unique, so a put has happened once a read of it returns, and one that nobody read and that was
-// settled late can be left out.
-func operations(accesses []access) (ops []porcupine.Operation) {
+// settled late can be left out. Other late writes are narrowed to their place among the key's versions,
+// which can only make the check harder to pass.
+func operations(accesses []access, versions timeline) (ops []porcupine.Operation) {
 	firstSeen := map[string]time.Duration{}
 	for _, a := range accesses {
 		if at, seen := firstSeen[a.saw]; a.reads && (!seen || a.op.Return < at) {
@@ -82,15 +83,19 @@ func operations(accesses []access) (ops []porcupine.Operation) {
 		}
 	}
 	for _, a := range accesses {
-		end := a.op.Return
+		call, end := a.op.Call, a.op.Return
 		if a.wrote != "" {
 			if at, seen := firstSeen[a.wrote]; seen {
-				end = max(a.op.Call, min(end, at))
+				end = min(end, at)
 			} else if a.op.Late {
 				continue
 			}
 		}
-		ops = append(ops, porcupine.Operation{Input: a, Call: int64(a.op.Call), Return: int64(end)})
+		if a.writes && a.op.Late {
+			v := versions.newest(versions.upTo(a.op.Timestamp))
+			call, end = min(v.lastCalled.Call, max(call, end)), min(end, v.firstAcked)
+		}
+		ops = append(ops, porcupine.Operation{Input: a, Call: int64(call), Return: int64(max(call, end))})
 	}
 	return ops
 }
