@@ -39,10 +39,12 @@ var (
 
 // Env is what all holders of a store share.
 type Env struct {
-	Store    wire.StoreID
-	Engine   *mvcc.Engine
-	Clock    *hlc.Clock
-	Mono     func() time.Duration
+	Store  wire.StoreID
+	Engine *mvcc.Engine
+	Clock  *hlc.Clock
+	Mono   func() time.Duration
+	// Heard reports whether another store has answered a heartbeat lately.
+	Heard    func(wire.StoreID) bool
 	DiskFull func(wire.StoreID) bool
 	// Horizon says before when transactions must have been born for their outcomes to be gone.
 	Horizon *atomic.Uint64

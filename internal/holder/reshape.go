@@ -97,6 +97,10 @@ func (h *Holder) Placed() time.Time {
 // handOff stops serving and only then takes the read summary, which the last command of the lease
 // raises the floor to. Earlier proposals drain by being ahead of it in the log (L7).
 func (h *Holder) handOff(to wire.StoreID) verdict {
+	// A store that has just died still looks ready, and a handoff to it leaves the range unserved for a while.
+	if !h.env.Heard(to) {
+		return waitFor(Wait{For: longestWait})
+	}
 	if v := h.turn(); v.stops() {
 		return v
 	}

@@ -107,6 +107,19 @@ func TestHandoffToRestartedStoreIsPrompt(t *testing.T) {
 	})
 }
 
+// L7: an idle follower that has died still looks caught up, and its support has yet to run out.
+func TestNoHandoffToSilentStore(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		time.Sleep(time.Second)
+		c.Crash(2)
+		time.Sleep(800 * time.Millisecond)
+		transfer := c.Start(1, &wire.Request{Key: Key("k"), TransferLease: &wire.TransferLease{Store: 2}})
+		time.Sleep(100 * time.Millisecond)
+		require.NotZero(t, (<-c.Start(1, Get("k", 0))).Timestamp)
+		require.Error(t, (<-transfer).Err())
+	})
+}
+
 // L7: the target is checked before the holder gives anything up.
 func TestNoHandoffToLaggingReplica(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {

@@ -48,7 +48,8 @@ func (s *Store) try(c *holder.Call) holder.Wait {
 	return r.Serve(c)
 }
 
-// hold tries a call again and again, until it is answered or its time is up.
+// hold tries a call again and again, until it is answered or its time is up. Waits are short, so it leaves
+// it to the next try to notice that the store has closed: thousands of selects on one channel contend.
 func (s *Store) hold(c *holder.Call, wait holder.Wait) {
 	defer s.leave()
 	began := time.Now()
@@ -63,7 +64,6 @@ func (s *Store) hold(c *holder.Call, wait holder.Wait) {
 		select {
 		case <-wait.On:
 		case <-timer.C:
-		case <-s.ctx.Done():
 		}
 		// A prepare that outlived its coordinator's wait would lock its keys until it counts as abandoned.
 		if c.Request.Expired(time.Since(began)) {
