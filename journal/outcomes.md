@@ -1,0 +1,32 @@
+# Stored outcomes: cheap to check, free to expire
+
+## The problem
+
+Every commit stores its outcome, so that a resend applies once (X4). At first that meant a look-up in Pebble
+before each commit (2 to 3% of a node's CPU in profiles at peer size), a further row on three replicas, and no
+way to remove the rows but one by one: 150,000 deletions a second at the design size.
+
+## Checking
+
+| Option | Verdict |
+|---|---|
+| Trust a "first send" flag from the client | Wrong: the first copy can be delayed and arrive after the second |
+| Keep the ID in the anchor's version instead of a row | Saves the row too, but changes the version format, and refusals need a row anyway. Not built |
+| Remember the latest birth time among IDs with an outcome | Chosen |
+
+An ID holds the time of its birth. A holder keeps 32 high-water marks of births, by the ID's random part; an ID
+born after its mark has no outcome. One more mark is replicated, and passed on by splits and merges, to start
+the next holder's. `Holder.commit` fell from 1.8–3.3% of a node's profile to 0.7–1.7%, in three runs each.
+
+## Expiring
+
+Outcomes are filed under one record kind for each ten minutes of birth time. A store drops a whole kind with one
+range deletion, without Raft, and from then on refuses IDs that old. That horizon is the store's own, so a
+snapshot carries its sender's. It follows the lowest clock reading of the last hour, as a monotonic clock counts
+the hour, so a wall clock that jumps ahead forgets nothing early.
+
+This cannot be done for a commit across ranges. A range that is unavailable for two hours may hold a prepared
+part, and would be told that a forgotten attempt had aborted. So such a commit also stores a record for its
+attempt, which is removed only after each part has answered that it is resolved.
+
+A caller's own ID has no birth time. Its outcome is kept for 25 hours, and then removed one by one.
