@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"slices"
 	"time"
 
@@ -64,10 +66,12 @@ func (b *bench) suffer(ctx context.Context, l *ledger.Ledger, f fault, node *dev
 	if err != nil {
 		return err
 	}
-	report("waybill", f.name+"-longest-read", result.Disturbed.Read(100).Seconds(), "s")
 	report("waybill", f.name+"-longest-wait", slices.Max(result.Slowest).Seconds(), "s")
 	report("waybill", f.name+"-later-read-p99", ms(result.Calm.Read(99)), "ms")
 	report("waybill", f.name+"-later-txn-p99", ms(result.Calm.Txn(99)), "ms")
 	report("waybill", f.name+"-misses", float64(result.Calm.Misses+result.Disturbed.Misses), "")
+	if miss := cmp.Or(result.Disturbed.FirstMiss, result.Calm.FirstMiss); miss != nil {
+		log.Printf("first miss: %v", miss)
+	}
 	return end()
 }

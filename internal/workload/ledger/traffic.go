@@ -64,6 +64,7 @@ type lane struct {
 // Start begins to send rate requests a second. The caller must call [Traffic.Stop].
 func (l *Ledger) Start(ctx context.Context, rate float64) *Traffic {
 	t := &Traffic{ledger: l, headroom: make([]byte, int(min(rate*headroomPerRate, maxHeadroom)))}
+	runtime.GC() // or the one that the headroom sets off would fall in the first requests
 	t.started = time.Now()
 	t.stoppedAt.Store(never)
 	ctx, t.cancel = context.WithCancel(ctx)
