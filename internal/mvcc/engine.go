@@ -94,7 +94,7 @@ func Open(o Options) (*Engine, error) {
 	if err := e.emptyScratch(); err != nil {
 		return nil, diskError("removing unfinished files in "+o.Dir, errors.Join(err, e.db.Close()))
 	}
-	if e.newest, err = newNewestCache(0 / newestShare); err != nil {
+	if e.newest, err = newNewestCache(o.CacheBytes / newestShare); err != nil {
 		return nil, diskError("making the cache", errors.Join(err, e.db.Close()))
 	}
 	return e, nil

@@ -33,7 +33,7 @@ func pebbleOptions(o Options, flushFailed func(error)) *pebble.Options {
 		DisableWAL:              true,
 
 		// Pebble takes its memtables, one filling and one being flushed, out of the block cache.
-		CacheSize:                   o.CacheBytes + 2*o.MemTableBytes,
+		CacheSize:                   o.CacheBytes - o.CacheBytes/newestShare + 2*o.MemTableBytes,
 		MemTableSize:                uint64(o.MemTableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
