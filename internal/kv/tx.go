@@ -52,7 +52,7 @@ func (tx *Tx) Get(key []byte) (*wire.Row, error) { return tx.get(key, false) }
 
 // GetForUpdate is Get for a key that is about to be written. It first queues for the key's lock at
 // the holder, so that transactions on a hot key take turns instead of conflicting.
-func (tx *Tx) GetForUpdate(key []byte) (*wire.Row, error) { return tx.get(key, false) }
+func (tx *Tx) GetForUpdate(key []byte) (*wire.Row, error) { return tx.get(key, !tx.readOnly) }
 
 func (tx *Tx) get(key []byte, lock bool) (*wire.Row, error) {
 	if tx.err != nil {
