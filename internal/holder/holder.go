@@ -74,11 +74,8 @@ type Holder struct {
 	// written is at or above every version, applied or proposed.
 	written hlc.Timestamp
 	// newest is at or above every stored version, and unlike written does not rise when the lease moves.
-	newest hlc.Timestamp
-	births txn.Births
-	// points and spans divide the reads under mark into those of one key and all others.
-	points  readtrack.Keys
-	spans   readtrack.Mark
+	newest  hlc.Timestamp
+	births  txn.Births
 	intents txn.Table
 	locks   txn.Locks
 	log     pipeline

@@ -4,11 +4,7 @@
 // never ahead of the holder's clock, and writes commit at that clock anyway.
 package readtrack
 
-import (
-	"hash/maphash"
-
-	"github.com/tallowmere/waybill/internal/hlc"
-)
+import "github.com/tallowmere/waybill/internal/hlc"
 
 // Mark is at or above every timestamp at which the range was read or written. It is not safe for
 // concurrent use.
@@ -28,18 +24,3 @@ func (m *Mark) Next(now hlc.Timestamp) hlc.Timestamp { return max(now, m.high+1)
 
 // Summary returns what a successor must raise the floor to (L7).
 func (m *Mark) Summary() hlc.Timestamp { return m.high }
-
-// Keys keeps a mark for each of many classes of keys, for reads of one key.
-type Keys struct{ slots [512]hlc.Timestamp }
-
-var seed = maphash.MakeSeed()
-
-func (k *Keys) slot(key []byte) *hlc.Timestamp {
-	return &k.slots[maphash.Bytes(seed, key)%uint64(len(k.slots))]
-}
-
-// Record notes a read of key at ts.
-func (k *Keys) Record(key []byte, ts hlc.Timestamp) { *k.slot(key) = max(*k.slot(key), ts) }
-
-// Next returns a timestamp, at least from, at which a write of key changes no answer to such a read.
-func (k *Keys) Next(key []byte, from hlc.Timestamp) hlc.Timestamp { return max(from, *k.slot(key)+1) }
