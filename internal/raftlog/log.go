@@ -1,153 +1,220 @@
-// Package raftlog keeps all ranges' Raft logs in a Pebble store of their own, with its write-ahead log on.
+// Package raftlog keeps the Raft logs of all a node's ranges in one append-only log, so that one
+// fsync serves every range that wrote since the last.
+//
+// Writes are visible as soon as Append returns and durable when its callback runs. After a crash
+// the log holds a prefix of the writes, each whole or absent, which includes all whose callback ran
+// (save those that only raised a commit index). Open refuses a log whose synced part is damaged.
+// Besides entries, the log keeps small named notes for others that need a cheap durable write.
+//
+// All methods are safe for concurrent use. docs/log-format.md describes the files.
 package raftlog
 
 import (
 	"cmp"
-	"encoding/binary"
 	"log/slog"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// Options configures a log.
+// Options configures a log. Only FS and Dir are required.
 type Options struct {
-	FS                                  vfs.FS
-	Dir                                 string
-	SegmentBytes, KeepBytes, CacheBytes int64
-	Logger                              *slog.Logger
-	Fatal                               func(error)
+	FS  vfs.FS
+	Dir string
+	// SegmentBytes is the size at which a new file is begun. The default is 32 MiB.
+	SegmentBytes int64
+	// KeepBytes is how much recent log Cut leaves for followers that lag. The default is 512 MiB.
+	KeepBytes int64
+	// CacheBytes bounds the recent entries kept in memory. The default is 64 MiB.
+	CacheBytes int64
+	Logger     *slog.Logger
+	// Fatal is called once if the disk fails for any reason but being full. Nothing becomes durable
+	// afterwards, so the node must stop. The default panics.
+	Fatal func(error)
 }
 
-// GroupID names a replica.
+func (o Options) withDefaults() Options {
+	o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<20)
+	o.KeepBytes = cmp.Or(o.KeepBytes, 512<<20)
+	o.CacheBytes = cmp.Or(o.CacheBytes, 64<<20)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.Fatal == nil {
+		o.Fatal = func(err error) { panic(err) }
+	}
+	return o
+}
+
+// GroupID names one replica of a range.
 type GroupID struct {
 	Range  uint64
 	Serial uint32
 }
 
-// HardState is a replica's term, vote and commit index.
+// HardState is what Raft must remember besides entries.
 type HardState struct{ Term, Vote, Commit uint64 }
 
-// Position names an entry.
+// Position names an entry in a group's log.
 type Position struct{ Index, Term uint64 }
 
-// Write is one group's change.
+// Write is one atomic change to a group. Its parts take effect in the order listed.
 type Write struct {
-	Group   *Group
-	Reset   *Position
-	State   *HardState
+	Group *Group
+	// Reset forgets all entries. The group's log then starts after this position.
+	Reset *Position
+	State *HardState
+	// Entries replace any from the same index on. They must leave no gap.
 	Entries []*raftpb.Entry
-	Drop    bool
+	// Drop forgets the group.
+	Drop bool
 }
 
-// Log is all groups' entries.
+// Log is a node's shared log.
 type Log struct {
-	db       *pebble.DB
-	keep     int64
-	written  atomic.Int64
-	position atomic.Uint64
-	wake     chan struct{}
-	ended    chan struct{}
+	opts   Options
+	disk   *disk
+	synced atomic.Uint64
 
-	mu     sync.Mutex
-	groups map[GroupID]*Group
-	batch  *pebble.Batch
-	dones  []func()
-	notes  map[string][]byte
+	wake    chan struct{}
+	cutting chan struct{} // held by the one Cut that may run
+	closing chan struct{}
+	stopped chan struct{} // closed when the writer has ended
+	err     error         // why it ended; set before stopped is closed
+
+	mu       sync.Mutex // taken before any Group.mu
+	contents contents
+	tail     tail
+	segments []*segment // oldest first; changed only by the writer
+	waiters  []waiter
+	closed   bool
 }
 
-// Group is one replica's entries. It keeps their terms, and the last few whole, in memory.
-type Group struct {
-	log    *Log
-	prefix []byte
-	mu     sync.Mutex
-	meta   struct {
-		HardState
-		Base Position
-	}
-	terms  []uint64
-	recent []*raftpb.Entry
+// A waiter is a callback due once the log is synced up to a position.
+type waiter struct {
+	position uint64
+	done     func()
+	// step, if set, is the log's own work, run in place of done. Its failure stops the log.
+	step func() error
 }
 
-const (
-	entryTag, metaTag, noteTag = 'e', 'm', 'n'
-	keptRecent                 = 64
-)
-
-var positionKey = []byte{'p'}
-
-func must(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
-// Open opens or creates a log.
-func Open(o Options) (*Log, error) {
-	db, err := pebble.Open(o.Dir, &pebble.Options{FS: o.FS, MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 200})
-	if err != nil {
-		return nil, err
-	}
+// Open recovers the log in opts.Dir, or creates one. It fails with code DAMAGED if anything known to
+// have been synced is missing or altered.
+func Open(opts Options) (*Log, error) {
 	l := &Log{
-		db: db, keep: cmp.Or(o.KeepBytes, 512<<20), wake: make(chan struct{}, 1), ended: make(chan struct{}),
-		groups: map[GroupID]*Group{}, batch: db.NewBatch(), notes: map[string][]byte{},
+		opts:    opts.withDefaults(),
+		wake:    make(chan struct{}, 1),
+		cutting: make(chan struct{}, 1),
+		closing: make(chan struct{}),
+		stopped: make(chan struct{}),
 	}
-	it, err := db.NewIter(nil)
-	if err != nil {
+	l.disk = &disk{Options: l.opts, closing: l.closing}
+	l.contents = contents{log: l, groups: map[GroupID]*Group{}, notes: map[string][]byte{}}
+	if err := l.recover(); err != nil {
+		l.releaseSegments(len(l.segments))
 		return nil, err
-	}
-	for it.First(); it.Valid(); it.Next() {
-		switch key, value := it.Key(), it.Value(); key[0] {
-		case noteTag:
-			l.notes[string(key[1:])] = slices.Clone(value)
-		case positionKey[0]:
-			l.position.Store(binary.BigEndian.Uint64(value))
-		default:
-			g := l.Group(GroupID{binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint32(key[9:])})
-			if key[0] == entryTag {
-				g.terms = append(g.terms, binary.BigEndian.Uint64(value))
-			} else {
-				_, err = binary.Decode(value, binary.BigEndian, &g.meta)
-				must(err)
-			}
-		}
 	}
 	go l.run()
-	return l, it.Close()
+	return l, nil
 }
 
-func (l *Log) run() {
-	defer close(l.ended)
-	for range l.wake {
-		l.mu.Lock()
-		batch, dones := l.batch, l.dones
-		l.batch, l.dones = l.db.NewBatch(), nil
-		l.mu.Unlock()
-		if !batch.Empty() {
-			must(batch.Set(positionKey, binary.BigEndian.AppendUint64(nil, l.position.Load()+1), nil))
-			l.written.Add(int64(batch.Len()))
-			must(batch.Commit(pebble.Sync))
-			l.position.Add(1)
-		}
-		must(batch.Close())
-		for _, done := range dones {
-			done()
-		}
+// Close syncs what was appended, runs its callbacks and closes the files. Later writes are ignored.
+func (l *Log) Close() error {
+	l.mu.Lock()
+	first := !l.closed
+	l.closed = true
+	l.mu.Unlock()
+	if first {
+		close(l.closing)
+	}
+	<-l.stopped
+	return l.err
+}
+
+// Group returns a group's log, which is empty if nothing was written to it.
+func (l *Log) Group(id GroupID) *Group {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.contents.group(id)
+}
+
+// Groups lists, in order, the groups that were written to and not dropped.
+func (l *Log) Groups() []GroupID {
+	l.mu.Lock()
+	ids := slices.Collect(maps.Keys(l.contents.groups))
+	ids = slices.DeleteFunc(ids, func(id GroupID) bool { return !l.contents.groups[id].stored })
+	l.mu.Unlock()
+	slices.SortFunc(ids, func(a, b GroupID) int {
+		return cmp.Or(cmp.Compare(a.Range, b.Range), cmp.Compare(a.Serial, b.Serial))
+	})
+	return ids
+}
+
+// Append adds writes to the log. It copies them and never waits for the disk.
+//
+// If done is not nil, it runs on the log's goroutine, in order, once these and all earlier writes are
+// synced. Writes that only change Commit force no sync, and done does not wait for them.
+func (l *Log) Append(writes []Write, done func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return
+	}
+	for i := range writes {
+		l.write(&writes[i])
+	}
+	l.await(done)
+}
+
+func (l *Log) write(w *Write) {
+	g := w.Group
+	if !g.stored {
+		g = l.contents.group(g.id) // the handle may have outlived a drop
+	}
+	r := record{group: g.id}
+	if w.Drop {
+		r.flags = flagDrop
+		l.add(&r, nil, true)
+		return
+	}
+	if w.Reset != nil {
+		r.flags |= flagReset
+		r.base = *w.Reset
+	}
+	force := w.Reset != nil
+	if w.State != nil {
+		r.flags |= flagState
+		r.state = *w.State
+		force = force || r.state.Term != g.state.Term || r.state.Vote != g.state.Vote
+	}
+	entries := g.admissible(w)
+	if r.flags != 0 || len(entries) > 0 {
+		l.add(&r, entries, force || len(entries) > 0)
 	}
 }
 
-func (l *Log) change(edit func(*pebble.Batch), done func()) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	edit(l.batch)
+// add puts a record in the open frame and applies it, by the same path as recovery will.
+func (l *Log) add(r *record, entries []*raftpb.Entry, force bool) {
+	f := l.tail.open(l.opts.SegmentBytes)
+	start := len(f.data)
+	f.data = appendRecord(f.data, r, entries)
+	f.hasEntries = f.hasEntries || len(entries) > 0
+	if err := l.contents.apply(f.address+uint64(start), f.data[start:]); err != nil {
+		panic(err)
+	}
+	if force {
+		l.tail.forced = f.position
+	}
+}
+
+// await arranges for the forced frames to be synced, and for done to run after that.
+func (l *Log) await(done func()) {
 	if done != nil {
-		l.dones = append(l.dones, done)
+		l.waiters = append(l.waiters, waiter{position: l.tail.forced, done: done})
+	} else if l.tail.forced <= l.synced.Load() {
+		return
 	}
 	select {
 	case l.wake <- struct{}{}:
@@ -155,183 +222,24 @@ func (l *Log) change(edit func(*pebble.Batch), done func()) {
 	}
 }
 
-// Close ends the log.
-func (l *Log) Close() error {
-	close(l.wake)
-	<-l.ended
-	return l.db.Close()
-}
+// Position counts the syncs in the log's whole history. It never falls, not even across a crash, so
+// a disk that shows less than it once reported has lost data.
+func (l *Log) Position() uint64 { return l.synced.Load() }
 
-// Group returns a group, new or known.
-func (l *Log) Group(id GroupID) *Group {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.groups[id] == nil {
-		l.groups[id] = &Group{log: l, prefix: binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, id.Range), id.Serial)}
-	}
-	return l.groups[id]
-}
-
-// Groups lists the groups.
-func (l *Log) Groups() []GroupID {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return slices.Collect(maps.Keys(l.groups))
-}
-
-func (g *Group) key(tag byte, index uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(append(make([]byte, 0, 21), tag), g.prefix...), index)
-}
-
-func (g *Group) saveMeta(b *pebble.Batch) {
-	value := make([]byte, 0, 40)
-	for _, field := range []uint64{g.meta.Term, g.meta.Vote, g.meta.Commit, g.meta.Base.Index, g.meta.Base.Term} {
-		value = binary.BigEndian.AppendUint64(value, field)
-	}
-	must(b.Set(g.key(metaTag, 0), value, nil))
-}
-
-func (g *Group) write(b *pebble.Batch, w Write) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if w.Reset != nil || w.Drop {
-		if len(g.terms) > 0 {
-			must(b.DeleteRange(g.key(entryTag, 0), g.key(entryTag, 1<<63), nil))
-		}
-		g.meta.Base, g.terms, g.recent = *cmp.Or(w.Reset, &Position{}), nil, nil
-	}
-	if w.State != nil {
-		g.meta.HardState = *w.State
-	}
-	if w.Drop {
-		must(b.Delete(g.key(metaTag, 0), nil))
-	} else if w.State != nil || w.Reset != nil {
-		g.saveMeta(b)
-	}
-	for _, e := range w.Entries {
-		if keep := e.GetIndex() - g.meta.Base.Index - 1; keep < uint64(len(g.terms)) {
-			must(b.DeleteRange(g.key(entryTag, e.GetIndex()), g.key(entryTag, 1<<63), nil))
-			g.terms, g.recent = g.terms[:keep], nil
-		}
-		op := b.SetDeferred(21, 9+len(e.Data))
-		copy(op.Key, g.key(entryTag, e.GetIndex()))
-		binary.BigEndian.PutUint64(op.Value, e.GetTerm())
-		op.Value[8] = byte(e.GetType())
-		copy(op.Value[9:], e.Data)
-		must(op.Finish())
-		g.terms, g.recent = append(g.terms, e.GetTerm()), append(g.recent[max(len(g.recent)-keptRecent, 0):], e)
-	}
-}
-
-// Append stores writes, and calls done once they are synced.
-func (l *Log) Append(writes []Write, done func()) {
-	l.change(func(b *pebble.Batch) {
-		for _, w := range writes {
-			w.Group.write(b, w)
-		}
-	}, done)
-}
-
-// SetNote stores a value, and calls done once it is synced.
+// SetNote stores a small value under a name. It forces a sync; done is as for Append.
 func (l *Log) SetNote(name string, value []byte, done func()) {
-	l.change(func(b *pebble.Batch) {
-		l.notes[name] = value
-		must(b.Set(append([]byte{noteTag}, name...), value, nil))
-	}, done)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return
+	}
+	l.add(&record{flags: flagNote, name: []byte(name), value: value}, nil, true)
+	l.await(done)
 }
 
-// Note returns a stored value.
+// Note returns a copy of the last value set under a name, or nil.
 func (l *Log) Note(name string) []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.notes[name]
-}
-
-// Position counts syncs.
-func (l *Log) Position() uint64 { return l.position.Load() }
-
-// NeedsCut reports whether much has been written since the last cut.
-func (l *Log) NeedsCut() bool { return l.written.Load() > l.keep }
-
-// Cut removes flushed entries, but for each group's last few.
-func (l *Log) Cut(flushed map[GroupID]uint64) error {
-	l.written.Store(0)
-	l.change(func(b *pebble.Batch) {
-		for id, index := range flushed {
-			g := l.groups[id]
-			g.mu.Lock()
-			if index > g.meta.Base.Index+keptRecent {
-				n := index - keptRecent - g.meta.Base.Index
-				g.meta.Base, g.terms = Position{index - keptRecent, g.terms[n-1]}, g.terms[n:]
-				must(b.DeleteRange(g.key(entryTag, 0), g.key(entryTag, g.meta.Base.Index+1), nil))
-				g.saveMeta(b)
-			}
-			g.mu.Unlock()
-		}
-	}, nil)
-	return nil
-}
-
-// State returns the group's hard state.
-func (g *Group) State() HardState {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.meta.HardState
-}
-
-// Base returns the position after which the entries start.
-func (g *Group) Base() Position {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.meta.Base
-}
-
-// LastIndex returns the last entry's index.
-func (g *Group) LastIndex() uint64 {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.meta.Base.Index + uint64(len(g.terms))
-}
-
-// Term returns an entry's term.
-func (g *Group) Term(i uint64) (uint64, error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	switch base := g.meta.Base; {
-	case i < base.Index:
-		return 0, raft.ErrCompacted
-	case i == base.Index:
-		return base.Term, nil
-	case i > base.Index+uint64(len(g.terms)):
-		return 0, raft.ErrUnavailable
-	default:
-		return g.terms[i-base.Index-1], nil
-	}
-}
-
-// Entries returns at least one of the entries in [lo, hi).
-func (g *Group) Entries(lo, hi, maxBytes uint64) (entries []*raftpb.Entry, err error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if lo <= g.meta.Base.Index {
-		return nil, raft.ErrCompacted
-	}
-	for size := uint64(0); lo < hi; lo++ {
-		var e *raftpb.Entry
-		if len(g.recent) > 0 && lo >= g.recent[0].GetIndex() {
-			e = g.recent[lo-g.recent[0].GetIndex()]
-		} else {
-			value, closer, err := g.log.db.Get(g.key(entryTag, lo))
-			if err != nil {
-				return nil, err
-			}
-			e = &raftpb.Entry{Index: new(lo), Term: new(binary.BigEndian.Uint64(value)), Type: raftpb.EntryType(value[8]).Enum(), Data: slices.Clone(value[9:])}
-			must(closer.Close())
-		}
-		if size += uint64(len(e.Data)); size > maxBytes && len(entries) > 0 {
-			break
-		}
-		entries = append(entries, e)
-	}
-	return entries, nil
+	return slices.Clone(l.contents.notes[name])
 }
