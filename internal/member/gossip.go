@@ -16,7 +16,7 @@ import (
 
 const (
 	// partners is how many peers a node calls. About as many call it.
-	partners = 3
+	partners = 2
 	// round is the time between two exchanges with a partner when nothing is urgent.
 	round = 500 * time.Millisecond
 	// breath is the least time between them, in which a burst of changes gathers.

@@ -22,7 +22,7 @@ const (
 // Router sends requests to ranges' holders.
 type Router interface {
 	Do(context.Context, *wire.Request) (*wire.Response, error)
-	Split(ctx context.Context, key []byte, pinned bool) error
+	Cut(ctx context.Context, key []byte, pinned bool) error
 }
 
 // pursue sends the requests that next returns until it is done. A nil request means to look again later.

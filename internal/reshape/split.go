@@ -3,6 +3,7 @@ package reshape
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -63,6 +64,8 @@ func bisect(ctx context.Context, router Router, groups [][][]byte, pinned bool) 
 		g, ctx := errgroup.WithContext(ctx)
 		g.SetLimit(splitsAtOnce)
 		var halves [][][]byte
+		// Neighbours share their stores, so in key order a few stores would do all the work at a time.
+		rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
 		for _, group := range groups {
 			if len(group) == 0 {
 				continue
@@ -70,7 +73,7 @@ func bisect(ctx context.Context, router Router, groups [][][]byte, pinned bool) 
 			middle := len(group) / 2
 			halves = append(halves, group[:middle], group[middle+1:])
 			g.Go(func() error {
-				if err := router.Split(ctx, group[middle], pinned); err != nil {
+				if err := router.Cut(ctx, group[middle], pinned); err != nil {
 					return fmt.Errorf("splitting at %q: %w", keys.Bare(group[middle]), err)
 				}
 				return nil

@@ -7,9 +7,9 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 )
 
-// Split starts a range at key, unless one starts there. It returns once both halves serve and are in
-// the directory. Only a node's router can split.
-func (r *Router) Split(ctx context.Context, key []byte, pinned bool) error {
+// Cut starts a range at key, unless one starts there, and returns once it serves. Its holder will put
+// it in the directory. Only a node's router can cut.
+func (r *Router) Cut(ctx context.Context, key []byte, pinned bool) error {
 	if r.node == nil {
 		return api.Errorf(api.Code_PERMISSION_DENIED, "only a node can split a range; use the admin service")
 	}
@@ -24,12 +24,19 @@ func (r *Router) Split(ctx context.Context, key []byte, pinned bool) error {
 		}
 		resp, err := r.Do(ctx, &wire.Request{Key: key, Split: split.CloneVT()})
 		if err == nil {
-			break
+			return nil
 		}
 		if len(resp.GetRoutes()) == 0 {
 			return err
 		}
 		split.Generation = resp.Routes[0].Range.Generation
+	}
+}
+
+// Split is Cut, and then waits until both halves serve and are in the directory.
+func (r *Router) Split(ctx context.Context, key []byte, pinned bool) error {
+	if err := r.Cut(ctx, key, pinned); err != nil {
+		return err
 	}
 	starts := [][]byte{key}
 	if tag := key[:1]; len(key) > len(tag) {
@@ -48,5 +55,5 @@ func (r *Router) Split(ctx context.Context, key []byte, pinned bool) error {
 		}
 		halves = append(halves, resp.Routes[0].Range)
 	}
-	return local.Publish(ctx, halves...)
+	return (*r.local.Load()).Publish(ctx, halves...)
 }

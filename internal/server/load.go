@@ -14,16 +14,22 @@ const (
 	diskFullPercent = 95
 )
 
-// measure returns this node's record with its present counts.
+// measure returns this node's record with its present counts, where gossip's are those of upkeep's last look.
 func (l *life) measure() *wire.Member {
-	m := l.ownRecord().CloneVT()
-	m.Replicas, m.Leases, m.ClockBad = 0, 0, !l.liveness.ClockOK()
-	for _, r := range l.store.Ranges() {
-		m.Replicas++
+	m, ranges := l.condition(), l.store.Ranges()
+	m.Replicas, m.Leases = uint32(len(ranges)), 0
+	for _, r := range ranges {
 		if r.Held {
 			m.Leases++
 		}
 	}
+	return m
+}
+
+// condition returns this node's record with the present state of its clock and disk.
+func (l *life) condition() *wire.Member {
+	m := l.ownRecord().CloneVT()
+	m.ClockBad = !l.liveness.ClockOK()
 	// A file system that cannot say is never full. Blocks that are reserved for root do not count.
 	if disk, err := l.cfg.FS.GetDiskUsage(l.cfg.Dir); err == nil {
 		m.DiskUsedBytes, m.DiskTotalBytes = disk.UsedBytes, disk.UsedBytes+disk.AvailBytes
@@ -42,14 +48,14 @@ func (l *life) held() []*wire.Descriptor {
 	return held
 }
 
-// publish gives gossip the node's counts and its view of the directory range.
+// publish gives gossip the node's condition and its view of the directory range.
 func (l *life) publish() {
-	now := l.measure()
+	now := l.condition()
 	if l.diskFull(l.identity.Store) != now.DiskFull {
 		l.log.Warn("the disk crossed its limit", "full", now.DiskFull, "used", now.DiskUsedBytes, "total", now.DiskTotalBytes)
 	}
 	l.members.Update(func(m *wire.Member) {
-		m.Replicas, m.Leases, m.ClockBad = now.Replicas, now.Leases, now.ClockBad
+		m.ClockBad = now.ClockBad
 		m.DiskUsedBytes, m.DiskTotalBytes, m.DiskFull = now.DiskUsedBytes, now.DiskTotalBytes, now.DiskFull
 	})
 	l.members.SetDirectoryRange(l.store.Lookup(keys.Directory.Start, false).GetRange())

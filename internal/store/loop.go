@@ -175,6 +175,7 @@ func (l *loop) tick() {
 
 // turn polls the dirty replicas, hands their entries to the log, and applies what they have committed.
 func (l *loop) turn() error {
+	l.store.stir()
 	l.polled, l.dirty = l.dirty, l.polled[:0]
 	replicas, round, now := l.polled, &l.round, l.store.env.Mono()
 	for _, r := range replicas {

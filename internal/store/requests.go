@@ -45,6 +45,7 @@ func (s *Store) try(c *holder.Call) holder.Wait {
 		c.Done(&wire.Response{Redirect: true})
 		return holder.Wait{}
 	}
+	s.stir()
 	return r.Serve(c)
 }
 

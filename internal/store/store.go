@@ -68,6 +68,8 @@ type Store struct {
 	early   earlyMessages
 	news    news
 	horizon horizon
+	// stirred is set by every request and turn of a loop.
+	stirred atomic.Bool
 	// copying holds a token for each snapshot that is being sent.
 	copying chan struct{}
 
@@ -179,6 +181,16 @@ func (s *Store) Ranges() []RangeInfo {
 		infos = append(infos, info)
 	}
 	return infos
+}
+
+// Stirred reports whether any replica has done anything since the last call.
+func (s *Store) Stirred() bool { return s.stirred.Swap(false) }
+
+// stir only reads while the flag is set, so that cores do not fight over it.
+func (s *Store) stir() {
+	if !s.stirred.Load() {
+		s.stirred.Store(true)
+	}
 }
 
 // Sample is [replica.Replica.Sample] for the replica here that holds key, if there is one.

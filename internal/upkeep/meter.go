@@ -17,11 +17,13 @@ const (
 	// A size is taken again after resizeChanged if the range was written to, and in any case after
 	// resizeIdle, since flushes and compactions change it too.
 	resizeChanged = 2 * time.Second
-	resizeIdle    = 3 * time.Minute
+	resizeIdle    = 5 * time.Minute
 	// Unflushed rows have no size. They could hide a range smaller than flushedBelow, so the engine is
 	// then flushed at every flushPeriod.
 	flushedBelow = 64 << 20
 	flushPeriod  = 3 * time.Second
+	// loadTime is about how far back a load is averaged.
+	loadTime = 3 * time.Second
 	// quietShare is the part of the load at which a range splits, as a divisor, below which it is quiet.
 	quietShare = 8
 )
@@ -29,7 +31,7 @@ const (
 // usage is what is known of one replica, as of the last period.
 type usage struct {
 	store.RangeInfo
-	// load is the requests a second, averaged over that many readings. busy counts the latest readings
+	// load is the requests a second, averaged over the latest readings. busy counts the latest readings
 	// in a row that call for a split.
 	load           float64
 	readings, busy int
@@ -111,13 +113,14 @@ func (m *meter) take(infos []store.RangeInfo, splitLoad float64) (load float64) 
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now, next := time.Now(), make(map[uint64]*usage, len(infos))
+	elapsed := now.Sub(m.taken)
 	for _, info := range infos {
 		d := info.Route.Range
 		u, requests := m.byID[d.Id], info.Requests
 		if u != nil && u.Requests <= requests {
 			requests -= u.Requests
 		}
-		rate := float64(requests) / now.Sub(m.taken).Seconds()
+		rate := float64(requests) / elapsed.Seconds()
 		load += rate
 		switch {
 		case u == nil || !d.Span().Covers(u.desc().Span()):
@@ -126,7 +129,7 @@ func (m *meter) take(infos []store.RangeInfo, splitLoad float64) (load float64) 
 			u.sized = time.Time{}
 		}
 		if u.Held && info.Held {
-			u.read(now, rate, splitLoad)
+			u.read(now, elapsed, rate, splitLoad)
 		} else {
 			u.load, u.readings, u.busy = 0, 0, 0
 		}
@@ -136,9 +139,9 @@ func (m *meter) take(infos []store.RangeInfo, splitLoad float64) (load float64) 
 	return load
 }
 
-func (u *usage) read(now time.Time, load, splitLoad float64) {
+func (u *usage) read(now time.Time, elapsed time.Duration, load, splitLoad float64) {
 	u.readings++
-	u.load += (load - u.load) / float64(min(u.readings, 3))
+	u.load += (load - u.load) * min(max(1/float64(u.readings), elapsed.Seconds()/loadTime.Seconds()), 1)
 	if u.busy++; load <= splitLoad {
 		u.busy = 0
 	}
@@ -153,12 +156,18 @@ func (k *Keeper) measure(ctx context.Context) {
 	latest := k.meter.take(k.Store.Ranges(), cluster.SplitLoad())
 	k.flushForSizes()
 	k.takeSizes(ctx)
-	load, bytes := 0.0, uint64(0)
+	var load float64
+	var bytes uint64
+	var replicas, leases uint32
 	for u := range k.meter.all() {
-		load, bytes = load+u.load, bytes+u.bytes
+		if load, bytes, replicas = load+u.load, bytes+u.bytes, replicas+1; u.Held {
+			leases++
+		}
 	}
-	// A range that has just split or arrived has no load yet, and must not make the node look idle.
-	k.Members.Update(func(m *wire.Member) { m.RequestsPerS, m.Bytes = uint32(max(load, latest)), bytes })
+	k.Members.Update(func(m *wire.Member) {
+		// A range that has just split or arrived has no load yet, and must not make the node look idle.
+		m.Replicas, m.Leases, m.RequestsPerS, m.Bytes = replicas, leases, uint32(max(load, latest)), bytes
+	})
 }
 
 func (k *Keeper) flushForSizes() {

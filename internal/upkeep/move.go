@@ -56,10 +56,10 @@ func newMover(k *Keeper) *mover {
 	}
 }
 
-func (m *mover) run(ctx context.Context) {
+func (m *mover) run(ctx context.Context, measured <-chan struct{}) {
 	for ctx.Err() == nil {
 		changed := m.Members.Changed()
-		m.wait(ctx, m.round(ctx), changed)
+		m.wait(ctx, m.round(ctx), changed, measured)
 	}
 	for len(m.running) > 0 {
 		m.end(<-m.ended)
@@ -67,7 +67,7 @@ func (m *mover) run(ctx context.Context) {
 }
 
 // wait takes in the moves that end until the next round is due. News brings that forward.
-func (m *mover) wait(ctx context.Context, pause time.Duration, changed <-chan struct{}) {
+func (m *mover) wait(ctx context.Context, pause time.Duration, changed, measured <-chan struct{}) {
 	soon := time.Now().Add(busyPeriod)
 	due := time.NewTimer(pause)
 	defer due.Stop()
@@ -79,6 +79,7 @@ func (m *mover) wait(ctx context.Context, pause time.Duration, changed <-chan st
 			return
 		case <-changed:
 			changed = nil
+		case <-measured:
 		case ended := <-m.ended:
 			m.end(ended)
 		}
@@ -86,10 +87,10 @@ func (m *mover) wait(ctx context.Context, pause time.Duration, changed <-chan st
 	}
 }
 
-// round starts the moves that are called for, and returns when the next round is due.
+// round starts the moves that are called for, and returns when the next round is due at the latest.
 func (m *mover) round(ctx context.Context) time.Duration {
 	cluster, live := m.cluster()
-	next := period
+	next := 2 * idlePeriod
 	infos := m.Store.Ranges()
 	ranges := make([]balance.Range, len(infos))
 	for i, info := range infos {
@@ -103,6 +104,7 @@ func (m *mover) round(ctx context.Context) time.Duration {
 		}
 	}
 	for _, move := range m.running {
+		next = min(next, period)
 		if move.Add != 0 && !m.Members.Live(move.Add) {
 			move.cancel()
 		}

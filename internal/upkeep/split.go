@@ -58,7 +58,7 @@ func (k *Keeper) middle(d *wire.Descriptor, limit uint64) ([]byte, error) {
 func (k *Keeper) split(ctx context.Context, key []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	return k.Router.Split(ctx, key, false)
+	return k.Router.Cut(ctx, key, false)
 }
 
 // splitBusy cuts up the ranges held here that get too many requests, so that the pieces can move apart.

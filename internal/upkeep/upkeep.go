@@ -39,6 +39,8 @@ type Members interface {
 // Store is this node's replicas.
 type Store interface {
 	Ranges() []store.RangeInfo
+	// Stirred reports whether any replica has done anything since the last call.
+	Stirred() bool
 	Lookup(key []byte, reverse bool) *wire.Route
 	Sample(key []byte, oneIn uint64, keys chan<- []byte) (stop func())
 }
@@ -46,7 +48,7 @@ type Store interface {
 // Router sends requests to ranges' holders.
 type Router interface {
 	Do(context.Context, *wire.Request) (*wire.Response, error)
-	Split(ctx context.Context, key []byte, pinned bool) error
+	Cut(ctx context.Context, key []byte, pinned bool) error
 	Conn(context.Context, wire.StoreID) (grpc.ClientConnInterface, error)
 	Time() hlc.Timestamp
 }
@@ -79,8 +81,9 @@ type Config struct {
 }
 
 const (
-	// period is how often a node with nothing to do looks at its ranges.
-	period = time.Second
+	// period is how often a node looks at its ranges, and idlePeriod how often while they do nothing.
+	period     = time.Second
+	idlePeriod = 5 * period
 	// policyPeriod is how often the holder of the policy's row reads it.
 	policyPeriod = 5 * time.Second
 	// stepTimeout bounds a split, a page of a collection, or a read of the cluster's tables.
@@ -104,23 +107,49 @@ func New(c Config) *Keeper {
 // Run works until ctx ends, and returns once all that it started has stopped.
 func (k *Keeper) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	loops.Go(func() { newMover(k).run(ctx) })
+	measured := make(chan struct{}, 1)
+	due := []chan struct{}{measured}
+	loops.Go(func() { newMover(k).run(ctx, measured) })
 	// The chores are apart, since each may wait for a range that is away.
-	for _, chore := range []func(context.Context){k.measure, k.splitLarge, k.splitBusy, k.mergeQuiet, (&collector{Keeper: k}).round} {
-		loops.Go(func() { every(ctx, period, chore) })
+	for _, chore := range []func(context.Context){k.splitLarge, k.splitBusy, k.mergeQuiet, (&collector{Keeper: k}).round} {
+		signal := make(chan struct{}, 1)
+		due = append(due, signal)
+		loops.Go(func() { upon(ctx, signal, chore) })
 	}
-	loops.Go(func() { every(ctx, policyPeriod, k.spreadPolicy) })
+	loops.Go(func() { upon(ctx, time.Tick(policyPeriod), k.spreadPolicy) })
+	k.keepMeasuring(ctx, due)
 	loops.Wait()
 }
 
-func every(ctx context.Context, period time.Duration, chore func(context.Context)) {
-	tick := time.NewTicker(period)
-	defer tick.Stop()
+// keepMeasuring measures the replicas, and then says that the chores are due. A walk over all replicas
+// is most of what an idle node does, so it is rare unless one has stirred.
+func (k *Keeper) keepMeasuring(ctx context.Context, due []chan struct{}) {
+	k.measure(ctx)
+	stirred, measured := time.Now(), time.Now()
+	upon(ctx, time.Tick(period), func(ctx context.Context) {
+		if k.Store.Stirred() {
+			stirred = time.Now()
+		}
+		if time.Since(stirred) > idlePeriod && time.Since(measured) < idlePeriod-period/2 {
+			return
+		}
+		measured = time.Now()
+		k.measure(ctx)
+		for _, signal := range due {
+			select {
+			case signal <- struct{}{}:
+			default:
+			}
+		}
+	})
+}
+
+func upon[T any](ctx context.Context, signal <-chan T, chore func(context.Context)) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick.C:
+		case <-signal:
 			chore(ctx)
 		}
 	}

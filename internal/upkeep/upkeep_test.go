@@ -101,6 +101,7 @@ func (w *world) Ranges() []store.RangeInfo {
 func (w *world) Update(func(*wire.Member)) {}
 func (w *world) Policy() *wire.Policy      { return locked(w, func() *wire.Policy { return w.gossiped }) }
 func (w *world) SetPolicy(p *wire.Policy)  { w.change(func() { w.gossiped = p }) }
+func (w *world) Stirred() bool             { return true }
 func (w *world) Flush() error              { return nil }
 func (w *world) Time() hlc.Timestamp       { return hlc.Timestamp(time.Now().UnixNano()) }
 
@@ -129,7 +130,7 @@ func (w *world) Size(span.Span) (uint64, error) {
 
 func (w *world) SplitKey(s span.Span) ([]byte, error) { return span.Next(s.Start), nil }
 
-func (w *world) Split(_ context.Context, key []byte, _ bool) error {
+func (w *world) Cut(_ context.Context, key []byte, _ bool) error {
 	w.change(func() { w.splits, w.size = append(w.splits, string(key)), w.size/2 })
 	return nil
 }
