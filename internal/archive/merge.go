@@ -29,7 +29,7 @@ const (
 var probeFellBack = probe.New("merged_link_damaged")
 
 // State yields, in key order, the rows that are live at the plan's time. Their timestamps say when
-// they appeared, and they carry no import's mark. Rows stay valid. It ends after an error.
+// they appeared, and they carry no import's mark. A row is valid until the next. It ends after an error.
 func State(ctx context.Context, src pack.Source, plan *chainpb.Plan) iter.Seq2[rows.Entry, error] {
 	return func(yield func(rows.Entry, error) bool) {
 		var decided []byte
@@ -41,7 +41,7 @@ func State(ctx context.Context, src pack.Source, plan *chainpb.Plan) iter.Seq2[r
 				if appeared > plan.AsOf || bytes.Equal(e.Key, decided) {
 					return true
 				}
-				decided = e.Key
+				decided = append(decided[:0], e.Key...)
 				return e.Deleted || yield(rows.Entry{Key: e.Key, Value: e.Value, Timestamp: appeared}, nil)
 			})
 		})
@@ -72,7 +72,7 @@ func Compact(ctx context.Context, src pack.Source, plan *chainpb.Plan, bottom bo
 			return true
 		}
 		if appeared <= plan.AsOf {
-			if decided = e.Key; e.Deleted && bottom {
+			if decided = append(decided[:0], e.Key...); e.Deleted && bottom {
 				return true
 			}
 		}

@@ -56,7 +56,7 @@ func history(ctx context.Context, src pack.Source, catalog chain.Catalog, key sp
 	}
 }
 
-// Change is a key whose row differs between two states. An absent side is nil.
+// Change is a key whose row differs between two states. An absent side is nil. It is valid until the next.
 type Change struct{ Before, After *rows.Entry }
 
 // Diff yields, in key order, what differs between the states that two plans give.

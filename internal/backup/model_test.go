@@ -175,7 +175,7 @@ func (w *world) transact(t *rapid.T) {
 		if w.id != 0 && w.from <= i && i < w.to {
 			continue
 		}
-		value := rapid.SampledFrom([][]byte{nil, {}, fmt.Appendf(nil, "put at %d", w.now)}).Draw(t, "value")
+		value := rapid.SampledFrom([][]byte{nil, {}, fmt.Appendf(nil, "put at %040d", w.now)}).Draw(t, "value")
 		w.write(t, i, w.now, value)
 		w.record(string(key(i)), value)
 	}
@@ -305,7 +305,7 @@ func (w *world) checkQueries(t *rapid.T, catalog chain.Catalog) {
 		var got []rows.Entry
 		for e, err := range archive.History(t.Context(), w.store, catalog, key(i), chain.Latest) {
 			require.NoError(t, err)
-			got = append(got, rows.Entry{Value: e.Value, Timestamp: e.Timestamp, Deleted: e.Deleted})
+			got = append(got, rows.Entry{Value: bytes.Clone(e.Value), Timestamp: e.Timestamp, Deleted: e.Deleted})
 		}
 		require.Equal(t, fmt.Sprint(w.history[string(key(i))]), fmt.Sprint(got))
 

@@ -45,8 +45,8 @@ func check(ref *chainpb.Ref, stored []byte) error {
 	return nil
 }
 
-// expand returns the content of a block that has been checked.
-func expand(ref *chainpb.Ref, stored []byte) ([]byte, error) {
+// expand returns the content of a block that has been checked. It may overwrite stored and spare.
+func expand(ref *chainpb.Ref, stored, spare []byte) ([]byte, error) {
 	if len(ref.Key) > 0 {
 		var err error
 		if stored, err = decrypt(ref.Key, stored); err != nil {
@@ -60,7 +60,7 @@ func expand(ref *chainpb.Ref, stored []byte) ([]byte, error) {
 		if n, err := s2.DecodedLen(stored); err != nil || n > maxBlockBytes {
 			return nil, damaged(ref, "has an impossible size")
 		}
-		content, err := s2.Decode(nil, stored)
+		content, err := s2.Decode(spare[:cap(spare)], stored)
 		if err != nil {
 			return nil, damaged(ref, "cannot be decompressed")
 		}
@@ -72,7 +72,7 @@ func expand(ref *chainpb.Ref, stored []byte) ([]byte, error) {
 
 // decodeIndex returns the references in an index block, which must lie below it and within its bounds.
 func decodeIndex(ref *chainpb.Ref, stored []byte) ([]*chainpb.Ref, error) {
-	content, err := expand(ref, stored)
+	content, err := expand(ref, stored, nil)
 	if err != nil {
 		return nil, err
 	}

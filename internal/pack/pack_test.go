@@ -21,7 +21,9 @@ import (
 func drain(r *Reader) (entries []rows.Entry, err error) {
 	defer r.Close()
 	for r.Next() {
-		entries = append(entries, r.Entry)
+		e := r.Entry
+		e.Key, e.Value = slices.Clone(e.Key), slices.Clone(e.Value)
+		entries = append(entries, e)
 	}
 	return entries, r.Err()
 }

@@ -14,7 +14,7 @@ import (
 
 // Reader steps through one link's versions of some keys, fetching ahead of its caller.
 type Reader struct {
-	// Entry is the current version. Its slices stay valid.
+	// Entry is the current version. Its slices are valid until the next call of Next.
 	Entry rows.Entry
 
 	want    span.Set
@@ -25,7 +25,9 @@ type Reader struct {
 	batch []*block
 	ref   *chainpb.Ref
 	rest  []byte
-	err   error
+	// spare takes each block that is decompressed, and lastKey the key before it.
+	spare, lastKey []byte
+	err            error
 }
 
 // NewReader starts reading the keys in want. It holds two batches of about batchBytes each, and one
@@ -77,7 +79,13 @@ func (r *Reader) nextBlock() bool {
 		}
 	}
 	r.ref = r.batch[0].ref
-	r.rest, r.err = expand(r.ref, r.batch[0].stored)
+	if r.Entry.Key != nil {
+		r.lastKey = append(r.lastKey[:0], r.Entry.Key...)
+		r.Entry.Key = r.lastKey
+	}
+	if r.rest, r.err = expand(r.ref, r.batch[0].stored, r.spare); r.ref.Codec != chainpb.Ref_NONE {
+		r.spare = r.rest
+	}
 	r.batch = r.batch[1:]
 	return r.err == nil
 }
