@@ -23,6 +23,13 @@ a second at any size. Naming a few watchers would have needed a rule for when th
 With real processes, a job whose node was stopped with SIGSTOP was adopted and undone within 5.1 s of its
 creation, of which 3 s is the claim.
 
+## Whose clock
+
+Claims were first timed by each node's own clock. The fault suite moved one node's clock an hour ahead. That node saw
+every claim as lapsed, adopted a healthy backup with a claim that ended an hour later, and was killed, so nobody could
+adopt the job. Claims, schedules, pins and holds now use the timestamp at which the system range's holder served the
+read. A holder stops serving when its peers disagree with its clock.
+
 ## Cancel against commit
 
 The first sketch had a "seal" in the job's record, after which cancels were ignored. That makes two

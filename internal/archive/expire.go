@@ -12,7 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/hlc"
 )
 
-// Expiry deletes the chains that no kept time needs, and the objects that no link will ever refer to.
+// Expiry deletes the chains that no kept time needs, and the objects that no link will ever refer to (B9).
 // It takes no lock, and can be stopped and run again at any point.
 type Expiry struct {
 	// Before is the oldest time to keep.

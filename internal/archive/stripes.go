@@ -5,7 +5,6 @@ import (
 	"context"
 	"hash/crc32"
 	"iter"
-	"strings"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/blob"
@@ -73,7 +72,7 @@ func (s striped) Delete(ctx context.Context, name string) error {
 
 func (s striped) List(ctx context.Context, prefix string) iter.Seq2[blob.Object, error] {
 	all := s[0].List(ctx, prefix)
-	if strings.HasPrefix(prefix, chain.ObjectsPrefix) || strings.HasPrefix(chain.ObjectsPrefix, prefix) {
+	if n := min(len(prefix), len(chain.ObjectsPrefix)); prefix[:n] == chain.ObjectsPrefix[:n] {
 		for _, server := range s[1:] {
 			all = interleave(all, server.List(ctx, prefix))
 		}

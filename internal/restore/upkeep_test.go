@@ -197,6 +197,7 @@ func TestCompactionSurvivesItsOwnersDeathAndKeepsEveryTime(t *testing.T) {
 	require.ErrorContains(t, err, chain.MergedPrefix)
 }
 
+// B9.
 func TestExpiryPreviewsKeepsEveryLaterTimeAndFinishesAfterAFailure(t *testing.T) {
 	c := seeded(t, 1)
 	old := c.backUp()
@@ -233,6 +234,7 @@ func TestExpiryPreviewsKeepsEveryLaterTimeAndFinishesAfterAFailure(t *testing.T)
 	require.ErrorIs(t, err, waybill.ErrNotCovered)
 }
 
+// B9.
 func TestExpirySparesWhatARestoreInAnotherClusterOrABackupIsUsing(t *testing.T) {
 	c := seeded(t, 1)
 	old := c.at("the old chain", c.backUp().End)

@@ -1,0 +1,68 @@
+# Looking after chains: holds, expiry, stripes and keys
+
+The options on this page were reasoned, not measured.
+
+## The hold of a running backup
+
+A chain was protected only once a link was published. A full backup starts at the oldest time that the cluster has, so
+any collection during it would fail it.
+
+| Option | Verdict |
+|---|---|
+| Hold from each running job's creation | Misses just this case: a full backup reads from far below its creation |
+| A row for each running backup | An owner that was replaced can write it after the job has ended, and then it never goes |
+| The draft in the job's checkpoint | Chosen. It is fenced already, and ends with the job |
+
+A collection may have read the holds just before one was saved. Closing that would take a handshake with every range.
+Instead the export fails, as it must anyway, and the full backup picks a later start.
+
+After seven days a chain's hold slides forward and does not end. Ending it would free space sooner, but an outage of eight
+days would then leave a gap of seven days and not one. A running backup's hold does not slide, or it would overtake itself.
+
+## Resuming
+
+The receipts of 60,000 ranges do not fit a checkpoint, which is one row. The owner saves them beside the objects once a
+second, so a short backup saves none.
+
+That made an old rule unsafe: the loser of a race deleted its own attempt's objects. Now two owners share one attempt, and
+the winner's manifest may refer to objects that the loser wrote. So a manifest lists its writers, and objects are deleted
+only by that list, after publication.
+
+## Expiry
+
+Chains go whole. Dropping the early links of a chain would need a merged link to become the root of trust, and merged links
+are safe to use precisely because nothing depends on them.
+
+The list of running jobs cannot protect a restore, which usually runs in another cluster. So a job puts a pin beside the
+backup. There is no lock: each side writes its own file and then looks for the other's. If both see each other, the chain is
+marked but keeps its files, and the job fails cleanly. Taking the marker back was rejected, since a second expiry may already be
+deleting.
+
+"Delete what no manifest refers to" would destroy the objects of a link whose manifest is lost and could be put back, and of
+one whose manifest is still on its way. A grace period only makes the second rare. Objects go when their job has failed
+without ever sending a manifest, or another link holds the place that it aimed at. That is why a failed job keeps its checkpoint.
+
+## Stripes
+
+A reference could have named its server. Then a chain could never be moved, or copied into one directory. The object's name
+picks the server instead, and a reader asks the others only after a sure "absent".
+
+## Encryption
+
+| Option | Verdict |
+|---|---|
+| A streaming format such as age for whole objects | A ranged read needs the object's header and size first, and a long chain's restore makes thousands of them |
+| One key for all blocks | Every reader and worker must be handed the key, and nonces must be managed |
+| A random key for each block, kept in its reference | Chosen. Only manifests need the user's key. It costs 50 bytes a block |
+
+The cipher is the standard library's AES-GCM. Encryption is asked for in the URL and not recorded on the server, so whoever
+controls the server cannot turn it off.
+
+## A real S3 server
+
+The tests of `archive`, `restore` and the command line passed against versitygw 1.8.0, behind a proxy that fails one request
+in 29. The one failure was a test's own: it counted the new progress files as exports, and only the slower server made a
+backup last long enough to write one.
+
+A second conditional write being refused does not show that it is atomic. The project's survey found a server that passes
+that check and lets several racing writes win in 29 rounds of 30. So a URL's first backup runs three races of eight.
