@@ -105,6 +105,9 @@ func (g *Group) step(m *raftpb.Message) { _ = g.node.Step(m) }
 // Step takes a message from another replica.
 func (g *Group) Step(m *wire.RangeMessage) {
 	g.probing = g.probing || m.Reject || raftpb.MessageType(m.Type) != raftpb.MsgAppResp
+	if refusesVote(m) {
+		g.learnCommit(m)
+	}
 	g.step(fromWire(m))
 }
 

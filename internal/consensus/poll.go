@@ -47,7 +47,7 @@ func (g *Group) Poll(buffer []*wire.RangeMessage, prompt bool) (out Output, ok b
 		case t == raftpb.MsgApp && len(m.Entries) == 0 && !prompt:
 			g.owed = true
 		default:
-			out.Messages = append(out.Messages, toWire(g.id.Range, m))
+			out.Messages = append(out.Messages, g.outgoing(m))
 		}
 	}
 	return out, true
@@ -75,7 +75,7 @@ func (g *Group) Stored(held Held, send func(*wire.RangeMessage)) {
 		if m.GetTo() == uint64(g.id.Serial) {
 			g.step(m)
 		} else {
-			send(toWire(g.id.Range, m))
+			send(g.outgoing(m))
 		}
 	}
 }

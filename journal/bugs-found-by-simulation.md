@@ -1,0 +1,45 @@
+# Bugs found by simulation
+
+Rates are from the first run that showed each bug. Seeds name the simulator as it was then, and select other
+runs now.
+
+## By the simulator
+
+| Effect | Rate | Cause | Fix and test |
+|---|---|---|---|
+| An acknowledged write was lost, with no fault | 5 of 400 | The coordinator made a part for each range *and generation*. If a route changed during the cut, a key's condition and its write went to two parts with the same first key. The holder took the second prepare for a repeat of the first | A part keeps the bounds that it was made with. `TestRouteThatChangesDuringTheCutPutsNoKeyInTwoParts` |
+| One lost disk took a range away for good | 2 of 400 | Two replica changes added the same store and removed different ones. The second had passed its check of the generation, found its store added, and removed its voter anyway. That left two replicas | A bare removal always needs the exact generation. `TestChangesThatShareANewVoterLeaveThreeReplicas` |
+| A range with a live majority elected nobody | 1 of about 3,500 | The holder was lost just after a replica change. The new voter had the entry that ends the joint configuration, but not the news of its commit, so it needed the old voter's vote. That one refused, having the longer log, and as a learner could not campaign | A refusal names its sender's last applied entry, and the candidate commits up to it. `TestRangeRecoversWhenOnlyTheOldVoterKnowsThatAChangeEnded` |
+| A backup chain could not be continued | 3 of 1,000 | A merged range took the later of its halves' oldest times, though a chain held history in only one. A collection planned for one half could do the same | The state keeps each half's depth until a collection covers the whole. `TestMergeKeepsTheLongerHistory` |
+| A node could not start after a loss of power | 2 of 120 | Pebble syncs a new manifest's name only together with the marker that points to it. The simulated disk kept the marker alone. We did not try to show this on a real file system | Sync the directory first. `TestManifestIsDurableBeforeItsMarkerExists` |
+| A run hung; a real node would spin for up to 250 ms | 2 of 120 | A clock that has observed a timestamp ahead of it stands still. A request that needed the next nanosecond slept for one nanosecond at a time | A least pause. `TestWaitForAStalledClockDoesNotSpin` |
+| Stopped replicas differed at one applied index | 1 in 5 | The applied index had come to be saved every 64 entries, so rows ran ahead of it. No answer was wrong | A stopping store saves it. The comparison is unchanged |
+
+The lost write first looked like a fault of snapshots, since the first key that it hit was a range's start. The
+clue was that every victim was a one-shot transaction under a caller's ID, whose writes are all in parts.
+
+For the merge we weighed refusing it until both halves had the same oldest time. Every caller would then have
+had to read the backups' holds, and one that forgot would break a chain. Keeping the depths needs nothing of them.
+
+## By reading, and then a failing test
+
+| Effect | Cause | Fix and test |
+|---|---|---|
+| A scan missed an acknowledged commit | It chose its timestamp in the left range, waited for a write, and went on after a merge. The right range's holder had a clock that was ahead | A merge makes a waiting read choose again. `TestScanThatWaitsThroughAMergeIsFreshOnTheRight` |
+| A committed part could be aborted | A holder answered that a part was gone without checking the commit's timestamp against its ceiling. With both its clocks stopped, it could say so of a part that its successor had, and the anchor would forget the outcome. The test shows the answer, not the loss | It checks. `TestHolderVouchesForNoResolutionAboveItsCeiling` |
+
+## Mistakes in the tests
+
+| The test said | Why it was wrong |
+|---|---|
+| A node stopped by itself | It had been told to stop while its disk was full, and reported that it could not finish its log |
+| An old disk went unnoticed | The node had never had a replica, so no peer remembered it and nothing was lost. A rejoin is required if the disk is empty or held a replica |
+| A repeated transaction never got an answer | With a few seconds of history, a repeat cannot read its counters back. It says so, and the workload now asks for the outcome |
+| The rules' model never wrote again | The model sent a release once. A real replica repeats it |
+
+## Does the rules' simulation bite?
+
+We broke ten lines of `lease`, `command`, `txn`, `readtrack` and `chain`, one at a time, and ran 200 seeds. At first
+it missed three. Ignoring the ceiling, and reporting an old one, showed once a cut-off holder's clock could jump
+and a handoff could lose its release. Backing a second leader too early still does not show;
+`TestBackingEndsOnlyWithItsEpochOrItsLease` covers that rule.
