@@ -161,8 +161,7 @@ func (h *Holder) ingest(c *Call) Wait {
 		return c.conclude(v)
 	}
 	checked := r
-	block, next, err := h.share(step, checked)
-	response := &wire.Response{Resume: resume(req, checked.span, next)}
+	block, response, err := h.share(req, checked)
 	if err == nil {
 		block, err = h.applyRule(step.Import, checked.state, block, response)
 	}
@@ -187,21 +186,19 @@ func (h *Holder) proposeBulk(c *Call, cmd *command.Command, response *wire.Respo
 	return h.propose(h.log.exclusive)
 }
 
-// share returns the rows of an INGEST step that this range takes now and, if it leaves some of its own, the
-// first of those keys. Among live rows it takes only a few, so that transactions get their turns in between.
-func (h *Holder) share(step *wire.ImportStep, r reading) (block, next []byte, err error) {
-	block, err = rowsIn(step.Block, r.span, r.state.Import(step.Import).Covered())
-	small := h.env.Engine.SmallBytes()
-	if err != nil || len(block) <= small {
-		return block, nil, err
+// share returns the rows of an INGEST step that this range takes now, and the response that says so. Among live
+// rows it takes only a few, so that transactions get their turns in between.
+func (h *Holder) share(req *wire.Request, r reading) (block []byte, _ *wire.Response, err error) {
+	if block, err = rowsIn(req.ImportStep.Block, r.span, r.state.Import(req.ImportStep.Import).Covered()); err != nil {
+		return nil, nil, err
 	}
 	const farEnough = 1000
+	var next []byte
 	live, err := h.env.Engine.Scan(r.span, mvcc.ScanOptions{At: hlc.Max, Limit: 1, MaxScanned: farEnough, Outcomes: r.state.Committed})
-	if err != nil || len(live.Rows) == 0 {
-		return block, nil, err
+	if len(live.Rows) > 0 {
+		block, next, err = rows.Head(block, h.env.Engine.SmallBytes())
 	}
-	block, next, err = rows.Head(block, small)
-	return block, bytes.Clone(next), err
+	return block, &wire.Response{AmongLive: len(live.Rows) > 0, Resume: resume(req, r.span, bytes.Clone(next))}, err
 }
 
 // applyRule returns a block as it is to be stored, and notes in the response what the import's rule made of it.

@@ -44,6 +44,8 @@ type Limits struct {
 	BlockBytes int
 	// InFlightBytes bounds the blocks that all Writers together have under way.
 	InFlightBytes int
+	// GentleParts bounds the requests that they have under way among live rows. Each has a 32nd of a block.
+	GentleParts int
 	// MinSplitBytes and MaxSplitBytes bound how much Presplit leaves for one range.
 	MinSplitBytes, MaxSplitBytes uint64
 	// PromiseWithin is how long requests may wait for a commit that some range does not answer.
@@ -52,20 +54,24 @@ type Limits struct {
 
 // Protocol runs imports' steps from one node. It is safe for concurrent use.
 type Protocol struct {
-	ledger   ledger
-	router   *route.Router
-	limits   Limits
-	inFlight *semaphore.Weighted
+	ledger           ledger
+	router           *route.Router
+	limits           Limits
+	inFlight, gentle *semaphore.Weighted
 }
 
 // New returns the protocol over a node's view of the cluster.
 func New(db *kv.DB, limits Limits) *Protocol {
 	limits.BlockBytes = cmp.Or(limits.BlockBytes, 4<<20)
 	limits.InFlightBytes = cmp.Or(limits.InFlightBytes, 16*limits.BlockBytes)
+	limits.GentleParts = cmp.Or(limits.GentleParts, 4)
 	limits.MinSplitBytes = cmp.Or(limits.MinSplitBytes, 8<<20)
 	limits.MaxSplitBytes = cmp.Or(limits.MaxSplitBytes, 256<<20)
 	limits.PromiseWithin = cmp.Or(limits.PromiseWithin, 15*time.Second)
-	return &Protocol{ledger{db}, db.Router(), limits, semaphore.NewWeighted(int64(limits.InFlightBytes))}
+	return &Protocol{
+		ledger: ledger{db}, router: db.Router(), limits: limits,
+		inFlight: semaphore.NewWeighted(int64(limits.InFlightBytes)), gentle: semaphore.NewWeighted(int64(limits.GentleParts)),
+	}
 }
 
 // Begin starts an import with a rule for the keys that have live rows when it commits. Under the rule

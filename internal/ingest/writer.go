@@ -3,6 +3,7 @@ package ingest
 import (
 	"bytes"
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -47,6 +48,11 @@ type Writer struct {
 	added    uint64
 	last     []byte // the last key added
 	rangeEnd []byte // where its range is thought to end
+
+	// answered is closed once the first block has had an answer, and nil until that block is sent. amongLive
+	// is what the latest answer said.
+	answered  chan struct{}
+	amongLive atomic.Bool
 
 	delivered, skipped atomic.Uint64
 }
@@ -109,50 +115,43 @@ func (w *Writer) flush() error {
 	}
 	block, end := w.block, span.Next(w.last)
 	w.block = nil
+	// The first block goes alone, to find out whether a burst would get in the way of transactions.
+	heard := func() {}
+	if w.answered == nil {
+		w.answered = make(chan struct{})
+		heard = sync.OnceFunc(func() { close(w.answered) })
+	} else {
+		<-w.answered
+	}
 	w.group.Go(func() error {
 		defer w.p.inFlight.Release(weight)
-		return w.send(block, end)
+		defer heard()
+		return w.send(block, end, heard)
 	})
 	return nil
 }
 
-// send ingests a block, in several parts if its range has split or takes only a little at a time.
-func (w *Writer) send(block, blockEnd []byte) error {
-	for offer := len(block); len(block) > 0; {
-		first, _, err := rows.Cut(block)
-		if err != nil {
-			return err
-		}
-		part, end := block, blockEnd
-		if offer < len(block) {
-			if part, end, err = rows.Head(block, offer); err != nil {
-				return err
-			}
-		}
-		if end == nil {
-			end = blockEnd
-		}
-		resp, err := w.p.router.Do(w.ctx, &wire.Request{Key: bytes.Clone(first.Key), End: bytes.Clone(end), ImportStep: &wire.ImportStep{
-			Import: w.id, Step: wire.ImportStep_INGEST, Block: part,
-		}})
+// send ingests a block, in several parts if its range has split or has live rows.
+func (w *Writer) send(block, end []byte, heard func()) error {
+	for gently := w.amongLive.Load(); len(block) > 0; {
+		resp, covered, err := w.sendPart(block, end, gently)
 		if err != nil {
 			return err
 		}
 		if len(resp.Rows) > 0 {
 			return &ExistsError{Key: resp.Rows[0].Key}
 		}
-		covered := end
+		gently = resp.AmongLive
+		w.amongLive.Store(gently)
+		heard()
 		if len(resp.Resume) > 0 {
 			probeBlockCut.Hit()
 			covered = resp.Resume
 		}
-		count, rest, err := dropBelow(block, covered)
-		if err != nil {
+		var count uint64
+		if count, block, err = dropBelow(block, covered); err != nil {
 			return err
 		}
-		// What the range leaves has been sent in vain, so the next part is only a little larger than what it took.
-		taken := len(block) - len(rest)
-		block, offer = rest, max(taken+taken/4, w.p.limits.BlockBytes/32, 1)
 		w.delivered.Add(count)
 		w.skipped.Add(resp.Skipped)
 		if w.progress != nil {
@@ -160,6 +159,31 @@ func (w *Writer) send(block, blockEnd []byte) error {
 		}
 	}
 	return nil
+}
+
+// sendPart offers a block that ends at end or, gently, its first few rows. It returns where the offer ended.
+func (w *Writer) sendPart(block, end []byte, gently bool) (*wire.Response, []byte, error) {
+	first, _, err := rows.Cut(block)
+	if err != nil {
+		return nil, nil, err
+	}
+	if gently {
+		var next []byte
+		if block, next, err = rows.Head(block, max(w.p.limits.BlockBytes/32, 1)); err != nil {
+			return nil, nil, err
+		}
+		if next != nil {
+			end = bytes.Clone(next)
+		}
+		if err := w.p.gentle.Acquire(w.ctx, 1); err != nil {
+			return nil, nil, err
+		}
+		defer w.p.gentle.Release(1)
+	}
+	resp, err := w.p.router.Do(w.ctx, &wire.Request{Key: bytes.Clone(first.Key), End: end, ImportStep: &wire.ImportStep{
+		Import: w.id, Step: wire.ImportStep_INGEST, Block: block,
+	}})
+	return resp, end, err
 }
 
 // dropBelow counts a block's rows below a key, and returns the others.
