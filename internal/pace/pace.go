@@ -10,7 +10,7 @@ const (
 	// Crowd is the size from which a batch shows that more will soon follow.
 	Crowd = 8
 	// A batch of this size waits no longer.
-	fullBatch = 256
+	fullBatch = 512
 )
 
 // Pacer tells the one goroutine that sends a queue when to send it.

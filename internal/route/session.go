@@ -18,7 +18,7 @@ const (
 	// A batch takes no more requests once it has this many bytes.
 	batchBytes = 256 << 10
 	// maxHold is how long after the last batch the next may wait to grow.
-	maxHold = time.Millisecond
+	maxHold = 2 * time.Millisecond
 )
 
 // session is one request stream to a node, and a connection for the node's gRPC services, which is

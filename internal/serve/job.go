@@ -10,9 +10,9 @@ import (
 
 const (
 	// A job that takes longer than this sends the responses it has, and calls in another worker.
-	helpAfter = time.Millisecond
+	helpAfter = 2 * time.Millisecond
 	// A job starts with one worker for this many requests.
-	requestsPerWorker = 128
+	requestsPerWorker = 256
 	// Workers that have taken nothing from their queue for this long are stuck on the disk.
 	stuckAfter = 500 * time.Millisecond
 )

@@ -18,7 +18,7 @@ const (
 	// A frame takes no more responses once it has this many bytes.
 	frameBytes = 256 << 10
 	// maxHold is how long a busy stream's late responses, such as commits', wait for company.
-	maxHold = time.Millisecond
+	maxHold = 2 * time.Millisecond
 	// A stream is congested once its unsent responses take this share of the node's limit on them.
 	streamShare = 32
 )

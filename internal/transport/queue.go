@@ -18,7 +18,7 @@ const (
 	// A message of this weight is bulk, such as an import's rows.
 	bulkBytes = 128 << 10
 	// maxHold is how long a busy lane lets a batch grow.
-	maxHold = time.Millisecond
+	maxHold = 2 * time.Millisecond
 )
 
 // queue holds what waits for one lane.
