@@ -15,14 +15,6 @@ var (
 	probeShed       = probe.New("request_failed_for_overload")
 )
 
-const (
-	// A call that was refused for overload backs off as if it had failed this often, or for 50 to 100 ms.
-	overloadFailures = 8
-	// maxBackingOff bounds such calls in a client. Callers that each wait for their answer seldom reach
-	// it, and just slow down. Those that keep coming would pile up for ever, so they are refused in turn.
-	maxBackingOff = 4096
-)
-
 // Do sends a request to its range's holder, again and again if need be. It neither changes nor keeps
 // req. If the response carries an error, Do returns both. For a whole transaction, use Commit.
 func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Response, error) {
@@ -206,20 +198,10 @@ func (c *call) pause(ctx context.Context) bool {
 	if source, lookUp := c.endRound(); lookUp {
 		r.refresh(c.key(), c.req.Reverse(), source)
 	}
-	if !c.refused {
-		return Backoff(ctx, c.round)
+	if c.refused {
+		return c.giveWay(ctx)
 	}
-	if !c.req.Begins() {
-		return Backoff(ctx, c.round+overloadFailures/2)
-	}
-	r.backingOff.Add(1)
-	defer r.backingOff.Add(-1)
-	return Backoff(ctx, overloadFailures)
-}
-
-// sheds reports whether a call that has met overload should fail at once.
-func (c *call) sheds() bool {
-	return c.router.node == nil && c.req.Begins() && !c.doubt && c.router.backingOff.Load() >= maxBackingOff
+	return Backoff(ctx, c.round)
 }
 
 func (c *call) stopScouting() {

@@ -7,7 +7,7 @@
 // Every request is safe to send again, so a call goes on through lease moves, splits and dead or
 // silent nodes until it is served or its context ends. It then fails with UNAVAILABLE, or with
 // OUTCOME_UNKNOWN if it is a commit that may have reached a holder. A client's call that was being
-// refused for overload fails with OVERLOADED instead, and at once if thousands of others already wait.
+// refused for overload fails with OVERLOADED instead, and at once if thousands have been waiting for seconds.
 package route
 
 import (
@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/rpc"
 )
 
@@ -36,7 +37,7 @@ type Router struct {
 	refreshes   chan struct{} // one slot for each lookup in the background
 	refreshTurn atomic.Uint32 // sends each of those to another node
 	waiters     sync.Pool
-	backingOff  atomic.Int64 // calls that wait to bring new work to an overloaded node again
+	waiting     pace.Backlog // calls that wait to bring new work to an overloaded node again
 
 	started     time.Time
 	clockOffset atomic.Int64 // the cluster's time when the router started
@@ -91,6 +92,7 @@ func newRouter(options rpc.Options) *Router {
 		misses:    make(chan struct{}, maxLookups),
 		refreshes: make(chan struct{}, maxLookups),
 		started:   time.Now(),
+		waiting:   pace.Backlog{Level: waitingLevel, Burst: waitingBurst},
 		tasks:     NewTasks(),
 	}
 	r.waiters.New = newWaiter

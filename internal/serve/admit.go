@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,31 +44,6 @@ func totalUnits(requests []*wire.Request) (total int64) {
 
 // burstTime is how long a queue may be over its level before that counts as overload.
 const burstTime = 100 * time.Millisecond
-
-// backlog tells a burst, which a queue is there to absorb, from a queue that will not go away. That one
-// adds to every request's wait and nothing to the throughput, so it is cut back to its level.
-type backlog struct {
-	level  int64
-	length atomic.Int64
-
-	mu sync.Mutex
-	// The queue has been seen over its level from first to last, with no gap as long as burstTime.
-	first, last time.Duration
-}
-
-// standing reports whether new work should be refused at the monotonic time now.
-func (b *backlog) standing(now time.Duration) bool {
-	if b.length.Load() <= b.level {
-		return false
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.last == 0 || now-b.last >= burstTime {
-		b.first = now
-	}
-	b.last = now
-	return now-b.first >= burstTime
-}
 
 // shedding says which new work a batch loses.
 type shedding struct{ all, writes bool }

@@ -12,9 +12,12 @@ const (
 	// The node is busy for busyTime after clients' requests have waited longer than busyWait for a worker.
 	busyWait = 2 * time.Millisecond
 	busyTime = 50 * time.Millisecond
-	// Most of an ingest's cost comes after Submit, so a busy node also rests for its bytes at this rate.
-	busyBytesPerSecond = 64 << 20
-	maxRest            = 250 * time.Millisecond
+	// While it is, bulk gets a turn for every busyShare cores. A request that has waited maxYield for
+	// one goes ahead without, so that no load can starve a job.
+	busyShare = 4
+	maxYield  = 50 * time.Millisecond
+	// Most of an ingest's cost comes after Submit, so it also keeps its turn for its bytes at this rate.
+	turnBytesPerSecond = 64 << 20
 	maxQueuedBulk      = 1024
 )
 
@@ -70,19 +73,24 @@ func (s *Server) workOnBulk(ctx context.Context) {
 	}
 }
 
-// serveInTurn holds all bulk to half of one core, by serving one request at a time and resting after it.
 func (s *Server) serveInTurn(ctx context.Context, b bulkRequest) {
 	probeBulkYielded.Hit()
 	select {
 	case s.bulkTurn <- struct{}{}:
-		defer func() { <-s.bulkTurn }()
+		defer s.endTurn(ctx, len(b.req.ImportStep.GetBlock()))
+	case <-time.After(max(b.arrived+maxYield-s.mono(), time.Microsecond)):
 	case <-ctx.Done():
 		return
 	}
-	began, bytes := s.mono(), len(b.req.ImportStep.GetBlock())
-	s.submit(b.req, began-b.arrived, b.done)
-	select {
-	case <-time.After(min(s.mono()-began+time.Duration(bytes)*time.Second/busyBytesPerSecond, maxRest)):
-	case <-ctx.Done():
+	s.submit(b.req, s.mono()-b.arrived, b.done)
+}
+
+func (s *Server) endTurn(ctx context.Context, bytes int) {
+	if rest := time.Duration(bytes) * time.Second / turnBytesPerSecond; rest >= time.Millisecond {
+		select {
+		case <-time.After(min(rest, maxYield)):
+		case <-ctx.Done():
+		}
 	}
+	<-s.bulkTurn
 }

@@ -16,8 +16,8 @@ import (
 )
 
 // stream opens a client's request stream without a router.
-func (c *cluster) stream(store wire.StoreID) rawStream {
-	stream, err := rpc.OpenStream(c.t.Context(), address(store), rpc.ClientRequests, c.options(client))
+func (c *cluster) stream() rawStream {
+	stream, err := rpc.OpenStream(c.t.Context(), address(1), rpc.ClientRequests, c.options(client))
 	require.NoError(c.t, err)
 	require.NoError(c.t, stream.Recv(&wire.ResponseBatch{}))
 	return rawStream{stream}
@@ -113,7 +113,7 @@ func TestClientsKeepToTheirOwnKeysAndOperations(t *testing.T) {
 		"split":            {Key: key("a"), Split: &wire.Split{Range: 9}},
 	}
 	simulate(t, func(c *cluster) {
-		stream := c.stream(1)
+		stream := c.stream()
 		for name, req := range requests {
 			for _, batch := range []*wire.RequestBatch{{Requests: []*wire.Request{req}}, {Forwarded: []*wire.Request{req}}} {
 				require.NoError(c.t, stream.Send(batch))

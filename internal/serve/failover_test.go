@@ -179,7 +179,7 @@ func TestSlowDiskReadDoesNotHoldItsBatch(t *testing.T) {
 			}
 			done(serve())
 		})
-		stream := c.stream(1)
+		stream := c.stream()
 		batch := &wire.RequestBatch{Requests: []*wire.Request{get("a"), get("slow"), get("slow"), get("b")}}
 		began := time.Now()
 		require.NoError(c.t, stream.Send(batch))

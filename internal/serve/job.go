@@ -67,9 +67,9 @@ type job struct {
 func startJob(st *stream, requests []*wire.Request, arrived time.Duration) bool {
 	j, count := &job{stream: st, requests: requests, arrived: arrived}, int64(len(requests))
 	j.left.Store(count)
-	st.server.unstarted.length.Add(count)
+	st.server.unstarted.Length.Add(count)
 	if !j.offer() {
-		st.server.unstarted.length.Add(-count)
+		st.server.unstarted.Length.Add(-count)
 		return false
 	}
 	return true
@@ -91,7 +91,7 @@ func (j *job) run() {
 		st.serve(j.requests[i], waited)
 		served++
 	}
-	st.server.unstarted.length.Add(-served)
+	st.server.unstarted.Length.Add(-served)
 	if served > 0 && j.left.Add(-served) == 0 {
 		j.end()
 	}

@@ -73,7 +73,7 @@ func TestRequestsPastTheBoundAreRefusedAtOnceAndRetried(t *testing.T) {
 
 func TestTwiceTheLoadKeepsGoodputAndBoundsWaitingCalls(t *testing.T) {
 	simulate(t, func(c *cluster) {
-		const cost, offered = 200 * time.Microsecond, 15_000
+		const cost, offered = 300 * time.Microsecond, 28_000
 		c.throttle(1, cost)
 		r := c.open(1)
 		c.mustGet(r, "a")
@@ -102,6 +102,24 @@ func TestTwiceTheLoadKeepsGoodputAndBoundsWaitingCalls(t *testing.T) {
 	})
 }
 
+func TestCallsThatPileUpInAFailoverAreNotFailed(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		r := c.open(2)
+		c.mustGet(r, "a")
+		c.throttle(3, 100*time.Microsecond)
+		c.nodes[1].kill()
+		time.AfterFunc(200*time.Millisecond, func() { c.place(key("a"), 3) })
+		var calls sync.WaitGroup
+		for range 5000 {
+			calls.Go(func() {
+				_, err := r.Do(c.t.Context(), get("a"))
+				assert.NoError(c.t, err)
+			})
+		}
+		calls.Wait()
+	})
+}
+
 func TestStandingQueueRefusesNewWorkButNotWhatHasBegun(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		c.intercept(1, func(req *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
@@ -110,11 +128,11 @@ func TestStandingQueueRefusesNewWorkButNotWhatHasBegun(t *testing.T) {
 			}
 			done(serve())
 		})
-		slow, stream := &wire.RequestBatch{}, c.stream(1)
-		for range 16 {
+		slow, stream := &wire.RequestBatch{}, c.stream()
+		for range 24 {
 			slow.Requests = append(slow.Requests, get("slow"))
 		}
-		require.NoError(c.t, c.stream(1).Send(slow))
+		require.NoError(c.t, c.stream().Send(slow))
 		for range 3 {
 			time.Sleep(40 * time.Millisecond)
 			require.Nil(c.t, c.ask(stream, get("a")).Error, "so far it is a burst")
@@ -173,7 +191,7 @@ func TestRouterThatStopsReadingHoldsUpOnlyItself(t *testing.T) {
 		c.intercept(1, func(_ *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
 			done(&wire.Response{Rows: []*wire.Row{{Value: value}}})
 		})
-		stream, batch := c.stream(1), &wire.RequestBatch{}
+		stream, batch := c.stream(), &wire.RequestBatch{}
 		for range asked {
 			batch.Requests = append(batch.Requests, get("a"))
 		}
@@ -200,7 +218,7 @@ func TestReadsAnsweredAllAtOnceCannotOutgrowTheBound(t *testing.T) {
 		c.intercept(1, func(_ *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
 			time.AfterFunc(time.Second, func() { done(&wire.Response{Rows: []*wire.Row{{Value: value}}}) })
 		})
-		stream, batch := c.stream(1), &wire.RequestBatch{}
+		stream, batch := c.stream(), &wire.RequestBatch{}
 		for range asked {
 			batch.Requests = append(batch.Requests, get("a"))
 		}
@@ -223,6 +241,7 @@ func TestReadsAnsweredAllAtOnceCannotOutgrowTheBound(t *testing.T) {
 func TestBulkGivesWayToClientsButGoesOn(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		const pageTime = 10 * time.Millisecond
+		exporters := max(4, runtime.GOMAXPROCS(0))
 		var pages atomic.Int64
 		c.intercept(1, func(req *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
 			if time.Sleep(pageTime); req.Export != nil {
@@ -242,9 +261,9 @@ func TestBulkGivesWayToClientsButGoesOn(t *testing.T) {
 			}
 		}
 		export := &wire.Request{Key: key("a"), End: key("b"), Export: &wire.Export{End: 1}}
-		repeat(4, func() { _, _ = c.nodes[2].router.Do(ctx, export) })
+		repeat(exporters, func() { _, _ = c.nodes[2].router.Do(ctx, export) })
 		time.Sleep(time.Second)
-		assert.Greater(c.t, pages.Load(), int64(300), "an idle node holds nothing back")
+		assert.Greater(c.t, pages.Load(), int64(75*exporters), "an idle node holds nothing back")
 
 		r := c.open(1)
 		repeat(2*workers(), func() { _, _ = c.nodes[1].router.Do(ctx, get("a")) })
@@ -252,7 +271,8 @@ func TestBulkGivesWayToClientsButGoesOn(t *testing.T) {
 		time.Sleep(time.Second)
 		pages.Store(0)
 		time.Sleep(time.Second)
-		assert.InDelta(c.t, int64(time.Second/(2*pageTime)), pages.Load(), 10)
+		assert.Less(c.t, pages.Load(), int64(50*exporters))
+		assert.Greater(c.t, pages.Load(), int64(15*exporters), "none waits much longer than 50 ms")
 		cancel()
 		calls.Wait()
 		time.Sleep(time.Second)
@@ -261,7 +281,7 @@ func TestBulkGivesWayToClientsButGoesOn(t *testing.T) {
 
 func TestLockThatWasWaitedForIsContended(t *testing.T) {
 	simulate(t, func(c *cluster) {
-		stream, locking := c.stream(1), &wire.Request{Key: key("a"), Get: &wire.Get{LockOwner: 1}}
+		stream, locking := c.stream(), &wire.Request{Key: key("a"), Get: &wire.Get{LockOwner: 1}}
 		require.False(c.t, c.ask(stream, locking).Contended)
 		c.intercept(1, func(_ *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
 			time.AfterFunc(time.Millisecond, func() { done(serve()) })

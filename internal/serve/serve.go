@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/waybill/internal/coordinate"
 	"github.com/tallowmere/waybill/internal/directory"
 	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/route"
 )
@@ -29,7 +30,7 @@ const (
 	defaultMaxInFlight = 32 << 10
 	defaultUnsentBytes = 128 << 20
 	// The levels to which standing queues are cut back, as shares of MaxInFlight.
-	unstartedShare = 32
+	unstartedShare = 16
 	commitsShare   = 8
 	// Workers mostly wait for the disk, so there are several for each core.
 	workersPerCore = 4
@@ -93,7 +94,7 @@ type Server struct {
 	clients, nodes budget
 	unsent         budget // in bytes
 	// unstarted is the requests that wait for workers, and commits those that wait for replication.
-	unstarted, commits backlog
+	unstarted, commits pace.Backlog
 
 	bulk       chan bulkRequest
 	bulkBudget budget
@@ -111,11 +112,12 @@ func Start(config Config) *Server {
 		started:     time.Now(),
 		jobs:        make(chan func(), maxQueuedJobs),
 		bulk:        make(chan bulkRequest, maxQueuedBulk),
-		bulkTurn:    make(chan struct{}, 1),
+		bulkTurn:    make(chan struct{}, max(runtime.GOMAXPROCS(0)/busyShare, 1)),
 	}
 	limit := int64(cmp.Or(config.MaxInFlight, defaultMaxInFlight))
 	s.clients.limit, s.nodes.limit, s.bulkBudget.limit = limit, limit, limit
-	s.unstarted.level, s.commits.level = limit/unstartedShare, limit/commitsShare
+	s.unstarted.Level, s.commits.Level = limit/unstartedShare, limit/commitsShare
+	s.unstarted.Burst, s.commits.Burst = burstTime, burstTime
 	s.unsent.limit = int64(cmp.Or(config.UnsentBytes, defaultUnsentBytes))
 	cores := runtime.GOMAXPROCS(0)
 	for range min(max(minWorkers, workersPerCore*cores), maxWorkers) {
@@ -202,9 +204,9 @@ func (s *Server) lock(req *wire.Request, done func(*wire.Response)) {
 }
 
 func (s *Server) commit(req *wire.Request, done func(*wire.Response)) {
-	s.commits.length.Add(1)
+	s.commits.Length.Add(1)
 	finish := func(resp *wire.Response) {
-		s.commits.length.Add(-1)
+		s.commits.Length.Add(-1)
 		done(resp)
 	}
 	s.store.Submit(req, func(resp *wire.Response) {

@@ -86,7 +86,7 @@ func (st *stream) start(requests []*wire.Request) {
 	s, now := st.server, st.server.mono()
 	if !st.fromClient {
 		requests = slices.DeleteFunc(requests, st.startedAsBulk)
-	} else if shed := (shedding{all: s.unstarted.standing(now), writes: s.commits.standing(now)}); shed.all || shed.writes {
+	} else if shed := (shedding{all: s.unstarted.Standing(now), writes: s.commits.Standing(now)}); shed.all || shed.writes {
 		requests = slices.DeleteFunc(requests, func(req *wire.Request) bool { return shed.refuses(req) && st.refuse(req) })
 	}
 	if len(requests) == 0 {

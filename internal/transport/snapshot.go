@@ -53,7 +53,7 @@ func (t *Transport) SendSnapshot(ctx context.Context, to wire.StoreID, h *wire.S
 		return <-answer
 	}
 	s.close()
-	<-answer
+	_ = <-answer // only says that the stream was closed
 	return err
 }
 
