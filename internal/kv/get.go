@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -31,12 +32,18 @@ func (db *DB) Read(ctx context.Context, key []byte, at hlc.Timestamp) (*wire.Row
 	if err := checkKey(key); err != nil {
 		return nil, 0, err
 	}
-	resp, err := db.router.Do(ctx, getRequest(key, at, 0, 0))
+	req := plainGets.Get().(*wire.Request)
+	req.Key, req.Get.Timestamp = key, at
+	resp, err := db.router.Do(ctx, req)
+	plainGets.Put(req)
 	if err != nil {
 		return nil, 0, err
 	}
 	return rowOf(key, resp), resp.Timestamp, nil
 }
+
+// plainGets saves a third of the garbage of the most common call.
+var plainGets = sync.Pool{New: func() any { return getRequest(nil, 0, 0, 0) }}
 
 func getRequest(key []byte, at, uncertainUntil hlc.Timestamp, lockOwner uint64) *wire.Request {
 	both := &struct { // one allocation

@@ -19,7 +19,7 @@ func shapeKey(i int) []byte { return fmt.Appendf(nil, "r%06d", i%shapeRows) }
 
 // loadedDB returns three nodes in the benchmark's process, with their usual caches, and 256-byte rows.
 func loadedDB(b *testing.B) *waybill.DB {
-	ctx, nodes := b.Context(), servertest.Start(b, 3, func(cfg *server.Config) { cfg.Limits = server.Limits{} })
+	ctx, nodes := b.Context(), servertest.Start(b, 3, func(cfg *server.Config) { cfg.Limits.CacheBytes, cfg.Limits.MemTableBytes = 0, 0 })
 	db, err := waybill.Open(ctx, nodes.Endpoints())
 	require.NoError(b, err)
 	b.Cleanup(func() { db.Close() })
