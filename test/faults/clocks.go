@@ -81,3 +81,20 @@ func (s *strike) clockChaos() error {
 		return err
 	})
 }
+
+// clockHandoff steps a node's clock back, and hands it a lease before anyone notices. With good clocks a
+// new holder's time is past the old one's reads anyway, so only this shows whether it was told of them.
+func (s *strike) clockHandoff() error {
+	return s.badClocks(func() (err error) {
+		for range 8 {
+			to := s.anyMember()
+			s.load.Straddle(s.ctx, s.otherThan(to).id, to.id, s.oneIn(2), func() {
+				err = errors.Join(err, to.setJump(-time.Second))
+				s.wait(10*time.Millisecond, 30*time.Millisecond)
+			})
+			err = errors.Join(err, to.setJump(0))
+			s.wait(300*time.Millisecond, 500*time.Millisecond)
+		}
+		return err
+	})
+}

@@ -74,6 +74,7 @@ func (s *strike) timeFailover(lose func(*member) (heal func() error)) error {
 func (s *strike) probe(ctx context.Context, r waybill.Range, began time.Time) error {
 	db, key := s.suite.dbs[0], []byte(max(string(r.Span.From), s.load.Prefix)+"\x00probe")
 	_, err := db.Delete(ctx, key)
+	written := time.Since(began)
 	if err == nil || errors.Is(err, waybill.ErrSpanBusy) {
 		_, err = db.Get(ctx, key)
 	}
@@ -81,7 +82,7 @@ func (s *strike) probe(ctx context.Context, r waybill.Range, began time.Time) er
 		return errors.Join(fmt.Errorf("range %d did not serve again", r.ID), err)
 	}
 	if took, limit := time.Since(began), s.suite.failoverLimit; limit > 0 && took > limit {
-		s.logf("TOO SLOW: range %d, from %s, on nodes %v, took %v", r.ID, r.Span.From, r.Replicas, took)
+		s.logf("TOO SLOW: range %d, from %s, on nodes %v, took %v to write and %v in all", r.ID, r.Span.From, r.Replicas, written, took)
 	}
 	return nil
 }

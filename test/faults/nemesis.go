@@ -54,6 +54,7 @@ func allFaults() []fault {
 		{"cut-and-kill", (*strike).cutAndKill, testNode},
 		{"clock-jump", (*strike).clockJump, testNode},
 		{"clock-jump-kill", (*strike).clockJumpKill, testNode},
+		{"clock-handoff", (*strike).clockHandoff, testNode},
 		{"clock-chaos", (*strike).clockChaos, alone | testNode},
 		{"disk-slow", (*strike).diskSlow, testNode},
 		{"disk-stall", (*strike).diskStall, testNode},

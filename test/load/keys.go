@@ -41,6 +41,9 @@ func (k keys) of(a area, n int) string {
 	return fmt.Sprintf("%sdata/%s/%03d", k, a.name, n)
 }
 
+// quiet is the prefix of keys that the clients leave alone.
+func (k keys) quiet() string { return string(k) + "quiet/" }
+
 // restored is the prefix that one restore puts before its keys.
 func (k keys) restored(op int) string { return fmt.Sprintf("%srestored/%08d/", k, op) }
 

@@ -22,7 +22,11 @@ func (c *client) put(ctx context.Context) {
 		c.endWrite(op, at, err)
 		return
 	}
-	op := c.recorder.Begin(history.Txn, "put")
+	c.putKey(ctx, "put", key)
+}
+
+func (c *client) putKey(ctx context.Context, name, key string) {
+	op := c.recorder.Begin(history.Txn, name)
 	op.Writes = []history.Write{{Verb: history.Put, Key: key, Value: value(op, 0)}}
 	at, err := c.db.Put(ctx, []byte(key), []byte(value(op, 0)))
 	c.endWrite(op, at, err)
