@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
@@ -18,7 +18,11 @@ import (
 const (
 	// describeTimeout outlasts a failover, so that only a range that stays away is unavailable.
 	describeTimeout = 4 * time.Second
-	rangesAtOnce    = 2048
+	// forlornTimeout is for a range most of whose nodes are silent.
+	forlornTimeout = time.Second
+	// A survey asks rangesAtOnce ranges at a time, and goes on asking up to rangesAhead past one that is slow.
+	rangesAtOnce = 2048
+	rangesAhead  = 32 << 10
 )
 
 // describe asks the holder of key's range for its route.
@@ -35,7 +39,11 @@ func (s *Service) describe(ctx context.Context, key []byte) (*wire.Route, error)
 
 // describeOr is describe within a bounded time. Failing that, it gives the hint without a holder.
 func (s *Service) describeOr(ctx context.Context, key []byte, hint *wire.Descriptor) *wire.Route {
-	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	timeout := describeTimeout
+	if _, lost := awayOf(hint, s.cfg.Members.Live); lost {
+		timeout = forlornTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if r, err := s.describe(ctx, key); err == nil {
 		return r
@@ -43,33 +51,65 @@ func (s *Service) describeOr(ctx context.Context, key []byte, hint *wire.Descrip
 	return &wire.Route{Range: hint}
 }
 
+// inquiry is a question to the range that the directory lists. done is closed once route is set.
+type inquiry struct {
+	hint  *wire.Descriptor
+	route *wire.Route
+	done  chan struct{}
+}
+
 // survey visits the ranges that overlap a span, in key order. An unavailable one has no holder.
-func (s *Service) survey(ctx context.Context, rest span.Span, visit func(*wire.Route) error) error {
+func (s *Service) survey(ctx context.Context, in span.Span, visit func(*wire.Route) error) error {
+	rest, inquiries := in, make(chan *inquiry, rangesAhead)
+	ctx, cancel := context.WithCancel(ctx)
+	var asking errgroup.Group
+	asking.Go(func() error { return s.inquire(ctx, in, inquiries) })
+	defer func() {
+		cancel()
+		_ = asking.Wait()
+	}()
+	for q := range inquiries {
+		<-q.done
+		// A hint may have split since, or have been covered by the range before it.
+		for r := q.route; !rest.Empty() && bytes.Compare(rest.Start, q.hint.End) < 0; rest.Start = r.Range.End {
+			if !r.Range.Span().Contains(rest.Start) {
+				r = s.describeOr(ctx, rest.Start, q.hint)
+			}
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if err := visit(r); err != nil {
+				return err
+			}
+		}
+	}
+	return asking.Wait()
+}
+
+// inquire asks each range that the directory lists in a span, and closes inquiries once all have answered.
+func (s *Service) inquire(ctx context.Context, rest span.Span, inquiries chan<- *inquiry) error {
+	defer close(inquiries)
+	var asked errgroup.Group
+	asked.SetLimit(rangesAtOnce)
+	defer func() { _ = asked.Wait() }()
 	for !rest.Empty() {
 		hints, err := s.hints(ctx, rest)
 		if err != nil {
 			return err
 		}
-		routes := make([]*wire.Route, len(hints))
-		var wg sync.WaitGroup
-		for i, hint := range hints {
-			wg.Go(func() { routes[i] = s.describeOr(ctx, hint.Span().Intersect(rest).Start, hint) })
-		}
-		wg.Wait()
-		for i, r := range routes {
-			// A hint may have split since, or have been covered by the range before it.
-			for !rest.Empty() && bytes.Compare(rest.Start, hints[i].End) < 0 {
-				if !r.Range.Span().Contains(rest.Start) {
-					r = s.describeOr(ctx, rest.Start, hints[i])
-				}
-				if err := ctx.Err(); err != nil {
-					return err
-				}
-				if err := visit(r); err != nil {
-					return err
-				}
-				rest.Start = r.Range.End
+		for _, hint := range hints {
+			q, key := &inquiry{hint: hint, done: make(chan struct{})}, rest.Start
+			asked.Go(func() error {
+				defer close(q.done)
+				q.route = s.describeOr(ctx, key, hint)
+				return nil
+			})
+			select {
+			case inquiries <- q:
+			case <-ctx.Done():
+				return ctx.Err()
 			}
+			rest.Start = hint.End
 		}
 	}
 	return nil

@@ -154,23 +154,30 @@ func (f findings) judgeJobs(r report) {
 	}
 }
 
-// whyUnavailable says why no node serves a range.
-func whyUnavailable(d *wire.Descriptor, live func(wire.StoreID) bool) string {
-	var away []string
+// awayOf returns the nodes of a range's silent voters, and whether the others are no majority.
+func awayOf(d *wire.Descriptor, live func(wire.StoreID) bool) (away []uint32, lost bool) {
 	stores := voters(d)
 	for _, store := range stores {
 		if !live(store) {
-			away = append(away, fmt.Sprint(wire.NodeOf(store)))
+			away = append(away, wire.NodeOf(store))
 		}
 	}
-	if 2*len(away) < len(stores) {
-		return "most of its nodes are live, but none serves it: check their clocks, disks and the network between them"
-	}
 	slices.Sort(away)
-	if len(away) == 1 {
-		return fmt.Sprintf("it needs its replica on node %s, which is away", away[0])
+	return away, 2*len(away) >= len(stores)
+}
+
+// whyUnavailable says why no node serves a range.
+func whyUnavailable(d *wire.Descriptor, live func(wire.StoreID) bool) string {
+	away, lost := awayOf(d, live)
+	if !lost {
+		return "most of its nodes are live, but none answers for it: check their load, clocks, disks and network"
 	}
-	return fmt.Sprintf("it needs %d of its %d replicas, and those on nodes %s are away", len(stores)/2+1, len(stores), strings.Join(away, " and "))
+	var names []string
+	for _, node := range away {
+		names = append(names, fmt.Sprint("node ", node))
+	}
+	replicas := len(voters(d))
+	return fmt.Sprintf("it needs %d of its %s, and has lost touch with %s", replicas/2+1, count(replicas, "replica"), strings.Join(names, " and "))
 }
 
 func count(n int, noun string) string {

@@ -17,9 +17,9 @@ var probeScattered = probe.New("split_scattered_range")
 
 const (
 	splitsAtOnce = 128
-	// seedsPerStore is how many ranges are scattered for each store, at least, and leastOffspring how
-	// many more each must be about to yield for that to pay.
-	seedsPerStore  = 2
+	// seedsPerStore is how many ranges are scattered for each store, at most. Neighbours are often busy
+	// together, so more is better, but each must be about to yield leastOffspring more for its move to pay.
+	seedsPerStore  = 8
 	leastOffspring = 3
 	// scatterTime bounds the scattering, since ranges that hold much data move slowly.
 	scatterTime = 2 * time.Minute
@@ -40,23 +40,22 @@ type Places interface {
 // before it goes on. That takes a few moves for each store, where balancing afterwards would take three
 // for each range.
 func Split(ctx context.Context, router Router, places Places, sorted [][]byte, pinned bool) error {
-	seeds := seedsPerStore * places.Open()
-	if len(sorted) >= seeds*(1+leastOffspring) && seeds > 0 {
-		if homes := places.Deal(seeds); homes != nil {
-			var starts [][]byte
-			var groups [][][]byte
-			for i := range seeds {
-				group := sorted[i*len(sorted)/seeds : (i+1)*len(sorted)/seeds]
-				starts, groups = append(starts, group[0]), append(groups, group[1:])
-			}
-			if err := bisect(ctx, router, [][][]byte{starts}, pinned); err != nil {
-				return err
-			}
-			scatter(ctx, router, groups, starts, homes)
-			return bisect(ctx, router, groups, pinned)
-		}
+	stores := max(places.Open(), 1)
+	homes := places.Deal(stores * min(len(sorted)/(1+leastOffspring)/stores, seedsPerStore))
+	if len(homes) == 0 {
+		return bisect(ctx, router, [][][]byte{sorted}, pinned)
 	}
-	return bisect(ctx, router, [][][]byte{sorted}, pinned)
+	var starts [][]byte
+	var groups [][][]byte
+	for i := range homes {
+		group := sorted[i*len(sorted)/len(homes) : (i+1)*len(sorted)/len(homes)]
+		starts, groups = append(starts, group[0]), append(groups, group[1:])
+	}
+	if err := bisect(ctx, router, [][][]byte{starts}, pinned); err != nil {
+		return err
+	}
+	scatter(ctx, router, groups, starts, homes)
+	return bisect(ctx, router, groups, pinned)
 }
 
 func bisect(ctx context.Context, router Router, groups [][][]byte, pinned bool) error {

@@ -122,7 +122,7 @@ func TestStatusNamesALostMajority(t *testing.T) {
 	for r, err := range c.db.UnavailableRanges(c.ctx, waybill.Span{}) {
 		require.NoError(t, err)
 		require.Zero(t, r.Leaseholder)
-		require.Contains(t, r.Problem, "those on nodes 2 and 3 are away")
+		require.Contains(t, r.Problem, "has lost touch with node 2 and node 3")
 		from = append(from, string(r.Span.From))
 	}
 	require.True(t, slices.Equal(from, []string{"", "k000", "k001"}), from)

@@ -16,6 +16,9 @@ const (
 	busyPeriod  = 20 * time.Millisecond
 	retryPeriod = 100 * time.Millisecond
 
+	// restShare is how much longer than a round took the mover rests after it, since it reads every replica.
+	restShare = 25
+
 	// placedRest is how long a lease stays where an operator put it.
 	placedRest = time.Minute
 
@@ -59,7 +62,9 @@ func newMover(k *Keeper) *mover {
 func (m *mover) run(ctx context.Context, measured <-chan struct{}) {
 	for ctx.Err() == nil {
 		changed := m.Members.Changed()
-		m.wait(ctx, m.round(ctx), changed, measured)
+		began := time.Now()
+		pause := m.round(ctx)
+		m.wait(ctx, min(max(busyPeriod, restShare*time.Since(began)), period/4), pause, changed, measured)
 	}
 	for len(m.running) > 0 {
 		m.end(<-m.ended)
@@ -67,8 +72,8 @@ func (m *mover) run(ctx context.Context, measured <-chan struct{}) {
 }
 
 // wait takes in the moves that end until the next round is due. News brings that forward.
-func (m *mover) wait(ctx context.Context, pause time.Duration, changed, measured <-chan struct{}) {
-	soon := time.Now().Add(busyPeriod)
+func (m *mover) wait(ctx context.Context, least, pause time.Duration, changed, measured <-chan struct{}) {
+	soon := time.Now().Add(least)
 	due := time.NewTimer(pause)
 	defer due.Stop()
 	for {
