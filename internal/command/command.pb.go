@@ -88,7 +88,8 @@ type State struct {
 	// The earliest timestamp at which the range can be read.
 	Oldest uint64 `protobuf:"fixed64,2,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	// The records of attempts born before this may have been removed.
-	Horizon uint64    `protobuf:"fixed64,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon uint64 `protobuf:"fixed64,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// Undecided ones first, and then the others by ID.
 	Imports []*Import `protobuf:"bytes,4,rep,name=imports,proto3" json:"imports,omitempty"`
 	// Set while the range is trying to take over the one on its right.
 	Merge *Merge `protobuf:"bytes,5,opt,name=merge,proto3" json:"merge,omitempty"`

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -19,15 +20,44 @@ func NewIngest(id uint64, s span.Span, block []byte) *Ingest {
 // Block returns the rows to store.
 func (in *Ingest) Block() ([]byte, error) { return s2.Decode(nil, in.Packed) }
 
+// undecided returns the imports that have no outcome yet. A range remembers every import that has committed in
+// it, so requests must not walk them all: the undecided ones come first, and the others by ID.
+func (s *State) undecided() []*Import {
+	for i, imp := range s.Imports {
+		if !imp.Undecided() {
+			return s.Imports[:i]
+		}
+	}
+	return s.Imports
+}
+
+func (s *State) sortImports() {
+	rank := func(imp *Import) uint64 {
+		if imp.Undecided() {
+			return 0
+		}
+		return imp.Id
+	}
+	slices.SortStableFunc(s.Imports, func(a, b *Import) int { return cmp.Compare(rank(a), rank(b)) })
+}
+
 // Import returns what the range knows of an import, or nil.
 func (s *State) Import(id uint64) *Import {
-	for _, imp := range s.Imports {
+	undecided := s.undecided()
+	for _, imp := range undecided {
 		if imp.Id == id {
 			return imp
 		}
 	}
+	decided := s.Imports[len(undecided):]
+	if i, found := slices.BinarySearchFunc(decided, id, func(imp *Import, id uint64) int { return cmp.Compare(imp.Id, id) }); found {
+		return decided[i]
+	}
 	return nil
 }
+
+// HasPromised reports whether any request may have to wait for an import's outcome.
+func (s *State) HasPromised() bool { return slices.ContainsFunc(s.undecided(), (*Import).Promised) }
 
 // WithImport returns a copy of the state in which change was made to an import, new or known.
 func (s *State) WithImport(id uint64, change func(*Import)) *State {
@@ -38,6 +68,7 @@ func (s *State) WithImport(id uint64, change func(*Import)) *State {
 		next.Imports = append(next.Imports, imp)
 	}
 	change(imp)
+	next.sortImports()
 	return next
 }
 
@@ -52,8 +83,8 @@ func (s *State) Committed(id uint64) hlc.Timestamp {
 // Undecided returns an import with no outcome yet that covers a key of [start, end) and matches, or nil.
 // An empty end means the one key at start.
 func (s *State) Undecided(start, end []byte, match func(*Import) bool) *Import {
-	for _, imp := range s.Imports {
-		if imp.Undecided() && match(imp) && imp.overlaps(start, end) {
+	for _, imp := range s.undecided() {
+		if match(imp) && imp.overlaps(start, end) {
 			return imp
 		}
 	}
@@ -63,7 +94,7 @@ func (s *State) Undecided(start, end []byte, match func(*Import) bool) *Import {
 // Awaits reports whether a request for [start, end) at ts must wait for an import's outcome, should it
 // touch one of its rows (I2).
 func (s *State) Awaits(start, end []byte, ts hlc.Timestamp) bool {
-	for _, imp := range s.Imports {
+	for _, imp := range s.undecided() {
 		if imp.Phase == Import_PROMISED && imp.Timestamp <= ts && imp.overlaps(start, end) {
 			return true
 		}
@@ -85,8 +116,8 @@ func (s *State) StoredAbove(ts hlc.Timestamp) hlc.Timestamp {
 
 // Occupant returns the undecided import that is about to store its rows at ts, or nil.
 func (s *State) Occupant(ts hlc.Timestamp) *Import {
-	for _, imp := range s.Imports {
-		if imp.Timestamp == ts && (imp.Phase == Import_OPEN || imp.Phase == Import_CLOSED) {
+	for _, imp := range s.undecided() {
+		if imp.Timestamp == ts && !imp.Promised() {
 			return imp
 		}
 	}

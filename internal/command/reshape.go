@@ -29,6 +29,7 @@ func (s *State) Absorb(right *State) *State {
 		ours := next.Import(theirs.Id)
 		if ours == nil {
 			next.Imports = append(next.Imports, theirs)
+			next.sortImports()
 			continue
 		}
 		ours.absorb(theirs)

@@ -29,7 +29,7 @@ func (h *Holder) awaits(c *Call, start, end []byte, ts hlc.Timestamp) bool {
 
 // planAwaits is awaits for a transaction, which reads and writes at a timestamp that is yet to be chosen.
 func (h *Holder) planAwaits(c *Call, plan *txn.Plan) bool {
-	return slices.ContainsFunc(h.state.Imports, (*command.Import).Promised) &&
+	return h.state.HasPromised() &&
 		slices.ContainsFunc(touched(plan), func(s span.Span) bool { return h.awaits(c, s.Start, s.End, hlc.Max) })
 }
 

@@ -11,23 +11,28 @@ import (
 	. "github.com/tallowmere/waybill/internal/store/storetest"
 )
 
-// load is an import of the keys from "g" to "p", whose rows all have its name as their value.
+// load is an import whose rows all have its name as their value.
 type load struct {
-	c    *Cluster
-	id   uint64
-	name string
+	c        *Cluster
+	id       uint64
+	name     string
+	from, to string
 }
 
+// beginLoad begins an import of the keys from "g" to "p".
 func beginLoad(c *Cluster, id uint64, name string, rule wire.ImportStep_OnExisting) load {
-	l := load{c, id, name}
+	return load{c, id, name, "g", "p"}.begin(rule)
+}
+
+func (l load) begin(rule wire.ImportStep_OnExisting) load {
 	req := l.request(wire.ImportStep_BEGIN)
 	req.ImportStep.OnExisting = rule
-	walk(c, req)
+	walk(l.c, req)
 	return l
 }
 
 func (l load) request(step wire.ImportStep_Step) *wire.Request {
-	return &wire.Request{Key: Key("g"), End: Key("p"), ImportStep: &wire.ImportStep{Import: l.id, Step: step}}
+	return &wire.Request{Key: Key(l.from), End: Key(l.to), ImportStep: &wire.ImportStep{Import: l.id, Step: step}}
 }
 
 func (l load) ingestRequest(keys ...string) *wire.Request {
@@ -264,5 +269,22 @@ func TestAbortAmongLiveRowsCopiesNothingAgain(t *testing.T) {
 		_, versions, introduced := export(c, start)
 		require.Empty(t, versions)
 		require.Equal(t, []string{"g-k"}, introduced)
+	})
+}
+
+// I3: imports are decided in any order of their IDs, and a merge joins what two ranges remember.
+func TestMergedRangeShowsTheRowsOfEveryCommittedImport(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Split("k")
+		want := map[string]string{}
+		for i, id := range []uint64{5, 2, 9, 1, 7, 4} {
+			key := []string{"h", "m"}[i%2] + string(rune('a'+i))
+			l := load{c, id, key, key, key + "!"}
+			l.begin(wire.ImportStep_FAIL).ingest(key).commit(l.promise())
+			want[key] = key
+		}
+		c.Must(c.Merge("h"))
+		beginLoad(c, 3, "undecided", wire.ImportStep_REPLACE).ingest("ha")
+		requireValues(c, 0, want)
 	})
 }
