@@ -1,0 +1,136 @@
+import { randomUUID } from "node:crypto";
+import { Bounds, type Bytes, entryJson, type Json, type Row, rowOf, type ScanOptions, type Span, type Timestamp } from "./data.js";
+import { hasCode, WaybillError } from "./error.js";
+import { Snapshot } from "./read.js";
+import { Attempt, type Transaction } from "./transaction.js";
+import { type CallOptions, type ClientOptions, type Deadline, NoAnswer, passes, Transport } from "./transport.js";
+
+export interface ReadOptions extends CallOptions {
+  /** A timestamp, an RFC 3339 time, or a negative duration such as `-5m`. */
+  asOf?: string;
+}
+
+export type Condition = { key: Bytes; value: Bytes } | { key: Bytes; absent: true };
+
+export type Write =
+  | { put: { key: Bytes; value: Bytes } }
+  | { delete: { key: Bytes } }
+  | { add: { key: Bytes; delta: number | bigint } };
+
+/** A one-shot transaction. */
+export interface Txn {
+  /** A repeat under the same ID returns the first outcome. By default it is random. */
+  id?: string;
+  if?: Condition[];
+  writes?: Write[];
+  /** Keys to read, as they were just before the writes. */
+  get?: Bytes[];
+}
+
+export interface Result {
+  id: string;
+  timestamp: Timestamp;
+  gets: (Row | undefined)[];
+  /** The new value of each `add`. */
+  counters: bigint[];
+}
+
+export type Outcome = { state: "committed"; timestamp: Timestamp } | { state: "aborted" | "not_committed" };
+
+/** A client for one cluster. Calls fail over between its nodes until their time is up. */
+export class Client {
+  private readonly transport: Transport;
+
+  /** Takes the nodes' `--http` addresses, as `HOST:PORT` or as URLs. */
+  constructor(endpoints: string[], options: ClientOptions = {}) {
+    this.transport = new Transport(endpoints, options);
+  }
+
+  /** Returns the key's row, or nothing if it is absent. */
+  get(key: Bytes, options: ReadOptions = {}): Promise<Row | undefined> {
+    return new Snapshot(this.transport, options.asOf).get(key, this.transport.deadline(options));
+  }
+
+  /** Streams the rows of one snapshot. */
+  scan(span: Span, options: ReadOptions & ScanOptions = {}): AsyncGenerator<Row> {
+    return new Snapshot(this.transport, options.asOf).scan(Bounds.of(span), options);
+  }
+
+  async put(key: Bytes, value: Bytes, options: CallOptions = {}): Promise<Timestamp> {
+    return (await this.txn({ writes: [{ put: { key, value } }] }, options)).timestamp;
+  }
+
+  async delete(key: Bytes, options: CallOptions = {}): Promise<Timestamp> {
+    return (await this.txn({ writes: [{ delete: { key } }] }, options)).timestamp;
+  }
+
+  /** Applies the writes if every condition holds, and otherwise fails with `condition_failed`. */
+  async txn(txn: Txn, options: CallOptions = {}): Promise<Result> {
+    const request = {
+      if: txn.if?.map((c) => ("absent" in c ? { ...entryJson(c.key), absent: true } : entryJson(c.key, c.value))),
+      then: txn.writes?.map(writeJson),
+      get: txn.get?.map((key) => entryJson(key)),
+    };
+    return this.commit(txn.id ?? randomUUID(), request, this.transport.deadline(options));
+  }
+
+  /**
+   * Runs a serializable transaction, and returns what its function returned. The function runs again
+   * after a conflict, so it should have no other effects. It never runs again while the outcome is unknown.
+   */
+  async update<T>(run: (tx: Transaction) => T | Promise<T>, options: CallOptions = {}): Promise<{ value: T; timestamp: Timestamp }> {
+    for (const deadline = this.transport.deadline(options); ; ) {
+      const attempt = new Attempt(new Snapshot(this.transport), deadline);
+      const value = await run(attempt);
+      const request = attempt.end();
+      try {
+        return { value, timestamp: request ? (await this.commit(randomUUID(), request, deadline)).timestamp : await this.now(options) };
+      } catch (error) {
+        if (!hasCode(error, "conflict", "aborted") || !(await deadline.backOff())) throw error;
+      }
+    }
+  }
+
+  /** Returns a timestamp at or above every acknowledged commit. */
+  async now(options: CallOptions = {}): Promise<Timestamp> {
+    return (await this.transport.ask("/v1/now", {}, this.transport.deadline(options))).timestamp as Timestamp;
+  }
+
+  /** Says what became of a transaction. One that is `not_committed` may yet commit. */
+  async txnStatus(id: string, options: CallOptions = {}): Promise<Outcome> {
+    return (await this.transport.ask("/v1/txn/status", { id }, this.transport.deadline(options))) as Outcome;
+  }
+
+  /** Sends the same request until it is answered. The ID makes the cluster apply it once. */
+  private async commit(id: string, request: Json, deadline: Deadline): Promise<Result> {
+    for (let doubt = false; ; ) {
+      try {
+        return resultOf(await this.transport.send("/v1/txn", { id, ...request }, deadline));
+      } catch (error) {
+        // Every other copy of the request gets these answers too, so they end any doubt.
+        if (hasCode(error, "conflict", "condition_failed", "id_reused", "aborted")) throw error;
+        doubt ||= error instanceof NoAnswer || hasCode(error, "outcome_unknown");
+        if (passes(error) && (await deadline.backOff())) continue;
+        if (!doubt) throw error;
+        const message = `transaction ${id} may or may not have committed: ${(error as Error).message}`;
+        throw new WaybillError({ code: "outcome_unknown", id, message });
+      }
+    }
+  }
+}
+
+function writeJson(w: Write): Json {
+  if ("put" in w) return { put: entryJson(w.put.key, w.put.value) };
+  if ("delete" in w) return { delete: entryJson(w.delete.key) };
+  return { add: { ...entryJson(w.add.key), delta: String(w.add.delta) } };
+}
+
+function resultOf(json: Json): Result {
+  const rows = (name: string) => (json[name] ?? []) as Json[];
+  return {
+    id: json.id as string,
+    timestamp: json.timestamp as Timestamp,
+    gets: rows("gets").map((row) => (row.absent ? undefined : rowOf(row))),
+    counters: rows("counters").map((row) => BigInt(rowOf(row).value)),
+  };
+}

@@ -1,0 +1,94 @@
+import { invalid } from "./error.js";
+
+/** A key or a value. A string stands for its UTF-8. */
+export type Bytes = string | Uint8Array;
+
+/** Nanoseconds since 1970, in decimal. It does not fit a number, so compare two with `BigInt`. */
+export type Timestamp = string;
+
+/** The keys with a prefix, or those from `from` up to but excluding `to`. `{}` is all keys. */
+export type Span = { prefix: Bytes } | { from?: Bytes; to?: Bytes };
+
+export interface ScanOptions {
+  limit?: number;
+  reverse?: boolean;
+}
+
+export type Json = Record<string, unknown>;
+
+const utf8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+
+export class Row {
+  constructor(
+    readonly keyBytes: Uint8Array,
+    readonly valueBytes: Uint8Array,
+    /** When the version was committed. Scans and a transaction's own writes have none. */
+    readonly timestamp?: Timestamp,
+  ) {}
+
+  /** The key as text. It throws if the key is not UTF-8. */
+  get key(): string {
+    return utf8.decode(this.keyBytes);
+  }
+
+  /** The value as text. It throws if the value is not UTF-8. */
+  get value(): string {
+    return utf8.decode(this.valueBytes);
+  }
+}
+
+/** Copies the bytes. Half of a surrogate pair is refused, since it would be stored as another character. */
+export function toBytes(data: Bytes): Uint8Array {
+  if (typeof data !== "string") return Buffer.from(data);
+  if (/\p{Surrogate}/u.test(data)) throw invalid("a key or value holds half of a surrogate pair");
+  return Buffer.from(data);
+}
+
+export function base64(data: Bytes): string {
+  return Buffer.from(toBytes(data)).toString("base64");
+}
+
+/** Gives a key, with or without a value, as the API takes it. */
+export function entryJson(key: Bytes, value?: Bytes): Json {
+  return { key_base64: base64(key), value_base64: value === undefined ? undefined : base64(value) };
+}
+
+export function rowOf(json: Json): Row {
+  const field = (name: string) =>
+    name in json ? Buffer.from(json[name] as string) : Buffer.from(json[`${name}_base64`] as string, "base64");
+  return new Row(field("key"), field("value"), json.timestamp as Timestamp | undefined);
+}
+
+/** A span's two bounds. An empty one is unbounded. */
+export class Bounds {
+  constructor(
+    readonly from: Uint8Array,
+    readonly to: Uint8Array,
+  ) {}
+
+  static of(span: Span): Bounds {
+    if (!("prefix" in span)) return new Bounds(toBytes(span.from ?? ""), toBytes(span.to ?? ""));
+    const from = toBytes(span.prefix);
+    const last = from.findLastIndex((byte) => byte < 0xff);
+    return new Bounds(from, from.subarray(0, last + 1).map((byte, i) => (i === last ? byte + 1 : byte)));
+  }
+
+  contains(key: Uint8Array): boolean {
+    return Buffer.compare(key, this.from) >= 0 && (this.to.length === 0 || Buffer.compare(key, this.to) < 0);
+  }
+
+  /** Cuts the span into what a scan has covered once it has given key, and the rest. */
+  cut(key: Uint8Array, reverse = false): { covered: Bounds; rest: Bounds } {
+    const at = reverse ? key : Buffer.concat([key, Buffer.of(0)]);
+    const [low, high] = [new Bounds(this.from, at), new Bounds(at, this.to)];
+    return reverse ? { covered: high, rest: low } : { covered: low, rest: high };
+  }
+
+  json(): Json {
+    return { from_base64: base64(this.from), to_base64: base64(this.to) };
+  }
+}
+
+export function checkLimit(limit: number | undefined): void {
+  if (limit !== undefined && !(Number.isInteger(limit) && limit > 0)) throw invalid("a limit must be a whole number from 1 up");
+}

@@ -1,0 +1,38 @@
+import type { Timestamp } from "./data.js";
+
+/** Why a call failed. A write that fails with any code but `outcome_unknown` or `too_old` applied nothing. */
+export type Code =
+  | "aborted" | "already_exists" | "condition_failed" | "conflict" | "damaged" | "disk_full" | "id_reused"
+  | "internal" | "invalid" | "not_covered" | "not_found" | "outcome_unknown" | "overloaded"
+  | "permission_denied" | "refused" | "span_busy" | "too_old" | "unavailable";
+
+export interface ErrorFields {
+  code: Code;
+  message: string;
+  id?: string;
+  windows?: { start: Timestamp; end: Timestamp }[];
+}
+
+export class WaybillError extends Error {
+  override readonly name = "WaybillError";
+  readonly code: Code;
+  /** With `outcome_unknown`, the ID to ask `txnStatus` about. */
+  readonly id?: string;
+  /** With `not_covered`, the times that are covered. */
+  readonly windows?: ErrorFields["windows"];
+
+  constructor(fields: ErrorFields) {
+    super(fields.message);
+    this.code = fields.code;
+    this.id = fields.id;
+    this.windows = fields.windows;
+  }
+}
+
+export function hasCode(error: unknown, ...codes: Code[]): boolean {
+  return error instanceof WaybillError && codes.includes(error.code);
+}
+
+export function invalid(message: string): WaybillError {
+  return new WaybillError({ code: "invalid", message });
+}

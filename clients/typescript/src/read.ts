@@ -1,0 +1,37 @@
+import { type Bounds, type Bytes, checkLimit, entryJson, type Row, rowOf, type ScanOptions, type Timestamp } from "./data.js";
+import { type CallOptions, type Deadline, NoAnswer, passes, type Transport } from "./transport.js";
+
+/** Reads at one timestamp. If none is given, the first answer sets it, and no other read may be under way until then. */
+export class Snapshot {
+  constructor(
+    private readonly transport: Transport,
+    public at?: Timestamp,
+  ) {}
+
+  async get(key: Bytes, deadline: Deadline): Promise<Row | undefined> {
+    const answer = await this.transport.ask("/v1/get", { ...entryJson(key), as_of: this.at }, deadline);
+    this.at = answer.read_timestamp as Timestamp;
+    return answer.error ? undefined : rowOf(answer);
+  }
+
+  /** If its node fails, a scan goes on at another, after its last row and at the same timestamp. */
+  async *scan(rest: Bounds, { limit, reverse, ...call }: ScanOptions & CallOptions): AsyncGenerator<Row> {
+    checkLimit(limit);
+    for (let deadline = this.transport.deadline(call); limit !== 0; ) {
+      let last: Row | undefined;
+      try {
+        const request = { ...rest.json(), as_of: this.at, limit, reverse };
+        for await (const { line, headers } of this.transport.lines("/v1/scan", request, deadline.leftMs, call.signal)) {
+          this.at = headers.get("Waybill-Read-Timestamp") ?? this.at;
+          if (line.done) return;
+          if (limit !== undefined) limit--;
+          yield (last = rowOf(line));
+        }
+        throw new NoAnswer("the scan was cut short");
+      } catch (error) {
+        if (last) [rest, deadline] = [rest.cut(last.keyBytes, reverse).rest, this.transport.deadline(call)];
+        if (!passes(error) || !(await deadline.backOff())) throw error;
+      }
+    }
+  }
+}

@@ -1,0 +1,143 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Json } from "./data.js";
+import { type ErrorFields, hasCode, invalid, WaybillError } from "./error.js";
+
+export interface ClientOptions {
+  /** Bounds each call with all its retries, and each step of a scan. 30 s by default. */
+  timeoutMs?: number;
+  /** How long a node may stay silent before the next is tried. 5 s by default. */
+  nodeTimeoutMs?: number;
+  /** Replaces the global `fetch`, such as with one that has a client certificate. */
+  fetch?: typeof fetch;
+}
+
+export interface CallOptions {
+  /** Ends the call, as its timeout would. */
+  signal?: AbortSignal;
+}
+
+/** The node may or may not have acted on the request. */
+export class NoAnswer extends WaybillError {
+  constructor(message: string) {
+    super({ code: "unavailable", message });
+  }
+}
+
+/** Tells a call whether to go on trying. */
+export class Deadline {
+  private readonly end: number;
+  private failures = 0;
+
+  constructor(
+    timeoutMs: number,
+    readonly signal?: AbortSignal,
+  ) {
+    this.end = performance.now() + timeoutMs;
+  }
+
+  get leftMs(): number {
+    return this.signal?.aborted ? 0 : Math.max(this.end - performance.now(), 0);
+  }
+
+  /** Waits longer after each failure, and gives false if the time is up. */
+  async backOff(): Promise<boolean> {
+    await sleep(Math.min(Math.random() * Math.min(2 ** ++this.failures, 250), this.leftMs));
+    return this.leftMs > 0;
+  }
+}
+
+/** Sends requests to one node for as long as that answers, and then to the next. */
+export class Transport {
+  private readonly urls: URL[];
+  private current = 0;
+
+  constructor(
+    endpoints: string[],
+    private readonly options: ClientOptions,
+  ) {
+    if (endpoints.length === 0) throw invalid("name the HTTP address of at least one node");
+    this.urls = endpoints.map((e) => new URL(e.includes("://") ? e : `http://${e}`));
+  }
+
+  deadline(call: CallOptions): Deadline {
+    return new Deadline(this.options.timeoutMs ?? 30_000, call.signal);
+  }
+
+  /** Makes a request that changes nothing, as often as it takes. */
+  async ask(path: string, body: Json, deadline: Deadline): Promise<Json> {
+    for (;;) {
+      try {
+        return await this.send(path, body, deadline);
+      } catch (error) {
+        if (!passes(error) || !(await deadline.backOff())) throw error;
+      }
+    }
+  }
+
+  /** Makes a request once. */
+  async send(path: string, body: Json, deadline: Deadline): Promise<Json> {
+    // Reading to the end keeps the connection for the next request.
+    let answer: Json | undefined;
+    for await (const { line } of this.lines(path, body, deadline.leftMs, deadline.signal)) answer = line;
+    if (!answer) throw new NoAnswer("the answer was empty");
+    return answer;
+  }
+
+  /** Makes a request once, and yields the answer's lines. Each may take patienceMs at most. */
+  async *lines(path: string, body: Json, patienceMs: number, signal?: AbortSignal): AsyncGenerator<{ line: Json; headers: Headers }> {
+    if (signal?.aborted) throw new WaybillError({ code: "unavailable", message: "the call was cancelled" });
+    const node = this.current;
+    const url = new URL(path, this.urls[node]);
+    const stop = new AbortController();
+    const within = async <T>(step: Promise<T>): Promise<T> => {
+      const timer = setTimeout(() => stop.abort(new Error("timed out")), Math.min(this.options.nodeTimeoutMs ?? 5000, patienceMs));
+      return step.finally(() => clearTimeout(timer));
+    };
+    try {
+      const response = await within((this.options.fetch ?? fetch)(url, {
+        method: "POST",
+        headers: { "Content-Type": "application/json" },
+        body: JSON.stringify(body),
+        redirect: "error",
+        signal: signal ? AbortSignal.any([signal, stop.signal]) : stop.signal,
+      }));
+      const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
+      let unfinished = "";
+      for (let chunk; !(chunk = await within(reader.read())).done; ) {
+        const texts = (unfinished + chunk.value).split("\n");
+        unfinished = texts.pop()!;
+        for (const text of texts) yield { line: parse(text, response), headers: response.headers };
+      }
+      if (unfinished !== "" || (!response.ok && response.status !== 404)) throw new Error(`status ${response.status}, cut short`);
+    } catch (cause) {
+      const error = classify(cause, url);
+      // Calls that fail together move on by one node, not by one each.
+      if (passes(error)) this.current = (node + 1) % this.urls.length;
+      throw error;
+    } finally {
+      stop.abort();
+    }
+  }
+}
+
+/** Reports whether another try, perhaps at another node, may do better. */
+export function passes(error: unknown): boolean {
+  return hasCode(error, "unavailable", "overloaded", "outcome_unknown");
+}
+
+function parse(text: string, response: Response): Json {
+  const line = JSON.parse(text) as Json;
+  const error = line.error as ErrorFields | undefined;
+  // An absent key is an answer, with the timestamp of the read.
+  if (error?.code === "not_found" && "read_timestamp" in line) return line;
+  if (typeof error?.code === "string") throw new WaybillError(error);
+  if (!response.ok) throw new Error(`status ${response.status}`);
+  return line;
+}
+
+function classify(cause: unknown, url: URL): WaybillError {
+  if (cause instanceof WaybillError) return cause;
+  const inner = ((cause as Error).cause ?? cause) as NodeJS.ErrnoException;
+  const message = `no answer from ${url.host}: ${inner.message || inner.code}`;
+  return inner.code === "ECONNREFUSED" ? new WaybillError({ code: "unavailable", message }) : new NoAnswer(message);
+}

@@ -1,0 +1,153 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { Client, type ClientOptions, type Row, type Transaction, WaybillError } from "../src/index.js";
+import { startCluster } from "./cluster.js";
+
+const cluster = await startCluster();
+after(cluster.stop);
+cluster.run("range", "split", "account/2");
+const db = new Client(cluster.endpoints);
+
+async function keys(rows: AsyncIterable<Row> | Promise<Row[]>): Promise<string[]> {
+  const all = [];
+  for await (const row of await rows) all.push(row.key);
+  return all;
+}
+
+async function increment(tx: Transaction, key: string, by = 1): Promise<void> {
+  tx.put(key, String(Number((await tx.get(key))?.value ?? 0) + by));
+}
+
+/** Returns a client whose first few answers at a path are replaced, after the cluster has acted. */
+function spoilt(path: string, times: number, spoil: (text: string, real: Response) => Response | Promise<Response>, options: ClientOptions = {}) {
+  return new Client(cluster.endpoints, {
+    ...options,
+    fetch: async (url, init) => {
+      const real = await fetch(url, init);
+      return String(url).endsWith(path) && times-- > 0 ? spoil(await real.text(), real) : real;
+    },
+  });
+}
+
+const lose = () => Promise.reject(new Error("connection reset"));
+
+test("reads and writes, now and in the past", async () => {
+  const first = await db.put("shipment/1", "packed");
+  await db.put("shipment/1", "");
+  assert.equal((await db.get("shipment/1"))?.value, "");
+  assert.ok(BigInt(await db.delete("shipment/1")) <= BigInt(await db.now()));
+  assert.equal(await db.get("shipment/1"), undefined);
+  const old = await db.get("shipment/1", { asOf: first });
+  assert.deepEqual([old?.value, old?.timestamp], ["packed", first]);
+  await assert.rejects(db.get("k", { asOf: "1" }), (e: WaybillError) => e.code === "not_covered" && e.windows?.length === 1);
+});
+
+test("bytes and text come back as they went in", async () => {
+  const key = Uint8Array.of(0xfe, 0xff);
+  await db.put(key, "\ufeffné\n📦");
+  for await (const row of db.scan({ prefix: key })) {
+    assert.deepEqual([[...row.keyBytes], row.value], [[0xfe, 0xff], "\ufeffné\n📦"]);
+    assert.throws(() => row.key);
+    return;
+  }
+  assert.fail("the prefix found no row");
+});
+
+test("bad input is refused", async () => {
+  for (const call of [() => db.put("", "v"), () => db.put("k", "\ud83d"), () => keys(db.scan({}, { limit: 0 })), () => db.txn({})]) {
+    await assert.rejects(call, { code: "invalid" });
+  }
+  assert.throws(() => new Client([]), { code: "invalid" });
+});
+
+test("a one-shot transaction applies once under its ID", async () => {
+  const claim = { if: [{ key: "claim", absent: true as const }], get: ["claim"] };
+  const txn = { ...claim, id: "claim-1", writes: [{ put: { key: "claim", value: "me" } }, { add: { key: "claims", delta: 2n ** 60n + 1n } }] };
+  const result = await db.txn(txn);
+  assert.deepEqual([result.gets, result.counters], [[undefined], [2n ** 60n + 1n]]);
+  assert.deepEqual(await db.txn(txn), result);
+  assert.deepEqual(await db.txnStatus("claim-1"), { state: "committed", timestamp: result.timestamp });
+  await assert.rejects(db.txn(claim), { code: "condition_failed" });
+  await assert.rejects(db.txn({ id: "claim-1", writes: [{ delete: { key: "claim" } }] }), { code: "id_reused" });
+});
+
+test("concurrent transfers across ranges lose nothing", async () => {
+  await Promise.all(Array.from({ length: 12 }, () =>
+    db.update((tx) => Promise.all([increment(tx, "account/1", -5), increment(tx, "account/2", 5)]))));
+  const { value } = await db.update((tx) => tx.scan({ prefix: "account/" }));
+  assert.deepEqual(value.map((row) => row.value), ["-60", "60"]);
+});
+
+test("a scan in a transaction sees its writes, and conflicts only as far as it read", async () => {
+  await db.update((tx) => ["b", "d", "f", "h"].forEach((k) => tx.put(`q/${k}`, k)));
+  const runsWhenOtherWrites = async (other: string, reverse: boolean) => {
+    let runs = 0;
+    await db.update(async (tx) => {
+      await tx.scan({ prefix: "q/" }, { limit: 1, reverse });
+      if (++runs === 1) await db.put(other, "");
+      tx.put("out", "");
+    });
+    await db.delete(other);
+    return runs;
+  };
+  for (const [other, reverse, runs] of [["q/a", false, 2], ["q/c", false, 1], ["q/i", true, 2], ["q/g", true, 1]] as const) {
+    assert.equal(await runsWhenOtherWrites(other, reverse), runs, other);
+  }
+  await db.update(async (tx) => {
+    tx.delete("q/b");
+    tx.put("q/e", "e");
+    assert.equal(await tx.get("q/b"), undefined);
+    assert.deepEqual(await keys(tx.scan({ prefix: "q/" }, { limit: 3 })), ["q/d", "q/e", "q/f"]);
+    assert.deepEqual(await keys(tx.scan({ from: "q/", to: "q/f" }, { reverse: true })), ["q/e", "q/d"]);
+  });
+});
+
+test("a function that throws writes nothing, nor does one that writes late", async () => {
+  await assert.rejects(db.update((tx) => {
+    tx.put("never", "v");
+    throw new RangeError();
+  }), RangeError);
+  const { value: leaked } = await db.update((tx) => ({ tx }));
+  assert.throws(() => leaked.tx.put("never", "v"), { code: "invalid" });
+  assert.equal(await db.get("never"), undefined);
+});
+
+test("a commit whose answer is lost applies once, and its function does not run again", async () => {
+  let runs = 0;
+  for (const spoil of [lose, () => new Response("<html>Bad gateway\n", { status: 502 }), () => new Response("")]) {
+    await spoilt("/v1/txn", 2, spoil).update((tx) => (runs++, increment(tx, "once")));
+  }
+  assert.deepEqual([runs, (await db.get("once"))?.value], [3, "3"]);
+});
+
+test("a refusal after a lost answer leaves the outcome unknown", async () => {
+  let answers = 0;
+  const full = () => new Response(`{"error":{"code":"disk_full","message":"full"}}\n`, { status: 507 });
+  const error = await spoilt("/v1/txn", 2, () => (answers++ ? full() : lose())).put("doubt", "v").catch((e) => e);
+  assert.ok(error instanceof WaybillError && error.code === "outcome_unknown");
+  assert.equal((await db.txnStatus(error.id!)).state, "committed");
+  await assert.rejects(spoilt("/v1/txn", Infinity, lose, { timeoutMs: 300 }).put("doubt", "v"), { code: "outcome_unknown" });
+  await assert.rejects(db.put("unsent", "v", { signal: AbortSignal.abort() }), { code: "unavailable" });
+});
+
+test("a scan that is cut short goes on in the same snapshot", async () => {
+  const all = ["s/1", "s/2", "s/3", "s/4"];
+  const firstLine = async (text: string, real: Response) => {
+    await db.put("s/2x", "too late");
+    return new Response(text.slice(0, text.indexOf("\n") + 3), { headers: real.headers });
+  };
+  for (const [options, want] of [[{}, all], [{ reverse: true, limit: 3 }, ["s/4", "s/3", "s/2"]]] as const) {
+    await db.update((tx) => (all.forEach((k) => tx.put(k, "")), tx.delete("s/2x")));
+    assert.deepEqual(await keys(spoilt("/v1/scan", 2, firstLine).scan({ prefix: "s/" }, options)), want);
+  }
+});
+
+test("calls go on when a node hangs, and when it dies", async () => {
+  const { pid } = cluster.nodes[0]!;
+  for (const signal of ["SIGSTOP", "SIGKILL"]) {
+    process.kill(pid, signal);
+    await new Client(cluster.endpoints, { nodeTimeoutMs: 2000, timeoutMs: 60_000 }).update((tx) => increment(tx, "failover"));
+  }
+  assert.equal((await db.get("failover"))?.value, "2");
+  await assert.rejects(new Client(cluster.endpoints.slice(0, 1), { timeoutMs: 2000 }).get("k"), { code: "unavailable" });
+});
