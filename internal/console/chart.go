@@ -70,6 +70,9 @@ func newChart(title string, fit func(highest float64) axis, label func(float64) 
 		v := vertical.value(float64(i))
 		c.Grid = append(c.Grid, tick{vertical.y(v), label(v)})
 	}
+	if vertical.value(0) > 0 {
+		c.Grid[0].Label = "≤" + c.Grid[0].Label
+	}
 	minutes := max(int(math.Ceil((time.Duration(periods) * monitor.Period).Minutes())), 1)
 	for m := 1; m <= minutes; m++ {
 		c.Minutes = append(c.Minutes, tick{plotLeft + plotWidth*(1-float64(m)/float64(minutes)), fmt.Sprintf("−%dm", m)})
