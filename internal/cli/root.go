@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -46,6 +47,10 @@ func Main() int {
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	a := &app{stdin: stdin, stdout: stdout, stderr: stderr}
 	root := rootCommand(a)
+	// Cobra keeps completions for the life of the process, so they are added only when a shell asks.
+	if len(args) > 0 && strings.HasPrefix(args[0], cobra.ShellCompRequestCmd) {
+		addCompletions(root)
+	}
 	root.SetArgs(append([]string{}, args...)) // Cobra reads os.Args in place of a nil slice.
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
@@ -81,6 +86,7 @@ Exit codes: 0 done; 1 failed, and nothing was applied; 2 wrong usage;
 	for _, commands := range commandGroups() {
 		root.AddCommand(commands(a)...)
 	}
+	root.InitDefaultCompletionCmd()
 	for _, cmd := range root.Commands() {
 		a.markRunning(cmd)
 	}

@@ -50,7 +50,7 @@ A node with an empty store waits for 'waybill init', or joins the cluster that -
 	flags.StringVar(&f.http, "http", "", "the address `A` for the console, /ready, /metrics and the JSON API (default none)")
 	flags.StringVar(&f.cache, "cache", humanize.IBytes(server.DefaultCacheBytes), "the `SIZE` of the data caches")
 	flags.BoolVar(&f.insecure, "insecure", false, "listen beyond loopback without TLS or authentication")
-	flags.TextVar(&f.level, "log-level", slog.LevelInfo, "the least `LEVEL` to log: debug, info, warn or error")
+	flags.TextVar(&f.level, "log-level", slog.LevelInfo, "the least level to log: `debug|info|warn|error`")
 	cobra.CheckErr(cmd.MarkFlagRequired("store"))
 	return []*cobra.Command{cmd}
 }
