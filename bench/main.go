@@ -1,5 +1,7 @@
 // Command bench measures Waybill against its targets, in turn with PostgreSQL and etcd on the same
-// cores. It needs Linux. docs/performance.md has the commands and the figures.
+// cores. It needs Linux and about 32 GiB of memory.
+//
+// docs/performance.md has the commands and the figures.
 package main
 
 import (
@@ -9,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -16,6 +19,8 @@ import (
 
 	"github.com/tallowmere/waybill/bench/system"
 )
+
+const memoryLimit = 12 << 30
 
 // bench is the settings that all measurements share.
 type bench struct {
@@ -33,6 +38,9 @@ func main() {
 		system.ServeEtcd(os.Args[1:])
 		return
 	}
+	// A collection in this program would count against the store. Traffic collects before it starts.
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(memoryLimit)
 	log.SetFlags(0)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := rootCommand().ExecuteContext(ctx)

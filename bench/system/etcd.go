@@ -2,6 +2,7 @@ package system
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -21,8 +22,8 @@ const EtcdCommand = "etcd-member"
 const (
 	etcdClientPorts = 10
 	etcdPeerPorts   = 20
-	// clientsPerMember keeps one connection's reader and writer from being the limit.
-	clientsPerMember = 2
+	// etcdClients keeps one connection's reader and writer from being the limit.
+	etcdClients = 4
 )
 
 // ServeEtcd is etcd's own main function. Its flags follow args[0].
@@ -72,19 +73,30 @@ func (e *Etcd) start(ctx context.Context) error {
 			return err
 		}
 	}
-	for i := range replicas * clientsPerMember {
-		client, err := clientv3.New(e.clientConfig(i % replicas))
+	return e.await(ctx, e.connect)
+}
+
+// connect opens clients to the leader, which spares each request a hop.
+func (e *Etcd) connect(ctx context.Context) error {
+	for member := range replicas {
+		client, err := clientv3.New(e.clientConfig(member))
 		if err != nil {
 			return err
 		}
-		e.store = append(e.store, client)
-		err = e.await(ctx, func(ctx context.Context) error {
-			_, err := client.Get(ctx, "ready")
-			return err
-		})
+		status, err := client.Status(ctx, e.url(etcdClientPorts+member))
+		client.Close()
 		if err != nil {
 			return err
 		}
+		for status.Leader == status.Header.MemberId && len(e.store) < etcdClients {
+			if client, err = clientv3.New(e.clientConfig(member)); err != nil {
+				return err
+			}
+			e.store = append(e.store, client)
+		}
+	}
+	if len(e.store) == 0 {
+		return errors.New("no member leads")
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/workload/ledger"
 )
 
-// etcdStore spreads requests over all members. Reads are linearizable, transactions compare the
+// etcdStore spreads requests over its clients. Reads are linearizable, transactions compare the
 // revisions that they read, and revisions serve as timestamps.
 type etcdStore []*clientv3.Client
 

@@ -16,7 +16,7 @@ import (
 
 const (
 	// Reads have connections of their own, so that they never queue behind commits.
-	writeConnections     = 32
+	writeConnections     = 64
 	readConnections      = 36
 	pipelinedConnections = 12
 	pipelineDepth        = 128

@@ -18,10 +18,10 @@ const (
 	// idlePerLane is how many clients wait for a request. More would slow every garbage collection
 	// long after the stall that brought them into being.
 	idlePerLane = 256
-	// headroomPerRate is the garbage that a few requests leave in a store's client, so that
-	// collections come seconds apart at any rate.
-	headroomPerRate = 2048
-	maxHeadroom     = 1 << 30
+	// headroomPerRate is the garbage that about ten requests leave in a store's client, so that
+	// collections come about as many seconds apart at any rate.
+	headroomPerRate = 8192
+	maxHeadroom     = 2 << 30
 	// catchUpLimit is how long after the stop overdue requests are still sent. The rest are misses.
 	catchUpLimit = time.Second
 	// drainLimit is how long after the stop answers are awaited.
