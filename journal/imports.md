@@ -1,13 +1,13 @@
 # Imports: sort everything first, on one node
 
-**Problem.** Input is unsorted and larger than memory, a bad line must change nothing, and the span
-refuses writes while rows are ingested. The aim is 1 M rows/s on 12 cores.
+**Problem.** Input is unsorted and larger than memory, and a bad line must change nothing.
+The aim is 1 M rows/s on 12 cores.
 
 ## Where to sort
 
 | Option | For | Against |
 |---|---|---|
-| Ingest each sorted buffer as it fills | No scratch space | Every buffer overlaps every range; duplicates cannot be ordered; the span is reserved before the input is known to parse |
+| Ingest each sorted buffer as it fills | No scratch space | Every buffer overlaps every range; duplicates cannot be ordered; ranges take rows before the input is known to parse |
 | Sort in the client | No upload before the sort | Every language's client needs a sorter; URLs pass through the client |
 | **Sort on one node, then ingest** | The span is known and tight; parse errors come first | One node's disk and merge bound an import |
 | Partition the input over nodes | Scales with the cluster | Needs a shuffle and its recovery |
@@ -41,6 +41,10 @@ That is 0.8 to 0.9 M rows/s, short of the aim. In a profile of all three nodes, 
 changed, writing the ranges' files took 27% of the CPU and sorting runs 13%. Copying memory, wherever it
 happened, took 24%. A block is copied several times between the writer and the log.
 
+So the holder now compresses a block before it proposes it. Rows that fill an empty span also skip the cache of
+newest versions, and a run's writer touches 16 records ahead. With all else that changed since `d91752a`, the
+nodes' CPU for 5 M rows fell from 48–52 to 36–39 core-seconds, in three runs each on a loaded machine.
+
 ## Ending the wait for a commit
 
 A promise cannot be withdrawn, so a commit that cannot reach one range would hold up reads of all others.
@@ -50,7 +54,7 @@ the promises 15 s before the job aborts. A successor that finds the note skips t
 ## Bugs found by tests
 
 - **A resumed commit waited for itself.** The check that all ranges answer used `Observe`, which is a
-  read, and reads wait for a promised import. It now uses `Describe`. Found by stopping the coordinator
+  read, and reads wait for a promised import. The first pass over changed keys now serves as that check. Found by stopping the coordinator
   after each step.
 - **Scratch files could damage each other.** `vfs.File.Write` may change the bytes it is given, and the
   s2 compressor gave it a header that all its writers share. A buffer now sits between them. Found by
