@@ -31,7 +31,9 @@ type ExportSpansRequest struct {
 	Start  uint64 `protobuf:"fixed64,3,opt,name=start,proto3" json:"start,omitempty"`
 	End    uint64 `protobuf:"fixed64,4,opt,name=end,proto3" json:"end,omitempty"`
 	// In key order.
-	Spans         []*ExportSpan `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	Spans []*ExportSpan `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	// How many bytes of versions may come back in the receipts, and not be stored.
+	InlineBytes   uint32 `protobuf:"varint,6,opt,name=inline_bytes,json=inlineBytes,proto3" json:"inline_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *ExportSpansRequest) GetSpans() []*ExportSpan {
 		return x.Spans
 	}
 	return nil
+}
+
+func (x *ExportSpansRequest) GetInlineBytes() uint32 {
+	if x != nil {
+		return x.InlineBytes
+	}
+	return 0
 }
 
 type ExportSpan struct {
@@ -510,12 +519,14 @@ func (x *ScheduleRow) GetSchedule() *api.BackupSchedule {
 	return nil
 }
 
-// ExportReceipt says that all of a span is stored. A span with no versions has one too.
+// ExportReceipt holds all of a span, or says where that is stored. A span with no versions has one too.
 type ExportReceipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Span          *chainpb.Span          `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
-	Introduced    []*chainpb.Span        `protobuf:"bytes,2,rep,name=introduced,proto3" json:"introduced,omitempty"`
-	Refs          []*chainpb.Ref         `protobuf:"bytes,3,rep,name=refs,proto3" json:"refs,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Span       *chainpb.Span          `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Introduced []*chainpb.Span        `protobuf:"bytes,2,rep,name=introduced,proto3" json:"introduced,omitempty"`
+	Refs       []*chainpb.Ref         `protobuf:"bytes,3,rep,name=refs,proto3" json:"refs,omitempty"`
+	// In place of refs, the versions themselves, as a block of rows.
+	Inline        []byte `protobuf:"bytes,4,opt,name=inline,proto3" json:"inline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,6 +578,13 @@ func (x *ExportReceipt) GetIntroduced() []*chainpb.Span {
 func (x *ExportReceipt) GetRefs() []*chainpb.Ref {
 	if x != nil {
 		return x.Refs
+	}
+	return nil
+}
+
+func (x *ExportReceipt) GetInline() []byte {
+	if x != nil {
+		return x.Inline
 	}
 	return nil
 }
@@ -854,13 +872,14 @@ var File_api_wire_backup_proto protoreflect.FileDescriptor
 
 const file_api_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/wire/backup.proto\x12\fwaybill.wire\x1a\x10api/backup.proto\x1a\x17api/chainpb/chain.proto\"\x96\x01\n" +
+	"\x15api/wire/backup.proto\x12\fwaybill.wire\x1a\x10api/backup.proto\x1a\x17api/chainpb/chain.proto\"\xb9\x01\n" +
 	"\x12ExportSpansRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\x06R\x03end\x12.\n" +
-	"\x05spans\x18\x05 \x03(\v2\x18.waybill.wire.ExportSpanR\x05spans\"S\n" +
+	"\x05spans\x18\x05 \x03(\v2\x18.waybill.wire.ExportSpanR\x05spans\x12!\n" +
+	"\finline_bytes\x18\x06 \x01(\rR\vinlineBytes\"S\n" +
 	"\n" +
 	"ExportSpan\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12\x1c\n" +
@@ -888,13 +907,14 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\"_\n" +
 	"\vScheduleRow\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
-	"\bschedule\x18\x02 \x01(\v2\x1a.waybill.v1.BackupScheduleR\bschedule\"\x95\x01\n" +
+	"\bschedule\x18\x02 \x01(\v2\x1a.waybill.v1.BackupScheduleR\bschedule\"\xad\x01\n" +
 	"\rExportReceipt\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x123\n" +
 	"\n" +
 	"introduced\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\n" +
 	"introduced\x12&\n" +
-	"\x04refs\x18\x03 \x03(\v2\x12.waybill.chain.RefR\x04refs\"\x88\x01\n" +
+	"\x04refs\x18\x03 \x03(\v2\x12.waybill.chain.RefR\x04refs\x12\x16\n" +
+	"\x06inline\x18\x04 \x01(\fR\x06inline\"\x88\x01\n" +
 	"\x12RestoreUnitRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12'\n" +
 	"\x04plan\x18\x02 \x01(\v2\x13.waybill.chain.PlanR\x04plan\x12\x1f\n" +

@@ -39,8 +39,10 @@ const (
 
 // UnitBytes returns a size of unit with which total bytes of a plan keep some number of merges busy.
 func UnitBytes(plan *chainpb.Plan, total uint64, merges int) uint64 {
-	even := total / uint64(max(merges, 1)*unitsPerMerge)
-	return min(max(even, minUnitBytes, uint64(len(plan.Layers))*minBytesPerLayer), maxUnitBytes)
+	each := total / uint64(max(merges, 1))
+	// Every merge gets the same number of units, or most would stand idle during the last.
+	units := min(max(each/max(uint64(len(plan.Layers))*minBytesPerLayer, minUnitBytes), 1), unitsPerMerge)
+	return min(max(each/units, minUnitBytes), maxUnitBytes)
 }
 
 // Sections cuts a plan coarsely, from the tops of its indexes alone, so that work on the first can start

@@ -85,7 +85,7 @@ func (a *attempt) export(ctx context.Context) error {
 		pieces := byHolder[holder]
 		for spans := range slices.Chunk(pieces, min((len(pieces)+perNode-1)/perNode, maxSpansPerCall)) {
 			tasks = append(tasks, dispatch.Task{Near: holder, Do: func(ctx context.Context, conn grpc.ClientConnInterface) error {
-				return a.call(ctx, conn, spans, total)
+				return a.call(ctx, conn, spans, a.Limits.inlineBytes()/len(tasks), total)
 			}})
 		}
 	}
@@ -119,9 +119,9 @@ func (a *attempt) pieces(ctx context.Context) (byHolder map[wire.StoreID][]*wire
 
 // call has one node export some spans. Each call has its own names, because a node that was given up
 // on may still be writing.
-func (a *attempt) call(ctx context.Context, conn grpc.ClientConnInterface, spans []*wire.ExportSpan, total uint64) error {
+func (a *attempt) call(ctx context.Context, conn grpc.ClientConnInterface, spans []*wire.ExportSpan, inlineBytes int, total uint64) error {
 	resp, err := wire.NewBackupWorkerClient(conn).ExportSpans(ctx, &wire.ExportSpansRequest{
-		Url: a.req.Url, Prefix: uniqueName(a.saved.Prefix), Start: a.link.Start, End: a.link.End, Spans: spans,
+		Url: a.req.Url, Prefix: uniqueName(a.saved.Prefix), Start: a.link.Start, End: a.link.End, Spans: spans, InlineBytes: uint32(inlineBytes),
 	})
 	if err != nil {
 		return err

@@ -25,24 +25,58 @@ type ranges interface {
 func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits, req *wire.ExportSpansRequest) (*wire.ExportSpansResponse, error) {
 	w := pack.NewWriter(to, req.Prefix, limits.Pack)
 	resp := &wire.ExportSpansResponse{Prefix: req.Prefix}
+	room := int(req.InlineBytes)
 	for _, s := range req.Spans {
 		c := cursor{rest: s.Span.Span(), introduce: s.Introduce, page: &wire.Export{
 			Start: req.Start, End: req.End, MaxBytes: uint32(limits.pageBytes()), MaxScanned: uint32(limits.PageScanned),
 		}}
-		if err := c.copy(ctx, from, w); err != nil {
+		out := &spill{w: w, room: room}
+		if err := c.copy(ctx, from, out); err != nil {
 			return nil, fmt.Errorf("exporting %s: %w", chain.Describe(span.Set{s.Span.Span()}), err)
 		}
 		refs, err := w.EndRun(ctx)
 		if err != nil {
 			return nil, err
 		}
-		resp.Receipts = append(resp.Receipts, &wire.ExportReceipt{Span: s.Span, Introduced: chainpb.Spans(c.introduced), Refs: refs})
+		room -= len(out.inline)
+		resp.Receipts = append(resp.Receipts, &wire.ExportReceipt{Span: s.Span, Introduced: chainpb.Spans(c.introduced), Refs: refs, Inline: out.inline})
 	}
 	var err error
 	if resp.Bytes, err = w.Close(ctx); err != nil {
 		return nil, err
 	}
 	return resp, nil
+}
+
+// spill keeps a span's versions inline while they fit, and gives them all to a writer once they do not.
+type spill struct {
+	w      *pack.Writer
+	room   int
+	inline []byte
+}
+
+func (s *spill) add(ctx context.Context, e rows.Entry) error {
+	if s.room <= 0 {
+		return s.w.Add(ctx, e)
+	}
+	if s.inline = rows.Append(s.inline, e); len(s.inline) <= s.room {
+		return nil
+	}
+	block := s.inline
+	s.inline, s.room = nil, 0
+	return addBlock(ctx, s.w, block)
+}
+
+func addBlock(ctx context.Context, w *pack.Writer, block []byte) error {
+	for e, err := range rows.All(block) {
+		if err == nil {
+			err = w.Add(ctx, e)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // cursor is the position of one span's export (B2).
@@ -58,7 +92,7 @@ type cursor struct {
 	introduced    span.Set
 }
 
-func (c *cursor) copy(ctx context.Context, from ranges, w *pack.Writer) error {
+func (c *cursor) copy(ctx context.Context, from ranges, out *spill) error {
 	for !c.rest.Empty() {
 		resp, err := from.Do(ctx, c.request())
 		if err != nil {
@@ -75,7 +109,7 @@ func (c *cursor) copy(ctx context.Context, from ranges, w *pack.Writer) error {
 			if !covered.Contains(e.Key) {
 				return api.Errorf(api.Code_INTERNAL, "a page for %v holds the key %q", covered, e.Key)
 			}
-			if err := w.Add(ctx, e); err != nil {
+			if err := out.add(ctx, e); err != nil {
 				return err
 			}
 		}

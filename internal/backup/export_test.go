@@ -119,7 +119,7 @@ func TestReceiptsMustTileTheScope(t *testing.T) {
 		}
 		return all
 	}
-	_, _, err := tally(draft, receipts(true, between(2, 4), between(0, 2)))
+	_, err := tally(draft, receipts(true, between(2, 4), between(0, 2)))
 	require.NoError(t, err)
 	for name, wrong := range map[string][]*wire.ExportReceipt{
 		"none":           nil,
@@ -130,7 +130,7 @@ func TestReceiptsMustTileTheScope(t *testing.T) {
 		"beyond":         receipts(true, between(0, 5)),
 		"not introduced": receipts(false, between(0, 4)),
 	} {
-		_, _, err := tally(draft, wrong)
+		_, err := tally(draft, wrong)
 		require.Error(t, err, name)
 	}
 }

@@ -106,7 +106,7 @@ func addLink(t require.TestingT, from ranges, to blob.Store, limits Limits, want
 	}
 	var calls []*wire.ExportSpansResponse
 	for _, spans := range shares {
-		resp, err := exportSpans(ctx, from, to, limits, &wire.ExportSpansRequest{Prefix: uniqueName("data/"), Start: draft.Start, End: end, Spans: spans})
+		resp, err := exportSpans(ctx, from, to, limits, &wire.ExportSpansRequest{Prefix: uniqueName("data/"), Start: draft.Start, End: end, Spans: spans, InlineBytes: uint32(limits.InlineBytes)})
 		require.NoError(t, err)
 		calls = append(calls, resp)
 	}
@@ -221,7 +221,7 @@ func (w *world) backUp(t *rapid.T) {
 	w.bounds = drawBounds(t)
 	limits := Limits{
 		PageBytes: rapid.IntRange(1, 80).Draw(t, "page"), PageScanned: rapid.IntRange(1, 12).Draw(t, "scanned"),
-		Pack: drawPackLimits(t),
+		Pack: drawPackLimits(t), InlineBytes: rapid.IntRange(0, 300).Draw(t, "inline"),
 	}
 	want := span.Set{between(0, len(alphabet))}
 	if rapid.IntRange(0, 3).Draw(t, "narrow") == 3 {

@@ -35,7 +35,10 @@ type Limits struct {
 	BufferBytes int
 	// PageBytes and PageScanned end a page of an export. The defaults are 1 MiB and the holder's own.
 	PageBytes, PageScanned int
-	Pack                   pack.Limits
+	// InlineBytes is how much of a link the job's owner may gather and store itself. It comes out of
+	// BufferBytes. The default is 6 MiB.
+	InlineBytes int
+	Pack        pack.Limits
 	// Patience is how long a failing piece is tried on other nodes before the job fails.
 	Patience time.Duration
 	// SaveEvery spaces out the files from which a new owner goes on. The default is a second.
@@ -44,13 +47,15 @@ type Limits struct {
 
 func (l Limits) saveEvery() time.Duration { return cmp.Or(l.SaveEvery, time.Second) }
 
+func (l Limits) inlineBytes() int { return cmp.Or(l.InlineBytes, 6<<20) }
+
 func (l Limits) pageBytes() int { return cmp.Or(l.PageBytes, 1<<20) }
 
 // exports returns how many exports fit the budget. Each holds a writer and one page, which may overrun
 // by a value and is copied once on its way. An export waits for the blob server with those, and no more.
 func (l Limits) exports() int {
 	each := l.Pack.BufferBytes() + 2*(l.pageBytes()+api.MaxValueBytes)
-	return max(cmp.Or(l.BufferBytes, 64<<20)/each, 1)
+	return max((cmp.Or(l.BufferBytes, 64<<20)-l.inlineBytes())/each, 1)
 }
 
 // Config is what a Service needs.

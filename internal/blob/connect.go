@@ -42,6 +42,10 @@ func connection(loc Location) (string, *minio.Options) {
 	scheme, host, _ := strings.Cut(loc.Endpoint, "://")
 	options.Secure = scheme == "https"
 	options.Region = cmp.Or(options.Region, "us-east-1")
+	// The library remembers credentials but not their absence, and would search its files for every request.
+	if found, err := options.Creds.GetWithContext(nil); err == nil && found.SignerType.IsAnonymous() {
+		options.Creds = credentials.NewStatic("", "", "", credentials.SignatureAnonymous)
+	}
 	return host, options
 }
 

@@ -30,8 +30,8 @@ type Reader struct {
 	err            error
 }
 
-// NewReader starts reading the keys in want. It holds two batches of about batchBytes each, and one
-// block uncompressed. It must be closed.
+// NewReader starts reading the keys in want. It holds two batches of about batchBytes each, or three
+// at first, and one block uncompressed. It must be closed.
 func NewReader(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, batchBytes int) *Reader {
 	ctx, stop := context.WithCancel(ctx)
 	r := &Reader{want: want, batches: make(chan []*block), stop: stop}
@@ -103,7 +103,8 @@ func (r *Reader) Close() {
 
 func readAhead(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, batchBytes int, out chan<- []*block) error {
 	var batch []*block
-	size := 0
+	// The first batch may be twice the size, so that a part that fits in two takes one request.
+	size := -batchBytes
 	send := func() error {
 		if err := fetchAll(ctx, src, batch); err != nil || len(batch) == 0 {
 			return err

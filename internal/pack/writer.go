@@ -103,12 +103,19 @@ const runRefs = 8
 
 // EndRun returns a few references that hold the run, in key order, and starts the next run.
 func (w *Writer) EndRun(ctx context.Context) ([]*chainpb.Ref, error) {
-	if err := w.endBlock(ctx); err != nil {
+	run, err := w.Cut(ctx)
+	if err != nil {
 		return nil, err
 	}
+	return w.Fold(ctx, run, runRefs)
+}
+
+// Cut is EndRun for a caller that will Fold the references itself.
+func (w *Writer) Cut(ctx context.Context) ([]*chainpb.Ref, error) {
+	err := w.endBlock(ctx)
 	run := w.run
 	w.run, w.leaves, w.last.Key = nil, 0, w.last.Key[:0]
-	return w.Fold(ctx, run, runRefs)
+	return run, err
 }
 
 // Fold puts refs, which are in key order, beneath index blocks until no more than limit are on top.

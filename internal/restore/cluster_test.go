@@ -47,7 +47,7 @@ func start(t *testing.T, nodes int, blobs *blobtest.Faulty, options ...func(*ser
 	tiny := func(cfg *server.Config) {
 		cfg.Blobs = blobs.Open
 		cfg.Limits.Backup = backup.Limits{
-			PageBytes: 100, PageScanned: 7, Pack: pack.Limits{BlockBytes: 150, ObjectBytes: 600, IndexRefs: 3}, Patience: time.Second,
+			PageBytes: 100, PageScanned: 7, InlineBytes: 60, Pack: pack.Limits{BlockBytes: 150, ObjectBytes: 600, IndexRefs: 3}, Patience: time.Second,
 		}
 		cfg.Limits.Restore = restore.Limits{UnitBytes: 1000, Patience: time.Second}
 	}

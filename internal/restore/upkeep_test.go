@@ -319,3 +319,10 @@ func TestRestoreInManySectionsGivesEveryRowOnce(t *testing.T) {
 	c.write(numbered("k/", 200, 3, ""))
 	c.requireRestores(c.at("the end", c.backUp().End))
 }
+
+func TestSmallLinkIsOneObjectHoweverManyRangesAndNodes(t *testing.T) {
+	c := seeded(t, 3, func(cfg *server.Config) { cfg.Limits.Backup = backup.Limits{} })
+	end := c.at("the end", c.backUp().End)
+	require.Len(t, slices.DeleteFunc(c.objects("data/"), func(name string) bool { return !strings.HasSuffix(name, ".pack") }), 1)
+	c.requireRestores(end)
+}
