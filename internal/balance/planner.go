@@ -13,6 +13,12 @@ const (
 	// How many moves of each kind one store may have under way.
 	maxReplicaMoves = 8
 	maxLeaseMoves   = 32
+	// However small a replica, its move costs both stores a flush, which holds up their writes. So once
+	// the stores' mean load is above pacedLoad, each starts at most pacedMoves a second, and the stores of
+	// a cell together give one about pacedGifts a second.
+	pacedLoad  = 20
+	pacedMoves = 5
+	pacedGifts = 16
 	// maxTries is how many ranges a store that has a surplus but nowhere to put it looks at in a round.
 	maxTries = 8 * maxReplicaMoves
 	// failureRest is how long a range is left alone after a move of it failed.
@@ -56,7 +62,9 @@ type Planner struct {
 	moving  map[uint64]Move
 	resting map[uint64]time.Duration
 	// finished is the moves that gossip may not show yet, oldest first.
-	finished []finishedMove
+	finished []timedMove
+	// paced is the replica moves that began within the last second.
+	paced []timedMove
 	// passes is how many ranges may still be sent to other cells before passesEnd.
 	passes    int
 	passesEnd time.Duration
@@ -65,7 +73,7 @@ type Planner struct {
 	shedding  bool
 }
 
-type finishedMove struct {
+type timedMove struct {
 	Move
 	at time.Duration
 }
@@ -100,7 +108,7 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range) []Move {
 func (p *Planner) Done(now time.Duration, m Move, succeeded bool) {
 	delete(p.moving, m.Range.Id)
 	if succeeded {
-		p.finished = append(p.finished, finishedMove{m, now})
+		p.finished = append(p.finished, timedMove{m, now})
 	} else {
 		p.resting[m.Range.Id] = now + failureRest
 	}
@@ -144,7 +152,8 @@ func (p *Planner) newRound(now time.Duration, c *Cluster, ranges []Range) *round
 		Planner: p, now: now, cluster: c, self: c.find(p.self), idle: make([]candidate, 0, len(ranges)),
 		gave: map[*store]share{},
 	}
-	p.finished = slices.DeleteFunc(p.finished, func(f finishedMove) bool { return now-f.at > c.lag() })
+	p.finished = slices.DeleteFunc(p.finished, func(f timedMove) bool { return now-f.at > c.lag() })
+	p.paced = slices.DeleteFunc(p.paced, func(f timedMove) bool { return now-f.at >= time.Second })
 	for _, f := range p.finished {
 		r.countGift(f.Move)
 	}
@@ -234,12 +243,18 @@ func (r *round) leasesOn(s *store) int    { return s.Leases + r.gave[s].leases }
 func (r *round) loadOn(s *store) float64  { return s.Load + r.gave[s].load }
 func (r *round) bytesOn(s *store) float64 { return s.Bytes + r.gave[s].bytes }
 
-func (r *round) mayMoveReplica() bool { return r.replicaMoves < maxReplicaMoves }
-func (r *round) mayMoveLease() bool   { return r.leaseMoves < maxLeaseMoves }
+func (r *round) mayMoveReplica() bool {
+	return r.replicaMoves < maxReplicaMoves && len(r.paced) < pacedMoves
+}
+
+func (r *round) mayMoveLease() bool { return r.leaseMoves < maxLeaseMoves }
 
 // start plans a move, unless too many of its kind are under way.
 func (r *round) start(c *candidate, m Move) {
 	if !m.ChangesReplicas() && !r.mayMoveLease() || m.ChangesReplicas() && !r.mayMoveReplica() {
+		return
+	}
+	if m.ChangesReplicas() && m.LeaseTo == 0 && !r.pace(m) {
 		return
 	}
 	m.Range, m.load, m.bytes, c.taken = c.Descriptor, c.Load, c.Bytes, true
@@ -253,6 +268,24 @@ func (r *round) start(c *candidate, m Move) {
 		r.replicas--
 		r.bytes -= c.Bytes
 	}
+}
+
+// pace reports whether a replica move may begin now, and if so counts it.
+func (r *round) pace(m Move) bool {
+	if r.cluster.load.mean <= pacedLoad {
+		return true
+	}
+	gifts := 0
+	for _, earlier := range r.paced {
+		if earlier.Add == m.Add {
+			gifts++
+		}
+	}
+	if gifts*len(r.self.cell.stores) >= pacedGifts {
+		return false
+	}
+	r.paced = append(r.paced, timedMove{m, r.now})
+	return true
 }
 
 func (r *round) eachHeld(plan func(*candidate)) {

@@ -145,3 +145,18 @@ func TestSequentialKeysCutOffTheTail(t *testing.T) {
 	require.False(t, tail, "two queues can be divided")
 	require.Equal(t, [][]byte{[]byte("100001")}, cuts)
 }
+
+func TestReplicaMovesArePacedOnlyUnderLoad(t *testing.T) {
+	for load, want := range map[float64]int{0: 3 * maxReplicaMoves, 10: 3 * pacedGifts / 4} {
+		s := settled(t, 3, 1, 600)
+		for _, r := range s.ranges {
+			r.load = load
+		}
+		s.join("zone0")
+		for range 10 {
+			s.replicaMoves = 0
+			s.step()
+		}
+		require.InDelta(t, want, s.replicaMoves, 3)
+	}
+}

@@ -64,6 +64,7 @@ func (f *startFlags) run(ctx context.Context, a *app) error {
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		go tuneCollector(ctx, 2*uint64(cfg.Limits.CacheBytes))
+		go trimWhenIdle(ctx)
 	}
 	node, err := server.Start(cfg)
 	if err != nil {

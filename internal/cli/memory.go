@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"context"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	trimPeriod = 5 * time.Second
+	// A process is idle while it allocates less than idleBytes in a period, and is trimmed once it
+	// keeps spareBytes more than it needs.
+	idleBytes  = 8 << 20
+	spareBytes = 48 << 20
+)
+
+// trimWhenIdle gives memory back to the system while the node has nothing to do. The runtime would
+// keep several times the live heap for as long as it pleased.
+func trimWhenIdle(ctx context.Context) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	read := func() (allocated, kept uint64) {
+		metrics.Read(samples)
+		return samples[0].Value.Uint64(), samples[1].Value.Uint64() - samples[2].Value.Uint64()
+	}
+	var before, needed uint64
+	for tick := time.Tick(trimPeriod); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		allocated, kept := read()
+		if allocated-before >= idleBytes {
+			needed = 0
+		} else if kept > needed+spareBytes {
+			debug.FreeOSMemory()
+			_, needed = read()
+		}
+		before = allocated
+	}
+}
