@@ -31,6 +31,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/auth"
 	"github.com/tallowmere/waybill/internal/kv"
 	"github.com/tallowmere/waybill/internal/route"
 	"github.com/tallowmere/waybill/internal/rpc"
@@ -57,6 +58,16 @@ func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) O
 
 // WithTLS protects every connection with TLS.
 func WithTLS(config *tls.Config) Option { return func(o *options) { o.rpc.TLS = config } }
+
+// LoadCerts returns the settings for [WithTLS] from a directory made by "waybill cert create". The files
+// are read again for each new connection, so they can be replaced while the program runs.
+func LoadCerts(dir string) (*tls.Config, error) {
+	certs, err := auth.Load(dir, auth.ClientName)
+	if err != nil {
+		return nil, err
+	}
+	return certs.Client(), nil
+}
 
 // WithPageTimeout bounds each step of a scan, history, fingerprint or revert outside a transaction.
 // Unlike a deadline, it ends one that is stuck and spares one that is merely long.

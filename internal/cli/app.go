@@ -24,6 +24,7 @@ type app struct {
 	stdout, stderr io.Writer
 
 	endpointList string
+	certsDir     string
 	timeout      time.Duration // zero if --timeout was not given
 	json         bool
 
@@ -40,6 +41,7 @@ func (a *app) addGlobalFlags(root *cobra.Command) {
 	flags.StringVar(&a.endpointList, "endpoints", "",
 		"nodes to connect to, as `HOST:PORT,...` (default $WAYBILL_ENDPOINTS, or "+defaultEndpoint+")")
 	flags.Var((*positiveDuration)(&a.timeout), "timeout", "how long to wait (default 30s for a request, none for a job)")
+	flags.StringVar(&a.certsDir, "certs-dir", os.Getenv("WAYBILL_CERTS_DIR"), "turn on TLS, with the certificates in directory `D` (default $WAYBILL_CERTS_DIR)")
 	flags.BoolVar(&a.json, "json", false, "print JSON: one object, or one object a line")
 }
 
@@ -91,9 +93,22 @@ func (a *app) open(ctx context.Context) (*waybill.DB, error) {
 	if err != nil {
 		return nil, err
 	}
+	options, err := a.clientOptions()
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, a.requestTimeout())
 	defer cancel()
-	return waybill.Open(ctx, endpoints, waybill.WithPageTimeout(a.requestTimeout()))
+	return waybill.Open(ctx, endpoints, options...)
+}
+
+func (a *app) clientOptions() ([]waybill.Option, error) {
+	options := []waybill.Option{waybill.WithPageTimeout(a.requestTimeout())}
+	if a.certsDir == "" {
+		return options, nil
+	}
+	config, err := waybill.LoadCerts(a.certsDir)
+	return append(options, waybill.WithTLS(config)), err
 }
 
 // endpoints returns the addresses from the flag, else the environment, else the default.

@@ -34,7 +34,11 @@ Refused if that node, or any node in its join list that answers, already has a c
 			}
 			ctx, cancel := context.WithTimeout(ctx, a.requestTimeout())
 			defer cancel()
-			cluster, err := waybill.Init(ctx, endpoints)
+			options, err := a.clientOptions()
+			if err != nil {
+				return err
+			}
+			cluster, err := waybill.Init(ctx, endpoints, options...)
 			if err != nil {
 				return err
 			}

@@ -30,6 +30,7 @@ func commandGroups() []func(*app) []*cobra.Command {
 		devCommands,
 		workloadCommands,
 		blobCommands,
+		certCommands,
 		versionCommands,
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/auth"
 	"github.com/tallowmere/waybill/internal/server"
 )
 
@@ -95,6 +96,11 @@ func (f *startFlags) config(a *app) (cfg server.Config, err error) {
 	cfg = server.Config{
 		Dir: f.store, Advertise: f.advertise, Join: f.join, Zone: f.zone, Insecure: f.insecure,
 		Logger: f.logger(a), Limits: server.Limits{CacheBytes: int64(cache)},
+	}
+	if a.certsDir != "" {
+		if cfg.Certs, err = auth.Load(a.certsDir, auth.NodeName); err != nil {
+			return cfg, err
+		}
 	}
 	if cfg.Listener, err = listenOn("--listen", f.listen); err != nil {
 		return cfg, err

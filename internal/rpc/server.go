@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/auth"
 )
 
 // lingerTime is how long a stream whose handler has failed waits for the other end to hear why.
@@ -86,7 +87,7 @@ func (c sorter) Clone() credentials.TransportCredentials {
 func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	s := c.server
 	defer context.AfterFunc(s.ctx, func() { _ = raw.Close() })()
-	conn, auth, err := c.TransportCredentials.ServerHandshake(raw)
+	conn, info, err := c.TransportCredentials.ServerHandshake(raw)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -96,14 +97,14 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 	}
 	rest, isStream := bytes.CutPrefix(preface, []byte(streamMagic))
 	if !isStream {
-		return &rewound{Conn: conn, unread: preface}, auth, nil
+		return &rewound{Conn: conn, unread: preface}, info, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.ctx.Err(); err != nil {
 		return nil, nil, err
 	}
-	ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: auth})
+	ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: info})
 	s.streams.Go(func() { s.serveStream(newStream(ctx, conn, raw), rest[0], Kind(rest[1])) })
 	return nil, nil, credentials.ErrConnDispatched
 }
@@ -126,7 +127,10 @@ func (c *rewound) Read(p []byte) (int, error) {
 func (s *Server) serveStream(stream *Stream, version byte, kind Kind) {
 	defer stream.Close()
 	service, known := s.services[kind]
+	denied := auth.RoleOf(stream.ctx).Require(kind.role())
 	switch {
+	case denied != nil:
+		stream.refuse(denied)
 	case version != streamVersion:
 		stream.refuse(api.Errorf(api.Code_REFUSED, "stream version %d is not supported: this node speaks version %d", version, streamVersion))
 	case !known:
@@ -138,6 +142,17 @@ func (s *Server) serveStream(stream *Stream, version byte, kind Kind) {
 		}
 	}
 }
+
+// role returns who may open a kind of stream.
+func (k Kind) role() auth.Role {
+	if k == ClientRequests {
+		return auth.Read
+	}
+	return auth.Node
+}
+
+// Role returns that of the caller who opened the stream.
+func (s *Stream) Role() auth.Role { return auth.RoleOf(s.ctx) }
 
 func (s *Stream) closeWhenSilent(patience time.Duration) {
 	for {

@@ -3,6 +3,7 @@ package serve
 import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/auth"
 	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/span"
 )
@@ -18,6 +19,14 @@ func checkForClient(req *wire.Request) error {
 		return errNodesOnly
 	}
 	return nil
+}
+
+// checkForReader is checkForClient, and also refuses what could change or hold up a transaction.
+func checkForReader(req *wire.Request) error {
+	if req.Commit != nil || req.Settle != nil || req.Unlock != nil || req.Get.GetLockOwner() != 0 {
+		return auth.Read.Require(auth.Write)
+	}
+	return checkForClient(req)
 }
 
 func allowedForClients(req *wire.Request) bool {

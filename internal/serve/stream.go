@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/auth"
 	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/rpc"
@@ -40,6 +41,9 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	st := &stream{server: s, conn: conn, fromClient: fromClient, budget: &s.nodes, check: check, sent: make(chan struct{}, 1)}
 	if fromClient {
 		st.budget, st.check = &s.clients, checkForClient
+	}
+	if conn.Role() < auth.Write {
+		st.check = checkForReader
 	}
 	st.out.pacer, st.out.total = pace.New(maxHold), &s.unsent
 	var sender sync.WaitGroup

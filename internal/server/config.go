@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/archive"
+	"github.com/tallowmere/waybill/internal/auth"
 	"github.com/tallowmere/waybill/internal/backup"
 	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/importer/extsort"
@@ -38,7 +40,9 @@ type Config struct {
 	// Join names nodes through which to find the cluster. It may include this one.
 	Join []string
 	Zone string
-	// Insecure allows listeners beyond loopback.
+	// Certs, if set, turns on TLS and roles on both listeners.
+	Certs *auth.Certs
+	// Insecure allows listeners beyond loopback without them.
 	Insecure bool
 
 	// Dial, Wall and Blobs default to TCP, the system's clock and S3.
@@ -107,12 +111,12 @@ func (c *Config) setDefaults() {
 
 func (c *Config) check() error {
 	for _, l := range []net.Listener{c.Listener, c.HTTP} {
-		if l == nil || c.Insecure {
+		if l == nil || c.Insecure || c.Certs != nil {
 			continue
 		}
 		if address, ok := l.Addr().(*net.TCPAddr); ok && !address.IP.IsLoopback() {
 			return api.Errorf(api.Code_REFUSED, "%s is not a loopback address, and whoever reaches it could read and "+
-				"change all data: listen on 127.0.0.1, or pass --insecure on a network that you trust", address)
+				"change all data: pass --certs-dir, listen on 127.0.0.1, or pass --insecure on a network that you trust", address)
 		}
 	}
 	if host, _, err := net.SplitHostPort(c.Advertise); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
@@ -121,7 +125,20 @@ func (c *Config) check() error {
 	return nil
 }
 
-func (c *Config) rpcOptions() rpc.Options { return rpc.Options{Dial: c.Dial} }
+// rpcOptions says how to connect to other nodes.
+func (c *Config) rpcOptions() rpc.Options {
+	if c.Certs == nil {
+		return rpc.Options{Dial: c.Dial}
+	}
+	return rpc.Options{Dial: c.Dial, TLS: c.Certs.Client()}
+}
+
+func (c *Config) listenerTLS() *tls.Config {
+	if c.Certs == nil {
+		return nil
+	}
+	return c.Certs.Server()
+}
 
 func (c *Config) dial(address string) (*grpc.ClientConn, error) {
 	return rpc.Dial(address, c.rpcOptions())

@@ -2,7 +2,9 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -12,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/tallowmere/waybill/internal/auth"
 	"github.com/tallowmere/waybill/internal/shape"
 )
 
@@ -20,13 +23,16 @@ func (n *Node) httpRoutes() map[string]http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(metrics{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return map[string]http.Handler{
-		"GET /ready":               http.HandlerFunc(n.serveReady),
-		"GET /metrics":             promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
-		"/v1/":                     http.HandlerFunc(n.serveAPI),
-		"/":                        http.HandlerFunc(n.serveConsole),
-		"GET /debug/pprof/":        http.HandlerFunc(pprof.Index),
-		"GET /debug/pprof/profile": http.HandlerFunc(pprof.Profile),
-		"GET /debug/pprof/trace":   http.HandlerFunc(pprof.Trace),
+		"GET /ready":               guard(auth.Nobody, n.serveReady),
+		"GET /metrics":             guard(auth.Read, promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP),
+		"/v1/get":                  guard(auth.Read, n.serveAPI),
+		"/v1/scan":                 guard(auth.Read, n.serveAPI),
+		"/v1/now":                  guard(auth.Read, n.serveAPI),
+		"/v1/":                     guard(auth.Write, n.serveAPI),
+		"/":                        guard(auth.Read, n.serveConsole),
+		"GET /debug/pprof/":        guard(auth.Admin, pprof.Index),
+		"GET /debug/pprof/profile": guard(auth.Admin, pprof.Profile),
+		"GET /debug/pprof/trace":   guard(auth.Admin, pprof.Trace),
 	}
 }
 
@@ -41,10 +47,15 @@ func (n *Node) serveHTTP() {
 	}
 	server := &http.Server{
 		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		ErrorLog:    slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
 	}
+	listener := n.cfg.HTTP
+	if config := n.cfg.listenerTLS(); config != nil {
+		listener = tls.NewListener(listener, config)
+	}
 	n.wg.Go(func() {
-		if err := server.Serve(n.cfg.HTTP); n.ctx.Err() == nil {
+		if err := server.Serve(listener); n.ctx.Err() == nil {
 			n.cfg.Logger.Error("the HTTP listener failed", "error", err)
 		}
 		server.Close()

@@ -29,7 +29,8 @@ type setup struct {
 
 // newServer returns a server that has setup alone.
 func (n *Node) newServer(options ...grpc.ServerOption) *rpc.Server {
-	server := rpc.NewServer(n.cfg.rpcOptions(), append(options, grpc.ConnectionTimeout(handshakeTimeout))...)
+	options = append(grpcGuards(), options...)
+	server := rpc.NewServer(rpc.Options{TLS: n.cfg.listenerTLS()}, append(options, grpc.ConnectionTimeout(handshakeTimeout))...)
 	api.RegisterSetupServer(server, setup{n: n})
 	wire.RegisterEnrolmentServer(server, setup{n: n})
 	n.registerStandardServices(server.Server)

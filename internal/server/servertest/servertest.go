@@ -35,9 +35,10 @@ type Cluster struct {
 }
 
 type node struct {
-	port    *port
-	disk    *crashfs.FS
-	running *server.Node
+	port        *port
+	disk        *crashfs.FS
+	dialOptions rpc.Options
+	running     *server.Node
 }
 
 // Start returns an initialised cluster of n nodes that are all ready. The options change each node's
@@ -113,14 +114,18 @@ func (c *Cluster) Config(i int) server.Config {
 // Launch starts a stopped node, and does not wait for it.
 func (c *Cluster) Launch(i int) {
 	c.t.Helper()
-	running, err := server.Start(c.Config(i))
+	cfg := c.Config(i)
+	if cfg.Certs != nil {
+		c.nodes[i].dialOptions.TLS = cfg.Certs.Client()
+	}
+	running, err := server.Start(cfg)
 	require.NoError(c.t, err)
 	c.nodes[i].running = running
 }
 
 // Init asks a node to found a cluster. It may be called from any goroutine.
 func (c *Cluster) Init(i int) error {
-	conn, err := rpc.Dial(c.Endpoints()[i], rpc.Options{})
+	conn, err := rpc.Dial(c.Endpoints()[i], c.nodes[i].dialOptions)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,109 @@
+package auth
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+// A certificates directory has NAME.crt and NAME.key for some of these names. Only the machine that makes
+// certificates needs the authority's key.
+const (
+	AuthorityName = "ca"
+	NodeName      = "node"
+	ClientName    = "client"
+)
+
+// Certs is a certificate and the authorities that it trusts. The files are read again for each new
+// connection, so they can be replaced without a restart.
+type Certs struct {
+	dir, name string
+
+	mu sync.Mutex
+	// last stays in use while the files are unreadable or half replaced.
+	last material
+}
+
+type material struct {
+	own   tls.Certificate
+	roots *x509.CertPool
+}
+
+// Load reads the authorities, and the certificate with the given name, from a directory.
+func Load(dir, name string) (*Certs, error) {
+	first, err := read(dir, name)
+	if err != nil {
+		return nil, api.Errorf(api.Code_INVALID, "cannot use the certificates in %s: %v; make them with 'waybill cert create'", dir, err)
+	}
+	return &Certs{dir: dir, name: name, last: first}, nil
+}
+
+func read(dir, name string) (m material, err error) {
+	if m.own, err = loadPair(dir, name); err != nil {
+		return m, err
+	}
+	bundle, err := os.ReadFile(filepath.Join(dir, AuthorityName+".crt"))
+	if err != nil {
+		return m, err
+	}
+	if m.roots = x509.NewCertPool(); !m.roots.AppendCertsFromPEM(bundle) {
+		return m, errors.New(AuthorityName + ".crt holds no certificate")
+	}
+	return m, nil
+}
+
+func loadPair(dir, name string) (tls.Certificate, error) {
+	return tls.LoadX509KeyPair(filepath.Join(dir, name+".crt"), filepath.Join(dir, name+".key"))
+}
+
+func (c *Certs) current() material {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if m, err := read(c.dir, c.name); err == nil {
+		c.last = m
+	}
+	return c.last
+}
+
+// Server returns the settings for a listener. A caller may come with no certificate, and is then Nobody.
+func (c *Certs) Server() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		m := c.current()
+		return &tls.Config{
+			MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{m.own},
+			ClientAuth: tls.VerifyClientCertIfGiven, ClientCAs: m.roots, SessionTicketsDisabled: true,
+		}, nil
+	}}
+}
+
+// Client returns the settings for a connection to a node.
+func (c *Certs) Client() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return new(c.current().own), nil
+		},
+		// The built-in check could only use the authorities of this moment. verifyNode takes its place.
+		InsecureSkipVerify: true,
+		VerifyConnection:   c.verifyNode,
+	}
+}
+
+func (c *Certs) verifyNode(conn tls.ConnectionState) error {
+	leaf, options := conn.PeerCertificates[0], x509.VerifyOptions{Roots: c.current().roots, Intermediates: x509.NewCertPool()}
+	for _, intermediate := range conn.PeerCertificates[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	if _, err := leaf.Verify(options); err != nil {
+		return err
+	}
+	if roleIn(leaf) != Node {
+		return errors.New("the server's certificate is not a node's")
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+// Package auth says who is calling and what they may do, by mutual TLS under one cluster's authority.
+//
+// A certificate names its holder's role in its organisational unit. Any node may stand in for any
+// other, so a peer is known by its role and not by its host name.
+package auth
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"slices"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+// Role is what a caller may do. Each includes those before it.
+type Role int
+
+// The roles. Nobody is a caller with no certificate, or with one that names no role.
+const (
+	Nobody Role = iota
+	Read
+	Write
+	Admin
+	Node
+)
+
+var roleNames = []string{"none", "read", "write", "admin", "node"}
+
+func (r Role) String() string { return roleNames[r] }
+
+// ParseRole returns the role of a name, or Nobody.
+func ParseRole(name string) Role { return Role(max(slices.Index(roleNames, name), 0)) }
+
+func roleIn(cert *x509.Certificate) Role {
+	if units := cert.Subject.OrganizationalUnit; len(units) == 1 {
+		return ParseRole(units[0])
+	}
+	return Nobody
+}
+
+// RoleOn returns the role of a server's caller. Without TLS nobody is told apart, and all may do anything.
+func RoleOn(conn *tls.ConnectionState) Role {
+	switch {
+	case conn == nil:
+		return Node
+	case len(conn.VerifiedChains) == 0:
+		return Nobody
+	}
+	return roleIn(conn.VerifiedChains[0][0])
+}
+
+// RoleOf is RoleOn for the context of a gRPC call or a stream.
+func RoleOf(ctx context.Context) Role {
+	caller, ok := peer.FromContext(ctx)
+	if !ok {
+		return Nobody
+	}
+	if info, secure := caller.AuthInfo.(credentials.TLSInfo); secure {
+		return RoleOn(&info.State)
+	}
+	return RoleOn(nil)
+}
+
+// Require returns an error unless r includes the needed role.
+func (r Role) Require(needed Role) error {
+	if r >= needed {
+		return nil
+	}
+	return api.Errorf(api.Code_PERMISSION_DENIED, "this needs a certificate with the role %s, and the caller's role is %s", needed, r)
+}
