@@ -72,7 +72,7 @@ func (s *strike) timeFailover(lose func(*member) (heal func() error)) error {
 
 // probe deletes and reads a key that the load never uses. A restore's refusal is an answer too.
 func (s *strike) probe(ctx context.Context, r waybill.Range, began time.Time) error {
-	db, key := s.suite.dbs[0], []byte(max(string(r.Span.From), s.load.Prefix)+"\x00probe")
+	db, key := s.suite.dbs[1], []byte(max(string(r.Span.From), s.load.Prefix)+"\x00probe")
 	_, err := db.Delete(ctx, key)
 	written := time.Since(began)
 	if err == nil || errors.Is(err, waybill.ErrSpanBusy) {

@@ -77,7 +77,7 @@ func (s *suite) runOutside(ctx context.Context) error {
 func (s *suite) rounds(ctx context.Context, endpoints []string, opts ...waybill.Option) error {
 	opening, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for range 4 {
+	for range 5 {
 		db, err := waybill.Open(opening, endpoints, opts...)
 		if err != nil {
 			return err
@@ -100,7 +100,7 @@ func (s *suite) rounds(ctx context.Context, endpoints []string, opts ...waybill.
 
 func (s *suite) newLoad(round int) *load.Load {
 	config := load.Config{
-		DBs: s.dbs, Seed: s.seed<<16 + uint64(round), Prefix: fmt.Sprintf("faults/%d/%03d/", s.seed, round),
+		DBs: s.dbs[1:], Watcher: s.dbs[0], Seed: s.seed<<16 + uint64(round), Prefix: fmt.Sprintf("faults/%d/%03d/", s.seed, round),
 		Clients: s.clients, Pause: s.pause, Nodes: s.nodes, OpenArchive: waybill.OpenArchive, Forgetful: hasty(round),
 	}
 	if path, query, _ := strings.Cut(s.backupURL, "?"); path != "" {

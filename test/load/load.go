@@ -37,6 +37,9 @@ type Config struct {
 	BackupURL string
 	// OpenArchive, if set, is used to read the backups directly.
 	OpenArchive func(ctx context.Context, url string) (*waybill.Archive, error)
+	// Watcher, if set, only reads, and so stays with a deposed holder for as long as that answers. It
+	// brings clients that give up at once, and thus keep calling when all others wait for a lost range.
+	Watcher *waybill.DB
 	// Forgetful says that the cluster keeps so little history that the run's own past may not be covered.
 	Forgetful bool
 	// Before is called just before each Moment, from any goroutine. It should return at once.
@@ -130,6 +133,12 @@ func (l *Load) Run(ctx context.Context) {
 		repeat(4*l.JobPause, (*client).backUp)
 		repeat(2*l.JobPause, (*client).useBackup)
 		repeat(8*l.JobPause, (*client).tidyBackup)
+	}
+	if l.Watcher != nil {
+		for range 4 {
+			repeat(l.Pause, (*client).watch)
+			repeat(2*l.Pause, (*client).poke)
+		}
 	}
 	wg.Wait()
 }

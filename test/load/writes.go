@@ -56,14 +56,32 @@ func (c *client) swap(ctx context.Context) {
 	c.exec(ctx, op, nil)
 }
 
+// watch and poke read and write a register, and wait for a hundredth of the usual time.
+func (c *client) watch(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout/100)
+	defer cancel()
+	c.getKey(ctx, c.Watcher, "watch", c.key(registers()))
+}
+
+func (c *client) poke(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout/100)
+	defer cancel()
+	c.putKey(ctx, "poke", c.key(registers()))
+}
+
+// getKey reads a key, and returns a condition that it stays so.
+func (c *client) getKey(ctx context.Context, db *waybill.DB, name, key string) history.Row {
+	op := c.recorder.Begin(history.Txn, name)
+	op.Fresh = true
+	row, err := db.GetRow(ctx, []byte(key))
+	c.end(op, 0, noteRow(op, key, row, err))
+	return history.Row{Key: key, Value: string(row.Value), Absent: err != nil}
+}
+
 // glance reads a few registers, to make conditions that will mostly hold.
 func (c *client) glance(ctx context.Context) (conditions []history.Row) {
 	for _, key := range c.distinct(2, func() string { return c.key(registers()) }) {
-		op := c.recorder.Begin(history.Txn, "get")
-		op.Fresh = true
-		row, err := c.db.GetRow(ctx, []byte(key))
-		c.end(op, 0, noteRow(op, key, row, err))
-		conditions = append(conditions, history.Row{Key: key, Value: string(row.Value), Absent: err != nil})
+		conditions = append(conditions, c.getKey(ctx, c.db, "get", key))
 	}
 	return conditions
 }
