@@ -45,6 +45,10 @@ So the holder now compresses a block before it proposes it. Rows that fill an em
 newest versions, and a run's writer touches 16 records ahead. With all else that changed since `d91752a`, the
 nodes' CPU for 5 M rows fell from 48–52 to 36–39 core-seconds, in three runs each on a loaded machine.
 
+One merge then took 2.7 core-seconds by itself, and fed only the few ranges that 64 MiB of neighbouring keys reach.
+So runs now note where reading can start, and four lanes each merge and ingest a quarter of the keys. The machine
+was too busy to show what that gains.
+
 ## Ending the wait for a commit
 
 A promise cannot be withdrawn, so a commit that cannot reach one range would hold up reads of all others.

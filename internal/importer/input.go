@@ -19,7 +19,7 @@ const (
 	maxInputs = 1 << (64 - lineBits)
 )
 
-// input is all rows of an import, with tagged keys. One goroutine uses it.
+// input is all rows of an import, with tagged keys. Once they are sorted, it is safe for concurrent use.
 type input struct {
 	spec   *api.ImportSpec
 	sorter *extsort.Sorter
@@ -63,11 +63,21 @@ func (in *input) place(order uint64) string {
 	return source.Place(in.spec.Inputs[order>>lineBits].Name, order&(1<<lineBits-1))
 }
 
-// distinct calls take in key order with the one row of each key that counts. It returns how many
+// lanes cuts the input into spans of about equal size that can be read at the same time.
+func (in *input) lanes(samples []ingest.Sample) (lanes []span.Span) {
+	rest, n := in.span(), min(in.sorter.Lanes(), len(samples))
+	for i := 1; i < n; i++ {
+		cut := samples[i*len(samples)/n].Key
+		lanes, rest.Start = append(lanes, span.Span{Start: rest.Start, End: cut}), cut
+	}
+	return append(lanes, rest)
+}
+
+// distinct calls take in key order with the one row of each key of s that counts. It returns how many
 // others there were.
-func (in *input) distinct(take func(*extsort.Row) error) (duplicates uint64, err error) {
+func (in *input) distinct(s span.Span, take func(*extsort.Row) error) (duplicates uint64, err error) {
 	var kept extsort.Row
-	err = in.sorter.Sorted(func(row *extsort.Row) error {
+	err = in.sorter.Between(s.Start, s.End, func(row *extsort.Row) error {
 		if bytes.Equal(row.Key, kept.Key) {
 			duplicates++
 			switch in.spec.OnDuplicate {
@@ -99,12 +109,7 @@ func (in *input) errExists(row *extsort.Row) error {
 // locateExisting returns the error for a key that a range found to exist. Blocks carry no line
 // numbers, so it looks for the key in the sorted input.
 func (in *input) locateExisting(key []byte) error {
-	err := in.sorter.Sorted(func(row *extsort.Row) error {
-		if bytes.Equal(row.Key, key) {
-			return in.errExists(row)
-		}
-		return nil
-	})
+	err := in.sorter.Between(key, span.Next(key), in.errExists)
 	return cmp.Or[error](err, &ingest.ExistsError{Key: key})
 }
 

@@ -22,7 +22,7 @@ func (t *task) preview(ctx context.Context, in *input) (*api.ImportResult, error
 	defer stop()
 	var live *wire.Row
 	more := t.spec.OnExisting != api.ImportSpec_EXISTING_REPLACE
-	duplicates, err := in.distinct(func(row *extsort.Row) (err error) {
+	duplicates, err := in.distinct(in.span(), func(row *extsort.Row) (err error) {
 		for more && bytes.Compare(live.GetKey(), row.Key) < 0 {
 			if live, err, more = nextLive(); err != nil {
 				return err

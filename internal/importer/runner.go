@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,12 +9,15 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/importer/extsort"
 	"github.com/tallowmere/waybill/internal/ingest"
 	"github.com/tallowmere/waybill/internal/job"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/span"
 	"github.com/tallowmere/waybill/internal/systable"
 )
 
@@ -178,31 +182,42 @@ func onExisting(rule api.ImportSpec_OnExisting) (_ wire.ImportStep_OnExisting, k
 func (t *task) ingest(ctx context.Context, in *input) (*api.ImportResult, error) {
 	protocol := t.cfg.Protocol
 	t.job.Report(api.PhaseIngesting, 0, in.rows, "rows")
-	if err := protocol.Presplit(ctx, in.samples.sorted()); err != nil {
+	samples := in.samples.sorted()
+	if err := protocol.Presplit(ctx, samples); err != nil {
 		return nil, err
 	}
 	rule, _ := onExisting(t.spec.OnExisting)
 	if err := protocol.Begin(ctx, t.job.ID(), in.span(), rule); err != nil {
 		return nil, err
 	}
-	var done atomic.Uint64
-	w := protocol.NewWriter(ctx, t.job.ID(), func(rows uint64) {
-		t.job.Report(api.PhaseIngesting, done.Add(rows), in.rows, "rows")
-	})
-	duplicates, err := in.distinct(func(row *extsort.Row) error { return w.Add(row.Key, row.Value) })
-	counts, closeErr := w.Close()
-	if err == nil {
-		err = closeErr
-	}
+	result, err := t.ingestLanes(ctx, in, in.lanes(samples))
 	if exists, ok := errors.AsType[*ingest.ExistsError](err); ok {
 		return nil, in.locateExisting(exists.Key)
 	}
-	if err != nil {
-		return nil, err
-	}
-	if counts.Written+counts.Skipped+duplicates != in.rows {
+	if err == nil && result.Rows+result.Skipped+result.Duplicates != in.rows {
 		return nil, api.Errorf(api.Code_INTERNAL, "%d rows were read, but %d were written, %d skipped and %d duplicates",
-			in.rows, counts.Written, counts.Skipped, duplicates)
+			in.rows, result.Rows, result.Skipped, result.Duplicates)
 	}
-	return &api.ImportResult{Rows: counts.Written, Skipped: counts.Skipped, Duplicates: duplicates}, nil
+	return result, err
+}
+
+// ingestLanes works on several spans at once, since one merge is too slow, and a range takes one block at a time.
+func (t *task) ingestLanes(ctx context.Context, in *input, lanes []span.Span) (*api.ImportResult, error) {
+	var done, written, skipped, duplicates atomic.Uint64
+	group, ctx := errgroup.WithContext(ctx)
+	for _, lane := range lanes {
+		group.Go(func() error {
+			w := t.cfg.Protocol.NewWriter(ctx, t.job.ID(), func(rows uint64) {
+				t.job.Report(api.PhaseIngesting, done.Add(rows), in.rows, "rows")
+			})
+			repeats, err := in.distinct(lane, func(row *extsort.Row) error { return w.Add(row.Key, row.Value) })
+			counts, closeErr := w.Close()
+			written.Add(counts.Written)
+			skipped.Add(counts.Skipped)
+			duplicates.Add(repeats)
+			return cmp.Or(err, closeErr)
+		})
+	}
+	err := group.Wait()
+	return &api.ImportResult{Rows: written.Load(), Skipped: skipped.Load(), Duplicates: duplicates.Load()}, err
 }

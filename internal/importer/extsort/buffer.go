@@ -1,6 +1,7 @@
 package extsort
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -82,7 +83,11 @@ func (b *buffer) sharedPrefix() int {
 	return len(shared)
 }
 
-func (b *buffer) cursor() cursor { return &bufferCursor{buffer: b, rest: b.slots} }
+// cursor starts at the first row whose key is not below from.
+func (b *buffer) cursor(from []byte) cursor {
+	first, _ := slices.BinarySearchFunc(b.slots, from, func(s slot, key []byte) int { return bytes.Compare(b.row(s).Key, key) })
+	return &bufferCursor{buffer: b, rest: b.slots[first:]}
+}
 
 type bufferCursor struct {
 	buffer *buffer

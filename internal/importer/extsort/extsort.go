@@ -39,7 +39,7 @@ type Limits struct {
 }
 
 // Sorter is one sort: Add each row, Finish, read Sorted as often as needed, and Close.
-// One goroutine uses it.
+// One goroutine uses it, except for reading.
 type Sorter struct {
 	fs      vfs.FS
 	dir     string
@@ -51,7 +51,7 @@ type Sorter struct {
 
 	filling *buffer
 	spare   chan *buffer
-	runs    []run
+	runs    []*run
 	files   int
 }
 
@@ -84,7 +84,7 @@ func (s *Sorter) Add(row Row) error {
 	s.runs = append(s.runs, out)
 	s.workers.Go(func() error {
 		full.sort()
-		err := out.write(full.cursor())
+		err := out.write(full.cursor(nil))
 		full.reset()
 		s.spare <- full
 		return err
@@ -97,9 +97,10 @@ func (s *Sorter) Add(row Row) error {
 	return nil
 }
 
-func (s *Sorter) newRun(rows uint64) run {
+func (s *Sorter) newRun(rows uint64) *run {
+	const sectionsInBuffer = 32
 	s.files++
-	return run{fs: s.fs, path: s.fs.PathJoin(s.dir, fmt.Sprint(s.files)), rows: rows}
+	return &run{fs: s.fs, path: s.fs.PathJoin(s.dir, fmt.Sprint(s.files)), rows: rows, sectionBytes: s.limits.RunBytes/sectionsInBuffer + 1}
 }
 
 // Finish ends the input, and merges runs until one more merge can take them all.
@@ -119,7 +120,7 @@ func (s *Sorter) Finish() error {
 
 func (s *Sorter) mergePass() error {
 	s.startWorkers()
-	var merged []run
+	var merged []*run
 	for group := range slices.Chunk(s.runs, s.limits.FanIn) {
 		var rows uint64
 		for _, r := range group {
@@ -133,8 +134,8 @@ func (s *Sorter) mergePass() error {
 	return s.workers.Wait()
 }
 
-func mergeRuns(ctx context.Context, group []run, out run) error {
-	m, err := openMerge(ctx, group)
+func mergeRuns(ctx context.Context, group []*run, out *run) error {
+	m, err := openMerge(ctx, nil, group)
 	if err != nil {
 		return err
 	}
@@ -147,14 +148,29 @@ func mergeRuns(ctx context.Context, group []run, out run) error {
 }
 
 // Sorted calls take with each row in order, until it fails. A row is valid only during its call.
-func (s *Sorter) Sorted(take func(*Row) error) error {
-	m, err := openMerge(s.ctx, s.runs, s.filling.cursor())
+func (s *Sorter) Sorted(take func(*Row) error) error { return s.Between(nil, nil, take) }
+
+// Between is Sorted for the keys from one up to another, where nil is no limit. Several calls may run at once.
+func (s *Sorter) Between(from, to []byte, take func(*Row) error) error {
+	m, err := openMerge(s.ctx, from, s.runs, s.filling.cursor(from))
 	if err != nil {
 		return err
 	}
 	defer m.close()
-	return drain(m, take)
+	row, err := m.next()
+	for row != nil && bytes.Compare(row.Key, from) < 0 {
+		row, err = m.next()
+	}
+	for ; row != nil && (to == nil || bytes.Compare(row.Key, to) < 0); row, err = m.next() {
+		if err := take(row); err != nil {
+			return err
+		}
+	}
+	return err
 }
+
+// Lanes returns how many calls of Between are worth running at once.
+func (s *Sorter) Lanes() int { return min(s.files+1, s.limits.Workers) }
 
 // Close waits for the workers and removes the files.
 func (s *Sorter) Close() error {

@@ -41,6 +41,16 @@ func TestLimitsNeverChangeTheResult(t *testing.T) {
 			}))
 			require.Empty(rt, rest)
 		}
+		rest, cut := rows, slices.Concat(prefix, keys.Draw(rt, "cut"), []byte{0})
+		for i, ends := range [][2][]byte{{nil, cut}, {cut, nil}} {
+			require.NoError(rt, s.Between(ends[0], ends[1], func(row *Row) error {
+				require.Equal(rt, show(rest[0]), show(row))
+				require.Equal(rt, i == 0, string(row.Key) < string(cut))
+				rest = rest[1:]
+				return nil
+			}))
+		}
+		require.Empty(rt, rest)
 		require.NoError(rt, s.Close())
 		_, err := fs.Stat("sort")
 		require.ErrorIs(rt, err, os.ErrNotExist)

@@ -31,7 +31,8 @@ type merge struct {
 	given uint64
 }
 
-func openMerge(ctx context.Context, runs []run, cursors ...cursor) (_ *merge, err error) {
+// openMerge starts at some row that is not after the first with the key from.
+func openMerge(ctx context.Context, from []byte, runs []*run, cursors ...cursor) (_ *merge, err error) {
 	m := &merge{ctx: ctx}
 	defer func() {
 		if err != nil {
@@ -39,7 +40,7 @@ func openMerge(ctx context.Context, runs []run, cursors ...cursor) (_ *merge, er
 		}
 	}()
 	for _, r := range runs {
-		file, err := r.open()
+		file, err := r.open(from)
 		if err != nil {
 			return nil, err
 		}

@@ -2,9 +2,11 @@ package extsort
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,9 +23,29 @@ type run struct {
 	fs   vfs.FS
 	path string
 	rows uint64
+	// sections are where reading can start, about sectionBytes of records apart. The first has no key.
+	sections     []section
+	sectionBytes int
 }
 
-func (r run) write(rows cursor) error {
+type section struct {
+	firstKey   []byte
+	offset     int64
+	rowsBefore uint64
+}
+
+// countingWriter knows how far a file has been written.
+type countingWriter struct {
+	*bufio.Writer
+	written int64
+}
+
+func (w *countingWriter) Write(p []byte) (int, error) {
+	w.written += int64(len(p))
+	return w.Writer.Write(p)
+}
+
+func (r *run) write(rows cursor) error {
 	if err := r.fs.MkdirAll(r.fs.PathDir(r.path), 0o700); err != nil {
 		return err
 	}
@@ -32,11 +54,23 @@ func (r run) write(rows cursor) error {
 		return err
 	}
 	// A vfs.File may change the bytes it is given, and s2 would give it a header that all writers share.
-	buffered := bufio.NewWriterSize(file, 4*frameBytes)
+	buffered := &countingWriter{Writer: bufio.NewWriterSize(file, 4*frameBytes)}
 	frames := s2.NewWriter(buffered, s2.WriterConcurrency(1), s2.WriterBlockSize(frameBytes))
-	var record []byte
+	var (
+		record []byte
+		count  uint64
+		filled int
+	)
+	r.sections = []section{{}}
 	err = drain(rows, func(row *Row) error {
+		if filled >= r.sectionBytes {
+			if err := frames.Flush(); err != nil {
+				return err
+			}
+			r.sections, filled = append(r.sections, section{bytes.Clone(row.Key), buffered.written, count}), 0
+		}
 		record = appendRecord(record[:0], row)
+		count, filled = count+1, filled+len(record)
 		_, err := frames.Write(record)
 		return err
 	})
@@ -55,14 +89,18 @@ type runCursor struct {
 	row    Row
 }
 
-func (r run) open() (*runCursor, error) {
+// open starts at some row that is not after the first with the key from.
+func (r *run) open(from []byte) (*runCursor, error) {
 	file, err := r.fs.Open(r.path)
 	if err != nil {
 		return nil, err
 	}
+	next, _ := slices.BinarySearchFunc(r.sections, from, func(s section, key []byte) int { return bytes.Compare(s.firstKey, key) })
+	start := r.sections[max(next-1, 0)]
+	rest := io.NewSectionReader(file, start.offset, math.MaxInt64-start.offset)
 	return &runCursor{
-		file: file, frames: s2.NewReader(file, s2.ReaderMaxBlockSize(frameBytes)),
-		path: r.path, left: r.rows, record: make([]byte, recordHead),
+		file: file, frames: s2.NewReader(rest, s2.ReaderMaxBlockSize(frameBytes), s2.ReaderIgnoreStreamIdentifier()),
+		path: r.path, left: r.rows - start.rowsBefore, record: make([]byte, recordHead),
 	}, nil
 }
 
