@@ -86,9 +86,9 @@ func (c *call) run(ctx context.Context) (resp *wire.Response, err error) {
 		if resp := c.goRound(ctx); resp != nil {
 			return resp, nil
 		}
-		if c.refused && c.sheds() {
+		if c.sheds() {
 			probeShed.Hit()
-			return nil, c.cause
+			return nil, errShed
 		}
 		if r.ended(ctx) != nil || !c.pause(ctx) {
 			return nil, c.failure(ctx)

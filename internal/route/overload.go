@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"github.com/tallowmere/waybill/api"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	maxWaiting   = 32 * waitingLevel
 )
 
+var errShed = api.Errorf(api.Code_OVERLOADED, "the cluster is overloaded, and thousands of calls already wait; send fewer, or add nodes")
+
 // giveWay pauses after a refusal for overload, and returns false if ctx has ended.
 func (c *call) giveWay(ctx context.Context) bool {
 	if !c.req.Begins() {
@@ -29,7 +33,8 @@ func (c *call) giveWay(ctx context.Context) bool {
 	return sleep(ctx, pause+rand.N(pause))
 }
 
-// sheds reports whether a call that has met overload should fail at once.
+// sheds reports whether a call that a round has left unserved should fail at once. It need not have been
+// refused: one that is sent back from a hot key's queue would otherwise wait out the whole overload.
 func (c *call) sheds() bool {
 	r := c.router
 	if r.node != nil || !c.req.Begins() || c.doubt {
