@@ -103,10 +103,15 @@ func (a *Archive) Get(ctx context.Context, asOf Timestamp, key []byte) (Row, err
 	if err := checkArchivedKey(key); err != nil {
 		return Row{}, err
 	}
-	for row, err := range a.Scan(ctx, asOf, &Span{From: key, To: append(bytes.Clone(key), 0)}) {
-		return row, err
+	plan, err := a.plan(asOf, &Span{From: key, To: append(bytes.Clone(key), 0)})
+	if err != nil {
+		return Row{}, err
 	}
-	return Row{}, api.Errorf(api.Code_NOT_FOUND, "key %q not found", key)
+	row, err := archive.Get(ctx, a.store, plan)
+	if row == nil {
+		return Row{}, cmp.Or(err, error(api.Errorf(api.Code_NOT_FOUND, "key %q not found", key)))
+	}
+	return *archivedRow(row), nil
 }
 
 // Scan yields the rows of a span as of a time, in key order. It ends after an error.

@@ -14,6 +14,23 @@ import (
 	"github.com/tallowmere/waybill/internal/span"
 )
 
+// Get returns the row of a plan's one key, or nil if it has none. It asks the newest link first, and
+// twice as many older ones each time, so it reads few blocks beyond the link that decides.
+func Get(ctx context.Context, src pack.Source, plan *chainpb.Plan) (row *rows.Entry, err error) {
+	err = OrOriginals(plan, func(plan *chainpb.Plan) error {
+		for rest, n := plan.Layers, 1; len(rest) > 0; rest, n = rest[n:], min(2*n, parallelReads, len(rest)-n) {
+			for e, err := range visible(ctx, src, &chainpb.Plan{AsOf: plan.AsOf, Ledger: plan.Ledger, Layers: rest[:n]}) {
+				if err == nil && !e.Deleted {
+					row = &e // stays valid, since nothing more is read
+				}
+				return err
+			}
+		}
+		return nil
+	})
+	return row, err
+}
+
 // History yields a key's versions up to a time, newest first, deletions included. It goes back as far
 // as the backup covers the key without a gap, and ends with the version that stood at that point.
 func History(ctx context.Context, src pack.Source, catalog chain.Catalog, key []byte, asOf hlc.Timestamp) iter.Seq2[rows.Entry, error] {

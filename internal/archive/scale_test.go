@@ -163,9 +163,20 @@ func countRows(t testing.TB, src pack.Source, catalog chain.Catalog, want span.S
 
 func TestGetReadsFewBlocksAndScanFewRequests(t *testing.T) {
 	store, catalog := longChain(t, 20_000, 3, 5_000)
-	get := &metered{Source: store}
-	require.Equal(t, 1, countRows(t, get, catalog, span.Set{span.Key(keys.User([]byte(numbered(777))))}))
-	require.Less(t, get.bytes.Load(), int64(3*64<<10), "a block and an index for each link")
+	for row := range 40 {
+		key := keys.User([]byte(numbered(row * 500)))
+		plan, err := catalog.Plan(chain.Latest, span.Set{span.Key(key)})
+		require.NoError(t, err)
+		get := &metered{Source: store}
+		e, err := Get(t.Context(), get, plan)
+		require.NoError(t, err)
+		links := int64(3)
+		if e.Timestamp == 3 {
+			links = 1
+		}
+		require.LessOrEqual(t, get.requests.Load(), 2*links, "a block and an index for each link down to the one that decides")
+		require.Less(t, get.bytes.Load(), links*64<<10)
+	}
 
 	scan := &metered{Source: store}
 	require.Equal(t, 20_000, countRows(t, scan, catalog, nil))
@@ -184,4 +195,17 @@ func BenchmarkMerge(b *testing.B) {
 			b.ReportMetric(float64(src.requests.Load())/float64(b.N), "requests/op")
 		})
 	}
+}
+
+func BenchmarkGetFrom170Links(b *testing.B) {
+	const n = 500_000
+	store, catalog := longChain(b, n, 170, n/169)
+	src := &metered{Source: store}
+	for b.Loop() {
+		plan, err := catalog.Plan(chain.Latest, span.Set{span.Key(keys.User([]byte(numbered(rand.IntN(n)))))})
+		require.NoError(b, err)
+		_, err = Get(b.Context(), src, plan)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(src.bytes.Load())/float64(b.N)/1e6, "MB/op")
 }

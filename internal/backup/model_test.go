@@ -293,6 +293,11 @@ func (w *world) checkRestore(t *rapid.T, catalog chain.Catalog, at hlc.Timestamp
 	expected := maps.Clone(w.states[at])
 	maps.DeleteFunc(expected, func(k, _ string) bool { return !want.Contains([]byte(k)) })
 	require.Equal(t, expected, restored(t, w.store, plan, rapid.Uint64Range(1, 300).Draw(t, "unit")), "at %d", at)
+
+	row, err := archive.Get(t.Context(), w.store, chain.Clip(plan, span.Key(want.Start)))
+	require.NoError(t, err)
+	value, live := expected[string(want.Start)]
+	require.True(t, live == (row != nil) && (!live || value == string(row.Value)), "get at %d", at)
 }
 
 // checkQueries compares histories and a diff, for the keys that have been backed up from the start.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/job"
+	"github.com/tallowmere/waybill/internal/server"
 	"github.com/tallowmere/waybill/internal/server/servertest"
 )
 
@@ -144,4 +145,26 @@ func TestExpiredHoldIsUndone(t *testing.T) {
 	m.Start()
 	require.Eventually(t, undone.Load, servertest.Patience, 20*time.Millisecond)
 	require.Equal(t, api.Job_FAILED, await(t, m, id).State)
+}
+
+func TestNodeWithItsClockAheadClaimsNoJobForLong(t *testing.T) {
+	t.Parallel()
+	var ahead atomic.Int64
+	c := servertest.Start(t, 3, func(cfg *server.Config) {
+		if cfg.Listener.Addr().String() == cfg.Join[2] {
+			cfg.Wall = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+		}
+	})
+	ahead.Store(int64(time.Hour))
+	skewed := job.New(job.Config{DB: c.KV(2), Node: 3})
+	skewed.Register(kind, runner{run: func(ctx context.Context, _ *job.Handle) ([]byte, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}})
+	id := submit(t, skewed)
+	skewed.Close()
+
+	heir := manager(t, c, runner{run: func(context.Context, *job.Handle) ([]byte, error) { return nil, nil }})
+	heir.Start()
+	require.Equal(t, api.Job_SUCCEEDED, await(t, heir, id).State)
 }
