@@ -28,6 +28,9 @@ nodes are lanes, colour is load, and 120 columns each lead to a map of their own
 range. The page asks each node once for its leases. `range list` asks each range, which is exact but waits 4 s for
 one that is away. The price is that a lease in motion can show as missing, and the page says so.
 
+On one real node with 60,001 ranges, on the same busy machine, the map was 52 kB and took 0.95 s and then 0.26 s.
+The first health check outlasted the 1.5 s that a page waits, which is why pages show the last result meanwhile.
+
 ## What the first look in a browser changed
 
 - One period with a p99 of 240 ms flattened the whole latency chart, so its axis is now logarithmic.
