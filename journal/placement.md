@@ -46,6 +46,4 @@ Filling the new nodes took 142,832 replica moves, where 136,363 is the least pos
 processes in three zones settled within 16 s of 1,500 splits, at 730–774 replicas and 244–261 leases,
 and their counts then stayed the same for the 40 s that they were watched.
 
-**Not built.** Balancing by bytes or load, splits by load, merges and decommissioning. A count is a
-function passed to `levelOf`, so other measures can use the same rule, and a store that is marked gone
-already has its replicas replaced.
+Load, bytes, splits and merges are in [upkeep](upkeep.md).

@@ -3,6 +3,7 @@ package balance
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -195,5 +196,26 @@ func TestDealtRangesNeedNoReplicaMoves(t *testing.T) {
 		s.settle(t)
 		s.requireReplicated(t, c.zones)
 		require.Less(t, s.replicaMoves, len(s.ranges)/10, "%+v", c)
+	}
+}
+
+// One round of a node with 1,500 replicas, in clusters of different sizes.
+func BenchmarkRound(b *testing.B) {
+	for _, nodes := range []int{12, 120, 999} {
+		var stores []Store
+		for i := range nodes {
+			stores = append(stores, Store{ID: wire.StoreID(i + 1), Zone: fmt.Sprint(i % 3), Live: true, Replicas: 1500, Leases: 500})
+		}
+		ranges := make([]Range, 1500)
+		for i := range ranges {
+			d := &wire.Descriptor{Id: uint64(i), Replicas: []*wire.Replica{{Store: 1}, {Store: 2}, {Store: 3}}}
+			ranges[i] = Range{Descriptor: d, Held: i%3 == 0}
+		}
+		planner := NewPlanner(1, rand.New(rand.NewPCG(1, 2)))
+		b.Run(fmt.Sprint(nodes), func(b *testing.B) {
+			for b.Loop() {
+				planner.Plan(0, NewCluster(stores, simLimits), ranges)
+			}
+		})
 	}
 }

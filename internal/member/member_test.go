@@ -230,3 +230,17 @@ func FuzzLoad(f *testing.F) {
 		}
 	})
 }
+
+func TestNewestPolicyWinsAndHidesRemovedNodes(t *testing.T) {
+	a, b := NewTable(1, &wire.Member{Store: 1}), NewTable(1, &wire.Member{Store: 2, Address: "b"})
+	a.Merge(b.Since(0))
+	b.SetPolicy(&wire.Policy{Revision: 1})
+	a.SetPolicy(&wire.Policy{Revision: 2, Orders: []*wire.Order{{Node: 2, Kind: wire.Order_REMOVED}}})
+	a.Merge(b.Since(0))
+	b.Merge(a.Since(0))
+	require.True(t, b.Removed(2))
+	require.Equal(t, []wire.StoreID{1}, a.Stores())
+	require.Len(t, a.Everyone(), 2)
+	_, known := a.Address(2)
+	require.False(t, known)
+}

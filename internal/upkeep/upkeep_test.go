@@ -3,6 +3,7 @@ package upkeep
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -105,7 +106,13 @@ func (w *world) Stirred() bool             { return true }
 func (w *world) Flush() error              { return nil }
 func (w *world) Time() hlc.Timestamp       { return hlc.Timestamp(time.Now().UnixNano()) }
 
-func (w *world) Sample([]byte, uint64, chan<- []byte) func() { return func() {} }
+// Sample gives keys that rise with time.
+func (w *world) Sample(_ []byte, _ uint64, into chan<- []byte) func() {
+	for i := range sampleKeys {
+		into <- keys.User(fmt.Appendf(nil, "%d/%03d", time.Now().Unix(), i))
+	}
+	return func() {}
+}
 
 func (w *world) Conn(context.Context, wire.StoreID) (grpc.ClientConnInterface, error) {
 	return nil, net.ErrClosed
@@ -254,6 +261,22 @@ func TestLargeRangeIsSplitButNeverTheDirectory(t *testing.T) {
 		w.change(func() { w.size, w.ranges[0].Applied, w.ranges[1].Applied = w.size+1, 1, 1 })
 		time.Sleep(10 * period)
 		require.Equal(t, []string{string(span.Next(keys.Users.Start))}, splits())
+	})
+}
+
+func TestSequentialKeysSplitOnlyNowAndThen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(1, 1)
+		w.start(t)
+		serve := func(d time.Duration) int {
+			for range d / (period / 10) {
+				time.Sleep(period / 10)
+				w.change(func() { w.ranges[0].Requests += 500 })
+			}
+			return locked(w, func() int { return len(w.splits) })
+		}
+		require.Zero(t, serve(tailRest-2*period))
+		require.Positive(t, serve(5*period))
 	})
 }
 

@@ -19,6 +19,11 @@ var chainBugs = []bug{
 		"./internal/restore", "TestHistoryIsHeldFromBeforeTheFirstExportUntilRelease",
 	},
 	{
+		"B8", "garbage collection ignores what backups hold",
+		[]edit{{"internal/upkeep/collect.go", "c.holds != nil", "false"}},
+		"./internal/upkeep", "TestCollectionStopsAtWhatABackupHolds",
+	},
+	{
 		"B9", "an expiry takes a chain that a job has pinned",
 		[]edit{{"internal/archive/pin.go", "inUse[pin.Chain] = true", ""}},
 		"./internal/restore", "TestExpirySparesWhatARestoreInAnotherClusterOrABackupIsUsing",
