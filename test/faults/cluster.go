@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,8 @@ type cluster struct {
 }
 
 func (c *cluster) start(ctx context.Context, o options) error {
-	c.network, c.nextPort = proxy.NewNetwork(), o.port
+	// Systems give higher ports to outgoing connections, and one might take that of a killed process.
+	c.network, c.nextPort = proxy.NewNetwork(), cmp.Or(o.port, 10000+100*rand.IntN(60))
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -66,15 +68,11 @@ func (c *cluster) start(ctx context.Context, o options) error {
 	return c.awaitHealth(ctx)
 }
 
-// listen takes a port. Without a first port it picks one below those that systems give to outgoing
-// connections, so that it is still free when a killed process comes back.
+// listen takes the next port that is free.
 func (c *cluster) listen() (l net.Listener, err error) {
 	for range 100 {
-		port := 10000 + rand.IntN(10000)
-		if c.nextPort != 0 {
-			port, c.nextPort = c.nextPort, c.nextPort+1
-		}
-		if l, err = net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port)); err == nil {
+		c.nextPort++
+		if l, err = net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(c.nextPort-1)); err == nil {
 			break
 		}
 	}
