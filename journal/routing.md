@@ -9,6 +9,8 @@ other work kept its load average between 20 and 30. They show proportions, not l
 
 ## Batching
 
+This is the first version. [Frames](frames.md) later replaced gRPC, and [the limit](batching.md) became 2 ms.
+
 Each router has one gRPC stream to each node. The test node, in a process of its own with 4 cores,
 answered every read at once with a 256-byte row, over 65,536 ranges. `BenchmarkGet` in `internal/serve`
 is the same set-up in one process.

@@ -80,7 +80,7 @@ func TestTwiceTheLoadKeepsGoodputAndBoundsWaitingCalls(t *testing.T) {
 		ctx, cancel := context.WithCancel(c.t.Context())
 		var calls sync.WaitGroup
 		var waiting, served, refusedAtOnce atomic.Int64
-		for range offered {
+		for i := range offered {
 			calls.Go(func() {
 				began := time.Now()
 				waiting.Add(1)
@@ -91,7 +91,9 @@ func TestTwiceTheLoadKeepsGoodputAndBoundsWaitingCalls(t *testing.T) {
 					refusedAtOnce.Add(1)
 				}
 			})
-			time.Sleep(cost / 2)
+			if i%20 == 0 {
+				time.Sleep(10 * cost)
+			}
 		}
 		assert.Greater(c.t, served.Load(), int64(offered/2*8/10))
 		assert.Greater(c.t, refusedAtOnce.Load(), int64(100))
