@@ -154,7 +154,8 @@ func (r *Replica) release() {
 
 func (r *Replica) followTick(now time.Duration) bool {
 	e := &r.election
-	if r.holder != nil && (now >= e.resigned+fateTime || !r.holder.Waiting()) {
+	// A replica that is cut off will learn nothing, and its callers had better ask the new holder.
+	if r.holder != nil && (now >= e.resigned+fateTime || !r.holder.Waiting() || !lease.Majority(r.desc(), r.inTouch)) {
 		r.dropHolder(false)
 	}
 	if _, bound := r.backing.Bound(); bound {

@@ -39,6 +39,17 @@ func TestLostHoldersRangesServeWithinThreeSeconds(t *testing.T) {
 	}
 }
 
+// The commit can be sent again only once it has been answered.
+func TestCutOffHolderGivesUpItsCommitsWhenItStepsDown(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		time.Sleep(time.Second)
+		c.Cut(1, true)
+		cut := time.Now()
+		require.True(t, api.HasCode((<-c.Start(1, Put("k", "v"))).Err(), api.Code_OUTCOME_UNKNOWN))
+		require.Less(t, time.Since(cut), 2200*time.Millisecond)
+	})
+}
+
 // L2, P5: a holder that is cut off has stopped by the time its successor acknowledges a write.
 func TestCutOffHolderServesNoStaleRead(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {

@@ -26,8 +26,8 @@ func read(t *testing.T, path string) string {
 
 func TestEveryTestThatAPageNamesExists(t *testing.T) {
 	exists := map[string]bool{}
-	require.NoError(t, fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
-		if path == ".git" {
+	require.NoError(t, fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
+		if path == ".git" && entry.IsDir() {
 			return fs.SkipDir
 		}
 		if strings.HasSuffix(path, "_test.go") {
