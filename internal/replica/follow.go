@@ -71,6 +71,10 @@ func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
 		r.lead.claimDue = 0
 		return !consensus.AsksForVote(m)
 	}
+	// A store that asks for votes leads no earlier term. It may have restarted, and forgotten to say so (L10).
+	if consensus.AsksForVote(m) {
+		r.backing.Released(lease.ID{Holder: sender.Holder, Term: m.Term - 1})
+	}
 	if _, bound := r.backing.Bound(); bound {
 		voteWithheld.Hit()
 		return false

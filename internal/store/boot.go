@@ -99,5 +99,5 @@ func (s *Store) loadReplica(id uint64) error {
 // start puts a new replica to work, with the messages that came too early for it.
 func (s *Store) start(r *replica.Replica) {
 	s.index.put(r)
-	s.loopOf(r).post(append(s.early.take(r), event{replica: r})...)
+	s.loopOf(r).post(append(s.early.take(r, s.cfg.Liveness), event{replica: r})...)
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/liveness"
 	"github.com/tallowmere/waybill/internal/replica"
 )
 
@@ -38,10 +39,10 @@ func (s *Store) undeliverable(from wire.StoreID, m *wire.RangeMessage) {
 	if m.Kind != wire.RangeMessage_RAFT && m.Kind != wire.RangeMessage_CLAIM {
 		return
 	}
-	s.early.keep(from, m)
+	s.early.keep(from, m, s.cfg.Liveness)
 	// The replica may have started, and looked for its messages, just before this one was kept.
 	if r := s.index.get(m.Range); r != nil {
-		s.loopOf(r).post(s.early.take(r)...)
+		s.loopOf(r).post(s.early.take(r, s.cfg.Liveness)...)
 		return
 	}
 	s.cfg.Network.Send(from, &wire.RangeMessage{Range: m.Range, From: m.To, To: m.From, Kind: wire.RangeMessage_MISSING})
@@ -51,12 +52,19 @@ func (s *Store) undeliverable(from wire.StoreID, m *wire.RangeMessage) {
 // after a split usually arrives just before this store has applied that split.
 type earlyMessages struct {
 	mu     sync.Mutex
-	events []event
+	events []earlyEvent
+}
+
+// earlyEvent is good only in the support epoch that it came in. Its sender may have restarted since, and
+// would not know of a promise made to its earlier self (L3).
+type earlyEvent struct {
+	event
+	epoch uint64
 }
 
 const maxEarlyMessages = 256
 
-func (e *earlyMessages) keep(from wire.StoreID, m *wire.RangeMessage) {
+func (e *earlyMessages) keep(from wire.StoreID, m *wire.RangeMessage, live *liveness.Table) {
 	if m.SizeVT() > 1<<10 {
 		return
 	}
@@ -65,18 +73,19 @@ func (e *earlyMessages) keep(from wire.StoreID, m *wire.RangeMessage) {
 	if len(e.events) == maxEarlyMessages {
 		e.events = slices.Delete(e.events, 0, maxEarlyMessages/4)
 	}
-	e.events = append(e.events, event{from: from, message: m.CloneVT()})
+	e.events = append(e.events, earlyEvent{event{from: from, message: m.CloneVT()}, live.Peer(from).Supported()})
 }
 
-func (e *earlyMessages) take(r *replica.Replica) (taken []event) {
+func (e *earlyMessages) take(r *replica.Replica, live *liveness.Table) (taken []event) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.events = slices.DeleteFunc(e.events, func(early event) bool {
+	e.events = slices.DeleteFunc(e.events, func(early earlyEvent) bool {
 		if early.message.Range != r.ID().Range {
 			return false
 		}
-		early.replica = r
-		taken = append(taken, early)
+		if early.replica = r; early.epoch != 0 && early.epoch == live.Peer(early.from).Supported() {
+			taken = append(taken, early.event)
+		}
 		return true
 	})
 	return taken

@@ -41,3 +41,19 @@ func TestRangeRecoversWhenOnlyTheOldVoterKnowsThatAChangeEnded(t *testing.T) {
 		c.Must(Put("m", "v"))
 	})
 }
+
+// L3: a claim that waited for its replica to be made must not bind it to a leader that has since restarted,
+// and so will never release it.
+func TestClaimFromBeforeARestartBindsNobody(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		left := c.Route("m").Range.Id
+		c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool { return to != 3 || m.Range != left })
+		c.Split("k")
+		c.Must(Put("m", "before"))
+		c.Crash(2)
+		c.Crash(1)
+		c.SetFilter(nil)
+		c.Restart(1)
+		c.Must(Put("m", "after"))
+	})
+}
