@@ -136,6 +136,25 @@ func protect(ctx context.Context, db *kv.DB, location blob.Location, link *chain
 	return err
 }
 
+// protectInCase keeps what the next link would need if a failed job's link were there after all, and
+// gives up nothing that it needs if not.
+func protectInCase(ctx context.Context, db *kv.DB, location blob.Location, draft *chainpb.Manifest) error {
+	key := rowKey(protectionTable, location)
+	_, err := db.Update(ctx, func(tx *kv.Tx) error {
+		row, err := tx.Get(key)
+		p, err := systable.Decode[wire.Protection](row, err, protectionVersion)
+		if err != nil {
+			return err
+		}
+		if p == nil {
+			p = &wire.Protection{Version: protectionVersion, Chain: draft.Chain, End: draft.End}
+		}
+		p.Scope = chainpb.Spans(chain.Union(chainpb.Set(p.Scope), chainpb.Set(draft.Scope)))
+		return systable.Put(tx, key, p)
+	})
+	return err
+}
+
 // supersedes reports whether the next link will continue from link. An older chain's link that finishes
 // late says nothing of what the newer chain needs, but a later full link does: the URL was emptied.
 func supersedes(link *chainpb.Manifest, old *wire.Protection) bool {

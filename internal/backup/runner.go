@@ -178,8 +178,8 @@ func (r *run) save(ctx context.Context) error {
 }
 
 // Undo removes the job's objects, unless a manifest does or may yet refer to them.
-func (r runner) Undo(ctx context.Context, h *job.Handle) error {
-	ctx, cancel := context.WithTimeout(ctx, tidyWithin)
+func (r runner) Undo(lasting context.Context, h *job.Handle) error {
+	ctx, cancel := context.WithTimeout(lasting, tidyWithin)
 	defer cancel()
 	run, err := r.open(ctx, h)
 	switch {
@@ -192,6 +192,7 @@ func (r runner) Undo(ctx context.Context, h *job.Handle) error {
 		return job.ErrTookEffect
 	default:
 		archive.Unpin(ctx, run.store, h.ID())
+		return protectInCase(lasting, r.DB, run.location, run.saved.Draft)
 	}
 	return nil
 }
