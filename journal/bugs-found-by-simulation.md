@@ -11,7 +11,9 @@ runs now.
 | One lost disk took a range away for good | 2 of 400 | Two replica changes added the same store and removed different ones. The second had passed its check of the generation, found its store added, and removed its voter anyway. That left two replicas | A bare removal always needs the exact generation. `TestChangesThatShareANewVoterLeaveThreeReplicas` |
 | A range with a live majority elected nobody | 2 of about 3,700 | The holder was lost just after a replica change. The new voter had the entry that ends the joint configuration, but not the news of its commit, so it needed the old voter's vote. That one refused, having the longer log, and as a learner could not campaign | A refusal names its sender's last applied entry, and the candidate commits up to it. `TestRangeRecoversWhenOnlyTheOldVoterKnowsThatAChangeEnded` |
 | A backup chain could not be continued | 3 of 1,000 | A merged range took the later of its halves' oldest times, though a chain held history in only one. A collection planned for one half could do the same | The state keeps each half's depth until a collection covers the whole. `TestMergeKeepsTheLongerHistory` |
-| A restore was refused as `not_covered`, though its backup covered the time | 1 of about 4,000 | The job table's transaction stalled for longer than that range's history, which the simulator cuts to a second. Its next read was refused, and the error reached the caller | A snapshot that has passed out of history is a conflict, as it already was at commit. `TestTransactionThatOutlivesHistoryRunsAgain` |
+| A new range elected nobody | 2 of about 5,000; 24 of 60 runs of one seed | A leader's claim waited at a store that had not applied the split yet. It was delivered after that leader had restarted, so the follower backed it under the new epoch, and nobody would ever release it | Early messages end with their epoch, and a store that asks for votes releases its earlier terms. `TestClaimFromBeforeARestartBindsNobody` |
+| A first link's history was collected | 1 of about 5,000 | The job's owner died after publishing the manifest. The next could not reach the blob server, so the job failed, and its hold went with it | A job that fails while publishing leaves a hold. `TestLinkOfAJobThatFailedWhilePublishingKeepsItsHistory` |
+| A restore was refused as `not_covered`, though its backup covered the time | 1 of about 4,000 | The job table's transaction stalled for longer than that range's history, which the simulator cuts to a second. Its next read was refused, and the error reached the caller. A later seed did the same with a snapshot from a clock 2 s ahead | A transaction's own snapshot that is not covered is a conflict. `TestTransactionThatOutlivesHistoryRunsAgain` |
 | A node could not start after a loss of power | 2 of 120 | Pebble syncs a new manifest's name only together with the marker that points to it. The simulated disk kept the marker alone. We did not try to show this on a real file system | Sync the directory first. `TestManifestIsDurableBeforeItsMarkerExists` |
 | A run hung; a real node would spin for up to 250 ms | 2 of 120 | A clock that has observed a timestamp ahead of it stands still. A request that needed the next nanosecond slept for one nanosecond at a time | A least pause. `TestWaitForAStalledClockDoesNotSpin` |
 | Stopped replicas differed at one applied index | 1 in 5 | The applied index had come to be saved every 64 entries, so rows ran ahead of it. No answer was wrong | A stopping store saves it. The comparison is unchanged |

@@ -73,7 +73,7 @@ func (tx *Tx) read(wanted *wire.Span, fresh bool, build func(at, uncertainUntil 
 			uncertainUntil = 0
 		}
 		if resp, err = router.Do(tx.ctx, build(s.at, uncertainUntil)); err != nil || !resp.Uncertain {
-			return resp, nil, tx.outlived(wanted, err)
+			return resp, nil, tx.uncovered(wanted, err)
 		}
 	}
 	// Moving just above the uncertain version could chase a hot key for ever. A read of the present
@@ -84,26 +84,22 @@ func (tx *Tx) read(wanted *wire.Span, fresh bool, build func(at, uncertainUntil 
 	bound = resp.Bound
 	if resp.Timestamp < s.at {
 		resp, err = router.Do(tx.ctx, build(s.at, 0))
-		return resp, bound, tx.outlived(wanted, err)
+		return resp, bound, tx.uncovered(wanted, err)
 	}
-	if err = tx.moveUp(resp.Timestamp); api.HasCode(err, api.Code_CONFLICT) {
+	if err = tx.uncovered(wanted, tx.moveUp(resp.Timestamp)); api.HasCode(err, api.Code_CONFLICT) {
 		refreshFailed.Hit()
 		tx.err, s.lost = err, wanted
 	}
 	return resp, bound, err
 }
 
-// outlived makes a conflict of a snapshot that has passed out of the kept history, as a commit does. The
-// caller named no time, and a new transaction would succeed.
-func (tx *Tx) outlived(wanted *wire.Span, err error) error {
-	s := &tx.snapshot
+// uncovered makes a conflict of a snapshot that has passed out of the kept history, or that came from a
+// clock far ahead. The caller named no time, and a new transaction may succeed.
+func (tx *Tx) uncovered(wanted *wire.Span, err error) error {
 	if !api.HasCode(err, api.Code_NOT_COVERED) {
 		return err
 	}
-	if windows := api.AsError(err).Windows; len(windows) == 0 || s.at >= windows[0].Start {
-		return err
-	}
-	tx.err, s.lost = api.Errorf(api.Code_CONFLICT, "the transaction has lasted longer than history is kept"), wanted
+	tx.err, tx.snapshot.lost = api.Errorf(api.Code_CONFLICT, "the transaction's snapshot cannot be read: %v", err), wanted
 	return tx.err
 }
 

@@ -147,7 +147,7 @@ func (tx *Tx) Commit() (hlc.Timestamp, error) {
 		LockOwner:     tx.lockOwner,
 	}}, tx.urgent)
 	if err != nil {
-		return 0, err
+		return 0, tx.uncovered(nil, err)
 	}
 	tx.locked = nil
 	return resp.Timestamp, nil
