@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/test/history"
@@ -199,17 +200,9 @@ func (c *client) named(ctx context.Context) {
 // resend repeats a named transaction, which gives it an outcome if it has none.
 func (c *client) resend(ctx context.Context, op *history.Op) error {
 	result, err := c.db.Exec(ctx, oneShot(op).WithID(op.TxnID))
-	// A repeat reads its counters from history, and says so if that is gone. The outcome is still kept.
-	if c.Forgetful && errors.Is(err, waybill.ErrOutcomeUnknown) {
+	if c.Forgetful && resultsCollected(err) {
 		if outcome, _ := c.db.TxnStatus(ctx, op.TxnID); outcome.State == waybill.TxnCommitted {
 			result.Timestamp, err = outcome.Timestamp, nil
-		}
-	}
-	if c.Forgetful && errors.Is(err, waybill.ErrOutcomeUnknown) {
-		// A repeat reads its counters back from history, which may be gone. Its status then tells.
-		if outcome, err := c.db.TxnStatus(ctx, op.TxnID); err == nil && outcome.State == waybill.TxnCommitted {
-			c.learn(op, replyOf(outcome.Timestamp, nil))
-			return nil
 		}
 	}
 	if err != nil && !errors.Is(err, waybill.ErrConditionFailed) {
@@ -218,6 +211,12 @@ func (c *client) resend(ctx context.Context, op *history.Op) error {
 	noteCounters(op, result)
 	c.learn(op, replyOf(result.Timestamp, err))
 	return nil
+}
+
+// resultsCollected reports whether a repeat failed only because the history of its counters is gone.
+func resultsCollected(err error) bool {
+	return errors.Is(err, waybill.ErrOutcomeUnknown) &&
+		strings.Contains(err.Error(), "could not be read back") && strings.Contains(err.Error(), "is not covered")
 }
 
 func (c *client) askStatus(ctx context.Context, op *history.Op) error {
