@@ -5,8 +5,6 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"net/http"
-	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,6 +15,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/auth"
 	"github.com/tallowmere/waybill/internal/inlet"
 	"github.com/tallowmere/waybill/internal/rpc"
 )
@@ -81,10 +80,13 @@ func TestStreamCarriesFramesOfAnySizeAndItsHandlersError(t *testing.T) {
 }
 
 func TestStreamsAndGRPCShareAListenerAndItsTLS(t *testing.T) {
-	certified := httptest.NewTLSServer(nil)
-	certified.Close()
-	_, options := startEcho(t, certified.TLS)
-	options.TLS = certified.Client().Transport.(*http.Transport).TLSClientConfig
+	dir := t.TempDir()
+	_, err := auth.Issue(dir, dir, auth.Subject{Name: "node", Role: auth.Node, Life: time.Hour})
+	require.NoError(t, err)
+	certs, err := auth.Load(dir, auth.NodeName)
+	require.NoError(t, err)
+	_, options := startEcho(t, certs.Server())
+	options.TLS = certs.Client()
 	require.Equal(t, credentials.TLSInfo{}.AuthType(), string(roundTrip(t, open(t, rpc.ClientRequests, options), nil).Key))
 
 	conn, err := rpc.Dial("example.com:1", options)
