@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/rpc"
@@ -45,15 +47,15 @@ func (t *Transport) SendSnapshot(ctx context.Context, to wire.StoreID, h *wire.S
 	defer func() { <-t.sending }()
 
 	// The peer may refuse at any moment, and is heard only by reading.
-	answer := make(chan error, 1)
-	go func() { answer <- s.awaitAck() }()
+	var answer errgroup.Group
+	answer.Go(s.awaitAck)
 	chunks := &chunkWriter{s: s, stalled: time.AfterFunc(snapshotPatience, func() { s.cancel(errSilent) })}
 	defer chunks.stalled.Stop()
 	if err = chunks.sendAll(h, write); err == nil || s.Context().Err() != nil {
-		return <-answer
+		return answer.Wait()
 	}
 	s.close()
-	_ = <-answer // only says that the stream was closed
+	_ = answer.Wait() // only says that the stream was closed
 	return err
 }
 
