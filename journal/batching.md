@@ -40,3 +40,16 @@ transaction p99 was 0.5 to 1.4 s.
 A node has about 40 MB of live heap, so at `GOGC=400` it collects often. Commit 17c3c8e gave a busy node
 room for five seconds' garbage, up to 512 MiB. At 200,000 requests/s that made 33,900 row operations a
 core-second (33,300-34,000) against 34,000 (33,300-35,600), and took about 150 MiB more. Commit 4d3af54 removes it.
+
+## Many keys, scans and large values
+
+`GetMany` took a round trip for every 64 keys, and now sends 512 at once. A scan now fetches its next page while
+the caller reads the last. `BenchmarkShapes` in `internal/kv` ran three times in turn at the tag `baseline` and
+at 51b2e85, on a machine with a load average of 140 to 190, so only large differences mean anything.
+
+| Milliseconds | Before | After |
+|---|---|---|
+| `GetMany` of 1,000 keys | 19, 20, 24 | 5.5, 7.0, and an unexplained 772 |
+| A scan of 100,000 rows | 244, 279, 351 | 132, 175, 177 |
+| `Put` of 1 MiB | 27, 67, 89 | 26, 46, 53 |
+| `Get` of 1 MiB | 4.9, 13, 21 | 2.7, 6.4, 8.1 |

@@ -26,7 +26,8 @@ func (db *DB) Fingerprint(ctx context.Context, s span.Span, at hlc.Timestamp) (t
 			return total, err
 		}
 	}
-	if at == 0 && len(pieces) > 1 {
+	present := at == 0
+	if present && len(pieces) > 1 {
 		if at, err = db.observe(ctx, s); err != nil {
 			return total, err
 		}
@@ -43,6 +44,9 @@ func (db *DB) Fingerprint(ctx context.Context, s span.Span, at hlc.Timestamp) (t
 		sums[i] = sum
 		return nil
 	})
+	if present {
+		err = ifAhead(err, at)
+	}
 	if err != nil {
 		return total, err
 	}

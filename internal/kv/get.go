@@ -104,7 +104,7 @@ func (db *DB) GetMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([
 	for i, row := range reread {
 		rows[behind[i]] = row
 	}
-	return rows, err
+	return rows, ifAhead(err, at)
 }
 
 // readAll is Read for each of several keys.

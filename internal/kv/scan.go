@@ -66,8 +66,12 @@ func (db *DB) Pages(ctx context.Context, s span.Span, o ScanOptions) iter.Seq2[P
 
 // yieldPages fetches each page while the caller works through the one before.
 func (db *DB) yieldPages(ctx context.Context, c cursor, at hlc.Timestamp, yield func(Page, error) bool) {
+	present := at == 0
 	resp, err := db.snapshotPage(ctx, &c, at)
 	for more := true; more; {
+		if present {
+			err = ifAhead(err, at)
+		}
 		if err != nil {
 			yield(Page{}, err)
 			return
