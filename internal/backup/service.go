@@ -52,9 +52,9 @@ func (l Limits) inlineBytes() int { return cmp.Or(l.InlineBytes, 6<<20) }
 func (l Limits) pageBytes() int { return cmp.Or(l.PageBytes, 1<<20) }
 
 // exports returns how many exports fit the budget. Each holds a writer and one page, which may overrun
-// by a value and is copied once on its way. An export waits for the blob server with those, and no more.
+// by a value and is copied twice on its way. An export waits for the blob server with those, and no more.
 func (l Limits) exports() int {
-	each := l.Pack.BufferBytes() + 2*(l.pageBytes()+api.MaxValueBytes)
+	each := l.Pack.BufferBytes() + 3*(l.pageBytes()+api.MaxValueBytes)
 	return max((cmp.Or(l.BufferBytes, 64<<20)-l.inlineBytes())/each, 1)
 }
 

@@ -21,14 +21,14 @@ import (
 type Limits struct {
 	// BlockBytes is the uncompressed size at which a block ends. The default is 64 KiB.
 	BlockBytes int
-	// ObjectBytes is the most that an object takes, unless one block is larger. The default is 8 MiB.
+	// ObjectBytes is the most that an object takes, unless one block is larger. The default is 5 MiB.
 	ObjectBytes int
 	// IndexRefs is the most references in an index block, at least 2. The default is 256.
 	IndexRefs int
 }
 
 func (l Limits) withDefaults() Limits {
-	return Limits{cmp.Or(l.BlockBytes, 64<<10), cmp.Or(l.ObjectBytes, 8<<20), max(cmp.Or(l.IndexRefs, 256), 2)}
+	return Limits{cmp.Or(l.BlockBytes, 64<<10), cmp.Or(l.ObjectBytes, 5<<20), max(cmp.Or(l.IndexRefs, 256), 2)}
 }
 
 // maxEntryBytes bounds one version with its lengths, timestamp and mark.
