@@ -63,8 +63,7 @@ With one kind of reference, a point read, a restore, planning and `verify` are t
 before its hash is checked. A span of up to eight blocks has no index of its own. A reference names its object and
 codec, so striping, compaction and encryption need no new structure.
 
-Planning 170 links of 60,000 spans held 25 MiB at its peak. It took 18 s on a busy machine, on one core, and no row
-moves until it ends. The aim is 10 s to the first row; handing units out as they are cut would meet it.
+[Chain length](chain-length.md) has what planning and merging cost.
 
 Links are numbered within a chain, not across the URL. One sequence would have been simpler, but a full backup that
 takes hours would lose every race with hourly incrementals.
@@ -88,7 +87,7 @@ increments that together equal the full backup:
 So the merge does grow with the chain: 2.4 times from 2 links to 170, for the same bytes. On three real nodes it hides
 behind ingestion. A million rows restored in 2.10, 1.84 and 1.90 s from one link, and in 2.07, 1.95 and 3.47 s from 170
 links whose increments outweigh the full; dry runs took about 0.2 s and 0.8 s. The machine was shared, at a load average
-of about 25. Faster ingestion will expose the merge. Keeping each key's last version apart, and compaction, are untried.
+of about 25. Faster ingestion did expose it: see [chain length](chain-length.md).
 
 ## Scope
 
