@@ -35,6 +35,8 @@ What is left is hashing and decompressing 2.6 times the bytes. A dry run, which 
 as long as for one full backup. So the ratio for a real restore depends on how long ingestion takes, and will rise as that
 gets faster.
 
+On the idle machine of the first figures, the restore of 170 links now takes 1.47 s against 1.32 s, as medians of three.
+
 ## Compaction in tiers
 
 Merging eight links at a time cuts the layers for any time in 170 links to 18 at most. It cuts bytes only where keys repeat

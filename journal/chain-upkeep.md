@@ -28,6 +28,11 @@ That made an old rule unsafe: the loser of a race deleted its own attempt's obje
 the winner's manifest may refer to objects that the loser wrote. So a manifest lists its writers, and objects are deleted
 only by that list, after publication.
 
+That was still wrong, and the fault suite found it. An owner was paused with its manifest in flight, another backup started a new
+chain, and the adopter published there and deleted the job's other objects. Then the first manifest landed, and its link was
+damaged for good. We had assumed that a job leaves a place only when that is taken. Now it must: once a manifest may have been
+sent, the job keeps to that place until put-if-absent has decided it.
+
 ## Expiry
 
 Chains go whole. Dropping the early links of a chain would need a merged link to become the root of trust, and merged links

@@ -78,6 +78,5 @@ func abandoned(record *wire.JobRecord, kept chain.Catalog, gone []uint32) bool {
 		return true
 	}
 	// The manifest may still be on its way, until another has taken its place.
-	c := kept.Find(saved.Draft.GetChain())
-	return c != nil && len(c.Links) > int(saved.Draft.GetLink())
+	return kept.Has(chain.ID{Chain: saved.Draft.GetChain(), Link: saved.Draft.GetLink()})
 }

@@ -137,17 +137,7 @@ func (r *run) addLink(ctx context.Context) (chain.Link, error) {
 
 // draft saves what the next link will be, unless an earlier owner's draft is still that.
 func (r *run) draft(ctx context.Context, catalog chain.Catalog, now hlc.Timestamp) error {
-	want, err := chain.Wanted(r.req.Span)
-	if err != nil {
-		return err
-	}
-	if every := uint64(r.req.FullEvery); every > 0 && !r.req.Full {
-		r.saved.Renew = r.saved.Renew || catalog.Stale(now-min(now, every))
-	}
-	if scope := catalog.Scope(); r.saved.Renew && scope != nil {
-		want = chain.Union(scope, want)
-	}
-	draft, err := catalog.Draft(r.Cluster, want, r.req.Full || r.saved.Renew)
+	draft, err := r.nextDraft(catalog, now)
 	if err != nil || resumes(r.saved.Draft, draft) {
 		return err
 	}
@@ -163,6 +153,28 @@ func (r *run) draft(ctx context.Context, catalog chain.Catalog, now hlc.Timestam
 		return err
 	}
 	return r.save(ctx)
+}
+
+// nextDraft keeps to a place for which a manifest may be on its way, until some manifest has taken it.
+// Publishing elsewhere would end with deleting the objects that the late one refers to (B9).
+func (r *run) nextDraft(catalog chain.Catalog, now hlc.Timestamp) (*chainpb.Manifest, error) {
+	if sent := r.saved.Draft; r.saved.Publishing && !catalog.Has(chain.ID{Chain: sent.Chain, Link: sent.Link}) {
+		if c := catalog.Find(sent.Chain); c != nil && c.Damage != nil {
+			return nil, c.Damage
+		}
+		return sent.CloneVT(), nil
+	}
+	want, err := chain.Wanted(r.req.Span)
+	if err != nil {
+		return nil, err
+	}
+	if every := uint64(r.req.FullEvery); every > 0 && !r.req.Full {
+		r.saved.Renew = r.saved.Renew || catalog.Stale(now-min(now, every))
+	}
+	if scope := catalog.Scope(); r.saved.Renew && scope != nil {
+		want = chain.Union(scope, want)
+	}
+	return catalog.Draft(r.Cluster, want, r.req.Full || r.saved.Renew)
 }
 
 func resumes(saved, next *chainpb.Manifest) bool {

@@ -177,3 +177,9 @@ func (c Catalog) Find(number uint32) *Chain {
 	}
 	return nil
 }
+
+// Has reports whether a trusted link holds a place.
+func (c Catalog) Has(id ID) bool {
+	chain := c.Find(id.Chain)
+	return chain != nil && len(chain.Links) > int(id.Link)
+}

@@ -326,3 +326,22 @@ func TestSmallLinkIsOneObjectHoweverManyRangesAndNodes(t *testing.T) {
 	require.Len(t, slices.DeleteFunc(c.objects("data/"), func(name string) bool { return !strings.HasSuffix(name, ".pack") }), 1)
 	c.requireRestores(end)
 }
+
+// B9: the first owner's manifest is still on its way when a new chain starts and another node adopts the job.
+func TestLateManifestNeverRefersToObjectsThatItsJobDeleted(t *testing.T) {
+	c := seeded(t, 3)
+	first := c.backUp()
+	c.write(numbered("k/", 200, 1, "changed"))
+	gate := c.gate(1, calls(blobtest.OpPutIfAbsent, chain.LinksPrefix, false))
+	id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
+	require.NoError(t, err)
+	gate.await(t)
+	c.blobs.SetFault(nil)
+	c.backUpInFull()
+	c.crashOwner(id)
+	link, err := c.db.WaitBackup(t.Context(), id, nil)
+	require.NoError(t, err)
+	require.Equal(t, []uint32{first.Chain, 1}, []uint32{link.Chain, link.Link}, "the job takes the place itself, so the late manifest loses")
+	c.requireNoWaste()
+	c.requireRestores(c.at("the end", link.End))
+}

@@ -29,6 +29,11 @@ var chainBugs = []bug{
 		"./internal/restore", "TestExpirySparesWhatARestoreInAnotherClusterOrABackupIsUsing",
 	},
 	{
+		"B9", "a backup moves on from a place for which its manifest may still arrive",
+		[]edit{{"internal/backup/runner.go", "r.saved.Publishing && !catalog.Has(", "false && !catalog.Has("}},
+		"./internal/restore", "TestLateManifestNeverRefersToObjectsThatItsJobDeleted",
+	},
+	{
 		"B3", "a stripe that is down counts as one without the object",
 		[]edit{{"internal/archive/stripes.go", "read(server); !api.HasCode(err, api.Code_NOT_FOUND)", "read(server); err == nil"}},
 		"./internal/archive", "TestStripesShareTheObjectsAndOneThatIsDownNeverMeansAbsent",
