@@ -521,7 +521,7 @@ type Response struct {
 	Resume []byte `protobuf:"bytes,7,opt,name=resume,proto3" json:"resume,omitempty"`
 	// The read met a version above its timestamp, and gave no rows. It must move up to timestamp.
 	Uncertain bool `protobuf:"varint,8,opt,name=uncertain,proto3" json:"uncertain,omitempty"`
-	// The transaction had committed before. No rows are given.
+	// The transaction had committed before. Rows are given only for a caller's own ID.
 	Repeated bool `protobuf:"varint,9,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	// The range holds key but not all other keys of the transaction, and did nothing.
 	CrossesRanges bool `protobuf:"varint,10,opt,name=crosses_ranges,json=crossesRanges,proto3" json:"crosses_ranges,omitempty"`
@@ -1468,8 +1468,10 @@ type Commit struct {
 	Parts [][]byte `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
 	// A condition failed in another part. The failure is stored as the outcome of a caller's own ID.
 	ConditionFailed bool `protobuf:"varint,7,opt,name=condition_failed,json=conditionFailed,proto3" json:"condition_failed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With a caller's own ID, the other parts' rows. They are stored with the outcome, for repeats.
+	Results       []*Row `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -1549,6 +1551,13 @@ func (x *Commit) GetConditionFailed() bool {
 		return x.ConditionFailed
 	}
 	return false
+}
+
+func (x *Commit) GetResults() []*Row {
+	if x != nil {
+		return x.Results
+	}
+	return nil
 }
 
 // Prepare validates and locks one range's part, whose first key is Request.key.
@@ -2365,7 +2374,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aAttempt\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x1a\n" +
-	"\bpriority\x18\x03 \x01(\x06R\bpriority\"\x81\x02\n" +
+	"\bpriority\x18\x03 \x01(\x06R\bpriority\"\xae\x02\n" +
 	"\x06Commit\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12#\n" +
 	"\x03txn\x18\x02 \x01(\v2\x11.waybill.wire.TxnR\x03txn\x12\x16\n" +
@@ -2373,7 +2382,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aattempt\x18\x04 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12#\n" +
 	"\rmin_timestamp\x18\x05 \x01(\x06R\fminTimestamp\x12\x14\n" +
 	"\x05parts\x18\x06 \x03(\fR\x05parts\x12)\n" +
-	"\x10condition_failed\x18\a \x01(\bR\x0fconditionFailed\"\x84\x01\n" +
+	"\x10condition_failed\x18\a \x01(\bR\x0fconditionFailed\x12+\n" +
+	"\aresults\x18\b \x03(\v2\x11.waybill.wire.RowR\aresults\"\x84\x01\n" +
 	"\aPrepare\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12/\n" +
 	"\aattempt\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12#\n" +
@@ -2532,20 +2542,21 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	13, // 25: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
 	14, // 26: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
 	17, // 27: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	13, // 28: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	17, // 29: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	14, // 30: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	13, // 31: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	17, // 32: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	1,  // 33: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	2,  // 34: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	3,  // 35: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	33, // 36: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	6,  // 28: waybill.wire.Commit.results:type_name -> waybill.wire.Row
+	13, // 29: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	17, // 30: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	14, // 31: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	13, // 32: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	17, // 33: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	1,  // 34: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	2,  // 35: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	3,  // 36: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	33, // 37: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }

@@ -1046,8 +1046,10 @@ type Outcome struct {
 	// Why it will never commit.
 	Refusal *api.Error `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The keys of a committed attempt's prepared parts.
-	Parts         [][]byte `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
-	Digest        []byte   `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	Parts  [][]byte `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
+	Digest []byte   `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Under a caller's own ID, what the transaction got and counted.
+	Results       []*wire.Row `protobuf:"bytes,6,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1106,6 +1108,13 @@ func (x *Outcome) GetParts() [][]byte {
 func (x *Outcome) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *Outcome) GetResults() []*wire.Row {
+	if x != nil {
+		return x.Results
 	}
 	return nil
 }
@@ -1299,12 +1308,13 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\aAcquire\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\rR\x06holder\x12\x1d\n" +
 	"\n" +
-	"prior_term\x18\x02 \x01(\x04R\tpriorTerm\"\x82\x01\n" +
+	"prior_term\x18\x02 \x01(\x04R\tpriorTerm\"\xaf\x01\n" +
 	"\aOutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12+\n" +
 	"\arefusal\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\arefusal\x12\x14\n" +
 	"\x05parts\x18\x04 \x03(\fR\x05parts\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\fR\x06digest\"\x8b\x02\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\x12+\n" +
+	"\aresults\x18\x06 \x03(\v2\x11.waybill.wire.RowR\aresults\"\x8b\x02\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\x02id\x18\x02 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12/\n" +
@@ -1347,9 +1357,9 @@ var file_internal_command_command_proto_goTypes = []any{
 	(*wire.Span)(nil),               // 15: waybill.wire.Span
 	(wire.ImportStep_OnExisting)(0), // 16: waybill.wire.ImportStep.OnExisting
 	(*api.Error)(nil),               // 17: waybill.v1.Error
-	(*wire.TxnID)(nil),              // 18: waybill.wire.TxnID
-	(*wire.Attempt)(nil),            // 19: waybill.wire.Attempt
-	(*wire.Row)(nil),                // 20: waybill.wire.Row
+	(*wire.Row)(nil),                // 18: waybill.wire.Row
+	(*wire.TxnID)(nil),              // 19: waybill.wire.TxnID
+	(*wire.Attempt)(nil),            // 20: waybill.wire.Attempt
 }
 var file_internal_command_command_proto_depIdxs = []int32{
 	14, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
@@ -1373,16 +1383,17 @@ var file_internal_command_command_proto_depIdxs = []int32{
 	15, // 18: waybill.command.Ingest.span:type_name -> waybill.wire.Span
 	15, // 19: waybill.command.Clear.span:type_name -> waybill.wire.Span
 	17, // 20: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	18, // 21: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	19, // 22: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	15, // 23: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	7,  // 24: waybill.command.Part.writes:type_name -> waybill.command.Version
-	20, // 25: waybill.command.Part.results:type_name -> waybill.wire.Row
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	18, // 21: waybill.command.Outcome.results:type_name -> waybill.wire.Row
+	19, // 22: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	20, // 23: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	15, // 24: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	7,  // 25: waybill.command.Part.writes:type_name -> waybill.command.Version
+	18, // 26: waybill.command.Part.results:type_name -> waybill.wire.Row
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_command_command_proto_init() }

@@ -66,6 +66,14 @@ func (a *attempt) decide(ctx context.Context) *wire.Response {
 		commit.MinTimestamp = max(commit.MinTimestamp, other.resp.Timestamp)
 		commit.Parts = append(commit.Parts, other.key)
 	}
+	if commit.Id.Born == 0 {
+		// Such an anchor has none of the transaction's keys, so all rows are known by now.
+		p.resp = &wire.Response{}
+		var err error
+		if commit.Results, err = a.merge(); err != nil {
+			return wire.Failure(err)
+		}
+	}
 	p.resp, p.doubt, p.err = a.send(ctx, &wire.Request{Commit: commit})
 	if p.succeeded() {
 		return a.succeed(p.resp)
@@ -77,7 +85,7 @@ func (a *attempt) decide(ctx context.Context) *wire.Response {
 	}
 	switch {
 	case a.committed != 0:
-		return &wire.Response{Timestamp: a.committed, Repeated: true}
+		return &wire.Response{Timestamp: a.committed, Rows: commit.Results, Repeated: true}
 	case p.err == nil:
 		return nil
 	case api.HasCode(p.err, api.Code_ABORTED):
@@ -90,7 +98,7 @@ func (a *attempt) decide(ctx context.Context) *wire.Response {
 func (a *attempt) succeed(decision *wire.Response) *wire.Response {
 	if decision.Repeated {
 		a.undecided = true // it may be another attempt that committed
-		return &wire.Response{Timestamp: decision.Timestamp, Repeated: true}
+		return &wire.Response{Timestamp: decision.Timestamp, Rows: decision.Rows, Repeated: true}
 	}
 	a.committed = decision.Timestamp
 	rows, err := a.merge()

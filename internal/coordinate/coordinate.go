@@ -152,7 +152,7 @@ func (t *transaction) storeFailedCondition(ctx context.Context, failure error) *
 	switch {
 	case err == nil:
 		probeCommitted.Hit()
-		return &wire.Response{Timestamp: resp.Timestamp, Repeated: true}
+		return &wire.Response{Timestamp: resp.Timestamp, Rows: resp.Rows, Repeated: true}
 	case failure != nil && api.HasCode(err, api.Code_CONDITION_FAILED):
 		return wire.Failure(failure) // which names the key
 	default:

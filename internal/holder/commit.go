@@ -63,6 +63,7 @@ func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 		outcome := &command.Outcome{Timestamp: ts, Digest: req.Digest}
 		switch {
 		case err == nil:
+			outcome.Results = req.Results
 			cmd := &command.Command{Timestamp: ts, Writes: plan.Writes, Records: []*command.Record{command.OutcomeRecord(req.Id).With(outcome)}}
 			if req.Attempt != nil {
 				cmd.Records = append(cmd.Records, command.AttemptRecord(req.Id, req.Attempt).With(&command.Outcome{Timestamp: ts, Parts: req.Parts}))
@@ -114,7 +115,7 @@ func (h *Holder) earlierAnswer(state *command.State, req *wire.Commit, unseen bo
 		return &wire.Response{Error: outcome.Refusal}
 	default:
 		commitRepeated.Hit()
-		return &wire.Response{Timestamp: outcome.Timestamp, Repeated: true}
+		return &wire.Response{Timestamp: outcome.Timestamp, Rows: outcome.Results, Repeated: true}
 	}
 }
 

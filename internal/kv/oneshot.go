@@ -105,7 +105,7 @@ func (db *DB) results(ctx context.Context, id string, txn *wire.Txn, resp *wire.
 	return &api.TxnResponse{Id: id, Timestamp: resp.Timestamp, Gets: public[:n:n], Counters: public[n:]}, nil
 }
 
-// recoverRows reads the results of an earlier commit, which its stored outcome does not hold, from
+// recoverRows reads the results of a commit whose reply was lost, and whose ID was generated, from
 // history: the gets just below its timestamp, and the counters at it.
 func (db *DB) recoverRows(ctx context.Context, named [][]byte, gets int, committed hlc.Timestamp) ([]*wire.Row, error) {
 	resultsRecovered.Hit()

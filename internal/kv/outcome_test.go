@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/keys"
 )
 
 func (f *fixture) status(id string) waybill.Outcome {
@@ -72,6 +74,20 @@ func TestOwnIDKeepsItsFirstOutcome(t *testing.T) {
 	}
 	require.Equal(t, waybill.Outcome{State: waybill.TxnAborted}, f.status("never"))
 	require.Equal(t, "60", f.text(f.Get(f.ctx, n)))
+}
+
+func TestRepeatKeepsItsResultsWhenTheirHistoryIsGone(t *testing.T) {
+	f := start(t, 1, nil)
+	n := []byte("n")
+	f.put("n", "10")
+	first, err := f.Exec(f.ctx, waybill.NewTxn().WithID("once").Get(n).Add(n, 1))
+	require.NoError(t, err)
+	later := f.put("n", "50")
+	_, err = f.cluster.KV(0).Router().Do(f.ctx, &wire.Request{Key: keys.Users.Start, End: keys.Users.End, Collect: &wire.Collect{Oldest: uint64(later)}})
+	require.NoError(t, err)
+	again, err := f.Exec(f.ctx, waybill.NewTxn().WithID("once").Get(n).Add(n, 1))
+	require.NoError(t, err)
+	require.Equal(t, first, again)
 }
 
 // X2: once a generated ID has been reported as aborted, it cannot commit.

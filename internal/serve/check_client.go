@@ -36,7 +36,7 @@ func allowedForClients(req *wire.Request) bool {
 		return within(keys.Users, req.Key, req.End)
 	case req.Commit != nil:
 		c := req.Commit
-		coordinated := c.Attempt != nil || c.MinTimestamp != 0 || len(c.Parts) > 0 || c.ConditionFailed
+		coordinated := c.Attempt != nil || c.MinTimestamp != 0 || len(c.Parts) > 0 || len(c.Results) > 0 || c.ConditionFailed
 		return !coordinated && anchors.Contains(req.Key) && onUsersKeys(c.Txn)
 	case req.Settle != nil:
 		return req.Settle.Attempt == nil && anchors.Contains(req.Key)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/test/history"
@@ -200,23 +199,12 @@ func (c *client) named(ctx context.Context) {
 // resend repeats a named transaction, which gives it an outcome if it has none.
 func (c *client) resend(ctx context.Context, op *history.Op) error {
 	result, err := c.db.Exec(ctx, oneShot(op).WithID(op.TxnID))
-	if c.Forgetful && resultsCollected(err) {
-		if outcome, _ := c.db.TxnStatus(ctx, op.TxnID); outcome.State == waybill.TxnCommitted {
-			result.Timestamp, err = outcome.Timestamp, nil
-		}
-	}
 	if err != nil && !errors.Is(err, waybill.ErrConditionFailed) {
 		return err
 	}
 	noteCounters(op, result)
 	c.learn(op, replyOf(result.Timestamp, err))
 	return nil
-}
-
-// resultsCollected reports whether a repeat failed only because the history of its counters is gone.
-func resultsCollected(err error) bool {
-	return errors.Is(err, waybill.ErrOutcomeUnknown) &&
-		strings.Contains(err.Error(), "could not be read back") && strings.Contains(err.Error(), "is not covered")
 }
 
 func (c *client) askStatus(ctx context.Context, op *history.Op) error {
