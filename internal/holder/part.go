@@ -43,7 +43,9 @@ func (h *Holder) loadParts(keys span.Span) error {
 			return err
 		}
 		partInherited.Hit()
-		h.addPart(part).Durable = true
+		in := h.addPart(part)
+		// The time under earlier holders counts. If the clocks mislead, an attempt is only made again.
+		in.Durable, in.Due = true, in.Due-time.Duration(max(h.env.Clock.Now(), part.Vote)-part.Vote)
 		return nil
 	})
 }
