@@ -70,3 +70,12 @@ and the backups' holds from the cluster's tables.
 
 `status` on 15,000 ranges took over 20 s while a few were slow, because each page of 2,048 waited out its
 slowest. The survey now keeps asking past a slow range.
+
+## What failed
+
+Three runs ended in collapse, all while the processes got only five to eight cores between them. Twice, on 30
+nodes at 5,000 requests a second, a range went unserved for a minute; the cause was not traced beyond nodes
+that took seconds to answer. On 120 nodes the 60,000 splits finished, but the balancing that followed starved
+the heartbeats. Nearly every lease lapsed, and three minutes later they had not come back. The likely cause
+is that every leaderless range keeps campaigning, which costs more than the cores could give. `status` then
+printed a sentence for each of 116 silent nodes; it now names three and counts the rest.

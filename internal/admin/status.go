@@ -18,7 +18,7 @@ import (
 	"github.com/tallowmere/waybill/internal/policy"
 )
 
-// maxExamples bounds the ranges that one problem names.
+// maxExamples bounds the ranges or nodes that are named for one problem.
 const maxExamples = 3
 
 // findings is what Status learned, before it is put into words.
@@ -71,17 +71,27 @@ func (r report) note(format string, args ...any) {
 
 func (f findings) judge() *api.StatusResponse {
 	r := report{&api.StatusResponse{Nodes: f.nodes, Ranges: uint32(len(f.ranges))}}
+	f.judgeSilence(r)
 	f.judgeNodes(r)
 	f.judgeRanges(r)
 	f.judgeJobs(r)
 	return r.StatusResponse
 }
 
+func (f findings) judgeSilence(r report) {
+	silent := slices.DeleteFunc(slices.Clone(f.nodes), func(n *api.Node) bool { return n.Live })
+	for _, n := range silent[:min(len(silent), maxExamples)] {
+		r.problem("Node %d at %s does not answer. Start it again, with an empty store if its disk is lost, "+
+			"or remove it with 'waybill node decommission %[1]d'.", n.Id, n.Address)
+	}
+	if len(silent) > maxExamples {
+		r.problem("In all, %d of %d nodes do not answer: see 'waybill node list'. So many point to the network or to overload.", len(silent), len(f.nodes))
+	}
+}
+
 func (f findings) judgeNodes(r report) {
 	for _, n := range f.nodes {
 		if !n.Live {
-			r.problem("Node %d at %s does not answer. Start it again, with an empty store if its disk is lost, "+
-				"or remove it with 'waybill node decommission %[1]d'.", n.Id, n.Address)
 			continue
 		}
 		if n.DiskFull {

@@ -54,3 +54,13 @@ func TestUndecidedImportsAndBackupAgeAreNoted(t *testing.T) {
 	require.Contains(t, notes, "waybill import abort 9")
 	require.Contains(t, notes, "s3://b/p is 1h0m0s old")
 }
+
+func TestManySilentNodesAreSummedUp(t *testing.T) {
+	f := healthy()
+	for id := range uint32(100) {
+		f.nodes = append(f.nodes, &api.Node{Id: 4 + id})
+	}
+	problems := f.judge().Problems
+	require.Len(t, problems, maxExamples+1)
+	require.Contains(t, problems[maxExamples], "100 of 103 nodes do not answer")
+}
