@@ -76,6 +76,8 @@ slowest. The survey now keeps asking past a slow range.
 Three runs ended in collapse, all while the processes got only five to eight cores between them. Twice, on 30
 nodes at 5,000 requests a second, a range went unserved for a minute; the cause was not traced beyond nodes
 that took seconds to answer. On 120 nodes the 60,000 splits finished, but the balancing that followed starved
-the heartbeats. Nearly every lease lapsed, and three minutes later they had not come back. The likely cause
-is that every leaderless range keeps campaigning, which costs more than the cores could give. `status` then
+the heartbeats. Nearly every lease lapsed, and three minutes later they had not come back. The first guess
+was campaigns. One profile of five nodes instead showed requests that stores send themselves, which fits each
+leaderless replica asking every 10 s whether it is still a member, and the surveys of all members that such a
+request sets off while the directory is away. Neither is limited in rate yet. `status` then
 printed a sentence for each of 116 silent nodes; it now names three and counts the rest.
