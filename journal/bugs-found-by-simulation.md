@@ -15,6 +15,7 @@ runs now.
 | A first link's history was collected | 1 of about 5,000 | The job's owner died after publishing the manifest. The next could not reach the blob server, so the job failed, and its hold went with it | A job that fails while publishing leaves a hold. `TestLinkOfAJobThatFailedWhilePublishingKeepsItsHistory` |
 | A restore was refused as `not_covered`, though its backup covered the time | 1 of about 4,000 | The job table's transaction stalled for longer than that range's history, which the simulator cuts to a second. Its next read was refused, and the error reached the caller. A later seed did the same with a snapshot from a clock 2 s ahead | A transaction's own snapshot that is not covered is a conflict. `TestTransactionThatOutlivesHistoryRunsAgain` |
 | A node could not start after a loss of power | 2 of 120 | Pebble syncs a new manifest's name only together with the marker that points to it. The simulated disk kept the marker alone. We did not try to show this on a real file system | Sync the directory first. `TestManifestIsDurableBeforeItsMarkerExists` |
+| A rejoining node exited | 1 of 10,000 | Its disk filled just after its new store was synced, and closing that store's log failed | That failure is ignored. `TestDiskThatFillsAsAStoreIsMadeDoesNotStopTheNode` |
 | A run hung; a real node would spin for up to 250 ms | 2 of 120 | A clock that has observed a timestamp ahead of it stands still. A request that needed the next nanosecond slept for one nanosecond at a time | A least pause. `TestWaitForAStalledClockDoesNotSpin` |
 | Stopped replicas differed at one applied index | 1 in 5 | The applied index had come to be saved every 64 entries, so rows ran ahead of it. No answer was wrong | A stopping store saves it. The comparison is unchanged |
 

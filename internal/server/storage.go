@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"syscall"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -80,7 +81,12 @@ func (n *Node) createStore(paths datadir.Paths, id *wire.Identity, table *wire.G
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.close()) }()
+	defer func() {
+		// All that matters is synced by then. A full disk only costs the log the mark of a clean stop.
+		if closing := s.close(); !errors.Is(closing, syscall.ENOSPC) {
+			err = errors.Join(err, closing)
+		}
+	}()
 	if id.Store == enrol.Founder {
 		if err := store.Bootstrap(s.engine, id.Store, n.clock.Now()); err != nil {
 			return err
