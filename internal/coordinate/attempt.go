@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/txn"
 )
 
 // attempt is one try at a transaction.
@@ -72,6 +73,9 @@ func (a *attempt) decide(ctx context.Context) *wire.Response {
 		var err error
 		if commit.Results, err = a.merge(); err != nil {
 			return wire.Failure(err)
+		}
+		if err := txn.CheckResults(commit.Results); err != nil {
+			return a.report(ctx, err)
 		}
 	}
 	p.resp, p.doubt, p.err = a.send(ctx, &wire.Request{Commit: commit})

@@ -97,10 +97,11 @@ func (p *Plan) Run(present func(key []byte) (*wire.Row, error)) ([]*wire.Row, er
 		find(p.Writes, w.Key, nil).Value = sum
 		results = append(results, &wire.Row{Key: w.Key, Value: sum})
 	}
-	return results, checkSize(results)
+	return results, CheckResults(results)
 }
 
-func checkSize(results []*wire.Row) error {
+// CheckResults refuses gets and counters that exceed the limit on a transaction's size.
+func CheckResults(results []*wire.Row) error {
 	size := 0
 	for _, row := range results {
 		size += len(row.Key) + len(row.Value)
