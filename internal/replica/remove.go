@@ -39,7 +39,7 @@ func (r *Replica) Remove() {
 
 func (r *Replica) auditIfLonely(now time.Duration) {
 	e := &r.election
-	if e.auditDue != 0 && now >= e.auditDue {
+	if e.auditDue != 0 && now >= e.auditDue && r.env.LonelyAudits.Allow() {
 		r.Audit()
 	}
 	if now >= e.auditDue {

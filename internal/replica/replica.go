@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/command"
@@ -30,6 +31,9 @@ type Env struct {
 	Log      *raftlog.Log
 	Liveness *liveness.Table
 	Host     Host
+	// LonelyAudits limits how often replicas without a leader ask about themselves. When a cluster is in
+	// trouble that is all of them, and the questions would keep it there.
+	LonelyAudits *rate.Limiter
 }
 
 // Host is what a replica needs from its store. No method blocks but Ask and SendCopy.

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/holder"
@@ -95,7 +97,7 @@ func Open(cfg Config) (*Store, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.news.signal = make(chan struct{}, 1)
 	s.index.init(cfg.ID, cfg.Liveness.Want)
-	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, Env: holder.Env{
+	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, LonelyAudits: rate.NewLimiter(1, 8), Env: holder.Env{
 		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.heard, DiskFull: cfg.DiskFull, Horizon: &s.horizon.at,
 		PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
