@@ -64,7 +64,7 @@ func (p *Postgres) start(ctx context.Context) error {
 		data := filepath.Join(p.dir, name)
 		create := []string{"pg_basebackup", "--dbname", p.URL(), "--write-recovery-conf", "--checkpoint=fast"}
 		if i == 0 {
-			create = []string{"initdb", "--username=bench", "--auth=trust", "--locale=C", "--no-data-checksums", "--wal-segsize=64"}
+			create = []string{"initdb", "--username=bench", "--auth=trust", "--locale=C", "--no-data-checksums"}
 		}
 		if err := p.Run(ctx, create[0], append(create[1:], "--no-sync", "--pgdata", data)...); err != nil {
 			return err
