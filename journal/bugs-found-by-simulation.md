@@ -37,7 +37,7 @@ had to read the backups' holds, and one that forgot would break a chain. Keeping
 | The test said | Why it was wrong |
 |---|---|
 | A node stopped by itself | It had been told to stop while its disk was full, and reported that it could not finish its log |
-| An old disk went unnoticed | The node had never had a replica, so no peer remembered it and nothing was lost. A rejoin is required if the disk is empty or held a replica |
+| An old disk went unnoticed | The node had never had a replica, so no peer remembered it and nothing was lost. A rejoin is required if the disk is empty, or if it or the old copy held a replica |
 | A repeated transaction never got an answer | With a few seconds of history, a repeat cannot read its counters back. We first let the workload ask for the outcome instead. A review found that the test had been right, so the results are now stored with the outcome, and the workload is as it was. `TestRepeatKeepsItsResultsWhenTheirHistoryIsGone` |
 | The rules' model never wrote again | The model sent a release once. A real replica repeats it |
 

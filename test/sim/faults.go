@@ -160,17 +160,24 @@ func (f fault) loseDisk() {
 			return
 		}
 		empty := f.dice.oneIn(2)
-		// A node that never had a replica has no peer to remember it, and has lost nothing.
-		replicas, err := f.target.readReplicas()
-		if err != nil {
-			f.fail("reading the disk of %s after its crash: %v", f.target.address, err)
-		}
-		f.target.mayRejoin, f.target.mustRejoin = true, empty || len(replicas) > 0
+		// A node with no replica on either disk may have no peer to remember it, and has lost nothing.
+		noticeable := empty || f.holdsReplicas(f.target.disk) || f.holdsReplicas((*old)[f.target])
+		f.target.mayRejoin, f.target.mustRejoin = true, noticeable
 		if f.target.disk = (*old)[f.target]; empty {
 			f.target.disk = crashfs.New()
 		}
 		f.logf("%s has lost its disk (empty, not old: %v)", f.target.address, empty)
 	})
+}
+
+// holdsReplicas reads a copy of one of the target's disks, since opening a store changes it.
+func (f fault) holdsReplicas(disk *crashfs.FS) bool {
+	copied := &machine{world: f.world, disk: disk.CrashClone(vfs.CrashCloneCfg{})}
+	replicas, err := copied.readReplicas()
+	if err != nil {
+		f.fail("reading a disk of %s after its crash: %v", f.target.address, err)
+	}
+	return len(replicas) > 0
 }
 
 func (f fault) slowDisk() {

@@ -1,0 +1,19 @@
+# Changes to the checks, and their review
+
+When a fault test fails, the system gets fixed. The test's limits, timing, workload and seed stay. A test that is
+itself wrong is replaced with one as strict, and someone who did not write the change checks it.
+
+This is that check, for every change to `test/sim`, `test/faults`, `test/load`, `test/history` and
+`internal/workload` since their first commits.
+
+| Change | Verdict |
+|---|---|
+| A repeat of a named transaction could answer `outcome_unknown` if history was short (b2e6e6e, 17dfe7f) | **Rejected.** P4 held, but a repeat must return the first outcome, so the test was right. The results are now stored with the outcome, and the excuse is gone (16f770a) |
+| A node with an old disk need not rejoin if it held no replica (0017977) | The old check was wrong: P9 rests on a peer's memory, and such a node has lost nothing. The replacement was too loose: it read only the disk at the crash, and so also excused an old disk that brings back replicas which had moved away. It now reads both disks; seeds 1 to 200, and the three that failed the old check, pass |
+| With a short history, old versions may be gone and past times not covered (5c8b705) | Right for that new mode; runs with the default history are unchanged. Every answer is still compared exactly, and a chain must still cover its times. It accepts any missing old version, so these runs do not show that the whole `history` setting is kept |
+| Late writes are narrowed in the linearizability search (5d81d7b) | At least as strict: each interval can only shrink |
+| Corruption spares the `scratch` directory (8516686) | Right: a store empties it when it opens, so damage there tested nothing |
+| A simulated node told to stop on a full disk may report that it is full (before d0e02c4) | Right: it excuses that one error, and only during a stop that the test ordered |
+| The rate search goes on past slow low rates (18c3efd) | The 10 ms and 50 ms limits and all checks of answers are unchanged |
+| The load generator holds up to 2 GiB of unused heap (5d6e5a6, f98f699, 88b08d2) | No check changes. It does hide collections that an ordinary Go client would have: at 160,000 requests/s its author measured a read p99 of 3 ms with it, and 80 ms without |
+| The rest | They add faults, traffic or checks, or change none. The 3 s limit on a failover has not moved |
