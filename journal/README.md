@@ -1,0 +1,17 @@
+# Journal
+
+One file for each key decision: the problem, the options and their numbers, the choice, and what went wrong.
+Figures here are of their time. Current ones are in [the manual](../README.md#documentation).
+
+| Subject | Files |
+|---|---|
+| Leases | [Read tracking](read-tracking.md), [liveness, ceilings and old disks](liveness.md), [fresh reads across ranges](fresh-reads.md) |
+| Transactions | [Committing across ranges](commit-across-ranges.md), [stored outcomes](outcomes.md), [hot keys](hot-keys.md) |
+| Storage | [Versions in Pebble](version-layout.md), [the shared log](shared-log.md), [what one entry costs](raft-cost.md) |
+| Network | [Routing](routing.md), [frames instead of gRPC](frames.md), [batching](batching.md), [overload](overload.md) |
+| The cluster | [Membership](membership.md), [placement](placement.md), [upkeep](upkeep.md), [merges](merges.md), [jobs](jobs.md) |
+| Imports | [Sorting](imports.md), [undecided rows](undecided-rows.md) |
+| Backups | [Restoring past an aborted import](chain-restore.md), [chain length](chain-length.md), [looking after chains](chain-upkeep.md) |
+| Tools | [The console](console.md), [the TypeScript client](typescript-client.md) |
+| Measuring | [The baseline](baseline.md), [checking every answer](workload-checking.md) |
+| Bugs | [In the store](bugs-found-in-the-store.md), [by simulation](bugs-found-by-simulation.md), [by faults](bugs-found-by-faults.md), [changes to the checks](test-changes.md) |
