@@ -67,6 +67,8 @@ func TestCutOffHolderServesNoStaleRead(t *testing.T) {
 func TestBackerWithholdsItsVote(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
 		before := c.Route("k")
+		// This entry tells store 3 for good that it is a voter, so that it can win an election.
+		c.Must(Put("k", "first"))
 		time.Sleep(time.Second)
 		c.SetFilter(func(from, to wire.StoreID, _ *wire.RangeMessage) bool { return from+to != 1+3 })
 		c.Crash(3)

@@ -58,7 +58,10 @@ var leaseBugs = []bug{
 	},
 	{
 		"L10", "a leader whose handoff failed keeps its followers",
-		[]edit{{"internal/replica/follow.go", "		r.release()\n", ""}},
+		[]edit{
+			{"internal/replica/follow.go", "		r.release()\n", ""},
+			{"internal/replica/follow.go", "r.backing.Released(lease.ID{Holder: sender.Holder, Term: m.Term - 1})", "_ = sender"},
+		},
 		storeTests, "TestFailedHandoffEndsTheTerm",
 	},
 	{
