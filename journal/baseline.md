@@ -16,6 +16,8 @@ taskset -c 12-31 waybill workload ledger --nodes 3 --node-cpus 0-11 \
 
 The host was overcommitted during these six runs: the virtual cores waited for real ones between a
 third of the time that they ran and all of it. So they say more about the measuring than about Waybill.
+On a quiet host, with the mended generator, the same server held 120,000–150,000 requests/s within the
+limits, at 20,500–22,100 row operations per core-second.
 
 | Rate | Requests/s, by run | Row operations per core-second | Read p99 | Node cores busy |
 |---|---|---|---|---|
@@ -65,7 +67,7 @@ reading blocks took 22–27% of a node's CPU (index blocks alone 9–11%), and c
 | Fault | How it showed | Mend |
 |---|---|---|
 | `--rate max` took latency to rise with load, and stopped doubling at the first rate that was slow twice | One run failed at 4,000 requests/s, straight after loading, and settled on 2,875. The same cluster served over 120,000 | The search doubles until the store falls behind, and only then bisects |
-| The load generator collected garbage about once a second | Mark phases of 130–190 ms in overload, with 80 MB of stacks to scan | Four times the heap headroom |
+| The load generator collected garbage about once a second | Mark phases of 130–190 ms in overload, with 80 MB of stacks to scan | Four times the heap headroom was not enough: the read p99 at 160,000 requests/s stayed at 77–90 ms, and I first blamed the nodes' collector. Without collections in the generator it was 3.5 ms; without them in the nodes it got no better. The headroom is now sixteen times the first |
 | Answers that came after the schedule's end counted towards the rate | An overloaded 10 s run goes on sending for 1 s more, so the second row of the first table is up to a tenth too high | The comparison with peers leaves them out |
 
 The proxies that let the workload cut a node off stay. They carry all traffic between nodes in runs that
