@@ -2,7 +2,6 @@ package kv_test
 
 import (
 	"context"
-	"strings"
 	"testing"
 	"time"
 
@@ -89,21 +88,6 @@ func TestRepeatKeepsItsResultsWhenTheirHistoryIsGone(t *testing.T) {
 	again, err := f.Exec(f.ctx, waybill.NewTxn().WithID("once").Get(n).Add(n, 1))
 	require.NoError(t, err)
 	require.Equal(t, first, again)
-}
-
-// The results under a caller's own ID go into one log entry, so the limit is on their sum over all ranges.
-func TestOwnIDRefusesResultsOverTheLimit(t *testing.T) {
-	f := start(t, 1, []string{"m"})
-	txn := waybill.NewTxn().WithID("large").Put([]byte("done"), nil)
-	for _, key := range strings.Split("abcdefghirstuvwxyz", "") {
-		f.put(key, strings.Repeat("v", 1<<20))
-		txn.Get([]byte(key))
-	}
-	_, err := f.Exec(f.ctx, txn)
-	require.ErrorIs(t, err, waybill.ErrInvalid)
-	require.ErrorContains(t, err, "16 MiB")
-	_, err = f.Get(f.ctx, []byte("done"))
-	require.ErrorIs(t, err, waybill.ErrNotFound)
 }
 
 // X2: once a generated ID has been reported as aborted, it cannot commit.

@@ -1,0 +1,29 @@
+// Under the race detector, an in-memory disk takes longer over these entries than a lease lasts.
+
+//go:build !race
+
+package kv_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+)
+
+// The results under a caller's own ID go into one log entry, so the limit is on their sum over all ranges.
+func TestOwnIDRefusesResultsOverTheLimit(t *testing.T) {
+	f := start(t, 1, []string{"m"})
+	txn := waybill.NewTxn().WithID("large").Put([]byte("done"), nil)
+	for _, key := range strings.Split("abcdefghirstuvwxyz", "") {
+		f.put(key, strings.Repeat("v", 1<<20))
+		txn.Get([]byte(key))
+	}
+	_, err := f.Exec(f.ctx, txn)
+	require.ErrorIs(t, err, waybill.ErrInvalid)
+	require.ErrorContains(t, err, "16 MiB")
+	_, err = f.Get(f.ctx, []byte("done"))
+	require.ErrorIs(t, err, waybill.ErrNotFound)
+}
