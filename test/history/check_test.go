@@ -229,3 +229,16 @@ func TestLateDeletesStayCheap(t *testing.T) {
 	s.add("get", Op{Fresh: true, Reads: saw(Key("k"), row("k", "0", 1))})
 	require.Contains(t, findings(&s.Record), "P5 linearizable")
 }
+
+// When a lost range returns, all the clients that waited for it write at once.
+func TestAHerdOfWritesStaysCheap(t *testing.T) {
+	s := &story{named: map[string]*Op{}}
+	var herd []string
+	for i := range uint64(60) {
+		herd = append(herd, fmt.Sprint(i))
+		s.add(herd[i], Op{Reply: at(60 - i), Writes: puts("k", herd[i])})
+	}
+	s.overlap(herd...)
+	s.add("get", Op{Fresh: true, Reads: saw(Key("k"), row("k", "0", 60))})
+	require.Empty(t, findings(&s.Record))
+}

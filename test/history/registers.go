@@ -15,24 +15,41 @@ type access struct {
 	op            *Op
 }
 
+// searchTime bounds the search on one key, so that a hard case fails instead of hanging.
+const searchTime = time.Minute
+
+// register is a key's state after so many writes.
+type register struct {
+	value  string
+	writes int
+}
+
 // checkRegisters checks that each key that is only put and deleted is linearizable. It takes the
-// commits, and the current reads of that key alone. No timestamp can make it pass.
+// commits, and the current reads of that key alone. Writes must also keep the order of their timestamps.
+// That can only make the check harder to pass, and spares the search every other order of the many
+// writes that an outage leaves open at once.
 func (c *checker) checkRegisters() {
-	register := porcupine.Model{
-		Init: func() any { return "" },
-		Step: func(state, input, _ any) (bool, any) {
-			a := input.(access)
-			ok := !a.reads || a.saw == state
-			if a.writes {
-				state = a.wrote
-			}
-			return ok, state
-		},
-	}
 	byKey := c.accesses()
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
-		if !porcupine.CheckOperations(register, operations(byKey[key], c.model.timelines[key])) {
-			c.violate("P5", "linearizable", nil, "no order of the %d calls on %q fits their times and results", len(byKey[key]), key)
+		versions := c.model.timelines[key]
+		model := porcupine.Model{
+			Init: func() any { return register{} },
+			Step: func(state, input, _ any) (bool, any) {
+				r, a := state.(register), input.(access)
+				ok := !a.reads || a.saw == r.value
+				if a.writes {
+					r = register{a.wrote, r.writes + 1}
+					ok = ok && r.writes == versions.upTo(a.op.Timestamp)
+				}
+				return ok, r
+			},
+		}
+		var ops []porcupine.Operation
+		for _, a := range byKey[key] {
+			ops = append(ops, porcupine.Operation{Input: a, Call: int64(a.op.Call), Return: int64(a.op.Return)})
+		}
+		if result := porcupine.CheckOperationsTimeout(model, ops, searchTime); result != porcupine.Ok {
+			c.violate("P5", "linearizable", nil, "found no order of the %d calls on %q that fits their times and results: %s", len(ops), key, result)
 		}
 	}
 }
@@ -69,33 +86,4 @@ func stateOf(value string, live bool) string {
 		return ""
 	}
 	return "=" + value
-}
-
-// operations keeps the search small when calls stay open for long, as they do in an outage. Values are
-// unique, so a put has happened once a read of it returns, and one that nobody read and that was
-// settled late can be left out. Other late writes are narrowed to their place among the key's versions,
-// which can only make the check harder to pass.
-func operations(accesses []access, versions timeline) (ops []porcupine.Operation) {
-	firstSeen := map[string]time.Duration{}
-	for _, a := range accesses {
-		if at, seen := firstSeen[a.saw]; a.reads && (!seen || a.op.Return < at) {
-			firstSeen[a.saw] = a.op.Return
-		}
-	}
-	for _, a := range accesses {
-		call, end := a.op.Call, a.op.Return
-		if a.wrote != "" {
-			if at, seen := firstSeen[a.wrote]; seen {
-				end = min(end, at)
-			} else if a.op.Late {
-				continue
-			}
-		}
-		if a.writes && a.op.Late {
-			v := versions.newest(versions.upTo(a.op.Timestamp))
-			call, end = min(v.lastCalled.Call, max(call, end)), min(end, v.firstAcked)
-		}
-		ops = append(ops, porcupine.Operation{Input: a, Call: int64(call), Return: int64(max(call, end))})
-	}
-	return ops
 }
