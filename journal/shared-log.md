@@ -60,3 +60,18 @@ newer ones: it allows gaps while it reads, and demands none at the end.
   longer does, and passed 100 seeds.
 - Five deliberate breaks (no data sync, either directory sync missing, unlisting before the carried
   records are synced, no recheck after reading) each failed the crash test.
+
+## Against keeping the log in Pebble
+
+`8ad6a87` keeps all ranges' entries in a Pebble store of their own, with its write-ahead log on, the same group commit,
+and each range's last 64 entries in memory. `97c70be` takes that back. It ran alternately with `f98f699`, three times
+each, on a 32-core AMD EPYC machine: three nodes on 12 cores, a million headers, the simple mix at 150,000 requests/s for 10 s.
+
+| | Row operations per core-second | Read p99, ms |
+|---|---|---|
+| Shared log | 21,661, 21,997, 22,405 | 24, 120, 33 |
+| In Pebble | 19,027, 20,759, 21,014 | 346, 37, 26 |
+
+The shared log is 6% cheaper at the median, which is less than we expected, and stays. The latencies say nothing:
+that version's load generator still collected its garbage during runs. Ten seconds is also too short to charge Pebble
+for all its compactions, and neither side was measured across machines.

@@ -72,3 +72,10 @@ So a view remembers which spans were being replaced, and refuses to copy them.
 **Still open.** A page is charged for versioned deletions, but Pebble skips physical ones inside a
 single step. Until they are compacted, a scan over freshly collected keys does more work than its
 budget says.
+
+**The cache of newest versions, on the main job.** `33f9593` gives the whole cache to Pebble's blocks, and `1684d5e`
+takes that back. Against `f98f699`, alternately three times on a 32-core AMD EPYC machine (three nodes on 12 cores, a
+million headers, the simple mix at 150,000 requests/s for 10 s), it served 18,533–19,262 row operations per
+core-second, against 22,693–23,676 with the cache: a fifth less. Latencies overlapped. The cache stays. It has since
+left the Go heap, so it no longer raises the collector's target. Not measured across machines, or on the ledger mix,
+whose scans cannot use it.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -26,7 +27,7 @@ func (s *Service) OrderNode(ctx context.Context, req *api.OrderNodeRequest) (*ap
 		return nil, err
 	}
 	if kind != wire.Order_NONE {
-		d, err := s.assess(ctx, before, req.Node, kind)
+		d, err := s.assessAfterFailover(ctx, before, req.Node, kind)
 		if err != nil {
 			return nil, err
 		}
@@ -144,6 +145,20 @@ func (s *Service) assess(ctx context.Context, p *wire.Policy, node uint32, kind 
 		d.add(r)
 		return nil
 	})
+}
+
+// assessAfterFailover is assess, but looks again if ranges are unserved, since they may be electing holders.
+func (s *Service) assessAfterFailover(ctx context.Context, p *wire.Policy, node uint32, kind wire.Order_Kind) (*departure, error) {
+	d, err := s.assess(ctx, p, node, kind)
+	if err != nil || len(d.unavailable) == 0 {
+		return d, err
+	}
+	select {
+	case <-time.After(describeTimeout):
+		return s.assess(ctx, p, node, kind)
+	case <-ctx.Done():
+		return d, nil
+	}
 }
 
 func (d *departure) add(r *wire.Route) {
