@@ -161,7 +161,8 @@ func (f fault) loseDisk() {
 		}
 		empty := f.dice.oneIn(2)
 		// A node with no replica on either disk may have no peer to remember it, and has lost nothing.
-		noticeable := empty || f.holdsReplicas(f.target.disk) || f.holdsReplicas((*old)[f.target])
+		held := f.holdsReplicas(f.target.disk)
+		noticeable := empty || held || f.holdsReplicas((*old)[f.target])
 		f.target.mayRejoin, f.target.mustRejoin = true, noticeable
 		if f.target.disk = (*old)[f.target]; empty {
 			f.target.disk = crashfs.New()
