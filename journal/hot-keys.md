@@ -26,3 +26,17 @@ is bounded at 512, beyond which callers get `overloaded`.
 
 This keeps the limit in place: the rate of the whole workload cannot exceed about 1,070 divided by the seconds
 that a turn takes. [The performance page](../docs/performance.md) has the measured rate for one key.
+
+## Against optimistic retries
+
+`17b676d` makes `GetForUpdate` take no lock, and `f9bfd59` takes that back. It ran alternately with `f98f699`, three
+times each: three nodes on 12 cores of an AMD EPYC machine, a million headers, the simple mix at 150,000 requests/s for 10 s.
+
+| | Row operations per core-second | Transaction p99, ms |
+|---|---|---|
+| Locking reads | 23,933, 22,709, 27,026 | 13.5, 32.6, 21.4 |
+| Optimistic retries | 21,557, 23,969, 26,426 | 35.1, 70.7, 27.0 |
+
+CPU is the same within the noise. Locks gave the lower p99 in each pair, though the ranges overlap, and on a single hot
+key they gave 950 commits a second against 570 (one run each, in-memory disks, a busy machine). They stay. Rates near
+the peak, where the lock's queue is the limit, were not compared, and might favour retries.

@@ -25,7 +25,13 @@ their reads.
 A commit always takes a new timestamp at the holder and always validates its reads there, in the same
 request. A client's read is made to wait for the holder's clock instead of running ahead of it. So the
 mark is almost never above the clock, and a mark for each key would give the very same commit timestamps.
-That is an argument, not a measurement: no per-key tracker has been built to compare with.
+
+`4e09d4c` adds 512 marks a range for reads of one key, and `c6e9a05` takes them out. Alternately with `f98f699`, three
+times each (three nodes on 12 cores of an AMD EPYC machine, a million headers, the simple mix at 150,000 requests/s
+for 10 s), they gave 22,214, 23,404 and 24,702 row operations per core-second, against 21,885, 22,054 and 22,616.
+That is 6% *better*, which we did not expect and cannot explain: the variant does strictly more work. Both series rose
+from run to run, the variant always ran second, and `f98f699` itself ranged from 21,661 to 27,026 over four such
+benchmarks. We kept the simpler one, and this deserves a longer run. A detailed read summary was not built.
 
 It also makes timestamps rise along each range's log, so a blind write needs no look at its key's newest
 version, and the floor can simply be the highest timestamp of any applied command.

@@ -16,6 +16,6 @@ This is that check, for every change to `test/sim`, `test/faults`, `test/load`, 
 | A simulated node told to stop on a full disk may report that it is full (before d0e02c4) | Right: it excuses that one error, and only during a stop that the test ordered |
 | The rate search goes on past slow low rates (18c3efd) | The 10 ms and 50 ms limits and all checks of answers are unchanged |
 | The load generator holds up to 2 GiB of unused heap (5d6e5a6, f98f699, 88b08d2) | No check changes. It does hide collections that an ordinary Go client would have: at 160,000 requests/s its author measured a read p99 of 3 ms with it, and 80 ms without |
-| A node must rejoin if either its old disk or its disk at the crash holds a replica (327ff19) | The rule is right, and stricter than 0017977's. **One check was lost, and is now back:** when the new disk is empty, the disk at the crash is no longer read. That read also failed a run for an unreadable store, stray rows or a rejoin without cause, and the disk is then thrown away. Read it in every case |
+| A node must rejoin if either its old disk or its disk at the crash holds a replica (327ff19) | The rule is right, and stricter than 0017977's. **It lost one check:** when the new disk was empty, the disk at the crash was no longer read, and that read also fails a run for an unreadable store, stray rows or a rejoin without cause. 59e21d3 reads it in every case |
 | The linearizability search keeps writes in the order of their timestamps, and fails after a minute on one key (a7e5e71) | Right, and at least as strict. An order that it accepts fits every call's real times and results, so a wrong timestamp can fail a history but never pass one. Values are unique, so that order also fits the narrowed intervals of 5d81d7b, which this replaces. Late writes that nobody read are no longer left out |
 | The rest | They add faults, traffic or checks, or change none. The 3 s limit on a failover has not moved |
