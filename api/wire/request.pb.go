@@ -539,6 +539,8 @@ type Response struct {
 	Skipped uint64 `protobuf:"varint,16,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	// ImportStep INGEST: the rows land among live ones, so the next should come a few at a time.
 	AmongLive bool `protobuf:"varint,24,opt,name=among_live,json=amongLive,proto3" json:"among_live,omitempty"`
+	// ImportStep, with a key that exists in rows: the origin of the import's row for that key.
+	Origin uint64 `protobuf:"varint,40,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Scan: the end of the range or, for a reverse scan, its start. A timestamp taken at the holder
 	// is at or above every commit acknowledged in the request's span as far as this bound.
 	Bound []byte `protobuf:"bytes,17,opt,name=bound,proto3" json:"bound,omitempty"`
@@ -695,6 +697,13 @@ func (x *Response) GetAmongLive() bool {
 		return x.AmongLive
 	}
 	return false
+}
+
+func (x *Response) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
 }
 
 func (x *Response) GetBound() []byte {
@@ -2293,7 +2302,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\bdescribe\x18\x15 \x01(\v2\x16.waybill.wire.DescribeR\bdescribe\x126\n" +
 	"\n" +
 	"merge_step\x18\x16 \x01(\v2\x17.waybill.wire.MergeStepR\tmergeStep\x12/\n" +
-	"\acollect\x18\x17 \x01(\v2\x15.waybill.wire.CollectR\acollect\"\xc2\x04\n" +
+	"\acollect\x18\x17 \x01(\v2\x15.waybill.wire.CollectR\acollect\"\xda\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -2315,7 +2324,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"introduced\x12\x18\n" +
 	"\askipped\x18\x10 \x01(\x04R\askipped\x12\x1d\n" +
 	"\n" +
-	"among_live\x18\x18 \x01(\bR\tamongLive\x12\x14\n" +
+	"among_live\x18\x18 \x01(\bR\tamongLive\x12\x16\n" +
+	"\x06origin\x18( \x01(\x04R\x06origin\x12\x14\n" +
 	"\x05bound\x18\x11 \x01(\fR\x05bound\x12\x1c\n" +
 	"\tcontended\x18\x1f \x01(\bR\tcontended\"e\n" +
 	"\x03Row\x12\x10\n" +

@@ -130,13 +130,15 @@ func (h *Holder) beginImport(c *Call) Wait {
 		At: hlc.Max, Limit: 1, MaxBytes: h.env.PageBytes, MaxScanned: h.env.PageScanned, Outcomes: r.state.Committed,
 	})
 	if len(page.Rows) > 0 {
-		return h.finish(c, r, exists(page.Rows[0].Key), err)
+		return h.finish(c, r, exists(rows.Entry{Key: page.Rows[0].Key}), err)
 	}
 	return h.finish(c, r, &wire.Response{Resume: resume(req, r.span, page.Resume)}, err)
 }
 
-// exists answers a step that cannot go on because a key has a live row.
-func exists(key []byte) *wire.Response { return &wire.Response{Rows: []*wire.Row{{Key: key}}} }
+// exists answers a step that cannot go on because the key of one of the import's rows has a live row.
+func exists(row rows.Entry) *wire.Response {
+	return &wire.Response{Rows: []*wire.Row{{Key: row.Key}}, Origin: row.Origin()}
+}
 
 // ingest adds hidden rows. They all go to the import's one position, so a block that is sent again adds
 // nothing, and no write has to be held up.
@@ -163,7 +165,7 @@ func (h *Holder) ingest(c *Call) Wait {
 	checked := r
 	block, response, err := h.share(req, checked)
 	if err == nil {
-		block, err = h.applyRule(step.Import, checked.state, block, response)
+		block, response, err = h.applyRule(step.Import, checked.state, block, response)
 	}
 	if err != nil || len(block) == 0 {
 		return h.finish(c, checked, response, err)
@@ -201,31 +203,30 @@ func (h *Holder) share(req *wire.Request, r reading) (block []byte, _ *wire.Resp
 	return block, &wire.Response{AmongLive: len(live.Rows) > 0, Resume: resume(req, r.span, bytes.Clone(next))}, err
 }
 
-// applyRule returns a block as it is to be stored, and notes in the response what the import's rule made of it.
+// applyRule returns a block as it is to be stored, and a response that also says what the import's rule made of it.
 // A row that is skipped lies dormant, in case its key is deleted before the commit.
-func (h *Holder) applyRule(id uint64, state *command.State, block []byte, response *wire.Response) ([]byte, error) {
+func (h *Holder) applyRule(id uint64, state *command.State, block []byte, response *wire.Response) ([]byte, *wire.Response, error) {
 	imp := state.Import(id)
 	if imp.OnExisting == wire.ImportStep_REPLACE || imp.Reserves() {
-		return block, nil
+		return block, response, nil
 	}
 	existing, err := h.env.Engine.Existing(block, state.Committed)
 	if err != nil || len(existing) == 0 {
-		return block, err
-	}
-	if imp.OnExisting != wire.ImportStep_SKIP {
-		response.Rows = exists(existing[0]).Rows
-		return nil, nil
+		return block, response, err
 	}
 	response.Skipped = uint64(len(existing))
 	marked := make([]byte, 0, len(block))
 	for e, err := range rows.All(block) {
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		_, e.Deleted = slices.BinarySearchFunc(existing, e.Key, bytes.Compare)
+		if e.Deleted && imp.OnExisting != wire.ImportStep_SKIP {
+			return nil, exists(e), nil
+		}
 		marked = rows.Append(marked, e)
 	}
-	return marked, nil
+	return marked, response, nil
 }
 
 // rowsIn returns the run of a block's rows that lie in s. A bad block must be caught here, because

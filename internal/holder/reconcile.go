@@ -35,9 +35,9 @@ func (h *Holder) reconcile(c *Call) Wait {
 		Undecided: undecided(imp), Outcomes: r.state.Committed, StoredAbove: changesAbove(r.state, imp),
 		MaxBytes: h.env.Engine.SmallBytes(), MaxScanned: h.env.PageScanned,
 	})
-	block, live := judge(imp, contests)
-	if err != nil || live != nil {
-		return h.finish(c, r, exists(live), err)
+	block, beaten := judge(imp, contests)
+	if err != nil || beaten.Key != nil {
+		return h.finish(c, r, exists(beaten), err)
 	}
 	ingest := command.NewIngest(imp.Id, r.span, block)
 	return h.locked(c, func(c *Call, now hlc.Timestamp) verdict {
@@ -112,20 +112,20 @@ func changesAbove(state *command.State, imp *command.Import) hlc.Timestamp {
 	return state.StoredAbove(since)
 }
 
-// judge returns the rows that must be stored again, or else a live key that fails the import.
-func judge(imp *command.Import, contests []mvcc.Contest) (block, live []byte) {
+// judge returns the rows that must be stored again, or else one whose key is live, which fails the import.
+func judge(imp *command.Import, contests []mvcc.Contest) (block []byte, beaten rows.Entry) {
 	for _, contest := range contests {
 		row := contest.Row
 		dormant := contest.Live && imp.OnExisting == wire.ImportStep_SKIP
 		switch {
 		case contest.Live && !dormant && imp.OnExisting != wire.ImportStep_REPLACE:
-			return nil, row.Key
+			return nil, row.WithOrigin(contest.Origin)
 		case !imp.Promised() && contest.Shown > imp.Closed:
 			// The key has changed again, so PROMISE will come back to it.
 		case dormant != row.Dormant() || !dormant && contest.Shown > row.Timestamp:
 			row.Deleted = dormant
-			block = rows.Append(block, row)
+			block = rows.Append(block, row.WithOrigin(contest.Origin))
 		}
 	}
-	return block, nil
+	return block, rows.Entry{}
 }

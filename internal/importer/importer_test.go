@@ -255,6 +255,27 @@ func TestKeyThatAppearsBeforeTheCommitFailsTheImportAtItsLine(t *testing.T) {
 	require.Equal(t, map[string]string{"b": "first"}, e.state())
 }
 
+// The row has moved up past a deletion by then, and no node has the input any more.
+func TestKeyWrittenWhileAnImportIsHeldFailsItAtItsLine(t *testing.T) {
+	e := start(t, 1)
+	files := []string{e.file("first.csv", "key,value\na,1"), e.blob("second.csv", "key,value\nd,2\n\nb,2\nc,2")}
+	held, err := e.db.ImportFiles(e.ctx, files, waybill.ImportOptions{Hold: true})
+	require.NoError(t, err)
+	e.cluster.Crash(0)
+	e.cluster.Launch(0)
+	_, err = e.db.Delete(e.ctx, []byte("b"))
+	require.NoError(t, err)
+	_, err = e.cluster.KV(0).Router().Do(e.ctx, &wire.Request{
+		Key: keys.User([]byte("a")), End: keys.User([]byte("e")), ImportStep: &wire.ImportStep{Import: uint64(held.Job), Step: wire.ImportStep_RECONCILE},
+	})
+	require.NoError(t, err)
+	_, err = e.db.Put(e.ctx, []byte("b"), []byte("mine"))
+	require.NoError(t, err)
+	_, err = e.db.CommitImport(e.ctx, held.Job)
+	require.ErrorContains(t, err, `s3://test/second.csv line 4: key "b" already exists`)
+	require.Equal(t, map[string]string{"b": "mine"}, e.state())
+}
+
 func TestHeldImportCountsWhatItSkipsAtItsCommit(t *testing.T) {
 	e := start(t, 1)
 	_, err := e.db.Put(e.ctx, []byte("a"), []byte("old"))

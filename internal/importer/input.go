@@ -2,7 +2,6 @@ package importer
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/tallowmere/waybill/api"
@@ -101,16 +100,15 @@ func (in *input) distinct(s span.Span, take func(*extsort.Row) error) (duplicate
 	return duplicates, err
 }
 
-func (in *input) errExists(row *extsort.Row) error {
-	return api.Errorf(api.Code_ALREADY_EXISTS, "%s: key %q already exists; pass --on-existing skip or replace to go on",
-		in.place(row.Order), keys.Bare(row.Key))
+// originOf packs a row's order into as small a number as it can, for ranges to store. It is never zero.
+func originOf(spec *api.ImportSpec, order uint64) uint64 {
+	return (order&(1<<lineBits-1))*uint64(len(spec.Inputs)) + order>>lineBits + 1
 }
 
-// locateExisting returns the error for a key that a range found to exist. Blocks carry no line
-// numbers, so it looks for the key in the sorted input.
-func (in *input) locateExisting(key []byte) error {
-	err := in.sorter.Between(key, span.Next(key), in.errExists)
-	return cmp.Or[error](err, &ingest.ExistsError{Key: key})
+func errExists(spec *api.ImportSpec, key []byte, origin uint64) error {
+	inputs := uint64(len(spec.Inputs))
+	return api.Errorf(api.Code_ALREADY_EXISTS, "%s: key %q already exists; pass --on-existing skip or replace to go on",
+		source.Place(spec.Inputs[(origin-1)%inputs].Name, (origin-1)/inputs), keys.Bare(key))
 }
 
 // sampler keeps a bounded number of keys, each of which stands for the same amount of data.

@@ -34,7 +34,7 @@ func (t *task) preview(ctx context.Context, in *input) (*api.ImportResult, error
 		case t.spec.OnExisting == api.ImportSpec_EXISTING_SKIP:
 			result.Skipped++
 		default:
-			return in.errExists(row)
+			return errExists(t.spec, row.Key, originOf(t.spec, row.Order))
 		}
 		return nil
 	})

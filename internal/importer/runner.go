@@ -16,7 +16,6 @@ import (
 	"github.com/tallowmere/waybill/internal/importer/extsort"
 	"github.com/tallowmere/waybill/internal/ingest"
 	"github.com/tallowmere/waybill/internal/job"
-	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/span"
 	"github.com/tallowmere/waybill/internal/systable"
 )
@@ -107,25 +106,12 @@ func (t *task) commit(ctx context.Context, ingested *api.ImportResult) (_ *api.I
 		committed, err = t.cfg.Protocol.Commit(ctx, t.job.ID())
 	}
 	if exists, ok := errors.AsType[*ingest.ExistsError](err); ok {
-		// Requests may be waiting for the outcome, and the search for the line takes a while.
-		if err := t.cfg.Protocol.Undo(ctx, t.job); err != nil {
-			return nil, err
-		}
-		return nil, t.errExists(exists.Key)
+		return nil, errExists(t.spec, exists.Key, exists.Origin)
 	}
 	return &api.ImportResult{
 		Rows: ingested.Rows + ingested.Skipped - committed.Skipped, Skipped: committed.Skipped,
 		Duplicates: ingested.Duplicates, Timestamp: committed.At,
 	}, err
-}
-
-// errExists names the line that holds a key, if the input is still at hand.
-func (t *task) errExists(key []byte) error {
-	if t.sorted != nil {
-		return t.sorted.locateExisting(key)
-	}
-	return api.Errorf(api.Code_ALREADY_EXISTS,
-		"key %q was written while the import was undecided; pass --on-existing skip or replace to go on", keys.Bare(key))
 }
 
 // startSort waits until the node has room for another sort.
@@ -192,7 +178,7 @@ func (t *task) ingest(ctx context.Context, in *input) (*api.ImportResult, error)
 	}
 	result, err := t.ingestLanes(ctx, in, in.lanes(samples))
 	if exists, ok := errors.AsType[*ingest.ExistsError](err); ok {
-		return nil, in.locateExisting(exists.Key)
+		return nil, errExists(t.spec, exists.Key, exists.Origin)
 	}
 	if err == nil && result.Rows+result.Skipped+result.Duplicates != in.rows {
 		return nil, api.Errorf(api.Code_INTERNAL, "%d rows were read, but %d were written, %d skipped and %d duplicates",
@@ -210,7 +196,12 @@ func (t *task) ingestLanes(ctx context.Context, in *input, lanes []span.Span) (*
 			w := t.cfg.Protocol.NewWriter(ctx, t.job.ID(), func(rows uint64) {
 				t.job.Report(api.PhaseIngesting, done.Add(rows), in.rows, "rows")
 			})
-			repeats, err := in.distinct(lane, func(row *extsort.Row) error { return w.Add(row.Key, row.Value) })
+			repeats, err := in.distinct(lane, func(row *extsort.Row) error {
+				if t.spec.OnExisting != api.ImportSpec_EXISTING_FAIL {
+					return w.Add(row.Key, row.Value)
+				}
+				return w.AddFrom(originOf(t.spec, row.Order), row.Key, row.Value)
+			})
 			counts, closeErr := w.Close()
 			written.Add(counts.Written)
 			skipped.Add(counts.Skipped)

@@ -34,8 +34,8 @@ func (p *Protocol) everywhere(ctx context.Context, s span.Span, step *wire.Impor
 	err = p.router.Each(ctx, s, rangesAtOnce, func(s span.Span) *wire.Request {
 		return &wire.Request{Key: s.Start, End: s.End, ImportStep: step}
 	}, func(_ span.Span, resp *wire.Response) error {
-		if len(resp.Rows) > 0 {
-			return &ExistsError{Key: resp.Rows[0].Key}
+		if err := existsIn(resp); err != nil {
+			return err
 		}
 		sum.vote, sum.skipped = max(sum.vote, resp.Timestamp), sum.skipped+resp.Skipped
 		return nil

@@ -26,6 +26,16 @@ type Counts struct {
 // ExistsError is the failure of a Writer or commit that met a live row.
 type ExistsError struct {
 	Key []byte
+	// Origin is what the import's row for that key was added with.
+	Origin uint64
+}
+
+// existsIn returns the ExistsError that a step was answered with, or nil.
+func existsIn(resp *wire.Response) error {
+	if len(resp.Rows) == 0 {
+		return nil
+	}
+	return &ExistsError{Key: resp.Rows[0].Key, Origin: resp.Origin}
 }
 
 // Unwrap gives the error its code.
@@ -66,7 +76,10 @@ func (p *Protocol) NewWriter(ctx context.Context, id uint64, progress func(rows 
 }
 
 // Add copies one row, whose key must be above all earlier ones. It waits while too much is in flight.
-func (w *Writer) Add(key, value []byte) error {
+func (w *Writer) Add(key, value []byte) error { return w.AddFrom(0, key, value) }
+
+// AddFrom is Add for a row whose origin an ExistsError should give. That is stored with the row, as a varint.
+func (w *Writer) AddFrom(origin uint64, key, value []byte) error {
 	if bytes.Compare(key, w.last) <= 0 {
 		return api.Errorf(api.Code_INTERNAL, "rows to ingest are out of order: %q after %q", key, w.last)
 	}
@@ -75,7 +88,7 @@ func (w *Writer) Add(key, value []byte) error {
 			return err
 		}
 	}
-	w.block = rows.Append(w.block, rows.Entry{Key: key, Value: value})
+	w.block = rows.Append(w.block, rows.Entry{Key: key, Value: value}.WithOrigin(origin))
 	w.added++
 	w.last = append(w.last[:0], key...)
 	return nil
@@ -138,8 +151,8 @@ func (w *Writer) send(block, end []byte, heard func()) error {
 		if err != nil {
 			return err
 		}
-		if len(resp.Rows) > 0 {
-			return &ExistsError{Key: resp.Rows[0].Key}
+		if err := existsIn(resp); err != nil {
+			return err
 		}
 		gently = resp.AmongLive
 		w.amongLive.Store(gently)

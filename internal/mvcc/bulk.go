@@ -37,8 +37,7 @@ func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals 
 	}
 	var key, value []byte
 	for row := range checkedRows(block) {
-		row.Import = importID
-		key, value = appendVersionKey(key[:0], row.Key, ts), appendVersionValue(value[:0], row)
+		key, value = appendVersionKey(key[:0], row.Key, ts), appendMarkedValue(value[:0], row, importID)
 		b.write(pebble.InternalKeyKindSet, key, value)
 		if row.Timestamp != 0 && row.Timestamp < ts {
 			key = appendVersionKey(key[:0], row.Key, row.Timestamp)

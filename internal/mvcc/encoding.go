@@ -23,6 +23,7 @@ const timestampSuffix = 9
 const (
 	deletedFlag = 1 << iota
 	markedFlag
+	originFlag
 )
 
 func errMalformed(stored []byte) error {
@@ -54,14 +55,33 @@ func decodeVersionKey(stored []byte) (key []byte, ts hlc.Timestamp, err error) {
 }
 
 func appendVersionValue(dst []byte, v rows.Entry) []byte {
-	var flags byte
+	return append(append(dst, flagsOf(v)), v.Value...)
+}
+
+func flagsOf(v rows.Entry) byte {
 	if v.Deleted {
-		flags = deletedFlag
+		return deletedFlag
 	}
-	if v.Import == 0 {
-		return append(append(dst, flags), v.Value...)
+	return 0
+}
+
+// appendMarkedValue is appendVersionValue for a row of a block that an import ingests.
+func appendMarkedValue(dst []byte, row rows.Entry, importID uint64) []byte {
+	flags := len(dst)
+	dst = binary.BigEndian.AppendUint64(append(dst, flagsOf(row)|markedFlag), importID)
+	if row.Origin() != 0 {
+		dst[flags] |= originFlag
+		dst = binary.AppendUvarint(dst, row.Origin())
 	}
-	return append(binary.BigEndian.AppendUint64(append(dst, flags|markedFlag), v.Import), v.Value...)
+	return append(dst, row.Value...)
+}
+
+// originOf returns the origin in a stored value that decodeVersion has accepted, or zero.
+func originOf(storedValue []byte) (origin uint64) {
+	if storedValue[0]&originFlag != 0 {
+		origin, _ = binary.Uvarint(storedValue[1+8:])
+	}
+	return origin
 }
 
 // decodeVersion returns an entry that points into its arguments.
@@ -69,7 +89,7 @@ func decodeVersion(storedKey, storedValue []byte) (v rows.Entry, err error) {
 	if v.Key, v.Timestamp, err = decodeVersionKey(storedKey); err != nil {
 		return v, err
 	}
-	if len(storedValue) == 0 || storedValue[0] > deletedFlag|markedFlag {
+	if len(storedValue) == 0 || storedValue[0] > deletedFlag|markedFlag|originFlag {
 		return v, errMalformed(storedKey)
 	}
 	v.Deleted, v.Value = storedValue[0]&deletedFlag != 0, storedValue[1:]
@@ -78,6 +98,13 @@ func decodeVersion(storedKey, storedValue []byte) (v rows.Entry, err error) {
 			return v, errMalformed(storedKey)
 		}
 		v.Import, v.Value = binary.BigEndian.Uint64(v.Value), v.Value[8:]
+	}
+	if storedValue[0]&originFlag != 0 {
+		_, n := binary.Uvarint(v.Value)
+		if n <= 0 || v.Import == 0 {
+			return v, errMalformed(storedKey)
+		}
+		v.Value = v.Value[n:]
 	}
 	return v, nil
 }

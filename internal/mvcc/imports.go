@@ -51,8 +51,9 @@ func (e *Engine) MayHaveRow(s span.Span, u Undecided, maxScanned int) (bool, err
 
 // Contest is an undecided import's row, and the version that reads see under its key.
 type Contest struct {
-	// Row has its position as its timestamp.
-	Row rows.Entry
+	// Row has its position as its timestamp. Origin is what it was ingested with.
+	Row    rows.Entry
+	Origin uint64
 	// Shown is that version's position, or zero if there is none. Live says that it is no deletion.
 	Shown hlc.Timestamp
 	Live  bool
@@ -96,7 +97,7 @@ func (e *Engine) Contests(s span.Span, o ContestOptions) (contests []Contest, re
 
 // contest describes the held key, whose hidden row the cursor is at.
 func (c *cursor) contest(outcomes Outcomes) Contest {
-	contest := Contest{Row: c.Entry}
+	contest := Contest{Row: c.Entry, Origin: originOf(c.it.Value())}
 	contest.Row.Key, contest.Row.Value = bytes.Clone(c.Key), cloneValue(c.Value)
 	if c.seek(c.held, latest); c.findVisible(latest, outcomes) != 0 {
 		contest.Shown, contest.Live = c.Timestamp, !c.Deleted

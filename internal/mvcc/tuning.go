@@ -14,7 +14,7 @@ import (
 
 // formatName carries the version of this package's layout. Pebble stores it as the comparer's name,
 // and refuses a store or a file that has another.
-const formatName = "waybill.store.v1"
+const formatName = "waybill.store.v2"
 
 // newestShare is the part of Options.CacheBytes, as a divisor, that goes to newest versions.
 const newestShare = 2

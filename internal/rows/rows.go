@@ -25,6 +25,16 @@ type Entry struct {
 // deletes nothing, so such a row has Deleted set, and keeps its value.
 func (e Entry) Dormant() bool { return e.Import != 0 && e.Deleted }
 
+// Origin says where in its import's input a row came from, or is zero. Only a block that is to be ingested
+// has origins. Its request names the import, so they travel in that field.
+func (e Entry) Origin() uint64 { return e.Import }
+
+// WithOrigin returns e as a block that is to be ingested holds it.
+func (e Entry) WithOrigin(origin uint64) Entry {
+	e.Import = origin
+	return e
+}
+
 // Append adds e to a block.
 func Append(block []byte, e Entry) []byte {
 	size := uint64(len(e.Value)) << 1
