@@ -85,6 +85,18 @@ func (h *Holder) allReady() bool {
 	return !slices.ContainsFunc(h.state.Range.Replicas, func(r *wire.Replica) bool { return !h.ready(r.Store) })
 }
 
+// awaitReplicas makes a step wait until all replicas are ready. It refuses the step as soon as one falls
+// silent, since the right range may be frozen meanwhile.
+func (h *Holder) awaitReplicas() verdict {
+	for _, r := range h.state.Range.Replicas {
+		if r.Store != h.env.Store && !h.env.Heard(r.Store) {
+			return refuse(api.Errorf(api.Code_REFUSED, "range %d cannot merge while node %d is silent", h.state.Range.Id, wire.NodeOf(r.Store)))
+		}
+	}
+	h.wake(false)
+	return waitFor(soon)
+}
+
 // stage says where this range stands in a merge that was planned for right: before its freeze, or in it.
 func (h *Holder) stage(right *wire.Descriptor) (before, frozen bool) {
 	d := h.state.Range
@@ -105,8 +117,7 @@ func (h *Holder) freeze(req *wire.MergeStep) verdict {
 	case before && h.allReady() && !h.unsettled() && req.LeftGeneration != 0:
 		return h.change(&command.Command{Flush: true, State: h.nextGeneration(func(s *command.State) { s.FrozenFor = req.LeftGeneration })})
 	case before || frozen:
-		h.wake(false)
-		return waitFor(soon)
+		return h.awaitReplicas()
 	}
 	return refuse(api.Errorf(api.Code_REFUSED, "range %d has changed since the merge was planned", req.Right.Id))
 }
@@ -128,7 +139,7 @@ func (h *Holder) finishMerge(req *wire.MergeStep) verdict {
 		return refuse(api.Errorf(api.Code_REFUSED, "range %d cannot take over range %d as it is", h.state.Range.Id, right.Range.Id))
 	}
 	if !h.allReady() {
-		return waitFor(soon)
+		return h.awaitReplicas()
 	}
 	if v := h.adopt(req.Summary); v.stops() {
 		return v

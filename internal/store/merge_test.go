@@ -140,3 +140,27 @@ func TestCountersSurviveMergesAndCrashes(t *testing.T) {
 		}
 	})
 }
+
+// L8: a merge needs every replica, so one that has lost a store must not keep its right range frozen.
+func TestFrozenRangeServesSoonAfterAStoreIsLost(t *testing.T) {
+	for name, lost := range map[string]wire.StoreID{"the holder": 1, "a follower": 3} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 3, func(c *Cluster) {
+				c.Split("k")
+				c.Must(Put("m", "v"))
+				time.Sleep(time.Second)
+				merge, left := c.Merge("a"), c.Route("a").Range.Id
+				c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool { return m.Range != left || to != 3 })
+				c.Start(1, merge)
+				time.Sleep(100 * time.Millisecond)
+				c.Crash(lost)
+				c.SetFilter(nil)
+				crashed := time.Now()
+				c.Must(Put("a", "v"))
+				failover := time.Since(crashed)
+				require.Equal(t, "v", Value(c.Must(Get("m", 0))))
+				require.Less(t, time.Since(crashed), max(failover, time.Second)+300*time.Millisecond)
+			})
+		})
+	}
+}
