@@ -24,7 +24,10 @@ import (
 	"github.com/tallowmere/waybill/internal/statefile"
 )
 
-const identityVersion = 1
+const (
+	identityVersion = 1
+	dirMode         = 0o750
+)
 
 // Dir is a node's directory, locked.
 type Dir struct {
@@ -38,7 +41,7 @@ type Paths struct{ Root, Identity, Members, Engine, Log string }
 
 // Open creates the directory if need be and locks it against other processes.
 func Open(disk vfs.FS, root string) (*Dir, error) {
-	if err := makeDir(disk, root); err != nil {
+	if err := statefile.MakeDir(disk, root, dirMode); err != nil {
 		return nil, api.Errorf(api.Code_INVALID, "cannot use %s as the store directory: %v", root, err)
 	}
 	lock, err := disk.Lock(disk.PathJoin(root, "LOCK"))
@@ -53,21 +56,6 @@ func Open(disk vfs.FS, root string) (*Dir, error) {
 		}
 	}
 	return d, nil
-}
-
-// makeDir durably creates a directory and its missing parents.
-func makeDir(disk vfs.FS, path string) error {
-	parent := disk.PathDir(path)
-	if _, err := disk.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
-		return err
-	}
-	if err := makeDir(disk, parent); err != nil {
-		return err
-	}
-	if err := disk.MkdirAll(path, 0o750); err != nil {
-		return err
-	}
-	return statefile.SyncDir(disk, parent)
 }
 
 // Close releases the lock.
@@ -128,7 +116,7 @@ func (d *Dir) Replace(id *wire.Identity, fill func(Paths) error) (aside string, 
 	if err := d.fs.RemoveAll(made.Root); err != nil {
 		return "", err
 	}
-	if err := makeDir(d.fs, made.Root); err != nil {
+	if err := statefile.MakeDir(d.fs, made.Root, dirMode); err != nil {
 		return "", err
 	}
 	if err := fill(made); err != nil {

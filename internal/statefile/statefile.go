@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -77,4 +78,19 @@ func SyncDir(fs vfs.FS, path string) error {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// MakeDir durably creates a directory and its missing parents.
+func MakeDir(disk vfs.FS, path string, mode fs.FileMode) error {
+	parent := disk.PathDir(path)
+	if _, err := disk.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := MakeDir(disk, parent, mode); err != nil {
+		return err
+	}
+	if err := disk.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	return SyncDir(disk, parent)
 }

@@ -1,6 +1,7 @@
 package blobserver
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"io"
@@ -10,7 +11,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/waybill/internal/statefile"
 )
 
 // uploads holds objects that are still arriving. No bucket can have this name.
@@ -19,13 +25,22 @@ const uploads = ".uploads"
 // files keeps objects as files under one directory, which no name or symbolic link can leave.
 type files struct {
 	root *os.Root
-	// publishing is held from when a name changes until the change is synced, so that no reader
-	// learns of an object that a power loss could still take away.
-	publishing sync.RWMutex
+	// directories holds, for each directory that has been used, the *changes to its names.
+	directories sync.Map
+}
+
+// changes counts those to one directory's names, so that nobody learns of one that a power loss could
+// still undo. Whoever has looked at a directory settles it before answering.
+type changes struct {
+	// begun and ended rise before and after each change.
+	begun, ended atomic.Uint64
+	// durable is one more than a count of changes that are all synced. It starts at zero, since an
+	// earlier process may have been killed before it synced.
+	durable atomic.Uint64
 }
 
 func openFiles(dir string) (*files, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := statefile.MakeDir(vfs.Default, dir, 0o700); err != nil {
 		return nil, err
 	}
 	root, err := os.OpenRoot(dir)
@@ -49,7 +64,7 @@ func (f *files) put(name string, body io.Reader, ifAbsent bool) error {
 	if err := f.makeDirectory(path.Dir(name)); err != nil {
 		return err
 	}
-	return f.publish(name, func() error {
+	return f.change(name, func() error {
 		if !ifAbsent {
 			return f.root.Rename(temporary, name)
 		}
@@ -76,42 +91,62 @@ func (f *files) write(name string, body io.Reader) error {
 	return file.Sync()
 }
 
-// makeDirectory creates dir and syncs every directory above it. It does so even if dir exists,
-// since whoever made it may not have synced yet.
+// makeDirectory durably creates dir and those above it.
 func (f *files) makeDirectory(dir string) error {
-	err := f.root.MkdirAll(dir, 0o700)
-	for err == nil && dir != "." {
-		dir = path.Dir(dir)
-		err = f.syncDirectory(dir)
+	if dir == "." {
+		return nil
 	}
-	return err
+	if err := f.makeDirectory(path.Dir(dir)); err != nil {
+		return err
+	}
+	if info, err := f.root.Stat(dir); err == nil && info.IsDir() {
+		return f.settle(path.Dir(dir))
+	}
+	return f.change(dir, func() error { return f.root.MkdirAll(dir, 0o700) })
 }
 
-func (f *files) syncDirectory(name string) error {
+func (f *files) changesTo(dir string) *changes {
+	c, _ := f.directories.LoadOrStore(dir, &changes{})
+	return c.(*changes)
+}
+
+// change creates or removes a name, and returns once that, or whatever stood in its way, is durable.
+func (f *files) change(name string, do func() error) error {
+	c := f.changesTo(path.Dir(name))
+	c.begun.Add(1)
+	err := do()
+	c.ended.Add(1)
+	return cmp.Or(f.settle(path.Dir(name)), err)
+}
+
+// settle returns once every name that could be seen in a directory before the call is durable.
+func (f *files) settle(name string) error {
 	dir, err := f.root.Open(name)
-	if err != nil {
+	if isAbsent(err) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer dir.Close()
-	return dir.Sync()
-}
-
-func (f *files) publish(name string, change func() error) error {
-	f.publishing.Lock()
-	defer f.publishing.Unlock()
-	if err := change(); err != nil {
+	c := f.changesTo(name)
+	ended, begun := c.ended.Load(), c.begun.Load()
+	if c.durable.Load() > begun {
+		return nil
+	}
+	if err := dir.Sync(); err != nil {
 		return err
 	}
-	return f.syncDirectory(path.Dir(name))
+	if ended == begun {
+		c.durable.Store(begun + 1)
+	}
+	return nil
 }
 
 // open returns errNoSuchKey if there is no such object.
 func (f *files) open(name string) (*os.File, fs.FileInfo, error) {
-	f.publishing.RLock()
-	defer f.publishing.RUnlock()
 	file, err := f.root.Open(name)
 	if isAbsent(err) {
-		return nil, nil, errNoSuchKey
+		return nil, nil, cmp.Or[error](f.settle(path.Dir(name)), errNoSuchKey)
 	} else if err != nil {
 		return nil, nil, err
 	}
@@ -119,7 +154,7 @@ func (f *files) open(name string) (*os.File, fs.FileInfo, error) {
 	if err == nil && info.IsDir() {
 		err = errNoSuchKey
 	}
-	if err != nil {
+	if err = cmp.Or(err, f.settle(path.Dir(name))); err != nil {
 		file.Close()
 		return nil, nil, err
 	}
@@ -127,7 +162,7 @@ func (f *files) open(name string) (*os.File, fs.FileInfo, error) {
 }
 
 func (f *files) remove(name string) error {
-	err := f.publish(name, func() error {
+	err := f.change(name, func() error {
 		if info, err := f.root.Lstat(name); err != nil || info.IsDir() {
 			return err
 		}
@@ -151,8 +186,6 @@ type walk struct {
 }
 
 func (f *files) walk(w walk) error {
-	f.publishing.RLock()
-	defer f.publishing.RUnlock()
 	if err := f.walkDirectory(w, ""); !errors.Is(err, fs.SkipAll) {
 		return err
 	}
@@ -166,6 +199,9 @@ func (f *files) walkDirectory(w walk, dir string) error {
 	} else if err != nil {
 		return err
 	}
+	if err := f.settle(path.Join(w.bucket, dir)); err != nil {
+		return err
+	}
 	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(keyPart(a), keyPart(b)) })
 	for _, entry := range entries {
 		key := dir + keyPart(entry)
@@ -176,6 +212,8 @@ func (f *files) walkDirectory(w walk, dir string) error {
 			var info fs.FileInfo
 			if info, err = entry.Info(); err == nil {
 				err = w.visit(key, info)
+			} else if isAbsent(err) {
+				err = f.settle(path.Join(w.bucket, dir))
 			}
 		}
 		if err != nil {
