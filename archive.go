@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/archive"
+	"github.com/tallowmere/waybill/internal/auth"
 	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/chain"
 	"github.com/tallowmere/waybill/internal/fingerprint"
@@ -33,11 +34,24 @@ type Archive struct {
 // OpenArchive reads the manifests under an s3:// URL. Credentials come from the standard AWS sources,
 // and an encrypted backup's keys from the file that WAYBILL_BACKUP_KEY_FILE names.
 func OpenArchive(ctx context.Context, url string) (*Archive, error) {
+	return openArchive(ctx, url, blob.Open)
+}
+
+// OpenArchiveWithCerts is [OpenArchive] for a "waybill blob serve" that has TLS. The directory is as for [LoadCerts].
+func OpenArchiveWithCerts(ctx context.Context, url, certsDir string) (*Archive, error) {
+	certs, err := auth.Load(certsDir, auth.ClientName)
+	if err != nil {
+		return nil, err
+	}
+	return openArchive(ctx, url, blob.OpenWith(certs))
+}
+
+func openArchive(ctx context.Context, url string, open blob.Opener) (*Archive, error) {
 	location, err := blob.ParseURL(url)
 	if err != nil {
 		return nil, err
 	}
-	store, err := archive.Opener(blob.Open, archive.KeyFile)(ctx, url)
+	store, err := archive.Opener(open, archive.KeyFile)(ctx, url)
 	if err != nil {
 		return nil, err
 	}

@@ -4,8 +4,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/tallowmere/waybill/api"
@@ -16,6 +18,7 @@ import (
 const (
 	AuthorityName = "ca"
 	NodeName      = "node"
+	BlobName      = "blob"
 	ClientName    = "client"
 )
 
@@ -41,6 +44,14 @@ func Load(dir, name string) (*Certs, error) {
 		return nil, api.Errorf(api.Code_INVALID, "cannot use the certificates in %s: %v; make them with 'waybill cert create'", dir, err)
 	}
 	return &Certs{dir: dir, name: name, last: first}, nil
+}
+
+// LoadBlobServer is Load for a blob server. One that has no certificate of its own uses a node's.
+func LoadBlobServer(dir string) (*Certs, error) {
+	if _, err := os.Stat(filepath.Join(dir, BlobName+".crt")); err == nil {
+		return Load(dir, BlobName)
+	}
+	return Load(dir, NodeName)
 }
 
 func read(dir, name string) (m material, err error) {
@@ -83,27 +94,48 @@ func (c *Certs) Server() *tls.Config {
 
 // Client returns the settings for a connection to a node.
 func (c *Certs) Client() *tls.Config {
+	config := c.caller(func(conn tls.ConnectionState) error { return c.verifyRole(conn, Node) })
+	config.MinVersion = tls.VersionTLS13
+	return config
+}
+
+// BlobClient returns the settings for a connection to the blob storage at host. That is either the cluster's
+// own blob server, or one whose certificate the system trusts for that host.
+func (c *Certs) BlobClient(host string) *tls.Config {
+	return c.caller(func(conn tls.ConnectionState) error {
+		if c.verifyRole(conn, Blob, Node) == nil {
+			return nil
+		}
+		return verify(conn, x509.VerifyOptions{DNSName: host})
+	})
+}
+
+func (c *Certs) caller(verifyServer func(tls.ConnectionState) error) *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return new(c.current().own), nil
 		},
-		// The built-in check could only use the authorities of this moment. verifyNode takes its place.
+		// The built-in check could only use the authorities of this moment. verifyServer takes its place.
 		InsecureSkipVerify: true,
-		VerifyConnection:   c.verifyNode,
+		VerifyConnection:   verifyServer,
 	}
 }
 
-func (c *Certs) verifyNode(conn tls.ConnectionState) error {
-	leaf, options := conn.PeerCertificates[0], x509.VerifyOptions{Roots: c.current().roots, Intermediates: x509.NewCertPool()}
+func (c *Certs) verifyRole(conn tls.ConnectionState, roles ...Role) error {
+	if err := verify(conn, x509.VerifyOptions{Roots: c.current().roots}); err != nil {
+		return err
+	}
+	if role := roleIn(conn.PeerCertificates[0]); !slices.Contains(roles, role) {
+		return fmt.Errorf("the server's certificate has the role %s, not %s", role, roles[0])
+	}
+	return nil
+}
+
+func verify(conn tls.ConnectionState, options x509.VerifyOptions) error {
+	options.Intermediates = x509.NewCertPool()
 	for _, intermediate := range conn.PeerCertificates[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	if _, err := leaf.Verify(options); err != nil {
-		return err
-	}
-	if roleIn(leaf) != Node {
-		return errors.New("the server's certificate is not a node's")
-	}
-	return nil
+	_, err := conn.PeerCertificates[0].Verify(options)
+	return err
 }

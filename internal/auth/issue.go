@@ -24,7 +24,7 @@ const authorityLife = 10 * 365 * 24 * time.Hour
 type Subject struct {
 	Name string
 	Role Role
-	// Hosts are a node's names and addresses, for callers that check them, such as browsers.
+	// Hosts are a server's names and addresses, for callers that check them, such as browsers.
 	Hosts []string
 	Life  time.Duration
 }
@@ -40,8 +40,11 @@ func Issue(dir, out string, s Subject) (string, error) {
 		Subject:  pkix.Name{CommonName: s.Name, OrganizationalUnit: []string{s.Role.String()}},
 		NotAfter: time.Now().Add(s.Life), KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	if s.Role == Node {
+	switch s.Role {
+	case Node:
 		name, template.ExtKeyUsage = NodeName, append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	case Blob:
+		name, template.ExtKeyUsage = BlobName, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
 	}
 	for _, host := range s.Hosts {
 		if ip := net.ParseIP(host); ip != nil {

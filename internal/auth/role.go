@@ -19,16 +19,18 @@ import (
 // Role is what a caller may do. Each includes those before it.
 type Role int
 
-// The roles. Nobody is a caller with no certificate, or with one that names no role.
+// The roles. Nobody is a caller with no certificate, or with one that names no role. Blob is a blob
+// server, which may keep the cluster's backups but has no access to the cluster.
 const (
 	Nobody Role = iota
+	Blob
 	Read
 	Write
 	Admin
 	Node
 )
 
-var roleNames = []string{"none", "read", "write", "admin", "node"}
+var roleNames = []string{"none", "blob", "read", "write", "admin", "node"}
 
 func (r Role) String() string { return roleNames[r] }
 

@@ -3,32 +3,57 @@ package blob
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/tallowmere/waybill/internal/auth"
 )
 
 // stallLimit is how long a connection may carry nothing. Unlike a limit on the whole request, it
 // lets a large object cross a slow link.
 const stallLimit = 30 * time.Second
 
-// transport is shared by all stores, so that they reuse connections and need no closing.
-var transport = s3Replies{&http.Transport{
-	Proxy:               http.ProxyFromEnvironment,
-	DialContext:         dial,
-	MaxIdleConnsPerHost: 64,
-	IdleConnTimeout:     stallLimit / 2,
-	DisableCompression:  true,
-}}
+// sharedTransport is used by many stores, so that they reuse connections and need no closing.
+var sharedTransport = newTransport(nil)
+
+func newTransport(config *tls.Config) http.RoundTripper {
+	return s3Replies{&http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         dial,
+		TLSClientConfig:     config,
+		MaxIdleConnsPerHost: 64,
+		IdleConnTimeout:     stallLimit / 2,
+		DisableCompression:  true,
+	}}
+}
+
+// OpenWith returns an [Opener] that also reaches a blob server under the authority of certs, unless they are nil.
+func OpenWith(certs *auth.Certs) Opener {
+	var transports sync.Map // by endpoint
+	return func(_ context.Context, raw string) (Store, error) {
+		return open(raw, func(endpoint string) http.RoundTripper {
+			server, _ := url.Parse(endpoint) // ParseURL has checked it.
+			if certs == nil || server.Scheme != "https" {
+				return sharedTransport
+			}
+			transport, _ := transports.LoadOrStore(endpoint, newTransport(certs.BlobClient(server.Hostname())))
+			return transport.(http.RoundTripper)
+		})
+	}
+}
 
 // connection returns the host and the client options for a location.
-func connection(loc Location) (string, *minio.Options) {
+func connection(loc Location, transport http.RoundTripper) (string, *minio.Options) {
 	options := &minio.Options{
 		Creds:      credentials.NewChainCredentials(credentialSources(loc, os.Getenv)),
 		Region:     cmp.Or(loc.Region, os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),

@@ -3,6 +3,7 @@ package blob
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"errors"
 	"io"
 	"iter"
@@ -23,7 +24,9 @@ const (
 )
 
 // Open is the [Opener] for S3 and the servers compatible with it. It sends nothing yet.
-func Open(_ context.Context, url string) (Store, error) {
+func Open(ctx context.Context, url string) (Store, error) { return OpenWith(nil)(ctx, url) }
+
+func open(url string, transportTo func(endpoint string) http.RoundTripper) (Store, error) {
 	loc, err := ParseURL(url)
 	if err != nil {
 		return nil, err
@@ -31,7 +34,7 @@ func Open(_ context.Context, url string) (Store, error) {
 	if len(loc.Stripes) > 0 || loc.Encrypt {
 		return nil, badURL("only a backup can have several endpoints or be encrypted")
 	}
-	host, options := connection(loc)
+	host, options := connection(loc, transportTo(loc.Endpoint))
 	client, err := minio.NewCore(host, options)
 	if err != nil {
 		return nil, badURL(err.Error())
@@ -174,7 +177,10 @@ func (s *s3Store) classify(name string, err error) *api.Error {
 	case status == http.StatusRequestedRangeNotSatisfiable:
 		return api.Errorf(api.Code_DAMAGED, "%s is shorter than expected", object)
 	case status == http.StatusUnauthorized, status == http.StatusForbidden:
-		return api.Errorf(api.Code_PERMISSION_DENIED, "no access to %s (%v); check the AWS credentials of this process", object, err)
+		return api.Errorf(api.Code_PERMISSION_DENIED, "no access to %s (%v); check the credentials of this process", object, err)
+	case errors.As(err, new(x509.UnknownAuthorityError)), errors.As(err, new(x509.HostnameError)):
+		return api.Errorf(api.Code_PERMISSION_DENIED, "the server of %s is not trusted (%v); pass the cluster's --certs-dir "+
+			"for 'waybill blob serve', or name another server's authority in SSL_CERT_FILE", object, errors.Unwrap(err))
 	case status == http.StatusInsufficientStorage:
 		return api.Errorf(api.Code_DISK_FULL, "the blob server has no room for %s", object)
 	case isFinal(reply):

@@ -62,13 +62,18 @@ func (a *app) job(run clusterFunc) runFunc {
 // local makes the RunE of a command that needs no connection. Only --timeout limits it.
 func (a *app) local(run func(ctx context.Context, args []string) error) runFunc {
 	return func(cmd *cobra.Command, args []string) error {
-		if a.timeout == 0 {
-			return run(cmd.Context(), args)
-		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), a.timeout)
+		ctx, cancel := a.bounded(cmd.Context())
 		defer cancel()
 		return run(ctx, args)
 	}
+}
+
+// bounded applies --timeout, if it was given.
+func (a *app) bounded(ctx context.Context) (context.Context, context.CancelFunc) {
+	if a.timeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, a.timeout)
 }
 
 func (a *app) requestTimeout() time.Duration {

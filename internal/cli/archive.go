@@ -22,12 +22,19 @@ func archiveCommands(a *app) []*cobra.Command {
 // archive makes the RunE of a command whose first argument is a backup's URL. run gets the others.
 func (a *app) archive(run func(ctx context.Context, archive *waybill.Archive, args []string) error) runFunc {
 	return a.local(func(ctx context.Context, args []string) error {
-		archive, err := waybill.OpenArchive(ctx, args[0])
+		archive, err := a.openArchive(ctx, args[0])
 		if err != nil {
 			return failure{err}
 		}
 		return run(ctx, archive, args[1:])
 	})
+}
+
+func (a *app) openArchive(ctx context.Context, url string) (*waybill.Archive, error) {
+	if a.certsDir == "" {
+		return waybill.OpenArchive(ctx, url)
+	}
+	return waybill.OpenArchiveWithCerts(ctx, url, a.certsDir)
 }
 
 // addArchiveTimeFlag gives cmd a time in a backup, which is the latest unless one is named.

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/waybill/internal/auth"
 	"github.com/tallowmere/waybill/internal/blob/blobserver"
 )
 
@@ -15,42 +17,56 @@ func blobCommands(a *app) []*cobra.Command {
 	return []*cobra.Command{group}
 }
 
+// blobFlags describes a blob server.
+type blobFlags struct {
+	dir, listen string
+	insecure    bool
+}
+
 func blobServeCommand(a *app) *cobra.Command {
-	var dir, address string
-	var insecure bool
+	f := &blobFlags{}
 	cmd := &cobra.Command{
 		Use:   "serve --dir D --listen HOST:PORT",
 		Short: "Serve a directory through the S3 calls that backups need",
-		Long: `Serve a directory through the S3 calls that backups need.
+		Long: `Serve a directory through the S3 calls that backups need, until interrupted.
 
 The object BUCKET/PATH is the file D/BUCKET/PATH. Writes are synced before they are acknowledged.
-The server checks no credentials.`,
+With --certs-dir it serves https: nodes and administrators may change objects, and other roles only read.`,
 		Example: `  waybill blob serve --dir ./blobs --listen 127.0.0.1:7490
-  waybill backup create 's3://backups/ledger?endpoint=http://127.0.0.1:7490'`,
+  waybill blob serve --dir /srv/backups --listen 10.0.0.9:7490 --certs-dir ./vault`,
 		Args: cobra.NoArgs,
-		RunE: a.local(func(ctx context.Context, _ []string) error {
-			if dir == "" {
-				return usagef("--dir is required")
-			}
-			listener, err := blobserver.Listen(address, insecure)
-			if err != nil {
-				return err
-			}
-			defer listener.Close()
-			server, err := blobserver.Open(dir, slog.New(slog.NewTextHandler(a.stderr, nil)))
-			if err != nil {
-				return err
-			}
-			defer server.Close()
-			endpoint := "http://" + listener.Addr().String()
-			if err := a.print(map[string]string{"dir": dir, "endpoint": endpoint}, "serving %s at %s", dir, endpoint); err != nil {
-				return err
-			}
-			return server.Serve(ctx, listener)
-		}),
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context(), a) },
 	}
-	cmd.Flags().StringVar(&dir, "dir", "", "the `directory` that holds the buckets")
-	cmd.Flags().StringVar(&address, "listen", "127.0.0.1:7490", "the `HOST:PORT` to listen on")
-	cmd.Flags().BoolVar(&insecure, "insecure", false, "listen beyond loopback, with no TLS and no authentication")
+	cmd.Flags().StringVar(&f.dir, "dir", "", "the `directory` that holds the buckets")
+	cmd.Flags().StringVar(&f.listen, "listen", "127.0.0.1:7490", "the `HOST:PORT` to listen on")
+	cmd.Flags().BoolVar(&f.insecure, "insecure", false, "listen beyond loopback without TLS or authentication")
 	return cmd
+}
+
+func (f *blobFlags) run(ctx context.Context, a *app) error {
+	if f.dir == "" {
+		return usagef("--dir is required")
+	}
+	listener, err := blobserver.Listen(f.listen, f.insecure || a.certsDir != "")
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	endpoint := "http://" + listener.Addr().String()
+	if a.certsDir != "" {
+		certs, err := auth.LoadBlobServer(a.certsDir)
+		if err != nil {
+			return err
+		}
+		listener, endpoint = tls.NewListener(listener, certs.Server()), "https://"+listener.Addr().String()
+	}
+	server, err := blobserver.Open(f.dir, a.logger(slog.LevelInfo))
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	if err := a.print(map[string]string{"dir": f.dir, "endpoint": endpoint}, "serving %s at %s", f.dir, endpoint); err != nil {
+		return err
+	}
+	return server.Serve(ctx, listener)
 }

@@ -31,7 +31,7 @@ Without --role it makes one for a node and one for an administrator. Those alrea
 			case a.certsDir == "":
 				return usagef("--certs-dir must name the directory for the authority")
 			case roles[0] == auth.Nobody:
-				return usagef("--role %q is not read, write, admin or node", role)
+				return usagef("--role %q is not read, write, admin, node or blob", role)
 			case subject.Life <= 0:
 				return usagef("--valid-for must be a positive duration")
 			}
@@ -44,9 +44,9 @@ Without --role it makes one for a node and one for an administrator. Those alrea
 		}),
 	}
 	flags := create.Flags()
-	flags.StringVar(&role, "role", "", "the holder's role `R`: read, write, admin or node")
+	flags.StringVar(&role, "role", "", "the holder's role `R`: read, write, admin, node, or blob for a blob server")
 	flags.StringVar(&subject.Name, "name", "", "the holder's `NAME` (default the role)")
-	flags.StringSliceVar(&subject.Hosts, "hosts", []string{"localhost", "127.0.0.1", "::1"}, "a node's names and addresses, as `H,...`")
+	flags.StringSliceVar(&subject.Hosts, "hosts", []string{"localhost", "127.0.0.1", "::1"}, "a server's names and addresses, as `H,...`")
 	flags.DurationVar(&subject.Life, "valid-for", 365*24*time.Hour, "how long the certificate lasts")
 	flags.StringVar(&out, "out", "", "the directory `D` to give to the holder (default --certs-dir)")
 	group := &cobra.Command{Use: "cert", Short: "Make certificates for TLS"}
@@ -56,7 +56,7 @@ Without --role it makes one for a node and one for an administrator. Those alrea
 
 func (a *app) issue(subject auth.Subject, role auth.Role, out string) error {
 	subject.Role, subject.Name = role, cmp.Or(subject.Name, role.String())
-	if role != auth.Node {
+	if role != auth.Node && role != auth.Blob {
 		subject.Hosts = nil
 	}
 	path, err := auth.Issue(a.certsDir, out, subject)

@@ -23,10 +23,11 @@ func devCommands(a *app) []*cobra.Command {
 
 Once the cluster serves, DIR/cluster.json gives its endpoints, a backup URL, and each process's ID
 and command. A process that is killed stays down until its command is run again. An interrupt stops
-the processes and keeps the data, and the same command then reopens it.`,
+the processes and keeps the data, and the same command then reopens it.
+With --certs-dir, as made by 'waybill cert create', every process uses TLS.`,
 		Example: "  waybill dev --nodes 3 --dir ./cluster --port 7400",
 		Args:    cobra.NoArgs,
-		RunE:    a.local(func(ctx context.Context, _ []string) error { return runDev(ctx, a, config) }),
+		RunE:    func(cmd *cobra.Command, _ []string) error { return runDev(cmd.Context(), a, config) },
 	}
 	cmd.Flags().IntVar(&config.Nodes, "nodes", 3, "how many nodes to start")
 	cmd.Flags().StringVar(&config.Dir, "dir", "waybill-dev", "the `directory` for the stores, blobs and logs")
@@ -47,7 +48,10 @@ func runDev(ctx context.Context, a *app, config dev.Config) (err error) {
 	if config.Binary, err = os.Executable(); err != nil {
 		return err
 	}
-	cluster, err := dev.Start(ctx, config)
+	config.CertsDir = a.certsDir
+	starting, cancel := a.bounded(ctx)
+	defer cancel()
+	cluster, err := dev.Start(starting, config)
 	if err != nil {
 		return err
 	}

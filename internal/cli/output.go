@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -38,6 +39,15 @@ func (a *app) logf(format string, args ...any) {
 		return
 	}
 	fmt.Fprintf(a.stderr, format+"\n", args...)
+}
+
+// logger returns a server's log, which goes to standard error.
+func (a *app) logger(level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if a.json {
+		return slog.New(slog.NewJSONHandler(a.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(a.stderr, options))
 }
 
 // table prints a list: one object a line under --json, and otherwise aligned columns.

@@ -99,7 +99,7 @@ func (f *startFlags) config(a *app) (cfg server.Config, err error) {
 	}
 	cfg = server.Config{
 		Dir: f.store, Advertise: f.advertise, Join: f.join, Zone: f.zone, Insecure: f.insecure,
-		Logger: f.logger(a), Limits: server.Limits{CacheBytes: int64(cache)},
+		Logger: a.logger(f.level), Limits: server.Limits{CacheBytes: int64(cache)},
 	}
 	if a.certsDir != "" {
 		if cfg.Certs, err = auth.Load(a.certsDir, auth.NodeName); err != nil {
@@ -149,12 +149,4 @@ func listenOn(flag, address string) (net.Listener, error) {
 			return nil, api.Errorf(api.Code_REFUSED, "cannot use %s %s: %v", flag, address, err)
 		}
 	}
-}
-
-func (f *startFlags) logger(a *app) *slog.Logger {
-	options := &slog.HandlerOptions{Level: f.level}
-	if a.json {
-		return slog.New(slog.NewJSONHandler(a.stderr, options))
-	}
-	return slog.New(slog.NewTextHandler(a.stderr, options))
 }

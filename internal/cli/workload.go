@@ -130,6 +130,7 @@ func runWorkload(ctx context.Context, a *app, nodes dev.Config, config workload.
 	if err := config.Validate(); err != nil {
 		return usagef("%v", err)
 	}
+	nodes.CertsDir, config.CertsDir = a.certsDir, a.certsDir
 	var logging sync.Mutex
 	config.Logf = func(format string, args ...any) {
 		logging.Lock()

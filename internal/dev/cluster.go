@@ -12,7 +12,6 @@ import (
 	"io"
 	"io/fs"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,8 +27,10 @@ import (
 
 const (
 	startLimit = 2 * time.Minute
-	pollEvery  = 20 * time.Millisecond
-	replicas   = 3
+	// releaseLimit lets the processes of a cluster that was just killed give up their ports.
+	releaseLimit = 2 * time.Second
+	pollEvery    = 20 * time.Millisecond
+	replicas     = 3
 )
 
 // Config describes a cluster.
@@ -49,6 +50,8 @@ type Config struct {
 	CPUs string
 	// Cache is each node's --cache, if not the default.
 	Cache string
+	// CertsDir turns on TLS for all processes. It holds a node's and an administrator's certificate.
+	CertsDir string
 }
 
 // Cluster is a set of running processes. Its methods are safe for concurrent use.
@@ -59,6 +62,7 @@ type Cluster struct {
 
 	dir         string
 	blobAddress string
+	access      access
 	lock        io.Closer
 	network     *network // nil unless partitionable
 }
@@ -74,6 +78,7 @@ type Node struct {
 	Store   string
 
 	listen string
+	access access
 }
 
 // Start returns once the cluster serves with all its replicas and Dir/cluster.json describes it.
@@ -101,7 +106,7 @@ func (c *Cluster) start(ctx context.Context, config Config) (err error) {
 	if err := c.unpublish(); err != nil {
 		return err
 	}
-	if err := c.checkFit(); err != nil {
+	if err := c.checkFit(ctx); err != nil {
 		return err
 	}
 	if config.Partitionable {
@@ -129,16 +134,18 @@ func (c *Cluster) start(ctx context.Context, config Config) (err error) {
 }
 
 // checkFit refuses to leave out nodes that the directory has, or to start on a port in use.
-func (c *Cluster) checkFit() error {
+func (c *Cluster) checkFit(ctx context.Context) error {
 	if _, err := os.Stat(storeDir(c.dir, len(c.Nodes))); err == nil {
 		return api.Errorf(api.Code_REFUSED, "%s holds a cluster of more than %d nodes; start them all, or use another directory", c.dir, len(c.Nodes))
 	}
+	ctx, cancel := context.WithTimeout(ctx, releaseLimit)
+	defer cancel()
 	addresses := []string{c.blobAddress}
 	for _, n := range c.Nodes {
 		addresses = append(addresses, n.listen, n.HTTP)
 	}
 	for _, address := range addresses {
-		if err := checkFree(address); err != nil {
+		if err := poll(ctx, func() error { return checkFree(address) }); err != nil {
 			return api.Errorf(api.Code_REFUSED, "%v; stop what uses that port, or choose another --port", err)
 		}
 	}
@@ -163,7 +170,7 @@ func (c *Cluster) bringUp(ctx context.Context, launch func(*Process) error) erro
 	}
 	defer db.Close()
 	return poll(ctx, func() error {
-		return errors.Join(c.learnIDs(ctx, db), c.checkReplicas(ctx, db), checkAnswers(ctx, "http://"+c.blobAddress+"/"+bucket))
+		return errors.Join(c.learnIDs(ctx, db), c.checkReplicas(ctx, db), c.access.checkAnswers(ctx, c.blobAddress+"/"+bucket))
 	})
 }
 
@@ -193,7 +200,7 @@ func (c *Cluster) launchNodes(ctx context.Context, launch func(*Process) error) 
 	})
 	if unfounded {
 		group.Go(func() error {
-			if _, err := waybill.Init(ctx, []string{c.Nodes[0].listen}); err != nil && !errors.Is(err, waybill.ErrRefused) {
+			if _, err := waybill.Init(ctx, []string{c.Nodes[0].listen}, waybill.WithTLS(c.access.tls)); err != nil && !errors.Is(err, waybill.ErrRefused) {
 				return err
 			}
 			return os.WriteFile(marker, nil, 0o600)
@@ -231,24 +238,7 @@ func (c *Cluster) checkReplicas(ctx context.Context, db *waybill.DB) error {
 
 // AwaitReady returns once the node serves.
 func (n *Node) AwaitReady(ctx context.Context) error {
-	return poll(ctx, func() error { return checkAnswers(ctx, "http://"+n.HTTP+"/ready") })
-}
-
-func checkAnswers(ctx context.Context, url string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, url, nil)
-	if err != nil {
-		return err
-	}
-	request.Close = true
-	reply, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer reply.Body.Close()
-	if reply.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s answers %s", url, reply.Status)
-	}
-	return nil
+	return poll(ctx, func() error { return n.access.checkAnswers(ctx, n.HTTP+"/ready") })
 }
 
 // poll repeats check until it passes, and returns its last error if ctx ends first.
@@ -275,15 +265,15 @@ func (c *Cluster) Endpoints() []string {
 	return endpoints
 }
 
-// BackupURL returns a place on the cluster's blob server. It needs no credentials.
+// BackupURL returns a place on the cluster's blob server. It needs no AWS credentials.
 func (c *Cluster) BackupURL() string {
-	return "s3://" + bucket + "/dev?endpoint=http://" + c.blobAddress
+	return "s3://" + bucket + "/dev?endpoint=" + c.access.url(c.blobAddress)
 }
 
 // Open connects a client. It goes around the proxies, so it pays nothing for them, and it still
 // reaches a node that is cut off: such a node must refuse, rather than answer from old data.
 func (c *Cluster) Open(ctx context.Context) (*waybill.DB, error) {
-	return waybill.Open(ctx, c.Endpoints(), waybill.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+	return waybill.Open(ctx, c.Endpoints(), waybill.WithTLS(c.access.tls), waybill.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		if i := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Address == address }); i >= 0 {
 			address = c.Nodes[i].listen
 		}

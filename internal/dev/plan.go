@@ -93,12 +93,15 @@ func plan(config Config) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{dir: dir, blobAddress: p.address(blobBlock, 0)}
+	if c.access, err = newAccess(config.CertsDir); err != nil {
+		return nil, err
+	}
 	c.Blob = &Process{
-		Command: []string{config.Binary, "blob", "serve", "--dir", c.blobDir(), "--listen", c.blobAddress},
+		Command: append([]string{config.Binary, "blob", "serve", "--dir", c.blobDir(), "--listen", c.blobAddress}, c.access.flags...),
 		Log:     c.blobDir() + ".log",
 	}
 	for i := range config.Nodes {
-		n := &Node{Address: p.address(nodeBlock, i), HTTP: p.address(httpBlock, i), Store: storeDir(dir, i)}
+		n := &Node{Address: p.address(nodeBlock, i), HTTP: p.address(httpBlock, i), Store: storeDir(dir, i), access: c.access}
 		if n.listen = n.Address; config.Partitionable {
 			n.listen = p.address(proxiedBlock, i)
 		}
@@ -124,7 +127,7 @@ func (n *Node) command(config Config, join string) []string {
 	if config.Cache != "" {
 		command = append(command, "--cache", config.Cache)
 	}
-	return command
+	return append(command, n.access.flags...)
 }
 
 func storeDir(dir string, i int) string { return filepath.Join(dir, fmt.Sprintf("node%d", i+1)) }

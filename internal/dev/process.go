@@ -39,6 +39,7 @@ func (p *Process) Start() error {
 	defer log.Close()
 	cmd := exec.Command(p.Command[0], p.Command[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
+	cmd.Env = append(os.Environ(), "WAYBILL_CERTS_DIR=") // The command alone decides on TLS.
 	started := make(chan error)
 	go func() {
 		// Linux ties a child's death to the thread that started it, so that thread must stay.

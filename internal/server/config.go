@@ -96,7 +96,7 @@ func (c *Config) setDefaults() {
 		c.Wall = time.Now
 	}
 	if c.Blobs == nil {
-		c.Blobs = blob.Open
+		c.Blobs = blob.OpenWith(c.Certs)
 	}
 	if c.BackupKeys == nil {
 		c.BackupKeys = archive.KeyFile

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/auth"
 	"github.com/tallowmere/waybill/internal/blob"
 )
 
@@ -36,7 +37,13 @@ func newChain(ctx context.Context, r *run, name string) (*chain, error) {
 		return nil, err
 	}
 	location.Path = location.Key(name)
-	store, err := blob.Open(ctx, location.String())
+	var certs *auth.Certs
+	if r.CertsDir != "" {
+		if certs, err = auth.Load(r.CertsDir, auth.ClientName); err != nil {
+			return nil, err
+		}
+	}
+	store, err := blob.OpenWith(certs)(ctx, location.String())
 	if err != nil {
 		return nil, err
 	}

@@ -46,6 +46,8 @@ type Config struct {
 	LeaseMoves float64
 	// BackupURL is where the run makes a directory for its chain. Quiet runs need none.
 	BackupURL string
+	// CertsDir, if set, has the certificate for a blob server with TLS.
+	CertsDir string
 	// Logf is told of each step.
 	Logf func(format string, args ...any)
 }

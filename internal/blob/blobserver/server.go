@@ -5,7 +5,7 @@
 // and directories are synced, and an upload that breaks off leaves nothing visible. Buckets come
 // into being with their first object.
 //
-// The server accepts signed requests but does not check who signed them.
+// With TLS, callers are known by their certificates. Signatures on requests are accepted and ignored.
 package blobserver
 
 import (
@@ -24,6 +24,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/auth"
 	"github.com/tallowmere/waybill/internal/blob"
 )
 
@@ -45,22 +46,25 @@ func Open(dir string, logger *slog.Logger) (*Server, error) {
 // Close releases the directory.
 func (s *Server) Close() error { return s.files.root.Close() }
 
-// Listen binds address. Unless insecure is set, it refuses one that other machines could reach.
-func Listen(address string, insecure bool) (net.Listener, error) {
+// Listen binds address. It refuses one that other machines could reach, unless exposed allows that.
+func Listen(address string, exposed bool) (net.Listener, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, api.Errorf(api.Code_INVALID, "invalid listen address: %v; write it as HOST:PORT", err)
 	}
-	if !resolved.IP.IsLoopback() && !insecure {
+	if !resolved.IP.IsLoopback() && !exposed {
 		return nil, api.Errorf(api.Code_REFUSED,
-			"anyone who can reach %s could read and delete the backups; listen on 127.0.0.1, or pass --insecure", address)
+			"anyone who can reach %s could read and delete the backups; pass --certs-dir, listen on 127.0.0.1, or pass --insecure", address)
 	}
 	return net.Listen("tcp", resolved.String())
 }
 
-// Serve answers requests until ctx ends.
+// Serve answers requests until ctx ends. On a TLS listener, reading takes the role read and changing admin.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	server := &http.Server{Handler: s, ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute}
+	server := &http.Server{
+		Handler: s, ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
+	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -70,8 +74,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
-	var err error
+	err := admit(r)
 	switch {
+	case err != nil:
 	case s3utils.CheckValidBucketNameStrict(bucket) != nil:
 		err = errBadBucket
 	case key == "":
@@ -88,6 +93,17 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		writeXML(w, failure.status, failure)
 	}
+}
+
+func admit(r *http.Request) error {
+	needed := auth.Admin
+	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		needed = auth.Read
+	}
+	if err := auth.RoleOn(r.TLS).Require(needed); err != nil {
+		return fail(http.StatusForbidden, "AccessDenied", err.Error())
+	}
+	return nil
 }
 
 func (s *Server) serveBucket(w http.ResponseWriter, r *http.Request, bucket string) error {

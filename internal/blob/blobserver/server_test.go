@@ -2,6 +2,10 @@ package blobserver
 
 import (
 	"bufio"
+	"bytes"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/xml"
 	"io"
 	"io/fs"
@@ -17,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/auth"
 )
 
 func open(t *testing.T, dir string) *Server {
@@ -160,6 +165,59 @@ func FuzzChunks(f *testing.F) {
 		data, err := io.ReadAll(&chunks{source: bufio.NewReader(strings.NewReader(body)), expected: size})
 		if err == nil {
 			require.Equal(t, size, uint64(len(data)))
+		}
+	})
+}
+
+func TestRolesUnderTLS(t *testing.T) {
+	s := open(t, t.TempDir())
+	for _, role := range []auth.Role{auth.Nobody, auth.Blob, auth.Read, auth.Write, auth.Admin, auth.Node} {
+		require.Equal(t, http.StatusOK, send(s, "PUT", "/bucket/x", nil).Code)
+		for _, call := range []struct {
+			least          auth.Role
+			method, target string
+		}{
+			{auth.Read, "GET", "/bucket/x"}, {auth.Read, "HEAD", "/bucket/x"}, {auth.Read, "GET", "/bucket?list-type=2"},
+			{auth.Admin, "PUT", "/bucket/y"}, {auth.Admin, "PUT", "/bucket"}, {auth.Admin, "DELETE", "/bucket/x"},
+		} {
+			request, reply := httptest.NewRequest(call.method, "https://localhost"+call.target, nil), httptest.NewRecorder()
+			if role != auth.Nobody {
+				request.TLS.VerifiedChains = [][]*x509.Certificate{{{Subject: pkix.Name{OrganizationalUnit: []string{role.String()}}}}}
+			}
+			s.ServeHTTP(reply, request)
+			require.Equal(t, role < call.least, reply.Code == http.StatusForbidden, "%v as %s", call, role)
+		}
+	}
+}
+
+func TestANameIsSyncedBeforeAnyoneLearnsOfIt(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(dir, "bucket"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "bucket/x"), nil, 0o600))
+	for _, call := range [][2]string{{"GET", "/bucket/x"}, {"GET", "/bucket/absent"}, {"GET", "/bucket?list-type=2"}, {"PUT", "/bucket/x"}} {
+		s := open(t, dir)
+		c := s.files.changesTo("bucket")
+		// The first round meets what an earlier process left, and the second a change that is not yet synced.
+		for range 2 {
+			send(s, call[0], call[1], nil, "If-None-Match", "*")
+			require.Greater(t, c.durable.Load(), c.begun.Load(), call)
+			c.begun.Add(1)
+			c.ended.Add(1)
+		}
+	}
+}
+
+func BenchmarkPutsWhileReading(b *testing.B) {
+	s, err := Open(b.TempDir(), slog.New(slog.DiscardHandler))
+	require.NoError(b, err)
+	defer s.Close()
+	object := make([]byte, 256<<10)
+	b.SetBytes(int64(len(object)))
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			name := "/bucket/ledger/data/job/" + rand.Text()
+			require.Equal(b, http.StatusOK, send(s, "PUT", name, bytes.NewReader(object)).Code)
+			require.Equal(b, http.StatusPartialContent, send(s, "GET", name, nil, "Range", "bytes=0-99").Code)
 		}
 	})
 }
