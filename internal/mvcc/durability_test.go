@@ -217,12 +217,12 @@ func TestCorruptDiskGivesErrorsNotMissingRows(t *testing.T) {
 func TestUnknownFormatIsRefused(t *testing.T) {
 	o := Options{FS: vfs.NewMem(), Dir: "store"}.withDefaults()
 	later := pebbleOptions(o, func(error) {})
-	later.Comparer.Name = "waybill.store.v2"
+	later.Comparer.Name = "waybill.store.v0"
 	db, err := pebble.Open(o.Dir, later)
 	require.NoError(t, err)
 	require.NoError(t, db.Close())
 	_, err = Open(o)
-	require.ErrorContains(t, err, "waybill.store.v2")
+	require.ErrorContains(t, err, "waybill.store.v0")
 	require.False(t, api.HasCode(err, api.Code_DAMAGED), "a node discards a damaged store")
 }
 
