@@ -19,6 +19,9 @@ type Link struct {
 	Introduced []Span
 	// Manifest is the path of the link's manifest in the bucket.
 	Manifest string
+	// Base says that an expiry has put this in the place of the link and all before it. It holds only
+	// the state at End.
+	Base bool
 }
 
 // BackupOptions shape a backup. The zero value adds the next link, or a full backup of all keys.
@@ -60,7 +63,7 @@ func (db *DB) WaitBackup(ctx context.Context, id JobID, watch func(Job)) (Link, 
 func newLink(l *api.BackupLink) Link {
 	return Link{
 		Chain: l.Chain, Link: l.Link, Start: Timestamp(l.Start), End: Timestamp(l.End), Bytes: l.Bytes,
-		Scope: newSpans(l.Scope), Introduced: newSpans(l.Introduced), Manifest: l.Manifest,
+		Scope: newSpans(l.Scope), Introduced: newSpans(l.Introduced), Manifest: l.Manifest, Base: l.Base,
 	}
 }
 

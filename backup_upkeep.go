@@ -120,23 +120,42 @@ type ExpireOptions struct {
 
 // Expired is the result of an expiry.
 type Expired struct {
-	// Chains are those that go. InUse would go too, but for a running restore, backup or compaction.
+	// Chains are those that go whole. InUse would go, whole or in part, but for a running restore, backup
+	// or compaction.
 	Chains, InUse []uint32
+	// Base, if not nil, replaces the links of a chain that end by Before. A preview does not know its size.
+	Base *Link
 	// Objects and Bytes count the files that go, those of failed attempts included.
 	Objects, Bytes uint64
 	// Windows is what can still be restored.
 	Windows []Window
 }
 
-// ExpireBackup deletes the chains at a URL that end before a time, except the newest, and the objects
-// that failed backups left. If ctx ends first, the job goes on.
+// ExpireBackup deletes what no time from o.Before on needs at a URL: older chains, the links that end by
+// then, which it first merges into one, and the objects that failed backups left. If ctx ends first, the
+// job goes on.
 func (db *DB) ExpireBackup(ctx context.Context, url string, o ExpireOptions) (Expired, error) {
-	id := JobID(api.NewJobID())
-	_, err := callBackups(ctx, db, api.BackupsClient.StartExpiry, &api.StartExpiryRequest{Job: uint64(id), Url: url, Before: uint64(o.Before), Apply: o.Apply})
+	id, err := db.StartExpiry(ctx, url, o)
 	if err != nil {
-		return Expired{}, unknownIfUnanswered(id, err)
+		return Expired{}, err
 	}
+	return db.WaitExpiry(ctx, id, nil)
+}
+
+// StartExpiry is ExpireBackup without the wait.
+func (db *DB) StartExpiry(ctx context.Context, url string, o ExpireOptions) (JobID, error) {
+	id := api.NewJobID()
+	_, err := callBackups(ctx, db, api.BackupsClient.StartExpiry, &api.StartExpiryRequest{Job: id, Url: url, Before: uint64(o.Before), Apply: o.Apply})
+	return JobID(id), unknownIfUnanswered(JobID(id), err)
+}
+
+// WaitExpiry waits for an expiry job and returns its result. watch may be nil.
+func (db *DB) WaitExpiry(ctx context.Context, id JobID, watch func(Job)) (Expired, error) {
 	var r api.ExpiryResult
-	err = db.jobResult(ctx, id, nil, &r)
-	return Expired{r.Chains, r.InUse, r.Objects, r.Bytes, newWindows(r.Windows)}, err
+	err := db.jobResult(ctx, id, watch, &r)
+	x := Expired{Chains: r.Chains, InUse: r.InUse, Objects: r.Objects, Bytes: r.Bytes, Windows: newWindows(r.Windows)}
+	if r.Base != nil {
+		x.Base = new(newLink(r.Base))
+	}
+	return x, err
 }

@@ -705,7 +705,9 @@ type ExpiryResult struct {
 	Objects uint64 `protobuf:"varint,3,opt,name=objects,proto3" json:"objects,omitempty"`
 	Bytes   uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// What can still be restored.
-	Windows       []*Window `protobuf:"bytes,5,rep,name=windows,proto3" json:"windows,omitempty"`
+	Windows []*Window `protobuf:"bytes,5,rep,name=windows,proto3" json:"windows,omitempty"`
+	// The base that replaces a chain's early links, if any. A preview does not know its size.
+	Base          *BackupLink `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +777,13 @@ func (x *ExpiryResult) GetWindows() []*Window {
 	return nil
 }
 
+func (x *ExpiryResult) GetBase() *BackupLink {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
 // BackupLink is one link of a chain: the versions that its scope got in (start, end].
 type BackupLink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -788,7 +797,9 @@ type BackupLink struct {
 	// The keys for which it also holds the state at start, and so replaces all earlier links.
 	Introduced []*BackupSpan `protobuf:"bytes,7,rep,name=introduced,proto3" json:"introduced,omitempty"`
 	// The manifest's path in the bucket.
-	Manifest      string `protobuf:"bytes,8,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Manifest string `protobuf:"bytes,8,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// An expiry has put this in the place of the link and all before it. It holds only the state at its end.
+	Base          bool `protobuf:"varint,9,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,6 +888,13 @@ func (x *BackupLink) GetManifest() string {
 		return x.Manifest
 	}
 	return ""
+}
+
+func (x *BackupLink) GetBase() bool {
+	if x != nil {
+		return x.Base
+	}
+	return false
 }
 
 type StartRestoreRequest struct {
@@ -1086,13 +1104,14 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x06R\x06before\x12\x14\n" +
-	"\x05apply\x18\x04 \x01(\bR\x05apply\"\x9b\x01\n" +
+	"\x05apply\x18\x04 \x01(\bR\x05apply\"\xc7\x01\n" +
 	"\fExpiryResult\x12\x16\n" +
 	"\x06chains\x18\x01 \x03(\rR\x06chains\x12\x15\n" +
 	"\x06in_use\x18\x02 \x03(\rR\x05inUse\x12\x18\n" +
 	"\aobjects\x18\x03 \x01(\x04R\aobjects\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12,\n" +
-	"\awindows\x18\x05 \x03(\v2\x12.waybill.v1.WindowR\awindows\"\xf6\x01\n" +
+	"\awindows\x18\x05 \x03(\v2\x12.waybill.v1.WindowR\awindows\x12*\n" +
+	"\x04base\x18\x06 \x01(\v2\x16.waybill.v1.BackupLinkR\x04base\"\x8a\x02\n" +
 	"\n" +
 	"BackupLink\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x12\n" +
@@ -1104,7 +1123,8 @@ const file_api_backup_proto_rawDesc = "" +
 	"\n" +
 	"introduced\x18\a \x03(\v2\x16.waybill.v1.BackupSpanR\n" +
 	"introduced\x12\x1a\n" +
-	"\bmanifest\x18\b \x01(\tR\bmanifest\"\xb4\x01\n" +
+	"\bmanifest\x18\b \x01(\tR\bmanifest\x12\x12\n" +
+	"\x04base\x18\t \x01(\bR\x04base\"\xb4\x01\n" +
 	"\x13StartRestoreRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x13\n" +
@@ -1168,30 +1188,31 @@ var file_api_backup_proto_depIdxs = []int32{
 	16, // 2: waybill.v1.BackupSchedule.last:type_name -> waybill.v1.Job
 	4,  // 3: waybill.v1.ListSchedulesResponse.schedules:type_name -> waybill.v1.BackupSchedule
 	17, // 4: waybill.v1.ExpiryResult.windows:type_name -> waybill.v1.Window
-	0,  // 5: waybill.v1.BackupLink.scope:type_name -> waybill.v1.BackupSpan
-	0,  // 6: waybill.v1.BackupLink.introduced:type_name -> waybill.v1.BackupSpan
-	0,  // 7: waybill.v1.StartRestoreRequest.span:type_name -> waybill.v1.BackupSpan
-	1,  // 8: waybill.v1.Backups.StartBackup:input_type -> waybill.v1.StartBackupRequest
-	2,  // 9: waybill.v1.Backups.ReleaseBackup:input_type -> waybill.v1.ReleaseBackupRequest
-	9,  // 10: waybill.v1.Backups.StartCompaction:input_type -> waybill.v1.StartCompactionRequest
-	11, // 11: waybill.v1.Backups.StartExpiry:input_type -> waybill.v1.StartExpiryRequest
-	4,  // 12: waybill.v1.Backups.SetSchedule:input_type -> waybill.v1.BackupSchedule
-	5,  // 13: waybill.v1.Backups.ListSchedules:input_type -> waybill.v1.ListSchedulesRequest
-	7,  // 14: waybill.v1.Backups.RemoveSchedule:input_type -> waybill.v1.RemoveScheduleRequest
-	14, // 15: waybill.v1.Restores.StartRestore:input_type -> waybill.v1.StartRestoreRequest
-	16, // 16: waybill.v1.Backups.StartBackup:output_type -> waybill.v1.Job
-	3,  // 17: waybill.v1.Backups.ReleaseBackup:output_type -> waybill.v1.ReleaseBackupResponse
-	16, // 18: waybill.v1.Backups.StartCompaction:output_type -> waybill.v1.Job
-	16, // 19: waybill.v1.Backups.StartExpiry:output_type -> waybill.v1.Job
-	4,  // 20: waybill.v1.Backups.SetSchedule:output_type -> waybill.v1.BackupSchedule
-	6,  // 21: waybill.v1.Backups.ListSchedules:output_type -> waybill.v1.ListSchedulesResponse
-	8,  // 22: waybill.v1.Backups.RemoveSchedule:output_type -> waybill.v1.RemoveScheduleResponse
-	16, // 23: waybill.v1.Restores.StartRestore:output_type -> waybill.v1.Job
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	13, // 5: waybill.v1.ExpiryResult.base:type_name -> waybill.v1.BackupLink
+	0,  // 6: waybill.v1.BackupLink.scope:type_name -> waybill.v1.BackupSpan
+	0,  // 7: waybill.v1.BackupLink.introduced:type_name -> waybill.v1.BackupSpan
+	0,  // 8: waybill.v1.StartRestoreRequest.span:type_name -> waybill.v1.BackupSpan
+	1,  // 9: waybill.v1.Backups.StartBackup:input_type -> waybill.v1.StartBackupRequest
+	2,  // 10: waybill.v1.Backups.ReleaseBackup:input_type -> waybill.v1.ReleaseBackupRequest
+	9,  // 11: waybill.v1.Backups.StartCompaction:input_type -> waybill.v1.StartCompactionRequest
+	11, // 12: waybill.v1.Backups.StartExpiry:input_type -> waybill.v1.StartExpiryRequest
+	4,  // 13: waybill.v1.Backups.SetSchedule:input_type -> waybill.v1.BackupSchedule
+	5,  // 14: waybill.v1.Backups.ListSchedules:input_type -> waybill.v1.ListSchedulesRequest
+	7,  // 15: waybill.v1.Backups.RemoveSchedule:input_type -> waybill.v1.RemoveScheduleRequest
+	14, // 16: waybill.v1.Restores.StartRestore:input_type -> waybill.v1.StartRestoreRequest
+	16, // 17: waybill.v1.Backups.StartBackup:output_type -> waybill.v1.Job
+	3,  // 18: waybill.v1.Backups.ReleaseBackup:output_type -> waybill.v1.ReleaseBackupResponse
+	16, // 19: waybill.v1.Backups.StartCompaction:output_type -> waybill.v1.Job
+	16, // 20: waybill.v1.Backups.StartExpiry:output_type -> waybill.v1.Job
+	4,  // 21: waybill.v1.Backups.SetSchedule:output_type -> waybill.v1.BackupSchedule
+	6,  // 22: waybill.v1.Backups.ListSchedules:output_type -> waybill.v1.ListSchedulesResponse
+	8,  // 23: waybill.v1.Backups.RemoveSchedule:output_type -> waybill.v1.RemoveScheduleResponse
+	16, // 24: waybill.v1.Restores.StartRestore:output_type -> waybill.v1.Job
+	17, // [17:25] is the sub-list for method output_type
+	9,  // [9:17] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_backup_proto_init() }

@@ -35,8 +35,18 @@ sent, the job keeps to that place until put-if-absent has decided it.
 
 ## Expiry
 
-Chains go whole. Dropping the early links of a chain would need a merged link to become the root of trust, and merged links
-are safe to use precisely because nothing depends on them.
+At first chains went whole, because merged links are safe to use precisely in that nothing depends on them. But then a
+chain that is never renewed frees nothing, and a weekly one keeps up to a week too much.
+
+| To drop a chain's early links | Verdict |
+|---|---|
+| Republish the later links as a new chain | Every hash changes under running restores, and a backup can add a link to the old one meanwhile |
+| Keep all manifests, and mark a merged link as the floor | Hourly links leave 8,760 manifests a year for every reader to load. A merged link may also have rotted unseen |
+| A *base*: a new manifest with the last dropped link's number and hash | Chosen. The next link's `parent` still matches, so nothing else is rewritten |
+
+A base is always written afresh, which checks every block that it takes. Its head marker stays, or a lost base that no link
+follows would make an older chain the latest. Deleting manifests frees their names, so a slow backup could publish into an
+expired place and report a link that no reader sees. Its pin therefore names that place.
 
 The list of running jobs cannot protect a restore, which usually runs in another cluster. So a job puts a pin beside the
 backup. There is no lock: each side writes its own file and then looks for the other's. If both see each other, the chain is
@@ -46,6 +56,18 @@ deleting.
 "Delete what no manifest refers to" would destroy the objects of a link whose manifest is lost and could be put back, and of
 one whose manifest is still on its way. A grace period only makes the second rare. Objects go when their job has failed
 without ever sending a manifest, or another link holds the place that it aimed at. That is why a failed job keeps its checkpoint.
+
+## A compaction's late manifest
+
+A compaction that failed, was cancelled or changed owner deleted the objects that no merged link referred to. A manifest still
+on its way then landed without them. With bases, the same race would lose data.
+
+Sparing all of such a job's objects until the name is taken would keep a copy of the whole chain for good, since the same
+run may never be merged again. So the job finishes what it began: it stores a copy of the manifest, notes that in its checkpoint,
+and publishes from the copy. A new owner, or the undoing of the job, publishes every noted copy before it deletes anything.
+
+Reading the code for this showed a second way. An owner that was paused after loading the chain could wake and delete what its
+successor had published since. A sweep now lists the objects, then proves by a save that it still owns the job, and deletes only those.
 
 ## Stripes
 

@@ -146,7 +146,11 @@ type Manifest struct {
 	// The size of the link's objects.
 	Bytes uint64 `protobuf:"varint,12,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The name of each of those objects is one of these, then a number and ".pack".
-	Writers       []string `protobuf:"bytes,13,rep,name=writers,proto3" json:"writers,omitempty"`
+	Writers []string `protobuf:"bytes,13,rep,name=writers,proto3" json:"writers,omitempty"`
+	// Only in a base, which stands for the link of its number and all before it: the hash of that link,
+	// and the end of the chain's full backup.
+	Replaces      []byte `protobuf:"bytes,14,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	FullEnd       uint64 `protobuf:"fixed64,15,opt,name=full_end,json=fullEnd,proto3" json:"full_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +274,20 @@ func (x *Manifest) GetWriters() []string {
 		return x.Writers
 	}
 	return nil
+}
+
+func (x *Manifest) GetReplaces() []byte {
+	if x != nil {
+		return x.Replaces
+	}
+	return nil
+}
+
+func (x *Manifest) GetFullEnd() uint64 {
+	if x != nil {
+		return x.FullEnd
+	}
+	return 0
 }
 
 // Merged stands in for a run of links, in restores to the end of the last or later. For each key it
@@ -424,9 +442,11 @@ func (x *Expired) GetJobs() []uint64 {
 
 // Pin keeps a chain that a job is using from expiring.
 type Pin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Chain         uint32                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
-	Until         uint64                 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chain uint32                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	Until uint64                 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
+	// The job depends on no base of this number or a higher one having appeared.
+	Link          uint32 `protobuf:"varint,3,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +491,13 @@ func (x *Pin) GetChain() uint32 {
 func (x *Pin) GetUntil() uint64 {
 	if x != nil {
 		return x.Until
+	}
+	return 0
+}
+
+func (x *Pin) GetLink() uint32 {
+	if x != nil {
+		return x.Link
 	}
 	return 0
 }
@@ -953,7 +980,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\x88\x03\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xbf\x03\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -970,7 +997,9 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	" \x03(\v2\x16.waybill.chain.OutcomeR\x06ledger\x12&\n" +
 	"\x04root\x18\v \x03(\v2\x12.waybill.chain.RefR\x04root\x12\x14\n" +
 	"\x05bytes\x18\f \x01(\x04R\x05bytes\x12\x18\n" +
-	"\awriters\x18\r \x03(\tR\awriters\"\xc6\x01\n" +
+	"\awriters\x18\r \x03(\tR\awriters\x12\x1a\n" +
+	"\breplaces\x18\x0e \x01(\fR\breplaces\x12\x19\n" +
+	"\bfull_end\x18\x0f \x01(\x06R\afullEnd\"\xc6\x01\n" +
 	"\x06Merged\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x12\n" +
@@ -981,10 +1010,11 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x18\n" +
 	"\awriters\x18\b \x03(\tR\awriters\"\x1d\n" +
 	"\aExpired\x12\x12\n" +
-	"\x04jobs\x18\x01 \x03(\x06R\x04jobs\"1\n" +
+	"\x04jobs\x18\x01 \x03(\x06R\x04jobs\"E\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x06R\x05until\"?\n" +
+	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x12\n" +
+	"\x04link\x18\x03 \x01(\rR\x04link\"?\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x06R\tcommitted\"\x98\x02\n" +

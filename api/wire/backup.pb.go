@@ -421,10 +421,12 @@ func (x *CompactUnitRequest) GetBottom() bool {
 	return false
 }
 
-// CompactCheckpoint keeps a compaction with the chain that it began on.
+// CompactCheckpoint keeps a compaction, or an expiry that writes a base, with the chain that it began on.
 type CompactCheckpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Chain         uint32                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chain uint32                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	// The manifests that may be on their way: by its name, where a copy of each lies among the job's objects.
+	Staged        map[string]string `protobuf:"bytes,2,rep,name=staged,proto3" json:"staged,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +466,13 @@ func (x *CompactCheckpoint) GetChain() uint32 {
 		return x.Chain
 	}
 	return 0
+}
+
+func (x *CompactCheckpoint) GetStaged() map[string]string {
+	if x != nil {
+		return x.Staged
+	}
+	return nil
 }
 
 // ScheduleRow is a row of the system table of schedules.
@@ -902,9 +911,13 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12'\n" +
 	"\x04span\x18\x03 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12'\n" +
 	"\x04plan\x18\x04 \x01(\v2\x13.waybill.chain.PlanR\x04plan\x12\x16\n" +
-	"\x06bottom\x18\x05 \x01(\bR\x06bottom\")\n" +
+	"\x06bottom\x18\x05 \x01(\bR\x06bottom\"\xa9\x01\n" +
 	"\x11CompactCheckpoint\x12\x14\n" +
-	"\x05chain\x18\x01 \x01(\rR\x05chain\"_\n" +
+	"\x05chain\x18\x01 \x01(\rR\x05chain\x12C\n" +
+	"\x06staged\x18\x02 \x03(\v2+.waybill.wire.CompactCheckpoint.StagedEntryR\x06staged\x1a9\n" +
+	"\vStagedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"_\n" +
 	"\vScheduleRow\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
 	"\bschedule\x18\x02 \x01(\v2\x1a.waybill.v1.BackupScheduleR\bschedule\"\xad\x01\n" +
@@ -956,7 +969,7 @@ func file_api_wire_backup_proto_rawDescGZIP() []byte {
 	return file_api_wire_backup_proto_rawDescData
 }
 
-var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_wire_backup_proto_goTypes = []any{
 	(*ExportSpansRequest)(nil),  // 0: waybill.wire.ExportSpansRequest
 	(*ExportSpan)(nil),          // 1: waybill.wire.ExportSpan
@@ -971,40 +984,42 @@ var file_api_wire_backup_proto_goTypes = []any{
 	(*RestoreSum)(nil),          // 10: waybill.wire.RestoreSum
 	(*RestoreCheckpoint)(nil),   // 11: waybill.wire.RestoreCheckpoint
 	(*Protection)(nil),          // 12: waybill.wire.Protection
-	(*chainpb.Span)(nil),        // 13: waybill.chain.Span
-	(*chainpb.Manifest)(nil),    // 14: waybill.chain.Manifest
-	(*chainpb.Plan)(nil),        // 15: waybill.chain.Plan
-	(*api.BackupSchedule)(nil),  // 16: waybill.v1.BackupSchedule
-	(*chainpb.Ref)(nil),         // 17: waybill.chain.Ref
+	nil,                         // 13: waybill.wire.CompactCheckpoint.StagedEntry
+	(*chainpb.Span)(nil),        // 14: waybill.chain.Span
+	(*chainpb.Manifest)(nil),    // 15: waybill.chain.Manifest
+	(*chainpb.Plan)(nil),        // 16: waybill.chain.Plan
+	(*api.BackupSchedule)(nil),  // 17: waybill.v1.BackupSchedule
+	(*chainpb.Ref)(nil),         // 18: waybill.chain.Ref
 }
 var file_api_wire_backup_proto_depIdxs = []int32{
 	1,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
-	13, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
+	14, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
 	8,  // 2: waybill.wire.ExportSpansResponse.receipts:type_name -> waybill.wire.ExportReceipt
 	2,  // 3: waybill.wire.ExportProgress.calls:type_name -> waybill.wire.ExportSpansResponse
-	14, // 4: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
-	13, // 5: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
-	15, // 6: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
-	16, // 7: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
-	13, // 8: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
-	13, // 9: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
-	17, // 10: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
-	15, // 11: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
-	13, // 12: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
-	13, // 13: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
-	10, // 14: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
-	13, // 15: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
-	0,  // 16: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
-	5,  // 17: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
-	9,  // 18: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
-	2,  // 19: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
-	2,  // 20: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
-	10, // 21: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 4: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
+	14, // 5: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
+	16, // 6: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
+	13, // 7: waybill.wire.CompactCheckpoint.staged:type_name -> waybill.wire.CompactCheckpoint.StagedEntry
+	17, // 8: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
+	14, // 9: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
+	14, // 10: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
+	18, // 11: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
+	16, // 12: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
+	14, // 13: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
+	14, // 14: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
+	10, // 15: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
+	14, // 16: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
+	0,  // 17: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
+	5,  // 18: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
+	9,  // 19: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
+	2,  // 20: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
+	2,  // 21: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
+	10, // 22: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
+	20, // [20:23] is the sub-list for method output_type
+	17, // [17:20] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_backup_proto_init() }
@@ -1018,7 +1033,7 @@ func file_api_wire_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_backup_proto_rawDesc), len(file_api_wire_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -27,8 +27,12 @@ var (
 	probeLostRace  = probe.New("manifest_race_lost")
 )
 
-// parallelReads bounds the requests that one call has in flight.
-const parallelReads = 16
+const (
+	// parallelReads bounds the requests that one call has in flight.
+	parallelReads = 16
+	// attempts bounds how often a write whose fate is unknown, or a read that an expiry overtook, is made.
+	attempts = 3
+)
 
 // Load reads the manifests under a URL. Damage is recorded in the catalog, and is no error here.
 func Load(ctx context.Context, store blob.Store) (chain.Catalog, error) {
@@ -39,7 +43,7 @@ func Load(ctx context.Context, store blob.Store) (chain.Catalog, error) {
 // shelf is what a URL holds besides objects.
 type shelf struct {
 	catalog chain.Catalog
-	// files is the manifests and head markers, by name.
+	// files is the manifests, bases and head markers, by name.
 	files   map[string][]byte
 	expired []uint32
 	// unusable says what is wrong with the merged links that are left out.
@@ -51,7 +55,10 @@ func readShelf(ctx context.Context, store blob.Store) (shelf, error) {
 	if err != nil {
 		return shelf{}, err
 	}
-	// An expiry's marker precedes its deletions, so reading it last explains any of those that were seen.
+	// An expiry's base or marker precedes its deletions, so reading it last explains any of those that were seen.
+	if err := readBases(ctx, store, files); err != nil {
+		return shelf{}, err
+	}
 	s := shelf{files: files}
 	for object, err := range store.List(ctx, chain.ExpiredPrefix) {
 		if err != nil {
@@ -64,7 +71,7 @@ func readShelf(ctx context.Context, store blob.Store) (shelf, error) {
 	found := map[chain.ID]chain.Files{}
 	for name := range files {
 		if id, ok := chain.ParseName(name); ok && !slices.Contains(s.expired, id.Chain) {
-			found[id] = chain.Files{Manifest: files[id.ManifestName()], Head: files[id.HeadName()]}
+			found[id] = chain.Files{Manifest: files[id.ManifestName()], Head: files[id.HeadName()], Base: files[id.BaseName()]}
 		}
 	}
 	s.catalog = chain.Assemble(found)
@@ -77,6 +84,21 @@ func readShelf(ctx context.Context, store blob.Store) (shelf, error) {
 		}
 	}
 	return s, nil
+}
+
+// readBases adds the bases to files. One that is gone by the time it is read has given way to another.
+func readBases(ctx context.Context, store blob.Store, files map[string][]byte) error {
+	for attempt := 1; ; attempt++ {
+		bases, err := readAll(ctx, store, chain.BasesPrefix)
+		if err != nil {
+			return err
+		}
+		gone := slices.ContainsFunc(slices.Collect(maps.Values(bases)), func(file []byte) bool { return file == nil })
+		if !gone || attempt == attempts {
+			maps.Copy(files, bases)
+			return nil
+		}
+	}
 }
 
 // readAll reads the files under some prefixes. One that is gone by the time it is read is nil.
@@ -120,13 +142,10 @@ func get(ctx context.Context, store blob.Store, name string) ([]byte, error) {
 	return file, nil
 }
 
-// createAttempts bounds how often a write whose fate is unknown is made again.
-const createAttempts = 3
-
 // create stores a file unless its name is taken, and returns what the name then holds. A failed write
 // may still have taken effect, so it is settled by reading back.
 func create(ctx context.Context, store blob.Store, name string, file []byte) (stored []byte, err error) {
-	for range createAttempts {
+	for range attempts {
 		if err = store.PutIfAbsent(ctx, name, file); err == nil {
 			return file, nil
 		}
@@ -168,10 +187,16 @@ func Mark(ctx context.Context, store blob.Store, link chain.Link) error {
 	return err
 }
 
-// PublishMerged stores a merged link, all of whose objects must be stored. It returns the file that then
-// has the name, which is a rival's if that came first.
-func PublishMerged(ctx context.Context, store blob.Store, m *chainpb.Merged) (name string, file []byte, err error) {
-	name = chain.MergedName(m)
-	file, err = create(ctx, store, name, chain.Seal(m))
-	return name, file, err
+// PublishCopy publishes a merged link or a base, all of whose objects must be stored, from a copy of its
+// manifest. It returns the file that then has the name, which is a rival's if that came first, or nil if
+// the copy is gone.
+func PublishCopy(ctx context.Context, store blob.Store, name, from string) ([]byte, error) {
+	file, err := get(ctx, store, from)
+	if file == nil {
+		return nil, err
+	}
+	if _, _, err := chain.Unwrap(file); err != nil {
+		return nil, fmt.Errorf("the file %s %w", from, err)
+	}
+	return create(ctx, store, name, file)
 }

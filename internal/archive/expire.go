@@ -5,15 +5,14 @@ import (
 	"context"
 	"slices"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/chain"
 	"github.com/tallowmere/waybill/internal/hlc"
 )
 
-// Expiry deletes the chains that no kept time needs, and the objects that no link will ever refer to (B9).
-// It takes no lock, and can be stopped and run again at any point.
+// Expiry deletes the chains and the links that no kept time needs, and the objects that no link will ever
+// refer to (B9). It takes no lock, and can be stopped and run again at any point.
 type Expiry struct {
 	// Before is the oldest time to keep.
 	Before, Now hlc.Timestamp
@@ -22,10 +21,45 @@ type Expiry struct {
 	// Settled reports whether all that a job will ever refer to shows in kept, the chains that stay.
 	// gone is the numbers of the others.
 	Settled func(job uint64, kept chain.Catalog, gone []uint32) (bool, error)
+	// Rebase publishes a base at one of a chain's links.
+	Rebase func(c *chain.Chain, link uint32) error
 }
 
-// Run expires the backup in a store.
-func (x Expiry) Run(ctx context.Context, store blob.Store) (*api.ExpiryResult, error) {
+// Expired is what an Expiry did, or would do.
+type Expired struct {
+	Swept
+	// Chains go whole. InUse would go, whole or in part, but for a running job.
+	Chains, InUse []uint32
+	// Base replaces a chain's early links. Its manifest is nil if there is none.
+	Base chain.Link
+	// Kept is the chains that stay.
+	Kept chain.Catalog
+}
+
+// Run expires the backup in a store. A base takes space, so whatever can go without one goes first.
+func (x Expiry) Run(ctx context.Context, store blob.Store) (*Expired, error) {
+	result := &Expired{}
+	place, err := x.pass(ctx, store, result)
+	if err != nil || place == nil {
+		return result, err
+	}
+	if x.Apply {
+		if err := x.Rebase(result.Kept.Find(place.Chain), place.Link); err != nil {
+			return nil, err
+		}
+		if _, err := x.pass(ctx, store, result); err != nil {
+			return nil, err
+		}
+	}
+	if c := result.Kept.Find(place.Chain); c != nil && len(c.Links) > 0 && c.Links[0].ID() == *place {
+		result.Base = c.Links[0]
+	}
+	return result, nil
+}
+
+// pass adds to result what can go now, and returns the place for a base, if one would let more go.
+// A preview counts that too.
+func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*chain.ID, error) {
 	// A backup adds its link and then unpins, so in this order one of the two is seen.
 	inUse, _, err := readPins(ctx, store, x.Now)
 	if err != nil {
@@ -40,37 +74,28 @@ func (x Expiry) Run(ctx context.Context, store blob.Store) (*api.ExpiryResult, e
 			return nil, cmp.Or(err, chain.NoBackup())
 		}
 	}
-	result := &api.ExpiryResult{}
-	if result.Chains, result.InUse, err = x.mark(ctx, store, s.catalog, inUse); err != nil {
-		return nil, err
-	}
-	// A job that pinned its chain while that was being marked keeps the files, for a later expiry.
-	inUse, lapsed, err := readPins(ctx, store, x.Now)
+	marked, spared, err := x.mark(ctx, store, s.catalog, inUse)
 	if err != nil {
 		return nil, err
 	}
-	gone := slices.DeleteFunc(slices.Concat(s.expired, result.Chains), func(number uint32) bool { return inUse[number] })
-	var swept Swept
-	for _, prefix := range []string{chain.HeadsPrefix, chain.LinksPrefix, chain.MergedPrefix, chain.PinsPrefix} {
-		err := swept.remove(ctx, store, prefix, x.Apply, func(name string) (bool, error) {
-			number, ok := chain.NumberIn(name, prefix)
-			return lapsed[name] || prefix != chain.PinsPrefix && ok && slices.Contains(gone, number), nil
-		})
-		if err != nil {
-			return nil, err
-		}
+	var place *chain.ID
+	if id, ok := s.catalog.Without(slices.Concat(marked, spared)).Trimmable(x.Before); ok && inUse.holds(id.Chain, id.Link) {
+		spared = append(spared, id.Chain)
+	} else if ok {
+		place = &id
 	}
-	if err := x.removeObjects(ctx, store, s.catalog, gone, &swept); err != nil {
-		return nil, err
+	if place != nil && !x.Apply {
+		c := s.catalog.Find(place.Chain)
+		*c = c.Rebased(place.Link)
 	}
-	result.Objects, result.Bytes, result.Windows = swept.Objects, swept.Bytes, s.catalog.Without(result.Chains).Windows(nil)
-	return result, nil
+	result.Chains, result.InUse, result.Kept = append(result.Chains, marked...), spared, s.catalog.Without(marked)
+	return place, x.remove(ctx, store, s.catalog, slices.Concat(s.expired, marked), result)
 }
 
 // mark gives up the chains that are old enough and not in use. From then on no reader sees them.
-func (x Expiry) mark(ctx context.Context, store blob.Store, catalog chain.Catalog, inUse map[uint32]bool) (marked, spared []uint32, err error) {
+func (x Expiry) mark(ctx context.Context, store blob.Store, catalog chain.Catalog, inUse pins) (marked, spared []uint32, err error) {
 	for _, number := range catalog.Expirable(x.Before) {
-		if inUse[number] {
+		if inUse.holdsAny(number) {
 			spared = append(spared, number)
 			continue
 		}
@@ -83,40 +108,76 @@ func (x Expiry) mark(ctx context.Context, store blob.Store, catalog chain.Catalo
 	return marked, spared, nil
 }
 
-func (x Expiry) removeObjects(ctx context.Context, store blob.Store, catalog chain.Catalog, gone []uint32, swept *Swept) error {
-	settled := map[uint64]bool{}
-	for _, number := range gone {
-		jobs, err := jobsOf(ctx, store, catalog, number)
-		if err != nil {
-			return err
-		}
-		for _, job := range jobs {
-			settled[job] = true
+// remove deletes the files of expired chains, and those that bases have replaced.
+func (x Expiry) remove(ctx context.Context, store blob.Store, catalog chain.Catalog, expired []uint32, result *Expired) error {
+	// A job that pinned its chain while that was being marked or rebased keeps the files, for a later expiry.
+	inUse, lapsed, err := readPins(ctx, store, x.Now)
+	if err != nil {
+		return err
+	}
+	gone := slices.DeleteFunc(expired, inUse.holdsAny)
+	var rebased chain.Catalog
+	var replaced []string
+	kept := catalog.Without(gone)
+	for i, c := range kept {
+		switch {
+		case len(c.Links) == 0 || !c.Links[0].IsBase():
+		case !inUse.holds(c.Number, c.Links[0].Link):
+			rebased, replaced, kept[i].Replaced = append(rebased, c), append(replaced, c.Replaced...), nil
+		case !slices.Contains(result.InUse, c.Number):
+			result.InUse = append(result.InUse, c.Number)
 		}
 	}
-	kept := catalog.Without(gone)
+	settled, err := jobsOf(ctx, store, catalog, gone)
+	if err != nil {
+		return err
+	}
+	// Objects go first, since only a replaced manifest says which of them were its own.
 	writers := kept.Writers()
-	return swept.remove(ctx, store, chain.ObjectsPrefix, x.Apply, func(name string) (_ bool, err error) {
+	slices.Sort(replaced)
+	err = result.remove(ctx, store, chain.ObjectsPrefix, x.Apply, func(name string) (_ bool, err error) {
 		job, ok := chain.JobOf(name)
 		if !ok || madeBy(writers, name) {
 			return false, nil
+		} else if madeBy(replaced, name) {
+			return true, nil
 		}
 		if _, known := settled[job]; !known {
 			settled[job], err = x.Settled(job, kept, gone)
 		}
 		return settled[job], err
 	})
+	for _, prefix := range []string{chain.HeadsPrefix, chain.LinksPrefix, chain.MergedPrefix, chain.BasesPrefix, chain.PinsPrefix} {
+		if err != nil {
+			return err
+		}
+		err = result.remove(ctx, store, prefix, x.Apply, func(name string) (bool, error) {
+			number, ok := chain.NumberIn(name, prefix)
+			if !ok || prefix == chain.PinsPrefix {
+				return lapsed[name], nil
+			}
+			c := rebased.Find(number)
+			return slices.Contains(gone, number) || c != nil && c.Replaces(name), nil
+		})
+	}
+	return err
 }
 
-// jobsOf returns the jobs that wrote a chain which has expired, or is about to.
-func jobsOf(ctx context.Context, store blob.Store, catalog chain.Catalog, number uint32) ([]uint64, error) {
-	file, err := get(ctx, store, chain.ExpiredName(number))
-	var marker chainpb.Expired
-	if chain.Unseal(file, &marker) == nil {
-		return marker.Jobs, nil
+// jobsOf returns the jobs that wrote chains which have expired, or are about to.
+func jobsOf(ctx context.Context, store blob.Store, catalog chain.Catalog, numbers []uint32) (map[uint64]bool, error) {
+	jobs := map[uint64]bool{}
+	for _, number := range numbers {
+		file, err := get(ctx, store, chain.ExpiredName(number))
+		if err != nil {
+			return nil, err
+		}
+		var marker chainpb.Expired
+		if c := catalog.Find(number); chain.Unseal(file, &marker) != nil && c != nil {
+			marker.Jobs = c.Jobs
+		}
+		for _, job := range marker.Jobs {
+			jobs[job] = true
+		}
 	}
-	if c := catalog.Find(number); c != nil {
-		return c.Jobs, err
-	}
-	return nil, err
+	return jobs, nil
 }

@@ -3,6 +3,8 @@ package archive
 import (
 	"context"
 	"fmt"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,15 +25,16 @@ const (
 func pinName(job uint64) string { return fmt.Sprint(chain.PinsPrefix, job) }
 
 // Pin keeps a chain from expiring while a job uses it, and fails with NOT_COVERED if it is too late.
-// The pin lies with the backup, because the job may run in another cluster than the expiry does.
+// It also keeps whatever a base at from or later would replace, and fails with ALREADY_EXISTS if there
+// is one. The pin lies with the backup, because the job may run in another cluster than the expiry does.
 //
 // It is renewed until stop is called, which must be done even after an error. It then stays, for the
 // job's next owner, until it lapses or [Unpin] is called.
-func Pin(ctx context.Context, store blob.Store, job uint64, number uint32, now hlc.Timestamp) (stop func(), err error) {
+func Pin(ctx context.Context, store blob.Store, job uint64, from chain.ID, now hlc.Timestamp) (stop func(), err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	began := time.Now()
 	write := func() error {
-		return store.Put(ctx, pinName(job), chain.Seal(&chainpb.Pin{Chain: number, Until: hlc.Add(now, time.Since(began)+pinFor)}))
+		return store.Put(ctx, pinName(job), chain.Seal(&chainpb.Pin{Chain: from.Chain, Link: from.Link, Until: hlc.Add(now, time.Since(began)+pinFor)}))
 	}
 	var renewing sync.WaitGroup
 	renewing.Go(func() {
@@ -51,12 +54,25 @@ func Pin(ctx context.Context, store blob.Store, job uint64, number uint32, now h
 	if err := write(); err != nil {
 		return stop, fmt.Errorf("storing %s: %w", pinName(job), err)
 	}
-	// An expiry writes its marker and then looks for pins, so one of the two sees the other.
-	marker, err := get(ctx, store, chain.ExpiredName(number))
-	if marker != nil {
-		err = api.Errorf(api.Code_NOT_COVERED, "chain %d of this backup has expired, as the file %s says", number, chain.ExpiredName(number))
+	return stop, checkKept(ctx, store, from)
+}
+
+// checkKept follows a pin. An expiry writes its base or marker and then looks for pins, so one of the two
+// sees the other.
+func checkKept(ctx context.Context, store blob.Store, from chain.ID) error {
+	for object, err := range store.List(ctx, chain.BasesPrefix) {
+		if err != nil {
+			return err
+		}
+		if id, ok := chain.ParseName(object.Name); ok && id.Chain == from.Chain && id.Link >= from.Link {
+			return api.Errorf(api.Code_ALREADY_EXISTS, "an expiry has just replaced %v and those before it", id)
+		}
 	}
-	return stop, err
+	marker, err := get(ctx, store, chain.ExpiredName(from.Chain))
+	if marker != nil {
+		err = api.Errorf(api.Code_NOT_COVERED, "chain %d of this backup has expired, as the file %s says", from.Chain, chain.ExpiredName(from.Chain))
+	}
+	return err
 }
 
 // Unpin removes a job's pin, if the server allows. Otherwise the pin lapses.
@@ -66,13 +82,23 @@ func Unpin(ctx context.Context, store blob.Store, job uint64) {
 	_ = store.Delete(ctx, pinName(job))
 }
 
-// readPins returns the chains that are in use, and the names of the pins that have lapsed.
-func readPins(ctx context.Context, store blob.Store, now hlc.Timestamp) (inUse map[uint32]bool, lapsed map[string]bool, err error) {
+// pins is what running jobs have passed to [Pin].
+type pins []chain.ID
+
+// holds reports whether a job needs any of a chain up to a link.
+func (p pins) holds(number, through uint32) bool {
+	return slices.ContainsFunc(p, func(from chain.ID) bool { return from.Chain == number && from.Link <= through })
+}
+
+func (p pins) holdsAny(number uint32) bool { return p.holds(number, math.MaxUint32) }
+
+// readPins also returns the names of the pins that have lapsed.
+func readPins(ctx context.Context, store blob.Store, now hlc.Timestamp) (inUse pins, lapsed map[string]bool, err error) {
 	files, err := readAll(ctx, store, chain.PinsPrefix)
 	if err != nil {
 		return nil, nil, err
 	}
-	inUse, lapsed = map[uint32]bool{}, map[string]bool{}
+	lapsed = map[string]bool{}
 	for name, file := range files {
 		var pin chainpb.Pin
 		switch err := chain.Unseal(file, &pin); {
@@ -82,7 +108,7 @@ func readPins(ctx context.Context, store blob.Store, now hlc.Timestamp) (inUse m
 		case pin.Until < now:
 			lapsed[name] = true
 		default:
-			inUse[pin.Chain] = true
+			inUse = append(inUse, chain.ID{Chain: pin.Chain, Link: pin.Link})
 		}
 	}
 	return inUse, lapsed, nil

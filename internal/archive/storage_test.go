@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -162,8 +163,10 @@ func TestSweepFollowsAListingOfSeveralPages(t *testing.T) {
 		group.Go(func() error { return store.Put(t.Context(), fmt.Sprintf("data/1/w%04d-0.pack", i), []byte("x")) })
 	}
 	require.NoError(t, group.Wait())
-	require.NoError(t, Sweep(t.Context(), store, 1, []string{"data/1/w1050-"}))
-	require.Equal(t, []string{"data/1/w1050-0.pack"}, names(t, store, ""))
+	require.NoError(t, Sweep(t.Context(), store, 1, func() ([]string, error) {
+		return []string{"data/1/w1050-"}, store.Put(t.Context(), "data/1/x-0.pack", []byte("a later owner's"))
+	}))
+	require.Equal(t, []string{"data/1/w1050-0.pack", "data/1/x-0.pack"}, names(t, store, ""))
 }
 
 // P8: the reader goes on from the originals at whichever row it meets the damage.
@@ -178,8 +181,8 @@ func TestEachDamagedFileOfAMergedLinkCostsNoRowAndIsNamed(t *testing.T) {
 	require.NoError(t, err)
 	_, err = w.Close(t.Context())
 	require.NoError(t, err)
-	manifest, _, err := PublishMerged(t.Context(), store, m)
-	require.NoError(t, err)
+	manifest := chain.MergedName(m)
+	require.NoError(t, store.Put(t.Context(), manifest, chain.Seal(m)))
 	require.Len(t, m.Root, 3, "only the live rows")
 
 	for _, name := range append(names(t, store, "data/merged-"), manifest) {
@@ -198,7 +201,7 @@ func TestPinThatRacesAnExpiryKeepsTheFilesOrFails(t *testing.T) {
 	store := server.Store()
 	publish(t, store, &chainpb.Manifest{Cluster: "cluster", Chain: 2, Start: 30, End: 40, Scope: everyKey, Introduced: everyKey})
 	pin := func(job uint64) error {
-		stop, err := Pin(t.Context(), store, job, 1, 100)
+		stop, err := Pin(t.Context(), store, job, chain.ID{Chain: 1}, 100)
 		stop()
 		return err
 	}
@@ -219,6 +222,49 @@ func TestPinThatRacesAnExpiryKeepsTheFilesOrFails(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, names(t, store, chain.PinsPrefix), "the pins of a cluster that has died lapse")
 	require.Len(t, names(t, store, chain.LinksPrefix), 1)
+}
+
+// The same holds for a pin and a base. A base that is then lost or damaged is never taken for a shorter chain.
+func TestPinThatRacesABaseKeepsTheFilesOrFails(t *testing.T) {
+	ctx, store := t.Context(), threeLinks(t, "").Store()
+	pin := func(job uint64, link uint32) error {
+		stop, err := Pin(ctx, store, job, chain.ID{Chain: 1, Link: link}, 100)
+		stop()
+		return err
+	}
+	want, err := read(t, store, chain.Latest)
+	require.NoError(t, err)
+	name := chain.ID{Chain: 1, Link: 2}.BaseName()
+	x := Expiry{Before: 99, Now: 100, Apply: true, Settled: func(uint64, chain.Catalog, []uint32) (bool, error) { return true, nil }}
+	x.Rebase = func(c *chain.Chain, link uint32) error {
+		base, plan := c.DraftBase(link)
+		w := pack.NewWriter(store, "data/1/base-", pack.Limits{})
+		require.NoError(t, Compact(ctx, store, plan, true, w))
+		base.Root, err = w.EndRun(ctx)
+		require.NoError(t, err)
+		base.Writers = []string{"data/1/base-"}
+		_, err = w.Close(ctx)
+		return errors.Join(err, pin(7, 0), store.Put(ctx, name, chain.Seal(base)))
+	}
+	result, err := x.Run(ctx, store)
+	require.NoError(t, err)
+	require.Equal(t, []uint32{1}, result.InUse)
+	require.Zero(t, result.Objects)
+	require.True(t, api.HasCode(pin(7, 2), api.Code_ALREADY_EXISTS))
+
+	require.NoError(t, pin(7, 3), "a job that builds on the base")
+	_, err = x.Run(ctx, store)
+	require.NoError(t, err)
+	require.Empty(t, names(t, store, chain.LinksPrefix))
+	got, err := read(t, store, chain.Latest)
+	require.NoError(t, err)
+	require.Equal(t, want, got)
+
+	for _, harm := range []func() error{func() error { return store.Put(ctx, name, []byte("cut")) }, func() error { return store.Delete(ctx, name) }} {
+		require.NoError(t, harm())
+		_, err = read(t, store, chain.Latest)
+		require.True(t, api.HasCode(err, api.Code_DAMAGED), err)
+	}
 }
 
 var everyKey = chainpb.Spans(span.Set{keys.Users})

@@ -15,10 +15,30 @@ import (
 // Swept counts objects that were, or would be, deleted.
 type Swept struct{ Objects, Bytes uint64 }
 
-// Sweep deletes a job's objects, except those that the writers in keep made.
-func Sweep(ctx context.Context, store blob.Store, job uint64, keep []string) error {
-	keep = slices.Sorted(slices.Values(keep))
-	return new(Swept).remove(ctx, store, chain.DataPrefix(job), true, func(name string) (bool, error) { return !madeBy(keep, name), nil })
+// Sweep deletes a job's objects, except those of the writers that keep returns, and of any that had made
+// none yet when keep was called.
+func Sweep(ctx context.Context, store blob.Store, job uint64, keep func() ([]string, error)) error {
+	writerOf := func(name string) string {
+		if writer, ok := pack.WriterOf(name); ok {
+			return writer
+		}
+		return name
+	}
+	unused := map[string]bool{}
+	for object, err := range store.List(ctx, chain.DataPrefix(job)) {
+		if err != nil {
+			return err
+		}
+		unused[writerOf(object.Name)] = true
+	}
+	kept, err := keep()
+	for _, writer := range kept {
+		delete(unused, writer)
+	}
+	if err != nil || len(unused) == 0 {
+		return err
+	}
+	return new(Swept).remove(ctx, store, chain.DataPrefix(job), true, func(name string) (bool, error) { return unused[writerOf(name)], nil })
 }
 
 // madeBy reports whether one of the writers, which are sorted, made an object.

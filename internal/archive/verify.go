@@ -44,11 +44,11 @@ func Verify(ctx context.Context, store blob.Store) (Report, error) {
 		for _, l := range c.Links {
 			report.Links, report.Bytes = report.Links+1, report.Bytes+l.Bytes
 			failures = append(failures, verifyMarker(l.ID().HeadName(), s.files[l.ID().HeadName()], &chainpb.Head{}))
-			trees = append(trees, tree{l.ID().String(), l.Root, c.Links[l.Link : l.Link+1]})
+			trees = append(trees, tree{l.ID().String(), l.Root, []chain.Link{l}})
 		}
 		for _, m := range c.Merged {
 			report.Bytes += m.Bytes
-			trees = append(trees, tree{chain.MergedName(m), m.Root, c.Links[m.First : m.Last+1]})
+			trees = append(trees, tree{chain.MergedName(m), m.Root, c.In(chain.Run{First: m.First, Last: m.Last})})
 		}
 	}
 	versions, damage := make([]uint64, len(trees)), make([]error, len(trees))

@@ -2,11 +2,15 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/archive"
+	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/chain"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/job"
@@ -31,25 +35,73 @@ func (e expirer) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err := req.UnmarshalVT(h.Spec()); err != nil {
 		return nil, err
 	}
-	store, err := e.Blobs(ctx, req.Url)
+	location, err := blob.ParseURL(req.Url)
 	if err != nil {
 		return nil, err
 	}
-	h.Report("expiring", 0, 0, "")
+	m, err := e.openMerger(ctx, h, req.Url)
+	if err != nil {
+		return nil, err
+	}
+	if err := m.settle(ctx); err != nil {
+		return nil, err
+	}
+	if m.saved.Chain != 0 {
+		m.tidyUp(ctx) // An earlier owner's pin would keep what its base has replaced.
+	}
+	h.Report("deleting", 0, 0, "")
 	// Only a job that had finished before the chains are read has surely left all its manifests in them.
 	began, err := systable.Now(ctx, e.DB)
 	if err != nil {
 		return nil, err
 	}
-	result, err := archive.Expiry{Before: req.Before, Now: began, Apply: req.Apply, Settled: e.settledAt(ctx, began)}.Run(ctx, store)
+	x, err := archive.Expiry{
+		Before: req.Before, Now: began, Apply: req.Apply, Settled: e.settledAt(ctx, began),
+		Rebase: func(c *chain.Chain, link uint32) error { return m.rebase(ctx, c, link) },
+	}.Run(ctx, m.store)
 	if err != nil {
 		return nil, err
+	}
+	result := &api.ExpiryResult{Chains: x.Chains, InUse: x.InUse, Objects: x.Objects, Bytes: x.Bytes, Windows: x.Kept.Windows(nil)}
+	if x.Base.Manifest != nil {
+		result.Base = x.Base.Public(location.Key)
 	}
 	return result.MarshalVT()
 }
 
-// Undo has nothing to do: what was deleted was unneeded, and the next expiry finds the rest.
-func (expirer) Undo(context.Context, *job.Handle) error { return nil }
+// Undo brings nothing back: what was deleted was unneeded, and the next expiry finds the rest.
+func (e expirer) Undo(ctx context.Context, h *job.Handle) error {
+	var req api.StartExpiryRequest
+	if req.UnmarshalVT(h.Spec()) == nil {
+		e.undoMerger(ctx, h, req.Url)
+	}
+	return nil
+}
+
+// rebase publishes a base. It copies even a merged link that has the same content, because nothing has read
+// that since it was written, and from now on there is no other way to its rows.
+func (m *merger) rebase(ctx context.Context, target *chain.Chain, link uint32) error {
+	if m.saved.Chain != 0 && m.saved.Chain != target.Number {
+		return nil // All of a job's objects go when its chain expires.
+	}
+	base, plan := target.DraftBase(link)
+	err := m.pinned(ctx, target, func() error {
+		merged, phase := &chainpb.Merged{}, fmt.Sprintf("merging the links up to %d", link)
+		var done atomic.Uint64
+		m.handle.Report(phase, 0, 0, "")
+		if err := m.write(ctx, merged, plan, func(of int) { m.handle.Report(phase, done.Add(1), uint64(of), "parts") }); err != nil {
+			return err
+		}
+		base.Job, base.Root, base.Bytes, base.Writers = merged.Job, merged.Root, merged.Bytes, merged.Writers
+		_, err := m.publish(ctx, chain.ID{Chain: base.Chain, Link: link}.BaseName(), base)
+		return err
+	})
+	if err == nil {
+		m.handle.Report("deleting", 0, 0, "")
+		m.tidyUp(ctx)
+	}
+	return err
+}
 
 func (e expirer) settledAt(ctx context.Context, at hlc.Timestamp) func(uint64, chain.Catalog, []uint32) (bool, error) {
 	return func(id uint64, kept chain.Catalog, gone []uint32) (bool, error) {
@@ -70,8 +122,8 @@ func abandoned(record *wire.JobRecord, kept chain.Catalog, gone []uint32) bool {
 	switch j := record.Job; {
 	case !j.State.Finished():
 		return false
-	case j.Kind == compactionKind:
-		return len(kept.Damage()) == 0
+	case j.Kind == compactionKind || j.Kind == expiryKind:
+		return len(kept.Damage()) == 0 && allArrived(record.Checkpoint, kept)
 	case j.Kind != kind || j.State == api.Job_SUCCEEDED || saved.UnmarshalVT(record.Checkpoint) != nil:
 		return false // a manifest that is lost may be put back
 	case !saved.Publishing || slices.Contains(gone, saved.Draft.GetChain()):
@@ -79,4 +131,18 @@ func abandoned(record *wire.JobRecord, kept chain.Catalog, gone []uint32) bool {
 	}
 	// The manifest may still be on its way, until another has taken its place.
 	return kept.Has(chain.ID{Chain: saved.Draft.GetChain(), Link: saved.Draft.GetLink()})
+}
+
+// allArrived reports whether every name to which a merger may have sent a manifest is taken.
+func allArrived(checkpoint []byte, kept chain.Catalog) bool {
+	var saved wire.CompactCheckpoint
+	if saved.UnmarshalVT(checkpoint) != nil {
+		return false
+	}
+	for name := range saved.Staged {
+		if c := kept.Find(saved.Chain); c != nil && !c.Settles(name) {
+			return false
+		}
+	}
+	return true
 }

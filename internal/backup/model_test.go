@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -87,7 +88,8 @@ func addLink(t require.TestingT, from ranges, to blob.Store, limits Limits, want
 	require.NoError(t, err)
 	draft, err := catalog.Draft("cluster", want, full)
 	require.NoError(t, err)
-	draft.End, draft.Ledger = end, ledger
+	draft.Job, draft.End, draft.Ledger = rand.Uint64(), end, ledger
+	prefix := chain.DataPrefix(draft.Job)
 	var shares [2][]*wire.ExportSpan
 	worker := 0
 	for i := range len(alphabet) {
@@ -106,11 +108,11 @@ func addLink(t require.TestingT, from ranges, to blob.Store, limits Limits, want
 	}
 	var calls []*wire.ExportSpansResponse
 	for _, spans := range shares {
-		resp, err := exportSpans(ctx, from, to, limits, &wire.ExportSpansRequest{Prefix: uniqueName("data/"), Start: draft.Start, End: end, Spans: spans, InlineBytes: uint32(limits.InlineBytes)})
+		resp, err := exportSpans(ctx, from, to, limits, &wire.ExportSpansRequest{Prefix: uniqueName(prefix), Start: draft.Start, End: end, Spans: spans, InlineBytes: uint32(limits.InlineBytes)})
 		require.NoError(t, err)
 		calls = append(calls, resp)
 	}
-	require.NoError(t, complete(ctx, draft, calls, to, uniqueName("data/"), limits.Pack))
+	require.NoError(t, complete(ctx, draft, calls, to, uniqueName(prefix), limits.Pack))
 	link, err := archive.Publish(ctx, to, draft)
 	require.NoError(t, err)
 	return link
@@ -146,6 +148,7 @@ type world struct {
 	states  []map[string]string     // by timestamp
 	history map[string][]rows.Entry // newest first
 	links   []chain.Link
+	kept    hlc.Timestamp // earlier times may have expired
 }
 
 func (w *world) tick() {
@@ -247,25 +250,67 @@ func (w *world) compact(t *rapid.T) {
 	}
 	c := rapid.SampledFrom(catalog).Draw(t, "chain")
 	runs := c.Compactions()
-	if last := c.Last().Link; last > 0 && rapid.Bool().Draw(t, "any run") {
-		first := rapid.Uint32Range(0, last-1).Draw(t, "first")
-		runs = []chain.Run{{First: first, Last: rapid.Uint32Range(first+1, last).Draw(t, "last")}}
+	if bottom, last := c.Links[0].Link, c.Last().Link; last > bottom && rapid.Bool().Draw(t, "any run") {
+		first := rapid.Uint32Range(bottom, last-1).Draw(t, "first")
+		if runs = []chain.Run{{First: first, Last: rapid.Uint32Range(first+1, last).Draw(t, "last")}}; first == bottom {
+			runs[0].First = 0
+		}
 	}
 	for _, run := range runs {
-		m, plan := c.DraftMerged(run)
-		requests, err := unitRequests(ctx, w.store, m, plan, rapid.Uint64Range(1, 300).Draw(t, "unit"))
-		require.NoError(t, err)
-		var calls []*wire.ExportSpansResponse
-		for _, req := range requests {
-			req.Plan = chain.Clip(plan, req.Span.Span())
-			call, err := compactUnit(ctx, w.store, drawPackLimits(t), req)
-			require.NoError(t, err)
-			calls = append(calls, call)
+		if m, plan := c.DraftMerged(run); !c.Settles(chain.MergedName(m)) {
+			w.merge(t, m, plan)
+			require.NoError(t, w.store.Put(ctx, chain.MergedName(m), chain.Seal(m)))
 		}
-		require.NoError(t, completeMerged(ctx, m, plan, calls, w.store, drawPackLimits(t)))
-		_, _, err = archive.PublishMerged(ctx, w.store, m)
-		require.NoError(t, err)
 	}
+}
+
+func (w *world) merge(t *rapid.T, m *chainpb.Merged, plan *chainpb.Plan) {
+	ctx := t.Context()
+	m.Job = rand.Uint64()
+	requests, err := unitRequests(ctx, w.store, m, plan, rapid.Uint64Range(1, 300).Draw(t, "unit"))
+	require.NoError(t, err)
+	var calls []*wire.ExportSpansResponse
+	for _, req := range requests {
+		req.Plan = chain.Clip(plan, req.Span.Span())
+		call, err := compactUnit(ctx, w.store, drawPackLimits(t), req)
+		require.NoError(t, err)
+		calls = append(calls, call)
+	}
+	require.NoError(t, completeMerged(ctx, m, plan, calls, w.store, drawPackLimits(t)))
+}
+
+// expire checks that a preview tells what then happens, and that no object is left which nothing refers to.
+func (w *world) expire(t *rapid.T) {
+	if len(w.links) == 0 {
+		return
+	}
+	ctx := t.Context()
+	x := archive.Expiry{
+		Before:  rapid.Uint64Range(0, w.now).Draw(t, "before"),
+		Settled: func(uint64, chain.Catalog, []uint32) (bool, error) { return false, nil },
+		Rebase: func(c *chain.Chain, link uint32) error {
+			base, plan := c.DraftBase(link)
+			m := &chainpb.Merged{}
+			w.merge(t, m, plan)
+			base.Job, base.Root, base.Bytes, base.Writers = m.Job, m.Root, m.Bytes, m.Writers
+			return w.store.Put(ctx, chain.ID{Chain: c.Number, Link: link}.BaseName(), chain.Seal(base))
+		},
+	}
+	preview, err := x.Run(ctx, w.store)
+	require.NoError(t, err)
+	x.Apply, w.kept = true, max(w.kept, x.Before)
+	result, err := x.Run(ctx, w.store)
+	require.NoError(t, err)
+	require.Equal(t, preview.Swept, result.Swept)
+	require.Equal(t, fmt.Sprint(preview.Kept.Windows(nil)), fmt.Sprint(result.Kept.Windows(nil)))
+
+	report, err := archive.Verify(ctx, w.store)
+	require.NoError(t, err)
+	for object, err := range w.store.List(ctx, chain.ObjectsPrefix) {
+		require.NoError(t, err)
+		report.Bytes -= uint64(object.Size)
+	}
+	require.Zero(t, report.Bytes)
 }
 
 // drawStore returns a store that may be striped, and may be encrypted.
@@ -285,7 +330,7 @@ func (w *world) checkRestore(t *rapid.T, catalog chain.Catalog, at hlc.Timestamp
 	plan, err := catalog.Plan(at, span.Set{want})
 	if !slices.ContainsFunc(w.links, func(l chain.Link) bool {
 		return l.Start <= at && at <= l.End && len(chainpb.Set(l.Scope).Gaps(want)) == 0
-	}) {
+	}) || at < w.kept && err != nil {
 		require.True(t, api.HasCode(err, api.Code_NOT_COVERED), "at %d: %v", at, err)
 		return
 	}
@@ -330,8 +375,8 @@ func (w *world) checkQueries(t *rapid.T, catalog chain.Catalog) {
 	}
 }
 
-// P7, B4, B6, B7, B8: whatever the range bounds, the sizes of pages, blocks, objects and units, and the
-// times of backups and compactions, a chain gives the committed state at every time that it covers, and
+// P7, B4, B6, B7, B8, B9: whatever the range bounds, the sizes of pages, blocks, objects and units, and the
+// times of backups, compactions and expiries, a chain gives the committed state at every time that it covers, and
 // refuses others.
 func TestSplitsPagesBackupTimesAndCompactionNeverChangeARestore(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -340,7 +385,7 @@ func TestSplitsPagesBackupTimesAndCompactionNeverChangeARestore(t *testing.T) {
 			states: []map[string]string{{}}, history: map[string][]rows.Entry{},
 		}
 		defer w.Close()
-		t.Repeat(map[string]func(*rapid.T){"transact": w.transact, "ingest": w.ingest, "decide": w.decide, "back up": w.backUp, "compact": w.compact})
+		t.Repeat(map[string]func(*rapid.T){"transact": w.transact, "ingest": w.ingest, "decide": w.decide, "back up": w.backUp, "compact": w.compact, "expire": w.expire})
 		w.backUp(t)
 		catalog, err := archive.Load(t.Context(), w.store)
 		require.NoError(t, err)

@@ -76,7 +76,7 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err := protect(ctx, r.DB, run.location, link.Manifest); err != nil {
 		return nil, err
 	}
-	r.tidy(ctx, run.store, h.ID(), link.Writers)
+	r.tidy(ctx, run.store, h.ID(), keep(link.Writers))
 	return link.Public(run.location.Key).MarshalVT()
 }
 
@@ -115,7 +115,7 @@ func (r *run) addLink(ctx context.Context) (chain.Link, error) {
 	if err := r.draft(ctx, catalog, now); err != nil {
 		return chain.Link{}, err
 	}
-	stopRenewing, err := archive.Pin(ctx, r.store, r.handle.ID(), r.saved.Draft.Chain, now)
+	stopRenewing, err := archive.Pin(ctx, r.store, r.handle.ID(), chain.ID{Chain: r.saved.Draft.Chain, Link: r.saved.Draft.Link}, now)
 	defer stopRenewing()
 	if err != nil {
 		return chain.Link{}, err
@@ -199,7 +199,7 @@ func (r runner) Undo(lasting context.Context, h *job.Handle) error {
 		r.Logger.Warn("cannot look for a failed backup's objects", "job", h.ID(), "error", err)
 	case run.saved.Draft == nil:
 	case !run.saved.Publishing:
-		r.tidy(ctx, run.store, h.ID(), nil)
+		r.tidy(ctx, run.store, h.ID(), keep(nil))
 	case published(ctx, run.store, h.ID()):
 		return job.ErrTookEffect
 	default:
@@ -218,9 +218,13 @@ func published(ctx context.Context, store blob.Store, id uint64) bool {
 }
 
 // tidy deletes a job's pin and objects, except those of some writers. What it cannot delete costs only space.
-func (c Config) tidy(ctx context.Context, store blob.Store, id uint64, keep []string) {
+func (c Config) tidy(ctx context.Context, store blob.Store, id uint64, writers func() ([]string, error)) {
 	archive.Unpin(ctx, store, id)
-	if err := archive.Sweep(ctx, store, id, keep); err != nil {
+	if err := archive.Sweep(ctx, store, id, writers); err != nil {
 		c.Logger.Warn("unused backup objects remain until `waybill backup expire`", "job", id, "error", err)
 	}
+}
+
+func keep(writers []string) func() ([]string, error) {
+	return func() ([]string, error) { return writers, nil }
 }

@@ -22,10 +22,22 @@ type Link struct {
 // ID returns the link's place.
 func (l Link) ID() ID { return ID{l.Chain, l.Link} }
 
+// IsBase reports whether an expiry has put l in the place of the link of its number and all before it.
+func (l Link) IsBase() bool { return len(l.Replaces) > 0 }
+
+// Name returns the name of l's manifest.
+func (l Link) Name() string {
+	if l.IsBase() {
+		return l.ID().BaseName()
+	}
+	return l.ID().ManifestName()
+}
+
 // Chain is a full backup and the links that follow it.
 type Chain struct {
 	Number uint32
-	// Links runs from link 0 up to the first that is missing or wrong. It is empty only with Damage.
+	// Links runs from link 0, or from the base, up to the first that is missing or wrong. It is empty
+	// only with Damage.
 	Links []Link
 	// Damage says why the chain had more links than Links, or is nil.
 	Damage error
@@ -33,33 +45,58 @@ type Chain struct {
 	Merged []*chainpb.Merged
 	// Jobs wrote the chain's objects, those of links past the damage included.
 	Jobs []uint64
+	// Replaced is the writers of what the base has replaced, as far as its manifests are still there.
+	Replaced []string
 }
 
 // Last returns the newest of Links, which must not be empty.
 func (c Chain) Last() Link { return c.Links[len(c.Links)-1] }
 
+// held returns the part of a run that has links of its own. One from link 0 starts at the base.
+func (c Chain) held(run Run) Run { return Run{max(run.First, c.Links[0].Link), run.Last} }
+
+// In returns the links of a run.
+func (c Chain) In(run Run) []Link {
+	first := c.Links[0].Link
+	return c.Links[c.held(run).First-first : run.Last+1-first]
+}
+
+func (c Chain) link(number uint32) Link { return c.Links[number-c.Links[0].Link] }
+
 // Catalog is the chains under one URL, oldest first.
 type Catalog []Chain
 
-// Files are the contents of a link's two files. One that is surely absent is nil.
-type Files struct{ Manifest, Head []byte }
+// Files are the contents of the files with a link's number. One that is surely absent is nil.
+type Files struct{ Manifest, Head, Base []byte }
 
 // Assemble checks the files found under a URL and puts their links in order.
 func Assemble(found map[ID]Files) Catalog {
 	ids := slices.SortedFunc(maps.Keys(found), func(a, b ID) int {
 		return cmp.Or(cmp.Compare(a.Chain, b.Chain), cmp.Compare(a.Link, b.Link))
 	})
+	firsts := map[uint32]uint32{}
+	for _, id := range ids {
+		if found[id].Base != nil {
+			firsts[id.Chain] = id.Link
+		}
+	}
 	var catalog Catalog
 	for _, id := range ids {
 		if len(catalog) == 0 || catalog[len(catalog)-1].Number != id.Chain {
 			catalog = append(catalog, Chain{Number: id.Chain})
 		}
-		c := &catalog[len(catalog)-1]
-		link, err := decodeLink(id, found[id])
+		c, files, first := &catalog[len(catalog)-1], found[id], firsts[id.Chain]
+		if id.Link < first {
+			c.noteReplaced(files.Manifest, files.Base)
+			continue
+		} else if files.Base != nil {
+			c.noteReplaced(files.Manifest)
+		}
+		link, err := decodeLink(id, files)
 		if err == nil {
 			c.Jobs = append(c.Jobs, link.Job)
 		}
-		if next := (ID{c.Number, uint32(len(c.Links))}); next != id {
+		if next := (ID{c.Number, first + uint32(len(c.Links))}); next != id {
 			id, err = next, damaged("is missing")
 		}
 		if c.Damage == nil {
@@ -69,9 +106,18 @@ func Assemble(found map[ID]Files) Catalog {
 	return catalog
 }
 
+func (c *Chain) noteReplaced(manifests ...[]byte) {
+	for _, file := range manifests {
+		var m chainpb.Manifest
+		if Unseal(file, &m) == nil {
+			c.Jobs, c.Replaced = append(c.Jobs, m.Job), append(c.Replaced, m.Writers...)
+		}
+	}
+}
+
 // extend adds the next link, which some file shows to have existed, or records why it cannot.
 func (c *Chain) extend(found map[ID]Files, id ID, link Link, err error) {
-	if err == nil && id.Link > 0 {
+	if err == nil && len(c.Links) > 0 {
 		err = link.continues(c.Last())
 		// If no marker vouches for the parent, it may be the stranger of the two, as may its own parents.
 		if err != nil && vouchedHash(found[c.Last().ID()]) == nil {
@@ -79,7 +125,11 @@ func (c *Chain) extend(found map[ID]Files, id ID, link Link, err error) {
 		}
 	}
 	if err != nil {
-		c.Damage = fmt.Errorf("the manifest of %v (%s) %w", id, id.ManifestName(), err)
+		name := id.ManifestName()
+		if found[id].Base != nil {
+			name = id.BaseName()
+		}
+		c.Damage = fmt.Errorf("the manifest of %v (%s) %w", id, name, err)
 		return
 	}
 	c.Links = append(c.Links, link)
@@ -95,15 +145,22 @@ func vouchedHash(files Files) []byte {
 }
 
 func decodeLink(id ID, files Files) (Link, error) {
-	if files.Manifest == nil {
+	file, isBase := files.Manifest, files.Base != nil
+	if isBase {
+		file = files.Base
+	}
+	if file == nil {
 		return Link{}, damaged("is missing")
 	}
 	m := &chainpb.Manifest{}
-	if err := Unseal(files.Manifest, m); err != nil {
+	if err := Unseal(file, m); err != nil {
 		return Link{}, err
 	}
-	link := Link{m, Hash(files.Manifest)}
-	if vouched := vouchedHash(files); link.ID() != id || vouched != nil && !bytes.Equal(vouched, link.Hash) {
+	link := Link{m, Hash(file)}
+	if isBase {
+		link.Hash = m.Replaces
+	}
+	if vouched := vouchedHash(files); link.ID() != id || link.IsBase() != isBase || vouched != nil && !bytes.Equal(vouched, link.Hash) {
 		return Link{}, damaged("is not the one that was published there")
 	}
 	return link, Check(m)
@@ -117,7 +174,7 @@ func Check(m *chainpb.Manifest) error {
 		return damaged("has impossible times")
 	case len(scope) == 0 || len(Minus(scope, span.Set{keys.Users})) > 0 || len(Minus(introduced, scope)) > 0:
 		return damaged("has an impossible scope")
-	case m.Link == 0 && (len(m.Parent) > 0 || len(Minus(scope, introduced)) > 0):
+	case (m.Link == 0 || len(m.Replaces) > 0) && (len(m.Parent) > 0 || len(Minus(scope, introduced)) > 0):
 		return damaged("is not a full backup")
 	case !slices.IsSortedFunc(m.Ledger, compareOutcomes):
 		return damaged("has its import ledger out of order")
@@ -160,10 +217,10 @@ func (c Catalog) Damage() []error {
 	return all
 }
 
-// ByJob returns the link that a job published.
+// ByJob returns the link that a backup published.
 func (c Catalog) ByJob(job uint64) (Link, bool) {
 	for _, link := range c.Links() {
-		if link.Job == job {
+		if link.Job == job && !link.IsBase() {
 			return link, true
 		}
 	}
@@ -178,8 +235,8 @@ func (c Catalog) Find(number uint32) *Chain {
 	return nil
 }
 
-// Has reports whether a trusted link holds a place.
+// Has reports whether a trusted link holds a place, or has expired from it.
 func (c Catalog) Has(id ID) bool {
 	chain := c.Find(id.Chain)
-	return chain != nil && len(chain.Links) > int(id.Link)
+	return chain != nil && len(chain.Links) > 0 && id.Link <= chain.Last().Link
 }

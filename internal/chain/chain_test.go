@@ -28,7 +28,7 @@ func (s shelf) add(t testing.TB, want span.Set, full bool, end hlc.Timestamp, ed
 		edit(m)
 	}
 	file := Seal(m)
-	s[id] = Files{file, Seal(&chainpb.Head{Manifest: Hash(file)})}
+	s[id] = Files{Manifest: file, Head: Seal(&chainpb.Head{Manifest: Hash(file)})}
 }
 
 func introducing(set span.Set) func(*chainpb.Manifest) {
@@ -135,7 +135,7 @@ func withChecksum(content []byte) []byte {
 }
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
-	err := Unseal(withChecksum([]byte(magic+"\x00\x00\x00\x02")), &chainpb.Manifest{})
+	err := Unseal(withChecksum([]byte(magic+"\x00\x00\x00\x03")), &chainpb.Manifest{})
 	require.True(t, api.HasCode(err, api.Code_REFUSED), err)
 }
 
@@ -151,7 +151,7 @@ func FuzzManifest(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte, asOf uint64) {
 		sealed := withChecksum(append(Seal(&chainpb.Head{})[:headerSize], body...))
-		for _, found := range []shelf{{{1, 0}: {body, body}}, {{1, 0}: {Manifest: sealed}}, {{1, 0}: s[ID{1, 0}], {1, 1}: {Manifest: sealed}}} {
+		for _, found := range []shelf{{{1, 0}: {body, body, body}}, {{1, 0}: {Base: sealed}}, {{1, 0}: {Manifest: sealed}}, {{1, 0}: s[ID{1, 0}], {1, 1}: {Manifest: sealed}}} {
 			c := Assemble(found)
 			for _, link := range c.Links() {
 				link.Public(func(name string) string { return name })

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tallowmere/waybill/api"
@@ -47,8 +48,10 @@ func (c Catalog) Draft(cluster string, want span.Set, full bool) (*chainpb.Manif
 
 // Stale reports whether the newest chain cannot be continued, or has a full backup that ended by a time.
 func (c Catalog) Stale(by hlc.Timestamp) bool {
-	return len(c) > 0 && (c[len(c)-1].Damage != nil || c[len(c)-1].Links[0].End <= by)
+	return len(c) > 0 && (c[len(c)-1].Damage != nil || c[len(c)-1].fullEnd() <= by)
 }
+
+func (c Chain) fullEnd() hlc.Timestamp { return cmp.Or(c.Links[0].FullEnd, c.Links[0].End) }
 
 // Scope returns the keys of the newest trusted link, or nil if there is none.
 func (c Catalog) Scope() span.Set {

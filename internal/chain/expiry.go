@@ -6,8 +6,8 @@ import (
 	"github.com/tallowmere/waybill/internal/hlc"
 )
 
-// Expirable returns the chains that no time from before on needs. A chain goes whole, since each link
-// rests on all earlier ones. The newest one that can be read always stays, and so does any after it.
+// Expirable returns the chains that no time from before on needs. The newest one that can be read
+// always stays, and so does any after it.
 func (c Catalog) Expirable(before hlc.Timestamp) (numbers []uint32) {
 	for i, chain := range c {
 		next := slices.IndexFunc(c[i+1:], func(later Chain) bool { return len(later.Links) > 0 })
@@ -34,9 +34,11 @@ func (c Catalog) Without(numbers []uint32) Catalog {
 	return slices.DeleteFunc(slices.Clone(c), func(chain Chain) bool { return slices.Contains(numbers, chain.Number) })
 }
 
-// Writers returns, sorted, what the names of all the objects in use start with.
+// Writers returns, sorted, what the names of all the objects in use start with, and of those that a job
+// may be using although a base has replaced them.
 func (c Catalog) Writers() (writers []string) {
 	for _, chain := range c {
+		writers = append(writers, chain.Replaced...)
 		for _, l := range chain.Links {
 			writers = append(writers, l.Writers...)
 		}

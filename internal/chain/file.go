@@ -3,7 +3,8 @@
 //
 // A URL holds chains, and a chain holds links. Link 0 is a full backup; each later link starts where
 // the one before it ends, and names that one's hash. A [Catalog] keeps the links of each chain up to
-// the first that fails a check, so whatever it plans is exact.
+// the first that fails a check, so whatever it plans is exact. Once its early links have expired, a
+// chain starts with a base, which holds their last state and takes the last one's number and hash.
 package chain
 
 import (
@@ -17,7 +18,8 @@ import (
 )
 
 // Version is the version of the backup format. It governs a link's blocks as well as its manifest.
-const Version = 1
+// Version 1 had no bases, and is read alike.
+const Version = 2
 
 const (
 	magic = "WAYBILLB"
@@ -31,6 +33,7 @@ const (
 	OwnerName     = "owner"
 	LinksPrefix   = "links/"
 	HeadsPrefix   = "heads/"
+	BasesPrefix   = "bases/"
 	MergedPrefix  = "merged/"
 	ExpiredPrefix = "expired/"
 	PinsPrefix    = "pins/"
@@ -51,6 +54,11 @@ func (id ID) ManifestName() string {
 // HeadName returns the name of the marker that says that the link was published.
 func (id ID) HeadName() string { return fmt.Sprintf("%s%06d-%06d", HeadsPrefix, id.Chain, id.Link) }
 
+// BaseName returns the name of the base that replaces the link and all before it.
+func (id ID) BaseName() string {
+	return fmt.Sprintf("%s%06d-%06d.manifest", BasesPrefix, id.Chain, id.Link)
+}
+
 // DataPrefix returns what the names of all of a job's objects start with.
 func DataPrefix(job uint64) string { return fmt.Sprintf("%s%d/", ObjectsPrefix, job) }
 
@@ -69,12 +77,12 @@ func NumberIn(name, prefix string) (chain uint32, ok bool) {
 	return chain, err == nil && strings.HasPrefix(name, fmt.Sprintf("%s%06d", prefix, chain))
 }
 
-// ParseName returns the link whose manifest or head marker has the name.
+// ParseName returns the link whose manifest, head marker or base has the name.
 func ParseName(name string) (ID, bool) {
-	for _, prefix := range []string{LinksPrefix, HeadsPrefix} {
+	for _, prefix := range []string{LinksPrefix, HeadsPrefix, BasesPrefix} {
 		var id ID
 		_, err := fmt.Sscanf(name, prefix+"%d-%d", &id.Chain, &id.Link)
-		if err == nil && (name == id.ManifestName() || name == id.HeadName()) {
+		if err == nil && (name == id.ManifestName() || name == id.HeadName() || name == id.BaseName()) {
 			return id, true
 		}
 	}
@@ -133,8 +141,8 @@ func Unwrap(file []byte) (body []byte, encrypted bool, err error) {
 	if sum := sha256.Sum256(file[:end]); !bytes.Equal(sum[:], file[end:]) {
 		return nil, false, damaged("fails its checksum")
 	}
-	if version := binary.BigEndian.Uint32(file[len(magic):]); version != Version {
-		return nil, false, api.Errorf(api.Code_REFUSED, "has format version %d, and this program reads version %d: use a newer one", version, Version)
+	if version := binary.BigEndian.Uint32(file[len(magic):]); version < 1 || version > Version {
+		return nil, false, api.Errorf(api.Code_REFUSED, "has format version %d, and this program reads up to version %d: use a newer one", version, Version)
 	}
 	return file[headerSize:end], encrypted, nil
 }

@@ -28,7 +28,7 @@ func MergedName(m *chainpb.Merged) string {
 }
 
 // AddMerged lets plans use the merged link in a file, or says why they must not. It passes over one
-// that reaches beyond the trusted links.
+// that reaches beyond the trusted links, or that the base has replaced.
 func (c *Chain) AddMerged(name string, file []byte) error {
 	m := &chainpb.Merged{}
 	err := Unseal(file, m)
@@ -36,14 +36,16 @@ func (c *Chain) AddMerged(name string, file []byte) error {
 	case err != nil:
 	case MergedName(m) != name || m.Chain != c.Number || m.First >= m.Last:
 		err = damaged("is not the one that was published there")
-	case int(m.Last) >= len(c.Links):
+	case len(c.Links) == 0 || m.Last > c.Last().Link:
 		c.Jobs = append(c.Jobs, m.Job)
-	case !bytes.Equal(m.Link, c.Links[m.Last].Hash):
+	case c.Replaces(name):
+		c.Jobs, c.Replaced = append(c.Jobs, m.Job), append(c.Replaced, m.Writers...)
+	case !bytes.Equal(m.Link, c.link(m.Last).Hash):
 		err = damaged("comes from another chain")
 	default:
 		c.Merged, c.Jobs = append(c.Merged, m), append(c.Jobs, m.Job)
 	}
-	if err != nil {
+	if err != nil && !c.Replaces(name) {
 		return fmt.Errorf("the merged link %s %w; no restore needs it, so it may be deleted", name, err)
 	}
 	return nil
@@ -58,15 +60,15 @@ type step struct {
 // route returns the cheapest way to read a run of links, newest step first. A merged link has lost the
 // times before its end, so it serves only from then on (B8).
 func (c Chain) route(run Run, asOf hlc.Timestamp) (steps []step) {
+	run = c.held(run)
 	// best[i] is the last step of the cheapest way through link First+i, and cost[i+1] is that way's cost.
 	best, cost := make([]step, run.Len()), make([]uint64, run.Len()+1)
 	costVia := func(s step) uint64 { return cost[s.First-run.First] + chainpb.Weight(s.root) + layerCost }
-	for i := range best {
-		l := c.Links[int(run.First)+i]
+	for i, l := range c.In(run) {
 		best[i] = step{Run{l.Link, l.Link}, l.Root}
 		for _, m := range c.Merged {
-			s := step{Run{m.First, m.Last}, m.Root}
-			if m.Last == l.Link && m.First >= run.First && l.End <= asOf && costVia(s) < costVia(best[i]) {
+			s := step{c.held(Run{m.First, m.Last}), m.Root}
+			if m.Last == l.Link && s.First >= run.First && l.End <= asOf && costVia(s) < costVia(best[i]) {
 				best[i] = s
 			}
 		}
@@ -106,7 +108,7 @@ func (c Chain) Compactions() (runs []Run) {
 	if len(above) > 0 && 2*increments >= chainpb.Weight(bottom.root) {
 		return c.addIfMissing(nil, Run{0, last})
 	}
-	loose := slices.IndexFunc(steps, func(s step) bool { return s.Len() > 1 || s.First == 0 })
+	loose := slices.IndexFunc(steps, func(s step) bool { return s.Len() > 1 || s.First == bottom.First })
 	if loose < 2 {
 		return nil
 	}
@@ -114,7 +116,7 @@ func (c Chain) Compactions() (runs []Run) {
 }
 
 func (c Chain) addIfMissing(runs []Run, run Run) []Run {
-	if slices.ContainsFunc(c.Merged, func(m *chainpb.Merged) bool { return m.First == run.First && m.Last == run.Last }) {
+	if c.replacesRun(run) || slices.ContainsFunc(c.Merged, func(m *chainpb.Merged) bool { return m.First == run.First && m.Last == run.Last }) {
 		return runs
 	}
 	return append(runs, run)
@@ -122,6 +124,6 @@ func (c Chain) addIfMissing(runs []Run, run Run) []Run {
 
 // DraftMerged returns the place of a run's merged link, and the plan that gives its content.
 func (c Chain) DraftMerged(run Run) (*chainpb.Merged, *chainpb.Plan) {
-	last := c.Links[run.Last]
+	last := c.link(run.Last)
 	return &chainpb.Merged{Chain: c.Number, First: run.First, Last: run.Last, Link: last.Hash}, c.plan(run, last.End, chainpb.Set(last.Scope))
 }

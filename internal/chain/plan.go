@@ -83,11 +83,11 @@ func (c Catalog) Plan(asOf hlc.Timestamp, want span.Set) (*chainpb.Plan, error) 
 
 // plan returns what to merge of a run of links. Later links, and their introductions, have no say.
 func (c Chain) plan(run Run, asOf hlc.Timestamp, want span.Set) *chainpb.Plan {
-	last, steps := c.Links[run.Last], c.route(run, asOf)
+	last, steps := c.link(run.Last), c.route(run, asOf)
 	p := &chainpb.Plan{
 		AsOf: asOf, Spans: chainpb.Spans(want), Ledger: last.Ledger, Chain: c.Number, Link: last.Hash, Layers: c.layers(steps, want),
 	}
-	if len(steps) < run.Len() {
+	if len(steps) < c.held(run).Len() {
 		c.Merged = nil
 		p.Originals = c.layers(c.route(run, asOf), want)
 	}
@@ -101,8 +101,8 @@ func (c Chain) layers(steps []step, want span.Set) (layers []*chainpb.Layer) {
 		if len(want) == 0 {
 			break
 		}
-		layers = append(layers, &chainpb.Layer{Start: c.Links[s.First].Start, Spans: live, Root: s.root})
-		for _, l := range c.Links[s.First : s.Last+1] {
+		layers = append(layers, &chainpb.Layer{Start: c.link(s.First).Start, Spans: live, Root: s.root})
+		for _, l := range c.In(s.Run) {
 			if len(l.Introduced) > 0 {
 				want = Minus(want, chainpb.Set(l.Introduced))
 				live = chainpb.Spans(want)

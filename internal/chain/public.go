@@ -26,7 +26,7 @@ func Wanted(s *api.BackupSpan) (span.Set, error) {
 func (l Link) Public(pathOf func(name string) string) *api.BackupLink {
 	return &api.BackupLink{
 		Chain: l.Chain, Link: l.Link, Start: l.Start, End: l.End, Bytes: l.Bytes,
-		Scope: bare(l.Scope), Introduced: bare(l.Introduced), Manifest: pathOf(l.ID().ManifestName()),
+		Scope: bare(l.Scope), Introduced: bare(l.Introduced), Manifest: pathOf(l.Name()), Base: l.IsBase(),
 	}
 }
 

@@ -155,7 +155,7 @@ func (a *app) printDetached(id waybill.JobID, err error) error {
 
 func linkObject(l waybill.Link) shape.Object {
 	return shape.Object{}.With("chain", l.Chain).With("link", l.Link).Time("start", uint64(l.Start)).Time("end", uint64(l.End)).
-		With("bytes", l.Bytes).With("introduced", spanObjects(l.Introduced)).With("scope", spanObjects(l.Scope)).With("manifest", l.Manifest)
+		With("bytes", l.Bytes).With("introduced", spanObjects(l.Introduced)).With("scope", spanObjects(l.Scope)).With("manifest", l.Manifest).With("base", l.Base)
 }
 
 func spanObjects(spans []waybill.Span) []shape.Object {

@@ -100,10 +100,15 @@ func TestBackupUpkeepCommands(t *testing.T) {
 	require.Equal(t, struct{ Merged, Reads int }{1, 1}, decoded[struct{ Merged, Reads int }](s, "backup", "compact", url))
 	require.Equal(t, "1\n", s.ok("backup", "get", url, "k", "--as-of", links[1].End))
 
+	require.Contains(t, s.ok("backup", "expire", url, "--before", links[1].End), "would merge the links of chain 1 up to 1")
+	require.Equal(t, links[1].End, decoded[struct{ Base printedLink }](s, "backup", "expire", url, "--before", links[1].End, "--yes").Base.Start)
+	require.Equal(t, "1\n", s.ok("backup", "get", url, "k", "--as-of", links[1].End))
+	s.fails(1, "not_covered", "backup", "get", url, "k", "--as-of", links[0].End)
+
 	full := decoded[printedLink](s, "backup", "create", url, "--full")
 	s.fails(2, "invalid", "backup", "expire", url)
 	require.Contains(t, s.ok("backup", "expire", url, "--before", full.End), "add --yes")
-	require.Equal(t, links[0].Start, s.fields("backup", "windows", url)["start"])
+	require.Equal(t, links[1].End, s.fields("backup", "windows", url)["start"])
 	require.Equal(t, []int{1}, decoded[struct{ Chains []int }](s, "backup", "expire", url, "--before", full.End, "--yes").Chains)
 	require.Equal(t, map[string]string{"start": full.Start, "end": full.End}, s.fields("backup", "windows", url))
 	require.JSONEq(t, `{"released":true}`, s.ok("backup", "release", url, "--json"))

@@ -143,9 +143,10 @@ func backupCompactCommand(a *app) *cobra.Command {
 func backupExpireCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "expire URL --before T",
-		Short: "Delete the chains that only older times need",
-		Long: `Delete the chains that end before T, and the objects that failed backups left. Every time from T on
-stays restorable. The newest chain stays, and so does any that a running job uses.
+		Short: "Delete what only older times need",
+		Long: `Delete the chains that end before T, and the objects that failed backups left. In the chain that holds
+T, the links that end by T are merged into one and then deleted, which writes about as much as a full
+backup. Every time from T on stays restorable, and whatever a running job uses stays too.
 Without --yes, only show what would go.`,
 		Example: "  waybill backup expire s3://backups/ledger --before -720h --yes",
 		Args:    cobra.ExactArgs(1),
@@ -153,9 +154,15 @@ Without --yes, only show what would go.`,
 	before := addTimeFlag(cmd, "before", "the oldest time to keep")
 	_ = cmd.MarkFlagRequired("before")
 	yes := cmd.Flags().Bool("yes", false, "delete, and do not only preview")
+	detach := addDetachFlag(cmd)
 	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, args []string) error {
-		x, err := db.ExpireBackup(ctx, args[0], waybill.ExpireOptions{Before: before.at, Apply: *yes})
-		if err != nil {
+		id, err := db.StartExpiry(ctx, args[0], waybill.ExpireOptions{Before: before.at, Apply: *yes})
+		if err != nil || *detach {
+			return a.printDetached(id, err)
+		}
+		watch, done := a.jobProgress()
+		x, err := db.WaitExpiry(ctx, id, watch)
+		if done(); err != nil {
 			return err
 		}
 		return a.printExpired(x, *yes)
@@ -166,6 +173,12 @@ Without --yes, only show what would go.`,
 func (a *app) printExpired(x waybill.Expired, applied bool) error {
 	lines := []string{fmt.Sprintf("%s %d files (%d bytes); chains: %s",
 		either(applied, "deleted", "would delete"), x.Objects, x.Bytes, either(len(x.Chains) > 0, fmt.Sprint(x.Chains), "none"))}
+	var base any
+	if l := x.Base; l != nil {
+		base = linkObject(*l)
+		lines = append(lines, fmt.Sprintf("%s the links of chain %d up to %d into one%s",
+			either(applied, "merged", "would merge"), l.Chain, l.Link, either(applied, fmt.Sprintf(" (%d bytes)", l.Bytes), "")))
+	}
 	if len(x.InUse) > 0 {
 		lines = append(lines, fmt.Sprintf("chains kept for running jobs: %v", x.InUse))
 	}
@@ -178,7 +191,7 @@ func (a *app) printExpired(x waybill.Expired, applied bool) error {
 		lines = append(lines, "nothing was deleted: add --yes to do so")
 	}
 	return a.print(shape.Object{}.With("applied", applied).With("chains", append([]uint32{}, x.Chains...)).With("in_use", append([]uint32{}, x.InUse...)).
-		With("objects", x.Objects).With("bytes", x.Bytes).With("windows", windows), "%s", strings.Join(lines, "\n"))
+		With("base", base).With("objects", x.Objects).With("bytes", x.Bytes).With("windows", windows), "%s", strings.Join(lines, "\n"))
 }
 
 func either(condition bool, then, otherwise string) string {

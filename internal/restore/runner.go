@@ -89,17 +89,11 @@ func (r *run) ingest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	plan, err := r.plan(ctx, store)
-	if err != nil {
-		return err
+	plan, stopRenewing, err := r.pinnedPlan(ctx, store)
+	if api.HasCode(err, api.Code_ALREADY_EXISTS) {
+		plan, stopRenewing, err = r.pinnedPlan(ctx, store) // The chain got a base just as it was read.
 	}
-	now, err := systable.Now(ctx, r.DB)
 	if err != nil {
-		return err
-	}
-	// A restore may have no right to write here. It then runs unpinned, and fails if its chain expires.
-	stopRenewing, err := archive.Pin(ctx, store, r.handle.ID(), plan.Chain, now)
-	if api.HasCode(err, api.Code_NOT_COVERED) {
 		return err
 	}
 	defer stopRenewing()
@@ -119,12 +113,30 @@ func (r *run) ingest(ctx context.Context) error {
 	return r.save(ctx, r.saved)
 }
 
-// plan returns a plan for the same state to every owner of the job, whatever was added to the chain meanwhile.
-func (r *run) plan(ctx context.Context, store blob.Store) (*chainpb.Plan, error) {
+// pinnedPlan returns a plan whose links no expiry deletes.
+func (r *run) pinnedPlan(ctx context.Context, store blob.Store) (plan *chainpb.Plan, stopRenewing func(), err error) {
 	catalog, err := archive.Load(ctx, store)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	if plan, err = r.plan(ctx, catalog); err != nil {
+		return nil, nil, err
+	}
+	now, err := systable.Now(ctx, r.DB)
+	if err != nil {
+		return nil, nil, err
+	}
+	// A restore may have no right to write here. It then runs unpinned, and fails if its links expire.
+	stopRenewing, err = archive.Pin(ctx, store, r.handle.ID(), catalog.Find(plan.Chain).NextBase(), now)
+	if api.HasCode(err, api.Code_NOT_COVERED) || api.HasCode(err, api.Code_ALREADY_EXISTS) {
+		stopRenewing()
+		return nil, nil, err
+	}
+	return plan, stopRenewing, nil
+}
+
+// plan returns a plan for the same state to every owner of the job, whatever was added to the chain meanwhile.
+func (r *run) plan(ctx context.Context, catalog chain.Catalog) (*chainpb.Plan, error) {
 	asOf := r.req.AsOf
 	want, err := chain.Wanted(r.req.Span)
 	if err != nil {

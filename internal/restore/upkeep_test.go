@@ -3,7 +3,6 @@ package restore_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -171,11 +170,7 @@ func TestScheduleMakesEachBackupOnceAndRenewsItsChain(t *testing.T) {
 // B8.
 func TestCompactionSurvivesItsOwnersDeathAndKeepsEveryTime(t *testing.T) {
 	c := seeded(t, 3)
-	var moments []moment
-	for i := range 10 {
-		c.write(numbered("k/", 200, 2+i, []string{"", fmt.Sprint("a value written for link ", i)}[min(i%3, 1)]))
-		moments = append(moments, c.now(fmt.Sprint("within link ", i)), c.at(fmt.Sprint("the end of link ", i), c.backUp().End))
-	}
+	moments := c.extend(10)
 	gate := c.gate(1, calls(blobtest.OpPutIfAbsent, chain.MergedPrefix, true))
 	id, err := c.db.StartCompaction(t.Context(), chainURL)
 	require.NoError(t, err)
@@ -195,109 +190,6 @@ func TestCompactionSurvivesItsOwnersDeathAndKeepsEveryTime(t *testing.T) {
 	c.requireRestores(moments[len(moments)-2:]...)
 	_, err = archive.Verify(t.Context(), c.store(chainURL))
 	require.ErrorContains(t, err, chain.MergedPrefix)
-}
-
-// B9.
-func TestExpiryPreviewsKeepsEveryLaterTimeAndFinishesAfterAFailure(t *testing.T) {
-	c := seeded(t, 1)
-	old := c.backUp()
-	c.write(numbered("k/", 200, 1, "overwritten by a longer value"))
-	c.backUp()
-	_, err := c.db.CompactBackup(t.Context(), chainURL)
-	require.NoError(t, err)
-	c.backUpInFull()
-	c.write(state{"k/000": "in the second chain"})
-	kept := c.now("the oldest time kept")
-	c.backUp()
-	c.backUpInFull()
-
-	all := c.objects("")
-	preview := c.expire(kept.at, false)
-	require.Equal(t, []uint32{1}, preview.Chains)
-	require.Equal(t, all, c.objects(""))
-
-	c.blobs.SetFault(func(_ context.Context, call blobtest.Call) error {
-		if call.Op == blobtest.OpDelete && call.Name == (chain.ID{Chain: 1, Link: 1}).ManifestName() {
-			return blobtest.Unreachable()
-		}
-		return nil
-	})
-	_, err = c.db.ExpireBackup(t.Context(), chainURL, waybill.ExpireOptions{Before: kept.at, Apply: true})
-	require.ErrorIs(t, err, waybill.ErrUnavailable)
-	require.Empty(t, c.catalog().Damage(), "a chain that is half deleted is not seen at all")
-	c.blobs.SetFault(nil)
-	require.Equal(t, preview.Windows, c.expire(kept.at, true).Windows)
-	require.Len(t, c.objects(""), len(all)-int(preview.Objects)+1, "and the marker")
-	c.requireNoWaste()
-	c.requireRestores(kept)
-	_, err = c.db.Restore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: old.End, IntoPrefix: []byte("gone/")})
-	require.ErrorIs(t, err, waybill.ErrNotCovered)
-}
-
-// B9.
-func TestExpirySparesWhatARestoreInAnotherClusterOrABackupIsUsing(t *testing.T) {
-	c := seeded(t, 1)
-	old := c.at("the old chain", c.backUp().End)
-	c.backUpInFull()
-	c.write(state{"k/000": "for the slow backup"})
-	publishing := c.gate(1, calls(blobtest.OpPutIfAbsent, chain.LinksPrefix, false))
-	slow, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
-	require.NoError(t, err)
-	publishing.await(t)
-	reading := c.gate(1, calls(blobtest.OpGetRange, "data/", false))
-	other := start(t, 1, c.blobs)
-	restore, err := other.db.StartRestore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: old.at})
-	require.NoError(t, err)
-	reading.await(t)
-
-	end := c.backUpInFull().End
-	spared := c.expire(end, true)
-	require.Equal(t, waybill.Expired{InUse: []uint32{1, 2}, Windows: spared.Windows}, spared)
-	publishing.open()
-	reading.open()
-	_, err = other.db.WaitRestore(t.Context(), restore, nil)
-	require.NoError(t, err)
-	require.Equal(t, old.rows, other.scan(""))
-	_, err = c.db.WaitBackup(t.Context(), slow, nil)
-	require.NoError(t, err)
-	c.requireNoWaste()
-	require.Equal(t, []uint32{1, 2}, c.expire(end, true).Chains)
-}
-
-func TestExpiryRemovesFailedAttemptsButNothingThatAManifestMayYetNeed(t *testing.T) {
-	c := seeded(t, 1)
-	c.backUp()
-	c.write(numbered("k/", 200, 1, "changed"))
-	failAt := func(point func(blobtest.Call) bool) string {
-		c.blobs.SetFault(func(_ context.Context, call blobtest.Call) error {
-			if call.Op == blobtest.OpDelete || point(call) {
-				return blobtest.Unreachable()
-			}
-			return nil
-		})
-		defer c.blobs.SetFault(nil)
-		id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
-		require.NoError(t, err)
-		_, err = c.db.WaitBackup(t.Context(), id, nil)
-		require.Error(t, err)
-		require.NotEmpty(t, c.objects(chain.DataPrefix(uint64(id))))
-		return chain.DataPrefix(uint64(id))
-	}
-	early := failAt(func(call blobtest.Call) bool { return strings.Contains(call.Name, "index") })
-	inDoubt := failAt(calls(blobtest.OpPutIfAbsent, chain.LinksPrefix, false))
-	c.expire(0, true)
-	require.Empty(t, c.objects(early))
-	require.NotEmpty(t, c.objects(inDoubt), "its manifest may still arrive")
-
-	c.backUp()
-	store, name := c.store(chainURL), chain.ID{Chain: 1, Link: 1}.ManifestName()
-	manifest, err := store.Get(t.Context(), name)
-	require.NoError(t, err)
-	require.NoError(t, store.Delete(t.Context(), name))
-	require.Zero(t, c.expire(0, true).Objects, "a lost manifest may be put back")
-	require.NoError(t, store.Put(t.Context(), name, manifest))
-	c.expire(0, true)
-	c.requireNoWaste()
 }
 
 func TestRestoreNeedsNoRightToWriteToTheBackup(t *testing.T) {

@@ -25,13 +25,28 @@ var chainBugs = []bug{
 	},
 	{
 		"B9", "an expiry takes a chain that a job has pinned",
-		[]edit{{"internal/archive/pin.go", "inUse[pin.Chain] = true", ""}},
+		[]edit{{"internal/archive/pin.go", "inUse = append(inUse, chain.ID{Chain: pin.Chain, Link: pin.Link})", ""}},
 		"./internal/restore", "TestExpirySparesWhatARestoreInAnotherClusterOrABackupIsUsing",
 	},
 	{
 		"B9", "a backup moves on from a place for which its manifest may still arrive",
 		[]edit{{"internal/backup/runner.go", "r.saved.Publishing && !catalog.Has(", "false && !catalog.Has("}},
 		"./internal/restore", "TestLateManifestNeverRefersToObjectsThatItsJobDeleted",
+	},
+	{
+		"B9", "a failed compaction deletes the objects of a manifest that may still arrive",
+		[]edit{{"internal/backup/merge.go", "saved.Staged[name] = staged", ""}},
+		"./internal/restore", "TestLateMergedLinkOrBaseNeverRefersToDeletedObjects",
+	},
+	{
+		"B9", "an expiry deletes the objects of a manifest that may still arrive",
+		[]edit{{"internal/backup/expire.go", " && allArrived(record.Checkpoint, kept)", ""}},
+		"./internal/restore", "TestLateMergedLinkOrBaseNeverRefersToDeletedObjects",
+	},
+	{
+		"B9", "a base replaces a link that holds a kept time",
+		[]edit{{"internal/chain/base.go", "l.End <= before", "l.Start <= before"}},
+		"./internal/backup", chainProperty,
 	},
 	{
 		"B3", "a stripe that is down counts as one without the object",

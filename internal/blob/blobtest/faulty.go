@@ -1,6 +1,7 @@
 package blobtest
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"sync"
@@ -27,6 +28,8 @@ type Call struct {
 	Op Op
 	// Path is BUCKET/PATH/NAME; Name is the part that the caller passed.
 	Path, Name string
+	// Data is a copy of what a PutIfAbsent sends.
+	Data []byte
 	// Applied is false before the operation and true after it. An error returned then is a lost reply.
 	Applied bool
 }
@@ -98,13 +101,13 @@ type faultyStore struct {
 }
 
 // do runs one operation between the two calls of the fault.
-func (s *faultyStore) do(ctx context.Context, op Op, name string, apply func() error) error {
+func (s *faultyStore) do(ctx context.Context, op Op, name string, data []byte, apply func() error) error {
 	if op != OpList {
 		if err := blob.CheckName(name); err != nil {
 			return err
 		}
 	}
-	call := Call{Op: op, Path: s.root + name, Name: name}
+	call := Call{Op: op, Path: s.root + name, Name: name, Data: data}
 	if err := s.server.inject(ctx, call); err != nil {
 		return err
 	}
@@ -117,15 +120,15 @@ func (s *faultyStore) do(ctx context.Context, op Op, name string, apply func() e
 }
 
 func (s *faultyStore) Put(ctx context.Context, name string, data []byte) error {
-	return s.do(ctx, OpPut, name, func() error { return s.store.Put(ctx, name, data) })
+	return s.do(ctx, OpPut, name, nil, func() error { return s.store.Put(ctx, name, data) })
 }
 
 func (s *faultyStore) PutIfAbsent(ctx context.Context, name string, data []byte) error {
-	return s.do(ctx, OpPutIfAbsent, name, func() error { return s.store.PutIfAbsent(ctx, name, data) })
+	return s.do(ctx, OpPutIfAbsent, name, bytes.Clone(data), func() error { return s.store.PutIfAbsent(ctx, name, data) })
 }
 
 func (s *faultyStore) Delete(ctx context.Context, name string) error {
-	return s.do(ctx, OpDelete, name, func() error { return s.store.Delete(ctx, name) })
+	return s.do(ctx, OpDelete, name, nil, func() error { return s.store.Delete(ctx, name) })
 }
 
 func (s *faultyStore) Get(ctx context.Context, name string) ([]byte, error) {
@@ -137,7 +140,7 @@ func (s *faultyStore) GetRange(ctx context.Context, name string, off, n int64) (
 }
 
 func (s *faultyStore) read(ctx context.Context, op Op, name string, get func() ([]byte, error)) (data []byte, err error) {
-	err = s.do(ctx, op, name, func() (err error) {
+	err = s.do(ctx, op, name, nil, func() (err error) {
 		data, err = get()
 		return err
 	})
@@ -150,7 +153,7 @@ func (s *faultyStore) read(ctx context.Context, op Op, name string, get func() (
 func (s *faultyStore) List(ctx context.Context, prefix string) iter.Seq2[blob.Object, error] {
 	return func(yield func(blob.Object, error) bool) {
 		var found []blob.Object
-		err := s.do(ctx, OpList, prefix, func() error {
+		err := s.do(ctx, OpList, prefix, nil, func() error {
 			for object, err := range s.store.List(ctx, prefix) {
 				if err != nil {
 					return err
