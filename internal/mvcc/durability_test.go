@@ -265,7 +265,7 @@ func TestLocalsAreListedByPrefix(t *testing.T) {
 
 func TestSlowReaderCannotCacheAnOverwrittenVersion(t *testing.T) {
 	e, key := open(t), []byte("a")
-	_, ticket, _ := e.newest.get(key)
+	_, ticket, _ := e.newest.get(key, nil)
 	commit(t, e, func(b *Batch) { b.Put(key, 2, nil) })
 	e.newest.fill(rows.Entry{Key: key, Timestamp: 1}, ticket)
 	v, err := e.Get(key, hlc.Max, nil)

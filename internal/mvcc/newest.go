@@ -137,15 +137,15 @@ func (s *newestShard) forgetAll() {
 	s.head += uint64(len(s.ring)) + 1
 }
 
-// get returns a copy of key's newest version or, if that is not cached, a ticket for fill.
-func (n *newestCache) get(key []byte) (v rows.Entry, t ticket, ok bool) {
+// get returns key's newest version, with its value appended to buffer, or if that is not cached, a ticket for fill.
+func (n *newestCache) get(key, buffer []byte) (v rows.Entry, t ticket, ok bool) {
 	s, hash := n.lock(key)
 	defer s.mu.Unlock()
 	slot, v := s.find(hash, key)
 	if slot == nil {
 		return rows.Entry{}, s.writes, false
 	}
-	v.Value = cloneValue(v.Value)
+	v.Value = append(buffer, v.Value...)
 	if s.age(slot) > uint64(len(s.ring))*3/4 {
 		s.put(slot, hash, v)
 	}

@@ -29,7 +29,7 @@ func TestCacheOfNewestVersionsIsNeverStale(t *testing.T) {
 			newest[string(key)] = v
 			cache.wrote(v)
 		default:
-			got, ticket, hit := cache.get(key)
+			got, ticket, hit := cache.get(key, nil)
 			if !hit {
 				cache.fill(want, ticket)
 				continue

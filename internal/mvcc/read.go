@@ -17,7 +17,7 @@ const latest hlc.Timestamp = math.MaxUint64
 // Get returns the version of key that a read at `at` sees, even a deletion. If there is none, the
 // entry is a deletion at timestamp zero. The entry's Key is key itself.
 func (e *Engine) Get(key []byte, at hlc.Timestamp, outcomes Outcomes) (rows.Entry, error) {
-	v, ticket, cached := e.newest.get(key)
+	v, ticket, cached := e.newest.get(key, nil)
 	if cached {
 		if v.Timestamp = outcomes.visible(&v, at); v.Timestamp != 0 {
 			return v, nil
@@ -38,6 +38,14 @@ func (e *Engine) Get(key []byte, at hlc.Timestamp, outcomes Outcomes) (rows.Entr
 		return rows.Entry{}, err
 	}
 	return v, nil
+}
+
+// Peek is Get if that needs no more than the cache of newest versions. The value is appended to buffer.
+func (e *Engine) Peek(key, buffer []byte, at hlc.Timestamp, outcomes Outcomes) (v rows.Entry, ok bool) {
+	if v, _, ok = e.newest.get(key, buffer); ok {
+		v.Timestamp = outcomes.visible(&v, at)
+	}
+	return v, v.Timestamp != 0
 }
 
 // cloneValue copies a row's value, giving nil for an empty one as a decoded message would.

@@ -18,10 +18,12 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/command"
 	"github.com/tallowmere/waybill/internal/consensus"
+	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/holder"
 	"github.com/tallowmere/waybill/internal/lease"
 	"github.com/tallowmere/waybill/internal/liveness"
 	"github.com/tallowmere/waybill/internal/raftlog"
+	"github.com/tallowmere/waybill/internal/rows"
 	"github.com/tallowmere/waybill/internal/span"
 )
 
@@ -211,6 +213,16 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 	}
 	wait.On, wait.Unserved = v.changed, true
 	return wait
+}
+
+// Peek is [holder.Holder.Peek] if the lease is here. It may be called on any goroutine.
+func (r *Replica) Peek(p *holder.Peeker, key []byte) (v rows.Entry, at hlc.Timestamp, ok bool) {
+	if h := r.Holder(); h != nil {
+		if v, at, ok = h.Peek(p, key); ok {
+			r.traffic.count(key)
+		}
+	}
+	return v, at, ok
 }
 
 // Never is when a sleeping replica's next tick is due.

@@ -21,13 +21,16 @@ type sampler struct {
 }
 
 func (t *traffic) note(req *wire.Request) {
-	if req.Get == nil && req.Commit == nil && req.Scan == nil && req.Prepare == nil {
-		return
+	if req.Get != nil || req.Commit != nil || req.Scan != nil || req.Prepare != nil {
+		t.count(req.Key)
 	}
+}
+
+func (t *traffic) count(key []byte) {
 	t.requests.Add(1)
 	if s := t.sampler.Load(); s != nil && rand.Uint64N(s.oneIn) == 0 {
 		select {
-		case s.keys <- bytes.Clone(req.Key):
+		case s.keys <- bytes.Clone(key):
 		default:
 		}
 	}

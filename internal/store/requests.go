@@ -1,10 +1,13 @@
 package store
 
 import (
+	"sync"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/holder"
+	"github.com/tallowmere/waybill/internal/rows"
 )
 
 // How long a request is held before it is sent back to its router.
@@ -30,6 +33,28 @@ func (s *Store) Submit(req *wire.Request, done func(*wire.Response)) {
 		return
 	}
 	s.leave()
+}
+
+var peekers = sync.Pool{New: func() any { return new(holder.Peeker) }}
+
+// Peek answers, in order, those current reads of the keys that need neither the disk nor a wait, and leaves
+// the others to Submit. The reads must have arrived before the call. A value lasts only while answer runs.
+func (s *Store) Peek(keys [][]byte, answer func(i int, v rows.Entry, at hlc.Timestamp)) {
+	if !s.enter() {
+		return
+	}
+	defer s.leave()
+	s.stir()
+	p := peekers.Get().(*holder.Peeker)
+	defer peekers.Put(p)
+	p.Begin(&s.env.Env)
+	for i, key := range keys {
+		if r := s.index.find(key, false); r != nil {
+			if v, at, ok := r.Peek(p, key); ok {
+				answer(i, v, at)
+			}
+		}
+	}
 }
 
 func routingKey(req *wire.Request) ([]byte, bool) {

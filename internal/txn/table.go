@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -49,22 +50,57 @@ func (in *Intent) Holds(p *Plan) bool {
 }
 
 // Table holds a range's intents. Those that write the same key are in timestamp order.
-type Table struct{ intents []*Intent }
+type Table struct{ slots []slot }
+
+// slot has enough of an intent for most searches to pass it by without a look at its keys.
+type slot struct {
+	*Intent
+	// touches has the bits of the keys that the intent writes or, as a part, locks.
+	touches sieve
+	// decides is the nonce of the transaction that it decides.
+	decides uint64
+}
+
+// sieve has one bit for each of some keys. Keys that share no bit are different.
+type sieve uint64
+
+const anyKey = ^sieve(0)
+
+var sieveSeed = maphash.MakeSeed()
+
+func sieveOf(start, end []byte) sieve {
+	if len(end) > 0 {
+		return anyKey
+	}
+	return 1 << (maphash.Bytes(sieveSeed, start) % 64)
+}
+
+func sieveOfAll(reads []*wire.Span, writes []*command.Version) (s sieve) {
+	for _, r := range reads {
+		s |= sieveOf(r.Start, r.End)
+	}
+	for _, w := range writes {
+		s |= sieveOf(w.Key, nil)
+	}
+	return s
+}
 
 // Add puts in a new intent.
-func (t *Table) Add(in *Intent) { t.intents = append(t.intents, in) }
+func (t *Table) Add(in *Intent) {
+	t.slots = append(t.slots, slot{in, sieveOfAll(in.Part.GetReads(), in.Writes), in.Decides.GetNonce()})
+}
 
 // Empty reports whether the table has no intent.
-func (t *Table) Empty() bool { return len(t.intents) == 0 }
+func (t *Table) Empty() bool { return len(t.slots) == 0 }
 
 // Remove takes out the intents for which leave is true, and wakes whoever waits for them.
 func (t *Table) Remove(leave func(*Intent) bool) {
-	t.intents = slices.DeleteFunc(t.intents, func(in *Intent) bool {
-		if !leave(in) {
+	t.slots = slices.DeleteFunc(t.slots, func(s slot) bool {
+		if !leave(s.Intent) {
 			return false
 		}
-		if in.gone != nil {
-			close(in.gone)
+		if s.gone != nil {
+			close(s.gone)
 		}
 		return true
 	})
@@ -72,21 +108,39 @@ func (t *Table) Remove(leave func(*Intent) bool) {
 
 // Find returns the first intent that matches, or nil.
 func (t *Table) Find(match func(*Intent) bool) *Intent {
-	if i := slices.IndexFunc(t.intents, match); i >= 0 {
-		return t.intents[i]
+	for _, s := range t.slots {
+		if match(s.Intent) {
+			return s.Intent
+		}
+	}
+	return nil
+}
+
+// touching is Find for a match that only an intent with one of the given keys can make.
+func (t *Table) touching(keys sieve, match func(*Intent) bool) *Intent {
+	for _, s := range t.slots {
+		if s.touches&keys != 0 && match(s.Intent) {
+			return s.Intent
+		}
 	}
 	return nil
 }
 
 // Writer returns the first intent that may write in [start, end) at or below ts, or nil (X3).
 func (t *Table) Writer(start, end []byte, ts hlc.Timestamp) *Intent {
-	return t.Find(func(in *Intent) bool { return in.Timestamp <= ts && find(in.Writes, start, end) != nil })
+	if t.Empty() {
+		return nil
+	}
+	return t.touching(sieveOf(start, end), func(in *Intent) bool { return in.Timestamp <= ts && find(in.Writes, start, end) != nil })
 }
 
 // PreparedWriter is Writer for parts alone. Unlike a commit in flight, a part may belong to a
 // transaction that was already acknowledged.
 func (t *Table) PreparedWriter(start, end []byte, ts hlc.Timestamp) *Intent {
-	return t.Find(func(in *Intent) bool {
+	if t.Empty() {
+		return nil
+	}
+	return t.touching(sieveOf(start, end), func(in *Intent) bool {
 		return in.Part != nil && in.Timestamp <= ts && find(in.Writes, start, end) != nil
 	})
 }
@@ -100,17 +154,25 @@ func (t *Table) Part(key []byte, attempt uint64) *Intent {
 
 // Deciding returns the intent that is about to decide or bar a transaction, or nil (X4).
 func (t *Table) Deciding(id *wire.TxnID) *Intent {
-	return t.Find(func(in *Intent) bool {
-		d := in.Decides
-		return d != nil && d.Nonce == id.Nonce && d.Born == id.Born && bytes.Equal(d.Anchor, id.Anchor)
-	})
+	for _, s := range t.slots {
+		if s.decides != id.Nonce {
+			continue
+		}
+		if d := s.Decides; d != nil && d.Born == id.Born && bytes.Equal(d.Anchor, id.Anchor) {
+			return s.Intent
+		}
+	}
+	return nil
 }
 
 // Blocker returns an intent that must be gone before p can be evaluated, or nil. A part locks all
 // that it read and wrote (X1). A commit in flight only holds up the validation of reads: writes and
 // lookups may follow it through the log (X5).
 func (t *Table) Blocker(p *Plan) *Intent {
-	return t.Find(func(in *Intent) bool {
+	if t.Empty() {
+		return nil
+	}
+	return t.touching(sieveOfAll(p.Reads, p.Writes), func(in *Intent) bool {
 		if in.Part == nil {
 			return readsAny(p.Txn.Reads, in.Writes)
 		}
@@ -123,7 +185,7 @@ func (t *Table) Blocker(p *Plan) *Intent {
 func (t *Table) Unapplied(p *Plan) map[string]*wire.Row {
 	var newest map[string]*wire.Row
 	for _, lookup := range p.Lookups() {
-		for _, in := range slices.Backward(t.intents) {
+		for _, in := range slices.Backward(t.slots) {
 			if w := find(in.Writes, lookup.Start, nil); w != nil {
 				if newest == nil {
 					newest = map[string]*wire.Row{}
