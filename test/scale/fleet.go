@@ -146,3 +146,10 @@ func (f *fleet) split(ctx context.Context) error {
 	f.logf("made %d ranges in %.1f s", f.ranges, time.Since(began).Seconds())
 	return err
 }
+
+// stay keeps the cluster up, for profiles, until the command is interrupted.
+func (f *fleet) stay(ctx context.Context) error {
+	f.logf("staying up; the first node is at %s and http://%s", f.running[0].Address, f.running[0].HTTP)
+	<-ctx.Done()
+	return nil
+}

@@ -27,6 +27,7 @@ type options struct {
 	rate, moves, band   float64
 	duration            time.Duration
 	dir, cache, steps   string
+	stormCPUs           string
 }
 
 func main() {
@@ -44,7 +45,8 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", time.Minute, "how long the ledger runs, at least")
 	flag.StringVar(&o.dir, "dir", "", "a directory for stores and logs, which is kept (default temporary)")
 	flag.StringVar(&o.cache, "cache", "16MiB", "each node's --cache")
-	flag.StringVar(&o.steps, "steps", "ledger,level,band,idle", "which of split, ledger, level, band, burst and idle to run, as `A,B`")
+	flag.StringVar(&o.steps, "steps", "ledger,level,band,idle", "which of split, ledger, level, band, burst, storm, idle and stay to run, as `A,B`")
+	flag.StringVar(&o.stormCPUs, "storm-cpus", "", "the cores that the nodes keep from the storm on, as for taskset (default all)")
 	flag.IntVar(&o.port, "port", 0, "use ports from this one up (default free ones)")
 	flag.Parse()
 	if flag.NArg() > 0 || o.nodes < 3 {
@@ -63,6 +65,7 @@ func run(ctx context.Context, o options) error {
 	f := &fleet{options: o, began: time.Now()}
 	steps := map[string]func(context.Context) error{
 		"split": f.split, "ledger": f.ledger, "level": f.level, "band": f.hotBand, "burst": f.burst, "idle": f.idle,
+		"storm": f.storm, "stay": f.stay,
 	}
 	names := strings.Split(o.steps, ",")
 	if i := slices.IndexFunc(names, func(name string) bool { return steps[name] == nil }); i >= 0 {
