@@ -214,7 +214,7 @@ func BenchmarkRound(b *testing.B) {
 		planner := NewPlanner(1, rand.New(rand.NewPCG(1, 2)))
 		b.Run(fmt.Sprint(nodes), func(b *testing.B) {
 			for b.Loop() {
-				planner.Plan(0, NewCluster(stores, simLimits), ranges)
+				planner.Plan(0, NewCluster(stores, simLimits), ranges, false)
 			}
 		})
 	}

@@ -36,6 +36,8 @@ type Range struct {
 	Fresh       bool
 	// Young says that the replica split or arrived within the last few seconds.
 	Young bool
+	// Unheld says that the replica knows of no holder.
+	Unheld bool
 }
 
 // Move is a change to one range: of its replicas if Add or Remove is set, and then of its lease if LeaseTo is.
@@ -83,8 +85,9 @@ func NewPlanner(self wire.StoreID, rand *rand.Rand) *Planner {
 	return &Planner{self: self, rand: rand, moving: map[uint64]Move{}, resting: map[uint64]time.Duration{}}
 }
 
-// Plan returns the moves to start now. Each must be reported to Done.
-func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range) []Move {
+// Plan returns the moves to start now. Each must be reported to Done. A store that is strained, or whose
+// ranges are electing holders, makes only the moves that cannot wait.
+func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range, strained bool) []Move {
 	r := p.newRound(now, c, ranges)
 	if r.self.cell == nil {
 		return nil
@@ -92,8 +95,13 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range) []Move {
 	// In order of urgency, since they share the limits on moves.
 	r.drain()
 	r.eachHeld(r.repair)
-	r.eachHeld(r.tidy)
-	r.shedLoad()
+	calm := !strained && r.electing <= 2+r.replicas/50
+	if calm {
+		r.eachHeld(r.tidy)
+	}
+	if r.shedLoad(); !calm {
+		return r.moves
+	}
 	// While its ranges multiply, a store cannot tell where its count will end, nor what a range will become.
 	if r.young <= 2+r.replicas/50 {
 		r.passRanges()
@@ -127,8 +135,9 @@ type round struct {
 	// share is what this store has once the moves under way have ended.
 	share
 	// gave is what it lately gave to others.
-	gave                            map[*store]share
-	replicaMoves, leaseMoves, young int
+	gave                     map[*store]share
+	replicaMoves, leaseMoves int
+	young, electing          int
 }
 
 // share is a part of the cluster's work.
@@ -212,7 +221,9 @@ func (r *round) consider(own Range, buffer []*store) []*store {
 		}
 	}
 	c.voters = slices.Clip(buffer[start:])
-	r.idle = append(r.idle, c)
+	if r.idle = append(r.idle, c); own.Unheld && c.healthy() {
+		r.electing++
+	}
 	return buffer
 }
 

@@ -112,7 +112,7 @@ func (s *sim) step() (busy bool) {
 	s.views = s.views[max(len(s.views)-int(s.views[0].lag()/time.Second), 0):]
 	for _, n := range s.nodes {
 		if n.moves = nil; n.Live {
-			n.moves = n.planner.Plan(s.now, s.views[s.rand.IntN(len(s.views))], n.ranges)
+			n.moves = n.planner.Plan(s.now, s.views[s.rand.IntN(len(s.views))], n.ranges, false)
 		}
 	}
 	s.now += time.Second

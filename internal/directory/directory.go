@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/route"
 )
@@ -36,6 +38,7 @@ type Directory struct {
 	// readFailed is when the rows last could not be read.
 	readFailed atomic.Pointer[time.Time]
 	surveys    chan struct{} // one slot for each survey of the members
+	surveyPace *rate.Limiter
 
 	mu          sync.Mutex
 	unpublished map[uint64]*publication // by range ID
@@ -49,6 +52,7 @@ func Start(store Store, router *route.Router, logger *slog.Logger) *Directory {
 	d := &Directory{
 		store: store, router: router, node: router.Node(), logger: logger, tasks: route.NewTasks(),
 		surveys:     make(chan struct{}, maxSurveys),
+		surveyPace:  rate.NewLimiter(surveyRate, surveyBurst),
 		unpublished: map[uint64]*publication{},
 		wake:        make(chan struct{}, 1),
 		ids:         make(chan idBlock, 1),

@@ -22,6 +22,10 @@ const (
 	maxSurveys     = 4
 	surveyParallel = 32
 	surveyTimeout  = time.Second // for each member
+	// A node asks this many members a second, after a burst. When ranges are unserved, every node's calls
+	// start surveys, and each of those asks every node.
+	surveyRate  = 50
+	surveyBurst = 256
 )
 
 var (
@@ -157,7 +161,7 @@ func (d *Directory) survey(ctx context.Context, req *wire.LookupRequest, anyAnsw
 	var members errgroup.Group
 	members.SetLimit(surveyParallel)
 	for _, store := range d.node.Members.Stores() {
-		if ctx.Err() != nil || answered() {
+		if answered() || d.surveyPace.Wait(ctx) != nil {
 			enough()
 			break
 		}

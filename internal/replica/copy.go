@@ -77,7 +77,7 @@ func (r *Replica) sendCopy(to *wire.Replica) (started bool) {
 				index = 0
 			}
 			r.group.Copied(to.Serial, term, index)
-			r.lead.claimDue = 0
+			r.lead.claims = repeat{}
 			r.claim(r.env.Mono())
 		})
 	})

@@ -34,8 +34,8 @@ type election struct {
 	// ledTerm is the last term that this replica led, and resigned is when that ended.
 	ledTerm  uint64
 	resigned time.Duration
-	// releaseDue is when to repeat the release of that term.
-	releaseDue time.Duration
+	// releases paces the release of that term.
+	releases repeat
 	// auditDue is when to doubt that the replica is still a member, or zero.
 	auditDue time.Duration
 }
@@ -68,7 +68,7 @@ func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
 	r.noteRole()
 	if r.lead != nil {
 		// The sender may just have missed the claim.
-		r.lead.claimDue = 0
+		r.lead.claims.due = 0
 		return !consensus.AsksForVote(m)
 	}
 	// A store that asks for votes leads no earlier term. It may have restarted, and forgotten to say so (L10).
@@ -156,34 +156,41 @@ func (r *Replica) release() {
 	}
 }
 
-func (r *Replica) followTick(now time.Duration) bool {
+func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 	e := &r.election
 	// A replica that is cut off will learn nothing, and its callers had better ask the new holder.
 	if r.holder != nil && (now >= e.resigned+fateTime || !r.holder.Waiting() || !lease.Majority(r.desc(), r.inTouch)) {
 		r.dropHolder(false)
 	}
+	if due = Never; r.holder != nil {
+		due = now
+	}
 	if _, bound := r.backing.Bound(); bound {
-		return r.holder != nil
+		return due
 	}
 	if e.due == 0 {
 		e.due = now + firstCampaign + time.Duration(r.rank())*campaignGap
 		r.setHint(lease.ID{})
 	}
-	if e.ledTerm != 0 && now >= e.releaseDue {
-		e.releaseDue = now + max(e.backoff, campaignGap)
-		r.release()
+	if e.ledTerm != 0 {
+		if now >= e.releases.due {
+			e.releases.sent(now)
+			r.release()
+		}
+		due = min(due, e.releases.due)
 	}
 	r.auditIfLonely(now)
-	if now < e.due {
-		return true
+	if due = min(due, e.auditDue); now < e.due {
+		return min(due, e.due)
 	}
 	r.setHint(lease.ID{})
 	if !r.mayVote() || !r.env.Liveness.ClockOK() || !lease.Majority(r.desc(), r.inTouch) {
+		// The store wakes all its replicas when any of these changes.
 		e.due, e.backoff = 0, 0
-		return true
+		return due
 	}
 	r.campaign(now)
-	return true
+	return now
 }
 
 func (r *Replica) campaign(now time.Duration) {

@@ -28,9 +28,6 @@ const (
 	lapseTime   = 300 * time.Millisecond
 )
 
-// retryTime separates repeats of a claim or a probe.
-const retryTime = 100 * time.Millisecond
-
 const (
 	// promptTime is how long followers are told of commits at once, after an entry that they act on.
 	promptTime = 100 * time.Millisecond
@@ -42,9 +39,9 @@ const (
 type leadership struct {
 	*lease.Tenure
 	// deadline is when to step down unless things get better, or zero.
-	deadline           time.Duration
-	handingOff         bool
-	claimDue, probeDue time.Duration
+	deadline       time.Duration
+	handingOff     bool
+	claims, probes repeat
 	// promptUntil ends the promptTime, and proposed is when the holder last had a command.
 	promptUntil, proposed time.Duration
 	followers             map[uint32]*follower
@@ -102,7 +99,7 @@ func (r *Replica) resign() {
 	if r.hint.Holder == r.env.Store {
 		r.hint = lease.ID{}
 	} else {
-		r.election.due, r.election.releaseDue = now+handoffTime, now+handoffTime
+		r.election.due, r.election.releases.due = now+handoffTime, now+handoffTime
 	}
 	r.publish()
 }
@@ -123,7 +120,7 @@ func (r *Replica) dropHolder(lost bool) {
 
 // claim asks each follower for what is still wanted of it, and reports whether a live one was asked.
 func (r *Replica) claim(now time.Duration) (asked bool) {
-	lead, due := r.lead, now >= r.lead.claimDue
+	lead, due := r.lead, now >= r.lead.claims.due
 	for _, to := range r.desc().Replicas {
 		prior := lead.Question(to.Store)
 		if to.Store == r.env.Store || !r.inTouch(to.Store) {
@@ -134,9 +131,13 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 		}
 		asked = true
 		if due {
-			lead.claimDue = now + retryTime
 			r.tell(to, &wire.RangeMessage{Kind: wire.RangeMessage_CLAIM, Term: lead.Term, PriorHolder: prior.Holder, PriorTerm: prior.Term})
 		}
+	}
+	if !asked {
+		lead.claims.heeded(now)
+	} else if due {
+		lead.claims.sent(now)
 	}
 	// A follower that restarted, or lost a message, may have the whole log and not know it is committed.
 	if asked && due && r.Holder() != nil {
@@ -175,7 +176,7 @@ func (r *Replica) leaseRecord(c *command.Command, accepted bool, m command.Machi
 		prior := lease.ID{Holder: m.Progress.Holder, Term: m.Progress.LeaseTerm}
 		r.lead.Ask(prior)
 		r.lead.Reported(r.env.Store, r.backing.Report(prior))
-		r.lead.claimDue = 0
+		r.lead.claims = repeat{}
 		r.acquireAboveReports()
 		r.claim(r.env.Mono())
 		return
@@ -278,8 +279,10 @@ func (r *Replica) probe(now time.Duration) (behind bool) {
 		known.match = f.Match
 	})
 	lead.last = last
-	if stuck && now >= lead.probeDue {
-		lead.probeDue = now + retryTime
+	if !stuck {
+		lead.probes.heeded(now)
+	} else if now >= lead.probes.due {
+		lead.probes.sent(now)
 		r.group.Probe()
 	}
 	return lowest < last

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -43,7 +44,8 @@ func (r *Replica) auditIfLonely(now time.Duration) {
 		r.Audit()
 	}
 	if now >= e.auditDue {
-		e.auditDue = now + lonelyTime
+		// In step, the same few replicas would always get the store's allowance.
+		e.auditDue = now + lonelyTime + rand.N(lonelyTime/2)
 	}
 }
 

@@ -237,10 +237,8 @@ func (r *Replica) Tick(now time.Duration) (due time.Duration) {
 		return Never
 	case r.lead != nil:
 		return r.leadTick(now)
-	case r.followTick(now):
-		return now
 	}
-	return Never
+	return r.followTick(now)
 }
 
 // Close answers the calls that still wait for the replica. Its loop must have ended.

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -16,6 +17,8 @@ var inboxFull = probe.New("raft_message_dropped_at_inbox")
 
 const (
 	tickTime = 25 * time.Millisecond
+	// Of the time between two ticks, what exceeds lateTick is lost to the loop's replicas.
+	lateTick = 2 * tickTime
 	// turnTime is how long a busy loop lets events gather. A turn costs a write to the disk and a packet to
 	// each peer, however few entries it has.
 	turnTime = time.Millisecond
@@ -46,6 +49,10 @@ type loop struct {
 	dirty, polled, awake []*replica.Replica
 	round                replica.Round
 	batch                *mvcc.Batch
+	// ticked is when the awake replicas last had a tick, or the first of them woke.
+	ticked time.Duration
+	// waking says that an event is on its way to wake all replicas.
+	waking atomic.Bool
 }
 
 func newLoop(s *Store) *loop { return &loop{store: s, pacer: pace.New(turnTime)} }
@@ -138,6 +145,9 @@ func (l *loop) soil(r *replica.Replica) {
 func (l *loop) rouse(r *replica.Replica) {
 	r.Schedule.Due = 0
 	if !r.Schedule.Awake {
+		if len(l.awake) == 0 {
+			l.ticked = l.store.env.Mono()
+		}
 		r.Schedule.Awake, l.awake = true, append(l.awake, r)
 	}
 }
@@ -162,6 +172,13 @@ func (l *loop) handle(events []event) {
 
 func (l *loop) tick() {
 	now := l.store.env.Mono()
+	if lost := now - l.ticked - lateTick; lost > 0 && len(l.awake) > 0 {
+		l.store.lost.Add(int64(lost))
+		for _, r := range l.awake {
+			r.Excuse(lost)
+		}
+	}
+	l.ticked = now
 	l.awake = slices.DeleteFunc(l.awake, func(r *replica.Replica) bool {
 		if schedule := &r.Schedule; schedule.Due <= now {
 			if schedule.Due = r.Tick(now); schedule.Due <= now {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/internal/probe"
@@ -11,8 +12,12 @@ import (
 
 var logCut = probe.New("log_cut")
 
-// auditTime is how long a follower may apply nothing before it makes sure that it is still a member.
-const auditTime = 10 * time.Minute
+const (
+	// auditTime is how long a follower may apply nothing before it makes sure that it is still a member.
+	auditTime = 10 * time.Minute
+	// auditsPerSecond paces those that do. Replicas with no leader have a stricter limit.
+	auditsPerSecond = 32
+)
 
 // maintain wakes all replicas when support between stores changes, and starts the periodic chores.
 func (s *Store) maintain() {
@@ -57,12 +62,27 @@ func (s *Store) visit(fn func(*loop, []*replica.Replica)) {
 }
 
 func (s *Store) wakeAll() {
-	s.visit(func(l *loop, replicas []*replica.Replica) {
-		for _, r := range replicas {
+	for _, l := range s.loops {
+		if !l.waking.Swap(true) {
+			l.post(event{run: l.wakeAll})
+		}
+	}
+}
+
+func (l *loop) wakeAll() {
+	l.waking.Store(false)
+	for _, r := range l.store.index.all() {
+		if l.store.loopOf(r) == l {
 			l.rouse(r)
 		}
-		l.tick()
-	})
+	}
+	l.tick()
+}
+
+// Lost returns how much time the store's loops have lost since it opened, on average: to a lack of CPU, a
+// stalled engine or more work than they can do.
+func (s *Store) Lost() time.Duration {
+	return time.Duration(s.lost.Load()) / time.Duration(len(s.loops))
 }
 
 // saveApplied writes all replicas' applied indexes to the engine, and returns them. It returns nil if the
@@ -110,9 +130,17 @@ func (s *Store) cutLog() {
 
 func (s *Store) auditIdle(before map[raftlog.GroupID]uint64) map[raftlog.GroupID]uint64 {
 	applied := s.saveApplied()
-	for _, r := range s.index.all() {
-		if before[r.ID()] == applied[r.ID()] {
-			s.loopOf(r).post(event{replica: r, run: r.Audit})
+	idle := slices.DeleteFunc(s.index.all(), func(r *replica.Replica) bool { return before[r.ID()] != applied[r.ID()] })
+	for some := range slices.Chunk(idle, auditsPerSecond) {
+		for _, r := range some {
+			if r.Route().Holder != 0 {
+				s.loopOf(r).post(event{replica: r, run: r.Audit})
+			}
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-s.ctx.Done():
+			return nil
 		}
 	}
 	return applied

@@ -72,6 +72,8 @@ type Store struct {
 	horizon horizon
 	// stirred is set by every request and turn of a loop.
 	stirred atomic.Bool
+	// lost sums the nanoseconds by which the loops' ticks were late.
+	lost atomic.Int64
 	// copying holds a token for each snapshot that is being sent.
 	copying chan struct{}
 
@@ -98,7 +100,7 @@ func Open(cfg Config) (*Store, error) {
 	s.news.signal = make(chan struct{}, 1)
 	s.index.init(cfg.ID, cfg.Liveness.Want)
 	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, LonelyAudits: rate.NewLimiter(1, 8), Env: holder.Env{
-		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.heard, DiskFull: cfg.DiskFull, Horizon: &s.horizon.at,
+		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.Heard, DiskFull: cfg.DiskFull, Horizon: &s.horizon.at,
 		PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
 	for range min(max(runtime.GOMAXPROCS(0)/4, 1), 4) {
@@ -140,8 +142,8 @@ func (s *Store) enter() bool {
 
 func (s *Store) leave() { s.callers.Add(-1) }
 
-// heard reports whether a store has missed at most one heartbeat.
-func (s *Store) heard(store wire.StoreID) bool {
+// Heard reports whether a store has missed at most one heartbeat.
+func (s *Store) Heard(store wire.StoreID) bool {
 	live := s.cfg.Liveness
 	return live.Peer(store).Grant().Until > live.Mono()+liveness.Period-3*liveness.Tick
 }

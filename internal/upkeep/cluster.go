@@ -41,6 +41,8 @@ func (k *Keeper) cluster() (_ *balance.Cluster, live int) {
 			s.Live, s.Gone = false, true
 		case s.Live:
 			live++
+		case k.Store.Heard(s.ID):
+			// Gossip is the first thing to fail when nodes are short of CPU.
 		case known:
 			silent[s.ID], s.Gone = since, s.Leaving || time.Since(since) >= settings.DeadAfter
 		default:

@@ -25,6 +25,10 @@ const (
 	// youngTime is how long a replica counts as young after it split or arrived.
 	youngTime = 4 * time.Second
 
+	// A store is strained while it loses more than this part of its time, as a divisor, and for strainTime after.
+	strainShare = 5
+	strainTime  = time.Second
+
 	leaseMoveTimeout = 5 * time.Second
 	// replicaMoveTimeout has to allow for a paced snapshot that waits behind others.
 	replicaMoveTimeout = 15 * time.Minute
@@ -37,6 +41,10 @@ type mover struct {
 	started time.Time
 	running map[uint64]runningMove
 	ended   chan endedMove
+	// lost is what the store had lost when it was last looked at, which is when it was found to be strained or not.
+	lost     time.Duration
+	looked   time.Time
+	strained bool
 }
 
 type runningMove struct {
@@ -54,6 +62,7 @@ func newMover(k *Keeper) *mover {
 		Keeper:  k,
 		planner: balance.NewPlanner(k.Members.Self(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		started: time.Now(),
+		looked:  time.Now(),
 		running: map[uint64]runningMove{},
 		ended:   make(chan endedMove),
 	}
@@ -64,7 +73,7 @@ func (m *mover) run(ctx context.Context, measured <-chan struct{}) {
 		changed := m.Members.Changed()
 		began := time.Now()
 		pause := m.round(ctx)
-		m.wait(ctx, min(max(busyPeriod, restShare*time.Since(began)), period/4), pause, changed, measured)
+		m.wait(ctx, min(max(busyPeriod, restShare*time.Since(began)), period), pause, changed, measured)
 	}
 	for len(m.running) > 0 {
 		m.end(<-m.ended)
@@ -101,7 +110,7 @@ func (m *mover) round(ctx context.Context) time.Duration {
 	for i, info := range infos {
 		u := m.meter.of(info)
 		ranges[i] = balance.Range{
-			Descriptor: info.Route.Range, Held: info.Held, Placed: time.Since(info.Placed) < placedRest,
+			Descriptor: info.Route.Range, Held: info.Held, Unheld: info.Route.Holder == 0, Placed: time.Since(info.Placed) < placedRest,
 			Load: u.load, Bytes: float64(u.bytes), Fresh: u.readings == 0, Young: u.Route == nil || time.Since(u.shaped) < youngTime,
 		}
 		if info.Held && len(info.Route.Range.Replicas) < min(live, balance.Replicas) {
@@ -114,10 +123,18 @@ func (m *mover) round(ctx context.Context) time.Duration {
 			move.cancel()
 		}
 	}
-	for _, move := range m.planner.Plan(time.Since(m.started), cluster, ranges) {
+	for _, move := range m.planner.Plan(time.Since(m.started), cluster, ranges, m.isStrained()) {
 		m.start(ctx, move)
 	}
 	return next
+}
+
+func (m *mover) isStrained() bool {
+	if elapsed := time.Since(m.looked); elapsed >= strainTime {
+		lost := m.Store.Lost()
+		m.strained, m.lost, m.looked = lost-m.lost > elapsed/strainShare, lost, time.Now()
+	}
+	return m.strained
 }
 
 func (m *mover) start(ctx context.Context, move balance.Move) {

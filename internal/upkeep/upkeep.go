@@ -41,6 +41,10 @@ type Store interface {
 	Ranges() []store.RangeInfo
 	// Stirred reports whether any replica has done anything since the last call.
 	Stirred() bool
+	// Lost sums the time by which the store has been late for its replicas.
+	Lost() time.Duration
+	// Heard reports whether another store has answered a heartbeat lately.
+	Heard(wire.StoreID) bool
 	Lookup(key []byte, reverse bool) *wire.Route
 	Sample(key []byte, oneIn uint64, keys chan<- []byte) (stop func())
 }

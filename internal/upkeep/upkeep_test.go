@@ -27,10 +27,15 @@ type world struct {
 	mu      sync.Mutex
 	members []*wire.Member
 	silent  map[wire.StoreID]bool
+	// heard stores answer heartbeats, even if gossip has them silent.
+	heard   map[wire.StoreID]bool
 	changed chan struct{}
 	ranges  []store.RangeInfo
 	size    uint64
 	splits  []string
+	// The store loses all its time for stall, from stalled on.
+	stalled time.Time
+	stall   time.Duration
 	// stuck is a store whose snapshot never ends.
 	stuck wire.StoreID
 	// gossiped is what the node has heard of the stored policy.
@@ -99,12 +104,14 @@ func (w *world) Ranges() []store.RangeInfo {
 	return locked(w, func() []store.RangeInfo { return slices.Clone(w.ranges) })
 }
 
-func (w *world) Update(func(*wire.Member)) {}
-func (w *world) Policy() *wire.Policy      { return locked(w, func() *wire.Policy { return w.gossiped }) }
-func (w *world) SetPolicy(p *wire.Policy)  { w.change(func() { w.gossiped = p }) }
-func (w *world) Stirred() bool             { return true }
-func (w *world) Flush() error              { return nil }
-func (w *world) Time() hlc.Timestamp       { return hlc.Timestamp(time.Now().UnixNano()) }
+func (w *world) Update(func(*wire.Member))  {}
+func (w *world) Policy() *wire.Policy       { return locked(w, func() *wire.Policy { return w.gossiped }) }
+func (w *world) SetPolicy(p *wire.Policy)   { w.change(func() { w.gossiped = p }) }
+func (w *world) Heard(id wire.StoreID) bool { return locked(w, func() bool { return w.heard[id] }) }
+func (w *world) Lost() time.Duration        { return min(time.Since(w.stalled), w.stall) }
+func (w *world) Stirred() bool              { return true }
+func (w *world) Flush() error               { return nil }
+func (w *world) Time() hlc.Timestamp        { return hlc.Timestamp(time.Now().UnixNano()) }
 
 // Sample gives keys that rise with time.
 func (w *world) Sample(_ []byte, _ uint64, into chan<- []byte) func() {
@@ -165,6 +172,10 @@ func (w *world) Do(ctx context.Context, req *wire.Request) (*wire.Response, erro
 	return &wire.Response{}, nil
 }
 
+func (w *world) held() int {
+	return len(slices.DeleteFunc(w.Ranges(), func(r store.RangeInfo) bool { return !r.Held }))
+}
+
 func (w *world) voters() (stores []wire.StoreID) {
 	for _, r := range w.Ranges()[0].Route.Range.Replicas {
 		stores = append(stores, r.Store)
@@ -218,6 +229,32 @@ func TestNodeThatWasCutOffDeclaresNobodyDead(t *testing.T) {
 	})
 }
 
+func TestNodeThatAnswersHeartbeatsIsNotDead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(4, 1, 2, 3)
+		w.silent[2], w.heard = true, map[wire.StoreID]bool{2: true}
+		w.start(t)
+		time.Sleep(10 * time.Minute)
+		require.Equal(t, []wire.StoreID{1, 2, 3}, w.voters())
+	})
+}
+
+func TestStrainedStoreBalancesOnlyOnceItHasRecovered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(3, 1, 2, 3)
+		w.add(keys.Systems, 1, 2, 3)
+		w.add(keys.Txns, 1, 2, 3)
+		w.stalled, w.stall = time.Now(), time.Minute
+		w.start(t)
+		time.Sleep(3 * period)
+		w.change(func() { w.members[0] = &wire.Member{Store: 1, Replicas: 1, Leases: 3} })
+		time.Sleep(w.stall - 3*period)
+		require.Equal(t, 3, w.held())
+		time.Sleep(3 * period)
+		require.Less(t, w.held(), 3)
+	})
+}
+
 func TestMoveToNodeThatFellSilentIsGivenUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(3, 1, 2)
@@ -239,12 +276,11 @@ func TestOperatorsLeasesRestBeforeTheyAreBalanced(t *testing.T) {
 		for i := range w.ranges {
 			w.ranges[i].Placed = time.Now()
 		}
-		held := func() int { return len(slices.DeleteFunc(w.Ranges(), func(r store.RangeInfo) bool { return !r.Held })) }
 		w.start(t)
 		time.Sleep(placedRest - period)
-		require.Equal(t, 3, held())
+		require.Equal(t, 3, w.held())
 		time.Sleep(3 * period)
-		require.Less(t, held(), 3)
+		require.Less(t, w.held(), 3)
 	})
 }
 

@@ -7,12 +7,15 @@ import (
 	"os/exec"
 	"strconv"
 	"time"
+
+	"github.com/tallowmere/waybill/internal/dev"
 )
 
 // frozenTime outlasts all support between stores, so that every lease is lost at once.
 const frozenTime = 4 * time.Second
 
-// storm freezes all nodes, wakes them on few cores, and times how soon every range is served again.
+// storm takes every lease away at once, by freezing all nodes and then by killing them, and times how soon
+// all ranges are served again. The nodes keep only the storm's cores.
 func (f *fleet) storm(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -20,31 +23,45 @@ func (f *fleet) storm(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, n := range f.running {
-		if err := errors.Join(n.Pause(), f.confine(ctx, n.PID())); err != nil {
-			return err
-		}
-	}
-	err = sleep(ctx, frozenTime)
-	for _, n := range f.running {
-		err = errors.Join(err, n.Resume())
-	}
-	if err != nil {
+	err = f.eachNode(func(n *dev.Node) error { return errors.Join(n.Pause(), f.confine(ctx, n.PID())) })
+	if err := errors.Join(err, sleep(ctx, frozenTime), f.eachNode((*dev.Node).Resume)); err != nil {
 		return err
 	}
+	if err := f.awaitLeases(ctx, status.Ranges, "freeze"); err != nil {
+		return err
+	}
+	for _, n := range f.running {
+		n.Kill()
+	}
+	if err := f.eachNode(func(n *dev.Node) error { return errors.Join(n.Start(), f.confine(ctx, n.PID())) }); err != nil {
+		return err
+	}
+	return f.awaitLeases(ctx, status.Ranges, "crash")
+}
+
+func (f *fleet) eachNode(do func(*dev.Node) error) (err error) {
+	for _, n := range f.running {
+		err = errors.Join(err, do(n))
+	}
+	return err
+}
+
+func (f *fleet) awaitLeases(ctx context.Context, ranges int, after string) error {
 	began := time.Now()
-	// Leases are given up a moment after the nodes wake.
-	for pause := 2 * time.Second; ; pause = time.Second {
-		if err := sleep(ctx, pause); err != nil {
+	for {
+		if err := sleep(ctx, 2*time.Second); err != nil {
 			return err
 		}
 		live, leases := f.leases(ctx)
-		if f.logf("%d nodes answer, with %d leases", live, leases); leases >= status.Ranges {
-			break
+		if f.logf("%d nodes answer, with %d leases", live, leases); leases < ranges {
+			continue
+		}
+		held := time.Since(began)
+		if status, err := f.db.Status(ctx); err == nil && status.Ranges >= ranges && status.UnavailableRanges == 0 {
+			f.logf("%.0f s after the %s all %d ranges were held, and after %.0f s each had answered", held.Seconds(), after, ranges, time.Since(began).Seconds())
+			return nil
 		}
 	}
-	f.logf("all %d ranges were held %.0f s after the storm", status.Ranges, time.Since(began).Seconds())
-	return nil
 }
 
 func (f *fleet) confine(ctx context.Context, pid int) error {

@@ -42,6 +42,7 @@ type node struct {
 	fs      *crashfs.FS
 	skew    atomic.Int64
 	cut     atomic.Bool
+	asks    atomic.Int64
 	running atomic.Pointer[process]
 }
 

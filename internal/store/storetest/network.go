@@ -79,6 +79,10 @@ func (n network) SendSnapshot(ctx context.Context, to wire.StoreID, h *wire.Snap
 	return p.store.ReceiveSnapshot(ctx, n.node.id, h.CloneVT(), &body)
 }
 
+// Asks counts the requests that a store has made of its own accord.
+func (c *Cluster) Asks(id wire.StoreID) int64 { return c.node(id).asks.Load() }
+
 func (n network) Do(ctx context.Context, req *wire.Request) (*wire.Response, error) {
+	n.node.asks.Add(1)
 	return n.cluster.do(ctx, req, func(to wire.StoreID) bool { return to == n.node.id || n.reach(to) != nil })
 }

@@ -1,0 +1,45 @@
+package replica
+
+import "time"
+
+// A replica's timers say how long to wait for others before trying again or giving up. When a store is
+// short of CPU the answers are late because they stand in its own queue, and each new try would make that
+// queue longer. So the time that a loop loses does not count, and repeats grow ever rarer. No lease rests
+// on these timers.
+
+const (
+	// retryTime separates the first repeats of a claim, a probe or a release, and longestRetry the last.
+	retryTime    = 100 * time.Millisecond
+	longestRetry = 2 * time.Second
+	// steadyTries is how many come at the first pace.
+	steadyTries = 5
+)
+
+// repeat paces a message that is sent until it has its effect. The zero value is due at once.
+type repeat struct {
+	due   time.Duration
+	tries int
+}
+
+func (p *repeat) sent(now time.Duration) {
+	p.tries++
+	p.due = now + min(retryTime<<min(max(p.tries-steadyTries, 0), 8), longestRetry)
+}
+
+// heeded starts afresh, now that nothing is wanted.
+func (p *repeat) heeded(now time.Duration) { *p = repeat{due: min(p.due, now+retryTime)} }
+
+// Excuse puts the replica's timers off by the time that its loop has lost.
+func (r *Replica) Excuse(lost time.Duration) {
+	putOff := func(timers ...*time.Duration) {
+		for _, t := range timers {
+			if *t != 0 {
+				*t += lost
+			}
+		}
+	}
+	putOff(&r.election.due, &r.election.releases.due, &r.election.auditDue)
+	if lead := r.lead; lead != nil {
+		putOff(&lead.deadline, &lead.claims.due, &lead.probes.due)
+	}
+}
