@@ -527,7 +527,7 @@ type Response struct {
 	CrossesRanges bool `protobuf:"varint,10,opt,name=crosses_ranges,json=crossesRanges,proto3" json:"crosses_ranges,omitempty"`
 	// The attempt gave way to an older one, and did nothing. It should be abandoned and made again.
 	Yielded bool `protobuf:"varint,11,opt,name=yielded,proto3" json:"yielded,omitempty"`
-	// Observe and Export: the earliest timestamp at which the range can still be read.
+	// Observe, Export, and a Get that finds no version: the earliest timestamp at which the range can still be read.
 	Oldest uint64 `protobuf:"fixed64,12,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	// History and Export: with resume, go on with that key's versions below this timestamp.
 	ResumeBelow uint64 `protobuf:"fixed64,13,opt,name=resume_below,json=resumeBelow,proto3" json:"resume_below,omitempty"`

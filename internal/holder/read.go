@@ -175,6 +175,8 @@ func (h *Holder) get(c *Call) Wait {
 		reply.row.Value, reply.row.Timestamp, reply.row.Deleted = e.Value, e.Timestamp, e.Deleted
 		reply.rows[0] = &reply.row
 		reply.response.Rows = reply.rows[:]
+	} else {
+		reply.response.Oldest = r.state.Oldest
 	}
 	return h.finish(c, r, &reply.response, err)
 }

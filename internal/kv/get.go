@@ -82,20 +82,21 @@ func (db *DB) GetMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([
 			return nil, err
 		}
 	}
-	rows, readAt, err := db.readAll(ctx, wanted, at)
+	rows, responses, err := db.readAll(ctx, wanted, at)
 	if err != nil || at != 0 {
 		return rows, err
 	}
 
 	// Each row holds from its own timestamp up to its read's. So at the newest row's timestamp, all
-	// are right but those that were read below it.
-	for _, row := range rows {
-		at = max(at, row.Timestamp)
+	// are right but those that were read below it. A key with no version is known to be absent only as far
+	// back as its range's history goes, since its deletion may have been collected.
+	for i, row := range rows {
+		at = max(at, row.Timestamp, responses[i].Oldest)
 	}
 	var behind []int
 	var again [][]byte
 	for i := range rows {
-		if readAt[i] < at {
+		if responses[i].Timestamp < at {
 			getManyReread.Hit()
 			behind, again = append(behind, i), append(again, wanted[i])
 		}
@@ -108,8 +109,8 @@ func (db *DB) GetMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([
 }
 
 // readAll is Read for each of several keys.
-func (db *DB) readAll(ctx context.Context, wanted [][]byte, at hlc.Timestamp) (rows []*wire.Row, readAt []hlc.Timestamp, err error) {
-	rows, readAt = make([]*wire.Row, 0, len(wanted)), make([]hlc.Timestamp, 0, len(wanted))
+func (db *DB) readAll(ctx context.Context, wanted [][]byte, at hlc.Timestamp) (rows []*wire.Row, all []*wire.Response, err error) {
+	rows, all = make([]*wire.Row, 0, len(wanted)), make([]*wire.Response, 0, len(wanted))
 	for window := range slices.Chunk(wanted, readWindow) {
 		reads := make([]*wire.Request, len(window))
 		for i, key := range window {
@@ -120,10 +121,10 @@ func (db *DB) readAll(ctx context.Context, wanted [][]byte, at hlc.Timestamp) (r
 			return nil, nil, err
 		}
 		for i, resp := range responses {
-			rows, readAt = append(rows, rowOf(window[i], resp)), append(readAt, resp.Timestamp)
+			rows, all = append(rows, rowOf(window[i], resp)), append(all, resp)
 		}
 	}
-	return rows, readAt, nil
+	return rows, all, nil
 }
 
 func (db *DB) doReads(ctx context.Context, reads []*wire.Request) ([]*wire.Response, error) {

@@ -1,8 +1,14 @@
 package kv_test
 
 import (
+	"bytes"
+	"context"
+	"net"
+	"slices"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
@@ -29,4 +35,42 @@ func TestTransactionThatOutlivesHistoryRunsAgain(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, 2, runs)
+}
+
+// hookedConn shows each write to a function before it is sent.
+type hookedConn struct {
+	net.Conn
+	before func([]byte)
+}
+
+func (c hookedConn) Write(b []byte) (int, error) {
+	c.before(b)
+	return c.Conn.Write(b)
+}
+
+// A deletion that has been collected has no timestamp left to show that other keys were read before it.
+func TestGetManyIsOneSnapshotThoughADeletionIsCollectedMeanwhile(t *testing.T) {
+	f := start(t, 1, nil)
+	early, late := []byte("early"), []byte("read-late")
+	f.put(string(early), "before", string(late), "before")
+	overtake := sync.OnceFunc(func() {
+		moved, err := f.Exec(f.ctx, waybill.NewTxn().Put(early, []byte("after")).Delete(late))
+		assert.NoError(t, err)
+		collect := &wire.Collect{Oldest: uint64(moved.Timestamp)}
+		_, err = f.cluster.KV(0).Router().Do(f.ctx, &wire.Request{Key: keys.Users.Start, End: keys.Users.End, Collect: collect})
+		assert.NoError(t, err)
+	})
+	slow := f.connect(waybill.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return hookedConn{conn, func(sent []byte) {
+			if bytes.Contains(sent, late) {
+				overtake()
+			}
+		}}, err
+	}))
+	// The last key has a round of requests to itself.
+	rows, err := slow.GetMany(f.ctx, append(slices.Repeat([][]byte{early}, 1024), late))
+	require.NoError(t, err)
+	require.True(t, rows[1024].Deleted)
+	require.Equal(t, "after", string(rows[0].Value))
 }
