@@ -84,11 +84,21 @@ var grpcCodes = map[Code]codes.Code{
 // GRPCStatus lets a handler return the error as it is.
 func (e *Error) GRPCStatus() *status.Status {
 	// Messages quote users' keys, and protobuf strings must be UTF-8.
-	detail := &Error{Code: e.Code, Message: strings.ToValidUTF8(e.Message, "\uFFFD"), Windows: e.Windows}
+	detail := &Error{Code: e.Code, Message: shorten(strings.ToValidUTF8(e.Message, "\uFFFD")), Windows: e.Windows}
 	plain := status.New(grpcCodes[e.Code], detail.Message)
 	detailed, err := plain.WithDetails(detail)
 	if err != nil {
 		return plain
 	}
 	return detailed
+}
+
+// shorten cuts the middle out of a long message. A status carries it three times, once escaped, in trailers
+// of which most gRPC libraries take 8 KiB. Beyond that the caller would not even get the code.
+func shorten(message string) string {
+	const kept = 500
+	if len(message) <= 2*kept {
+		return message
+	}
+	return strings.ToValidUTF8(message[:kept]+" ... "+message[len(message)-kept:], "")
 }

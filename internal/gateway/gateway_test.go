@@ -23,9 +23,9 @@ import (
 	"github.com/tallowmere/waybill/internal/server/servertest"
 )
 
-// stub returns a generated client with gRPC's default settings.
-func stub(t *testing.T, addr string) api.KVClient {
-	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
+// stub returns a generated client with gRPC's default settings, but for options.
+func stub(t *testing.T, addr string, options ...grpc.DialOption) api.KVClient {
+	conn, err := grpc.NewClient(addr, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))...)
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return api.NewKVClient(conn)
@@ -176,5 +176,17 @@ func TestOnlySameOriginPagesAreServed(t *testing.T) {
 		w := httptest.NewRecorder()
 		h.handler.ServeHTTP(w, r)
 		require.Equal(t, c.want, w.Code, c)
+	}
+}
+
+// A status travels in trailers, of which most gRPC libraries take 8 KiB.
+func TestFailureThatNamesTheLongestKeyKeepsItsCode(t *testing.T) {
+	t.Parallel()
+	client := stub(t, servertest.Start(t, 1).Endpoints()[0], grpc.WithMaxHeaderListSize(8<<10))
+	for _, filler := range []string{"k", "é", "\xff"} {
+		key := []byte(strings.Repeat(filler, api.MaxKeyBytes/len(filler)))
+		_, err := client.Txn(t.Context(), &api.TxnRequest{Conditions: []*api.TxnRequest_Condition{{Key: key}}})
+		require.Equal(t, api.Code_CONDITION_FAILED, api.AsError(err).Code, err)
+		require.ErrorContains(t, err, "is not met")
 	}
 }
