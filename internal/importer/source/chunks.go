@@ -34,6 +34,9 @@ func (c *chunker) parseAll(parse func(chunk []byte, line uint64) error) error {
 		if chunk, readErr = c.next(); readErr != nil {
 			break
 		}
+		if readErr = c.in.checkConverted(chunk, c.line); readErr != nil {
+			break
+		}
 		line, done := c.line, make(chan error, 1)
 		c.line += uint64(bytes.Count(chunk, []byte("\n")))
 		go func() { done <- parse(chunk, line) }()

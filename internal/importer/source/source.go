@@ -40,6 +40,9 @@ type Input struct {
 	Name  string
 	// Emit takes over each batch. It may be called from several goroutines, and not in line order.
 	Emit func(*api.ImportRows) error
+
+	// converted says that the file is not in UTF-8.
+	converted bool
 }
 
 // Place names a line of an input in a message.
@@ -58,6 +61,18 @@ func (in Input) readError(err error) error {
 		return api.Errorf(api.Code_INVALID, "%s is cut off: its gzip data ends early", in.Name)
 	}
 	return api.Errorf(api.Code_INVALID, "%s cannot be read: %v", in.Name, err)
+}
+
+// checkConverted looks, in text that starts on a line, for the U+FFFD that decoders silently put in place of
+// malformed bytes.
+func (in Input) checkConverted(text []byte, line uint64) error {
+	if !in.converted {
+		return nil
+	}
+	if before, _, found := bytes.Cut(text, []byte("\uFFFD")); found {
+		return in.errorAt(line+uint64(bytes.Count(before, []byte("\n"))), errNotDecoded)
+	}
+	return nil
 }
 
 // Format reads files of one api.ImportFormat. It is safe for concurrent use.
@@ -101,7 +116,13 @@ func (f *Format) Read(in Input, file io.Reader) error {
 	if err != nil {
 		return in.readError(err)
 	}
-	text := bufio.NewReaderSize(transform.NewReader(plain, unicode.BOMOverride(f.encoding.NewDecoder())), headBytes)
+	marked := bufio.NewReader(plain)
+	mark, err := marked.Peek(len("\ufeff"))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return in.readError(err)
+	}
+	in.converted = f.converts(string(mark))
+	text := bufio.NewReaderSize(transform.NewReader(marked, unicode.BOMOverride(f.encoding.NewDecoder())), headBytes)
 	head, err := text.Peek(headBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return in.readError(err)
@@ -116,10 +137,18 @@ func (f *Format) Read(in Input, file io.Reader) error {
 	if err != nil {
 		return err
 	}
+	if err := in.checkConverted(head[h.offset:h.end], h.line); err != nil {
+		return err
+	}
 	if _, err := text.Discard(h.end); err != nil {
 		return in.readError(err)
 	}
 	return readCSV(in, text, h, f.mapping)
+}
+
+// converts reports whether a file is in another encoding than UTF-8. Its byte-order mark decides, if it has one.
+func (f *Format) converts(mark string) bool {
+	return strings.HasPrefix(mark, "\xff\xfe") || strings.HasPrefix(mark, "\xfe\xff") || f.encoding != encoding.Nop && mark != "\ufeff"
 }
 
 func decompress(file io.Reader) (io.Reader, error) {
@@ -151,8 +180,9 @@ func syntaxOf(name string, head []byte) string {
 }
 
 var (
-	errNotUTF8 = errors.New("the text is not UTF-8; name its encoding, as in --encoding windows-1252, or give binary data as key_base64 or value_base64")
-	errTooLong = fmt.Errorf("the record is longer than %d MiB; is a quote or a line end missing?", maxRecordBytes>>20)
+	errNotUTF8    = errors.New("the text is not UTF-8; name its encoding, as in --encoding windows-1252, or give binary data as key_base64 or value_base64")
+	errNotDecoded = errors.New("the text is not valid in its encoding, or has U+FFFD; check --encoding, or convert the file to UTF-8")
+	errTooLong    = fmt.Errorf("the record is longer than %d MiB; is a quote or a line end missing?", maxRecordBytes>>20)
 )
 
 // explainForeign says why a first line is not text in lines, or returns nil if it may be.

@@ -151,6 +151,26 @@ func TestBadFilesGetAMessageWithLineAndCause(t *testing.T) {
 	}
 }
 
+// Decoders put U+FFFD in place of what they cannot decode, and report nothing.
+func TestTextThatIsMalformedInItsEncodingIsRefused(t *testing.T) {
+	start := utf16(unicode.LittleEndian, unicode.UseBOM, "key,value\na,1\nb,")
+	for _, c := range []struct{ text, encoding string }{
+		{"key,value\na,1\nb,\x81\n", "windows-1252"},
+		{"key,value\na,1\nb,\x82\n", "shift_jis"},
+		{`{"key":"a","value":"1"}` + "\n\n" + `{"key":"b","value":"` + "\xff" + `"}`, "euc-kr"},
+		{start + "\x00\xd8\n\x00", ""},
+		{start + "2", ""},
+	} {
+		rows, err := read(strings.NewReader(c.text), &api.ImportFormat{Encoding: c.encoding})
+		require.ErrorContains(t, err, "line 3: the text is not", "%q", rows)
+	}
+	for _, encoding := range []string{"", "windows-1252"} {
+		rows, err := read(strings.NewReader("\ufeffkey,value\na,\ufffd"), &api.ImportFormat{Encoding: encoding})
+		require.NoError(t, err)
+		require.Equal(t, []row{{"a", "\ufffd", 2}}, rows)
+	}
+}
+
 func TestRecordsThatSpanChunksKeepTheirLines(t *testing.T) {
 	text, line := []byte("\"key\n\",value\n"), uint64(3)
 	var want []row
