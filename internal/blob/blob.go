@@ -20,6 +20,8 @@ import (
 type Object struct {
 	Name string
 	Size int64
+	// Version changes whenever the name is given other content.
+	Version string
 }
 
 // Store holds whole objects. A reader sees all of an object or none of it. A Store is safe for

@@ -121,7 +121,7 @@ func (s *s3Store) List(ctx context.Context, prefix string) iter.Seq2[Object, err
 					return info.Err
 				}
 				options.StartAfter = info.Key
-				if !yield(Object{Name: strings.TrimPrefix(info.Key, s.loc.Key("")), Size: info.Size}, nil) {
+				if !yield(Object{Name: strings.TrimPrefix(info.Key, s.loc.Key("")), Size: info.Size, Version: info.ETag}, nil) {
 					return nil
 				}
 			}

@@ -114,6 +114,7 @@ func TestStores(t *testing.T) {
 
 func testRoundTrip(t *testing.T, open func(string) blob.Store) {
 	store := open("dir")
+	versions := []string{""}
 	for _, size := range []int{1, 0, 64 << 10, 300_001} {
 		data := bytes.Repeat([]byte("0123456\r\n"), size)[:size]
 		require.NoError(t, store.Put(t.Context(), "a/b c+d%é?", data))
@@ -122,7 +123,9 @@ func testRoundTrip(t *testing.T, open func(string) blob.Store) {
 		require.True(t, bytes.Equal(data, got), "%d bytes came back changed", size)
 		for object, err := range store.List(t.Context(), "") {
 			require.NoError(t, err)
-			require.Equal(t, blob.Object{Name: "a/b c+d%é?", Size: int64(size)}, object)
+			require.Equal(t, blob.Object{Name: "a/b c+d%é?", Size: int64(size), Version: object.Version}, object)
+			require.NotContains(t, versions, object.Version)
+			versions = append(versions, object.Version)
 		}
 	}
 }

@@ -5,6 +5,8 @@ package blobtest
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"hash/crc32"
 	"iter"
 	"slices"
 	"strings"
@@ -89,7 +91,7 @@ func (d directory) List(_ context.Context, prefix string) iter.Seq2[blob.Object,
 		d.server.mu.Lock()
 		for path, data := range d.server.objects {
 			if name, ok := strings.CutPrefix(path, d.root); ok && strings.HasPrefix(name, prefix) {
-				found = append(found, blob.Object{Name: name, Size: int64(len(data))})
+				found = append(found, blob.Object{Name: name, Size: int64(len(data)), Version: fmt.Sprint(crc32.ChecksumIEEE(data))})
 			}
 		}
 		d.server.mu.Unlock()
