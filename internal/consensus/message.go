@@ -41,6 +41,14 @@ func AsksForVote(m *wire.RangeMessage) bool {
 	return t == raftpb.MsgVote || t == raftpb.MsgPreVote
 }
 
+// GrantsVote reports whether a Raft message gives or promises a vote.
+func GrantsVote(m *wire.RangeMessage) bool { return answersCandidate(m) && !m.Reject }
+
+func answersCandidate(m *wire.RangeMessage) bool {
+	t := raftpb.MessageType(m.Type)
+	return t == raftpb.MsgVoteResp || t == raftpb.MsgPreVoteResp
+}
+
 func toWire(rangeID uint64, m *raftpb.Message) *wire.RangeMessage {
 	out := &wire.RangeMessage{
 		Range: rangeID, From: uint32(m.GetFrom()), To: uint32(m.GetTo()), Type: int32(m.GetType()),

@@ -14,10 +14,7 @@ var commitFromRefusal = probe.New("commit_learnt_from_refused_vote")
 // replica that left it, which refuses because its log is longer, and as a learner cannot campaign. So
 // a refusal names the last entry that its sender has applied.
 
-func refusesVote(m *wire.RangeMessage) bool {
-	t := raftpb.MessageType(m.Type)
-	return m.Reject && (t == raftpb.MsgVoteResp || t == raftpb.MsgPreVoteResp)
-}
+func refusesVote(m *wire.RangeMessage) bool { return answersCandidate(m) && m.Reject }
 
 func (g *Group) outgoing(m *raftpb.Message) *wire.RangeMessage {
 	out := toWire(g.id.Range, m)

@@ -51,8 +51,9 @@ type Backing struct {
 	// first holds, for each store, the first term that was backed in its latest epoch.
 	first []promise
 	// over is the highest term whose lease is known to have ended.
-	over    uint64
-	summary Report
+	over uint64
+	// summaries are the latest first. The log's last lease record need not be the last leader's.
+	summaries [3]Report
 }
 
 // NewBacking returns the state of a replica that has promised nothing.
@@ -97,21 +98,24 @@ func (b *Backing) Released(by ID) {
 // an election for it that the last holder ordered.
 func (b *Backing) Superseded(term uint64) { b.over = max(b.over, term-1) }
 
-// Summarised notes the read summary of a lease that has ended.
+// Summarised notes the read summary of a lease that has ended. It is zero if the leader never served.
 func (b *Backing) Summarised(id ID, summary hlc.Timestamp) {
-	if id.Term > b.summary.Lease.Term {
-		b.summary = Report{Lease: id, Ceiling: summary, Exact: true}
+	if id.Term > b.Summary().Lease.Term {
+		copy(b.summaries[1:], b.summaries[:])
+		b.summaries[0] = Report{Lease: id, Ceiling: summary, Exact: true}
 	}
 }
 
 // Summary returns the latest read summary that was noted.
-func (b *Backing) Summary() Report { return b.summary }
+func (b *Backing) Summary() Report { return b.summaries[0] }
 
 // Report bounds the reads that this replica allowed under an earlier lease (L9). It is final only
 // after Back has accepted a later leader.
 func (b *Backing) Report(prior ID) Report {
-	if b.summary.Lease == prior {
-		return b.summary
+	for _, summary := range b.summaries {
+		if summary.Lease == prior {
+			return summary
+		}
 	}
 	peer := b.peers(prior.Holder)
 	// The epoch is read first: if it has ended by then, the ended ceiling covers all of it.

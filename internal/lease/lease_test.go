@@ -113,6 +113,7 @@ func TestReportCoversTheLastCeilingOfTheLease(t *testing.T) {
 
 	b.Summarised(lease, 25)
 	b.Summarised(ID{1, 4}, 5)
+	b.Summarised(ID{1, 7}, 0)
 	require.Equal(t, Report{Lease: lease, Ceiling: 25, Exact: true}, b.Report(lease))
 }
 

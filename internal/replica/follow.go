@@ -20,6 +20,8 @@ const (
 	firstCampaign = 30 * time.Millisecond
 	// campaignGap separates the replicas' first campaigns, so that they seldom split the vote.
 	campaignGap = 120 * time.Millisecond
+	// electionTime is how long a replica that has given its vote leaves the candidate to use it.
+	electionTime = 3 * campaignGap
 	// longestBackoff must exceed the time that a slow disk takes over a vote.
 	longestBackoff = 3 * time.Second
 	// fateTime is how long a deposed holder's commits wait to learn whether they applied.
@@ -43,6 +45,13 @@ type election struct {
 func (e *election) postpone(now time.Duration) {
 	e.backoff = min(max(e.backoff*3/2, campaignGap), longestBackoff)
 	e.due = now + e.backoff + rand.N(e.backoff/2)
+}
+
+// giveWay puts off a campaign that is planned, which would only depose the candidate.
+func (e *election) giveWay(now time.Duration) {
+	if e.due != 0 {
+		e.due = max(e.due, now+electionTime)
+	}
 }
 
 // mayVote reports whether the store can stand by its votes in this range: it has outlived whatever it
@@ -206,7 +215,7 @@ func (r *Replica) inTouch(store wire.StoreID) bool {
 }
 
 // rank is this replica's place in the order of campaigns. The order differs from range to range, which
-// spreads a lost node's leases, and a leader that gave up comes last.
+// spreads a lost node's leases. A leader that gave up comes last, and nobody waits for it or for a silent store.
 func (r *Replica) rank() (rank int) {
 	replicas := r.desc().Replicas
 	if e := r.election; e.ledTerm != 0 && e.ledTerm+1 >= r.group.Status().Term {
@@ -217,7 +226,7 @@ func (r *Replica) rank() (rank int) {
 		if other.Store == r.env.Store {
 			break
 		}
-		if other.Role != wire.Replica_LEARNER && r.inTouch(other.Store) {
+		if other.Role != wire.Replica_LEARNER && other.Store != r.hint.Holder && r.env.Heard(other.Store) {
 			rank++
 		}
 	}

@@ -47,6 +47,8 @@ type leadership struct {
 	followers             map[uint32]*follower
 	// last is the last index of the log as of the previous tick.
 	last uint64
+	// served says that the term has had a holder.
+	served bool
 }
 
 type follower struct {
@@ -90,7 +92,10 @@ func (r *Replica) resign() {
 	if lead == nil {
 		return
 	}
-	if r.holder != nil && r.holderTerm == lead.Term {
+	if !lead.served {
+		// Its lease record may commit all the same, and the next leader would then wait out its ceilings.
+		r.backing.Summarised(lead.ID, 0)
+	} else if r.holderTerm == lead.Term {
 		r.backing.Summarised(lead.ID, r.holder.Stop())
 	}
 	r.backing.Released(lead.ID)
@@ -186,7 +191,7 @@ func (r *Replica) leaseRecord(c *command.Command, accepted bool, m command.Machi
 		r.env.Host.Fatal(err)
 		return
 	}
-	r.holder, r.holderTerm, r.lead.deadline = h, r.lead.Term, 0
+	r.holder, r.holderTerm, r.lead.deadline, r.lead.served = h, r.lead.Term, 0, true
 	if c.Acquire.PriorTerm == 0 {
 		leaseByHandoff.Hit()
 	} else {

@@ -89,6 +89,9 @@ func (r *Replica) member(serial uint32) *wire.Replica {
 }
 
 func (r *Replica) send(m *wire.RangeMessage) {
+	if consensus.GrantsVote(m) {
+		r.election.giveWay(r.env.Mono())
+	}
 	m.Urgent = r.Urgent()
 	if to := r.member(m.To); to != nil {
 		r.env.Host.Send(to.Store, m)

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,5 +56,69 @@ func TestClaimFromBeforeARestartBindsNobody(t *testing.T) {
 		c.SetFilter(nil)
 		c.Restart(1)
 		c.Must(Put("m", "after"))
+	})
+}
+
+// L9: the lease record of a leader that never got to serve may be committed by the next. That leader is alive,
+// so the ceilings granted to it lie almost a period ahead, and only its own word saves waiting for them.
+func TestLeaderThatNeverServedDelaysNobody(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		time.Sleep(time.Second)
+		gaveUp := make(chan time.Time, 1)
+		c.SetFilter(func(from, to wire.StoreID, m *wire.RangeMessage) bool {
+			if from == 2 && m.Kind == wire.RangeMessage_RELEASE {
+				c.SetFilter(nil)
+				gaveUp <- time.Now()
+			}
+			return to != 2 || !isRaft(m, raftpb.MsgAppResp)
+		})
+		c.Start(1, &wire.Request{Key: Key("k"), TransferLease: &wire.TransferLease{Store: 2}})
+		since := <-gaveUp
+		c.Must(Put("k", "v"))
+		require.Less(t, time.Since(since), 300*time.Millisecond)
+	})
+}
+
+// L10: the first to campaign waits neither for the leader that gave up nor for the store that it tried to hand off to.
+func TestHandoffToAStoreThatHasJustDiedIsSoonMadeGood(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		keys := []string{"a", "b", "c"} // one range for each order of campaigns
+		for _, key := range keys {
+			c.Split(key)
+		}
+		time.Sleep(time.Second)
+		c.Crash(3)
+		crashed := time.Now()
+		for _, key := range keys {
+			c.Start(1, &wire.Request{Key: Key(key), TransferLease: &wire.TransferLease{Store: 3}})
+		}
+		for _, key := range keys {
+			c.Must(Put(key, "v"))
+		}
+		require.Less(t, time.Since(crashed), 1150*time.Millisecond)
+	})
+}
+
+// A replica that has promised its vote gives the candidate time to use it.
+func TestVoterDoesNotCampaignAgainstItsCandidate(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		before := c.Route("k")
+		time.Sleep(time.Second)
+		var mu sync.Mutex
+		candidates := map[wire.StoreID]bool{}
+		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
+			if m.Range == before.Range.Id && isRaft(m, raftpb.MsgPreVote) {
+				mu.Lock()
+				defer mu.Unlock()
+				candidates[from] = true
+			}
+			return true
+		})
+		c.Delay(70 * time.Millisecond)
+		c.Crash(1)
+		c.Must(Put("k", "v"))
+		mu.Lock()
+		defer mu.Unlock()
+		require.Len(t, candidates, 1)
 	})
 }

@@ -33,6 +33,7 @@ type Cluster struct {
 	nodes   []*node
 	rangeID atomic.Uint64
 	filter  atomic.Pointer[Filter]
+	delay   atomic.Int64
 	tasks   sync.WaitGroup
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -23,6 +24,9 @@ func (c *Cluster) passes(from, to wire.StoreID, m *wire.RangeMessage) bool {
 	f := c.filter.Load()
 	return f == nil || *f == nil || (*f)(from, to, m)
 }
+
+// Delay makes every message that is sent from now on take this long.
+func (c *Cluster) Delay(d time.Duration) { c.delay.Store(int64(d)) }
 
 // network is one process's view of the others.
 type network struct {
@@ -44,9 +48,12 @@ func (n network) deliver(to wire.StoreID, receive func(p *process, admitted bool
 	if p == nil {
 		return
 	}
-	position := n.process.log.Position()
+	position, due := n.process.log.Position(), time.Now().Add(time.Duration(n.cluster.delay.Load()))
 	select {
-	case p.inbox <- func() { receive(p, p.live.Admit(n.node.id, n.process.live.Incarnation(), position)) }:
+	case p.inbox <- func() {
+		time.Sleep(time.Until(due))
+		receive(p, p.live.Admit(n.node.id, n.process.live.Incarnation(), position))
+	}:
 	default:
 	}
 }

@@ -109,6 +109,8 @@ func (s *store) resign() {
 	}
 	if s.lead = nil; lead.served {
 		s.backing.Summarised(lead.ID, lead.mark.Summary())
+	} else {
+		s.backing.Summarised(lead.ID, 0)
 	}
 	s.backing.Released(lead.ID)
 	s.led = lead.ID
