@@ -66,7 +66,7 @@ func (b *bench) suffer(ctx context.Context, l *ledger.Ledger, f fault, node *dev
 	if err != nil {
 		return err
 	}
-	report("waybill", f.name+"-longest-wait", slices.Max(result.Slowest).Seconds(), "s")
+	report("waybill", f.name+"-longest-wait", slices.Max(result.Slowest()).Seconds(), "s")
 	report("waybill", f.name+"-later-read-p99", ms(result.Calm.Read(99)), "ms")
 	report("waybill", f.name+"-later-txn-p99", ms(result.Calm.Txn(99)), "ms")
 	report("waybill", f.name+"-misses", float64(result.Calm.Misses+result.Disturbed.Misses), "")

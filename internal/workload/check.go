@@ -1,32 +1,50 @@
 package workload
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/workload/driver"
+	"github.com/tallowmere/waybill/internal/workload/ledger"
+	"github.com/tallowmere/waybill/internal/workload/team"
 )
 
 // check compares the cluster with the record once traffic has stopped, and then the restores.
-func (r *run) check(ctx context.Context) (err error) {
-	if r.report.UnknownsSettled, err = r.ledger.Settle(ctx); err != nil {
+func (r *run) check(ctx context.Context) error {
+	settled, err := r.ledger.Settle(ctx)
+	if err != nil {
 		return err
 	}
-	if r.report.RowsCompared, err = r.ledger.Audit(ctx); err != nil {
+	if r.report.UnknownsSettled, err = team.Sum(ctx, r.team, settled); err != nil {
+		return err
+	}
+	if !r.Quiet {
+		err = r.chain.finish(ctx, r.report.Seed)
+		r.report.Backups, r.report.Links = len(r.chain.links), r.chain.taken
+	}
+	if err := errors.Join(err, r.save()); err != nil {
+		return err
+	}
+	started := time.Now()
+	rows, err := r.ledger.Audit(ctx)
+	if err != nil {
 		return fmt.Errorf("scan the ledger: %w", err)
 	}
-	if r.Quiet {
-		return nil
-	}
-	if err := r.chain.finish(ctx, r.Seed); err != nil {
+	if r.report.RowsCompared, err = team.Sum(ctx, r.team, rows); err != nil {
 		return err
 	}
-	r.report.Backups = len(r.chain.links)
+	r.Logf("compared all %d rows in %.1f s", r.report.RowsCompared, time.Since(started).Seconds())
+	if r.Quiet || r.skips(StepRestores) {
+		return nil
+	}
 	for i, m := range r.chain.moments {
 		if err := r.checkMoment(ctx, m, fmt.Sprintf("restored-%d/", i+1)); err != nil {
-			return fmt.Errorf("check %s (%v): %w", m.name, m.at, err)
+			return fmt.Errorf("check %v: %w", m, err)
 		}
 	}
 	return nil
@@ -35,27 +53,61 @@ func (r *run) check(ctx context.Context) (err error) {
 // checkMoment restores a moment under a prefix, which keeps it out of the chain's span. It also reads
 // the cluster as of that moment, so that a difference can be laid at the right door.
 func (r *run) checkMoment(ctx context.Context, m moment, prefix string) error {
-	name := fmt.Sprintf("%s (%v)", m.name, m.at)
-	live, err := r.ledger.AuditAsOf(ctx, "the scan as of "+name, uint64(m.at), driver.Scanner(r.db.AsOf(m.at), ""))
-	if err != nil {
+	if _, err := r.audit(ctx, "the scan as of "+m.String(), m.At, driver.Scanner(r.db.AsOf(m.At), "")); err != nil {
 		return err
 	}
+	return r.checkRestore(ctx, m, prefix)
+}
+
+func (r *run) checkRestore(ctx context.Context, m moment, prefix string) error {
 	started := time.Now()
-	restored, err := r.db.Restore(ctx, r.chain.url, waybill.RestoreOptions{AsOf: m.at, IntoPrefix: []byte(prefix)})
+	restored, err := team.Once(ctx, r.team, func() (waybill.Restored, error) {
+		return r.db.Restore(ctx, r.chain.url, waybill.RestoreOptions{AsOf: m.At, IntoPrefix: []byte(prefix)})
+	})
 	if err != nil {
 		return err
 	}
 	took := time.Since(started)
-	rows, err := r.ledger.AuditAsOf(ctx, "the restore to "+name, uint64(m.at), driver.Scanner(r.db, prefix))
+	r.Logf("restored %s in %.1f s", m.Name, took.Seconds())
+	rows, err := r.audit(ctx, "the restore to "+m.String(), m.At, driver.Scanner(r.db, prefix))
 	if err != nil {
 		return err
 	}
-	if restored.Rows != uint64(rows) {
-		r.ledger.Violatef("the restore to %s reported %d rows, but %d are there", name, restored.Rows, rows)
+	if restored.Rows != uint64(rows) && r.team.Index == 0 {
+		r.ledger.Violatef("the restore to %v reported %d rows, but %d are there", m, restored.Rows, rows)
 	}
-	r.report.RowsCompared += live + rows
 	r.report.RestoresChecked++
-	r.report.Restores = append(r.report.Restores, Restore{Moment: m.name, AsOf: m.at, Rows: rows, Seconds: rounded(took.Seconds())})
-	r.Logf("restored %s and compared its %d rows", m.name, rows)
+	r.report.Restores = append(r.report.Restores, Restore{Moment: m.Name, AsOf: m.At, Rows: rows, Seconds: rounded(took.Seconds())})
+	r.Logf("compared its %d rows", rows)
 	return nil
+}
+
+// audit has each client compare its share of a moment, and returns how many rows they read.
+func (r *run) audit(ctx context.Context, name string, at waybill.Timestamp, scan ledger.Scanner) (int64, error) {
+	rows, err := r.ledger.AuditAsOf(ctx, name, uint64(at), scan)
+	if err != nil {
+		return 0, err
+	}
+	rows, err = team.Sum(ctx, r.team, rows)
+	r.report.RowsCompared += rows
+	return rows, err
+}
+
+// CheckRestore restores a moment of the run in config.Record, counted from 1, and compares every row
+// with the record. Zero is the last moment, the chain's end. The cluster that the run used may be gone.
+func CheckRestore(ctx context.Context, db *waybill.DB, config Config, nth int) (Report, error) {
+	r := &run{Config: config, db: db}
+	return r.execute(ctx, func(ctx context.Context) error {
+		s, err := readRecord(r.Record)
+		if err != nil {
+			return err
+		}
+		if err := r.adopt(ctx, s); err != nil {
+			return err
+		}
+		if nth = cmp.Or(nth, len(s.Moments)); nth < 1 || nth > len(s.Moments) {
+			return api.Errorf(api.Code_INVALID, "the record has %d moments: %v", len(s.Moments), s.Moments)
+		}
+		return r.checkRestore(ctx, s.Moments[nth-1], fmt.Sprintf("restored-%d/", nth))
+	})
 }

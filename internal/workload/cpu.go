@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/internal/workload/team"
 )
 
 const sampleEvery = time.Second
@@ -20,10 +21,11 @@ type cpuSeconds struct {
 }
 
 // cpuMeter adds up CPU time from its start. A node reports its process's, which a restart sets back
-// to zero, so the meter samples often, and just before a node is killed.
+// to zero, so the meter samples often, and just before a node is killed. Only client 0 asks the nodes.
 type cpuMeter struct {
 	db      *waybill.DB
 	cluster *dev.Cluster
+	team    *team.Team
 	start   cpuSeconds
 
 	mu    sync.Mutex // held while sampling, so that samples apply in order
@@ -44,8 +46,8 @@ func (n *nodeCPU) observe(node int, seconds float64) {
 	n.last[node] = seconds
 }
 
-func startCPUMeter(ctx context.Context, db *waybill.DB, cluster *dev.Cluster) (m *cpuMeter, err error) {
-	m = &cpuMeter{db: db, cluster: cluster, nodes: nodeCPU{last: map[int]float64{}}}
+func startCPUMeter(ctx context.Context, db *waybill.DB, cluster *dev.Cluster, clients *team.Team) (m *cpuMeter, err error) {
+	m = &cpuMeter{db: db, cluster: cluster, team: clients, nodes: nodeCPU{last: map[int]float64{}}}
 	m.start, err = m.read(ctx)
 	return m, err
 }
@@ -69,6 +71,9 @@ func (m *cpuMeter) restarting(ctx context.Context, node int, kill func()) error 
 }
 
 func (m *cpuMeter) sample(ctx context.Context) error {
+	if m.team.Index > 0 {
+		return nil
+	}
 	nodes, err := m.db.Nodes(ctx)
 	if err != nil {
 		return fmt.Errorf("ask for the nodes' CPU time: %w", err)
@@ -103,9 +108,13 @@ func (m *cpuMeter) read(ctx context.Context) (cpuSeconds, error) {
 // total returns the CPU time since the meter started.
 func (m *cpuMeter) total(ctx context.Context) (cpuSeconds, error) {
 	now, err := m.read(ctx)
+	if err != nil {
+		return now, err
+	}
 	used := cpuSeconds{nodes: now.nodes - m.start.nodes, client: now.client - m.start.client}
 	if now.blob != nil && m.start.blob != nil {
 		used.blob = new(rounded(*now.blob - *m.start.blob))
 	}
+	used.client, err = team.Sum(ctx, m.team, used.client)
 	return used, err
 }

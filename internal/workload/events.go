@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -11,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/dev"
 	"github.com/tallowmere/waybill/internal/workload/ledger"
+	"github.com/tallowmere/waybill/internal/workload/team"
 )
 
 const (
@@ -19,21 +21,21 @@ const (
 	// maxAftermath is the longest that requests are counted apart after a node is back.
 	maxAftermath = 10 * time.Second
 	restartLimit = time.Minute
-	// regularBackups is how many incrementals are spread over the run's duration.
-	regularBackups = 6
 )
 
 // events makes everything happen that is not quiet, save the lease moves. Each step waits for its
 // share of the duration and for the step before. The incrementals keep their own time.
 func (r *run) events(ctx context.Context, traffic *ledger.Traffic) error {
 	started := time.Now()
-	if _, err := r.chain.extend(ctx); err != nil {
+	if _, err := r.backUp(ctx); err != nil {
 		return err
 	}
+	r.Logf("took the first backup")
+	backups := time.Duration(cmp.Or(r.Backups, DefaultBackups))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		for i := time.Duration(1); i < regularBackups; i++ {
-			if err := sleep(ctx, time.Until(started.Add(i*r.Duration/regularBackups))); err != nil {
+		for i := time.Duration(1); i < backups && r.team.Index == 0; i++ {
+			if err := sleep(ctx, time.Until(started.Add(i*r.Duration/backups))); err != nil {
 				return err
 			}
 			if _, err := r.chain.extend(ctx); err != nil {
@@ -45,14 +47,18 @@ func (r *run) events(ctx context.Context, traffic *ledger.Traffic) error {
 	group.Go(func() error {
 		for _, step := range []struct {
 			percent time.Duration
+			name    string
 			do      func(context.Context) error
 		}{
-			{5, r.abortImport},
-			{25, func(ctx context.Context) error { return r.disturb(ctx, traffic, 0, r.kill) }},
-			{50, r.purge},
-			{55, r.commitImport},
-			{70, func(ctx context.Context) error { return r.disturb(ctx, traffic, 1, r.cutOff) }},
+			{5, StepAbort, r.abortImport},
+			{25, "", func(ctx context.Context) error { return r.disturb(ctx, traffic, 0, r.kill) }},
+			{50, StepPurge, r.purge},
+			{55, StepCommit, r.commitImport},
+			{70, "", func(ctx context.Context) error { return r.disturb(ctx, traffic, 1, r.cutOff) }},
 		} {
+			if r.skips(step.name) {
+				continue
+			}
 			if err := sleep(ctx, time.Until(started.Add(step.percent*r.Duration/100))); err != nil {
 				return err
 			}
@@ -65,13 +71,29 @@ func (r *run) events(ctx context.Context, traffic *ledger.Traffic) error {
 	return group.Wait()
 }
 
+// backUp takes a backup once all clients are ready for it.
+func (r *run) backUp(ctx context.Context) (waybill.Link, error) {
+	if err := r.team.Wait(ctx); err != nil {
+		return waybill.Link{}, err
+	}
+	return team.Once(ctx, r.team, func() (waybill.Link, error) { return r.chain.extend(ctx) })
+}
+
 func (r *run) abortImport(ctx context.Context) error {
 	options := waybill.ImportOptions{Hold: true, OnExisting: waybill.ReplaceExisting, Repeatable: true}
+	started := time.Now()
 	held, err := r.db.ImportRows(ctx, importRows(r.ledger.AbortedImport()), options)
 	if err != nil {
 		return fmt.Errorf("run the import that is to abort: %w", err)
 	}
-	link, backupErr := r.chain.extend(ctx)
+	rows, backupErr := team.Sum(ctx, r.team, int64(held.Rows))
+	r.report.AbortedImport = &Import{Rows: rows, Seconds: rounded(time.Since(started).Seconds())}
+	var link waybill.Link
+	if backupErr == nil {
+		r.Logf("imported %d rows and held them", rows)
+		link, backupErr = r.backUp(ctx)
+	}
+	started = time.Now()
 	// Even an interrupted run aborts its import, which would otherwise be held for a day.
 	abortCtx, cancel := outlast(ctx, 5*time.Second)
 	defer cancel()
@@ -81,14 +103,18 @@ func (r *run) abortImport(ctx context.Context) error {
 	if backupErr != nil {
 		return backupErr
 	}
-	after, err := r.db.Now(ctx)
+	if err := r.team.Wait(ctx); err != nil {
+		return err
+	}
+	r.report.AbortedImport.AbortSeconds = rounded(time.Since(started).Seconds())
+	after, err := team.Once(ctx, r.team, func() (waybill.Timestamp, error) { return r.db.Now(ctx) })
 	if err != nil {
 		return err
 	}
 	r.chain.remember("inside the aborted import", link.End)
 	r.chain.remember("just after the abort", after)
-	r.report.ImportsAborted++
-	r.Logf("imported %d rows, took a backup and aborted the import", held.Rows)
+	r.report.ImportsAborted += r.team.Size
+	r.Logf("took a backup and aborted the import")
 	return nil
 }
 
@@ -103,6 +129,7 @@ func outlast(parent context.Context, by time.Duration) (context.Context, context
 }
 
 func (r *run) commitImport(ctx context.Context) error {
+	r.unsure = true
 	rows, skipped := r.ledger.CommittedImport()
 	done, err := r.db.ImportRows(ctx, importRows(rows), waybill.ImportOptions{OnExisting: waybill.SkipExisting, Repeatable: true})
 	if err != nil {
@@ -111,11 +138,21 @@ func (r *run) commitImport(ctx context.Context) error {
 	if done.Skipped != skipped {
 		r.ledger.Violatef("the import skipped %d rows, but %d of its keys exist", done.Skipped, skipped)
 	}
-	r.ledger.Imported(uint64(done.Timestamp))
-	r.chain.remember("just before the import's commit", done.Timestamp-1)
-	r.chain.remember("at the import's commit", done.Timestamp)
-	r.report.ImportsCommitted++
-	r.Logf("imported %d rows and committed them", done.Rows)
+	results, err := team.Gather(ctx, r.team, done)
+	if err != nil {
+		return err
+	}
+	var timestamps []uint64
+	var total uint64
+	for _, result := range results {
+		timestamps, total = append(timestamps, uint64(result.Timestamp)), total+result.Rows
+	}
+	r.ledger.Imported(timestamps...)
+	r.unsure = false
+	r.chain.remember("just before the import's commit", results[0].Timestamp-1)
+	r.chain.remember("at the import's commit", results[0].Timestamp)
+	r.report.ImportsCommitted += r.team.Size
+	r.Logf("imported %d rows and committed them", total)
 	return nil
 }
 
@@ -129,8 +166,14 @@ func importRows(rows iter.Seq2[[]byte, []byte]) iter.Seq2[waybill.Row, error] {
 	}
 }
 
-func (r *run) purge(ctx context.Context) (err error) {
-	if r.report.RowsPurged, err = r.ledger.Purge(ctx); err == nil {
+func (r *run) purge(ctx context.Context) error {
+	r.unsure = true
+	purged, err := r.ledger.Purge(ctx)
+	if err != nil {
+		return err
+	}
+	r.unsure = false
+	if r.report.RowsPurged, err = team.Sum(ctx, r.team, purged); err == nil {
 		r.Logf("purged %d old events", r.report.RowsPurged)
 	}
 	return err

@@ -49,7 +49,8 @@ func RunLocal(ctx context.Context, nodes dev.Config, config Config) (Report, err
 	if config.BackupURL == "" {
 		config.BackupURL = cluster.BackupURL()
 	}
-	return execute(ctx, db, cluster, config)
+	r := &run{Config: config, db: db, cluster: cluster}
+	return r.execute(ctx, r.steps)
 }
 
 // serveBlobs runs a blob server over a temporary directory, for a cluster on this machine.

@@ -19,6 +19,8 @@ type Report struct {
 	Findings []string `json:"findings,omitempty"`
 	// Figures is nil for a run with a violation or an error.
 	*Figures
+	// Earlier has the figures of the rates before the last, if the run had several.
+	Earlier []Figures `json:"earlier_rates,omitempty"`
 
 	LeaseMoves       int64   `json:"lease_moves"`
 	LeaseMovesFailed int64   `json:"lease_moves_failed"`
@@ -31,6 +33,11 @@ type Report struct {
 	DisturbedSeconds float64 `json:"disturbed_s"`
 	UnknownsSettled  int     `json:"unknown_outcomes_settled"`
 
+	SplitSeconds  float64  `json:"split_s,omitempty"`
+	LoadSeconds   float64  `json:"load_s,omitempty"`
+	AbortedImport *Import  `json:"aborted_import,omitempty"`
+	Links         []Backup `json:"links,omitempty"`
+
 	RestoresChecked int       `json:"restores_checked"`
 	Restores        []Restore `json:"restores,omitempty"`
 	RowsCompared    int64     `json:"rows_compared"`
@@ -40,25 +47,58 @@ type Report struct {
 	Shipments int    `json:"shipments"`
 	Ranges    int    `json:"ranges"`
 	Prefix    string `json:"prefix"`
+	Clients   int    `json:"clients"`
 }
 
 // Figures is the speed of a run. Rates and CPU cover all of it, and Service the part without faults.
 type Figures struct {
-	RowOpsPerSecond     float64 `json:"row_ops_per_s"`
-	RowOpsPerCoreSecond float64 `json:"row_ops_per_core_s"`
-	RequestsPerSecond   float64 `json:"requests_per_s"`
-	OfferedPerSecond    float64 `json:"offered_per_s"`
-	Seconds             float64 `json:"duration_s"`
-	WithinLimits        bool    `json:"within_limits"`
+	RowOpsPerSecond     float64   `json:"row_ops_per_s"`
+	RowOpsPerCoreSecond float64   `json:"row_ops_per_core_s"`
+	RequestsPerSecond   float64   `json:"requests_per_s"`
+	OfferedPerSecond    float64   `json:"offered_per_s"`
+	Seconds             float64   `json:"duration_s"`
+	Started             time.Time `json:"started"`
+	LeaseMovesPerSecond float64   `json:"lease_moves_per_s"`
+	WithinLimits        bool      `json:"within_limits"`
 	Service
 	// Disturbed covers the requests around a killed or cut-off node.
 	Disturbed *Service `json:"disturbed,omitempty"`
 	// Slowest has each second's longest wait, which shows when a tail arose.
-	Slowest []float64 `json:"slowest_ms_by_second"`
+	Slowest  []float64 `json:"slowest_ms_by_second"`
+	BySecond BySecond  `json:"by_second"`
 
 	NodeCPUSeconds   float64  `json:"node_cpu_s"`
 	ClientCPUSeconds float64  `json:"client_cpu_s"`
 	BlobCPUSeconds   *float64 `json:"blob_cpu_s,omitempty"`
+}
+
+// BySecond has a figure for each second, about the requests that fell due in it. The percentiles are
+// rounded up, by an eighth at most.
+type BySecond struct {
+	RowOps  []int64   `json:"row_ops"`
+	Misses  []int64   `json:"misses"`
+	ReadP50 []float64 `json:"read_p50_ms"`
+	ReadP99 []float64 `json:"read_p99_ms"`
+	TxnP99  []float64 `json:"txn_p99_ms"`
+}
+
+func (b *BySecond) add(s *ledger.Second) {
+	b.RowOps, b.Misses = append(b.RowOps, s.RowOps), append(b.Misses, s.Misses)
+	b.ReadP50, b.ReadP99 = append(b.ReadP50, ms(s.Reads.Percentile(50))), append(b.ReadP99, ms(s.Reads.Percentile(99)))
+	b.TxnP99 = append(b.TxnP99, ms(s.Txns.Percentile(99)))
+}
+
+// Import is the rows of all clients' imports, how long until the last was held, and how long the aborts took.
+type Import struct {
+	Rows         int64   `json:"rows"`
+	Seconds      float64 `json:"duration_s"`
+	AbortSeconds float64 `json:"abort_s"`
+}
+
+// Backup is one link of the run's chain.
+type Backup struct {
+	Bytes   uint64  `json:"bytes"`
+	Seconds float64 `json:"duration_s"`
 }
 
 // Service is how some requests fared. Latencies are in milliseconds.
@@ -84,7 +124,19 @@ type Restore struct {
 	Seconds float64           `json:"duration_s"`
 }
 
-func (r *Report) measured(rate float64, result ledger.Result, cpu cpuSeconds) {
+// merged returns client 0's report, with every client's violations.
+func merged(reports []Report) Report {
+	sum := reports[0]
+	for _, r := range reports[1:] {
+		sum.Violations, sum.Findings = sum.Violations+r.Violations, append(sum.Findings, r.Findings...)
+	}
+	if sum.Violations > 0 {
+		sum.Figures, sum.Earlier = nil, nil
+	}
+	return sum
+}
+
+func (r *Report) measured(rate float64, started time.Time, result ledger.Result, cpu cpuSeconds) {
 	seconds, rowOps := result.Duration.Seconds(), float64(result.Calm.RowOps+result.Disturbed.RowOps)
 	r.Figures = &Figures{
 		RowOpsPerSecond:     math.Round(rowOps / seconds),
@@ -92,14 +144,17 @@ func (r *Report) measured(rate float64, result ledger.Result, cpu cpuSeconds) {
 		RequestsPerSecond:   math.Round(float64(result.Calm.Requests+result.Disturbed.Requests) / seconds),
 		OfferedPerSecond:    math.Round(rate),
 		Seconds:             rounded(seconds),
+		Started:             started,
+		LeaseMovesPerSecond: math.Round(float64(r.LeaseMoves) / seconds),
 		WithinLimits:        result.Calm.WithinLimits(),
 		Service:             service(result.Calm),
 		NodeCPUSeconds:      rounded(cpu.nodes),
 		ClientCPUSeconds:    rounded(cpu.client),
 		BlobCPUSeconds:      cpu.blob,
 	}
-	for _, latency := range result.Slowest {
-		r.Slowest = append(r.Slowest, ms(latency))
+	for _, second := range result.Seconds {
+		r.Slowest = append(r.Slowest, ms(second.Slowest))
+		r.BySecond.add(second)
 	}
 	if r.DisturbedSeconds = rounded(r.DisturbedSeconds); r.DisturbedSeconds > 0 {
 		r.Disturbed = new(service(result.Disturbed))
@@ -128,10 +183,13 @@ func (r Report) String() string {
 	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	line := func(label, format string, args ...any) { fmt.Fprintf(columns, label+"\t"+format+"\n", args...) }
 	line("Run", "seed %d, %s mix, %d shipments in %d ranges", r.Seed, r.Mix, r.Shipments, r.Ranges)
+	for _, earlier := range r.Earlier {
+		earlier.describe(line)
+	}
 	if r.Figures != nil {
 		r.describe(line)
 	}
-	if r.Backups > 0 {
+	if r.Backups > 0 || r.LeaseMoves > 0 {
 		line("Events", "%d lease moves, %d import aborted, %d committed, %d events purged, %d backups",
 			r.LeaseMoves, r.ImportsAborted, r.ImportsCommitted, r.RowsPurged, r.Backups)
 	}

@@ -47,7 +47,7 @@ func everySecond(ctx context.Context, check func() error) error {
 func (r *run) checkAnswers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 	defer cancel()
-	_, err := r.db.Get(ctx, r.span.From)
+	_, err := r.db.Get(ctx, []byte("ledger-"))
 	if err != nil && ctx.Err() != nil {
 		return api.Errorf(api.Code_UNAVAILABLE, "the cluster has not answered for %v: %v", silenceLimit, err)
 	}

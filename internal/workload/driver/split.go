@@ -42,13 +42,17 @@ func spreadLeases(ctx context.Context, db *waybill.DB, span waybill.Span) error 
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(16)
+	group.SetLimit(64)
 	for i, r := range ranges {
+		target := slices.Sorted(slices.Values(r.Replicas))[i%len(r.Replicas)]
+		if target == r.Leaseholder {
+			continue
+		}
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, moveLimit)
 			defer cancel()
 			// A move fails if its target is down, and the run can do without it.
-			_ = db.TransferLease(ctx, r.Span.From, slices.Sorted(slices.Values(r.Replicas))[i%len(r.Replicas)])
+			_ = db.TransferLease(ctx, r.Span.From, target)
 			return nil
 		})
 	}

@@ -42,6 +42,7 @@ type Config struct {
 	Mix       Mix
 	// Ranges is how many pieces [Ledger.SplitKeys] cuts the data into.
 	Ranges int
+	Share  Share
 }
 
 // Ledger is one run. Its methods are safe for concurrent use, except where they say otherwise.
@@ -57,8 +58,10 @@ type Ledger struct {
 	// Imports land among the shipments in [importFrom, importTo).
 	importFrom, importTo uint32
 
+	share     Share
+	block     uint32 // how many shipments in a row belong to one share
 	histories []atomic.Pointer[history]
-	imported  atomic.Uint64 // when the import committed; zero if it has not
+	imported  []uint64 // when each share's import committed; nil if they have not
 
 	mu         sync.Mutex
 	violations int
@@ -77,14 +80,14 @@ type unsettled struct {
 // New returns a ledger with nothing loaded yet.
 func New(store Store, config Config) *Ledger {
 	l := &Ledger{
-		data:      data{prefix: config.Prefix, seed: config.Seed},
-		config:    config,
-		store:     store,
-		reads:     newZipf(config.Shipments, readSkew),
-		writes:    newZipf(config.Shipments, writeSkew),
-		started:   time.Now(),
-		histories: make([]atomic.Pointer[history], config.Shipments),
+		data:    data{prefix: config.Prefix, seed: config.Seed},
+		config:  config,
+		store:   store,
+		reads:   newZipf(config.Shipments, readSkew),
+		writes:  newZipf(config.Shipments, writeSkew),
+		started: time.Now(),
 	}
+	l.deal()
 	if !config.Mix.HeadersOnly {
 		l.firstEvents = timelineEvents
 	}
@@ -142,12 +145,15 @@ func (l *Ledger) conclude(shipment uint32, o offer, committed bool, timestamp ui
 
 // history returns a shipment's record, which takes memory only once the shipment is written to.
 func (l *Ledger) history(shipment uint32) *history {
-	slot := &l.histories[shipment]
+	slot := l.slot(shipment)
 	if slot.Load() == nil {
 		slot.CompareAndSwap(nil, &history{})
 	}
 	return slot.Load()
 }
+
+// RestartHotSet starts the hot set's clock anew. The shares of a run call it together, before any traffic.
+func (l *Ledger) RestartHotSet() { l.started = time.Now() }
 
 // shipment returns the shipment that has a rank of popularity at a time.
 func (l *Ledger) shipment(rank uint32, at time.Time) uint32 {

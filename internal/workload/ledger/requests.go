@@ -57,7 +57,7 @@ type client struct {
 
 // do returns an error if the request got no answer. A wrong answer is recorded instead.
 func (c *client) do(ctx context.Context, r request) error {
-	floor := c.histories[r.shipment].Load().version()
+	floor := c.slot(r.shipment).Load().version()
 	switch r.kind {
 	case track:
 		return c.track(ctx, r.shipment, floor)

@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -12,7 +14,8 @@ import (
 
 const (
 	shipmentsPerPiece = 4096
-	loadBatchRows     = 1000
+	// piecesAtOnce is for a lone process. A share's pieces are small, so it works on four times as many.
+	piecesAtOnce = 32
 )
 
 // piece is a key span, and the rows that the record says it holds, in key order.
@@ -21,47 +24,74 @@ type piece struct {
 	rows     iter.Seq[stamp]
 }
 
-// pieces tiles the run's whole key span with the state at a timestamp.
-func (l *Ledger) pieces(timestamp uint64) []piece {
-	var pieces []piece
-	from := []byte(l.prefix)
-	add := func(to []byte, rows iter.Seq[stamp]) {
-		pieces = append(pieces, piece{from: from, to: to, rows: rows})
-		from = to
-	}
-	for depot, shipments := range l.index(timestamp) {
-		add(l.depotKey(nil, uint16(depot)+1), func(yield func(stamp) bool) {
-			for _, shipment := range shipments {
-				if !yield(indexRow(shipment, uint16(depot))) {
-					return
-				}
-			}
-		})
-	}
-	for first := uint32(0); first < l.config.Shipments; first += shipmentsPerPiece {
-		end := min(first+shipmentsPerPiece, l.config.Shipments)
-		add(l.shipmentKey(nil, end), func(yield func(stamp) bool) {
-			for shipment := first; shipment < end && l.shipmentRows(shipment, timestamp, yield); {
-				shipment++
-			}
-		})
-	}
-	pieces[len(pieces)-1].to = l.end()
-	return pieces
-}
-
-// index returns each depot's shipments.
-func (l *Ledger) index(timestamp uint64) [][]uint32 {
+// indexPieces returns this share's pieces of the index, one for each depot. The moves are in order.
+func (l *Ledger) indexPieces(moves []Move) (pieces []piece) {
 	if l.config.Mix.HeadersOnly {
 		return nil
 	}
-	index := make([][]uint32, depots)
-	for shipment := range l.config.Shipments {
-		commits, _ := l.histories[shipment].Load().asOf(timestamp)
-		depot := l.lastWriter(shipment, commits).depot
-		index[depot] = append(index[depot], shipment)
+	var mine [depots]bool
+	for depot := l.share.Index; depot < depots; depot += l.share.Of {
+		mine[depot] = true
 	}
-	return index
+	var index [depots][]uint32
+	for shipment := range l.config.Shipments {
+		depot := l.loader(shipment).depot
+		if len(moves) > 0 && moves[0].Shipment == shipment {
+			depot, moves = moves[0].Depot, moves[1:]
+		}
+		if mine[depot] {
+			index[depot] = append(index[depot], shipment)
+		}
+	}
+	for depot := uint16(l.share.Index); depot < depots; depot += uint16(l.share.Of) {
+		p := piece{from: l.depotKey(nil, depot), to: l.depotKey(nil, depot+1), rows: func(yield func(stamp) bool) {
+			for _, shipment := range index[depot] {
+				if !yield(indexRow(shipment, depot)) {
+					return
+				}
+			}
+		}}
+		if depot == 0 {
+			p.from = []byte(l.prefix)
+		}
+		if depot == depots-1 {
+			p.to = l.shipmentKey(nil, 0)
+		}
+		pieces = append(pieces, p)
+	}
+	return pieces
+}
+
+// moves returns, in order, the shipments of all shares that are in another depot at a timestamp.
+func (l *Ledger) moves(ctx context.Context, timestamp uint64) (moves []Move, err error) {
+	for shipment, h := range l.written {
+		commits, _ := h.asOf(timestamp)
+		if depot := l.lastWriter(shipment, commits).depot; depot != l.loader(shipment).depot {
+			moves = append(moves, Move{Shipment: shipment, Depot: depot})
+		}
+	}
+	if l.share.Of > 1 {
+		moves, err = l.share.Pool(ctx, moves)
+		slices.SortFunc(moves, func(a, b Move) int { return cmp.Compare(a.Shipment, b.Shipment) })
+	}
+	return moves, err
+}
+
+// blockPiece returns the piece with one block of shipments.
+func (l *Ledger) blockPiece(block uint32, timestamp uint64) piece {
+	first, end := block*l.block, min((block+1)*l.block, l.config.Shipments)
+	p := piece{from: l.shipmentKey(nil, first), to: l.shipmentKey(nil, end), rows: func(yield func(stamp) bool) {
+		for shipment := first; shipment < end && l.shipmentRows(shipment, l.slot(shipment).Load(), timestamp, yield); {
+			shipment++
+		}
+	}}
+	if first == 0 && l.config.Mix.HeadersOnly {
+		p.from = []byte(l.prefix)
+	}
+	if end == l.config.Shipments {
+		p.to = l.end()
+	}
+	return p
 }
 
 func (l *Ledger) lastWriter(shipment uint32, commits []commit) writer {
@@ -72,8 +102,8 @@ func (l *Ledger) lastWriter(shipment uint32, commits []commit) writer {
 }
 
 // shipmentRows yields one shipment's rows, and returns false if yield did.
-func (l *Ledger) shipmentRows(shipment uint32, timestamp uint64, yield func(stamp) bool) bool {
-	commits, purged := l.histories[shipment].Load().asOf(timestamp)
+func (l *Ledger) shipmentRows(shipment uint32, h *history, timestamp uint64, yield func(stamp) bool) bool {
+	commits, purged := h.asOf(timestamp)
 	for event := range l.firstEvents + uint32(len(commits)) {
 		if event < purged && !l.survives(shipment, event) {
 			continue
@@ -86,7 +116,7 @@ func (l *Ledger) shipmentRows(shipment uint32, timestamp uint64, yield func(stam
 	if !yield(stamp{kindHeader, shipment, uint32(len(commits)), l.lastWriter(shipment, commits)}) {
 		return false
 	}
-	if at := l.imported.Load(); at == 0 || at > timestamp || shipment < l.importFrom || shipment >= l.importTo {
+	if !l.importedBy(shipment, timestamp) {
 		return true
 	}
 	for number := range uint32(importedRows) {
@@ -97,43 +127,21 @@ func (l *Ledger) shipmentRows(shipment uint32, timestamp uint64, yield func(stam
 	return true
 }
 
-// eachPiece works on several pieces at a time, from all over the key space.
-func (l *Ledger) eachPiece(ctx context.Context, timestamp uint64, work func(context.Context, piece) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(4*runtime.GOMAXPROCS(0), 32))
-	pieces := l.pieces(timestamp)
-	for i := range pieces {
-		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			return work(ctx, pieces[scramble(uint32(i), uint32(len(pieces)), l.seed)])
-		})
+// eachPiece works on this share's pieces of the state at a timestamp, several at a time and from all
+// over the key space. The pieces of all shares tile the run's key span.
+func (l *Ledger) eachPiece(ctx context.Context, timestamp uint64, moves []Move, work func(context.Context, piece) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(min(4*runtime.GOMAXPROCS(0), piecesAtOnce) * min(int(l.share.Of), 4))
+	for _, p := range l.indexPieces(moves) {
+		group.Go(func() error { return work(groupCtx, p) })
 	}
-	return group.Wait()
-}
-
-// Load writes the first rows, and returns how many there are. Call it once, before anything else.
-func (l *Ledger) Load(ctx context.Context) (int64, error) {
-	var total atomic.Int64
-	err := l.eachPiece(ctx, 0, func(ctx context.Context, p piece) error {
-		var batch []Row
-		for s := range p.rows {
-			if len(batch) == loadBatchRows {
-				if err := l.store.Load(ctx, batch); err != nil {
-					return err
-				}
-				batch = batch[:0]
-			}
-			batch = append(batch, l.row(s))
-			total.Add(1)
+	blocks := (l.config.Shipments + l.block - 1) / l.block
+	for i := uint32(0); i < blocks && groupCtx.Err() == nil; i++ {
+		if block := scramble(i, blocks, l.seed); l.owns(block * l.block) {
+			group.Go(func() error { return work(groupCtx, l.blockPiece(block, timestamp)) })
 		}
-		if len(batch) == 0 {
-			return nil
-		}
-		return l.store.Load(ctx, batch)
-	})
-	return total.Load(), err
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 // Audit compares every row of the store with the record, and returns how many rows it read.
@@ -145,8 +153,12 @@ func (l *Ledger) Audit(ctx context.Context) (int64, error) {
 // many rows it read. Each difference is a violation that begins with name. Traffic must have stopped
 // and been settled.
 func (l *Ledger) AuditAsOf(ctx context.Context, name string, timestamp uint64, scan Scanner) (int64, error) {
+	moves, err := l.moves(ctx, timestamp)
+	if err != nil {
+		return 0, err
+	}
 	var total atomic.Int64
-	err := l.eachPiece(ctx, timestamp, func(ctx context.Context, p piece) error {
+	err = l.eachPiece(ctx, timestamp, moves, func(ctx context.Context, p piece) error {
 		next, stop := iter.Pull(p.rows)
 		defer stop()
 		c := comparison{Ledger: l, name: name, next: next}

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/gob"
 	"errors"
 	"time"
 
@@ -26,17 +28,33 @@ type Result struct {
 	Calm, Disturbed *Tally
 	// Late counts the answers that came after the schedule had ended. The tallies include them.
 	Late int64
-	// Slowest has, for each second, the longest wait of a request that fell due in it.
-	Slowest []time.Duration
+	// Seconds has the requests by the second in which they fell due.
+	Seconds seconds
 }
 
-type slowest []time.Duration
+func newResult() Result { return Result{Calm: newTally(), Disturbed: newTally()} }
 
-func (s *slowest) add(second int, latency time.Duration) {
-	for len(*s) <= second {
-		*s = append(*s, 0)
+// Merge adds up stretches of traffic that ran side by side.
+func Merge(results ...Result) Result {
+	sum := newResult()
+	for _, r := range results {
+		sum.Duration = max(sum.Duration, r.Duration)
+		sum.Late += r.Late
+		sum.Calm.merge(r.Calm)
+		sum.Disturbed.merge(r.Disturbed)
+		for i, second := range r.Seconds {
+			sum.Seconds.at(i).merge(second)
+		}
 	}
-	(*s)[second] = max((*s)[second], latency)
+	return sum
+}
+
+// Slowest returns, for each second, the longest wait of a request that fell due in it.
+func (r Result) Slowest() (slowest []time.Duration) {
+	for _, second := range r.Seconds {
+		slowest = append(slowest, second.Slowest)
+	}
+	return slowest
 }
 
 // Tally counts requests.
@@ -80,6 +98,40 @@ func (t *Tally) merge(other *Tally) {
 	t.FirstMiss = cmp.Or(t.FirstMiss, other.FirstMiss)
 	t.reads.Merge(other.reads)
 	t.txns.Merge(other.txns)
+}
+
+// sentTally is a tally on its way to another process.
+type sentTally struct {
+	Requests, RowOps, Misses int64
+	FirstMiss                string
+	Reads, Txns              *hdrhistogram.Snapshot
+}
+
+// GobEncode implements [gob.GobEncoder].
+func (t *Tally) GobEncode() ([]byte, error) {
+	sent := sentTally{Requests: t.Requests, RowOps: t.RowOps, Misses: t.Misses, Reads: t.reads.Export(), Txns: t.txns.Export()}
+	if t.FirstMiss != nil {
+		sent.FirstMiss = t.FirstMiss.Error()
+	}
+	var encoded bytes.Buffer
+	err := gob.NewEncoder(&encoded).Encode(sent)
+	return encoded.Bytes(), err
+}
+
+// GobDecode implements [gob.GobDecoder].
+func (t *Tally) GobDecode(encoded []byte) error {
+	var sent sentTally
+	if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&sent); err != nil {
+		return err
+	}
+	*t = Tally{
+		Requests: sent.Requests, RowOps: sent.RowOps, Misses: sent.Misses,
+		reads: hdrhistogram.Import(sent.Reads), txns: hdrhistogram.Import(sent.Txns),
+	}
+	if sent.FirstMiss != "" {
+		t.FirstMiss = errors.New(sent.FirstMiss)
+	}
+	return nil
 }
 
 // Read returns a percentile, such as 99.9, of the latency of tracks and timelines.

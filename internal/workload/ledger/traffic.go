@@ -34,6 +34,7 @@ const (
 // and each one's latency counts from when it fell due.
 type Traffic struct {
 	ledger  *Ledger
+	rate    float64
 	started time.Time
 	lanes   []*lane
 	running sync.WaitGroup
@@ -55,28 +56,32 @@ type lane struct {
 	clients chan struct{}
 	idle    atomic.Int32
 
-	mu              sync.Mutex
-	calm, disturbed *Tally
-	slowest         slowest
-	late            int64
+	mu     sync.Mutex
+	result Result
 }
 
 // Start begins to send rate requests a second. The caller must call [Traffic.Stop].
-func (l *Ledger) Start(ctx context.Context, rate float64) *Traffic {
-	t := &Traffic{ledger: l, headroom: make([]byte, int(min(rate*headroomPerRate, maxHeadroom)))}
+func (l *Ledger) Start(ctx context.Context, rate float64) *Traffic { return l.Prepare(rate).Start(ctx) }
+
+// Prepare does the slow part of starting. The rate is that of all the run's shares together.
+func (l *Ledger) Prepare(rate float64) *Traffic {
+	t := &Traffic{ledger: l, rate: rate, headroom: make([]byte, int(min(rate/float64(l.share.Of)*headroomPerRate, maxHeadroom)))}
 	runtime.GC() // or the one that the headroom sets off would fall in the first requests
+	return t
+}
+
+// Start begins to send. The caller must call [Traffic.Stop].
+func (t *Traffic) Start(ctx context.Context) *Traffic {
+	l := t.ledger
 	t.started = time.Now()
 	t.stoppedAt.Store(never)
 	ctx, t.cancel = context.WithCancel(ctx)
-	lanes := min(int(math.Ceil(rate/ratePerLane)), runtime.GOMAXPROCS(0))
+	lanes := min(int(math.Ceil(t.rate/float64(l.share.Of)/ratePerLane)), runtime.GOMAXPROCS(0))
 	for range lanes {
-		ln := &lane{
-			Traffic: t, requests: make(chan request), clients: make(chan struct{}, clientsPerLane),
-			calm: newTally(), disturbed: newTally(),
-		}
+		ln := &lane{Traffic: t, requests: make(chan request), clients: make(chan struct{}, clientsPerLane), result: newResult()}
 		t.lanes = append(t.lanes, ln)
-		random := rand.New(rand.NewPCG(l.seed, l.runs.Add(1)))
-		t.running.Go(func() { ln.schedule(ctx, random, rate/float64(lanes)) })
+		random := rand.New(rand.NewPCG(l.seed, uint64(l.share.Index)<<32+l.runs.Add(1)))
+		t.running.Go(func() { ln.schedule(ctx, random, t.rate/float64(lanes)) })
 	}
 	return t
 }
@@ -90,35 +95,35 @@ func (t *Traffic) Disturb() (calm func()) {
 
 // Stop ends the schedule, waits for the answers and returns the tallies.
 func (t *Traffic) Stop() Result {
-	result := Result{Duration: time.Since(t.started), Calm: newTally(), Disturbed: newTally()}
-	t.stoppedAt.Store(int64(result.Duration))
+	duration := time.Since(t.started)
+	t.stoppedAt.Store(int64(duration))
 	defer t.cancel()
 	defer time.AfterFunc(drainLimit, t.cancel).Stop()
 	t.running.Wait()
-	var slowest slowest
+	var results []Result
 	for _, ln := range t.lanes {
-		result.Late += ln.late
-		result.Calm.merge(ln.calm)
-		result.Disturbed.merge(ln.disturbed)
-		for second, latency := range ln.slowest {
-			slowest.add(second, latency)
-		}
+		ln.result.Duration = duration
+		results = append(results, ln.result)
 	}
-	result.Slowest = slowest
-	return result
+	return Merge(results...)
 }
 
+// schedule draws from the whole run's requests and keeps this share's, so a share with popular
+// shipments sends more than the others.
 func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
 	defer close(ln.requests)
 	var due time.Duration
 	// After the stop, the schedule is played to its end even if ctx is over, so that no miss is lost.
 	for ctx.Err() == nil || ln.stoppedAt.Load() != never {
 		due += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
+		r := ln.ledger.draw(random, ln.started.Add(due))
+		if !ln.ledger.owns(r.shipment) && due <= time.Duration(ln.stoppedAt.Load()) {
+			continue
+		}
 		now := ln.await(due)
 		if due > time.Duration(ln.stoppedAt.Load()) {
 			return
 		}
-		r := ln.ledger.draw(random, ln.started.Add(due))
 		if now-catchUpLimit > time.Duration(ln.stoppedAt.Load()) {
 			ln.count(r, errNeverSent)
 			continue
@@ -176,15 +181,15 @@ func (ln *lane) next() (r request, ok bool) {
 
 func (ln *lane) count(r request, err error) {
 	due, latency := r.due.Sub(ln.started), time.Since(r.due)
-	tally := ln.calm
+	tally := ln.result.Calm
 	if int64(due) < ln.calmSince.Load() {
-		tally = ln.disturbed
+		tally = ln.result.Disturbed
 	}
 	ln.mu.Lock()
 	defer ln.mu.Unlock()
 	tally.add(r.kind, latency, err)
 	if err == nil && int64(due+latency) > ln.stoppedAt.Load() {
-		ln.late++
+		ln.result.Late++
 	}
-	ln.slowest.add(int(due/time.Second), latency)
+	ln.result.Seconds.at(int(due/time.Second)).add(r.kind, latency, err)
 }

@@ -107,7 +107,7 @@ func TestDisturbedRequestsAreCountedApart(t *testing.T) {
 		require.InEpsilon(t, 4000, result.Calm.Requests, 0.1)
 		require.InEpsilon(t, 2000, result.Disturbed.Requests, 0.1)
 		require.Zero(t, result.Calm.Read(100))
-		require.Equal(t, []time.Duration{0, 3 * time.Second, 0}, result.Slowest)
+		require.Equal(t, []time.Duration{0, 3 * time.Second, 0}, result.Slowest())
 	})
 }
 

@@ -1,0 +1,47 @@
+package ledger
+
+// Record is what a ledger knows beyond its [Config], in a form that can be stored.
+type Record struct {
+	Imported []uint64
+	// Histories has, for each shipment that was written to: its number, its attempts, and its counts of
+	// commits and purges; then the attempt, depot and timestamp of each commit; then the bound and
+	// timestamp of each purge.
+	Histories []uint64
+}
+
+// Record returns the record. Traffic must have stopped and been settled.
+func (l *Ledger) Record() Record {
+	r := Record{Imported: l.imported}
+	for shipment, h := range l.written {
+		r.Histories = append(r.Histories, uint64(shipment), uint64(h.attempts), uint64(len(h.commits)), uint64(len(h.purges)))
+		for _, c := range h.commits {
+			r.Histories = append(r.Histories, uint64(c.attempt), uint64(c.depot), c.timestamp)
+		}
+		for _, p := range h.purges {
+			r.Histories = append(r.Histories, uint64(p.below), p.timestamp)
+		}
+	}
+	return r
+}
+
+// Resume takes up the record of a ledger with the same [Config], in place of [Ledger.Load].
+func (l *Ledger) Resume(r Record) {
+	l.imported = r.Imported
+	rest := r.Histories
+	next := func() (n uint64) {
+		n, rest = rest[0], rest[1:]
+		return n
+	}
+	for len(rest) > 0 {
+		h := l.history(uint32(next()))
+		h.attempts = uint32(next())
+		h.commits, h.purges = make([]commit, next()), make([]purge, next())
+		for i := range h.commits {
+			h.commits[i] = commit{writer{uint32(next()), uint16(next())}, next()}
+		}
+		for i := range h.purges {
+			h.purges[i] = purge{uint32(next()), next()}
+		}
+		h.known.Store(uint32(len(h.commits)))
+	}
+}

@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"context"
+	"sync/atomic"
+)
+
+// shipmentsPerBlock is few enough that a range has several clients, and enough to fill a scan's reply.
+const shipmentsPerBlock = 128
+
+// Share is one process's part in a run of several. The zero value is the whole run.
+//
+// Blocks of shipments are dealt out in turn. A process sends all the requests for its shipments, and
+// no others, so it holds their whole record and judges each answer as a lone process would.
+type Share struct {
+	Index, Of uint32
+	// Pool returns what all the processes give it. They call it in step, once in each audit: the
+	// index has rows of everyone's shipments.
+	Pool func(ctx context.Context, mine []Move) ([]Move, error)
+}
+
+// Move says that a shipment is in another depot than it was loaded in.
+type Move struct {
+	Shipment uint32
+	Depot    uint16
+}
+
+// deal sizes the blocks, and the record of this share's.
+func (l *Ledger) deal() {
+	l.share, l.block = l.config.Share, shipmentsPerPiece
+	if l.share.Of = max(l.share.Of, 1); l.share.Of > 1 {
+		l.block = min(max(l.config.Shipments/l.share.Of/4, 1), shipmentsPerBlock)
+	}
+	l.histories = make([]atomic.Pointer[history], (l.config.Shipments/l.block/l.share.Of+1)*l.block)
+}
+
+func (l *Ledger) owns(shipment uint32) bool { return shipment/l.block%l.share.Of == l.share.Index }
+
+// slot returns where the record of one of this share's shipments is kept.
+func (l *Ledger) slot(shipment uint32) *atomic.Pointer[history] {
+	return &l.histories[shipment/l.block/l.share.Of*l.block+shipment%l.block]
+}
+
+// written yields, in order, this share's shipments that have a record.
+func (l *Ledger) written(yield func(uint32, *history) bool) {
+	for i := range uint32(len(l.histories)) {
+		h := l.histories[i].Load()
+		if h != nil && !yield((i/l.block*l.share.Of+l.share.Index)*l.block+i%l.block, h) {
+			return
+		}
+	}
+}
+
+// part returns the i-th of as many equal parts of [from, to) as there are shares.
+func (l *Ledger) part(i, from, to uint32) (first, end uint32) {
+	cut := func(i uint32) uint32 { return from + uint32(uint64(to-from)*uint64(i)/uint64(l.share.Of)) }
+	return cut(i), cut(i + 1)
+}
