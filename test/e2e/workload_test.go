@@ -38,10 +38,10 @@ func TestWorkloadOnARunningCluster(t *testing.T) {
 	c := awaitCluster(t, dir)
 	workload := func(args ...string) *process {
 		return start(t, append([]string{"workload", "ledger", "--json", "--endpoints", c.Endpoints[0],
-			"--shipments", "300", "--ranges", "6", "--duration", "2s", "--rate", "200", "--lease-moves", "10"}, args...)...)
+			"--shipments", "300", "--ranges", "6", "--duration", "2s", "--rate", "200"}, args...)...)
 	}
 	var report map[string]any
-	loud := workload("--seed", "5").requireExit(0)
+	loud := workload("--seed", "5", "--lease-moves", "10").requireExit(0)
 	loud.decode(&report)
 	loud.requireCleanedUp()
 	require.Equal(t, "5", report["seed"])

@@ -1,0 +1,66 @@
+package team
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// together runs three members, and returns their errors.
+func together(t *testing.T, member func(context.Context, *Team) error) []error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	errs := make([]error, 3)
+	var members sync.WaitGroup
+	for i := range errs {
+		members.Go(func() {
+			team, ctx, err := Join(t.Context(), Config{Address: listener.Addr().String(), Index: i, Size: len(errs)})
+			if err == nil {
+				err = member(ctx, team)
+				team.Leave(err)
+			}
+			errs[i] = err
+		})
+	}
+	members.Wait()
+	return errs
+}
+
+func TestEveryMemberGetsEveryValue(t *testing.T) {
+	require.NoError(t, errors.Join(together(t, func(ctx context.Context, team *Team) error {
+		for round := range 50 {
+			all, err := Gather(ctx, team, make([]int, team.Index+round))
+			if err != nil {
+				return err
+			}
+			assert.Equal(t, []int{round, round + 1, round + 2}, []int{len(all[0]), len(all[1]), len(all[2])})
+		}
+		worker, err := Once(ctx, team, func() (int, error) { return 10 + team.Index, nil })
+		assert.Equal(t, 10, worker)
+		return err
+	})...))
+}
+
+func TestOneMembersFailureEndsTheBusyOthers(t *testing.T) {
+	errs := together(t, func(ctx context.Context, team *Team) error {
+		if team.Index == 2 {
+			return errors.New("no disk")
+		}
+		<-ctx.Done()
+		return context.Cause(ctx)
+	})
+	for _, err := range errs {
+		require.ErrorContains(t, err, "no disk")
+	}
+}
+
+func TestMeetingBeyondLoopbackNeedsInsecure(t *testing.T) {
+	_, _, err := Join(t.Context(), Config{Address: "0.0.0.0:0", Size: 2})
+	require.ErrorContains(t, err, "--insecure")
+}
