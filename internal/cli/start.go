@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"runtime/debug"
 	"strings"
 	"syscall"
 	"time"
@@ -22,9 +21,6 @@ import (
 const (
 	// drainTimeout bounds how long a stopping node hands its leases off.
 	drainTimeout = 5 * time.Second
-	// A node's heap is small beside its caches, which lie outside it, so collecting less often costs
-	// little memory and saves much CPU.
-	gcPercent = 400
 )
 
 // startFlags describes one node.
@@ -66,9 +62,9 @@ func (f *startFlags) run(ctx context.Context, a *app) error {
 		return err
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
+		go paceCollector(ctx)
 		go trimWhenIdle(ctx)
 	}
 	node, err := server.Start(cfg)
