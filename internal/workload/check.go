@@ -27,9 +27,22 @@ func (r *run) check(ctx context.Context) error {
 		err = r.chain.finish(ctx, r.report.Seed)
 		r.report.Backups, r.report.Links = len(r.chain.links), r.chain.taken
 	}
-	if err := errors.Join(err, r.save()); err != nil {
+	if err == nil {
+		err = r.checkPresent(ctx)
+	}
+	// Not before the scan: a run that took the record up would write among the rows being compared.
+	if err := errors.Join(err, r.save()); err != nil || r.Quiet || r.skips(StepRestores) {
 		return err
 	}
+	for i, m := range r.chain.moments {
+		if err := r.checkMoment(ctx, m, fmt.Sprintf("restored-%d/", i+1)); err != nil {
+			return fmt.Errorf("check %v: %w", m, err)
+		}
+	}
+	return nil
+}
+
+func (r *run) checkPresent(ctx context.Context) error {
 	started := time.Now()
 	rows, err := r.ledger.Audit(ctx)
 	if err != nil {
@@ -39,14 +52,6 @@ func (r *run) check(ctx context.Context) error {
 		return err
 	}
 	r.Logf("compared all %d rows in %.1f s", r.report.RowsCompared, time.Since(started).Seconds())
-	if r.Quiet || r.skips(StepRestores) {
-		return nil
-	}
-	for i, m := range r.chain.moments {
-		if err := r.checkMoment(ctx, m, fmt.Sprintf("restored-%d/", i+1)); err != nil {
-			return fmt.Errorf("check %v: %w", m, err)
-		}
-	}
 	return nil
 }
 
