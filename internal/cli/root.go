@@ -26,6 +26,7 @@ func commandGroups() []func(*app) []*cobra.Command {
 		startCommands,
 		clusterCommands,
 		rangeCommands,
+		recoverCommands,
 		backupCommands,
 		devCommands,
 		workloadCommands,

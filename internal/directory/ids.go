@@ -37,7 +37,7 @@ func (d *Directory) NewRangeID(ctx context.Context) (uint64, error) {
 
 // takeBlock returns an empty block if the counter's new value was lost with a reply.
 func (d *Directory) takeBlock(ctx context.Context) (idBlock, error) {
-	add := &wire.Write{Key: keys.System("counter", []byte("range")), Kind: wire.Write_ADD, Delta: idsAtOnce}
+	add := &wire.Write{Key: keys.RangeCounter, Kind: wire.Write_ADD, Delta: idsAtOnce}
 	resp, err := d.transact(ctx, &wire.Txn{Writes: []*wire.Write{add}})
 	if api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
 		return idBlock{}, api.Errorf(api.Code_UNAVAILABLE, "taking a range ID: %v", err)

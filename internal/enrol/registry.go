@@ -30,8 +30,6 @@ func nodeKey(number uint32) []byte {
 
 func addressKey(address string) []byte { return keys.System("node_address", []byte(address)) }
 
-func lastNumberKey() []byte { return keys.System("node_counter", []byte("last")) }
-
 // registry is the table of nodes within one transaction.
 type registry struct{ tx *kv.Tx }
 
@@ -106,7 +104,7 @@ func Decommissioned(node uint32) error {
 }
 
 func (r registry) newNode() (wire.StoreID, error) {
-	last, err := r.number(lastNumberKey())
+	last, err := r.number(keys.NodeCounter)
 	if err != nil {
 		return 0, err
 	}
@@ -114,7 +112,7 @@ func (r registry) newNode() (wire.StoreID, error) {
 		return 0, api.Errorf(api.Code_ABORTED, "the cluster has used all %d node numbers", last)
 	}
 	number := max(last, wire.NodeOf(Founder)) + 1
-	return wire.NewStoreID(number, 0), r.setNumber(lastNumberKey(), number)
+	return wire.NewStoreID(number, 0), r.setNumber(keys.NodeCounter, number)
 }
 
 // nextLife returns the store that follows a node's registered one. ABORTED means never.

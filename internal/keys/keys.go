@@ -4,6 +4,7 @@ package keys
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/tallowmere/waybill/internal/span"
 )
@@ -30,6 +31,12 @@ var (
 // All is the whole key space.
 var All = span.Span{Start: Directory.Start, End: Users.End}
 
+// The counters of range IDs and of node numbers, each a decimal number.
+var (
+	RangeCounter = System("counter", []byte("range"))
+	NodeCounter  = System("node_counter", []byte("last"))
+)
+
 // FirstFreeRangeID is the lowest ID that a split may use.
 const FirstFreeRangeID = 5
 
@@ -49,7 +56,7 @@ func Bare(key []byte) []byte { return key[1:] }
 
 // System returns the key of a row in one of the cluster's own tables.
 func System(table string, row []byte) []byte {
-	return append(append(append([]byte{systemTag}, table...), '/'), row...)
+	return slices.Clip(append(append(append([]byte{systemTag}, table...), '/'), row...))
 }
 
 // Table returns the span of one of the cluster's own tables.

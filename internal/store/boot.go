@@ -38,7 +38,8 @@ func writeDurably(e *mvcc.Engine, locals ...mvcc.Local) error {
 	return e.Flush()
 }
 
-func checkFormat(e *mvcc.Engine) error {
+// CheckFormat refuses an engine whose replicas are in another format, and marks a new one.
+func CheckFormat(e *mvcc.Engine) error {
 	stored, err := e.Local(format.Name)
 	switch {
 	case err != nil:

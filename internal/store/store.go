@@ -87,7 +87,7 @@ type Store struct {
 
 // Open starts the replicas that the engine holds.
 func Open(cfg Config) (*Store, error) {
-	if err := checkFormat(cfg.Engine); err != nil {
+	if err := CheckFormat(cfg.Engine); err != nil {
 		return nil, err
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
