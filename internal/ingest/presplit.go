@@ -7,12 +7,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/span"
 )
 
 const (
-	// wantedRanges is how many ranges an import is spread over, if the limits allow.
-	wantedRanges = 32
+	// An import is spread over wantedRanges, or over rangesPerStore for each store, if the limits allow.
+	wantedRanges   = 32
+	rangesPerStore = 4
 	// splitLevelsAtOnce bounds the splits under way to two to this power.
 	splitLevelsAtOnce = 4
 )
@@ -24,27 +26,58 @@ type Sample struct {
 }
 
 // Presplit splits the ranges that would receive much data, so that they ingest it in parallel and
-// stay small. The samples are in key order.
+// stay small. A range is born on its parent's stores, so it then scatters the new ones that are empty.
+// The samples are in key order.
 func (p *Protocol) Presplit(ctx context.Context, samples []Sample) error {
 	var total uint64
 	for _, s := range samples {
 		total += s.Bytes
 	}
-	share := min(max(total/wantedRanges, p.limits.MinSplitBytes), p.limits.MaxSplitBytes)
+	share := min(max(total/uint64(max(wantedRanges, rangesPerStore*len(p.router.Stores()))), p.limits.MinSplitBytes), p.limits.MaxSplitBytes)
 	if total <= share {
 		return nil
 	}
-	var points [][]byte
+	var points, empty [][]byte
 	sampled := span.Span{Start: samples[0].Key, End: span.Next(samples[len(samples)-1].Key)}
 	for r, err := range p.router.Ranges(ctx, sampled) {
 		if err != nil {
 			return err
 		}
 		n, _ := slices.BinarySearchFunc(samples, r.Range.End, func(s Sample, end []byte) int { return bytes.Compare(s.Key, end) })
-		points = append(points, splitPoints(samples[:n], share)...)
-		samples = samples[n:]
+		cuts := slices.CompactFunc(splitPoints(samples[:n], share), bytes.Equal)
+		starts, err := p.emptyPieces(ctx, cuts, r.Range.End)
+		if err != nil {
+			return err
+		}
+		points, empty, samples = append(points, cuts...), append(empty, starts...), samples[n:]
 	}
-	return p.split(ctx, slices.CompactFunc(points, bytes.Equal), splitLevelsAtOnce)
+	if err := p.split(ctx, points, splitLevelsAtOnce); err != nil {
+		return err
+	}
+	if p.Scatter != nil {
+		p.Scatter(ctx, empty)
+	}
+	return nil
+}
+
+// emptyPieces returns the cuts of a range whose pieces lie below its first row after the first cut.
+func (p *Protocol) emptyPieces(ctx context.Context, cuts [][]byte, end []byte) ([][]byte, error) {
+	if len(cuts) == 0 {
+		return nil, nil
+	}
+	resp, err := p.router.Do(ctx, &wire.Request{Key: cuts[0], End: end, Scan: &wire.Scan{Limit: 1}})
+	if err != nil {
+		return nil, err
+	}
+	stop := resp.Resume
+	if len(resp.Rows) > 0 {
+		stop = resp.Rows[0].Key
+	}
+	if len(stop) == 0 {
+		return cuts, nil
+	}
+	n, _ := slices.BinarySearchFunc(cuts, span.Next(stop), bytes.Compare)
+	return cuts[:max(n-1, 0)], nil
 }
 
 // splitPoints cuts one range's samples into parts of about share bytes.

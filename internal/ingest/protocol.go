@@ -54,6 +54,9 @@ type Limits struct {
 
 // Protocol runs imports' steps from one node. It is safe for concurrent use.
 type Protocol struct {
+	// Scatter, if it is set before use, moves the ranges at some keys to stores all over the cluster.
+	Scatter func(ctx context.Context, starts [][]byte)
+
 	ledger           ledger
 	router           *route.Router
 	limits           Limits

@@ -3,6 +3,7 @@ package restore_test
 import (
 	"context"
 	"math"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/blob/s3test"
 	"github.com/tallowmere/waybill/internal/chain"
+	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/server"
 )
 
@@ -240,4 +242,21 @@ func TestCancelAfterTheManifestIsPutKeepsTheLink(t *testing.T) {
 	link, err := c.db.WaitBackup(t.Context(), id, nil)
 	require.NoError(t, err)
 	c.requireRestores(c.at("the end", link.End))
+}
+
+func TestRestoreDealsItsRangesOverAllNodesBeforeItFillsThem(t *testing.T) {
+	source := seeded(t, 1)
+	source.backUp()
+	c := start(t, 6, source.blobs, func(cfg *server.Config) {
+		cfg.Limits.Restore.UnitBytes, cfg.Limits.Ingest.MinSplitBytes = 300, 300
+	})
+	c.eventually("all nodes are known", func() bool {
+		nodes, err := c.db.Nodes(t.Context())
+		return err == nil && len(nodes) == 6 && !slices.ContainsFunc(nodes, func(n waybill.Node) bool { return !n.Live })
+	})
+	scattered := probe.Counts()["split_scattered_range"]
+	_, err := c.db.Restore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: waybill.Latest})
+	require.NoError(t, err)
+	require.Greater(t, probe.Counts()["split_scattered_range"], scattered+6)
+	require.Equal(t, source.record, c.scan(""))
 }

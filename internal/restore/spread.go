@@ -49,14 +49,21 @@ func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan
 			if err := r.presplit(ctx, units); err != nil {
 				return err
 			}
-			return dispatch.Run(ctx, r.DB.Router(), dispatch.Limits{PerNode: r.Limits.Merges, Patience: r.Limits.Patience}, p.tasks(part, units, done))
+			tasks, err := p.tasks(ctx, part, units, done)
+			if err != nil {
+				return err
+			}
+			return dispatch.Run(ctx, r.DB.Router(), dispatch.Limits{PerNode: r.Limits.Merges, Patience: r.Limits.Patience}, tasks)
 		})
 	}
 	return group.Wait()
 }
 
-// tasks returns the merges for the parts of units that are not done.
-func (p *progress) tasks(plan *chainpb.Plan, units []archive.Unit, done span.Set) (tasks []dispatch.Task) {
+// tasks returns the merges for the parts of units that are not done. A merge on the node that holds its
+// range saves sending the rows once more, but no node gets more than its share that way.
+func (p *progress) tasks(ctx context.Context, plan *chainpb.Plan, units []archive.Unit, done span.Set) (tasks []dispatch.Task, err error) {
+	router, near := p.DB.Router(), map[wire.StoreID]int{}
+	share := len(units)/max(len(router.Stores()), 1) + 1
 	for _, unit := range units {
 		gaps := done.Gaps(unit.Span)
 		if len(gaps) == 0 {
@@ -64,12 +71,22 @@ func (p *progress) tasks(plan *chainpb.Plan, units []archive.Unit, done span.Set
 		}
 		for _, gap := range gaps {
 			part := archive.Unit{Span: gap, Weight: unit.Weight / uint64(len(gaps))}
-			tasks = append(tasks, dispatch.Task{Do: func(ctx context.Context, conn grpc.ClientConnInterface) error {
+			task := dispatch.Task{Do: func(ctx context.Context, conn grpc.ClientConnInterface) error {
 				return p.merge(ctx, conn, plan, part)
-			}})
+			}}
+			if !p.req.DryRun {
+				route, err := router.Locate(ctx, target(gap, p.req.IntoPrefix).Start, false)
+				if err != nil {
+					return nil, err
+				}
+				if near[route.Holder]++; near[route.Holder] <= share {
+					task.Near = route.Holder
+				}
+			}
+			tasks = append(tasks, task)
 		}
 	}
-	return tasks
+	return tasks, nil
 }
 
 // progress adds finished units to a run's checkpoint.

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ingest"
 	"github.com/tallowmere/waybill/internal/job"
 	"github.com/tallowmere/waybill/internal/policy"
+	"github.com/tallowmere/waybill/internal/reshape"
 	"github.com/tallowmere/waybill/internal/restore"
 	"github.com/tallowmere/waybill/internal/upkeep"
 )
@@ -39,9 +40,6 @@ func (l *life) startServices() {
 	restores := restore.New(restore.Config{DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: l.cfg.Limits.Restore})
 	api.RegisterRestoresServer(l.server, restores)
 	wire.RegisterRestoreWorkerServer(l.server, restores)
-	jobs.Start()
-	l.onClose(jobs.Close)
-	l.background(backups.RunSchedules)
 
 	keeper := upkeep.New(upkeep.Config{
 		Members: l.members, Store: l.store, Router: l.db.Router(), Engine: l.storage.engine, Logger: l.log,
@@ -51,6 +49,13 @@ func (l *life) startServices() {
 	})
 	wire.RegisterUpkeepServer(l.server, keeper)
 	l.background(keeper.Run)
+
+	protocol.Scatter = func(ctx context.Context, starts [][]byte) {
+		reshape.Scatter(ctx, l.db.Router(), keeper.Places(), starts)
+	}
+	jobs.Start()
+	l.onClose(jobs.Close)
+	l.background(backups.RunSchedules)
 
 	l.admin = admin.New(admin.Config{
 		DB: l.db, Defaults: l.cfg.Limits.settings(), Members: l.members, Places: keeper.Places,
