@@ -96,17 +96,28 @@ func TestIdleRangesSendNothing(t *testing.T) {
 	})
 }
 
-// L7, L10: a holder never serves again in a term that it began to hand off, and the range recovers.
+// L7, L10: a holder never serves again in a term that it began to hand off, and the range recovers. Its
+// followers are freed by its release and by its request for votes, and either must do alone.
 func TestFailedHandoffEndsTheTerm(t *testing.T) {
-	Run(t, 3, func(c *Cluster) {
-		before := c.Route("k")
-		time.Sleep(time.Second)
-		c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool { return !isRaft(m, raftpb.MsgTimeoutNow) })
-		require.True(t, (<-c.Start(1, &wire.Request{Key: Key("k"), TransferLease: &wire.TransferLease{Store: 2}})).Redirect)
-		require.True(t, (<-c.Start(1, Get("k", 0))).Redirect)
-		c.Must(Put("k", "v"))
-		require.Greater(t, c.Route("k").Term, before.Term)
-	})
+	for name, lost := range map[string]func(*wire.RangeMessage) bool{
+		"both":          func(*wire.RangeMessage) bool { return false },
+		"release only":  func(m *wire.RangeMessage) bool { return isRaft(m, raftpb.MsgPreVote) },
+		"campaign only": func(m *wire.RangeMessage) bool { return m.Kind == wire.RangeMessage_RELEASE },
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 3, func(c *Cluster) {
+				before := c.Route("k")
+				time.Sleep(time.Second)
+				c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
+					return from != 1 || !isRaft(m, raftpb.MsgTimeoutNow) && !lost(m)
+				})
+				require.True(t, (<-c.Start(1, &wire.Request{Key: Key("k"), TransferLease: &wire.TransferLease{Store: 2}})).Redirect)
+				require.True(t, (<-c.Start(1, Get("k", 0))).Redirect)
+				c.Must(Put("k", "v"))
+				require.Greater(t, c.Route("k").Term, before.Term)
+			})
+		})
+	}
 }
 
 // L7: a store that has just restarted sits out elections, but not one that the holder ordered.

@@ -57,12 +57,14 @@ var leaseBugs = []bug{
 		storeTests, "TestNoHandoffToLaggingReplica",
 	},
 	{
-		"L10", "a leader whose handoff failed keeps its followers",
-		[]edit{
-			{"internal/replica/follow.go", "		r.release()\n", ""},
-			{"internal/replica/follow.go", "r.backing.Released(lease.ID{Holder: sender.Holder, Term: m.Term - 1})", "_ = sender"},
-		},
-		storeTests, "TestFailedHandoffEndsTheTerm",
+		"L10", "a leader whose handoff failed sends no release",
+		[]edit{{"internal/replica/follow.go", "		r.release()\n", ""}},
+		storeTests, "TestFailedHandoffEndsTheTerm/release_only",
+	},
+	{
+		"L10", "a follower stays bound to a leader that asks for votes",
+		[]edit{{"internal/replica/follow.go", "r.backing.Released(lease.ID{Holder: sender.Holder, Term: m.Term - 1})", "_ = sender"}},
+		storeTests, "TestFailedHandoffEndsTheTerm/campaign_only",
 	},
 	{
 		"T1", "a client's timestamp may run ahead of the clock",
