@@ -27,9 +27,6 @@ type Location struct {
 	Encrypt bool
 }
 
-// IsURL reports whether s is meant as a blob URL rather than a local file name.
-func IsURL(s string) bool { return strings.HasPrefix(s, "s3://") }
-
 // ParseURL parses s3://BUCKET/PATH[?endpoint=http[s]://HOST:PORT]...[&region=R][&encrypt=true].
 // Its errors never repeat the URL, which may hold a secret by mistake.
 func ParseURL(raw string) (Location, error) {
