@@ -36,7 +36,7 @@ func (db *DB) Delete(ctx context.Context, key []byte) (hlc.Timestamp, error) {
 
 // commit sends a transaction. ownID is the caller's name for it, if it has one.
 func (db *DB) commit(ctx context.Context, ownID string, c *wire.Commit, urgent bool) (*wire.Response, error) {
-	if err := checkTxnBytes(txnBytes(c.Txn)); err != nil {
+	if err := checkTxnBytes(c.Txn.Bytes()); err != nil {
 		return nil, err
 	}
 	resp, err := db.router.SendCommit(ctx, c, urgent)

@@ -5,6 +5,7 @@
 package kv_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,4 +27,14 @@ func TestOwnIDRefusesResultsOverTheLimit(t *testing.T) {
 	require.ErrorContains(t, err, "16 MiB")
 	_, err = f.Get(f.ctx, []byte("done"))
 	require.ErrorIs(t, err, waybill.ErrNotFound)
+}
+
+// Eight million of these would make a log entry too large for any message, and so stop the range.
+func TestRepeatedGetsOfAShortKeyCountTowardsTheLimit(t *testing.T) {
+	f := start(t, 1, nil)
+	txn := waybill.NewTxn().WithID("many")
+	txn.Gets = slices.Repeat([][]byte{[]byte("k")}, waybill.MaxTxnBytes/8+1)
+	_, err := f.Exec(f.ctx, txn)
+	require.ErrorIs(t, err, waybill.ErrInvalid)
+	require.ErrorContains(t, err, "16 MiB")
 }

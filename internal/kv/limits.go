@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/span"
 )
@@ -51,21 +50,4 @@ func checkTxnBytes(n int) error {
 			n, api.MaxTxnBytes)
 	}
 	return nil
-}
-
-func txnBytes(txn *wire.Txn) int {
-	n := 0
-	for _, w := range txn.Writes {
-		n += rowBytes(w.Key, w.Value)
-	}
-	for _, c := range txn.Conditions {
-		n += rowBytes(c.Key, c.Value)
-	}
-	for _, key := range txn.Gets {
-		n += rowBytes(key, nil)
-	}
-	for _, s := range txn.Reads {
-		n += rowBytes(s.Start, s.End)
-	}
-	return n
 }

@@ -108,22 +108,8 @@ func checkValue(key, value []byte) error {
 	return nil
 }
 
-// checkTxnSize counts keys as users see them, and values.
 func checkTxnSize(txn *wire.Txn) error {
-	size := 0
-	for _, read := range txn.Reads {
-		size += len(keys.Bare(read.Start)) + max(len(read.End)-1, 0)
-	}
-	for _, condition := range txn.Conditions {
-		size += len(keys.Bare(condition.Key)) + len(condition.Value)
-	}
-	for _, key := range txn.Gets {
-		size += len(keys.Bare(key))
-	}
-	for _, write := range txn.Writes {
-		size += len(keys.Bare(write.Key)) + len(write.Value)
-	}
-	if size > api.MaxTxnBytes {
+	if size := txn.Bytes(); size > api.MaxTxnBytes {
 		return invalid("the transaction has %d bytes, over the limit of %d", size, api.MaxTxnBytes)
 	}
 	return nil
