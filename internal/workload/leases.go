@@ -33,7 +33,7 @@ type mover struct {
 	db     *waybill.DB
 	ledger *ledger.Ledger
 
-	done, failed atomic.Int64
+	done, failed, refused atomic.Int64
 
 	mu        sync.Mutex
 	busyUntil map[uint64]time.Time // by range
@@ -57,6 +57,13 @@ func (m *mover) run(ctx context.Context, perSecond float64) {
 	_ = moves.Wait() // failures are counted, not returned
 }
 
+// moveCounts has the moves that were done or failed, and the refusals after which another range was tried.
+type moveCounts struct{ done, failed, refused int64 }
+
+func (m *mover) since(before moveCounts) moveCounts {
+	return moveCounts{m.done.Load() - before.done, m.failed.Load() - before.failed, m.refused.Load() - before.refused}
+}
+
 // move gives the lease of a range that is not being moved to a replica other than its holder.
 func (m *mover) move(ctx context.Context, starts [][]byte) error {
 	ctx, cancel := context.WithTimeout(ctx, moveLimit)
@@ -74,10 +81,14 @@ func (m *mover) move(ctx context.Context, starts [][]byte) error {
 		}
 		r := ranges[0]
 		others := slices.DeleteFunc(r.Replicas, func(node int) bool { return node == r.Leaseholder })
-		if len(others) > 0 && m.claim(r.ID, asked) {
-			defer m.release(r.ID)
-			return m.db.TransferLease(ctx, key, others[rand.IntN(len(others))])
+		if len(others) == 0 || !m.claim(r.ID, asked) {
+			continue
 		}
+		err = m.db.TransferLease(ctx, key, others[rand.IntN(len(others))])
+		if m.release(r.ID); !errors.Is(err, waybill.ErrRefused) {
+			return err
+		}
+		m.refused.Add(1) // the target is down or draining
 	}
 	return errNoMove
 }

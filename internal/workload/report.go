@@ -22,16 +22,17 @@ type Report struct {
 	// Earlier has the figures of the rates before the last, if the run had several.
 	Earlier []Figures `json:"earlier_rates,omitempty"`
 
-	LeaseMoves       int64   `json:"lease_moves"`
-	LeaseMovesFailed int64   `json:"lease_moves_failed"`
-	ImportsAborted   int     `json:"imports_aborted"`
-	ImportsCommitted int     `json:"imports_committed"`
-	RowsPurged       int     `json:"rows_purged"`
-	Backups          int     `json:"backups"`
-	NodesKilled      int     `json:"nodes_killed"`
-	NodesCutOff      int     `json:"nodes_cut_off"`
-	DisturbedSeconds float64 `json:"disturbed_s"`
-	UnknownsSettled  int     `json:"unknown_outcomes_settled"`
+	LeaseMoves        int64   `json:"lease_moves"`
+	LeaseMovesFailed  int64   `json:"lease_moves_failed"`
+	LeaseMovesRefused int64   `json:"lease_moves_refused"`
+	ImportsAborted    int     `json:"imports_aborted"`
+	ImportsCommitted  int     `json:"imports_committed"`
+	RowsPurged        int     `json:"rows_purged"`
+	Backups           int     `json:"backups"`
+	NodesKilled       int     `json:"nodes_killed"`
+	NodesCutOff       int     `json:"nodes_cut_off"`
+	DisturbedSeconds  float64 `json:"disturbed_s"`
+	UnknownsSettled   int     `json:"unknown_outcomes_settled"`
 
 	SplitSeconds  float64  `json:"split_s,omitempty"`
 	LoadSeconds   float64  `json:"load_s,omitempty"`

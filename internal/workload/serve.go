@@ -98,23 +98,23 @@ func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict
 	}
 	defer background(ctx, r.cpu.keepSampling)()
 	var started time.Time
-	var moved, unmoved int64
+	var moves moveCounts
 	result, err := r.send(ctx, traffic, func(traffic *ledger.Traffic) error {
-		started, moved, unmoved = time.Now(), -r.moves.done.Load(), -r.moves.failed.Load()
+		started, moves = time.Now(), r.moves.since(moveCounts{})
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return sleep(ctx, r.Duration) })
 		if !r.Quiet {
 			group.Go(func() error { return r.events(ctx, traffic) })
 		}
 		err := group.Wait()
-		moved, unmoved = moved+r.moves.done.Load(), unmoved+r.moves.failed.Load()
+		moves = r.moves.since(moves)
 		return err
 	})
 	if err != nil {
 		return 0, err
 	}
 	cpu, err := r.cpu.total(ctx)
-	r.report.LeaseMoves, r.report.LeaseMovesFailed = moved, unmoved
+	r.report.LeaseMoves, r.report.LeaseMovesFailed, r.report.LeaseMovesRefused = moves.done, moves.failed, moves.refused
 	r.report.measured(rate, started, result, cpu)
 	r.Logf("%.0f requests/s on %.1f cores of nodes, %.0f lease moves/s: %v", r.report.RequestsPerSecond,
 		cpu.nodes/r.report.Seconds, r.report.LeaseMovesPerSecond, r.report.Service)
