@@ -1469,7 +1469,10 @@ type Commit struct {
 	Id    *TxnID                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Txn   *Txn                   `protobuf:"bytes,2,opt,name=txn,proto3" json:"txn,omitempty"`
 	// With a caller's own ID, a hash of the whole transaction.
-	Digest  []byte   `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// With a caller's own ID, when the call began. It gives the transaction an age, and tells the copies of
+	// this call from those of others.
+	Began   uint64   `protobuf:"fixed64,9,opt,name=began,proto3" json:"began,omitempty"`
 	Attempt *Attempt `protobuf:"bytes,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The highest vote. The commit is at or above it.
 	MinTimestamp uint64 `protobuf:"fixed64,5,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
@@ -1532,6 +1535,13 @@ func (x *Commit) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *Commit) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
 }
 
 func (x *Commit) GetAttempt() *Attempt {
@@ -1694,7 +1704,9 @@ type Settle struct {
 	// If there is no outcome yet, durably refuse the transaction from now on.
 	Bar bool `protobuf:"varint,2,opt,name=bar,proto3" json:"bar,omitempty"`
 	// Ask about, and bar, this attempt alone. The answer is a timestamp or ABORTED.
-	Attempt       *Attempt `protobuf:"bytes,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt *Attempt `protobuf:"bytes,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// With a caller's own ID that has no outcome, ask about, and bar, only the copies with this Commit.began.
+	Began         uint64 `protobuf:"fixed64,4,opt,name=began,proto3" json:"began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1748,6 +1760,13 @@ func (x *Settle) GetAttempt() *Attempt {
 		return x.Attempt
 	}
 	return nil
+}
+
+func (x *Settle) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
 }
 
 // Export reads a page of the versions in (start, end], and counts as a read at end.
@@ -2384,11 +2403,12 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aAttempt\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x1a\n" +
-	"\bpriority\x18\x03 \x01(\x06R\bpriority\"\xae\x02\n" +
+	"\bpriority\x18\x03 \x01(\x06R\bpriority\"\xc4\x02\n" +
 	"\x06Commit\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12#\n" +
 	"\x03txn\x18\x02 \x01(\v2\x11.waybill.wire.TxnR\x03txn\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\x12/\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x14\n" +
+	"\x05began\x18\t \x01(\x06R\x05began\x12/\n" +
 	"\aattempt\x18\x04 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12#\n" +
 	"\rmin_timestamp\x18\x05 \x01(\x06R\fminTimestamp\x12\x14\n" +
 	"\x05parts\x18\x06 \x03(\fR\x05parts\x12)\n" +
@@ -2400,11 +2420,12 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x03txn\x18\x03 \x01(\v2\x11.waybill.wire.TxnR\x03txn\"A\n" +
 	"\aResolve\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"p\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"\x86\x01\n" +
 	"\x06Settle\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12\x10\n" +
 	"\x03bar\x18\x02 \x01(\bR\x03bar\x12/\n" +
-	"\aattempt\x18\x03 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\"\xa2\x01\n" +
+	"\aattempt\x18\x03 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12\x14\n" +
+	"\x05began\x18\x04 \x01(\x06R\x05began\"\xa2\x01\n" +
 	"\x06Export\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x06R\x03end\x12\x1c\n" +

@@ -52,6 +52,11 @@ func AttemptRecord(id *wire.TxnID, a *wire.Attempt) *Record {
 	return &Record{Kind: AttemptKind, Key: id.Anchor, Id: recordID(a.Born, a.Nonce)}
 }
 
+// CallRecord names the record that bars the copies of one call under a caller's own ID. No attempt has its nonce.
+func CallRecord(id *wire.TxnID, began hlc.Timestamp) *Record {
+	return AttemptRecord(id, &wire.Attempt{Born: began})
+}
+
 // PartRecord names the record that holds a prepared part.
 func PartRecord(p *Part) *Record {
 	return &Record{Kind: PartKind, Key: p.Key, Id: recordID(p.Attempt.Born, p.Attempt.Nonce)}

@@ -62,7 +62,7 @@ func (p *part) succeeded() bool { return p.err == nil && !p.resp.Yielded && !p.r
 // decide commits the anchor's part.
 func (a *attempt) decide(ctx context.Context) *wire.Response {
 	p := a.anchor
-	commit := &wire.Commit{Id: a.commit.Id, Txn: p.txn, Digest: a.commit.Digest, Attempt: a.id}
+	commit := &wire.Commit{Id: a.commit.Id, Txn: p.txn, Digest: a.commit.Digest, Began: a.commit.Began, Attempt: a.id}
 	for _, other := range a.others {
 		commit.MinTimestamp = max(commit.MinTimestamp, other.resp.Timestamp)
 		commit.Parts = append(commit.Parts, other.key)

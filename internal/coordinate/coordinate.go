@@ -10,6 +10,7 @@
 package coordinate
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -22,13 +23,13 @@ import (
 )
 
 const (
-	// A coordinator hands a transaction back after patience, so that one which has been cut off does
-	// not keep its client. Large transactions, and those that have been handed back, get longer.
+	// A coordinator hands a transaction back after patience. Large transactions, and those that have been
+	// handed back, get longer, so that a slow machine finishes them in the end.
 	patience       = 2 * time.Second
 	patiencePerMiB = time.Second
 	maxExtra       = 20 * time.Second
-	// A caller's own ID does not say how long it has been tried.
-	ownIDExtra = 3 * time.Second
+	// lookEvery is how often a young transaction's coordinator looks whether it has been cut off.
+	lookEvery = 100 * time.Millisecond
 
 	resolveTimeout = 15 * time.Second
 	// maxParallel bounds the requests that one transaction has in flight.
@@ -39,6 +40,7 @@ var (
 	probeRetried   = probe.New("attempt_made_again")
 	probeInDoubt   = probe.New("attempt_settled_after_doubt")
 	probeCommitted = probe.New("failed_attempt_found_commit")
+	probeStranded  = probe.New("transaction_left_stranded_coordinator")
 )
 
 // Router is what a coordinator needs of the node's *route.Router.
@@ -48,14 +50,22 @@ type Router interface {
 	Time() hlc.Timestamp
 }
 
+// Store is what a coordinator needs of the node's replicas.
+type Store interface {
+	Lookup(key []byte, reverse bool) *wire.Route
+}
+
 // Coordinator runs a node's transactions across ranges. It is safe for concurrent use.
 type Coordinator struct {
 	router Router
+	store  Store
 	tasks  *route.Tasks
 }
 
 // New returns a coordinator.
-func New(router Router) *Coordinator { return &Coordinator{router: router, tasks: route.NewTasks()} }
+func New(router Router, store Store) *Coordinator {
+	return &Coordinator{router: router, store: store, tasks: route.NewTasks()}
+}
 
 // Close ends the transactions in progress, and leaves their parts for others to settle.
 func (c *Coordinator) Close() { c.tasks.Close() }
@@ -63,18 +73,34 @@ func (c *Coordinator) Close() { c.tasks.Close() }
 // Commit starts a transaction, and calls done once, with the response for its client.
 func (c *Coordinator) Commit(commit *wire.Commit, done func(*wire.Response)) {
 	started := c.tasks.Go(func(ctx context.Context) {
-		t := transaction{router: c.router, commit: commit, priority: c.router.Time()}
-		extra := ownIDExtra
-		if born := commit.Id.Born; born != 0 {
-			// A transaction that is sent again keeps its place in line.
-			born = min(born, t.priority)
-			extra, t.priority = min(time.Duration(t.priority-born), maxExtra), born
+		// A transaction that is sent again keeps its place in line.
+		now := c.router.Time()
+		t := transaction{router: c.router, commit: commit, priority: min(cmp.Or(commit.Id.Born, commit.Began, now), now)}
+		age := min(time.Duration(now-t.priority), maxExtra)
+		trying, giveUp := context.WithTimeout(ctx, patience+age+patiencePerMiB*time.Duration(commit.SizeVT()>>20))
+		defer giveUp()
+		if age < patience {
+			defer time.AfterFunc(lookEvery, func() { c.watch(trying, commit.Id.Anchor, giveUp) }).Stop()
 		}
-		t.run(ctx, patience+extra+patiencePerMiB*time.Duration(commit.SizeVT()>>20), done)
+		t.run(trying, ctx, done)
 	})
 	if !started {
 		done(wire.Failure(api.Errorf(api.Code_UNAVAILABLE, "the node is shutting down")))
 	}
+}
+
+// watch gives a transaction up once the store knows no holder for its anchor, which was served here when
+// it came. The node may be cut off, and the client had better ask the others than wait out its patience.
+func (c *Coordinator) watch(ctx context.Context, anchor []byte, giveUp func()) {
+	for c.store.Lookup(anchor, false).GetHolder() != 0 {
+		select {
+		case <-time.After(lookEvery):
+		case <-ctx.Done():
+			return
+		}
+	}
+	probeStranded.Hit()
+	giveUp()
 }
 
 // transaction is one copy of a client's commit.
@@ -84,9 +110,8 @@ type transaction struct {
 	priority hlc.Timestamp
 }
 
-func (t *transaction) run(lifetime context.Context, limit time.Duration, done func(*wire.Response)) {
-	ctx, cancel := context.WithTimeout(lifetime, limit)
-	defer cancel()
+// run makes attempts until ctx ends, and resolves their parts until lifetime does.
+func (t *transaction) run(ctx, lifetime context.Context, done func(*wire.Response)) {
 	for failures := 1; ; failures++ {
 		a := attempt{
 			transaction: t,
@@ -128,7 +153,7 @@ func (t *transaction) report(ctx context.Context, failure error) *wire.Response 
 	if ownID && api.HasCode(failure, api.Code_CONDITION_FAILED) {
 		return t.storeFailedCondition(ctx, failure)
 	}
-	resp, _, err := t.send(ctx, &wire.Request{Settle: &wire.Settle{Id: t.commit.Id}})
+	resp, _, err := t.send(ctx, &wire.Request{Settle: &wire.Settle{Id: t.commit.Id, Began: t.commit.Began}})
 	switch {
 	case ownID && (err == nil || api.HasCode(err, api.Code_CONDITION_FAILED)):
 		// The ID has an outcome, so this stores nothing, but the anchor does compare the digests.
@@ -147,7 +172,7 @@ func (t *transaction) report(ctx context.Context, failure error) *wire.Response 
 
 // storeFailedCondition makes a failed condition the outcome of a caller's own ID, unless that has one.
 func (t *transaction) storeFailedCondition(ctx context.Context, failure error) *wire.Response {
-	commit := &wire.Commit{Id: t.commit.Id, Digest: t.commit.Digest, Txn: &wire.Txn{}, ConditionFailed: true}
+	commit := &wire.Commit{Id: t.commit.Id, Digest: t.commit.Digest, Began: t.commit.Began, Txn: &wire.Txn{}, ConditionFailed: true}
 	resp, _, err := t.send(ctx, &wire.Request{Commit: commit})
 	switch {
 	case err == nil:

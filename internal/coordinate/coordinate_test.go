@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -129,7 +131,7 @@ func TestPartsFollowTheAnchorsDecision(t *testing.T) {
 				if test.ownID {
 					commit.Id.Born = 0
 				}
-				c := New(router)
+				c := New(router, new(slowNode))
 				defer c.Close()
 				answers := make(chan *wire.Response, 1)
 				c.Commit(commit, func(resp *wire.Response) { answers <- resp })
@@ -146,6 +148,68 @@ func TestPartsFollowTheAnchorsDecision(t *testing.T) {
 			})
 		})
 	}
+}
+
+// slowNode is a router whose prepares take a long time, and its store.
+type slowNode struct {
+	script
+	prepareTime time.Duration
+	cutOff      atomic.Bool
+}
+
+func (n *slowNode) Time() hlc.Timestamp { return hlc.Timestamp(time.Now().UnixNano()) }
+
+func (n *slowNode) Lookup([]byte, bool) *wire.Route {
+	if n.cutOff.Load() {
+		return &wire.Route{}
+	}
+	return &wire.Route{Holder: 1}
+}
+
+func (n *slowNode) Send(ctx context.Context, req *wire.Request) (*wire.Response, bool, error) {
+	if req.Prepare != nil {
+		select {
+		case <-time.After(n.prepareTime):
+		case <-ctx.Done():
+			return nil, true, fails(api.Code_UNAVAILABLE).Err()
+		}
+	}
+	return at(9), false, nil
+}
+
+// start gives a coordinator a transaction under a caller's own ID, and returns a function that sends it once.
+func (n *slowNode) start(t *testing.T) (send func() error) {
+	c := New(n, n)
+	t.Cleanup(c.Close)
+	commit := &wire.Commit{Id: &wire.TxnID{Anchor: []byte("a")}, Began: n.Time(), Txn: &wire.Txn{Writes: []*wire.Write{{Key: []byte("b")}}}}
+	return func() error {
+		answers := make(chan *wire.Response, 1)
+		c.Commit(commit, func(resp *wire.Response) { answers <- resp })
+		return (<-answers).Err()
+	}
+}
+
+// Even a small request can make large entries, over which a slow machine may lose its leases each time.
+func TestSlowTransactionGetsLongerEachTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &slowNode{prepareTime: 12 * time.Second}
+		send := n.start(t)
+		require.Error(t, send())
+		n.cutOff.Store(true)
+		require.Error(t, send())
+		require.Error(t, send())
+		require.NoError(t, send())
+	})
+}
+
+func TestCutOffCoordinatorLetsItsClientGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &slowNode{prepareTime: time.Hour}
+		time.AfterFunc(250*time.Millisecond, func() { n.cutOff.Store(true) })
+		began := time.Now()
+		require.True(t, api.HasCode(n.start(t)(), api.Code_UNAVAILABLE))
+		require.Less(t, time.Since(began), 400*time.Millisecond)
+	})
 }
 
 func TestCutSplitsReadsAndMergeRestoresTheOrder(t *testing.T) {

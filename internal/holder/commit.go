@@ -99,7 +99,7 @@ func (h *Holder) earlierAnswer(state *command.State, req *wire.Commit, unseen bo
 	if unseen && (req.Attempt == nil || req.Attempt.Born >= state.Horizon) {
 		return nil
 	}
-	outcome, err := h.txnOutcome(req.Id)
+	outcome, err := h.callOutcome(state, req.Id, req.Began)
 	if outcome == nil && err == nil && req.Attempt != nil {
 		outcome, err = h.attemptOutcome(state, req.Id, req.Attempt)
 	}
@@ -127,6 +127,18 @@ func (h *Holder) txnOutcome(id *wire.TxnID) (*command.Outcome, error) {
 		return nil, errTooOld
 	}
 	return outcome, err
+}
+
+// callOutcome is txnOutcome for the call that began at a time, if one is given. It may have been barred alone.
+func (h *Holder) callOutcome(state *command.State, id *wire.TxnID, began hlc.Timestamp) (*command.Outcome, error) {
+	outcome, err := h.txnOutcome(id)
+	switch {
+	case outcome != nil || err != nil || began == 0:
+		return outcome, err
+	case began < state.Horizon:
+		return nil, errTooOld
+	}
+	return h.readOutcome(command.CallRecord(id, began))
 }
 
 // attemptOutcome returns how an attempt ended, or nil if it can still commit. One that is forgotten has
@@ -169,7 +181,10 @@ func (h *Holder) findOrBar(c *Call) verdict {
 		return v
 	}
 	record := command.OutcomeRecord(req.Id)
-	outcome, err := h.txnOutcome(req.Id)
+	outcome, err := h.callOutcome(r.state, req.Id, req.Began)
+	if req.Began != 0 {
+		record = command.CallRecord(req.Id, req.Began)
+	}
 	if req.Attempt != nil {
 		record = command.AttemptRecord(req.Id, req.Attempt)
 		outcome, err = h.attemptOutcome(r.state, req.Id, req.Attempt)

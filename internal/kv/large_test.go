@@ -1,7 +1,3 @@
-// Under the race detector, an in-memory disk takes longer over these entries than a lease lasts.
-
-//go:build !race
-
 package kv_test
 
 import (

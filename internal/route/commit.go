@@ -22,15 +22,20 @@ func (r *Router) SendCommit(ctx context.Context, commit *wire.Commit, urgent boo
 	if commit.Id == nil {
 		return nil, api.Errorf(api.Code_INVALID, "the commit has no transaction ID")
 	}
+	if commit.Id.Born == 0 {
+		commit.Began = r.Time()
+	}
 	req := &wire.Request{Key: commit.Id.Anchor, Commit: commit, Urgent: urgent}
 	resp, doubt, err := r.Send(ctx, req)
 	switch {
 	case err == nil || !doubt || api.HasCode(err, api.Code_OUTCOME_UNKNOWN):
 		return resp, err
-	case commit.Id.Born == 0:
-		return r.insist(ctx, req, resp, err)
-	default:
+	case commit.Id.Born != 0:
 		return r.bar(ctx, commit.Id, resp, err)
+	case isOutcome(err):
+		return resp, err
+	default:
+		return r.barCall(ctx, req, resp, err)
 	}
 }
 
@@ -48,20 +53,30 @@ func (r *Router) bar(ctx context.Context, id *wire.TxnID, refused *wire.Response
 	}
 }
 
-// insist stands in for bar with a caller's own ID, which must stay usable. It sends the commit until
-// the answer is one that every other copy would get too.
-func (r *Router) insist(ctx context.Context, req *wire.Request, resp *wire.Response, err error) (*wire.Response, error) {
-	for failures := 1; err != nil; failures++ {
-		switch api.AsError(err).Code {
-		case api.Code_CONDITION_FAILED, api.Code_CONFLICT, api.Code_ID_REUSED, api.Code_ABORTED:
+// barCall is bar for a caller's own ID, which must stay usable, so only this call's copies are barred.
+func (r *Router) barCall(ctx context.Context, req *wire.Request, refused *wire.Response, refusal error) (*wire.Response, error) {
+	probeSettled.Hit()
+	_, err := r.Do(ctx, &wire.Request{Key: req.Key, Settle: &wire.Settle{Id: req.Commit.Id, Bar: true, Began: req.Commit.Began}})
+	if api.HasCode(err, api.Code_ABORTED) {
+		return refused, refusal
+	}
+	if err == nil || api.HasCode(err, api.Code_CONDITION_FAILED) {
+		// The ID has an outcome, but only a commit can tell whether it is for the same content.
+		var resp *wire.Response
+		if resp, err = r.Do(ctx, req); err == nil || isOutcome(err) {
 			return resp, err
 		}
-		if r.ended(ctx) != nil || !Backoff(ctx, failures) {
-			return nil, outcomeUnknown(err)
-		}
-		resp, err = r.Do(ctx, req)
 	}
-	return resp, nil
+	return nil, outcomeUnknown(err)
+}
+
+// isOutcome reports whether every copy of a commit under a caller's own ID gets the same refusal.
+func isOutcome(err error) bool {
+	switch api.AsError(err).Code {
+	case api.Code_CONDITION_FAILED, api.Code_CONFLICT, api.Code_ID_REUSED, api.Code_ABORTED:
+		return true
+	}
+	return false
 }
 
 func outcomeUnknown(cause error) error {

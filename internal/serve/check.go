@@ -31,7 +31,7 @@ func check(req *wire.Request) error {
 	case req.Scan != nil:
 		return cmp.Or(checkSpan(req.Key, req.End), checkTimes(req.Scan.Timestamp))
 	case req.Settle != nil:
-		return cmp.Or(checkNoEnd(req), checkAnchor(req.Key, req.Settle.Id), checkAttempt(req.Settle.Attempt))
+		return cmp.Or(checkNoEnd(req), checkAnchor(req.Key, req.Settle.Id), checkAttempt(req.Settle.Attempt), checkBegan(req.Settle.Id, req.Settle.Began))
 	case req.Observe != nil:
 		return checkRead(req.Key, req.End)
 	case req.Refresh != nil:

@@ -21,7 +21,8 @@ func checkCommit(key []byte, commit *wire.Commit) error {
 			return err
 		}
 	}
-	err := cmp.Or(checkAnchor(key, commit.Id), checkAttempt(commit.Attempt), checkTimes(commit.MinTimestamp), checkTxn(commit.Txn))
+	err := cmp.Or(checkAnchor(key, commit.Id), checkAttempt(commit.Attempt), checkBegan(commit.Id, commit.Began),
+		checkTimes(commit.MinTimestamp), checkTxn(commit.Txn))
 	if err != nil || commit.Attempt != nil {
 		return err // cutting may have made a part's reads larger
 	}
@@ -40,6 +41,13 @@ func checkAnchor(key []byte, id *wire.TxnID) error {
 		return invalid("the request must have a transaction ID, and go to its anchor")
 	}
 	return cmp.Or(checkRead(key, nil), checkTimes(id.Born))
+}
+
+func checkBegan(id *wire.TxnID, began uint64) error {
+	if began != 0 && id.GetBorn() != 0 {
+		return invalid("a generated ID already says when its transaction began")
+	}
+	return checkTimes(began)
 }
 
 // checkAttempt accepts nil.

@@ -98,19 +98,40 @@ func TestRefusalAfterDoubtBarsTheEarlierCopy(t *testing.T) {
 	}
 }
 
-func TestOwnIDIsResentNotBarred(t *testing.T) {
+// P4: the same holds under a caller's own ID, which can be used again.
+func TestRefusalAfterDoubtBarsOnlyThatCallOfAnOwnID(t *testing.T) {
 	commit := increment("a", 0)
 	commit.Id.Born = 0
 	simulate(t, func(c *cluster) {
-		lateCopy(c, 5)
-		_, err := c.open(1).Commit(c.within(time.Minute), commit)
+		arrive, router := lateCopy(c, 1), c.open(1)
+		_, err := router.Commit(c.within(time.Minute), commit)
+		requireCode(c.t, api.Code_SPAN_BUSY, err)
+		requireCode(c.t, api.Code_ABORTED, arrive().Err())
+		require.Empty(c.t, c.value("a"))
+		_, err = router.Commit(c.within(time.Minute), commit)
 		require.NoError(c.t, err)
 		require.Equal(c.t, "1", c.value("a"))
 	})
+}
+
+func TestOwnIDWhoseFirstCopyAppliedIsNotRefused(t *testing.T) {
+	commit := increment("a", 0)
+	commit.Id.Born = 0
 	simulate(t, func(c *cluster) {
-		arrive := lateCopy(c, 1000)
-		_, err := c.open(1).Commit(c.within(time.Second), commit)
-		requireCode(c.t, api.Code_OUTCOME_UNKNOWN, err)
-		require.NoError(c.t, arrive().Err())
+		var copies atomic.Int32
+		c.intercept(1, func(req *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+			switch {
+			case req.Commit == nil || copies.Add(1) > 2:
+				done(serve())
+			case copies.Load() == 1:
+				serve()
+				done(wire.Failure(api.Errorf(api.Code_OUTCOME_UNKNOWN, "lost the lease")))
+			default:
+				done(wire.Failure(api.Errorf(api.Code_SPAN_BUSY, "busy")))
+			}
+		})
+		_, err := c.open(1).Commit(c.within(time.Minute), commit)
+		require.NoError(c.t, err)
+		require.Equal(c.t, "1", c.value("a"))
 	})
 }

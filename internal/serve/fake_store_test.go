@@ -81,6 +81,9 @@ func (w *ranges) serve(req *wire.Request, route *wire.Route) *wire.Response {
 		return w.commit(req.Commit)
 	case req.Settle != nil:
 		name := string(req.Key) + strconv.FormatUint(req.Settle.Id.Nonce, 10)
+		if w.outcomes[name] == nil && req.Settle.Began != 0 {
+			name += "/" + strconv.FormatUint(req.Settle.Began, 10)
+		}
 		if w.outcomes[name] == nil {
 			w.outcomes[name] = wire.Failure(api.Errorf(api.Code_ABORTED, "barred"))
 		}
@@ -123,6 +126,9 @@ func (w *ranges) scan(req *wire.Request, bounds span.Span) *wire.Response {
 
 func (w *ranges) commit(commit *wire.Commit) *wire.Response {
 	name := string(commit.Id.Anchor) + strconv.FormatUint(commit.Id.Nonce, 10)
+	if barred := w.outcomes[name+"/"+strconv.FormatUint(commit.Began, 10)]; barred != nil {
+		return barred.CloneVT()
+	}
 	if outcome := w.outcomes[name]; outcome != nil {
 		return outcome.CloneVT()
 	}

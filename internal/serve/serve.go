@@ -107,7 +107,7 @@ func Start(config Config) *Server {
 	s := &Server{
 		Directory: directory.Start(config.Store, config.Router, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))),
 		store:     config.Store, router: config.Router, node: config.Router.Node(), clockOK: config.ClockOK, watch: config.Watch,
-		coordinator: coordinate.New(config.Router),
+		coordinator: coordinate.New(config.Router, config.Store),
 		tasks:       route.NewTasks(),
 		started:     time.Now(),
 		jobs:        make(chan func(), maxQueuedJobs),

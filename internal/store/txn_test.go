@@ -141,6 +141,28 @@ func TestAbandonedPartFollowsItsAnchor(t *testing.T) {
 	})
 }
 
+// X4: a call under a caller's own ID can be barred for good, without using the ID up.
+func TestBarredCallLeavesItsOwnIDUsable(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		id := &wire.TxnID{Anchor: Key("k")}
+		call := func() (commit, bar *wire.Request) {
+			commit, began := Put("k", "v"), uint64(time.Now().UnixNano())
+			commit.Commit.Id, commit.Commit.Began = id, began
+			return commit, &wire.Request{Key: id.Anchor, Settle: &wire.Settle{Id: id, Bar: true, Began: began}}
+		}
+		late, bar := call()
+		requireCode(c, api.Code_ABORTED, bar)
+		c.Transfer("k", 2)
+		requireCode(c, api.Code_ABORTED, late)
+		time.Sleep(3 * OutcomeTime)
+		requireCode(c, api.Code_TOO_OLD, late)
+		require.Empty(t, Value(c.Must(Get("k", 0))))
+
+		again, bar := call()
+		require.Equal(t, c.Must(again).Timestamp, c.Must(bar).Timestamp)
+	})
+}
+
 // X1: what a part read stays locked, and is then protected up to the commit timestamp.
 func TestPartProtectsItsReads(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {

@@ -17,6 +17,11 @@ var txnBugs = []bug{
 		storeTests, "TestAbandonedPartFollowsItsAnchor",
 	},
 	{
+		"X4", "a call that was reported as refused can still commit",
+		[]edit{{"internal/holder/commit.go", "h.callOutcome(state, req.Id, req.Began)", "h.txnOutcome(req.Id)"}},
+		storeTests, "TestBarredCallLeavesItsOwnIDUsable",
+	},
+	{
 		"X3", "a new holder does not load the prepared parts",
 		[]edit{{"internal/holder/holder.go", "return h, h.loadParts(m.State.Range.Span())", "return h, nil"}},
 		storeTests, "TestAbandonedPartFollowsItsAnchor",
