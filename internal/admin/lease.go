@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/balance"
 	"github.com/tallowmere/waybill/internal/member"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 // transferTries bounds the tries of a transfer that meets other changes to its range.
@@ -30,7 +31,7 @@ func (s *Service) TransferLease(ctx context.Context, req *api.TransferLeaseReque
 		return nil, api.Errorf(api.Code_REFUSED, "node %d is not live", req.Node)
 	}
 	for range transferTries {
-		if err = s.transfer(ctx, key, target); !api.HasCode(err, api.Code_REFUSED) || !pause(ctx) {
+		if err = s.transfer(ctx, key, target); !api.HasCode(err, api.Code_REFUSED) || !pace.Sleep(ctx, pollTime) {
 			break
 		}
 	}
@@ -92,7 +93,7 @@ func (s *Service) Drain(ctx context.Context) {
 	s.cfg.Members.Update(func(m *wire.Member) { m.State = wire.Member_DRAINING })
 	movable := func(d *wire.Descriptor) bool { return slices.ContainsFunc(voters(d), s.active) }
 	for slices.ContainsFunc(s.cfg.Held(), movable) {
-		if !pause(ctx) {
+		if !pace.Sleep(ctx, pollTime) {
 			return
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/member"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	liveNodeTimeout   = 2 * time.Second
 	silentNodeTimeout = 300 * time.Millisecond
 	nodesAtOnce       = 128
+	// pollTime separates looks at a change that is under way.
+	pollTime = 50 * time.Millisecond
 )
 
 // CPUSeconds returns the CPU time that this process has used.
@@ -112,18 +115,8 @@ func (s *Service) ask(ctx context.Context, store wire.StoreID) *api.Node {
 				return node
 			}
 		}
-		if !pause(ctx) {
+		if !pace.Sleep(ctx, pollTime) {
 			return nil
 		}
-	}
-}
-
-// pause waits a little before another try, and reports false if ctx ends.
-func pause(ctx context.Context) bool {
-	select {
-	case <-time.After(50 * time.Millisecond):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

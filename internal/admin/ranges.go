@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/span"
 )
 
@@ -158,7 +159,7 @@ func (s *Service) AwaitReplicas(ctx context.Context, want int) error {
 			}
 			return nil
 		})
-		if err == nil || !pause(ctx) {
+		if err == nil || !pace.Sleep(ctx, pollTime) {
 			return err
 		}
 	}

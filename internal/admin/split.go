@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/reshape"
 )
 
@@ -34,7 +35,7 @@ func (s *Service) awaitGossip(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, gossipTime)
 	defer cancel()
 	for _, store := range s.cfg.Members.Stores() {
-		for !s.cfg.Members.Live(store) && pause(ctx) {
+		for !s.cfg.Members.Live(store) && pace.Sleep(ctx, pollTime) {
 			continue
 		}
 	}

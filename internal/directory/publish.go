@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/route"
 	"github.com/tallowmere/waybill/internal/span"
 )
@@ -58,10 +59,7 @@ func (d *Directory) enqueue(descs ...*wire.Descriptor) (queued []*publication) {
 		}
 		queued = append(queued, p)
 	}
-	select {
-	case d.wake <- struct{}{}:
-	default:
-	}
+	pace.Signal(d.wake)
 	return queued
 }
 

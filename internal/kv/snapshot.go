@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -44,7 +43,7 @@ func (s *snapshot) compactReads() []*wire.Span {
 	reads := make([]*wire.Span, len(set))
 	for i, read := range set {
 		reads[i] = wire.NewSpan(read)
-		if n := len(read.Start); len(read.End) == n+1 && read.End[n] == 0 && bytes.HasPrefix(read.End, read.Start) {
+		if read.IsKey() {
 			reads[i].End = nil
 		}
 	}

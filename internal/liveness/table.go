@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 // Disk is where a store keeps its note. *raftlog.Log implements it.
@@ -150,7 +151,7 @@ func (t *Table) step(input func(instant)) {
 	for i, n := range out.notes {
 		var done func()
 		if i == len(out.notes)-1 {
-			done = func() { signal(t.synced) }
+			done = func() { pace.Signal(t.synced) }
 		}
 		t.cfg.Disk.SetNote(n.name, n.value, done)
 	}
@@ -167,18 +168,11 @@ func (t *Table) announce(out output) {
 		}
 	}
 	if out.changed {
-		signal(t.changed)
+		pace.Signal(t.changed)
 	}
 	if out.staleBy != nil {
 		t.cfg.Logger.Error("this disk has lost writes that another node remembers", "node", wire.NodeOf(out.staleBy.id))
 		go t.cfg.Stale()
-	}
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
 	}
 }
 

@@ -56,7 +56,7 @@ func (e *Engine) Changed(s span.Span, from, to hlc.Timestamp, outcomes Outcomes)
 	if from >= to {
 		return false, nil
 	}
-	if n := len(s.Start); len(s.End) == n+1 && s.End[n] == 0 && bytes.HasPrefix(s.End, s.Start) {
+	if s.IsKey() {
 		v, err := e.Get(s.Start, to, outcomes)
 		return v.Timestamp > from, err
 	}

@@ -2,7 +2,6 @@ package server
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
 	"log/slog"
 	"net"
@@ -142,14 +141,4 @@ func (c *Config) listenerTLS() *tls.Config {
 
 func (c *Config) dial(address string) (*grpc.ClientConn, error) {
 	return rpc.Dial(address, c.rpcOptions())
-}
-
-// sleep waits for d, and reports false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

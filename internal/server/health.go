@@ -13,6 +13,7 @@ import (
 	reflectionv1alpha "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 const watchEvery = 100 * time.Millisecond
@@ -71,7 +72,7 @@ func (h healthService) Watch(req *health.HealthCheckRequest, stream health.Healt
 			}
 			sent = status
 		}
-		if !sleep(stream.Context(), watchEvery) {
+		if !pace.Sleep(stream.Context(), watchEvery) {
 			return stream.Context().Err()
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/internal/liveness"
 	"github.com/tallowmere/waybill/internal/member"
 	"github.com/tallowmere/waybill/internal/monitor"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/route"
 	"github.com/tallowmere/waybill/internal/rpc"
 	"github.com/tallowmere/waybill/internal/serve"
@@ -158,7 +159,7 @@ func (l *life) register(ctx context.Context) {
 			close(l.registered)
 			return
 		}
-		if !sleep(ctx, time.Second) {
+		if !pace.Sleep(ctx, time.Second) {
 			return
 		}
 		l.log.Warn("cannot record this node's address", "error", err)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 const (
@@ -75,7 +76,7 @@ func (l *life) diskFull(store wire.StoreID) bool {
 }
 
 func (l *life) keepPublishing(ctx context.Context) {
-	for sleep(ctx, publishEvery) {
+	for pace.Sleep(ctx, publishEvery) {
 		l.publish()
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/waybill/internal/datadir"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/kv"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 )
 
@@ -146,7 +147,7 @@ func (n *Node) live(l *life) error {
 		changed := l.members.Changed()
 		if l.members.Removed(l.identity.Store) {
 			l.log.Info("this node is decommissioned, and stops")
-			sleep(n.ctx, farewellTime)
+			pace.Sleep(n.ctx, farewellTime)
 			n.cancel()
 		}
 		select {
@@ -227,7 +228,7 @@ func (n *Node) Ready() error {
 func (n *Node) Drain(ctx context.Context) {
 	if l := n.current(); l != nil {
 		l.admin.Drain(ctx)
-		sleep(ctx, lingerTime)
+		pace.Sleep(ctx, lingerTime)
 	}
 }
 

@@ -31,6 +31,12 @@ func Prefix(prefix []byte) Span {
 // Empty reports whether s holds no key.
 func (s Span) Empty() bool { return bytes.Compare(s.Start, s.End) >= 0 }
 
+// IsKey reports whether s holds the key at its start and no other.
+func (s Span) IsKey() bool {
+	n := len(s.Start)
+	return len(s.End) == n+1 && s.End[n] == 0 && bytes.HasPrefix(s.End, s.Start)
+}
+
 // Equal reports whether s and o have the same ends.
 func (s Span) Equal(o Span) bool { return bytes.Equal(s.Start, o.Start) && bytes.Equal(s.End, o.End) }
 

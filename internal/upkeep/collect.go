@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 const (
@@ -106,7 +107,7 @@ func (c *collector) collect(ctx context.Context, d *wire.Descriptor, oldest hlc.
 			return err
 		}
 		key = resp.Resume
-		sleep(ctx, min(idleShare*time.Since(began), period))
+		pace.Sleep(ctx, min(idleShare*time.Since(began), period))
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/balance"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 )
 
@@ -102,7 +103,7 @@ func (k *Keeper) cutUp(ctx context.Context, u usage, overload float64) error {
 func (k *Keeper) sample(ctx context.Context, u usage) [][]byte {
 	keys := make(chan []byte, 2*sampleKeys)
 	stop := k.Store.Sample(u.desc().Start, uint64(u.load*sampleTime.Seconds()/sampleKeys), keys)
-	sleep(ctx, sampleTime)
+	pace.Sleep(ctx, sampleTime)
 	stop()
 	sample := make([][]byte, len(keys))
 	for i := range sample {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/policy"
 	"github.com/tallowmere/waybill/internal/span"
 	"github.com/tallowmere/waybill/internal/store"
@@ -140,10 +141,7 @@ func (k *Keeper) keepMeasuring(ctx context.Context, due []chan struct{}) {
 		measured = time.Now()
 		k.measure(ctx)
 		for _, signal := range due {
-			select {
-			case signal <- struct{}{}:
-			default:
-			}
+			pace.Signal(signal)
 		}
 	})
 }
@@ -156,13 +154,6 @@ func upon[T any](ctx context.Context, signal <-chan T, chore func(context.Contex
 		case <-signal:
 			chore(ctx)
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }
 
