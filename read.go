@@ -94,7 +94,15 @@ func (s Snapshot) Get(ctx context.Context, key []byte) ([]byte, error) {
 
 // GetRow is [DB.GetRow] as of the snapshot.
 func (s Snapshot) GetRow(ctx context.Context, key []byte) (Row, error) {
-	return userRow(s.db.kv.Get(ctx, keys.User(key), uint64(s.at)))
+	tagged := keys.User(key)
+	found, err := s.db.kv.Find(ctx, tagged, uint64(s.at))
+	if err == nil && found.Deleted {
+		err = kv.NotFound(tagged)
+	}
+	if err != nil {
+		return Row{}, err
+	}
+	return Row{Key: keys.Bare(tagged), Value: found.Value, Timestamp: Timestamp(found.Timestamp)}, nil
 }
 
 // GetMany is [DB.GetMany] as of the snapshot.

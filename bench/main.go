@@ -83,6 +83,7 @@ func rootCommand() *cobra.Command {
 		{"lone", "One client's latency through the Go client, plain gRPC and the command line", b.lone},
 		{"tail", "The ledger mix alone, during backups and during imports", b.tail},
 		{"faults", "The simple mix while a node is killed, paused and cut off", b.faults},
+		{"overload", "Timely answers and refusals at the highest rate, and at twice that", b.overload},
 		{"idle", "The CPU and memory of idle nodes with 1,500 replicas", b.idle},
 	} {
 		root.AddCommand(&cobra.Command{

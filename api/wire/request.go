@@ -25,3 +25,28 @@ func (r *Request) Bulk() bool {
 		return r.Export != nil || r.Collect != nil
 	}
 }
+
+// Operations counts the operations that are set. A well-formed request has one.
+func (r *Request) Operations() (n int) {
+	for _, set := range [...]bool{
+		r.Get != nil, r.Scan != nil, r.Commit != nil, r.Settle != nil, r.Observe != nil,
+		r.Refresh != nil, r.Unlock != nil, r.History != nil, r.Prepare != nil, r.Resolve != nil,
+		r.Export != nil, r.ImportStep != nil, r.Split != nil, r.TransferLease != nil,
+		r.ChangeReplicas != nil, r.Describe != nil, r.MergeStep != nil, r.Collect != nil,
+	} {
+		if set {
+			n++
+		}
+	}
+	return n
+}
+
+// PlainGet reports whether the request is a Get with no more than a timestamp.
+func (r *Request) PlainGet() bool {
+	return r.Get != nil && r.Get.UncertainUntil == 0 && r.Get.LockOwner == 0 && !r.Urgent && len(r.End) == 0 && r.Operations() == 1
+}
+
+// Opens reports whether the request Begins, and is not known to follow up an earlier read.
+func (r *Request) Opens() bool {
+	return r.Begins() && !r.Urgent && r.Get.GetUncertainUntil() == 0 && r.Scan.GetTimestamp() == 0
+}

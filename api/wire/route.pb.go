@@ -86,7 +86,13 @@ type RequestBatch struct {
 	// Requests whose holders the sender cannot reach. The node passes each on, once.
 	Forwarded []*Request `protobuf:"bytes,2,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
 	// Asks for a batch in return, even an empty one.
-	Ping          bool `protobuf:"varint,3,opt,name=ping,proto3" json:"ping,omitempty"`
+	Ping bool `protobuf:"varint,3,opt,name=ping,proto3" json:"ping,omitempty"`
+	// Plain gets, which are most of the traffic, in a form that is read in place: the request's id, the
+	// timestamp and timeout_ms, little-endian in 8, 8 and 4 bytes, and then the key.
+	Gets [][]byte `protobuf:"bytes,4,rep,name=gets,proto3" json:"gets,omitempty"`
+	// The router expects to send again within a few milliseconds, so late responses may wait to go with
+	// that batch's.
+	Steady        bool `protobuf:"varint,5,opt,name=steady,proto3" json:"steady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,8 +148,22 @@ func (x *RequestBatch) GetPing() bool {
 	return false
 }
 
-// ResponseBatch is whatever a node had queued for one router. The responses are encoded first, and
-// each starts with its ID, so that a router can hand them out without decoding them.
+func (x *RequestBatch) GetGets() [][]byte {
+	if x != nil {
+		return x.Gets
+	}
+	return nil
+}
+
+func (x *RequestBatch) GetSteady() bool {
+	if x != nil {
+		return x.Steady
+	}
+	return false
+}
+
+// ResponseBatch is whatever a node had queued for one router. Responses and found rows are encoded first,
+// and each starts with its ID, so that a router can hand them out without decoding them.
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -152,8 +172,11 @@ type ResponseBatch struct {
 	// Leases that left the node since its last batch.
 	Moves []*Move `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
 	// In a stream's first batch, who answers.
-	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Store         uint32 `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"`
+	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Store   uint32 `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"`
+	// Answers to plain gets, which may get a Response instead: the id, the read's timestamp and the
+	// version's, little-endian in 8 bytes each, a byte that is 1 for a deletion, and then the value.
+	Found         [][]byte `protobuf:"bytes,6,rep,name=found,proto3" json:"found,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +244,13 @@ func (x *ResponseBatch) GetStore() uint32 {
 		return x.Store
 	}
 	return 0
+}
+
+func (x *ResponseBatch) GetFound() [][]byte {
+	if x != nil {
+		return x.Found
+	}
+	return nil
 }
 
 // LookupRequest asks for the routes of consecutive ranges.
@@ -588,17 +618,20 @@ var File_api_wire_route_proto protoreflect.FileDescriptor
 
 const file_api_wire_route_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/wire/route.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\x8a\x01\n" +
+	"\x14api/wire/route.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xb6\x01\n" +
 	"\fRequestBatch\x121\n" +
 	"\brequests\x18\x01 \x03(\v2\x15.waybill.wire.RequestR\brequests\x123\n" +
 	"\tforwarded\x18\x02 \x03(\v2\x15.waybill.wire.RequestR\tforwarded\x12\x12\n" +
-	"\x04ping\x18\x03 \x01(\bR\x04ping\"\xb5\x01\n" +
+	"\x04ping\x18\x03 \x01(\bR\x04ping\x12\x12\n" +
+	"\x04gets\x18\x04 \x03(\fR\x04gets\x12\x16\n" +
+	"\x06steady\x18\x05 \x01(\bR\x06steady\"\xcb\x01\n" +
 	"\rResponseBatch\x124\n" +
 	"\tresponses\x18\x01 \x03(\v2\x16.waybill.wire.ResponseR\tresponses\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12(\n" +
 	"\x05moves\x18\x03 \x03(\v2\x12.waybill.wire.MoveR\x05moves\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x14\n" +
-	"\x05store\x18\x05 \x01(\rR\x05store\"\xde\x01\n" +
+	"\x05store\x18\x05 \x01(\rR\x05store\x12\x14\n" +
+	"\x05found\x18\x06 \x03(\fR\x05found\"\xde\x01\n" +
 	"\rLookupRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\areverse\x18\x02 \x01(\bR\areverse\x12\x14\n" +

@@ -4,7 +4,6 @@ import (
 	"context"
 	"iter"
 	"slices"
-	"sync"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -29,21 +28,20 @@ func (db *DB) Get(ctx context.Context, key []byte, at hlc.Timestamp) (*wire.Row,
 
 // Read is like Get, but returns an absent key as a deleted row, and also the read's timestamp.
 func (db *DB) Read(ctx context.Context, key []byte, at hlc.Timestamp) (*wire.Row, hlc.Timestamp, error) {
-	if err := checkKey(key); err != nil {
-		return nil, 0, err
-	}
-	req := plainGets.Get().(*wire.Request)
-	req.Key, req.Get.Timestamp = key, at
-	resp, err := db.router.Do(ctx, req)
-	plainGets.Put(req)
+	found, err := db.Find(ctx, key, at)
 	if err != nil {
 		return nil, 0, err
 	}
-	return rowOf(key, resp), resp.Timestamp, nil
+	return &wire.Row{Key: key, Value: found.Value, Timestamp: found.Timestamp, Deleted: found.Deleted}, found.ReadAt, nil
 }
 
-// plainGets saves a third of the garbage of the most common call.
-var plainGets = sync.Pool{New: func() any { return getRequest(nil, 0, 0, 0) }}
+// Find is Read without a message to allocate.
+func (db *DB) Find(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Found, error) {
+	if err := checkKey(key); err != nil {
+		return wire.Found{}, err
+	}
+	return db.router.Get(ctx, key, at)
+}
 
 func getRequest(key []byte, at, uncertainUntil hlc.Timestamp, lockOwner uint64) *wire.Request {
 	both := &struct { // one allocation

@@ -81,6 +81,9 @@ func (m *Meter) Watch(req *wire.Request, waited time.Duration, done func(*wire.R
 	}
 }
 
+// CountGets counts gets that were answered together.
+func (m *Meter) CountGets(n int, took time.Duration) { m.tallies[kindGet].add(took, nil, uint64(n)) }
+
 func (t *tally) add(took time.Duration, failure *api.Error, weight uint64) {
 	t.buckets[bucketOf(took)].Add(weight)
 	t.nanos.Add(weight * uint64(took))

@@ -19,19 +19,20 @@ const (
 // batch is held until it is as large, which takes no time if the same callers come straight back, but
 // for no longer than the pacer's limit after the last. A lone caller never makes a crowd, so never waits.
 type Pacer struct {
-	limit   time.Duration
 	queued  chan struct{} // the queue is not empty
 	ripe    chan struct{} // it should be held no longer
 	fill    atomic.Int64  // the length at which it is ripe
 	hurried atomic.Bool
 
+	limit    time.Duration
+	full     int
 	timer    *time.Timer
 	lastSent time.Time
 }
 
 // New returns a pacer that holds a batch for at most limit.
 func New(limit time.Duration) *Pacer {
-	p := &Pacer{limit: limit, queued: make(chan struct{}, 1), ripe: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
+	p := &Pacer{limit: limit, full: fullBatch, queued: make(chan struct{}, 1), ripe: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
 	p.timer.Stop()
 	return p
 }
@@ -86,10 +87,16 @@ func (p *Pacer) Taken(length int) {
 	drain(p.queued)
 	drain(p.ripe)
 	// A batch that was cut short says nothing about the load.
-	if fill := int64(min(length, fullBatch)); !p.hurried.Swap(false) || fill > p.fill.Load() {
+	if fill := int64(min(length, p.full)); !p.hurried.Swap(false) || fill > p.fill.Load() {
 		p.fill.Store(fill)
 	}
 	p.lastSent = time.Now()
+}
+
+// Share tells the pacer that its queue is sent as several batches, and gives it a new limit. Only the
+// sender may call it.
+func (p *Pacer) Share(batches int, limit time.Duration) {
+	p.full, p.limit = max(batches, 1)*fullBatch, limit
 }
 
 // Signal leaves a token in a channel of capacity one, unless it has one.

@@ -25,7 +25,7 @@ func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Response, err
 // Send is Do that also reports doubt: whether a copy of the request went unanswered, and so may have
 // taken effect, or may yet, whatever the last copy's answer says.
 func (r *Router) Send(ctx context.Context, req *wire.Request) (resp *wire.Response, doubt bool, err error) {
-	c := call{router: r, req: req}
+	c := call{router: r, req: req, result: &result{}}
 	if resp, err = c.run(ctx); err != nil {
 		return nil, c.doubt, err
 	}
@@ -35,7 +35,7 @@ func (r *Router) Send(ctx context.Context, req *wire.Request) (resp *wire.Respon
 // Relay passes on a request for a router that cannot reach the holder. It makes one round of the
 // range's replicas and leaves any waiting to that router.
 func (r *Router) Relay(ctx context.Context, req *wire.Request) *wire.Response {
-	c := call{router: r, req: req, relay: true}
+	c := call{router: r, req: req, result: &result{}, relay: true}
 	var resp *wire.Response
 	if c.route, c.cause = r.lookupOne(ctx, c.key(), req.Reverse()); c.route != nil {
 		resp = c.goRound(ctx)
@@ -58,6 +58,7 @@ type call struct {
 	course
 	router *Router
 	req    *wire.Request
+	result *result // holds the last response from another node
 	relay  bool
 
 	doubt    bool
@@ -145,7 +146,7 @@ func (c *call) take(ctx context.Context, h hop) *wire.Response {
 		}
 		probeForwarded.Hit()
 	}
-	got := r.exchange(ctx, h, c.req, c.silences)
+	got := c.exchange(ctx, h)
 	if got.silent {
 		c.silences++
 	}
@@ -189,6 +190,7 @@ func (c *call) served(h hop, resp *wire.Response) {
 func (c *call) pause(ctx context.Context) bool {
 	r := c.router
 	if c.scouting == 0 && !c.hasHolder(r.reachable) {
+		r.overload.faulted.Store(true)
 		if found := r.scouts.join(c.route.Range.Id); found != nil {
 			c.endRound()
 			return awaitScout(ctx, found)
@@ -241,13 +243,17 @@ func (r *Router) ended(ctx context.Context) error {
 }
 
 // exchange sends one copy of a request and waits for its answer.
-func (r *Router) exchange(ctx context.Context, h hop, req *wire.Request, silences int) reply {
+func (c *call) exchange(ctx context.Context, h hop) reply {
+	r := c.router
 	if r.isSelf(h.store) {
-		return r.exchangeLocally(ctx, req, silences)
+		return r.exchangeLocally(ctx, c.req, c.silences)
 	}
 	s, err := r.link(h.store).await(ctx)
-	if err != nil {
+	switch {
+	case err != nil:
 		return reply{err: err}
+	case r.overload.shedding.Load():
+		return r.exchangeAtGates(ctx, s, c.req, h.forward, c.silences, c.result)
 	}
-	return r.exchangeOn(ctx, s, req, h.forward, silences)
+	return r.exchangeOn(ctx, s, c.req, h.forward, c.silences, c.result)
 }

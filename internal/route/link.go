@@ -181,6 +181,7 @@ func (l *link) connect(ctx context.Context, turn int) error {
 	defer cancel()
 
 	overdue := time.AfterFunc(connectTimeout, cancel)
+	began := time.Now()
 	stream, err := l.greet(ctx, addr)
 	if !overdue.Stop() {
 		return fmt.Errorf("%s did not answer within %v", addr, connectTimeout)
@@ -188,7 +189,7 @@ func (l *link) connect(ctx context.Context, turn int) error {
 	if err != nil {
 		return err
 	}
-	s := newSession(l, conn, stream)
+	s := newSession(l, conn, stream, time.Since(began))
 	sender.Go(s.send)
 	l.session.Store(s)
 	l.markTried()

@@ -13,14 +13,14 @@ func (r *Router) TryReads(ctx context.Context, reads []*wire.Request) []*wire.Re
 		session *session
 		waiter  *waiter
 	}
-	copies, used := make([]sent, len(reads)), map[*session]struct{}{}
+	copies := make([]sent, len(reads))
 	for i, req := range reads {
 		route := r.cache.find(req.Key, false)
 		if route.GetHolder() == 0 || r.isSelf(route.Holder) {
 			continue
 		}
 		if s := r.link(route.Holder).up(); s != nil {
-			copies[i], used[s] = sent{s, r.newCopy(ctx, req, false, 0)}, struct{}{}
+			copies[i] = sent{s, r.newCopy(ctx, req, false, 0)}
 		}
 	}
 	for _, c := range copies {
@@ -28,15 +28,13 @@ func (r *Router) TryReads(ctx context.Context, reads []*wire.Request) []*wire.Re
 			c.session.enqueue(c.waiter, false)
 		}
 	}
-	for s := range used {
-		s.pacer.Hurry()
-	}
-	responses := make([]*wire.Response, len(reads))
+	r.rounds.pacer.Hurry()
+	responses, results := make([]*wire.Response, len(reads)), make([]result, len(reads))
 	for i, c := range copies {
 		if c.session == nil {
 			continue
 		}
-		if resp := r.await(ctx, c.session, c.waiter).resp; resp != nil && resp.Error == nil && !resp.Redirect {
+		if resp := r.await(ctx, c.session, c.waiter, &results[i]).resp; resp != nil && resp.Error == nil && !resp.Redirect {
 			responses[i] = resp
 		}
 	}

@@ -3,32 +3,116 @@ package route
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 )
 
 const (
 	// New work that a node has refused comes back after one to two times refusedPause, and later in
-	// proportion while more than waitingLevel calls wait to do so.
+	// proportion while more than backlogLevel calls wait to do so.
 	refusedPause = 50 * time.Millisecond
-	// Callers that each wait for their answer seldom reach waitingLevel, and just slow down. Those that
-	// keep coming would pile up for ever. So a client refuses them in turn once it has been over that level
-	// for longer than a failover's backlog takes to clear, or at maxWaiting.
-	waitingLevel = 4096
-	waitingBurst = 2 * time.Second
-	maxWaiting   = 32 * waitingLevel
+	// Calls also count as a backlog once a node has over nodeLevel of them, and even its quickest answers
+	// are late by lateBy.
+	nodeLevel = 2048
+	lateBy    = 20 * time.Millisecond
+
+	// Callers that each wait for their answer seldom make a backlog of backlogLevel, and just slow down. Those
+	// that keep coming would pile up for ever. So a client sheds load once it has been over that level for
+	// burstTicks, or for faultTicks if it has met a fault in that time, or at maxBacklog.
+	backlogLevel = 4096
+	maxBacklog   = 32 * backlogLevel
+	burstTicks   = 20
+	faultTicks   = 100
+	// A backlog has ended after calmTicks below the level.
+	calmTicks = 3
+	// Shedding ends after reliefTicks that failed fewer than one call in reliefShare.
+	reliefTicks = 10
+	reliefShare = 100
 )
 
-var errShed = api.Errorf(api.Code_OVERLOADED, "the cluster is overloaded, and thousands of calls already wait; send fewer, or add nodes")
+var errShed = api.Errorf(api.Code_OVERLOADED, "the cluster is overloaded, and this client has more calls than it can serve in time; send fewer, or add nodes")
+
+// overload decides when a client sheds load. Its calls then pass gates, and fail at once if those are shut.
+type overload struct {
+	shedding atomic.Bool
+	faulted  atomic.Bool // a call has found its range without a holder, since the last tick
+	_        [64]byte    // every call reads shedding
+
+	waiting        atomic.Int64 // calls that wait to bring new work to an overloaded node again
+	passed, failed atomic.Int64 // while shedding
+
+	// The router's ticker owns the rest, which are counts of its ticks.
+	standing, calm, sinceFault, shed int
+}
+
+// tick is told how many calls are held up at nodes.
+func (o *overload) tick(late int) {
+	if o.sinceFault++; o.faulted.Swap(false) {
+		o.sinceFault = 0
+	}
+	if o.shedding.Load() {
+		if o.shed++; o.shed%reliefTicks == 0 {
+			o.shedding.Store(o.failed.Swap(0)*reliefShare > o.passed.Swap(0) || late > 0)
+		}
+		return
+	}
+	backlog := int(o.waiting.Load()) + late
+	if o.calm++; backlog > backlogLevel {
+		o.calm = 0
+	}
+	if o.standing++; o.calm >= calmTicks {
+		o.standing = 0
+	}
+	patience := burstTicks
+	if o.sinceFault < faultTicks {
+		patience = faultTicks
+	}
+	if o.standing > patience && o.calm == 0 || backlog >= maxBacklog {
+		o.standing = 0
+		o.shedding.Store(true)
+	}
+}
+
+// late returns how many of the session's calls count as a backlog.
+func (s *session) late() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.gates[reads].excess < lateBy && s.gates[commits].excess < lateBy+commitSlack {
+		return 0
+	}
+	s.queueMu.Lock()
+	defer s.queueMu.Unlock()
+	return max(len(s.sent)+len(s.queue)-nodeLevel, 0)
+}
+
+// exchangeAtGates is exchangeOn for a client that sheds load.
+func (r *Router) exchangeAtGates(ctx context.Context, s *session, req *wire.Request, forward bool, silences int, into *result) reply {
+	class := classOf(req)
+	if req.Opens() {
+		if !s.gates[reads].open() || class != reads && !s.gates[commits].open() {
+			into.resp = wire.Response{Error: errShed}
+			return reply{resp: &into.resp}
+		}
+		r.overload.passed.Add(1)
+	}
+	if class != other {
+		inFlight := &s.gates[class].inFlight
+		inFlight.Add(1)
+		defer inFlight.Add(-1)
+	}
+	return r.exchangeOn(ctx, s, req, forward, silences, into)
+}
 
 // giveWay pauses after a refusal for overload, and returns false if ctx has ended.
 func (c *call) giveWay(ctx context.Context) bool {
 	if !c.req.Begins() {
 		return Backoff(ctx, c.round+4)
 	}
-	waiting := &c.router.waiting.Length
-	pause := refusedPause * time.Duration(max(waiting.Add(1)/waitingLevel/2, 1))
+	waiting := &c.router.overload.waiting
+	pause := refusedPause * time.Duration(max(waiting.Add(1)/backlogLevel/2, 1))
 	defer waiting.Add(-1)
 	return sleep(ctx, pause+rand.N(pause))
 }
@@ -36,9 +120,10 @@ func (c *call) giveWay(ctx context.Context) bool {
 // sheds reports whether a call that a round has left unserved should fail at once. It need not have been
 // refused: one that is sent back from a hot key's queue would otherwise wait out the whole overload.
 func (c *call) sheds() bool {
-	r := c.router
-	if r.node != nil || !c.req.Begins() || c.doubt {
+	o := &c.router.overload
+	if !o.shedding.Load() || !c.req.Begins() || c.doubt {
 		return false
 	}
-	return r.waiting.Standing(time.Since(r.started)) || r.waiting.Length.Load() >= maxWaiting
+	o.failed.Add(1)
+	return true
 }

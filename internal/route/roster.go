@@ -46,7 +46,7 @@ func Open(ctx context.Context, endpoints []string, options rpc.Options) (*Router
 			return nil, api.Errorf(api.Code_INVALID, "the endpoint %q is not of the form HOST:PORT", endpoint)
 		}
 	}
-	r := newRouter(options)
+	r := newRouter(options, nil)
 	r.roster = &roster{
 		stale: make(chan struct{}, 1), known: make(chan struct{}),
 		seeds: map[wire.StoreID]string{}, lastErr: context.DeadlineExceeded,

@@ -7,7 +7,7 @@
 // Every request is safe to send again, so a call goes on through lease moves, splits and dead or
 // silent nodes until it is served or its context ends. It then fails with UNAVAILABLE, or with
 // OUTCOME_UNKNOWN if it is a commit that may have reached a holder. A client's call that was being
-// refused for overload fails with OVERLOADED instead, and at once if thousands have been waiting for seconds.
+// refused for overload fails with OVERLOADED instead, and at once if the client has had a backlog for seconds.
 package route
 
 import (
@@ -37,7 +37,8 @@ type Router struct {
 	refreshes   chan struct{} // one slot for each lookup in the background
 	refreshTurn atomic.Uint32 // sends each of those to another node
 	waiters     sync.Pool
-	waiting     pace.Backlog // calls that wait to bring new work to an overloaded node again
+	rounds      rounds
+	overload    overload
 
 	started     time.Time
 	clockOffset atomic.Int64 // the cluster's time when the router started
@@ -85,26 +86,29 @@ var (
 	errStarting = api.Errorf(api.Code_UNAVAILABLE, "this node is still starting")
 )
 
-func newRouter(options rpc.Options) *Router {
+func newRouter(options rpc.Options, node *NodeConfig) *Router {
 	r := &Router{
+		node:      node,
 		rpc:       options,
 		cache:     newCache(),
 		misses:    make(chan struct{}, maxLookups),
 		refreshes: make(chan struct{}, maxLookups),
 		started:   time.Now(),
-		waiting:   pace.Backlog{Level: waitingLevel, Burst: waitingBurst},
+		rounds:    rounds{pacer: pace.New(narrowHold)},
+		overload:  overload{sinceFault: faultTicks},
 		tasks:     NewTasks(),
 	}
 	r.waiters.New = newWaiter
 	r.links.Store(&map[wire.StoreID]*link{})
 	r.tasks.Go(r.watchLinks)
+	r.tasks.Go(r.rounds.run)
 	return r
 }
 
 // NewNode returns a node's router. Its calls wait until Attach.
 func NewNode(config NodeConfig) *Router {
-	r := newRouter(config.RPC)
-	r.cluster, r.node = config.Cluster, &config
+	r := newRouter(config.RPC, &config)
+	r.cluster = config.Cluster
 	return r
 }
 
@@ -127,6 +131,8 @@ func (r *Router) Stores() []wire.StoreID {
 	}
 	return r.roster.stores()
 }
+
+func (r *Router) mono() time.Duration { return time.Since(r.started) }
 
 func (r *Router) isSelf(store wire.StoreID) bool { return r.node != nil && store == r.node.Self }
 

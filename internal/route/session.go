@@ -1,8 +1,8 @@
 package route
 
 import (
-	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,12 +14,8 @@ import (
 	"github.com/tallowmere/waybill/internal/rpc"
 )
 
-const (
-	// A batch takes no more requests once it has this many bytes.
-	batchBytes = 256 << 10
-	// maxHold is how long after the last batch the next may wait to grow.
-	maxHold = 2 * time.Millisecond
-)
+// A batch takes no more requests once it has this many bytes.
+const batchBytes = 256 << 10
 
 // session is one request stream to a node, and a connection for the node's gRPC services, which is
 // made when it is first used.
@@ -27,16 +23,19 @@ type session struct {
 	link     *link
 	conn     *grpc.ClientConn
 	stream   *rpc.Stream
-	pacer    *pace.Pacer
+	wake     chan struct{} // the sender has something to do
+	ripe     atomic.Bool   // it should send the queue
 	answered chan struct{} // a batch has come in
 	heard    atomic.Bool   // since the last tick
 	silent   atomic.Bool
 	ping     atomic.Bool
+	gates    [classes]gate
 
 	// queueMu is the only lock that callers take. It is taken after mu.
 	queueMu sync.Mutex
-	queue   []*waiter
-	err     error // set once the stream has ended
+	// The queue waits for the router's next round. Urgent requests go at once, in a batch of their own.
+	queue, urgent []*waiter
+	err           error // set once the stream has ended
 
 	mu       sync.Mutex
 	lastID   uint64
@@ -48,58 +47,72 @@ type session struct {
 	idle     int // ticks with nothing to wait for
 }
 
-func newSession(l *link, conn *grpc.ClientConn, stream *rpc.Stream) *session {
-	return &session{
-		link: l, conn: conn, stream: stream, pacer: pace.New(maxHold), answered: make(chan struct{}, 1),
+// newSession takes the time that its stream's greeting took, which bounds a round trip.
+func newSession(l *link, conn *grpc.ClientConn, stream *rpc.Stream, greeting time.Duration) *session {
+	s := &session{
+		link: l, conn: conn, stream: stream, wake: make(chan struct{}, 1), answered: make(chan struct{}, 1),
 		sent: map[uint64]*waiter{}, watchers: map[uint64]context.CancelFunc{},
 	}
+	s.gates[reads].init(readSlack, greeting)
+	s.gates[commits].init(commitSlack, never)
+	return s
 }
 
 func (s *session) enqueue(w *waiter, urgent bool) {
 	s.queueMu.Lock()
-	err := s.err
-	if err == nil {
+	err, first := s.err, len(s.queue) == 0
+	if err == nil && urgent {
+		s.urgent = append(s.urgent, w)
+	} else if err == nil {
 		s.queue = append(s.queue, w)
 	}
-	length := len(s.queue)
 	s.queueMu.Unlock()
 	switch {
 	case err != nil:
 		w.replies <- reply{err: err}
 	case urgent:
-		s.pacer.Hurry()
+		pace.Signal(s.wake)
 	default:
-		s.pacer.Added(length)
+		s.link.router.rounds.add(s, first)
 	}
 }
 
-// swapQueue returns the queue, and starts a new one in spare.
-func (s *session) swapQueue(spare []*waiter) []*waiter {
-	s.queueMu.Lock()
-	defer s.queueMu.Unlock()
-	queue := s.queue
-	s.queue = spare[:0]
-	s.pacer.Taken(len(queue))
-	return queue
+// flush has the queue sent.
+func (s *session) flush() {
+	s.ripe.Store(true)
+	pace.Signal(s.wake)
 }
 
 // send writes batches until the stream ends.
 func (s *session) send() {
-	var spare []*waiter
+	var urgent, queue []*waiter
 	var frames []*rpc.Frame
-	for s.pacer.Wait(s.stream.Context().Done()) {
-		// A node with time to spare answers so quickly that the pacer alone would never see a crowd.
-		if len(spare) < pace.Crowd && s.unanswered() >= pace.Crowd {
-			s.pacer.Hold(s.answered)
+	for {
+		select {
+		case <-s.wake:
+		case <-s.stream.Context().Done():
+			return
 		}
-		spare, frames = s.takeBatches(spare, frames[:0])
-		for i, f := range frames {
-			if s.stream.SendFrame(f) != nil {
+		urgent, frames = s.takeBatches(&s.urgent, urgent, frames[:0])
+		if !s.write(frames) {
+			return
+		}
+		if s.ripe.Swap(false) {
+			if queue, frames = s.takeBatches(&s.queue, queue, frames[:0]); !s.write(frames) {
 				return
 			}
-			frames[i] = nil
 		}
 	}
+}
+
+func (s *session) write(frames []*rpc.Frame) (ok bool) {
+	defer clear(frames)
+	for _, f := range frames {
+		if s.stream.SendFrame(f) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *session) unanswered() int {
@@ -108,31 +121,45 @@ func (s *session) unanswered() int {
 	return len(s.sent)
 }
 
-// takeBatches encodes the queue, and appends it to frames. From here on, its requests may have reached
-// the node.
-func (s *session) takeBatches(spare []*waiter, frames []*rpc.Frame) ([]*waiter, []*rpc.Frame) {
+// takeBatches encodes a queue, which goes on in spare, and appends it to frames. From here on, its
+// requests may have reached the node.
+func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.Frame) ([]*waiter, []*rpc.Frame) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	taken := s.swapQueue(spare)
+	s.queueMu.Lock()
+	taken := *queue
+	*queue = spare[:0]
+	s.queueMu.Unlock()
+	ping := s.ping.Swap(false)
+	if len(taken) == 0 && !ping {
+		return taken, frames
+	}
 	select {
 	case <-s.answered:
 	default:
 	}
-	f := rpc.NewFrame()
+	f, now, gets := rpc.NewFrame(), s.link.router.mono(), 0
 	for _, w := range taken {
 		if w.claimed.Swap(true) {
 			continue // its caller has left
 		}
+		if w.class == reads {
+			gets++
+		}
 		s.lastID++
-		s.sent[s.lastID], w.sentAt, s.usedAt = w, s.ticks, s.ticks
-		if f.Bytes = w.appendTo(f.Bytes, s.lastID); f.Size() >= batchBytes {
+		s.sent[s.lastID], w.sentAt, w.sentTime, s.usedAt = w, s.ticks, now, s.ticks
+		if f.Bytes = w.request.AppendTo(f.Bytes, s.lastID); f.Size() >= batchBytes {
 			// The ping keeps a node audible while it takes in a long queue.
-			f.Bytes = appendPing(f.Bytes)
+			f.Bytes = wire.AppendPing(f.Bytes)
 			frames, f = append(frames, f), rpc.NewFrame()
 		}
 	}
-	if s.ping.Swap(false) {
-		f.Bytes = appendPing(f.Bytes)
+	// Calls that mostly read keep coming while a few commits wait, but writers may all be waiting.
+	if gets > 1 && 2*gets > len(taken) && s.link.router.rounds.wide.Load() {
+		f.Bytes = wire.AppendSteady(f.Bytes)
+	}
+	if ping {
+		f.Bytes = wire.AppendPing(f.Bytes)
 	}
 	if f.Size() > 0 {
 		frames = append(frames, f)
@@ -141,41 +168,53 @@ func (s *session) takeBatches(spare []*waiter, frames []*rpc.Frame) ([]*waiter, 
 	return taken, frames
 }
 
-// receive hands out responses until the stream ends. Their callers decode them, in parallel.
+// receive hands out answers until the stream ends. Their callers decode them, in parallel. It allocates
+// nothing for a small one, so that no call has to wait while this goroutine helps the garbage collector.
 func (s *session) receive() error {
-	var answers []answer
+	var answers []wire.Answer
+	var waiters []*waiter
+	news := &wire.ResponseBatch{}
 	for {
 		frame, err := s.stream.RecvFrame()
 		if err != nil {
 			return err
 		}
-		news := &wire.ResponseBatch{}
-		if answers, err = splitBatch(answers[:0], frame, news); err != nil {
+		news.Moves = nil
+		if answers, err = wire.SplitAnswers(answers[:0], frame, news); err != nil {
 			return err
 		}
 		s.heard.Store(true)
 		s.silent.Store(false)
 		s.link.hear(news)
-		s.claim(answers)
-		for _, a := range answers {
-			if a.waiter != nil {
-				a.waiter.replies <- reply{encoded: bytes.Clone(a.encoded)}
+		waiters = s.claim(answers, waiters[:0])
+		for i, w := range waiters {
+			if w != nil {
+				w.deliver(answers[i])
 			}
 		}
 		clear(answers)
+		clear(waiters)
 		pace.Signal(s.answered)
 	}
 }
 
-// claim finds each answer's waiter, unless that was given up.
-func (s *session) claim(answers []answer) {
+// claim appends each answer's waiter, or nil if that was given up.
+func (s *session) claim(answers []wire.Answer, waiters []*waiter) []*waiter {
+	now := s.link.router.mono()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for i := range answers {
-		a := &answers[i]
-		a.waiter = s.sent[a.id]
-		delete(s.sent, a.id)
+	for _, a := range answers {
+		w := s.sent[a.ID]
+		waiters = append(waiters, w)
+		delete(s.sent, a.ID)
+		if w != nil && a.Served && w.class < classes {
+			s.gates[w.class].note(now - w.sentTime)
+		}
 	}
+	for i := range s.gates {
+		s.gates[i].adjust(now)
+	}
+	return waiters
 }
 
 // end fails the waiting calls, and all later ones.
@@ -195,8 +234,8 @@ func (s *session) end(err error) {
 // failQueue fails the calls that are known not to have been sent.
 func (s *session) failQueue(err error) {
 	s.queueMu.Lock()
-	queue := s.queue
-	s.queue = nil
+	queue := slices.Concat(s.queue, s.urgent)
+	s.queue, s.urgent = nil, nil
 	s.queueMu.Unlock()
 	for _, w := range queue {
 		w.replies <- reply{err: err}

@@ -63,13 +63,17 @@ func (r *Router) watchLinks(ctx context.Context) {
 			return
 		}
 		offsets = offsets[:0]
+		late := 0
 		for _, l := range *r.links.Load() {
 			if s := l.session.Load(); s != nil {
 				if s.tick() {
 					s.stream.Close() // and with it the session
 				}
-				offsets = append(offsets, l.clockOffset.Load())
+				offsets, late = append(offsets, l.clockOffset.Load()), late+s.late()
 			}
+		}
+		if r.node == nil {
+			r.overload.tick(late)
 		}
 		if len(offsets) > 0 {
 			slices.Sort(offsets) // the median, so that one bad clock does not lead
@@ -97,7 +101,7 @@ func (s *session) tick() (dead bool) {
 	case len(s.sent) > 0 || len(s.watchers) > 0 || s.idle >= s.pingEvery():
 		s.quiet = 1
 		s.ping.Store(true)
-		s.pacer.Hurry()
+		s.flush()
 	default:
 		s.idle++
 	}

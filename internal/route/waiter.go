@@ -1,8 +1,8 @@
 package route
 
 import (
+	"bytes"
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -10,14 +10,14 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 )
 
-// A waiter that is reused keeps a buffer of at most this size.
+// A waiter that is reused keeps buffers of at most this size.
 const keptBytes = 4 << 10
 
 // reply is how one copy of a request ended.
 type reply struct {
 	resp *wire.Response
-	// encoded stands for resp on the way from a session to the caller.
-	encoded []byte
+	// answered stands for resp on the way from a session to the caller: the waiter has the answer.
+	answered bool
 	// Without a response: why, and whether the node may have got the request.
 	err    error
 	sent   bool
@@ -27,51 +27,67 @@ type reply struct {
 // waiter is one copy of a request, from when it is queued until it has its reply. Whoever takes it out
 // of the session's queue or table without passing it on sends that reply.
 type waiter struct {
-	// encoded is the request without its ID. The caller encodes it, outside any lock, and so has the
-	// request back whenever it leaves.
-	encoded  []byte
-	forward  bool
+	// The caller encodes the request, outside any lock, and so has it back whenever it leaves.
+	request  wire.Draft
+	class    class
 	patience patience
 	sentAt   int // the session's tick
+	sentTime time.Duration
 	// claimed is set by the sender or by a caller that leaves, whichever comes first.
 	claimed atomic.Bool
 	replies chan reply
+	answer  wire.Answer
+	buffer  []byte      // holds the answer, if that is small
 	overdue *time.Timer // made by the first call to the router's own node
 }
 
 func newWaiter() any { return &waiter{replies: make(chan reply, 1)} }
 
+// deliver hands the caller a copy of an answer.
+func (w *waiter) deliver(a wire.Answer) {
+	if len(a.Bytes) <= keptBytes {
+		w.buffer = append(w.buffer[:0], a.Bytes...)
+		a.Bytes = w.buffer
+	} else {
+		a.Bytes = bytes.Clone(a.Bytes)
+	}
+	w.answer = a
+	w.replies <- reply{answered: true}
+}
+
 // exchangeOn sends one copy of a request on a session, and waits for its reply.
-func (r *Router) exchangeOn(ctx context.Context, s *session, req *wire.Request, forward bool, silences int) reply {
+func (r *Router) exchangeOn(ctx context.Context, s *session, req *wire.Request, forward bool, silences int, into *result) reply {
 	w := r.newCopy(ctx, req, forward, silences)
 	s.enqueue(w, req.Urgent)
-	return r.await(ctx, s, w)
+	return r.await(ctx, s, w, into)
 }
 
 func (r *Router) newCopy(ctx context.Context, req *wire.Request, forward bool, silences int) *waiter {
-	size := req.SizeVT()
 	w := r.waiters.Get().(*waiter)
-	w.encoded = slices.Grow(w.encoded[:0], size+timeoutBytes)[:size]
-	_, _ = req.MarshalToSizedBufferVT(w.encoded) // fails only for messages without generated code
-	w.encoded = appendTimeout(w.encoded, timeoutOf(ctx))
-	w.forward, w.patience = forward, patienceFor(req, size, silences)
+	w.request.Set(req, timeoutOf(ctx), forward)
+	w.class, w.patience = classOf(req), patienceFor(req, w.request.Size(), silences)
 	w.claimed.Store(false)
 	return w
 }
 
-func (r *Router) await(ctx context.Context, s *session, w *waiter) reply {
-	select {
-	case got := <-w.replies:
-		if got.encoded == nil {
-			return got
+func (r *Router) await(ctx context.Context, s *session, w *waiter, into *result) (got reply) {
+	if done := ctx.Done(); done == nil {
+		got = <-w.replies
+	} else {
+		select {
+		case got = <-w.replies:
+		case <-done:
+			return reply{sent: w.claimed.Swap(true), err: s.link.errorf("has not answered")}
 		}
-		if cap(w.encoded) <= keptBytes {
-			r.waiters.Put(w)
-		}
-		return decode(got.encoded)
-	case <-ctx.Done():
-		return reply{sent: w.claimed.Swap(true), err: s.link.errorf("has not answered")}
 	}
+	if !got.answered {
+		return got
+	}
+	got = into.decode(&w.answer, len(w.answer.Bytes) <= keptBytes)
+	if w.answer.Bytes = nil; w.request.Size() <= keptBytes {
+		r.waiters.Put(w)
+	}
+	return got
 }
 
 // exchangeLocally has the router's own node serve one copy of a request. A hung disk keeps it no longer

@@ -36,7 +36,8 @@ func NewFrame() *Frame {
 	return f
 }
 
-func (f *Frame) release() {
+// Release gives back a frame that will not be sent.
+func (f *Frame) Release() {
 	if cap(f.Bytes) <= maxPooledBytes {
 		frames.Put(f)
 	}
@@ -44,6 +45,9 @@ func (f *Frame) release() {
 
 // Size returns the length of the payload so far.
 func (f *Frame) Size() int { return len(f.Bytes) - headerBytes }
+
+// Payload returns what has been appended.
+func (f *Frame) Payload() []byte { return f.Bytes[headerBytes:] }
 
 // Append adds a message's fields. size must be its SizeVT.
 func (f *Frame) Append(m Message, size int) {

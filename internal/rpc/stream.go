@@ -25,7 +25,7 @@ const (
 // A stream starts with streamMagic, which no HTTP/2 connection does, then the version and the kind.
 const (
 	streamMagic   = "WB"
-	streamVersion = 1
+	streamVersion = 2
 	prefaceBytes  = len(streamMagic) + 2
 )
 
@@ -105,7 +105,7 @@ func frameOf(m Message) *Frame {
 }
 
 func (s *Stream) write(f *Frame, flags uint32) error {
-	defer f.release()
+	defer f.Release()
 	size := f.Size()
 	if size > MaxMessageBytes {
 		return s.fail(tooLarge(size))
@@ -147,7 +147,7 @@ func (s *Stream) RecvFrame() ([]byte, error) {
 
 func (s *Stream) read(size int) ([]byte, error) {
 	if s.large != nil {
-		s.large.release()
+		s.large.Release()
 		s.large = nil
 	}
 	if size > MaxMessageBytes {
@@ -163,6 +163,9 @@ func (s *Stream) read(size int) ([]byte, error) {
 	_, err := io.ReadFull(s.in, data)
 	return data, err
 }
+
+// Buffered reports whether more has already come in.
+func (s *Stream) Buffered() bool { return s.in.Buffered() > 0 }
 
 // Recv decodes the next frame into an empty message.
 func (s *Stream) Recv(m Message) error {

@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/route"
+	"github.com/tallowmere/waybill/internal/rows"
 	"github.com/tallowmere/waybill/internal/rpc"
 	"github.com/tallowmere/waybill/internal/serve"
 )
@@ -31,6 +32,12 @@ type idealNode struct {
 
 func (n idealNode) Submit(_ *wire.Request, done func(*wire.Response)) {
 	done(&wire.Response{Timestamp: 1, Rows: []*wire.Row{{Value: n.value, Timestamp: 1}}})
+}
+
+func (n idealNode) Peek(keys [][]byte, answer func(int, rows.Entry, hlc.Timestamp)) {
+	for i := range keys {
+		answer(i, rows.Entry{Value: n.value, Timestamp: 1}, 1)
+	}
 }
 
 func (idealNode) Lookup(key []byte, _ bool) *wire.Route {
@@ -73,7 +80,7 @@ func BenchmarkGet(b *testing.B) {
 	r, err := route.Open(b.Context(), []string{startIdealNode(b, "127.0.0.1:0")}, rpc.Options{})
 	require.NoError(b, err)
 	defer r.Close()
-	for _, callers := range []int{1, 16, 256, 4096} {
+	for _, callers := range []int{1, 16, 64, 256, 4096} {
 		b.Run(fmt.Sprint(callers, " callers"), func(b *testing.B) {
 			b.ReportAllocs()
 			var calls atomic.Int64
@@ -83,7 +90,7 @@ func BenchmarkGet(b *testing.B) {
 					ctx, cancel := context.WithCancel(b.Context())
 					defer cancel()
 					for calls.Add(1) <= int64(b.N) {
-						if _, err := r.Do(ctx, &wire.Request{Key: benchKey(rand.Uint32N(benchRanges)), Get: &wire.Get{}}); err != nil {
+						if _, err := r.Get(ctx, benchKey(rand.Uint32N(benchRanges)), 0); err != nil {
 							b.Error(err)
 							return
 						}

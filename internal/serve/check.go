@@ -20,7 +20,7 @@ func invalid(format string, args ...any) error { return api.Errorf(api.Code_INVA
 
 // check refuses a request that is malformed or past a limit.
 func check(req *wire.Request) error {
-	if n := countOperations(req); n != 1 {
+	if n := req.Operations(); n != 1 {
 		return invalid("a request must have one operation, not %d", n)
 	}
 	switch {
@@ -68,20 +68,6 @@ func checkNodeOperation(req *wire.Request) error {
 	default:
 		return checkRead(req.Key, req.End)
 	}
-}
-
-func countOperations(req *wire.Request) (n int) {
-	for _, set := range [...]bool{
-		req.Get != nil, req.Scan != nil, req.Commit != nil, req.Settle != nil, req.Observe != nil,
-		req.Refresh != nil, req.Unlock != nil, req.History != nil, req.Prepare != nil, req.Resolve != nil,
-		req.Export != nil, req.ImportStep != nil, req.Split != nil, req.TransferLease != nil,
-		req.ChangeReplicas != nil, req.Describe != nil, req.MergeStep != nil, req.Collect != nil,
-	} {
-		if set {
-			n++
-		}
-	}
-	return n
 }
 
 // checkBound checks an end of a span.

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/rows"
 	"github.com/tallowmere/waybill/internal/span"
 )
 
@@ -198,6 +199,18 @@ func (s *fakeStore) Submit(req *wire.Request, done func(*wire.Response)) {
 		intercept(req, serve, done)
 	} else {
 		done(serve())
+	}
+}
+
+// Peek answers for the rows that exist, unless something stands before the store.
+func (s *fakeStore) Peek(keys [][]byte, answer func(int, rows.Entry, hlc.Timestamp)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, key := range keys {
+		if row := s.rows[string(key)]; row != nil && s.intercept == nil && s.replica(key, false).GetHolder() == s.id {
+			s.requests++
+			answer(i, rows.Entry{Value: row.Value, Timestamp: row.Timestamp}, s.now())
+		}
 	}
 }
 

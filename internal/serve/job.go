@@ -60,19 +60,25 @@ type job struct {
 	taken    atomic.Int64
 	left     atomic.Int64 // requests whose Submit has yet to return
 	corked   atomic.Bool
+	reading  atomic.Bool // the stream's reader serves the job, and has not been relieved
 	slow     atomic.Pointer[time.Timer]
 }
 
-// startJob returns false if the workers cannot take it.
-func startJob(st *stream, requests []*wire.Request, arrived time.Duration) bool {
-	j, count := &job{stream: st, requests: requests, arrived: arrived}, int64(len(requests))
-	j.left.Store(count)
-	st.server.unstarted.Length.Add(count)
-	if !j.offer() {
-		st.server.unstarted.Length.Add(-count)
-		return false
+// newJob takes requests that have their share of the stream's budget.
+func newJob(st *stream, requests []*wire.Request, arrived time.Duration) *job {
+	j := &job{stream: st, requests: requests, arrived: arrived}
+	j.left.Store(int64(len(requests)))
+	st.server.unstarted.Length.Add(int64(len(requests)))
+	return j
+}
+
+// start hands the job to the workers, or refuses it if they cannot take it.
+func (j *job) start() {
+	if st := j.stream; !j.offer() {
+		st.server.unstarted.Length.Add(-int64(len(j.requests)))
+		st.budget.give(totalUnits(j.requests))
+		st.refuseAll(j.requests)
 	}
-	return true
 }
 
 func (j *job) offer() bool { return j.stream.server.offer(j.run) }
@@ -101,7 +107,7 @@ func (j *job) begin(waited time.Duration) {
 	if j.stream.fromClient {
 		j.stream.server.noteWait(waited)
 	}
-	if len(j.requests) == 1 {
+	if len(j.requests) == 1 || j.reading.Load() {
 		return
 	}
 	j.stream.out.cork()
@@ -121,7 +127,7 @@ func (j *job) end() {
 
 func (j *job) uncork() {
 	if j.corked.Swap(false) {
-		j.stream.out.uncork()
+		j.stream.out.release()
 	}
 }
 

@@ -5,27 +5,25 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/rpc"
 )
 
 const (
-	// responsesField is the number of wire.ResponseBatch.responses.
-	responsesField = 1
 	// A frame takes no more responses once it has this many bytes.
 	frameBytes = 256 << 10
-	// maxHold is how long a busy stream's late responses, such as commits', wait for company.
-	maxHold = 2 * time.Millisecond
+	// Late responses, such as commits', wait for company until busyHold after a crowd was sent, or until
+	// steadyHold after a steady batch came.
+	busyHold   = 2 * time.Millisecond
+	steadyHold = 5 * time.Millisecond
 	// A stream is congested once its unsent responses take this share of the node's limit on them.
 	streamShare = 32
 )
 
 // outbox holds a stream's responses, encoded, until they have been written.
 type outbox struct {
-	pacer *pace.Pacer
+	wake chan struct{} // has the sender write
 	// bytes counts what is not yet written, and total does so for all of the node's streams.
 	bytes atomic.Int64
 	total *budget
@@ -35,10 +33,23 @@ type outbox struct {
 	mu     sync.Mutex
 	frames []*rpc.Frame
 	count  int
-	// corks counts the jobs that will wake the sender soon, so that responses need not.
+	// corks counts those who will have the responses sent soon, so that each need not wake the sender.
 	corks  int
 	closed bool
+	// crowd is how many were last sent together. Others wait to be as many, for as long as the timer runs.
+	crowd        int
+	steady, held bool
+	until        time.Time
+	timer        *time.Timer
 }
+
+func (o *outbox) init(total *budget) {
+	o.total, o.wake = total, make(chan struct{}, 1)
+	o.timer = time.AfterFunc(time.Hour, o.hurry)
+	o.timer.Stop()
+}
+
+func (o *outbox) hurry() { pace.Signal(o.wake) }
 
 // congested reports whether the stream should make no more responses for now. One whose router keeps up
 // is not held back by those that do not.
@@ -62,23 +73,67 @@ func (o *outbox) add(resp *wire.Response, read bool) {
 		resp = &wire.Response{Id: resp.Id, Error: errOverloaded}
 		size = resp.SizeVT()
 	}
-	if n := len(o.frames); n == 0 || len(o.frames[n-1].Bytes) >= frameBytes {
-		o.frames = append(o.frames, rpc.NewFrame())
-	}
-	f := o.frames[len(o.frames)-1]
+	f := o.open()
 	before := len(f.Bytes)
-	f.Bytes = protowire.AppendVarint(protowire.AppendTag(f.Bytes, responsesField, protowire.BytesType), uint64(size))
+	f.Bytes = wire.AppendResponseHeader(f.Bytes, size)
 	f.Append(resp, size)
 	o.grow(len(f.Bytes) - before)
 	o.count++
-	count, corked, full := o.count, o.corks > 0, len(f.Bytes) >= frameBytes
+	now := resp.Contended || len(f.Bytes) >= frameBytes || o.corks == 0 && !o.hold(last)
 	o.mu.Unlock()
-	switch {
-	case resp.Contended || full || last && !corked:
-		o.pacer.Hurry()
-	case !corked:
-		o.pacer.Added(count)
+	if now {
+		o.hurry()
 	}
+}
+
+// hold reports whether late responses may wait, and then sees that they do not for long. Unless the router
+// is steady, its callers may all be waiting for the last one that it is owed.
+func (o *outbox) hold(last bool) bool {
+	if !o.steady && (last || o.crowd < pace.Crowd || o.count >= o.crowd) {
+		return false
+	}
+	if !o.held {
+		left := time.Until(o.until)
+		if left <= 0 {
+			return false
+		}
+		o.held = true
+		o.timer.Reset(left)
+	}
+	return true
+}
+
+// expect is told of each batch that comes in, and corks the outbox.
+func (o *outbox) expect(requests int, steady bool) {
+	o.owed.Add(int64(requests))
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.corks++
+	if o.steady = steady; steady {
+		o.until = time.Now().Add(steadyHold)
+	}
+}
+
+// addFound takes over a frame with count answers, while the outbox is corked.
+func (o *outbox) addFound(found *rpc.Frame, count int) {
+	defer found.Release()
+	o.owed.Add(-int64(count))
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.closed && count > 0 {
+		f := o.open()
+		f.Bytes = append(f.Bytes, found.Payload()...)
+		o.grow(found.Size())
+		o.count += count
+	}
+}
+
+// open returns the frame that takes the next response.
+func (o *outbox) open() *rpc.Frame {
+	if n := len(o.frames); n == 0 || len(o.frames[n-1].Bytes) >= frameBytes {
+		o.frames = append(o.frames, rpc.NewFrame())
+	}
+	return o.frames[len(o.frames)-1]
 }
 
 func (o *outbox) grow(bytes int) {
@@ -92,14 +147,18 @@ func (o *outbox) cork() {
 	o.corks++
 }
 
-// uncork lets the queued responses go, even if other corks remain.
-func (o *outbox) uncork() {
+// uncork reports whether responses wait. The caller must then have them sent, even if other corks remain.
+func (o *outbox) uncork() (waiting bool) {
 	o.mu.Lock()
+	defer o.mu.Unlock()
 	o.corks--
-	waiting := o.count > 0
-	o.mu.Unlock()
-	if waiting {
-		o.pacer.Hurry()
+	return o.count > 0
+}
+
+// release is uncork that leaves the responses to the sender.
+func (o *outbox) release() {
+	if o.uncork() {
+		o.hurry()
 	}
 }
 
@@ -108,8 +167,13 @@ func (o *outbox) take(spare []*rpc.Frame) []*rpc.Frame {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	taken := o.frames
-	o.pacer.Taken(o.count)
-	o.frames, o.count = spare[:0], 0
+	if o.held {
+		o.timer.Stop()
+	}
+	if !o.steady && o.count > 0 {
+		o.crowd, o.until = o.count, time.Now().Add(busyHold)
+	}
+	o.frames, o.count, o.held = spare[:0], 0, false
 	return taken
 }
 

@@ -104,6 +104,67 @@ func TestTwiceTheLoadKeepsGoodputAndBoundsWaitingCalls(t *testing.T) {
 	})
 }
 
+func TestSheddingClientGetsTimelyAnswersAndStopsWithTheOverload(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const cost, perSecond = 250 * time.Microsecond, 4000
+		c.throttle(1, cost)
+		r := c.open(1)
+		c.mustGet(r, "a")
+		var calls sync.WaitGroup
+		var timely, refusedAtOnce, failed atomic.Int64
+		offer := func(rate int, d time.Duration) {
+			timely.Store(0)
+			refusedAtOnce.Store(0)
+			failed.Store(0)
+			for range d / time.Millisecond {
+				for range rate / 1000 {
+					calls.Go(func() {
+						began := time.Now()
+						_, err := r.Do(c.t.Context(), get("a"))
+						switch took := time.Since(began); {
+						case err == nil && took <= 10*time.Millisecond:
+							timely.Add(1)
+						case api.HasCode(err, api.Code_OVERLOADED) && took == 0:
+							refusedAtOnce.Add(1)
+						case err != nil:
+							failed.Add(1)
+						}
+					})
+				}
+				time.Sleep(time.Millisecond)
+			}
+		}
+		offer(2*perSecond, 4*time.Second)
+		offer(2*perSecond, time.Second)
+		assert.Greater(c.t, timely.Load(), int64(perSecond*8/10))
+		assert.Greater(c.t, timely.Load()+refusedAtOnce.Load(), int64(2*perSecond*95/100))
+
+		offer(perSecond/4, 2*time.Second)
+		offer(100*perSecond, 5*time.Millisecond)
+		calls.Wait()
+		assert.Zero(c.t, refusedAtOnce.Load()+failed.Load(), "a burst is absorbed again")
+	})
+}
+
+func TestReaderWhoseJobHangsIsRelieved(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		r, release := c.open(1), make(chan struct{})
+		c.mustGet(r, "a")
+		c.intercept(1, func(req *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+			if string(req.Key) == string(key("slow")) {
+				<-release
+			}
+			done(serve())
+		})
+		var slow sync.WaitGroup
+		slow.Go(func() { c.mustGet(r, "slow") })
+		synctest.Wait()
+		require.Less(c.t, c.mustGet(r, "a"), 5*time.Millisecond)
+		close(release)
+		slow.Wait()
+	})
+}
+
 func TestCallsThatPileUpInAFailoverAreNotFailed(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		r := c.open(2)

@@ -13,6 +13,7 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/route"
+	"github.com/tallowmere/waybill/internal/rows"
 )
 
 const (
@@ -56,6 +58,8 @@ type Store interface {
 	directory.Store
 	// Submit may read the disk, but waits for nothing else. It calls done once.
 	Submit(req *wire.Request, done func(*wire.Response))
+	// Peek answers those current reads of keys that it can from memory, before it returns.
+	Peek(keys [][]byte, answer func(i int, v rows.Entry, at hlc.Timestamp))
 	MovesSince(seq uint64) (moves []*wire.Move, next uint64)
 }
 
@@ -72,8 +76,16 @@ type Config struct {
 	MaxInFlight int
 	// UnsentBytes bounds the responses that wait for routers to read them. Zero means the default.
 	UnsentBytes int
-	// Watch, if set, may wrap the done of each request that has waited so long for a worker.
-	Watch func(req *wire.Request, waited time.Duration, done func(*wire.Response)) func(*wire.Response)
+	// Meter may be nil.
+	Meter Meter
+}
+
+// Meter measures requests.
+type Meter interface {
+	// Watch may wrap the done of a request that has waited so long for a worker.
+	Watch(req *wire.Request, waited time.Duration, done func(*wire.Response)) func(*wire.Response)
+	// CountGets is told of gets that were answered together, without Watch.
+	CountGets(n int, took time.Duration)
 }
 
 // Server serves requests from streams and from the node's own router.
@@ -83,11 +95,13 @@ type Server struct {
 	router      *route.Router
 	node        *route.NodeConfig
 	clockOK     func() bool
-	watch       func(*wire.Request, time.Duration, func(*wire.Response)) func(*wire.Response)
+	meter       Meter
 	coordinator *coordinate.Coordinator
 	tasks       *route.Tasks
 	started     time.Time
 
+	peekers   sync.Pool
+	desks     desks
 	jobs      chan func()
 	lastTaken atomic.Int64 // when a worker last took a job, or none was waiting
 	// Nodes have a budget of their own, since their requests finish what clients have begun.
@@ -106,7 +120,7 @@ type Server struct {
 func Start(config Config) *Server {
 	s := &Server{
 		Directory: directory.Start(config.Store, config.Router, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))),
-		store:     config.Store, router: config.Router, node: config.Router.Node(), clockOK: config.ClockOK, watch: config.Watch,
+		store:     config.Store, router: config.Router, node: config.Router.Node(), clockOK: config.ClockOK, meter: config.Meter,
 		coordinator: coordinate.New(config.Router, config.Store),
 		tasks:       route.NewTasks(),
 		started:     time.Now(),
@@ -120,6 +134,8 @@ func Start(config Config) *Server {
 	s.unstarted.Burst, s.commits.Burst = burstTime, burstTime
 	s.unsent.limit = int64(cmp.Or(config.UnsentBytes, defaultUnsentBytes))
 	cores := runtime.GOMAXPROCS(0)
+	s.peekers.New = func() any { return &peeker{} }
+	s.desks.jobs = make([]atomic.Pointer[job], cores)
 	for range min(max(minWorkers, workersPerCore*cores), maxWorkers) {
 		s.tasks.Go(s.work)
 	}
@@ -177,8 +193,8 @@ func (s *Server) refusal() *wire.Response {
 
 // submit serves a request that has been checked, unless it has waited for longer than its caller would.
 func (s *Server) submit(req *wire.Request, waited time.Duration, done func(*wire.Response)) {
-	if s.watch != nil {
-		done = s.watch(req, waited, done)
+	if s.meter != nil {
+		done = s.meter.Watch(req, waited, done)
 	}
 	switch {
 	case req.Expired(waited):

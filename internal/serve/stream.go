@@ -28,7 +28,14 @@ type stream struct {
 	check      func(*wire.Request) error
 	out        outbox
 	pinged     atomic.Bool
-	sent       chan struct{} // the sender has written what it took
+	sent       chan struct{} // what was in the outbox has been written
+	inlineFrom atomic.Int64  // when the reader may serve a job again
+
+	// writeMu lets the sender or the reader write, and guards what they write with.
+	writeMu sync.Mutex
+	frames  []*rpc.Frame
+	news    wire.ResponseBatch
+	moveSeq uint64
 
 	// deferred holds the reads that met congestion. They have given back their budget, so a router that
 	// has stopped reading holds up only itself: its stream is not read until they have started again.
@@ -45,32 +52,58 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	if conn.Role() < auth.Write {
 		st.check = checkForReader
 	}
-	st.out.pacer, st.out.total = pace.New(maxHold), &s.unsent
-	var sender sync.WaitGroup
-	sender.Go(st.send)
-	st.receive()
-	conn.Close()
-	sender.Wait()
+	st.out.init(&s.unsent)
+	_, st.moveSeq = s.store.MovesSince(0)
+	if conn.Send(&wire.ResponseBatch{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Now()}) != nil {
+		return nil
+	}
+	st.startReader()
+	st.send()
+	st.writeMu.Lock()
+	defer st.writeMu.Unlock()
 	st.out.close()
 	return nil
 }
 
+func (st *stream) startReader() { st.server.tasks.Go(func(context.Context) { st.receive() }) }
+
+// receive reads the stream until it ends, or until another goroutine has taken over.
 func (st *stream) receive() {
-	for st.awaitRoom() {
-		in := &wire.RequestBatch{}
-		if st.conn.Recv(in) != nil {
+	var gets [][]byte
+	for in := new(wire.RequestBatch); st.awaitRoom(); {
+		*in = wire.RequestBatch{Gets: gets[:0]}
+		frame, err := st.conn.RecvFrame()
+		if err != nil || in.Split(frame) != nil {
+			st.conn.Close()
 			return
 		}
-		st.out.owed.Add(int64(len(in.Requests) + len(in.Forwarded)))
-		st.start(in.Requests)
-		for _, req := range in.Forwarded {
-			st.relay(req)
+		if gets = in.Gets; !st.takeBatch(in) {
+			return
 		}
-		if in.Ping {
-			st.pinged.Store(true)
-			st.out.pacer.Hurry()
+		clear(gets)
+	}
+}
+
+// takeBatch reports whether its goroutine is still the stream's reader.
+func (st *stream) takeBatch(in *wire.RequestBatch) (reading bool) {
+	st.out.expect(len(in.Gets)+len(in.Requests)+len(in.Forwarded), in.Steady)
+	if in.Ping {
+		st.pinged.Store(true)
+	}
+	for _, req := range in.Forwarded {
+		st.relay(req)
+	}
+	if j := st.admit(st.peek(in.Gets, in.Requests)); j != nil {
+		if served, reading := st.serveInline(j); !reading {
+			return false
+		} else if !served {
+			j.start()
 		}
 	}
+	if st.out.uncork() || in.Ping {
+		st.flush()
+	}
+	return true
 }
 
 // awaitRoom returns false if the stream ends first.
@@ -85,8 +118,12 @@ func (st *stream) awaitRoom() bool {
 	return true
 }
 
-// start hands a batch to the workers, less what the node has no room for, which it refuses at once.
-func (st *stream) start(requests []*wire.Request) {
+// admit makes a job of a batch, less what the node has no room for, which it refuses at once. It returns nil
+// if nothing is left.
+func (st *stream) admit(requests []*wire.Request) *job {
+	if len(requests) == 0 {
+		return nil
+	}
 	s, now := st.server, st.server.mono()
 	if !st.fromClient {
 		requests = slices.DeleteFunc(requests, st.startedAsBulk)
@@ -94,15 +131,17 @@ func (st *stream) start(requests []*wire.Request) {
 		requests = slices.DeleteFunc(requests, func(req *wire.Request) bool { return shed.refuses(req) && st.refuse(req) })
 	}
 	if len(requests) == 0 {
-		return
+		return nil
+	}
+	if !st.budget.take(totalUnits(requests)) {
+		st.refuseAll(requests)
+		return nil
 	}
 	urgentFirst(requests)
-	if total := totalUnits(requests); st.budget.take(total) {
-		if startJob(st, requests, now) {
-			return
-		}
-		st.budget.give(total)
-	}
+	return newJob(st, requests, now)
+}
+
+func (st *stream) refuseAll(requests []*wire.Request) {
 	for _, req := range requests {
 		st.refuse(req)
 	}
@@ -132,7 +171,7 @@ func (st *stream) refuse(req *wire.Request) (refused bool) {
 	return true
 }
 
-// serve runs on a worker, with the request's share of the budget.
+// serve runs on a worker or at a desk, with the request's share of the budget.
 func (st *stream) serve(req *wire.Request, waited time.Duration) {
 	id, cost, read := req.Id, units(req), isRead(req)
 	if st.conn.Context().Err() != nil {
@@ -164,7 +203,7 @@ func (st *stream) putOff(req *wire.Request) {
 	st.deferredMu.Lock()
 	st.deferred = append(st.deferred, req)
 	st.deferredMu.Unlock()
-	st.out.pacer.Hurry() // in case the sender has just caught up
+	st.out.hurry() // in case the sender has just caught up
 }
 
 func (st *stream) deferring() bool {
@@ -178,8 +217,8 @@ func (st *stream) resume() {
 	requests := st.deferred
 	st.deferred = nil
 	st.deferredMu.Unlock()
-	if len(requests) > 0 {
-		st.start(requests)
+	if j := st.admit(requests); j != nil {
+		j.start()
 	}
 }
 
@@ -209,33 +248,51 @@ func (st *stream) respond(id uint64, read bool, resp *wire.Response) {
 	st.out.add(resp, read)
 }
 
+// send writes the responses that the reader has not.
 func (st *stream) send() {
-	s := st.server
-	_, moveSeq := s.store.MovesSince(0)
-	if st.conn.Send(&wire.ResponseBatch{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Now()}) != nil {
+	for {
+		select {
+		case <-st.out.wake:
+		case <-st.conn.Context().Done():
+			return
+		}
+		st.writeMu.Lock()
+		st.write()
+		st.writeMu.Unlock()
+	}
+}
+
+// flush has the responses written at once, by the caller unless the sender is at work. Only the reader may
+// call it, since it waits for a router that does not read.
+func (st *stream) flush() {
+	if !st.writeMu.TryLock() {
+		st.out.hurry()
 		return
 	}
-	var frames []*rpc.Frame
-	news := &wire.ResponseBatch{}
-	for st.out.pacer.Wait(st.conn.Context().Done()) {
-		frames = st.out.take(frames)
-		if st.pinged.Swap(false) && len(frames) == 0 {
-			frames = append(frames, rpc.NewFrame())
-		}
-		for i, f := range frames {
-			size := f.Size()
-			news.Clock = s.node.Clock.Now()
-			news.Moves, moveSeq = s.store.MovesSince(moveSeq)
-			f.Append(news, news.SizeVT())
-			if st.conn.SendFrame(f) != nil {
-				return
-			}
-			st.out.grow(-size)
-			frames[i] = nil
-		}
-		if !st.out.congested() {
-			st.resume()
-		}
-		pace.Signal(st.sent)
+	defer st.writeMu.Unlock()
+	st.write()
+}
+
+// write runs under writeMu. An error ends the stream.
+func (st *stream) write() {
+	s := st.server
+	st.frames = st.out.take(st.frames)
+	defer clear(st.frames)
+	if st.pinged.Swap(false) && len(st.frames) == 0 {
+		st.frames = append(st.frames, rpc.NewFrame())
 	}
+	for _, f := range st.frames {
+		size, news := f.Size(), &st.news
+		news.Clock = s.node.Clock.Now()
+		news.Moves, st.moveSeq = s.store.MovesSince(st.moveSeq)
+		f.Append(news, news.SizeVT())
+		if st.conn.SendFrame(f) != nil {
+			return
+		}
+		st.out.grow(-size)
+	}
+	if !st.out.congested() {
+		st.resume()
+	}
+	pace.Signal(st.sent)
 }

@@ -115,7 +115,7 @@ func (l *life) startRanges(n *Node) (err error) {
 	}
 	requests := serve.Start(serve.Config{
 		Store: l.store, Router: router, ClockOK: l.liveness.ClockOK, Logger: l.log, MaxInFlight: l.cfg.Limits.MaxInFlight,
-		Watch: l.meter.Watch,
+		Meter: &l.meter,
 	})
 	requests.Register(l.server)
 	network.Start(l.server, l.liveness, l.store, requests.Busy)

@@ -16,10 +16,12 @@ type Second struct {
 // [Tally], and a thirtieth of the size.
 type Spread [24 * 8]uint32
 
-func (s *Spread) add(latency time.Duration) {
+func (s *Spread) add(latency time.Duration) { s[bucketOf(latency)]++ }
+
+func bucketOf(latency time.Duration) int {
 	micros := uint64(max(min(latency, missLatency).Microseconds(), 0))
 	shift := max(bits.Len64(micros)-4, 0)
-	s[shift*8+int(micros>>shift)]++
+	return shift*8 + int(micros>>shift)
 }
 
 // Percentile returns the upper end of the bucket that a percentile falls in, or zero if all are empty.
@@ -35,6 +37,14 @@ func (s *Spread) Percentile(percentile float64) time.Duration {
 		}
 	}
 	return 0
+}
+
+// Within counts the latencies in the buckets that lie wholly within a limit.
+func (s *Spread) Within(limit time.Duration) (n int64) {
+	for _, count := range s[:bucketOf(limit)] {
+		n += int64(count)
+	}
+	return n
 }
 
 type seconds []*Second

@@ -1,0 +1,193 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Batches are put together and taken apart by hand, so that no goroutine has to encode or decode a whole
+// one, and so that a plain get allocates nothing. These are the first bytes of their fields.
+const (
+	requestsTag  = 1<<3 | byte(protowire.BytesType)
+	forwardedTag = 2<<3 | byte(protowire.BytesType)
+	pingTag      = 3<<3 | byte(protowire.VarintType)
+	getsTag      = 4<<3 | byte(protowire.BytesType)
+	steadyTag    = 5<<3 | byte(protowire.VarintType)
+
+	responsesTag = 1<<3 | byte(protowire.BytesType)
+	foundTag     = 6<<3 | byte(protowire.BytesType)
+
+	idTag       = 1<<3 | byte(protowire.VarintType)
+	errorTag    = 2<<3 | byte(protowire.BytesType)
+	redirectTag = 3<<3 | byte(protowire.VarintType)
+	timeoutTag  = 14<<3 | byte(protowire.VarintType)
+)
+
+const (
+	idBytes     = 8
+	getHeader   = idBytes + 8 + 4
+	foundHeader = idBytes + 8 + 8 + 1
+)
+
+// ErrGarbled is the error for a batch that cannot be taken apart.
+var ErrGarbled = errors.New("a batch is malformed")
+
+// Draft is a request that is encoded but for its ID. The zero Draft is ready, and it can be set again.
+type Draft struct {
+	tag   byte
+	bytes []byte
+}
+
+// Set encodes a request, with timeoutMs in place of its own.
+func (d *Draft) Set(req *Request, timeoutMs uint32, forward bool) {
+	if req.PlainGet() && !forward {
+		b := binary.LittleEndian.AppendUint64(d.bytes[:0], req.Get.Timestamp)
+		d.tag, d.bytes = getsTag, append(binary.LittleEndian.AppendUint32(b, timeoutMs), req.Key...)
+		return
+	}
+	if d.tag = requestsTag; forward {
+		d.tag = forwardedTag
+	}
+	size := req.SizeVT()
+	if room := size + 1 + binary.MaxVarintLen32; cap(d.bytes) < room {
+		d.bytes = make([]byte, room)
+	}
+	d.bytes = d.bytes[:size]
+	_, _ = req.MarshalToSizedBufferVT(d.bytes) // fails only for messages without generated code
+	if timeoutMs != 0 {
+		d.bytes = protowire.AppendVarint(append(d.bytes, timeoutTag), uint64(timeoutMs))
+	}
+}
+
+// Size returns about how many bytes the request takes.
+func (d *Draft) Size() int { return len(d.bytes) }
+
+// AppendTo adds the request to an encoded RequestBatch.
+func (d *Draft) AppendTo(batch []byte, id uint64) []byte {
+	batch = append(batch, d.tag)
+	if d.tag == getsTag {
+		batch = protowire.AppendVarint(batch, uint64(idBytes+len(d.bytes)))
+		return append(binary.LittleEndian.AppendUint64(batch, id), d.bytes...)
+	}
+	// The ID goes after the request's own fields, where it overrides any that they have.
+	batch = protowire.AppendVarint(batch, uint64(len(d.bytes)+1+protowire.SizeVarint(id)))
+	return protowire.AppendVarint(append(append(batch, d.bytes...), idTag), id)
+}
+
+// AppendPing asks an encoded RequestBatch for one in return.
+func AppendPing(batch []byte) []byte { return append(batch, pingTag, 1) }
+
+// AppendSteady marks an encoded RequestBatch as steady.
+func AppendSteady(batch []byte) []byte { return append(batch, steadyTag, 1) }
+
+// Split is UnmarshalVT, except that the gets point into the frame and have been checked for ParseGet.
+func (b *RequestBatch) Split(frame []byte) error {
+	for len(frame) > 0 {
+		if frame[0] == getsTag {
+			get, n := protowire.ConsumeBytes(frame[1:])
+			if len(get) < getHeader {
+				return ErrGarbled
+			}
+			b.Gets, frame = append(b.Gets, get), frame[1+n:]
+			continue
+		}
+		field, _, n := protowire.ConsumeField(frame)
+		if n < 0 || field == protowire.Number(getsTag>>3) {
+			return ErrGarbled
+		}
+		if err := b.UnmarshalVT(frame[:n]); err != nil {
+			return err
+		}
+		frame = frame[n:]
+	}
+	return nil
+}
+
+// PlainGet is one of a batch's gets.
+type PlainGet struct {
+	ID, Timestamp uint64
+	TimeoutMs     uint32
+	Key           []byte
+}
+
+// ParseGet decodes one of a split batch's gets. Its key points into it.
+func ParseGet(b []byte) PlainGet {
+	return PlainGet{
+		ID: binary.LittleEndian.Uint64(b), Timestamp: binary.LittleEndian.Uint64(b[8:]),
+		TimeoutMs: binary.LittleEndian.Uint32(b[16:]), Key: b[getHeader:],
+	}
+}
+
+// Request returns the get as an ordinary request, in memory of its own.
+func (g PlainGet) Request() *Request {
+	both := &struct { // one allocation
+		req Request
+		get Get
+	}{}
+	both.req.Id, both.req.Key, both.req.TimeoutMs = g.ID, bytes.Clone(g.Key), g.TimeoutMs
+	both.req.Get, both.get.Timestamp = &both.get, g.Timestamp
+	return &both.req
+}
+
+// Found is the answer to a plain get.
+type Found struct {
+	// ReadAt is the read's timestamp. Timestamp is the version's, or zero if there is none.
+	ReadAt, Timestamp uint64
+	Deleted           bool
+	Value             []byte
+}
+
+// AppendTo adds the answer to an encoded ResponseBatch.
+func (f *Found) AppendTo(batch []byte, id uint64) []byte {
+	batch = protowire.AppendVarint(append(batch, foundTag), uint64(foundHeader+len(f.Value)))
+	for _, n := range [...]uint64{id, f.ReadAt, f.Timestamp} {
+		batch = binary.LittleEndian.AppendUint64(batch, n)
+	}
+	return append(append(batch, byte(protowire.EncodeBool(f.Deleted))), f.Value...)
+}
+
+// AppendResponseHeader starts a response of the given size in an encoded ResponseBatch.
+func AppendResponseHeader(batch []byte, size int) []byte {
+	return protowire.AppendVarint(append(batch, responsesTag), uint64(size))
+}
+
+// Answer is one response or found row in a frame, not yet decoded.
+type Answer struct {
+	ID    uint64
+	Bytes []byte
+	// IsFound says that Found decodes it. Otherwise it is a Response.
+	IsFound bool
+	// Served is false for an error or a redirect.
+	Served bool
+}
+
+// Found decodes a found row. Its value points into the answer.
+func (a *Answer) Found() Found {
+	b := a.Bytes
+	return Found{
+		ReadAt: binary.LittleEndian.Uint64(b[8:]), Timestamp: binary.LittleEndian.Uint64(b[16:]),
+		Deleted: b[foundHeader-1] != 0, Value: b[foundHeader:],
+	}
+}
+
+// SplitAnswers appends a frame's answers, which point into it, and decodes the rest of it into news.
+func SplitAnswers(answers []Answer, frame []byte, news *ResponseBatch) ([]Answer, error) {
+	for len(frame) > 0 && (frame[0] == responsesTag || frame[0] == foundTag) {
+		b, n := protowire.ConsumeBytes(frame[1:])
+		switch {
+		case frame[0] == foundTag && len(b) >= foundHeader:
+			answers = append(answers, Answer{ID: binary.LittleEndian.Uint64(b), Bytes: b, IsFound: true, Served: true})
+		case frame[0] == responsesTag && len(b) > 0 && b[0] == idTag:
+			id, idSize := protowire.ConsumeVarint(b[1:]) // a malformed one is zero, which no request has
+			rest := b[1+max(idSize, 0):]
+			answers = append(answers, Answer{ID: id, Bytes: b, Served: len(rest) == 0 || rest[0] != errorTag && rest[0] != redirectTag})
+		default:
+			return nil, ErrGarbled
+		}
+		frame = frame[1+n:]
+	}
+	return answers, news.UnmarshalVT(frame)
+}
