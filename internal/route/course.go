@@ -24,6 +24,9 @@ type course struct {
 	forwarded bool
 	lost      int  // rounds in a row in which no store knew the range
 	disowned  bool // in this round, the holder has said that nobody holds the range
+	// queued says that the holder kept the call for as long as it keeps any, and named itself. The call may
+	// have a place in a lock's queue there, which stalls if its turn comes while it is away.
+	queued bool
 }
 
 // hop is one step of a course.
@@ -35,6 +38,9 @@ type hop struct {
 
 // next returns false when the round is over.
 func (c *course) next(reachable func(wire.StoreID) bool) (hop, bool) {
+	if c.queued {
+		return hop{}, false
+	}
 	holder := c.route.Holder
 	if c.hasHolder(reachable) && !slices.Contains(c.asked, holder) {
 		return hop{store: holder}, true
@@ -79,6 +85,7 @@ func (c *course) redirected(h hop, heard *wire.Route) {
 	if wasHolder && heard.GetHolder() == 0 {
 		c.disowned = true
 	}
+	c.queued = !h.forward && heard.GetHolder() == h.store && c.route.Holder == h.store
 }
 
 // hear takes in a route for the call's key.
@@ -94,6 +101,9 @@ func (c *course) hear(heard *wire.Route) {
 func (c *course) endRound() (source wire.LookupRequest_Source, lookUp bool) {
 	if c.lost++; c.informant != 0 {
 		c.lost = 0
+	}
+	if c.queued {
+		c.round, c.queued = 0, false // so that the pause is the shortest
 	}
 	c.round++
 	c.asked, c.informant, c.forwarded, c.disowned = c.asked[:0], 0, false, false

@@ -28,6 +28,10 @@ func TestCourseOfOneRound(t *testing.T) {
 			answers: map[wire.StoreID]*wire.Route{1: says(0, 0), 2: says(1, 5), 3: says(1, 5)},
 			want:    []hop{{store: 1}, {store: 2}, {store: 3}},
 		},
+		"a holder that names itself is not left for the others": {
+			answers: map[wire.StoreID]*wire.Route{1: says(1, 5)},
+			want:    []hop{{store: 1}},
+		},
 		"a replica that names an unreachable holder forwards": {
 			down:    []wire.StoreID{1},
 			answers: map[wire.StoreID]*wire.Route{2: says(1, 5), 3: says(1, 5)},
