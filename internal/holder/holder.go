@@ -172,7 +172,7 @@ func (h *Holder) admit(req *wire.Request, now hlc.Timestamp, mono time.Duration)
 		return Wait{For: longestWait, Unserved: true}
 	case h.log.pause != nil:
 		metPause.Hit()
-		return Until(h.log.pause.ended())
+		return Wait{On: h.log.pause.ended(), For: longestWait, Unserved: !h.covered(mono, 0)}
 	case !Addresses(req, h.state.Range.Span()):
 		return soon
 	case h.state.FrozenFor != 0 && req.MergeStep == nil:

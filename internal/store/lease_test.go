@@ -225,3 +225,16 @@ func TestAcknowledgedWritesSurviveACrashOfAllStores(t *testing.T) {
 		}
 	})
 }
+
+// A call stays with a holder that names itself, so one whose lease has lapsed must not, whatever it waits for.
+func TestPausedHolderOwnsUpToALapsedLease(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		time.Sleep(time.Second)
+		c.Cut(1, true)
+		c.Start(1, &wire.Request{Key: Key("k"), Split: &wire.Split{Range: 100}})
+		time.Sleep(1500 * time.Millisecond)
+		asked := time.Now()
+		require.Zero(t, (<-c.Start(1, Get("k", 0))).Routes[0].Holder)
+		require.Less(t, time.Since(asked), 350*time.Millisecond)
+	})
+}
