@@ -27,7 +27,7 @@ type Heartbeat struct {
 	// The sender's incarnation and synced log position.
 	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Position    uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	// One of these is set.
+	// One of these is set, or both.
 	Request       *SupportRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	Answer        *SupportAnswer  `protobuf:"bytes,4,opt,name=answer,proto3" json:"answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -102,7 +102,9 @@ type SupportRequest struct {
 	// The requester shares ranges with the receiver, and is not just returning its interest.
 	Wanted bool `protobuf:"varint,3,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	// Present until the receiver has checked this incarnation.
-	Lineage       *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The answer may wait for the receiver's own next request.
+	Patient       bool `protobuf:"varint,5,opt,name=patient,proto3" json:"patient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +167,13 @@ func (x *SupportRequest) GetLineage() *Lineage {
 	return nil
 }
 
+func (x *SupportRequest) GetPatient() bool {
+	if x != nil {
+		return x.Patient
+	}
+	return false
+}
+
 // SupportAnswer grants support, or says that the requester's disk is old.
 type SupportAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -176,7 +185,9 @@ type SupportAnswer struct {
 	// The sender's wall clock.
 	Wall uint64 `protobuf:"fixed64,5,opt,name=wall,proto3" json:"wall,omitempty"`
 	// The sender remembers writes that the requester's disk lacks. Nothing is granted.
-	Stale         bool `protobuf:"varint,6,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,6,opt,name=stale,proto3" json:"stale,omitempty"`
+	// At least this many nanoseconds passed between the request's arrival and the reading of wall.
+	Held          int64 `protobuf:"varint,7,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +262,13 @@ func (x *SupportAnswer) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *SupportAnswer) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
 }
 
 // Lineage lists a disk's recent earlier incarnations, oldest first.
@@ -508,19 +526,21 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
-	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\"\x87\x01\n" +
+	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\"\xa1\x01\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
 	"\x06wanted\x18\x03 \x01(\bR\x06wanted\x12/\n" +
-	"\alineage\x18\x04 \x01(\v2\x15.waybill.wire.LineageR\alineage\"\x9b\x01\n" +
+	"\alineage\x18\x04 \x01(\v2\x15.waybill.wire.LineageR\alineage\x12\x18\n" +
+	"\apatient\x18\x05 \x01(\bR\apatient\"\xaf\x01\n" +
 	"\rSupportAnswer\x12\x1c\n" +
 	"\trequester\x18\x01 \x01(\x06R\trequester\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aceiling\x18\x04 \x01(\x06R\aceiling\x12\x12\n" +
 	"\x04wall\x18\x05 \x01(\x06R\x04wall\x12\x14\n" +
-	"\x05stale\x18\x06 \x01(\bR\x05stale\"4\n" +
+	"\x05stale\x18\x06 \x01(\bR\x05stale\x12\x12\n" +
+	"\x04held\x18\a \x01(\x03R\x04held\"4\n" +
 	"\aLineage\x12)\n" +
 	"\x04ends\x18\x01 \x03(\v2\x15.waybill.wire.LogMarkR\x04ends\"G\n" +
 	"\aLogMark\x12 \n" +

@@ -57,6 +57,10 @@ type machine struct {
 	writing  *write        // the one write in flight
 	written  time.Duration // when the last finished write began
 	started  bool          // the incarnation is durable
+	// idle says that the log took nothing but this machine's note between the last two ticks, the later of
+	// which found it at position.
+	idle     bool
+	position uint64
 
 	settled, clockOK, stale bool
 
@@ -87,6 +91,8 @@ type session struct {
 	request    *wire.SupportRequest // the latest
 	receivedAt time.Duration
 	clock      clockSample
+	// owed is an answer that waits to share a packet with the next request.
+	owed *wire.SupportAnswer
 }
 
 func (p *peer) checked() bool { return p.session.stored && p.session.answered }
@@ -135,6 +141,12 @@ func (m *machine) advance(now instant) {
 	m.judgeClock(now)
 	if now.mono >= m.nextTick {
 		m.nextTick, m.tickDue = now.mono+Tick, true
+		m.idle, m.position = m.writing == nil && now.position <= m.position+1, now.position
+		for _, p := range m.peers {
+			if p.session.owed != nil && (m.writing != nil || !p.active(now)) {
+				m.send(now, p, &wire.Heartbeat{Answer: p.takeAnswer(now)})
+			}
+		}
 		m.flush(now)
 	}
 }

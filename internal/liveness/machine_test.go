@@ -91,6 +91,29 @@ func TestStoreReturnsInterestOnlyWhileItIsWanted(t *testing.T) {
 	require.True(t, w.supports(a, a))
 }
 
+func TestIdleStoresSendHalfThePacketsAndBusyOnesAnswerAtOnce(t *testing.T) {
+	const ticks = 20
+	w := newWorld(t, 0, 2)
+	w.run(Tick / 2)
+	w.restart(w.stores[1])
+	w.run(Tick)
+	packets := func(eachTick func()) (n int) {
+		for tick := -4; tick < ticks; tick++ {
+			if eachTick(); tick == 0 {
+				n = 0
+			}
+			w.route = func(_, _ *store) []time.Duration { n++; return []time.Duration{0} }
+			w.run(Tick)
+			for _, s := range w.stores {
+				require.Greater(t, s.m.peers[0].grant.Until, w.instant(s).mono+usable-2*Tick-4*worldStep)
+			}
+		}
+		return n
+	}
+	require.InDelta(t, 2*ticks, packets(func() {}), 2)
+	require.InDelta(t, 4*ticks, packets(func() { w.stores[0].disk.position++ }), 2)
+}
+
 // L2: a store whose network works but whose disk does not loses support, its own too.
 func TestStalledDiskLosesSupport(t *testing.T) {
 	w := newWorld(t, 0, 3)

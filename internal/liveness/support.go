@@ -33,7 +33,9 @@ func (m *machine) request(now instant, p *peer) {
 	if !p.session.answered {
 		r.Lineage = m.lineage
 	}
-	m.send(now, p, &wire.Heartbeat{Request: r})
+	// Waking for packets is most of what an idle store does. It can spare a Tick of its support to halve them.
+	r.Patient = m.idle && p.grant.Until > now.mono+usable-3*Tick/2
+	m.send(now, p, &wire.Heartbeat{Request: r, Answer: p.takeAnswer(now)})
 }
 
 func (m *machine) onRequest(now instant, p *peer, h *wire.Heartbeat) {
@@ -74,9 +76,19 @@ func (m *machine) answer(now instant, p *peer) {
 	s.until = now.mono + Period
 	s.ceiling = max(s.ceiling, min(r.Ceiling, m.bound.durable))
 	m.touch(p, begins)
-	m.send(now, p, &wire.Heartbeat{Answer: &wire.SupportAnswer{
-		Requester: p.mark.incarnation, Sent: r.Sent, Epoch: s.epoch, Ceiling: s.ceiling, Wall: now.wall,
-	}})
+	p.session.owed = &wire.SupportAnswer{Requester: p.mark.incarnation, Sent: r.Sent, Epoch: s.epoch, Ceiling: s.ceiling}
+	if begins || !r.Patient || !m.idle {
+		m.send(now, p, &wire.Heartbeat{Answer: p.takeAnswer(now)})
+	}
+}
+
+// takeAnswer returns the answer that the peer is owed, if any, with a fresh reading of the clock.
+func (p *peer) takeAnswer(now instant) *wire.SupportAnswer {
+	a := p.session.owed
+	if p.session.owed = nil; a != nil {
+		a.Wall, a.Held = now.wall, int64((now.mono-p.session.receivedAt)/50*49) // the rates may differ by 2%
+	}
+	return a
 }
 
 func (m *machine) onAnswer(now instant, p *peer, h *wire.Heartbeat) {
@@ -91,7 +103,7 @@ func (m *machine) onAnswer(now instant, p *peer, h *wire.Heartbeat) {
 	sent := time.Duration(a.Sent)
 	s.answered = true
 	m.extend(now, p, Grant{Epoch: a.Epoch, Until: sent + usable, Ceiling: a.Ceiling})
-	m.sampleClock(now, p, sent, a.Wall)
+	m.sampleClock(now, p, sent+time.Duration(a.Held), a.Wall)
 }
 
 // extend merges a grant of the same or a later epoch into the peer's.
@@ -127,7 +139,7 @@ func (m *machine) expire(now instant, p *peer) {
 }
 
 func (m *machine) endEpoch(p *peer) {
-	p.support.epoch, p.support.ended = 0, p.support.ceiling
+	p.support.epoch, p.support.ended, p.session.owed = 0, p.support.ceiling, nil
 	m.touch(p, true)
 }
 

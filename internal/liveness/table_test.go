@@ -96,10 +96,12 @@ func TestTablePublishesSupportAndEndsItOnTime(t *testing.T) {
 		for b.Peer(1).Supported() != 0 {
 			<-b.Changed()
 		}
-		require.InDelta(t, grant.Until+Period-usable, a.Mono(), float64(20*time.Millisecond))
+		// Both are idle, so the answer to the last request was still waiting for a packet to share.
+		require.InDelta(t, grant.Until+Tick+Period-usable, a.Mono(), float64(20*time.Millisecond))
 		require.Greater(t, a.Mono(), grant.Until)
 		ended, current := b.Peer(1).Ceilings()
-		require.Equal(t, []hlc.Timestamp{grant.Ceiling, grant.Ceiling}, []hlc.Timestamp{ended, current})
+		require.Equal(t, ended, current)
+		require.InDelta(t, Tick, time.Duration(ended-grant.Ceiling), float64(20*time.Millisecond))
 	})
 }
 

@@ -20,6 +20,8 @@ const (
 	heartbeatPatience = time.Second
 	rangePatience     = 10 * time.Second
 	pingEvery         = 500 * time.Millisecond
+	// A lane that is known to work still pings, to learn if its store has been superseded.
+	provenPingEvery = 10 * time.Second
 	// A lane closes its connection after between one and two such periods without use.
 	idlePeriod = time.Minute
 )
@@ -38,6 +40,8 @@ type lane struct {
 	// dependent reconnects when this lane goes silent.
 	dependent *lane
 	current   atomic.Pointer[session]
+	// proven is when the peer last answered a heartbeat that went by this lane, which is as good as a ping.
+	proven atomic.Pointer[time.Time]
 }
 
 func (t *Transport) newLane(to wire.StoreID, patience time.Duration) *lane {
@@ -110,7 +114,7 @@ func (l *lane) pump(s *session, watch *watch, used *atomic.Bool) error {
 			continue
 		}
 		used.Store(true)
-		batch.Ping = watch.pingDue()
+		batch.Ping = watch.pingDue(l.proven.Load())
 		if err := s.Send(l.t.stamp(batch)); err != nil {
 			return err
 		}
@@ -147,8 +151,12 @@ func newWatch(patience time.Duration, silent func()) *watch {
 }
 
 // pingDue reports whether the next batch should be a ping and, if so, starts to wait for its answer.
-func (w *watch) pingDue() bool {
-	if w.waiting.Load() || time.Since(w.lastPing) < pingEvery {
+func (w *watch) pingDue(proven *time.Time) bool {
+	every := pingEvery
+	if proven != nil && time.Since(*proven) < pingEvery {
+		every = provenPingEvery
+	}
+	if w.waiting.Load() || time.Since(w.lastPing) < every {
 		return false
 	}
 	w.lastPing = time.Now()

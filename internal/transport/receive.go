@@ -106,7 +106,9 @@ func (s *sender) deliverNext() error {
 		}
 	}
 	for _, h := range b.Heartbeats {
-		s.t.liveness.Receive(s.id, h)
+		if s.t.liveness.Receive(s.id, h); h.Answer != nil {
+			s.t.link(s.id).heartbeats.proven.Store(new(time.Now()))
+		}
 	}
 	switch admitted := s.admit(b); {
 	case len(b.Messages) == 0:
