@@ -61,6 +61,12 @@ type inquiry struct {
 
 // survey visits the ranges that overlap a span, in key order. An unavailable one has no holder.
 func (s *Service) survey(ctx context.Context, in span.Span, visit func(*wire.Route) error) error {
+	// A span within one known range needs no directory.
+	if known := s.router.Cached(in.Start, false); known != nil && !in.Empty() && known.Range.Span().Covers(in) {
+		if r := s.describeOr(ctx, in.Start, known.Range); r.Holder != 0 && r.Range.Span().Covers(in) {
+			return visit(r)
+		}
+	}
 	rest, inquiries := in, make(chan *inquiry, rangesAhead)
 	ctx, cancel := context.WithCancel(ctx)
 	var asking errgroup.Group

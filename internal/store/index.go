@@ -71,8 +71,9 @@ func (x *index) get(id uint64) *replica.Replica {
 }
 
 func (x *index) all() []*replica.Replica {
-	var replicas []*replica.Replica
-	x.byKey.Load().Scan(func(_ string, s *slot) bool {
+	tree := x.byKey.Load()
+	replicas := make([]*replica.Replica, 0, tree.Len())
+	tree.Scan(func(_ string, s *slot) bool {
 		replicas = append(replicas, s.replica)
 		return true
 	})

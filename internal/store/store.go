@@ -175,8 +175,9 @@ type RangeInfo struct {
 
 // Ranges describes the store's replicas, in key order.
 func (s *Store) Ranges() []RangeInfo {
-	var infos []RangeInfo
-	for _, r := range s.index.all() {
+	replicas := s.index.all()
+	infos := make([]RangeInfo, 0, len(replicas))
+	for _, r := range replicas {
 		info := RangeInfo{Route: r.Route()}
 		info.Requests, info.Applied = r.Traffic()
 		if h := r.Holder(); h != nil {
