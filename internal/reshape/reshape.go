@@ -3,6 +3,7 @@
 package reshape
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -60,18 +61,24 @@ func describe(ctx context.Context, router Router, key []byte) (*wire.Route, erro
 // towards returns the next request that brings a range's replicas to the stores, or nil if it must wait.
 func towards(r *wire.Route, stores []wire.StoreID) (req *wire.Request, arrived bool) {
 	d := r.Range
-	if !settled(d) {
+	// A change that met a lease move may have left its learner, which would stay for seconds unless it is used.
+	if slices.ContainsFunc(d.Replicas, func(r *wire.Replica) bool {
+		return r.Role != wire.Replica_VOTER && (r.Role != wire.Replica_LEARNER || !slices.Contains(stores, r.Store))
+	}) {
 		return nil, false
 	}
-	change := &wire.ChangeReplicas{Generation: d.Generation}
-	var shared wire.StoreID
+	var shared, absent, learner wire.StoreID
 	for _, store := range slices.Backward(stores) {
-		if d.ReplicaOn(store) == nil {
-			change.Add = store
-		} else {
+		switch replica := d.ReplicaOn(store); {
+		case replica == nil:
+			absent = store
+		case replica.Role == wire.Replica_LEARNER:
+			learner = store
+		default:
 			shared = store
 		}
 	}
+	change := &wire.ChangeReplicas{Add: cmp.Or(learner, absent), Generation: d.Generation}
 	for _, replica := range d.Replicas {
 		if !slices.Contains(stores, replica.Store) && replica.Store != r.Holder {
 			change.Remove = replica.Store

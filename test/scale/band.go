@@ -101,6 +101,7 @@ func (f *fleet) burst(ctx context.Context) error {
 	}
 	ranges = ranges[1:]
 	rand.Shuffle(len(ranges), func(i, j int) { ranges[i], ranges[j] = ranges[j], ranges[i] })
+	before := f.cpuSeconds(ctx)
 	moving, stop := context.WithCancel(ctx)
 	defer time.AfterFunc(burstTime, stop).Stop()
 	var started, done atomic.Int64
@@ -113,6 +114,16 @@ func (f *fleet) burst(ctx context.Context) error {
 		}
 		return err
 	})
-	f.logf("moved %.0f leases a second for %v; machine load %s", float64(done.Load())/burstTime.Seconds(), burstTime, machineLoad())
+	moves := float64(done.Load())
+	f.logf("moved %.0f leases a second for %v, each for %.0f µs of the nodes' CPU; machine load %s",
+		moves/burstTime.Seconds(), burstTime, 1e6*(f.cpuSeconds(ctx)-before)/moves, machineLoad())
 	return err
+}
+
+func (f *fleet) cpuSeconds(ctx context.Context) (sum float64) {
+	nodes, _ := f.db.Nodes(ctx)
+	for _, n := range nodes {
+		sum += n.CPUSeconds
+	}
+	return sum
 }
