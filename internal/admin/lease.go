@@ -48,17 +48,19 @@ func (s *Service) draining(ctx context.Context, m *wire.Member) bool {
 }
 
 func (s *Service) transfer(ctx context.Context, key []byte, target *wire.Member) error {
+	lend := &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: target.Store}}
+	_, refusal := s.router.Do(ctx, lend)
+	if !api.HasCode(refusal, api.Code_REFUSED) {
+		return refusal
+	}
 	r, err := s.describe(ctx, key)
-	if err != nil {
-		return err
+	if err != nil || slices.Contains(voters(r.Range), target.Store) {
+		return cmp.Or(err, refusal)
 	}
-	if !slices.Contains(voters(r.Range), target.Store) {
-		change := &wire.ChangeReplicas{Add: target.Store, Remove: s.displaced(r, target), Generation: r.Range.Generation}
-		if _, err := s.router.Do(ctx, &wire.Request{Key: key, ChangeReplicas: change}); err != nil {
-			return err
-		}
+	change := &wire.ChangeReplicas{Add: target.Store, Remove: s.displaced(r, target), Generation: r.Range.Generation}
+	if _, err = s.router.Do(ctx, &wire.Request{Key: key, ChangeReplicas: change}); err == nil {
+		_, err = s.router.Do(ctx, lend)
 	}
-	_, err = s.router.Do(ctx, &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: target.Store}})
 	return err
 }
 

@@ -26,6 +26,8 @@ const (
 	longestBackoff = 3 * time.Second
 	// fateTime is how long a deposed holder's commits wait to learn whether they applied.
 	fateTime = 500 * time.Millisecond
+	// publishTime is how long a live holder may take to put a new range in the directory.
+	publishTime = 20 * time.Second
 )
 
 // election paces the campaigns of a replica that backs nobody.
@@ -70,6 +72,7 @@ func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
 	case consensus.Replication:
 		return true
 	case consensus.HandoffOrder:
+		r.unpublished = r.unpublished && r.env.Mono() < r.opened+publishTime
 		return r.joinHandoff(lease.ID{Holder: r.env.Store, Term: m.Term + 1})
 	case consensus.HandoffBallot:
 		return r.joinHandoff(sender)

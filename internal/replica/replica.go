@@ -112,8 +112,9 @@ type Replica struct {
 	// hint names the store that is thought to serve.
 	hint   lease.ID
 	copies copies
-	// unpublished says that the descriptor may be missing from the directory.
+	// unpublished says that the descriptor may have been missing from the directory when the replica was opened.
 	unpublished bool
+	opened      time.Duration
 	// audited is when the replica last made sure that it is still a member.
 	audited time.Duration
 }
@@ -132,7 +133,7 @@ func Open(env *Env, m command.Machine) (*Replica, error) {
 	d := m.State.Range
 	r := &Replica{env: env, machine: m, id: raftlog.GroupID{Range: d.Id, Serial: d.ReplicaOn(env.Store).Serial}}
 	r.backing = lease.NewBacking(r.peer)
-	r.audited, r.unpublished = env.Mono(), true
+	r.opened, r.audited, r.unpublished = env.Mono(), env.Mono(), true
 	r.saved = m.Progress.Index
 	r.publish()
 	var err error
