@@ -21,7 +21,7 @@ func (s *Service) TransferLease(ctx context.Context, req *api.TransferLeaseReque
 	if err != nil {
 		return nil, err
 	}
-	target, err := s.member(req.Node)
+	target, err := s.member(ctx, req.Node)
 	switch {
 	case err != nil:
 		return nil, err

@@ -69,9 +69,12 @@ func (s *Service) nodes(ctx context.Context) []*api.Node {
 	return nodes
 }
 
-// member returns the node that an operator named.
-func (s *Service) member(node uint32) (*wire.Member, error) {
+// member returns the node that an operator named, which may have joined only a moment ago.
+func (s *Service) member(ctx context.Context, node uint32) (*wire.Member, error) {
 	m := s.cfg.Members.Node(node)
+	for began := time.Now(); m == nil && time.Since(began) < gossipTime && pace.Sleep(ctx, pollTime); {
+		m = s.cfg.Members.Node(node)
+	}
 	switch {
 	case m == nil:
 		return nil, api.Errorf(api.Code_INVALID, "the cluster has no node %d: see 'waybill node list'", node)

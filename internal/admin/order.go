@@ -23,7 +23,7 @@ func (s *Service) OrderNode(ctx context.Context, req *api.OrderNodeRequest) (*ap
 	if err != nil || before.OrderFor(req.Node).GetKind() == kind || finished(before, req) {
 		return &api.OrderNodeResponse{}, err
 	}
-	if _, err := s.member(req.Node); err != nil {
+	if _, err := s.member(ctx, req.Node); err != nil {
 		return nil, err
 	}
 	if kind != wire.Order_NONE {
@@ -74,7 +74,7 @@ func (s *Service) CheckOrder(ctx context.Context, req *api.OrderNodeRequest) (*a
 	if err != nil || finished(p, req) {
 		return &api.CheckOrderResponse{}, err
 	}
-	m, err := s.member(req.Node)
+	m, err := s.member(ctx, req.Node)
 	if err != nil {
 		return nil, err
 	}
