@@ -141,10 +141,11 @@ func (s *Service) assess(ctx context.Context, p *wire.Policy, node uint32, kind 
 			d.heirs = append(d.heirs, wire.NewStoreID(n.Id, n.Life))
 		}
 	}
-	return d, s.survey(ctx, keys.All, func(r *wire.Route) error {
-		d.add(r)
-		return nil
-	})
+	// The directory says which ranges to ask. It is only a hint, so all are asked before none is said to be left.
+	if err := s.surveySome(ctx, keys.All, d.concerns, d.add); err != nil || len(d.left) > 0 {
+		return d, err
+	}
+	return d, s.survey(ctx, keys.All, d.add)
 }
 
 // assessAfterFailover is assess, but looks again if ranges are unserved, since they may be electing holders.
@@ -161,10 +162,13 @@ func (s *Service) assessAfterFailover(ctx context.Context, p *wire.Policy, node 
 	}
 }
 
-func (d *departure) add(r *wire.Route) {
-	hasReplica := slices.ContainsFunc(r.Range.Replicas, func(r *wire.Replica) bool { return wire.NodeOf(r.Store) == d.node })
-	if !hasReplica || d.kind == wire.Order_DRAIN && wire.NodeOf(r.Holder) != d.node {
-		return
+func (d *departure) concerns(r *wire.Descriptor) bool {
+	return slices.ContainsFunc(r.Replicas, func(r *wire.Replica) bool { return wire.NodeOf(r.Store) == d.node })
+}
+
+func (d *departure) add(r *wire.Route) error {
+	if !d.concerns(r.Range) || d.kind == wire.Order_DRAIN && wire.NodeOf(r.Holder) != d.node {
+		return nil
 	}
 	d.left = append(d.left, r.Range)
 	stores := voters(r.Range)
@@ -179,6 +183,7 @@ func (d *departure) add(r *wire.Route) {
 	case !takesLease || d.kind == wire.Order_DECOMMISSION && !takesReplica && !moving:
 		d.heirless = append(d.heirless, r.Range)
 	}
+	return nil
 }
 
 // obstacle names the ranges that the node cannot give up as things are, if there are any.

@@ -67,10 +67,16 @@ func (s *Service) survey(ctx context.Context, in span.Span, visit func(*wire.Rou
 			return visit(r)
 		}
 	}
+	return s.surveySome(ctx, in, func(*wire.Descriptor) bool { return true }, visit)
+}
+
+// surveySome is survey, but asks only the ranges whose rows in the directory matter. The others are
+// visited as those rows have them, with no holder.
+func (s *Service) surveySome(ctx context.Context, in span.Span, matters func(*wire.Descriptor) bool, visit func(*wire.Route) error) error {
 	rest, inquiries := in, make(chan *inquiry, rangesAhead)
 	ctx, cancel := context.WithCancel(ctx)
 	var asking errgroup.Group
-	asking.Go(func() error { return s.inquire(ctx, in, inquiries) })
+	asking.Go(func() error { return s.inquire(ctx, in, matters, inquiries) })
 	defer func() {
 		cancel()
 		_ = asking.Wait()
@@ -93,8 +99,8 @@ func (s *Service) survey(ctx context.Context, in span.Span, visit func(*wire.Rou
 	return asking.Wait()
 }
 
-// inquire asks each range that the directory lists in a span, and closes inquiries once all have answered.
-func (s *Service) inquire(ctx context.Context, rest span.Span, inquiries chan<- *inquiry) error {
+// inquire asks each range that the directory lists in a span and that matters, and closes inquiries once all have answered.
+func (s *Service) inquire(ctx context.Context, rest span.Span, matters func(*wire.Descriptor) bool, inquiries chan<- *inquiry) error {
 	defer close(inquiries)
 	var asked errgroup.Group
 	asked.SetLimit(rangesAtOnce)
@@ -106,11 +112,16 @@ func (s *Service) inquire(ctx context.Context, rest span.Span, inquiries chan<- 
 		}
 		for _, hint := range hints {
 			q, key := &inquiry{hint: hint, done: make(chan struct{})}, rest.Start
-			asked.Go(func() error {
-				defer close(q.done)
-				q.route = s.describeOr(ctx, key, hint)
-				return nil
-			})
+			if matters(hint) {
+				asked.Go(func() error {
+					defer close(q.done)
+					q.route = s.describeOr(ctx, key, hint)
+					return nil
+				})
+			} else {
+				q.route = &wire.Route{Range: hint}
+				close(q.done)
+			}
 			select {
 			case inquiries <- q:
 			case <-ctx.Done():
