@@ -536,6 +536,7 @@ type Response struct {
 	// Export: the page is an introduction of the keys that it covers.
 	Introduced bool `protobuf:"varint,15,opt,name=introduced,proto3" json:"introduced,omitempty"`
 	// ImportStep INGEST and COUNT: how many rows are dormant because their keys exist.
+	// Export: how many stored entries the page visited.
 	Skipped uint64 `protobuf:"varint,16,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	// ImportStep INGEST: the rows land among live ones, so the next should come a few at a time.
 	AmongLive bool `protobuf:"varint,24,opt,name=among_live,json=amongLive,proto3" json:"among_live,omitempty"`

@@ -30,11 +30,7 @@ func Claim(ctx context.Context, store blob.Store, cluster string) error {
 	if err != nil {
 		return err
 	}
-	var owner chainpb.Owner
-	if err := chain.Unseal(file, &owner); err != nil {
-		return fmt.Errorf("the backup's file %q %w", chain.OwnerName, err)
-	}
-	if err := chain.CheckOwner(owner.Cluster, cluster); err != nil {
+	if err := checkOwner(file, cluster); err != nil {
 		return err
 	}
 	won, err := tryCreate(ctx, store, chain.OwnerName, file)
@@ -42,6 +38,23 @@ func Claim(ctx context.Context, store blob.Store, cluster string) error {
 		return errNotAtomic()
 	}
 	return err
+}
+
+// CanClaim is the quick part of Claim. It refuses a URL that is another cluster's.
+func CanClaim(ctx context.Context, store blob.Store, cluster string) error {
+	file, err := get(ctx, store, chain.OwnerName)
+	if file == nil {
+		return err
+	}
+	return checkOwner(file, cluster)
+}
+
+func checkOwner(file []byte, cluster string) error {
+	var owner chainpb.Owner
+	if err := chain.Unseal(file, &owner); err != nil {
+		return fmt.Errorf("the backup's file %q %w", chain.OwnerName, err)
+	}
+	return chain.CheckOwner(owner.Cluster, cluster)
 }
 
 func raceWrites(ctx context.Context, store blob.Store) error {

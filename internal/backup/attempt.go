@@ -20,6 +20,8 @@ import (
 const (
 	// maxSpansPerCall bounds the work that is lost with a node.
 	maxSpansPerCall = 128
+	// fullCallsPerExport lets a node's exports of a full backup finish at about the same time.
+	fullCallsPerExport = 4
 	// observeAtOnce is how many ranges are asked for their oldest time together.
 	observeAtOnce = 256
 )
@@ -80,10 +82,14 @@ func (a *attempt) export(ctx context.Context) error {
 	total += done
 	a.handle.Report("exporting", done, total, "ranges")
 	perNode := a.Limits.exports()
+	calls := perNode
+	if a.link.Link == 0 {
+		calls *= fullCallsPerExport
+	}
 	var tasks []dispatch.Task
 	for _, holder := range slices.Sorted(maps.Keys(byHolder)) {
 		pieces := byHolder[holder]
-		for spans := range slices.Chunk(pieces, min((len(pieces)+perNode-1)/perNode, maxSpansPerCall)) {
+		for spans := range slices.Chunk(pieces, min((len(pieces)+calls-1)/calls, maxSpansPerCall)) {
 			tasks = append(tasks, dispatch.Task{Near: holder, Do: func(ctx context.Context, conn grpc.ClientConnInterface) error {
 				return a.call(ctx, conn, spans, a.Limits.inlineBytes()/len(tasks), total)
 			}})

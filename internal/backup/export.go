@@ -2,8 +2,10 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -28,7 +30,7 @@ func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits,
 	room := int(req.InlineBytes)
 	for _, s := range req.Spans {
 		c := cursor{rest: s.Span.Span(), introduce: s.Introduce, page: &wire.Export{
-			Start: req.Start, End: req.End, MaxBytes: uint32(limits.pageBytes()), MaxScanned: uint32(limits.PageScanned),
+			Start: req.Start, End: req.End, MaxBytes: uint32(limits.pageBytes()), MaxScanned: uint32(limits.pageScanned()),
 		}}
 		out := &spill{w: w, room: room}
 		if err := c.copy(ctx, from, out); err != nil {
@@ -67,6 +69,23 @@ func (s *spill) add(ctx context.Context, e rows.Entry) error {
 	return addBlock(ctx, s.w, block)
 }
 
+// addPage uses up a page.
+func (s *spill) addPage(ctx context.Context, page []byte, covered span.Span) error {
+	defer rows.Recycle(page)
+	for e, err := range rows.All(page) {
+		if err != nil {
+			return err
+		}
+		if !covered.Contains(e.Key) {
+			return api.Errorf(api.Code_INTERNAL, "a page for %v holds the key %q", covered, e.Key)
+		}
+		if err := s.add(ctx, e); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func addBlock(ctx context.Context, w *pack.Writer, block []byte) error {
 	for e, err := range rows.All(block) {
 		if err == nil {
@@ -92,29 +111,25 @@ type cursor struct {
 	introduced    span.Set
 }
 
+// copy reads each page while it packs the one before.
 func (c *cursor) copy(ctx context.Context, from ranges, out *spill) error {
-	for !c.rest.Empty() {
-		resp, err := from.Do(ctx, c.request())
-		if err != nil {
-			return err
+	resp, err := from.Do(ctx, c.request())
+	for err == nil {
+		page := resp.Block
+		covered, failure := c.advance(resp)
+		if failure != nil {
+			return failure
 		}
-		covered, err := c.advance(resp)
-		if err != nil {
-			return err
+		if c.rest.Empty() {
+			return out.addPage(ctx, page, covered)
 		}
-		for e, err := range rows.All(resp.Block) {
-			if err != nil {
-				return err
-			}
-			if !covered.Contains(e.Key) {
-				return api.Errorf(api.Code_INTERNAL, "a page for %v holds the key %q", covered, e.Key)
-			}
-			if err := out.add(ctx, e); err != nil {
-				return err
-			}
-		}
+		var next sync.WaitGroup
+		next.Go(func() { resp, err = from.Do(ctx, c.request()) })
+		failure = out.addPage(ctx, page, covered)
+		next.Wait()
+		err = cmp.Or(failure, err)
 	}
-	return nil
+	return err
 }
 
 func (c *cursor) request() *wire.Request {

@@ -34,15 +34,15 @@ func (s *Service) CompactUnit(ctx context.Context, req *wire.CompactUnitRequest)
 	if err != nil {
 		return nil, err
 	}
-	return compactUnit(ctx, store, s.cfg.Limits.Pack, req)
+	return compactUnit(ctx, pacedSource{store, s.pacer}, store, s.cfg.Limits.Pack, req)
 }
 
-func compactUnit(ctx context.Context, store blob.Store, limits pack.Limits, req *wire.CompactUnitRequest) (resp *wire.ExportSpansResponse, err error) {
+func compactUnit(ctx context.Context, from pack.Source, store blob.Store, limits pack.Limits, req *wire.CompactUnitRequest) (resp *wire.ExportSpansResponse, err error) {
 	err = archive.OrOriginals(req.Plan, func(plan *chainpb.Plan) error {
 		receipt := &wire.ExportReceipt{Span: req.Span}
 		resp = &wire.ExportSpansResponse{Prefix: uniqueName(req.Prefix), Receipts: []*wire.ExportReceipt{receipt}}
 		w := pack.NewWriter(store, resp.Prefix, limits)
-		err := archive.Compact(ctx, store, plan, req.Bottom, w)
+		err := archive.Compact(ctx, from, plan, req.Bottom, w)
 		if err == nil {
 			receipt.Refs, err = w.EndRun(ctx)
 		}

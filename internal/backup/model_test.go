@@ -272,7 +272,7 @@ func (w *world) merge(t *rapid.T, m *chainpb.Merged, plan *chainpb.Plan) {
 	var calls []*wire.ExportSpansResponse
 	for _, req := range requests {
 		req.Plan = chain.Clip(plan, req.Span.Span())
-		call, err := compactUnit(ctx, w.store, drawPackLimits(t), req)
+		call, err := compactUnit(ctx, w.store, w.store, drawPackLimits(t), req)
 		require.NoError(t, err)
 		calls = append(calls, call)
 	}

@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -59,13 +62,10 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := archive.Claim(ctx, run.store, r.Cluster); err != nil {
+	if err := archive.CanClaim(ctx, run.store, r.Cluster); err != nil {
 		return nil, err
 	}
-	link, err := run.addLink(ctx)
-	for drafts := 1; drafts < maxDrafts && run.startsOver(err); drafts++ {
-		link, err = run.addLink(ctx)
-	}
+	link, err := run.claimAndAddLink(ctx)
 	if api.HasCode(err, api.Code_NOT_COVERED) && run.saved.Draft.GetLink() > 0 {
 		err = fmt.Errorf("the cluster no longer has the history since the chain's last link, which it keeps for seven days at most "+
 			"and not after `backup release`, so start a new chain with --full: %w", err)
@@ -78,6 +78,22 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	}
 	r.tidy(ctx, run.store, h.ID(), keep(link.Writers))
 	return link.Public(run.location.Key).MarshalVT()
+}
+
+// claimAndAddLink tests the server beside the exports, since only the manifest depends on that.
+func (r *run) claimAndAddLink(ctx context.Context) (link chain.Link, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	claimed := sync.OnceValue(func() error { return archive.Claim(ctx, r.store, r.Cluster) })
+	group.Go(claimed)
+	group.Go(func() (err error) {
+		link, err = r.addLink(ctx, claimed)
+		for drafts := 1; drafts < maxDrafts && r.startsOver(err); drafts++ {
+			link, err = r.addLink(ctx, claimed)
+		}
+		return err
+	})
+	err = group.Wait()
+	return link, err
 }
 
 // startsOver reports whether a new draft may cure err, and if so gives up the old one.
@@ -99,7 +115,7 @@ func (r *run) startsOver(err error) bool {
 }
 
 // addLink fails with ALREADY_EXISTS if another backup extends the chain first.
-func (r *run) addLink(ctx context.Context) (chain.Link, error) {
+func (r *run) addLink(ctx context.Context, claimed func() error) (chain.Link, error) {
 	r.handle.Report("reading the chain", 0, 0, "")
 	catalog, err := archive.Load(ctx, r.store)
 	if err != nil {
@@ -122,6 +138,9 @@ func (r *run) addLink(ctx context.Context) (chain.Link, error) {
 	}
 	manifest, err := r.write(ctx)
 	if err != nil {
+		return chain.Link{}, err
+	}
+	if err := claimed(); err != nil {
 		return chain.Link{}, err
 	}
 	r.saved.Publishing = true

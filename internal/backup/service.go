@@ -33,7 +33,7 @@ const kind = "backup"
 type Limits struct {
 	// BufferBytes is what all of the node's exports may hold together. The default is 64 MiB.
 	BufferBytes int
-	// PageBytes and PageScanned end a page of an export. The defaults are 1 MiB and the holder's own.
+	// PageBytes and PageScanned end a page of an export. The defaults are 256 KiB and 4,096.
 	PageBytes, PageScanned int
 	// InlineBytes is how much of a link the job's owner may gather and store itself. It comes out of
 	// BufferBytes. The default is 6 MiB.
@@ -49,10 +49,13 @@ func (l Limits) saveEvery() time.Duration { return cmp.Or(l.SaveEvery, time.Seco
 
 func (l Limits) inlineBytes() int { return cmp.Or(l.InlineBytes, 6<<20) }
 
-func (l Limits) pageBytes() int { return cmp.Or(l.PageBytes, 1<<20) }
+func (l Limits) pageBytes() int { return cmp.Or(l.PageBytes, 256<<10) }
 
-// exports returns how many exports fit the budget. Each holds a writer and one page, which may overrun
-// by a value and is copied twice on its way. An export waits for the blob server with those, and no more.
+func (l Limits) pageScanned() int { return cmp.Or(l.PageScanned, 4096) }
+
+// exports returns how many exports fit the budget. Each holds a writer, a page, and the next page, which
+// is copied once on its way. A page may overrun by a value. An export waits for the blob server with those,
+// and no more.
 func (l Limits) exports() int {
 	each := l.Pack.BufferBytes() + 3*(l.pageBytes()+api.MaxValueBytes)
 	return max((cmp.Or(l.BufferBytes, 64<<20)-l.inlineBytes())/each, 1)
@@ -68,7 +71,10 @@ type Config struct {
 	// Blobs opens backup URLs: see archive.Opener.
 	Blobs  blob.Opener
 	Limits Limits
-	Logger *slog.Logger
+	// Served changes whenever the node has served a client. While it does, exports and merges read Rate
+	// bytes a second for each core.
+	Served, Rate func() uint64
+	Logger       *slog.Logger
 }
 
 // Service is one node's api.BackupsServer and wire.BackupWorkerServer.
@@ -79,11 +85,13 @@ type Service struct {
 	cfg Config
 	// slots bounds the node's exports, and merges its compactions.
 	slots, merges *semaphore.Weighted
+	pacer         *pacer
 }
 
 // New returns the service, and registers its runners with cfg.Jobs.
 func New(cfg Config) *Service {
 	s := &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.exports())), merges: semaphore.NewWeighted(mergesPerNode)}
+	s.pacer = &pacer{served: cfg.Served, rate: cfg.Rate}
 	cfg.Jobs.Register(kind, runner{cfg})
 	cfg.Jobs.Register(compactionKind, compactor{cfg})
 	cfg.Jobs.Register(expiryKind, expirer{cfg})
@@ -130,5 +138,5 @@ func (s *Service) ExportSpans(ctx context.Context, req *wire.ExportSpansRequest)
 	if err != nil {
 		return nil, err
 	}
-	return exportSpans(ctx, s.cfg.DB.Router(), store, s.cfg.Limits, req)
+	return exportSpans(ctx, pacedRanges{s.cfg.DB.Router(), s.pacer}, store, s.cfg.Limits, req)
 }

@@ -2,9 +2,11 @@ package holder
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/command"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/mvcc"
 	"github.com/tallowmere/waybill/internal/probe"
@@ -12,6 +14,7 @@ import (
 
 var (
 	exportMetClear   = probe.New("export_waited_for_clear")
+	exportIdle       = probe.New("export_skipped_idle_range")
 	exportIntroduced = probe.New("export_introduced_cleared_span")
 )
 
@@ -26,6 +29,7 @@ func (h *Holder) export(c *Call) Wait {
 		return c.fail(api.Errorf(api.Code_INVALID, "an export needs a span, and an end at or after its start"))
 	}
 	var r reading
+	var newest hlc.Timestamp
 	v := h.admitted(c, func(c *Call, now hlc.Timestamp) (v verdict) {
 		// B6: versions that the link needs may be gone.
 		if v = h.reach(c.Request, export.Start, now); v.stops() {
@@ -38,6 +42,7 @@ func (h *Holder) export(c *Call) Wait {
 			exportMetClear.Hit()
 			return waitFor(Until(p.ended()))
 		}
+		newest = h.newest
 		return verdict{}
 	})
 	if v.stops() {
@@ -49,14 +54,21 @@ func (h *Holder) export(c *Call) Wait {
 			exportIntroduced.Hit()
 		}
 	}
-	page, err := h.env.Engine.Export(piece, mvcc.ExportOptions{
-		Start: export.Start, End: export.End, Below: export.Below, Introduce: introduce,
-		Outcomes: r.state.Committed, StoredAbove: r.state.StoredAbove(export.Start),
-		MaxBytes:   cmp.Or(int(export.MaxBytes), h.env.PageBytes),
-		MaxScanned: cmp.Or(int(export.MaxScanned), h.env.PageScanned),
-	})
+	onlyWrites := !slices.ContainsFunc(r.state.Imports, func(imp *command.Import) bool { return imp.Learnt > export.Start })
+	var page mvcc.ExportPage
+	var err error
+	if !introduce && onlyWrites && newest <= export.Start {
+		exportIdle.Hit()
+	} else {
+		page, err = h.env.Engine.Export(piece, mvcc.ExportOptions{
+			Start: export.Start, End: export.End, Below: export.Below, Introduce: introduce,
+			Outcomes: r.state.Committed, StoredAbove: r.state.StoredAbove(export.Start), OnlyWrites: onlyWrites,
+			MaxBytes:   cmp.Or(int(export.MaxBytes), h.env.PageBytes),
+			MaxScanned: cmp.Or(int(export.MaxScanned), h.env.PageScanned),
+		})
+	}
 	return h.finish(c, r, &wire.Response{
 		Timestamp: r.at, Oldest: r.state.OldestIn(r.span), Block: page.Block, Introduced: introduce,
-		Resume: resume(req, piece, page.Resume), ResumeBelow: page.ResumeBelow,
+		Resume: resume(req, piece, page.Resume), ResumeBelow: page.ResumeBelow, Skipped: uint64(page.Scanned),
 	}, err)
 }

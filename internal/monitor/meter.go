@@ -92,6 +92,14 @@ func (t *tally) add(took time.Duration, failure *api.Error, weight uint64) {
 	}
 }
 
+// Served returns a number that changes whenever a client's request is counted.
+func (m *Meter) Served() (nanos uint64) {
+	for k := range kinds {
+		nanos += m.tallies[k].nanos.Load()
+	}
+	return nanos
+}
+
 func (m *Meter) histogram(k kind) Histogram {
 	h := make(Histogram, bucketCount)
 	for i := range h {

@@ -62,14 +62,14 @@ type cursor struct {
 
 var cursors = sync.Pool{New: func() any { return new(cursor) }}
 
-func (e *Engine) spanCursor(s span.Span) *cursor {
+func (e *Engine) spanCursor(s span.Span, filters ...pebble.BlockPropertyFilter) *cursor {
 	c := cursors.Get().(*cursor)
 	if s.Empty() {
 		s.End = s.Start
 	}
 	// Pebble copies the bounds.
 	c.held, c.target = appendBound(c.held[:0], s.Start), appendBound(c.target[:0], s.End)
-	c.options = pebble.IterOptions{LowerBound: c.held, UpperBound: c.target}
+	c.options = pebble.IterOptions{LowerBound: c.held, UpperBound: c.target, PointKeyFilters: filters}
 	c.it, c.err = e.db.NewIter(&c.options)
 	return c
 }

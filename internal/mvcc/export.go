@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/probe"
@@ -22,6 +21,9 @@ type ExportOptions struct {
 	// StoredAbove is a timestamp above which all those versions are stored. The nearer it is to Start, the
 	// less is read.
 	StoredAbove hlc.Timestamp
+	// OnlyWrites says that no import has committed since Start. Unless Introduce is set, that lets the
+	// export read nothing but the blocks with timestamps in (Start, End].
+	OnlyWrites bool
 	// Below is the last page's ResumeBelow. If it is not zero, the page covers only the rest of the
 	// one key at the span's start.
 	Below hlc.Timestamp
@@ -35,12 +37,14 @@ type ExportOptions struct {
 // ExportPage is the versions of a part of a span. It may have none and still not be the last.
 type ExportPage struct {
 	// Block is packed by package rows, by key and then from newest to oldest. Marked versions have
-	// their imports' commit timestamps.
+	// their imports' commit timestamps. It may be given to rows.Recycle.
 	Block []byte
 	// Resume is where the rest of the span starts. It is nil if nothing is left.
 	Resume []byte
 	// ResumeBelow, if not zero, says that only the versions of Resume below it are left of that key.
 	ResumeBelow hlc.Timestamp
+	// Scanned is how many stored entries were visited.
+	Scanned int
 }
 
 // Export reads the first page of s (B2). Every page moves the cursor on. It stops within a key only
@@ -52,11 +56,18 @@ func (e *Engine) Export(s span.Span, o ExportOptions) (ExportPage, error) {
 	if o.Below != 0 {
 		x.span = s.Intersect(span.Key(s.Start))
 	}
-	x.c = e.spanCursor(x.span)
-	x.hint = hint{c: x.c, span: x.span, above: min(o.StoredAbove, o.Start), upTo: o.End}
+	if x.OnlyWrites = o.OnlyWrites && !o.Introduce; x.OnlyWrites {
+		// A filter also hides physical deletions, but those of versions after Start are all of imports' rows.
+		x.Outcomes, x.StoredAbove = nil, o.Start
+		x.c = e.spanCursor(x.span, timeFilter(o.Start, o.End))
+	} else {
+		x.c = e.spanCursor(x.span)
+	}
+	x.hint = hint{c: x.c, span: x.span, above: min(x.StoredAbove, o.Start), upTo: o.End}
 	x.hint.wanted = func(v rows.Entry) bool { return o.Outcomes.visible(&v, o.End) > o.Start }
 	x.run()
 	x.hint.close()
+	x.page.Scanned = x.c.moves
 	if err := x.c.close(); err != nil {
 		return ExportPage{}, err
 	}
@@ -103,7 +114,7 @@ func (x *exporter) run() {
 		if unchanged++; len(x.page.Block) > before {
 			unchanged = 0
 		}
-		if unchanged == stepsBeforeSeek && c.valid && !x.Introduce {
+		if unchanged == stepsBeforeSeek && c.valid && !x.Introduce && !x.OnlyWrites {
 			unchanged = 0
 			x.hint.skip(x.full)
 		}
@@ -135,11 +146,9 @@ func (x *exporter) exportHeld() (finished bool) {
 	return true
 }
 
-// add grows the block in a few large steps, since append alone would allocate five times the page.
 func (x *exporter) add(v rows.Entry) {
-	block, size := x.page.Block, rowBytes(v.Key, v.Value)+16
-	if cap(block)-len(block) < size {
-		block = slices.Grow(block, size+max(min(7*len(block), x.MaxBytes-len(block)), 0))
+	if x.page.Block == nil && x.MaxBytes > rows.SpareBytes/2 {
+		x.page.Block = rows.Spare()
 	}
-	x.page.Block = rows.Append(block, v)
+	x.page.Block = rows.Append(x.page.Block, v)
 }

@@ -21,14 +21,18 @@ type hint struct {
 	it     *pebble.Iterator
 }
 
+// timeFilter passes the blocks that may have a timestamp in (above, upTo].
+func timeFilter(above, upTo hlc.Timestamp) pebble.BlockPropertyFilter {
+	return cockroachkvs.NewMVCCTimeIntervalFilter(min(above, hlc.Max)+1, min(upTo, hlc.Max))
+}
+
 // skip moves the cursor on to the next such key, or to wherever the search is when the page is full.
 func (h *hint) skip(full func() bool) {
 	c := h.c
 	if h.it == nil {
-		filter := cockroachkvs.NewMVCCTimeIntervalFilter(min(h.above, hlc.Max)+1, min(h.upTo, hlc.Max))
 		it, err := c.it.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{
 			LowerBound: bound(h.span.Start), UpperBound: bound(h.span.End),
-			PointKeyFilters: []pebble.BlockPropertyFilter{filter},
+			PointKeyFilters: []pebble.BlockPropertyFilter{timeFilter(h.above, h.upTo)},
 		}})
 		if c.fail(err); err != nil {
 			return

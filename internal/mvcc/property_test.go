@@ -247,11 +247,11 @@ func (p *pair) checkExport(t *rapid.T) {
 		Start: min(a, b), End: max(a, b), Introduce: rapid.Bool().Draw(t, "introduce"), Outcomes: p.m.outcome,
 		MaxBytes: drawBudget(t, "bytes"), MaxScanned: drawBudget(t, "scanned"),
 	}
-	o.StoredAbove = o.Start
+	o.StoredAbove, o.OnlyWrites = o.Start, rapid.Bool().Draw(t, "only writes")
 	for _, versions := range p.m.versions {
 		for _, v := range versions {
 			if p.m.committed[v.Import] > o.Start {
-				o.StoredAbove = min(o.StoredAbove, v.Timestamp-1)
+				o.StoredAbove, o.OnlyWrites = min(o.StoredAbove, v.Timestamp-1), false
 			}
 		}
 	}

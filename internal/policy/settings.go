@@ -15,7 +15,7 @@ import (
 // Values holds every setting. Each is explained in [Values.settings].
 type Values struct {
 	History               time.Duration
-	RangeSize             uint64
+	RangeSize, BackupRate uint64
 	SplitLoad             uint64
 	MergeAfter, DeadAfter time.Duration
 }
@@ -24,6 +24,7 @@ type Values struct {
 func Defaults() Values {
 	return Values{
 		History: 25 * time.Hour, RangeSize: 512 << 20, SplitLoad: 1000, MergeAfter: 10 * time.Minute, DeadAfter: 5 * time.Minute,
+		BackupRate: 3 << 20,
 	}
 }
 
@@ -42,6 +43,7 @@ func (v *Values) settings() []setting {
 		{"split_load", "The requests a second above which a range may split", number{&v.SplitLoad, 10}},
 		{"merge_after", "How long two small neighbours must be quiet before they merge", duration{&v.MergeAfter, time.Second}},
 		{"dead_after", "How long a node may be silent before its replicas are rebuilt elsewhere", duration{&v.DeadAfter, time.Second}},
+		{"backup_rate", "The bytes a second that backups read for each core of a node that is serving clients", size{&v.BackupRate, 64 << 10}},
 	}
 }
 

@@ -33,7 +33,8 @@ func (l *life) startServices() {
 	archives := archive.Opener(l.cfg.Blobs, l.cfg.BackupKeys)
 	backups := backup.New(backup.Config{
 		Cluster: admin.ClusterName(l.identity.Cluster), DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: archives,
-		Limits: l.cfg.Limits.Backup, Logger: l.log,
+		Limits: l.cfg.Limits.Backup, Logger: l.log, Served: l.meter.Served,
+		Rate: func() uint64 { return l.cfg.Limits.settings().With(l.members.Policy()).BackupRate },
 	})
 	api.RegisterBackupsServer(l.server, backups)
 	wire.RegisterBackupWorkerServer(l.server, backups)

@@ -85,4 +85,9 @@ var importBugs = []bug{
 		[]edit{{"internal/holder/export.go", "r.state.StoredAbove(export.Start)", "export.Start"}},
 		storeTests, "TestLinkHoldsAnImportsRowsOnlyIfItHoldsTheCommit",
 	},
+	{
+		"B4", "a range in which only an import committed counts as idle",
+		[]edit{{"internal/holder/export.go", "return imp.Learnt > export.Start", "return false"}},
+		storeTests, "TestLinkHoldsAnImportsRowsOnlyIfItHoldsTheCommit",
+	},
 }
