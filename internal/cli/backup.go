@@ -51,8 +51,8 @@ A span given to an incremental is added to the chain's. A URL belongs to one clu
 		if done(); err != nil {
 			return err
 		}
-		return a.print(linkObject(link).With("job", id), "link %d of chain %d: %d bytes, from %s to %s; introduced: %s",
-			link.Link, link.Chain, link.Bytes, showTime(link.Start), showTime(link.End), showSpans(link.Introduced))
+		return afterChange(a.print(linkObject(link).With("job", id), "link %d of chain %d: %d bytes, from %s to %s; introduced: %s",
+			link.Link, link.Chain, link.Bytes, showTime(link.Start), showTime(link.End), showSpans(link.Introduced)))
 	})
 	return cmd
 }
@@ -150,7 +150,7 @@ func (a *app) printDetached(id waybill.JobID, err error) error {
 	if err != nil {
 		return err
 	}
-	return a.print(shape.Object{}.With("job", id), "%s", id)
+	return afterChange(a.print(shape.Object{}.With("job", id), "%s", id))
 }
 
 func linkObject(l waybill.Link) shape.Object {

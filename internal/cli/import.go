@@ -26,7 +26,7 @@ func importCommands(a *app) []*cobra.Command {
 			if err != nil {
 				return jobFailure(err)
 			}
-			return a.printImport(result, waybill.ImportOptions{})
+			return afterChange(a.printImport(result, waybill.ImportOptions{}))
 		})),
 	}, &cobra.Command{
 		Use: "abort JOB", Short: "Abort a running or held import, and wait until its rows are cleared", Args: oneJob,
@@ -69,7 +69,7 @@ and --on-existing goes by the rows that are live when the import commits.`,
 			if err != nil {
 				return jobFailure(err)
 			}
-			return a.printImport(result, opts)
+			return afterChange(a.printImport(result, opts))
 		}),
 	}
 	flags := cmd.Flags()

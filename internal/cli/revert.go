@@ -48,7 +48,7 @@ the exit code is 4, and running it again finishes it.`,
 		if err != nil {
 			return err
 		}
-		return a.print(done, "%s to %s: %d puts, %d deletes", did, showTime(to.at), done.Puts, done.Deletes)
+		return afterChange(a.print(done, "%s to %s: %d puts, %d deletes", did, showTime(to.at), done.Puts, done.Deletes))
 	})
 	return cmd
 }

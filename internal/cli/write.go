@@ -112,11 +112,7 @@ func (a *app) exec(cmd *cobra.Command, txn *waybill.Txn, show func(waybill.Resul
 		if err != nil {
 			return err
 		}
-		if err := show(result); err != nil {
-			// Exit code 1 would say that nothing was applied.
-			return api.Errorf(api.Code_OUTCOME_UNKNOWN, "committed at %s, but could not print it: %v", result.Timestamp, err)
-		}
-		return nil
+		return afterChange(show(result))
 	})(cmd, nil)
 }
 
