@@ -73,7 +73,7 @@ func (r *Router) barCall(ctx context.Context, req *wire.Request, refused *wire.R
 // isOutcome reports whether every copy of a commit under a caller's own ID gets the same refusal.
 func isOutcome(err error) bool {
 	switch api.AsError(err).Code {
-	case api.Code_CONDITION_FAILED, api.Code_CONFLICT, api.Code_ID_REUSED, api.Code_ABORTED:
+	case api.Code_CONDITION_FAILED, api.Code_ID_REUSED, api.Code_ABORTED:
 		return true
 	}
 	return false

@@ -59,7 +59,7 @@ func TestCommitToADeadHolderIsUnavailable(t *testing.T) {
 
 // lateCopy makes store 1 keep a commit's first copy in doubt and refuse the next few. It returns a
 // function that lets the first copy arrive.
-func lateCopy(c *cluster, refusals int32) (arrive func() *wire.Response) {
+func lateCopy(c *cluster, refusals int32, code api.Code) (arrive func() *wire.Response) {
 	var copies atomic.Int32
 	first := make(chan func() *wire.Response, 1)
 	c.intercept(1, func(req *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
@@ -72,7 +72,7 @@ func lateCopy(c *cluster, refusals int32) (arrive func() *wire.Response) {
 			first <- serve
 			done(wire.Failure(api.Errorf(api.Code_OUTCOME_UNKNOWN, "lost the lease")))
 		case n <= 1+refusals:
-			done(wire.Failure(api.Errorf(api.Code_SPAN_BUSY, "busy")))
+			done(wire.Failure(api.Errorf(code, "refused")))
 		default:
 			done(serve())
 		}
@@ -88,7 +88,7 @@ func TestRefusalAfterDoubtBarsTheEarlierCopy(t *testing.T) {
 				if forwarded {
 					c.silence(1, client)
 				}
-				arrive := lateCopy(c, 100)
+				arrive := lateCopy(c, 100, api.Code_SPAN_BUSY)
 				_, err := c.open(2).Commit(c.within(time.Minute), increment("a", 1))
 				requireCode(c.t, api.Code_SPAN_BUSY, err)
 				requireCode(c.t, api.Code_ABORTED, arrive().Err())
@@ -98,20 +98,23 @@ func TestRefusalAfterDoubtBarsTheEarlierCopy(t *testing.T) {
 	}
 }
 
-// P4: the same holds under a caller's own ID, which can be used again.
+// P4: the same holds under a caller's own ID, which can be used again. Even a conflict may spare an earlier
+// copy, which checked its reads before the range's history moved past them.
 func TestRefusalAfterDoubtBarsOnlyThatCallOfAnOwnID(t *testing.T) {
-	commit := increment("a", 0)
-	commit.Id.Born = 0
-	simulate(t, func(c *cluster) {
-		arrive, router := lateCopy(c, 1), c.open(1)
-		_, err := router.Commit(c.within(time.Minute), commit)
-		requireCode(c.t, api.Code_SPAN_BUSY, err)
-		requireCode(c.t, api.Code_ABORTED, arrive().Err())
-		require.Empty(c.t, c.value("a"))
-		_, err = router.Commit(c.within(time.Minute), commit)
-		require.NoError(c.t, err)
-		require.Equal(c.t, "1", c.value("a"))
-	})
+	for _, code := range []api.Code{api.Code_SPAN_BUSY, api.Code_CONFLICT} {
+		commit := increment("a", 0)
+		commit.Id.Born = 0
+		simulate(t, func(c *cluster) {
+			arrive, router := lateCopy(c, 1, code), c.open(1)
+			_, err := router.Commit(c.within(time.Minute), commit)
+			requireCode(c.t, code, err)
+			requireCode(c.t, api.Code_ABORTED, arrive().Err())
+			require.Empty(c.t, c.value("a"))
+			_, err = router.Commit(c.within(time.Minute), commit)
+			require.NoError(c.t, err)
+			require.Equal(c.t, "1", c.value("a"))
+		})
+	}
 }
 
 func TestOwnIDWhoseFirstCopyAppliedIsNotRefused(t *testing.T) {
