@@ -359,7 +359,10 @@ type ImportCheckpoint struct {
 	// Set once every row is ingested.
 	Ingested *api.ImportResult `protobuf:"bytes,3,opt,name=ingested,proto3" json:"ingested,omitempty"`
 	// The inputs had no rows, so nothing was reserved.
-	Empty         bool `protobuf:"varint,4,opt,name=empty,proto3" json:"empty,omitempty"`
+	Empty bool `protobuf:"varint,4,opt,name=empty,proto3" json:"empty,omitempty"`
+	// Until then, the keys whose rows are ingested, and their counts.
+	Done          []*Span           `protobuf:"bytes,5,rep,name=done,proto3" json:"done,omitempty"`
+	SoFar         *api.ImportResult `protobuf:"bytes,6,opt,name=so_far,json=soFar,proto3" json:"so_far,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +423,20 @@ func (x *ImportCheckpoint) GetEmpty() bool {
 		return x.Empty
 	}
 	return false
+}
+
+func (x *ImportCheckpoint) GetDone() []*Span {
+	if x != nil {
+		return x.Done
+	}
+	return nil
+}
+
+func (x *ImportCheckpoint) GetSoFar() *api.ImportResult {
+	if x != nil {
+		return x.SoFar
+	}
+	return nil
 }
 
 type JobRoster_Claim struct {
@@ -521,7 +538,7 @@ var File_api_wire_job_proto protoreflect.FileDescriptor
 
 const file_api_wire_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/wire/job.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\rapi/job.proto\x1a\x16api/wire/request.proto\"\xd8\x01\n" +
+	"\x12api/wire/job.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\rapi/job.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xd8\x01\n" +
 	"\tJobRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
 	"\x03job\x18\x02 \x01(\v2\x0f.waybill.v1.JobR\x03job\x12\x12\n" +
@@ -562,12 +579,14 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\aOutcome\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +
-	"\aABORTED\x10\x02\"\x96\x01\n" +
+	"\aABORTED\x10\x02\"\xef\x01\n" +
 	"\x10ImportCheckpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x124\n" +
 	"\bingested\x18\x03 \x01(\v2\x18.waybill.v1.ImportResultR\bingested\x12\x14\n" +
-	"\x05empty\x18\x04 \x01(\bR\x05emptyB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\x05empty\x18\x04 \x01(\bR\x05empty\x12&\n" +
+	"\x04done\x18\x05 \x03(\v2\x12.waybill.wire.SpanR\x04done\x12/\n" +
+	"\x06so_far\x18\x06 \x01(\v2\x18.waybill.v1.ImportResultR\x05soFarB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_job_proto_rawDescOnce sync.Once
@@ -593,20 +612,23 @@ var file_api_wire_job_proto_goTypes = []any{
 	(*api.Job)(nil),            // 6: waybill.v1.Job
 	(ImportStep_OnExisting)(0), // 7: waybill.wire.ImportStep.OnExisting
 	(*api.ImportResult)(nil),   // 8: waybill.v1.ImportResult
-	(*api.Progress)(nil),       // 9: waybill.v1.Progress
+	(*Span)(nil),               // 9: waybill.wire.Span
+	(*api.Progress)(nil),       // 10: waybill.v1.Progress
 }
 var file_api_wire_job_proto_depIdxs = []int32{
-	6, // 0: waybill.wire.JobRecord.job:type_name -> waybill.v1.Job
-	5, // 1: waybill.wire.JobRoster.claims:type_name -> waybill.wire.JobRoster.Claim
-	0, // 2: waybill.wire.ImportEntry.outcome:type_name -> waybill.wire.ImportEntry.Outcome
-	7, // 3: waybill.wire.ImportEntry.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	8, // 4: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
-	9, // 5: waybill.wire.JobRoster.Claim.progress:type_name -> waybill.v1.Progress
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6,  // 0: waybill.wire.JobRecord.job:type_name -> waybill.v1.Job
+	5,  // 1: waybill.wire.JobRoster.claims:type_name -> waybill.wire.JobRoster.Claim
+	0,  // 2: waybill.wire.ImportEntry.outcome:type_name -> waybill.wire.ImportEntry.Outcome
+	7,  // 3: waybill.wire.ImportEntry.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	8,  // 4: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
+	9,  // 5: waybill.wire.ImportCheckpoint.done:type_name -> waybill.wire.Span
+	8,  // 6: waybill.wire.ImportCheckpoint.so_far:type_name -> waybill.v1.ImportResult
+	10, // 7: waybill.wire.JobRoster.Claim.progress:type_name -> waybill.v1.Progress
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_job_proto_init() }
@@ -614,6 +636,7 @@ func file_api_wire_job_proto_init() {
 	if File_api_wire_job_proto != nil {
 		return
 	}
+	file_api_wire_range_proto_init()
 	file_api_wire_request_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

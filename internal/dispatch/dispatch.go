@@ -5,6 +5,7 @@ package dispatch
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -51,11 +52,13 @@ const (
 
 // Run does all tasks, or returns the first error that trying elsewhere did not cure.
 func Run(ctx context.Context, nodes Nodes, limits Limits, tasks []Task) error {
-	r := &run{nodes: nodes, stores: nodes.Stores(), patience: cmp.Or(limits.Patience, 20*time.Second),
+	r := &run{nodes: nodes, stores: slices.Clone(nodes.Stores()), patience: cmp.Or(limits.Patience, 20*time.Second),
 		queues: map[wire.StoreID][]Task{}, failed: map[wire.StoreID]time.Time{}}
 	if len(r.stores) == 0 {
 		return api.Errorf(api.Code_UNAVAILABLE, "this node knows no member of the cluster yet")
 	}
+	// Jobs with few tasks must not all pick the same nodes.
+	rand.Shuffle(len(r.stores), func(i, j int) { r.stores[i], r.stores[j] = r.stores[j], r.stores[i] })
 	for _, task := range tasks {
 		if !slices.Contains(r.stores, task.Near) {
 			task.Near = 0

@@ -40,7 +40,7 @@ type env struct {
 }
 
 // start runs a cluster whose limits are so small that a few thousand rows spill, merge and split.
-func start(t *testing.T, nodes int) *env {
+func start(t *testing.T, nodes int, options ...func(*server.Config)) *env {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*servertest.Patience)
 	t.Cleanup(cancel)
@@ -49,6 +49,9 @@ func start(t *testing.T, nodes int) *env {
 		cfg.Blobs = e.blobs.Open
 		cfg.Limits.Sort = extsort.Limits{RunBytes: 16 << 10, FanIn: 4}
 		cfg.Limits.Ingest = ingest.Limits{BlockBytes: 32 << 10, MinSplitBytes: 64 << 10}
+		for _, option := range options {
+			option(cfg)
+		}
 	})
 	var err error
 	e.db, err = waybill.Open(ctx, e.cluster.Endpoints())
@@ -126,9 +129,13 @@ func TestUnsortedRowsLargerThanMemoryCommitAtOneTimestamp(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, ranges, 3)
 	for i := range 3 {
-		left, _ := e.cluster.Disk(i).List(servertest.Dir + "/sort")
-		require.Empty(t, left)
+		require.Eventually(t, func() bool { return len(e.scratch(i)) == 0 }, servertest.Patience, 50*time.Millisecond)
 	}
+}
+
+func (e *env) scratch(node int) []string {
+	files, _ := e.cluster.Disk(node).List(servertest.Dir + "/sort")
+	return files
 }
 
 func TestDuplicatesFollowInputOrderAcrossFilesAndBlobs(t *testing.T) {

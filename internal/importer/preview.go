@@ -11,18 +11,13 @@ import (
 	"github.com/tallowmere/waybill/internal/kv"
 )
 
-// preview finds what ingesting would do now, by walking the input beside the span's live rows.
-func (t *task) preview(ctx context.Context, in *input) (*api.ImportResult, error) {
-	result := new(api.ImportResult)
-	if in.rows == 0 {
-		return result, nil
-	}
-	t.job.Report("checking", 0, 0, "")
-	nextLive, stop := iter.Pull2(t.cfg.DB.Scan(ctx, in.span(), kv.ScanOptions{}))
+// preview finds what ingesting would do now, by walking the part beside its span's live rows.
+func (p *part) preview(ctx context.Context, result *api.ImportResult) error {
+	nextLive, stop := iter.Pull2(p.cfg.DB.Scan(ctx, p.Span.Span(), kv.ScanOptions{}))
 	defer stop()
 	var live *wire.Row
-	more := t.spec.OnExisting != api.ImportSpec_EXISTING_REPLACE
-	duplicates, err := in.distinct(in.span(), func(row *extsort.Row) (err error) {
+	more := p.Rules.OnExisting != api.ImportSpec_EXISTING_REPLACE
+	return p.distinct(result, func(row *extsort.Row) (err error) {
 		for more && bytes.Compare(live.GetKey(), row.Key) < 0 {
 			if live, err, more = nextLive(); err != nil {
 				return err
@@ -31,13 +26,11 @@ func (t *task) preview(ctx context.Context, in *input) (*api.ImportResult, error
 		switch {
 		case !bytes.Equal(live.GetKey(), row.Key):
 			result.Rows++
-		case t.spec.OnExisting == api.ImportSpec_EXISTING_SKIP:
+		case p.Rules.OnExisting == api.ImportSpec_EXISTING_SKIP:
 			result.Skipped++
 		default:
-			return errExists(t.spec, row.Key, originOf(t.spec, row.Order))
+			return clashError{&wire.IngestPartResponse_Clash{Key: live.Key, Origin: p.origin(row)}}
 		}
 		return nil
 	})
-	result.Duplicates = duplicates
-	return result, err
 }

@@ -1,26 +1,27 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"slices"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/importer/extsort"
 	"github.com/tallowmere/waybill/internal/ingest"
 	"github.com/tallowmere/waybill/internal/job"
-	"github.com/tallowmere/waybill/internal/span"
+	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/systable"
 )
 
-const checkpointVersion = 1
+const (
+	checkpointVersion = 2
+	// An import fails once it has lost sorted rows so many times with no part done in between.
+	maxSetbacks  = 10
+	setbackPause = 250 * time.Millisecond
+)
+
+var probeSetback = probe.New("import_lost_sorted_rows")
 
 // runner is the job.Runner of imports.
 type runner struct{ *Service }
@@ -30,10 +31,10 @@ type task struct {
 	*Service
 	job  *job.Handle
 	spec *api.ImportSpec
-	// saved is the job's checkpoint, or nil.
+	// saved is the job's checkpoint, and what is still to be saved in it.
 	saved *wire.ImportCheckpoint
-	// sorted is the input, if this turn at the job has read it.
-	sorted *input
+	// sorters are the stores that may have a pile.
+	sorters map[wire.StoreID]bool
 }
 
 func (r runner) Undo(ctx context.Context, h *job.Handle) error {
@@ -49,13 +50,8 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := t.saved.GetIngested()
+	result := t.saved.Ingested
 	if result == nil {
-		closeSort, err := t.startSort(ctx)
-		if err != nil {
-			return nil, err
-		}
-		defer closeSort()
 		if result, err = t.load(ctx); err != nil {
 			return nil, err
 		}
@@ -78,7 +74,15 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 }
 
 func (r runner) resume(h *job.Handle) (*task, error) {
-	t := &task{Service: r.Service, job: h, spec: new(api.ImportSpec)}
+	t := &task{
+		Service: r.Service, job: h, spec: new(api.ImportSpec),
+		saved: &wire.ImportCheckpoint{SoFar: new(api.ImportResult)}, sorters: map[wire.StoreID]bool{},
+	}
+	if h.Inherited() {
+		for _, store := range r.cfg.DB.Router().Stores() {
+			t.sorters[store] = true
+		}
+	}
 	err := t.spec.UnmarshalVT(h.Spec())
 	if err == nil && h.Checkpoint() != nil {
 		t.saved, err = systable.Unmarshal[wire.ImportCheckpoint](h.Checkpoint(), checkpointVersion)
@@ -86,13 +90,13 @@ func (r runner) resume(h *job.Handle) (*task, error) {
 	return t, err
 }
 
+// save stores a checkpoint, unless this is a dry run, which has nothing to undo.
 func (t *task) save(ctx context.Context, checkpoint *wire.ImportCheckpoint) error {
 	checkpoint.Version = checkpointVersion
 	packed, err := checkpoint.MarshalVT()
-	if err != nil {
+	if err != nil || t.spec.DryRun {
 		return err
 	}
-	t.saved = checkpoint
 	return t.job.Save(ctx, packed)
 }
 
@@ -106,7 +110,7 @@ func (t *task) commit(ctx context.Context, ingested *api.ImportResult) (_ *api.I
 		committed, err = t.cfg.Protocol.Commit(ctx, t.job.ID())
 	}
 	if exists, ok := errors.AsType[*ingest.ExistsError](err); ok {
-		return nil, errExists(t.spec, exists.Key, exists.Origin)
+		return nil, explain(t.spec, &wire.IngestPartResponse_Clash{Key: exists.Key, Origin: exists.Origin})
 	}
 	return &api.ImportResult{
 		Rows: ingested.Rows + ingested.Skipped - committed.Skipped, Skipped: committed.Skipped,
@@ -114,46 +118,51 @@ func (t *task) commit(ctx context.Context, ingested *api.ImportResult) (_ *api.I
 	}, err
 }
 
-// startSort waits until the node has room for another sort.
-func (t *task) startSort(ctx context.Context) (closeSort func(), err error) {
-	if err := t.sorts.Acquire(ctx, 1); err != nil {
-		return nil, t.refuseUpload(err)
+// load has all input sorted and then ingested, and whatever is lost on the way sorted again.
+func (t *task) load(ctx context.Context) (*api.ImportResult, error) {
+	for setbacks := 0; ; {
+		before := accounted(t.saved.SoFar)
+		err := t.attempt(ctx)
+		lost, ok := errors.AsType[lostError](err)
+		if !ok {
+			return t.saved.Ingested, err
+		}
+		probeSetback.Hit()
+		if setbacks++; accounted(t.saved.SoFar) > before {
+			setbacks = 0
+		}
+		if setbacks == maxSetbacks {
+			return nil, api.Errorf(api.Code_UNAVAILABLE,
+				"nodes keep losing their share of the sorted input (%v); run the import again once `waybill status` is healthy", lost)
+		}
+		if !pause(ctx, time.Duration(setbacks)*setbackPause) {
+			return nil, ctx.Err()
+		}
 	}
-	// An earlier turn at the same job may still be at work on this node, so the ID is not enough.
-	dir := t.cfg.FS.PathJoin(t.cfg.Dir, fmt.Sprintf("%d-%x", t.job.ID(), rand.Uint32()))
-	t.sorted = &input{spec: t.spec, sorter: extsort.New(ctx, t.cfg.FS, dir, t.cfg.Sort)}
-	return func() {
-		_ = t.sorted.sorter.Close() // What is left only takes up space.
-		t.sorts.Release(1)
-	}, nil
 }
 
-// load reads and sorts the input, and ingests it unless this is a dry run.
-func (t *task) load(ctx context.Context) (*api.ImportResult, error) {
-	in := t.sorted
-	checksums, err := t.gather(ctx, in)
-	if err != nil {
-		return nil, err
-	}
-	if err := in.sorter.Finish(); err != nil {
-		return nil, err
-	}
-	if t.spec.DryRun {
-		return t.preview(ctx, in)
-	}
-	if t.saved != nil && !slices.Equal(t.saved.Checksums, checksums) {
-		return nil, api.Errorf(api.Code_REFUSED, "an input changed while the import ran; run it again")
-	}
-	result := new(api.ImportResult)
-	if in.rows > 0 {
-		if err := t.save(ctx, &wire.ImportCheckpoint{Checksums: checksums}); err != nil {
-			return nil, err
-		}
-		if result, err = t.ingest(ctx, in); err != nil {
-			return nil, err
+func (t *task) attempt(ctx context.Context) error {
+	have, err := t.survey(ctx)
+	if err == nil && !have.complete() {
+		if err = t.sortMissing(ctx, have); err == nil {
+			have, err = t.survey(ctx)
 		}
 	}
-	return result, t.save(ctx, &wire.ImportCheckpoint{Ingested: result, Empty: in.rows == 0})
+	switch {
+	case err != nil:
+		return err
+	case !have.complete():
+		return lostError{"a node went away after it had sorted a file"}
+	case t.saved.Checksums != nil && !slices.Equal(t.saved.Checksums, have.checksums()):
+		return api.Errorf(api.Code_REFUSED, "an input changed while the import ran; run it again")
+	}
+	if have.rows > 0 {
+		if err := t.ingest(ctx, have); err != nil {
+			return err
+		}
+	}
+	t.saved = &wire.ImportCheckpoint{Ingested: t.saved.SoFar, Empty: have.rows == 0}
+	return t.save(ctx, t.saved)
 }
 
 func onExisting(rule api.ImportSpec_OnExisting) (_ wire.ImportStep_OnExisting, known bool) {
@@ -165,50 +174,33 @@ func onExisting(rule api.ImportSpec_OnExisting) (_ wire.ImportStep_OnExisting, k
 	return step, known
 }
 
-func (t *task) ingest(ctx context.Context, in *input) (*api.ImportResult, error) {
-	protocol := t.cfg.Protocol
-	t.job.Report(api.PhaseIngesting, 0, in.rows, "rows")
-	samples := in.samples.sorted()
-	if err := protocol.Presplit(ctx, samples); err != nil {
-		return nil, err
+func (t *task) ingest(ctx context.Context, have *stock) error {
+	if err := t.begin(ctx, have); err != nil {
+		return err
 	}
-	rule, _ := onExisting(t.spec.OnExisting)
-	if err := protocol.Begin(ctx, t.job.ID(), in.span(), rule); err != nil {
-		return nil, err
+	if err := t.ingestParts(ctx, have); err != nil {
+		return err
 	}
-	result, err := t.ingestLanes(ctx, in, in.lanes(samples))
-	if exists, ok := errors.AsType[*ingest.ExistsError](err); ok {
-		return nil, errExists(t.spec, exists.Key, exists.Origin)
+	if sum := t.saved.SoFar; accounted(sum) != have.rows {
+		return api.Errorf(api.Code_INTERNAL, "%d rows were read, but %d were written, %d skipped and %d duplicates",
+			have.rows, sum.Rows, sum.Skipped, sum.Duplicates)
 	}
-	if err == nil && result.Rows+result.Skipped+result.Duplicates != in.rows {
-		return nil, api.Errorf(api.Code_INTERNAL, "%d rows were read, but %d were written, %d skipped and %d duplicates",
-			in.rows, result.Rows, result.Skipped, result.Duplicates)
-	}
-	return result, err
+	return nil
 }
 
-// ingestLanes works on several spans at once, since one merge is too slow, and a range takes one block at a time.
-func (t *task) ingestLanes(ctx context.Context, in *input, lanes []span.Span) (*api.ImportResult, error) {
-	var done, written, skipped, duplicates atomic.Uint64
-	group, ctx := errgroup.WithContext(ctx)
-	for _, lane := range lanes {
-		group.Go(func() error {
-			w := t.cfg.Protocol.NewWriter(ctx, t.job.ID(), func(rows uint64) {
-				t.job.Report(api.PhaseIngesting, done.Add(rows), in.rows, "rows")
-			})
-			repeats, err := in.distinct(lane, func(row *extsort.Row) error {
-				if t.spec.OnExisting != api.ImportSpec_EXISTING_FAIL {
-					return w.Add(row.Key, row.Value)
-				}
-				return w.AddFrom(originOf(t.spec, row.Order), row.Key, row.Value)
-			})
-			counts, closeErr := w.Close()
-			written.Add(counts.Written)
-			skipped.Add(counts.Skipped)
-			duplicates.Add(repeats)
-			return cmp.Or(err, closeErr)
-		})
+// begin settles which version of the input counts, and readies the ranges for it, unless they have taken some.
+func (t *task) begin(ctx context.Context, have *stock) error {
+	t.saved.Checksums = have.checksums()
+	if t.spec.DryRun || len(t.saved.Done) > 0 {
+		return nil
 	}
-	err := group.Wait()
-	return &api.ImportResult{Rows: written.Load(), Skipped: skipped.Load(), Duplicates: duplicates.Load()}, err
+	t.job.Report(api.PhaseIngesting, 0, have.rows, "rows")
+	if err := t.save(ctx, t.saved); err != nil {
+		return err
+	}
+	if err := t.cfg.Protocol.Presplit(ctx, have.samples); err != nil {
+		return err
+	}
+	rule, _ := onExisting(t.spec.OnExisting)
+	return t.cfg.Protocol.Begin(ctx, t.job.ID(), have.span, rule)
 }

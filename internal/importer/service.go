@@ -1,17 +1,18 @@
 // Package importer is the import job and its service.
 //
-// A job first takes in all of its input, from the caller's stream or from blobs, and sorts it. Only
-// then does it touch a range, so input that does not parse changes nothing. It ingests the sorted
-// rows and commits through package ingest.
+// A job first has all of its input sorted: each blob by any node, and the caller's stream by its own. Only
+// then does it touch a range, so input that does not parse changes nothing. It cuts the keys into parts, and
+// for each some node gathers the rows from all who sorted, settles duplicates, and ingests through package ingest.
 //
-// The sorted input lives on one node. If that node is lost before all rows are ingested, a job that
-// reads only blobs starts over on another, and one with streamed input fails.
+// If a node is lost, only the blobs that it had sorted are read again, and only unfinished parts are ingested.
+// A job whose streamed input is lost fails.
 package importer
 
 import (
 	"cmp"
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/importer/extsort"
 	"github.com/tallowmere/waybill/internal/importer/source"
@@ -29,8 +31,13 @@ import (
 	"github.com/tallowmere/waybill/internal/kv"
 )
 
-// sortsAtOnce bounds the memory that a node gives to imports. Further ones wait.
+// sortsAtOnce and partsAtOnce bound the memory that a node gives to imports. Further ones wait.
 const sortsAtOnce = 4
+
+func partsAtOnce() int { return min(max(runtime.GOMAXPROCS(0)/2, 2), 6) }
+
+// blobsAtOnce is how many files one import has each node read. One keeps about four cores busy.
+func blobsAtOnce() int { return min(max(runtime.GOMAXPROCS(0)/4, 1), sortsAtOnce-1) }
 
 // Config is what a Service needs.
 type Config struct {
@@ -47,11 +54,14 @@ type Config struct {
 	IdleLimit, HoldLimit time.Duration
 }
 
-// Service is a node's api.ImportsServer.
+// Service is a node's api.ImportsServer and wire.ImportWorkerServer.
 type Service struct {
 	api.UnimplementedImportsServer
-	cfg   Config
-	sorts *semaphore.Weighted
+	wire.UnimplementedImportWorkerServer
+	cfg          Config
+	scratch      *extsort.Scratch
+	piles        piles
+	sorts, parts *semaphore.Weighted
 	// uploads maps a job's ID to its *upload, until the job takes it.
 	uploads sync.Map
 }
@@ -66,11 +76,16 @@ type upload struct {
 // New returns the service, and registers the runner of its jobs.
 func New(cfg Config) *Service {
 	cfg.IdleLimit, cfg.HoldLimit = cmp.Or(cfg.IdleLimit, time.Minute), cmp.Or(cfg.HoldLimit, 24*time.Hour)
-	_ = cfg.FS.RemoveAll(cfg.Dir) // What a crash left there only takes up space.
-	s := &Service{cfg: cfg, sorts: semaphore.NewWeighted(sortsAtOnce)}
+	scratch := extsort.NewScratch(cfg.FS, cfg.Dir, cfg.Sort)
+	s := &Service{
+		cfg: cfg, scratch: scratch, piles: piles{scratch: scratch, byJob: map[uint64]*pile{}},
+		sorts: semaphore.NewWeighted(sortsAtOnce), parts: semaphore.NewWeighted(int64(partsAtOnce())),
+	}
 	cfg.Jobs.Register(api.KindImport, runner{s})
 	return s
 }
+
+func (s *Service) self() wire.StoreID { return s.cfg.DB.Router().Node().Self }
 
 // RunImport implements api.ImportsServer.
 func (s *Service) RunImport(stream api.Imports_RunImportServer) error {

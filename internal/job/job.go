@@ -58,6 +58,7 @@ type Request struct {
 type Handle struct {
 	table     table
 	id, token uint64
+	inherited bool
 	interrupt chan struct{}
 	disown    context.CancelFunc
 	record    atomic.Pointer[wire.JobRecord]
@@ -69,6 +70,9 @@ func (h *Handle) ID() uint64 { return h.id }
 
 // Spec returns what the job was submitted with.
 func (h *Handle) Spec() []byte { return h.record.Load().Spec }
+
+// Inherited reports whether the job had an earlier owner.
+func (h *Handle) Inherited() bool { return h.inherited }
 
 // Released reports whether the job was told not to hold.
 func (h *Handle) Released() bool { return h.record.Load().Released }

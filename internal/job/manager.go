@@ -134,6 +134,7 @@ func (m *Manager) launch(s *state) {
 	}
 	ctx, disown := context.WithCancel(m.ctx)
 	h := &Handle{table: m.table, id: s.claim.Job, token: s.claim.Token, interrupt: make(chan struct{}, 1), disown: disown}
+	h.inherited = s.record.Job.Created != s.now
 	h.record.Store(s.record)
 	h.progress.Store(s.claim.Progress)
 	m.owned[h.token] = h

@@ -38,6 +38,17 @@ func (m *Manager) Unfinished(ctx context.Context) ([]*api.Job, error) {
 	return jobs, nil
 }
 
+// Running returns the IDs of the jobs that are neither held nor finished.
+func (m *Manager) Running(ctx context.Context) (ids []uint64, err error) {
+	roster, err := m.table.roster(ctx)
+	for _, c := range roster.GetClaims() {
+		if c.Token != 0 {
+			ids = append(ids, c.Job)
+		}
+	}
+	return ids, err
+}
+
 // GetJob implements api.JobsServer.
 func (m *Manager) GetJob(ctx context.Context, req *api.GetJobRequest) (*api.Job, error) {
 	start := time.Now()

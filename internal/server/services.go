@@ -26,10 +26,13 @@ func (l *life) startServices() {
 	jobs := job.New(job.Config{DB: l.db, Node: wire.NodeOf(l.identity.Store), Logger: l.log})
 	api.RegisterJobsServer(l.server, jobs)
 	protocol := ingest.New(l.db, l.cfg.Limits.Ingest)
-	api.RegisterImportsServer(l.server, importer.New(importer.Config{
+	imports := importer.New(importer.Config{
 		DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: l.cfg.Blobs,
 		FS: l.cfg.FS, Dir: l.cfg.FS.PathJoin(l.cfg.Dir, "sort"), Sort: l.cfg.Limits.Sort,
-	}))
+	})
+	api.RegisterImportsServer(l.server, imports)
+	wire.RegisterImportWorkerServer(l.server, imports)
+	l.background(imports.SweepPiles)
 	archives := archive.Opener(l.cfg.Blobs, l.cfg.BackupKeys)
 	backups := backup.New(backup.Config{
 		Cluster: admin.ClusterName(l.identity.Cluster), DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: archives,

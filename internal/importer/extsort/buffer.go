@@ -1,10 +1,13 @@
 package extsort
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/tallowmere/waybill/api"
 )
 
 // A record, in a buffer or a run, is the key's size, the value's size and the order, and then the
@@ -32,6 +35,8 @@ func rowOf(record []byte) Row {
 type buffer struct {
 	data  []byte
 	slots []slot
+	// limit is the size at which it counts as full.
+	limit int
 }
 
 type slot struct {
@@ -43,7 +48,46 @@ type slot struct {
 
 const slotBytes = 16
 
+// reserve makes room for n more bytes. A buffer grows in two steps, so that a small sort stays small and a
+// large one copies little.
+func (b *buffer) reserve(n int) {
+	const smallShare = 32
+	if size := len(b.data) + n; size > cap(b.data) {
+		if size <= b.limit/smallShare {
+			size = b.limit / smallShare
+		} else {
+			size = max(size, b.limit+b.limit/smallShare)
+		}
+		b.data = append(make([]byte, 0, size), b.data...)
+	}
+}
+
+var errMalformedFrame = api.Errorf(api.Code_DAMAGED, "a frame of sorted rows is malformed")
+
+func (b *buffer) addFrame(packed []byte, wanted func(order uint64) bool) error {
+	size, err := s2.DecodedLen(packed)
+	if err != nil {
+		return errMalformedFrame
+	}
+	b.reserve(size)
+	offset := len(b.data)
+	b.data = b.data[:offset+size]
+	if _, err := s2.Decode(b.data[offset:], packed); err != nil {
+		return errMalformedFrame
+	}
+	for rest := b.data[offset:]; len(rest) > 0; rest = rest[recordSize(rest):] {
+		if len(rest) < recordHead || len(rest) < recordSize(rest) {
+			return errMalformedFrame
+		}
+		if wanted(rowOf(rest).Order) {
+			b.slots = append(b.slots, slot{offset: len(b.data) - len(rest)})
+		}
+	}
+	return nil
+}
+
 func (b *buffer) add(row Row) {
+	b.reserve(recordHead + len(row.Key) + len(row.Value))
 	b.slots = append(b.slots, slot{offset: len(b.data)})
 	b.data = appendRecord(b.data, &row)
 }
@@ -83,11 +127,7 @@ func (b *buffer) sharedPrefix() int {
 	return len(shared)
 }
 
-// cursor starts at the first row whose key is not below from.
-func (b *buffer) cursor(from []byte) cursor {
-	first, _ := slices.BinarySearchFunc(b.slots, from, func(s slot, key []byte) int { return bytes.Compare(b.row(s).Key, key) })
-	return &bufferCursor{buffer: b, rest: b.slots[first:]}
-}
+func (b *buffer) cursor() cursor { return &bufferCursor{buffer: b, rest: b.slots} }
 
 type bufferCursor struct {
 	buffer *buffer

@@ -1,8 +1,9 @@
 // Package extsort sorts more rows than fit in memory.
 //
-// Rows gather in a buffer. Workers sort full buffers and write them to files as compressed,
-// checksummed runs, and the runs are merged as the result is read. The files are scratch: they are
-// never synced, and no later process reads them.
+// Rows gather in a buffer. Workers sort full buffers and write them to files as runs of compressed,
+// checksummed frames. A [Sorter] merges its runs as the result is read, or leaves them to a [Pile], from
+// which other sorters take one span each. The files are scratch: they are never synced, and no later
+// process reads them.
 package extsort
 
 import (
@@ -10,7 +11,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
+	"runtime"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -38,145 +41,124 @@ type Limits struct {
 	FanIn int
 }
 
-// Sorter is one sort: Add each row, Finish, read Sorted as often as needed, and Close.
-// One goroutine uses it, except for reading.
-type Sorter struct {
+// Scratch is the directory and the buffers that a node's sorts share. It is safe for concurrent use.
+type Scratch struct {
+	Limits
 	fs      vfs.FS
 	dir     string
-	limits  Limits
+	files   atomic.Uint64
+	buffers sync.Pool
+}
+
+// NewScratch empties dir, which it creates when it is needed.
+func NewScratch(fs vfs.FS, dir string, limits Limits) *Scratch {
+	_ = fs.RemoveAll(dir) // What a crash left there only takes up space.
+	s := &Scratch{fs: fs, dir: dir, Limits: Limits{
+		RunBytes: cmp.Or(limits.RunBytes, 32<<20),
+		Workers:  cmp.Or(limits.Workers, min(runtime.GOMAXPROCS(0), 4)),
+		FanIn:    cmp.Or(limits.FanIn, 256),
+	}}
+	s.buffers.New = func() any { return &buffer{limit: s.RunBytes} }
+	return s
+}
+
+func (s *Scratch) newRun() *run {
+	const framesInBuffer = 1024
+	return &run{fs: s.fs, path: s.fs.PathJoin(s.dir, fmt.Sprint(s.files.Add(1))), frameBytes: s.RunBytes/framesInBuffer + 1}
+}
+
+func (s *Scratch) recycle(b *buffer) {
+	b.reset()
+	s.buffers.Put(b)
+}
+
+// Sorter is one sort: add the rows, call Sorted or Spill, and Close. One goroutine uses it at a time.
+type Sorter struct {
+	scratch *Scratch
 	ctx     context.Context
 	workers *errgroup.Group
 	// failed ends when a worker fails.
 	failed context.Context
 
 	filling *buffer
-	spare   chan *buffer
 	runs    []*run
-	files   int
 }
 
-// New returns a Sorter that keeps its files in dir, which it creates if needed and removes at Close.
-func New(ctx context.Context, fs vfs.FS, dir string, limits Limits) *Sorter {
-	limits = Limits{
-		RunBytes: cmp.Or(limits.RunBytes, 32<<20), Workers: cmp.Or(limits.Workers, 4), FanIn: cmp.Or(limits.FanIn, 256),
-	}
-	s := &Sorter{fs: fs, dir: dir, limits: limits, ctx: ctx, filling: new(buffer), spare: make(chan *buffer, limits.Workers+1)}
-	s.startWorkers()
-	return s
-}
-
-func (s *Sorter) startWorkers() {
-	s.workers, s.failed = errgroup.WithContext(s.ctx)
-	s.workers.SetLimit(s.limits.Workers)
+// NewSorter starts a sort, which ends early if ctx does.
+func (s *Scratch) NewSorter(ctx context.Context) *Sorter {
+	workers, failed := errgroup.WithContext(ctx)
+	workers.SetLimit(s.Workers)
+	return &Sorter{scratch: s, ctx: ctx, workers: workers, failed: failed, filling: s.buffers.Get().(*buffer)}
 }
 
 // Add copies a row. It waits while all workers are busy.
 func (s *Sorter) Add(row Row) error {
 	s.filling.add(row)
-	if s.filling.size() < s.limits.RunBytes {
+	return s.makeRoom()
+}
+
+// AddFrame adds those rows of a frame from [Pile.Frames] whose order is wanted.
+func (s *Sorter) AddFrame(packed []byte, wanted func(order uint64) bool) error {
+	if err := s.filling.addFrame(packed, wanted); err != nil {
+		return err
+	}
+	return s.makeRoom()
+}
+
+func (s *Sorter) makeRoom() error {
+	if s.filling.size() < s.scratch.RunBytes {
 		return nil
 	}
 	if err := context.Cause(s.failed); err != nil {
 		return err
 	}
-	full := s.filling
-	out := s.newRun(uint64(len(full.slots)))
+	s.startRun()
+	return nil
+}
+
+func (s *Sorter) startRun() {
+	full, out := s.filling, s.scratch.newRun()
 	s.runs = append(s.runs, out)
 	s.workers.Go(func() error {
+		defer s.scratch.recycle(full)
 		full.sort()
-		err := out.write(full.cursor(nil))
-		full.reset()
-		s.spare <- full
-		return err
+		return out.write(full.cursor())
 	})
-	select {
-	case s.filling = <-s.spare:
-	default:
-		s.filling = &buffer{data: make([]byte, 0, s.limits.RunBytes)}
-	}
-	return nil
+	s.filling = s.scratch.buffers.Get().(*buffer)
 }
 
-func (s *Sorter) newRun(rows uint64) *run {
-	const sectionsInBuffer = 32
-	s.files++
-	return &run{fs: s.fs, path: s.fs.PathJoin(s.dir, fmt.Sprint(s.files)), rows: rows, sectionBytes: s.limits.RunBytes/sectionsInBuffer + 1}
-}
-
-// Finish ends the input, and merges runs until one more merge can take them all.
-func (s *Sorter) Finish() error {
-	s.filling.sort()
-	if err := s.workers.Wait(); err != nil {
-		return err
+// Spill ends the input, and puts all of it in files, for [Pile.Take].
+func (s *Sorter) Spill() error {
+	if len(s.filling.slots) > 0 {
+		s.startRun()
 	}
-	s.spare = nil
-	for len(s.runs) > s.limits.FanIn {
-		if err := s.mergePass(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *Sorter) mergePass() error {
-	s.startWorkers()
-	var merged []*run
-	for group := range slices.Chunk(s.runs, s.limits.FanIn) {
-		var rows uint64
-		for _, r := range group {
-			rows += r.rows
-		}
-		out, ctx := s.newRun(rows), s.failed
-		merged = append(merged, out)
-		s.workers.Go(func() error { return mergeRuns(ctx, group, out) })
-	}
-	s.runs = merged
 	return s.workers.Wait()
 }
 
-func mergeRuns(ctx context.Context, group []*run, out *run) error {
-	m, err := openMerge(ctx, nil, group)
-	if err != nil {
+// Sorted ends the input, and calls take with each row in order, until it fails. A row is valid only during its call.
+func (s *Sorter) Sorted(take func(*Row) error) (err error) {
+	s.filling.sort()
+	if len(s.runs) == 0 {
+		return drain(s.filling.cursor(), take)
+	}
+	if err := s.workers.Wait(); err != nil {
 		return err
 	}
-	err = out.write(m)
-	m.close()
-	for _, r := range group {
-		err = cmp.Or(err, r.fs.Remove(r.path))
+	if s.runs, err = s.scratch.reduce(s.ctx, s.runs, s.scratch.FanIn); err != nil {
+		return err
 	}
-	return err
-}
-
-// Sorted calls take with each row in order, until it fails. A row is valid only during its call.
-func (s *Sorter) Sorted(take func(*Row) error) error { return s.Between(nil, nil, take) }
-
-// Between is Sorted for the keys from one up to another, where nil is no limit. Several calls may run at once.
-func (s *Sorter) Between(from, to []byte, take func(*Row) error) error {
-	m, err := openMerge(s.ctx, from, s.runs, s.filling.cursor(from))
+	m, err := openMerge(s.ctx, s.runs, s.filling.cursor())
 	if err != nil {
 		return err
 	}
 	defer m.close()
-	row, err := m.next()
-	for row != nil && bytes.Compare(row.Key, from) < 0 {
-		row, err = m.next()
-	}
-	for ; row != nil && (to == nil || bytes.Compare(row.Key, to) < 0); row, err = m.next() {
-		if err := take(row); err != nil {
-			return err
-		}
-	}
-	return err
+	return drain(m, take)
 }
 
-// Lanes returns how many calls of Between are worth running at once.
-func (s *Sorter) Lanes() int { return min(s.files+1, s.limits.Workers) }
-
-// Close waits for the workers and removes the files.
-func (s *Sorter) Close() error {
-	_ = s.workers.Wait() // Add or Finish has reported any error that matters.
-	if s.files == 0 {
-		return nil
-	}
-	return s.fs.RemoveAll(s.dir)
+// Close waits for the workers, and removes the files that no pile has taken.
+func (s *Sorter) Close() {
+	_ = s.workers.Wait() // An earlier call has reported any error that matters.
+	removeRuns(s.runs)
+	s.scratch.recycle(s.filling)
+	s.runs, s.filling = nil, nil
 }

@@ -1,9 +1,11 @@
 package extsort
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 
@@ -13,47 +15,80 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/span"
 )
 
 func show(row *Row) string { return fmt.Sprintf("%q %q %d", row.Key, row.Value, row.Order) }
+
+func list(s *Sorter) (all []string, err error) {
+	err = s.Sorted(func(row *Row) error {
+		all = append(all, show(row))
+		return nil
+	})
+	return all, err
+}
+
+// listSpan sorts a span of a pile, as a node does with a part of an import.
+func listSpan(ctx context.Context, p *Pile, s span.Span, wanted func(uint64) bool) ([]string, error) {
+	sorter := p.scratch.NewSorter(ctx)
+	defer sorter.Close()
+	if err := p.Frames(s, func(packed []byte) error { return sorter.AddFrame(packed, wanted) }); err != nil {
+		return nil, err
+	}
+	return list(sorter)
+}
+
+var everything = span.Span{End: bytes.Repeat([]byte{0xff}, 30)}
+
+func always(uint64) bool { return true }
 
 func TestLimitsNeverChangeTheResult(t *testing.T) {
 	keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 'a', 0xff}), 0, 12)
 	rapid.Check(t, func(rt *rapid.T) {
 		fs := vfs.NewMem()
-		s := New(t.Context(), fs, "sort", Limits{
-			RunBytes: rapid.IntRange(1, 1000).Draw(rt, "run"), Workers: rapid.IntRange(1, 3).Draw(rt, "workers"), FanIn: rapid.IntRange(2, 5).Draw(rt, "fan-in"),
+		scratch := NewScratch(fs, "sort", Limits{
+			RunBytes: rapid.OneOf(rapid.IntRange(1, 1000), rapid.IntRange(1, 30_000)).Draw(rt, "run"),
+			Workers:  rapid.IntRange(1, 3).Draw(rt, "workers"), FanIn: rapid.IntRange(2, 5).Draw(rt, "fan-in"),
 		})
-		prefix := keys.Draw(rt, "prefix")
+		whole, pile, prefix := scratch.NewSorter(t.Context()), scratch.NewPile(), keys.Draw(rt, "prefix")
 		var rows []*Row
-		for i, key := range rapid.SliceOfN(keys, 0, 60).Draw(rt, "keys") {
-			rows = append(rows, &Row{Key: slices.Concat(prefix, key), Value: make([]byte, i%3), Order: uint64(i * 37 % 61)})
-			require.NoError(rt, s.Add(*rows[i]))
+		for _, input := range rapid.SliceOfN(rapid.SliceOfN(keys, 0, 30), 0, 4).Draw(rt, "inputs") {
+			s := scratch.NewSorter(t.Context())
+			for _, key := range input {
+				row := Row{Key: slices.Concat(prefix, key), Value: make([]byte, len(rows)%3), Order: uint64(len(rows) * 37 % 127)}
+				require.NoError(rt, errors.Join(s.Add(row), whole.Add(row)))
+				rows = append(rows, &row)
+			}
+			require.NoError(rt, errors.Join(s.Spill(), pile.Take(s)))
+			s.Close()
 		}
-		require.NoError(rt, s.Finish())
 		slices.SortFunc(rows, compareRows)
-		for range 2 {
-			rest := rows
-			require.NoError(rt, s.Sorted(func(row *Row) error {
-				require.Equal(rt, show(rest[0]), show(row))
-				rest = rest[1:]
-				return nil
-			}))
-			require.Empty(rt, rest)
+		want := func(s span.Span, wanted func(uint64) bool) (all []string) {
+			for _, row := range rows {
+				if s.Contains(row.Key) && wanted(row.Order) {
+					all = append(all, show(row))
+				}
+			}
+			return all
 		}
-		rest, cut := rows, slices.Concat(prefix, keys.Draw(rt, "cut"), []byte{0})
-		for i, ends := range [][2][]byte{{nil, cut}, {cut, nil}} {
-			require.NoError(rt, s.Between(ends[0], ends[1], func(row *Row) error {
-				require.Equal(rt, show(rest[0]), show(row))
-				require.Equal(rt, i == 0, string(row.Key) < string(cut))
-				rest = rest[1:]
-				return nil
-			}))
+		got, err := list(whole)
+		require.NoError(rt, err)
+		require.Equal(rt, want(everything, always), got)
+
+		require.NoError(rt, pile.Reduce(t.Context(), rapid.IntRange(1, 6).Draw(rt, "most")))
+		s := span.Span{Start: slices.Concat(prefix, keys.Draw(rt, "from")), End: slices.Concat(prefix, keys.Draw(rt, "to"))}
+		for _, s := range []span.Span{everything, s} {
+			odd := func(order uint64) bool { return order%2 == 1 }
+			for _, wanted := range []func(uint64) bool{always, odd} {
+				got, err := listSpan(t.Context(), pile, s, wanted)
+				require.NoError(rt, err)
+				require.Equal(rt, want(s, wanted), got)
+			}
 		}
-		require.Empty(rt, rest)
-		require.NoError(rt, s.Close())
-		_, err := fs.Stat("sort")
-		require.ErrorIs(rt, err, os.ErrNotExist)
+		whole.Close()
+		pile.Close()
+		left, _ := fs.List("sort")
+		require.Empty(rt, left)
 	})
 }
 
@@ -66,7 +101,7 @@ func fill(s *Sorter, rows, valueBytes int) error {
 			return err
 		}
 	}
-	return s.Finish()
+	return s.Spill()
 }
 
 func ignore(*Row) error { return nil }
@@ -79,7 +114,7 @@ func TestFailedWriteOfARunFailsTheSort(t *testing.T) {
 		}
 		return nil
 	}))
-	s := New(t.Context(), fs, "sort", Limits{RunBytes: 1000})
+	s := NewScratch(fs, "sort", Limits{RunBytes: 1000}).NewSorter(t.Context())
 	defer s.Close()
 	require.ErrorIs(t, fill(s, 1000, 10), errorfs.ErrInjected)
 }
@@ -92,17 +127,12 @@ func FuzzDamagedRunIsNeverTakenForAShorterOne(f *testing.F) {
 	f.Fuzz(func(t *testing.T, at uint, flip byte) {
 		const rows = 100
 		fs := vfs.NewMem()
-		s := New(t.Context(), fs, "sort", Limits{RunBytes: 1000})
+		s := NewScratch(fs, "sort", Limits{RunBytes: 1000}).NewSorter(t.Context())
 		defer s.Close()
 		require.NoError(t, fill(s, rows, 10))
-		list := func() (all []string, err error) {
-			err = s.Sorted(func(row *Row) error {
-				all = append(all, show(row))
-				return nil
-			})
-			return all, err
-		}
-		want, err := list()
+		pile := s.scratch.NewPile()
+		require.NoError(t, pile.Take(s))
+		want, err := listSpan(t.Context(), pile, everything, always)
 		require.NoError(t, err)
 
 		data, err := fs.UnsafeGetFileDataBuffer("sort/1")
@@ -117,21 +147,36 @@ func FuzzDamagedRunIsNeverTakenForAShorterOne(f *testing.F) {
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
 
-		if got, err := list(); err == nil {
-			require.Equal(t, want, got)
-		} else {
-			require.True(t, api.HasCode(err, api.Code_DAMAGED), err)
-		}
+		require.Len(t, want, rows)
+		_, err = listSpan(t.Context(), pile, everything, always)
+		require.True(t, api.HasCode(err, api.Code_DAMAGED), err)
+		require.True(t, api.HasCode(pile.Reduce(t.Context(), 1), api.Code_DAMAGED))
 	})
+}
+
+func TestSamplesFollowTheData(t *testing.T) {
+	const rows, valueBytes = 100_000, 100
+	scratch := NewScratch(vfs.NewMem(), "sort", Limits{RunBytes: 256 << 10})
+	s, pile := scratch.NewSorter(t.Context()), scratch.NewPile()
+	defer s.Close()
+	require.NoError(t, errors.Join(fill(s, rows, valueBytes), pile.Take(s)))
+	var total, firstFifth uint64
+	for _, sample := range pile.Samples() {
+		if total += sample.Bytes; string(sample.Key) < fmt.Sprintf("shipment/%012d", 1<<30/5) {
+			firstFifth += sample.Bytes
+		}
+	}
+	require.EqualValues(t, rows*(len("shipment/")+12+valueBytes+recordHead+slotBytes), total)
+	require.InEpsilon(t, total/5, firstFifth, 0.1)
 }
 
 func BenchmarkSort(b *testing.B) {
 	const rows = 2_000_000
 	for b.Loop() {
-		s := New(b.Context(), vfs.Default, b.TempDir(), Limits{})
+		s := NewScratch(vfs.Default, b.TempDir(), Limits{}).NewSorter(b.Context())
 		require.NoError(b, fill(s, rows, 128))
 		require.NoError(b, s.Sorted(ignore))
-		require.NoError(b, s.Close())
+		s.Close()
 	}
 	b.ReportMetric(float64(rows*b.N)/b.Elapsed().Seconds(), "rows/s")
 }

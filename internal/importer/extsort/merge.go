@@ -3,6 +3,9 @@ package extsort
 import (
 	"container/heap"
 	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // cursor gives rows in order.
@@ -23,6 +26,44 @@ func drain(c cursor, take func(*Row) error) error {
 	}
 }
 
+// reduce merges runs until at most so many are left. Even if it fails, those that it returns hold every row.
+func (s *Scratch) reduce(ctx context.Context, runs []*run, most int) (_ []*run, err error) {
+	for len(runs) > most && err == nil {
+		workers, ctx := errgroup.WithContext(ctx)
+		workers.SetLimit(s.Workers)
+		groups := slices.Collect(slices.Chunk(runs, min((len(runs)+most-1)/most, s.FanIn)))
+		for i := range groups {
+			workers.Go(func() (err error) {
+				groups[i], err = s.mergeRuns(ctx, groups[i])
+				return err
+			})
+		}
+		err = workers.Wait()
+		runs = slices.Concat(groups...)
+	}
+	return runs, err
+}
+
+// mergeRuns replaces a group of runs with one, or else returns it as it was.
+func (s *Scratch) mergeRuns(ctx context.Context, group []*run) ([]*run, error) {
+	if len(group) == 1 {
+		return group, nil
+	}
+	m, err := openMerge(ctx, group)
+	if err != nil {
+		return group, err
+	}
+	merged := []*run{s.newRun()}
+	err = merged[0].write(m)
+	m.close()
+	if err != nil {
+		removeRuns(merged)
+		return group, err
+	}
+	removeRuns(group)
+	return merged, nil
+}
+
 // merge is a cursor over several others.
 type merge struct {
 	ctx   context.Context
@@ -31,8 +72,7 @@ type merge struct {
 	given uint64
 }
 
-// openMerge starts at some row that is not after the first with the key from.
-func openMerge(ctx context.Context, from []byte, runs []*run, cursors ...cursor) (_ *merge, err error) {
+func openMerge(ctx context.Context, runs []*run, cursors ...cursor) (_ *merge, err error) {
 	m := &merge{ctx: ctx}
 	defer func() {
 		if err != nil {
@@ -40,7 +80,7 @@ func openMerge(ctx context.Context, from []byte, runs []*run, cursors ...cursor)
 		}
 	}()
 	for _, r := range runs {
-		file, err := r.open(from)
+		file, err := r.open()
 		if err != nil {
 			return nil, err
 		}
