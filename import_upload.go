@@ -3,6 +3,7 @@ package waybill
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -64,13 +65,21 @@ func (db *DB) importBlobs(ctx context.Context, spec *api.ImportSpec, opts Import
 	return db.awaitJob(ctx, JobID(id), opts.Watch, stopped)
 }
 
+// nodeForStream spreads a client's streams over the cluster, since each is sorted by the node that receives it.
+func (db *DB) nodeForStream(ctx context.Context, try int) (grpc.ClientConnInterface, error) {
+	if stores := db.router.Stores(); try == 0 && len(stores) > 0 {
+		return db.router.Conn(ctx, stores[rand.IntN(len(stores))])
+	}
+	return db.nodeForTry(ctx, max(try-1, 0))
+}
+
 // importStream sends the rows while it follows the job, which alone knows how the import ended.
 func (db *DB) importStream(ctx context.Context, spec *api.ImportSpec, opts ImportOptions, produce produceRows) (*api.Job, error) {
 	sending, stopSending := context.WithCancel(ctx)
 	defer stopSending()
 	up := new(upload)
 	var id uint64
-	if err := db.callAnyNode(ctx, func(try context.Context, conn grpc.ClientConnInterface) (err error) {
+	if err := db.callNodes(ctx, db.nodeForStream, func(try context.Context, conn grpc.ClientConnInterface) (err error) {
 		// The stream outlives this try only if it has started in time. A job left behind gets no rows.
 		streamCtx, abandon := context.WithCancel(sending)
 		keep := context.AfterFunc(try, abandon)

@@ -206,10 +206,15 @@ func unknownIfUnanswered(id JobID, err error) error {
 // callAnyNode makes a short call that is safe to repeat, at one node after another until one answers
 // or ctx ends. It fails with UNAVAILABLE in that case, whether or not the call took effect.
 func (db *DB) callAnyNode(ctx context.Context, call func(context.Context, grpc.ClientConnInterface) error) error {
+	return db.callNodes(ctx, db.nodeForTry, call)
+}
+
+// callNodes is callAnyNode with a choice of the node for each try.
+func (db *DB) callNodes(ctx context.Context, node func(context.Context, int) (grpc.ClientConnInterface, error), call func(context.Context, grpc.ClientConnInterface) error) error {
 	const firstPatience, longestPatience = 3 * time.Second, 30 * time.Second
 	for try := 0; ; try++ {
 		limited, cancel := context.WithTimeout(ctx, min(firstPatience+time.Duration(try)*time.Second, longestPatience))
-		conn, err := db.nodeForTry(limited, try)
+		conn, err := node(limited, try)
 		if err == nil {
 			err = call(limited, conn)
 		}

@@ -52,7 +52,8 @@ func (s *Service) SortBlob(req *wire.SortBlobRequest, stream wire.ImportWorker_S
 	})
 }
 
-// objectReader reads a blob piece by piece.
+// objectReader reads a blob piece by piece. Each piece comes from whichever object has the name by then, so
+// the end counts only if that is still the first one.
 type objectReader struct {
 	ctx    context.Context
 	store  blob.Store
@@ -71,32 +72,44 @@ func openObject(ctx context.Context, open blob.Opener, url string) (io.Reader, e
 	if err != nil {
 		return nil, err
 	}
-	// A name sorts before all others that start with it.
-	for object, err := range store.List(ctx, name) {
-		if err != nil {
-			return nil, err
-		}
-		if object.Name == name {
-			return &objectReader{ctx: ctx, store: store, object: object}, nil
-		}
-		break
+	object, err := find(ctx, store, name)
+	if err == nil && object.Name != name {
+		err = api.Errorf(api.Code_INVALID, "there is no object at %s", url)
 	}
-	return nil, api.Errorf(api.Code_INVALID, "there is no object at %s", url)
+	return &objectReader{ctx: ctx, store: store, object: object}, err
+}
+
+// find returns the first object whose name starts with name, which is the one of that name if there is one.
+func find(ctx context.Context, store blob.Store, name string) (blob.Object, error) {
+	for object, err := range store.List(ctx, name) {
+		return object, err
+	}
+	return blob.Object{}, nil
 }
 
 func (r *objectReader) Read(p []byte) (int, error) {
 	if len(r.piece) == 0 {
 		size := min(r.object.Size-r.offset, blobReadBytes)
 		if size == 0 {
-			return 0, io.EOF
+			return 0, r.unlessReplaced(io.EOF)
 		}
 		piece, err := r.store.GetRange(r.ctx, r.object.Name, r.offset, size)
 		if err != nil {
-			return 0, api.AsError(err)
+			return 0, r.unlessReplaced(api.AsError(err))
 		}
 		r.piece, r.offset = piece, r.offset+size
 	}
 	n := copy(p, r.piece)
 	r.piece = r.piece[n:]
 	return n, nil
+}
+
+func (r *objectReader) unlessReplaced(end error) error {
+	switch now, err := find(r.ctx, r.store, r.object.Name); {
+	case err != nil:
+		return api.AsError(err)
+	case now != r.object:
+		return api.Errorf(api.Code_REFUSED, "it changed while it was read; run the import again")
+	}
+	return end
 }
