@@ -6,7 +6,9 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -14,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/server"
 )
 
 // A caller that named no time must not be told that a time is not covered.
@@ -35,6 +38,31 @@ func TestTransactionThatOutlivesHistoryRunsAgain(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, 2, runs)
+}
+
+// Nor if its snapshot came from a holder whose clock was far ahead, and the next holder refuses it.
+func TestSnapshotFromAClockFarAheadIsNotTheCallersFault(t *testing.T) {
+	var ahead atomic.Int64
+	f := start(t, 1, []string{"m"}, func(c *server.Config) {
+		c.Wall = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+	})
+	f.put("a", "1", "z", "2")
+	// On a slow machine, the true time may catch up between the two reads.
+	for runs := 0; runs < 2; {
+		runs = 0
+		_, err := f.View(f.ctx, func(tx *waybill.Tx) error {
+			if runs++; runs == 1 {
+				ahead.Store(int64(time.Second))
+			}
+			_, err := tx.Get([]byte("a"))
+			if ahead.Store(0); err == nil {
+				_, err = tx.Get([]byte("z"))
+			}
+			return err
+		})
+		require.NoError(t, err)
+	}
+	require.NotErrorIs(t, scanError(f.Scan(f.ctx, waybill.Prefix(""))), waybill.ErrNotCovered)
 }
 
 // hookedConn shows each write to a function before it is sent.

@@ -122,3 +122,52 @@ func TestVoterDoesNotCampaignAgainstItsCandidate(t *testing.T) {
 		require.Len(t, candidates, 1)
 	})
 }
+
+// L3: nor is such a claim answered. The restarted store would count on a promise that its old self was given.
+func TestClaimFromAnEndedEpochIsNotBacked(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		left := c.Route("m").Range.Id
+		c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool { return to != 3 || m.Range != left })
+		c.Split("k")
+		right := c.Route("m")
+		c.Crash(2)
+		c.Crash(1)
+		c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool {
+			if m.Range == right.Range.Id && m.Kind == wire.RangeMessage_BACKING && m.Term == right.Term {
+				t.Error("a claim from before the restart was backed")
+			}
+			return true
+		})
+		c.Restart(1)
+		c.Must(Put("m", "v"))
+	})
+}
+
+// L9: a crash could take a store back to the old term, in which it might grant more than it has reported.
+func TestCeilingIsReportedOnlyOnceTheTermIsDurable(t *testing.T) {
+	Run(t, 5, func(c *Cluster) {
+		c.ChangeReplicas("k", 4, 0)
+		c.ChangeReplicas("k", 5, 0)
+		id := c.Route("k").Range.Id
+		time.Sleep(2 * time.Second)
+		var stalled atomic.Uint64
+		var reported atomic.Bool
+		c.SetFilter(func(from, to wire.StoreID, m *wire.RangeMessage) bool {
+			if m.Range == id && isRaft(m, raftpb.MsgVote) && to != 1 && stalled.CompareAndSwap(0, uint64(to)) {
+				c.Stall(to, true)
+			}
+			if m.Range == id && m.Kind == wire.RangeMessage_BACKING && m.PriorTerm != 0 && uint64(from) == stalled.Load() {
+				reported.Store(true)
+			}
+			return true
+		})
+		c.Crash(1)
+		c.Must(Put("k", "v"))
+		time.Sleep(100 * time.Millisecond)
+		early := reported.Load()
+		c.Stall(wire.StoreID(stalled.Load()), false)
+		time.Sleep(100 * time.Millisecond)
+		require.False(t, early)
+		require.True(t, reported.Load())
+	})
+}

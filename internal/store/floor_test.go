@@ -21,6 +21,11 @@ var successions = map[string]func(*Cluster){
 	"handoff":  func(c *Cluster) { c.Transfer("m", 2) },
 	"failover": func(c *Cluster) { c.Crash(1) },
 	"cut off":  func(c *Cluster) { c.Cut(1, true) },
+	"step down": func(c *Cluster) {
+		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool { return from != 1 || len(m.Entries) == 0 })
+		<-c.Start(1, &wire.Request{Key: Key("m"), TransferLease: &wire.TransferLease{Store: 2}})
+		time.Sleep(2 * time.Second)
+	},
 	"restart of all": func(c *Cluster) {
 		for id := range wire.StoreID(3) {
 			c.Crash(id + 1)

@@ -141,6 +141,19 @@ func TestAbandonedPartFollowsItsAnchor(t *testing.T) {
 	})
 }
 
+// X2: a part that has waited out a failover is not given its whole time again.
+func TestInheritedPartIsSettledByItsAge(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		newCrossing(c)
+		c.Crash(1)
+		c.Route("a")
+		c.Route("m")
+		served := time.Now()
+		require.Empty(t, Value(c.Must(Get("m", 0))))
+		require.Less(t, time.Since(served), 100*time.Millisecond)
+	})
+}
+
 // X4: a call under a caller's own ID can be barred for good, without using the ID up.
 func TestBarredCallLeavesItsOwnIDUsable(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {

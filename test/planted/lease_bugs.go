@@ -42,6 +42,26 @@ var leaseBugs = []bug{
 		storeTests, "TestNoWriteBeneathPredecessorsRead/^failover$",
 	},
 	{
+		"L9", "a ceiling is reported before the new term is durable",
+		[]edit{{"internal/replica/follow.go", "r.reports = append(r.reports, answer)", "r.tell(leader, answer)"}},
+		storeTests, "TestCeilingIsReportedOnlyOnceTheTermIsDurable",
+	},
+	{
+		"L3", "a claim that came early outlives its support epoch",
+		[]edit{{"internal/store/messages.go", "early.epoch != 0 && early.epoch == live.Peer(early.from).Supported()", "true"}},
+		storeTests, "TestClaimFromAnEndedEpochIsNotBacked",
+	},
+	{
+		"L10", "a holder that steps down says that it never served",
+		[]edit{{"internal/replica/lead.go", "if !lead.served {", "if true {"}, {"internal/replica/lead.go", "	r.backing.Released(lead.ID)\n", "	r.backing.Released(lead.ID)\n	if r.holder != nil {\n		r.holder.Stop()\n	}\n"}},
+		storeTests, "TestNoWriteBeneathPredecessorsRead/step",
+	},
+	{
+		"T1", "a snapshot from a clock far ahead is the caller's fault",
+		[]edit{{"internal/kv/snapshot.go", "if !api.HasCode(err, api.Code_NOT_COVERED) {", "if true {"}},
+		"./internal/kv", "TestSnapshotFromAClockFarAhead",
+	},
+	{
 		"L2", "a holder goes on serving after its support has lapsed",
 		[]edit{{"internal/lease/tenure.go", "return now < c.Until && ts <= c.Ceiling", "return ts <= c.Ceiling"}},
 		storeTests, "TestCutOffHolderServesNoStaleRead",

@@ -22,6 +22,11 @@ var txnBugs = []bug{
 		storeTests, "TestBarredCallLeavesItsOwnIDUsable",
 	},
 	{
+		"X2", "an inherited part is given its whole time again",
+		[]edit{{"internal/holder/part.go", "in.Due-time.Duration(max(h.env.Clock.Now(), part.Vote)-part.Vote)", "in.Due"}},
+		storeTests, "TestInheritedPartIsSettledByItsAge",
+	},
+	{
 		"X3", "a new holder does not load the prepared parts",
 		[]edit{{"internal/holder/holder.go", "return h, h.loadParts(m.State.Range.Span())", "return h, nil"}},
 		storeTests, "TestAbandonedPartFollowsItsAnchor",

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -43,6 +44,7 @@ type node struct {
 	fs      *crashfs.FS
 	skew    atomic.Int64
 	cut     atomic.Bool
+	stalled atomic.Bool
 	asks    atomic.Int64
 	running atomic.Pointer[process]
 }
@@ -92,7 +94,7 @@ func (c *Cluster) start(n *node, bootstrap bool) {
 	var err error
 	p.engine, err = mvcc.Open(mvcc.Options{FS: n.fs, Dir: "engine", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, BulkBytes: 1 << 10, Logger: quiet})
 	require.NoError(c.T, err)
-	p.log, err = raftlog.Open(raftlog.Options{FS: n.fs, Dir: "log", SegmentBytes: 16 << 10, KeepBytes: 64 << 10, Logger: quiet})
+	p.log, err = raftlog.Open(raftlog.Options{FS: errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.beforeLog)), Dir: "log", SegmentBytes: 16 << 10, KeepBytes: 64 << 10, Logger: quiet})
 	require.NoError(c.T, err)
 	if bootstrap {
 		require.NoError(c.T, store.Bootstrap(p.engine, n.id, clock.Now()))
@@ -155,3 +157,13 @@ func (c *Cluster) Skew(by time.Duration, ids ...wire.StoreID) {
 
 // Cut parts a store from all others, or joins it again. Tests can still reach it.
 func (c *Cluster) Cut(id wire.StoreID, cut bool) { c.node(id).cut.Store(cut) }
+
+// Stall holds the syncs of a store's log, or lets them go on.
+func (c *Cluster) Stall(id wire.StoreID, stalled bool) { c.node(id).stalled.Store(stalled) }
+
+func (n *node) beforeLog(op errorfs.Op) error {
+	for op.Kind == errorfs.OpFileSyncData && n.stalled.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	return nil
+}
