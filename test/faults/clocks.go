@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/test/faults/node"
+	"github.com/tallowmere/waybill/test/load"
 )
 
 const (
@@ -86,9 +87,10 @@ func (s *strike) clockChaos() error {
 // new holder's time is past the old one's reads anyway, so only this shows whether it was told of them.
 func (s *strike) clockHandoff() error {
 	return s.badClocks(func() (err error) {
-		for range 8 {
+		for range 12 {
 			to := s.anyMember()
-			s.load.Straddle(s.ctx, s.otherThan(to).id, to.id, s.oneIn(2), func() {
+			by := [...]load.Step{load.Handoff, load.Split, load.Merge}[s.IntN(3)]
+			s.load.Straddle(s.ctx, s.otherThan(to).id, to.id, by, func() {
 				err = errors.Join(err, to.setJump(-time.Second))
 				s.wait(10*time.Millisecond, 30*time.Millisecond)
 			})
@@ -96,5 +98,40 @@ func (s *strike) clockHandoff() error {
 			s.wait(300*time.Millisecond, 500*time.Millisecond)
 		}
 		return err
+	})
+}
+
+// clockFailover steps all clocks back but a holder's, by more than a failover takes, and kills that holder
+// just after a read. Only the ceilings then keep its successor's writes above that read.
+func (s *strike) clockFailover() error {
+	if err := s.awaitHealth(s.ctx); err != nil {
+		return err
+	}
+	holder := s.anyMember()
+	return errors.Join(s.badClocks(func() (err error) {
+		s.load.StraddleLoss(s.ctx, holder.id, func() {
+			for _, m := range s.members {
+				if m != holder {
+					err = errors.Join(err, m.setJump(-2*chaos))
+				}
+			}
+			s.wait(10*time.Millisecond, 30*time.Millisecond)
+		}, func() {
+			err = errors.Join(err, holder.Crashed())
+			holder.Kill()
+		})
+		return err
+	}), holder.Start())
+}
+
+// clockCut cuts a node off, and steps its clock back once it has no peer's left to compare with. It then
+// never reaches its ceiling, and only the end of its support stops it from serving stale reads.
+func (s *strike) clockCut() error {
+	m := s.aim()
+	defer s.network.Block(across(m))(s.oneIn(2))
+	return s.badClocks(func() error {
+		s.wait(1750*time.Millisecond, 1900*time.Millisecond)
+		defer s.wait(2*time.Second, 4*time.Second)
+		return m.setJump(-10 * time.Second)
 	})
 }

@@ -55,6 +55,8 @@ func allFaults() []fault {
 		{"clock-jump", (*strike).clockJump, testNode},
 		{"clock-jump-kill", (*strike).clockJumpKill, testNode},
 		{"clock-handoff", (*strike).clockHandoff, testNode},
+		{"clock-failover", (*strike).clockFailover, testNode},
+		{"clock-cut", (*strike).clockCut, testNode},
 		{"clock-chaos", (*strike).clockChaos, alone | testNode},
 		{"disk-slow", (*strike).diskSlow, testNode},
 		{"disk-stall", (*strike).diskStall, testNode},

@@ -101,7 +101,10 @@ func (s *suite) rounds(ctx context.Context, endpoints []string, opts ...waybill.
 func (s *suite) newLoad(round int) *load.Load {
 	config := load.Config{
 		DBs: s.dbs[1:], Watcher: s.dbs[0], Seed: s.seed<<16 + uint64(round), Prefix: fmt.Sprintf("faults/%d/%03d/", s.seed, round),
-		Clients: s.clients, Pause: s.pause, Nodes: s.nodes, OpenArchive: waybill.OpenArchive, Forgetful: hasty(round),
+		Clients: s.clients, Pause: s.pause, Nodes: s.nodes, OpenArchive: waybill.OpenArchive,
+	}
+	if hasty(round) {
+		config.History = hastyHistory
 	}
 	if path, query, _ := strings.Cut(s.backupURL, "?"); path != "" {
 		config.BackupURL = fmt.Sprintf("%s/%d-%d?%s", path, s.seed, round, query)
@@ -112,6 +115,8 @@ func (s *suite) newLoad(round int) *load.Load {
 	return load.New(config)
 }
 
+const hastyHistory = 10 * time.Second
+
 // hasty rounds make the cluster collect garbage, split, merge and give up on nodes within seconds.
 func hasty(round int) bool { return round%2 == 0 }
 
@@ -119,7 +124,7 @@ func (s *suite) changeSettings(ctx context.Context, round int) error {
 	if round == 1 {
 		return nil
 	}
-	for name, value := range map[string]string{"history": "10s", "merge_after": "5s", "split_load": "300", "dead_after": "4s"} {
+	for name, value := range map[string]string{"history": hastyHistory.String(), "merge_after": "5s", "split_load": "300", "dead_after": "4s"} {
 		if !hasty(round) {
 			value = "default"
 		}

@@ -63,6 +63,7 @@ func Check(record *Record) Report {
 	for _, op := range c.Ops {
 		c.count(op)
 		c.checkOutcome(op)
+		c.checkHistory(op)
 	}
 	c.replay()
 	for _, op := range c.Ops {

@@ -173,13 +173,33 @@ func TestBadClocksExcuseOnlyWhatNeedsThem(t *testing.T) {
 	require.Empty(t, findings(&s.Record))
 }
 
-func TestAForgetfulClusterKeepsTheNewestVersion(t *testing.T) {
-	s := newStory()
-	s.Forgetful = true
-	s.op("versions").Reads = saw(Key("a"), row("a", "a2", 20))
-	require.Empty(t, findings(&s.Record))
-	s.op("versions").Reads = saw(Key("a"), row("a", "a1", 10))
-	require.Equal(t, []string{"P1 versions"}, findings(&s.Record))
+func TestAShortHistoryIsKeptWhole(t *testing.T) {
+	const second = uint64(time.Second)
+	versions := []Row{row("a", "a3", 30*second), row("a", "a2", 20*second), row("a", "a1", 10*second)}
+	// The last 15 s are kept, so reads at 40 s reach back to a2.
+	check := func(read Op, badClocks ...Period) []string {
+		r := &Record{History: 15 * time.Second, BadClocks: badClocks}
+		for _, v := range slices.Backward(versions) {
+			call := time.Duration(v.Timestamp)
+			r.Ops = append(r.Ops, &Op{ID: len(r.Ops), Kind: Txn, Call: call, Return: call + 1, Reply: at(v.Timestamp), Writes: puts("a", v.Value)})
+		}
+		read.ID, read.Call, read.Return = len(r.Ops), 40*time.Second, 40*time.Second+1
+		r.Ops = append(r.Ops, &read)
+		return findings(r)
+	}
+	listed := func(rows ...Row) Op {
+		return Op{Kind: Versions, Reply: at(0), ReadAt: 40 * second, Reads: saw(Key("a"), rows...)}
+	}
+	refused := func(ts uint64) Op { return Op{Kind: Txn, ReadAt: ts, Reply: Reply{Outcome: Failed, Code: NotCovered}} }
+	jump := Period{31 * time.Second, 32 * time.Second}
+
+	require.Empty(t, check(listed(versions[:2]...)))
+	require.Equal(t, []string{"P1 versions"}, check(listed(versions[0])))
+	require.Empty(t, check(listed(versions[0]), jump))
+	require.Equal(t, []string{"P1 versions"}, check(listed(), jump))
+	require.Empty(t, check(refused(25*second)))
+	require.Empty(t, check(refused(41*second)))
+	require.Equal(t, []string{"P3 history"}, check(refused(26*second)))
 }
 
 func TestAReadMayMissOrSeeAWriteInFlight(t *testing.T) {

@@ -171,10 +171,10 @@ func (c *checker) checkFingerprint(op *Op) {
 }
 
 // checkVersions checks that a key's history has each commit once, and nothing else. It may leave out
-// the deletion of a key that was absent and, if the cluster is forgetful, all but a live key's newest.
+// the deletion of a key that was absent and what no read within the kept history could see.
 func (c *checker) checkVersions(op *Op) {
 	for _, read := range op.Reads {
-		t, rows := c.model.timelines[read.From], read.Rows
+		t, rows, forgotten := c.model.timelines[read.From], read.Rows, c.forgotten(op)
 		for n := t.upTo(op.ReadAt); n > 0; n-- {
 			v := t[n-1]
 			switch {
@@ -182,7 +182,7 @@ func (c *checker) checkVersions(op *Op) {
 				rows = rows[1:]
 			case len(rows) > 0 && rows[0].Timestamp >= v.at:
 				n = 0
-			case c.Forgetful && (n < len(t) || !v.live):
+			case n < len(t) && t[n].at <= forgotten, !v.live && v.at <= forgotten:
 			case v.live || t.newest(n-1).live:
 				c.violate(promiseOf(v.op, "P1"), "versions", evidence(op, v.op), "%q has lost its version at %d", read.From, v.at)
 				return

@@ -17,8 +17,10 @@ type Record struct {
 	Ops []*Op
 	// BadClocks is when the nodes' wall clocks may have been further apart than the documented bound.
 	BadClocks []Period
-	// Forgetful says that the cluster kept only a short history, so a key's older versions may be gone.
-	Forgetful bool
+	// Start is the timestamp that a true clock gave at the record's time zero.
+	Start uint64
+	// History is the cluster's setting, or zero if that is longer than the record.
+	History time.Duration
 }
 
 // Period is a stretch of the record's time, both ends included.

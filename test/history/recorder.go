@@ -15,7 +15,10 @@ type Recorder struct {
 }
 
 // NewRecorder returns a Recorder whose time starts now.
-func NewRecorder() *Recorder { return &Recorder{start: time.Now()} }
+func NewRecorder() *Recorder {
+	start := time.Now()
+	return &Recorder{start: start, record: Record{Start: uint64(start.UnixNano())}}
+}
 
 // Time returns the record's time. No two calls return the same, so that order shows even on a
 // simulated clock that stands still.

@@ -3,7 +3,33 @@ package history
 import (
 	"cmp"
 	"slices"
+	"time"
 )
+
+// clockBound is how far a good clock may be from a true one.
+const clockBound = 250 * time.Millisecond
+
+// forgotten returns the latest timestamp that may have passed out of the kept history by the end of an Op.
+func (c *checker) forgotten(op *Op) uint64 {
+	if c.History == 0 {
+		return 0
+	}
+	until := op.Return - c.History
+	for _, p := range c.BadClocks {
+		if p.From <= op.Return {
+			until = max(until, min(p.To, op.Return))
+		}
+	}
+	return c.Start + uint64(max(until+clockBound, 0))
+}
+
+// checkHistory checks that a read is not refused for a time of the record that is past, and still to be kept.
+func (c *checker) checkHistory(op *Op) {
+	kept := op.ReadAt > max(c.forgotten(op), c.Start+uint64(clockBound)) && op.ReadAt <= c.Start+uint64(op.Call)
+	if op.Kind == Txn && op.Code == NotCovered && kept && c.goodClocks(op) {
+		c.violate("P3", "history", evidence(op), "a time that is still to be kept was refused: %s", op.Message)
+	}
+}
 
 // checkTimes checks that `now` and each backup's end are at or above every commit acknowledged before
 // they were asked for. That is promised only while clocks are good.

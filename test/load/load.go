@@ -40,8 +40,8 @@ type Config struct {
 	// Watcher, if set, only reads, and so stays with a deposed holder for as long as that answers. It
 	// brings clients that give up at once, and thus keep calling when all others wait for a lost range.
 	Watcher *waybill.DB
-	// Forgetful says that the cluster keeps so little history that the run's own past may not be covered.
-	Forgetful bool
+	// History is the cluster's setting, if that is so short that the run's own past may not be covered.
+	History time.Duration
 	// Before is called just before each Moment, from any goroutine. It should return at once.
 	Before func(Moment)
 }
@@ -95,7 +95,7 @@ func New(config Config) *Load {
 		config.Before = func(Moment) {}
 	}
 	l := &Load{Config: config, keys: keys(config.Prefix), recorder: history.NewRecorder()}
-	l.recorder.Record().Forgetful = config.Forgetful
+	l.recorder.Record().History = config.History
 	return l
 }
 

@@ -218,7 +218,7 @@ func (c *client) finalReads(ctx context.Context) error {
 	for _, at := range times {
 		if err := c.persist(ctx, func(ctx context.Context) error {
 			err := c.scanAll(ctx, c.keys.all(), at)
-			if c.Forgetful && at != 0 && errors.Is(err, waybill.ErrNotCovered) {
+			if c.History != 0 && at != 0 && errors.Is(err, waybill.ErrNotCovered) {
 				return nil
 			}
 			return err

@@ -15,9 +15,9 @@ const (
 	backupURL = "s3://backups/sim"
 )
 
-func (w *world) newLoad(d dice, forgetful bool) *load.Load {
+func (w *world) newLoad(d dice, kept time.Duration) *load.Load {
 	return load.New(load.Config{
-		DBs: w.clients, Seed: d.Uint64(), Prefix: prefix, Nodes: len(w.machines), Clients: 6, Forgetful: forgetful,
+		DBs: w.clients, Seed: d.Uint64(), Prefix: prefix, Nodes: len(w.machines), Clients: 6, History: kept,
 		Pause:        between(d, 50*time.Millisecond, 300*time.Millisecond),
 		JobPause:     between(d, 700*time.Millisecond, 8*time.Second),
 		ReshapePause: between(d, 300*time.Millisecond, 3*time.Second),

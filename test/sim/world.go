@@ -170,7 +170,8 @@ func (w *world) found(d dice) error {
 			return err
 		}
 	}
-	w.load = w.newLoad(d, settings["history"] != "")
+	kept, _ := time.ParseDuration(settings["history"]) // zero if not set
+	w.load = w.newLoad(d, kept)
 	return w.load.Prepare(ctx)
 }
 
