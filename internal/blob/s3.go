@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -58,6 +59,8 @@ func (s *s3Store) PutIfAbsent(ctx context.Context, name string, data []byte) err
 }
 
 func (s *s3Store) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
+	// The library sends no checksum by itself.
+	options.UserMetadata = map[string]string{minio.ChecksumCRC32C.Key(): minio.ChecksumCRC32C.ChecksumBytes(data).Encoded()}
 	return s.onObject(ctx, name, func(key string) error {
 		_, err := s.client.PutObject(ctx, s.loc.Bucket, key, bytes.NewReader(data), int64(len(data)), "", "", options)
 		return err
@@ -190,6 +193,9 @@ func (s *s3Store) classify(name string, err error) *api.Error {
 	}
 }
 
+// passingCodes come with a status that otherwise blames the request.
+var passingCodes = []string{"RequestTimeout", "IncompleteBody", "ExpiredToken", "BadDigest", "XAmzContentChecksumMismatch"}
+
 // isFinal reports whether asking again would get the same refusal.
 func isFinal(reply minio.ErrorResponse) bool {
 	switch reply.StatusCode {
@@ -198,8 +204,7 @@ func isFinal(reply minio.ErrorResponse) bool {
 	case http.StatusNotImplemented:
 		return true
 	default:
-		return reply.StatusCode >= 300 && reply.StatusCode < 500 &&
-			reply.Code != "RequestTimeout" && reply.Code != "IncompleteBody" && reply.Code != "ExpiredToken"
+		return reply.StatusCode >= 300 && reply.StatusCode < 500 && !slices.Contains(passingCodes, reply.Code)
 	}
 }
 

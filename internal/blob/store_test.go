@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -305,4 +306,24 @@ func TestMemoryCanLoseAReply(t *testing.T) {
 	})
 	requireCode(t, api.Code_UNAVAILABLE, memory.Store().PutIfAbsent(t.Context(), "x", nil))
 	require.Equal(t, []string{"x"}, names(t, memory.Store(), ""))
+}
+
+// A backup reports success, and expiry deletes what a base replaces, without reading their objects back.
+func TestPutThatIsDamagedOnItsWayIsSentAgain(t *testing.T) {
+	for _, key := range []string{"", "test"} {
+		setCredentials(t, key)
+		var damaged atomic.Bool
+		store := serve(t, func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if r.Method == http.MethodPut && !damaged.Swap(true) {
+				body, err := io.ReadAll(r.Body)
+				assert.NoError(t, err)
+				r.Body = io.NopCloser(bytes.NewReader(bytes.Replace(body, []byte("intact"), []byte("broken"), 1)))
+			}
+			next.ServeHTTP(w, r)
+		})("dir")
+		require.NoError(t, store.PutIfAbsent(t.Context(), "object", []byte("intact")))
+		got, err := store.Get(t.Context(), "object")
+		require.NoError(t, err)
+		require.Equal(t, "intact", string(got))
+	}
 }

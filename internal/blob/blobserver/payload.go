@@ -9,14 +9,21 @@ import (
 	"encoding/hex"
 	"errors"
 	"hash"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"strconv"
 	"strings"
 )
 
+// sumHeaders are those that hold a checksum of the object in base64.
+var sumHeaders = map[string]func() hash.Hash{
+	"Content-Md5":           md5.New,
+	"X-Amz-Checksum-Crc32c": func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) },
+}
+
 // payload returns the object in a PUT. The reader ends with io.EOF only if all of the object
-// arrived and it matches the MD5 and SHA-256 sums in the request's headers, if there are any.
+// arrived and it matches the checksums in the request's headers, if there are any.
 func payload(r *http.Request) (io.Reader, error) {
 	var body io.Reader = arriving{r.Body}
 	announced := r.Header.Get("X-Amz-Content-Sha256")
@@ -29,12 +36,14 @@ func payload(r *http.Request) (io.Reader, error) {
 	} else if sum, err := hex.DecodeString(announced); err == nil && len(sum) > 0 {
 		body = &checked{source: body, hash: sha256.New(), want: sum}
 	}
-	if header := r.Header.Get("Content-Md5"); header != "" {
-		sum, err := base64.StdEncoding.DecodeString(header)
-		if err != nil {
-			return nil, errBadDigest
+	for name, newHash := range sumHeaders {
+		if header := r.Header.Get(name); header != "" {
+			sum, err := base64.StdEncoding.DecodeString(header)
+			if err != nil {
+				return nil, errBadDigest
+			}
+			body = &checked{source: body, hash: newHash(), want: sum}
 		}
-		body = &checked{source: body, hash: md5.New(), want: sum}
 	}
 	return body, nil
 }
