@@ -105,6 +105,8 @@ func (h *Holder) handOff(to wire.StoreID) verdict {
 		return v
 	}
 	h.stop()
-	h.propose(&proposal{command: &command.Command{Timestamp: h.mark.Summary(), ReleaseTo: to}})
+	h.propose(&proposal{command: &command.Command{
+		Timestamp: max(h.written, h.detail.Spans.Summary()), ReleaseTo: to, ReadMarks: slices.Clone(h.detail.Keys[:]),
+	}})
 	return waitFor(again)
 }
