@@ -456,9 +456,7 @@ type Progress struct {
 	// At or above the timestamp of every stored version.
 	Written uint64 `protobuf:"fixed64,8,opt,name=written,proto3" json:"written,omitempty"`
 	// No transaction born after this has had its outcome stored by this range's log.
-	Born uint64 `protobuf:"fixed64,9,opt,name=born,proto3" json:"born,omitempty"`
-	// The last handoff's marks for classes of keys, until the floor has passed them all.
-	ReadMarks     []uint64 `protobuf:"fixed64,10,rep,packed,name=read_marks,json=readMarks,proto3" json:"read_marks,omitempty"`
+	Born          uint64 `protobuf:"fixed64,9,opt,name=born,proto3" json:"born,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,13 +554,6 @@ func (x *Progress) GetBorn() uint64 {
 	return 0
 }
 
-func (x *Progress) GetReadMarks() []uint64 {
-	if x != nil {
-		return x.ReadMarks
-	}
-	return nil
-}
-
 // Command is one log entry. The holder has made every decision in it; replicas check and write.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -590,9 +581,7 @@ type Command struct {
 	// Removes the versions in this span that no read at or after the range's oldest timestamp can see.
 	Collect *wire.Span `protobuf:"bytes,14,opt,name=collect,proto3" json:"collect,omitempty"`
 	// When the transaction whose outcome the command stores was born.
-	Born uint64 `protobuf:"fixed64,20,opt,name=born,proto3" json:"born,omitempty"`
-	// With release_to, a mark for each class of keys. The floor covers only writes and reads of spans.
-	ReadMarks     []uint64 `protobuf:"fixed64,30,rep,packed,name=read_marks,json=readMarks,proto3" json:"read_marks,omitempty"`
+	Born          uint64 `protobuf:"fixed64,20,opt,name=born,proto3" json:"born,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,13 +719,6 @@ func (x *Command) GetBorn() uint64 {
 		return x.Born
 	}
 	return 0
-}
-
-func (x *Command) GetReadMarks() []uint64 {
-	if x != nil {
-		return x.ReadMarks
-	}
-	return nil
 }
 
 // Version is a value or a deletion.
@@ -1275,7 +1257,7 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\bPROMISED\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\x12\n" +
 	"\n" +
-	"\x06FENCED\x10\x03\"\x86\x02\n" +
+	"\x06FENCED\x10\x03\"\xe7\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1286,10 +1268,7 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\breleased\x18\x06 \x01(\bR\breleased\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x18\n" +
 	"\awritten\x18\b \x01(\x06R\awritten\x12\x12\n" +
-	"\x04born\x18\t \x01(\x06R\x04born\x12\x1d\n" +
-	"\n" +
-	"read_marks\x18\n" +
-	" \x03(\x06R\treadMarks\"\xdb\x04\n" +
+	"\x04born\x18\t \x01(\x06R\x04born\"\xbc\x04\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x14\n" +
@@ -1307,9 +1286,7 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\x06absorb\x18\f \x01(\x04R\x06absorb\x12\x14\n" +
 	"\x05flush\x18\r \x01(\bR\x05flush\x12,\n" +
 	"\acollect\x18\x0e \x01(\v2\x12.waybill.wire.SpanR\acollect\x12\x12\n" +
-	"\x04born\x18\x14 \x01(\x06R\x04born\x12\x1d\n" +
-	"\n" +
-	"read_marks\x18\x1e \x03(\x06R\treadMarks\"K\n" +
+	"\x04born\x18\x14 \x01(\x06R\x04born\"K\n" +
 	"\aVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

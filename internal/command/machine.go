@@ -7,7 +7,6 @@ package command
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
@@ -39,13 +38,7 @@ func (m *Machine) Apply(index, term uint64, c *Command) bool {
 		p.Written = max(p.Written, c.Timestamp)
 	}
 	p.Sequence, p.Born = c.Sequence, max(p.Born, c.Born)
-	if p.Released = c.ReleaseTo != 0; p.Released {
-		p.ReadMarks = c.ReadMarks
-	}
-	// A holder that is lost cannot pass on the marks that it inherited.
-	if len(p.ReadMarks) > 0 && (c.Acquire.GetPriorTerm() != 0 || p.Floor >= slices.Max(p.ReadMarks)) {
-		p.Floor, p.ReadMarks = max(p.Floor, slices.Max(p.ReadMarks)), nil
-	}
+	p.Released = c.ReleaseTo != 0
 	if c.Acquire != nil {
 		p.Holder, p.LeaseTerm = c.Acquire.Holder, term
 	}

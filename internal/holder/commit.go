@@ -59,10 +59,7 @@ func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 		err = errElsewhere
 	}
 	return h.leave(c, e, func(c *Call, now hlc.Timestamp) verdict {
-		ts := max(h.detail.Spans.Next(now), h.written+1, req.MinTimestamp)
-		for _, w := range plan.Writes {
-			ts = h.detail.Next(w.Key, ts)
-		}
+		ts := max(h.mark.Next(now), req.MinTimestamp)
 		outcome := &command.Outcome{Timestamp: ts, Digest: req.Digest}
 		switch {
 		case err == nil:

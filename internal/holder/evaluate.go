@@ -39,7 +39,6 @@ func (h *Holder) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, now hlc.T
 			return evaluation{}, v
 		}
 		h.mark.Record(ts)
-		h.detail.Spans.Record(ts)
 	}
 	if h.planAwaits(c, plan) {
 		return evaluation{}, waitFor(soon)

@@ -71,7 +71,6 @@ type Holder struct {
 	quorum  lease.Quorum
 	cover   lease.Cover
 	mark    readtrack.Mark
-	detail  readtrack.Detail
 	// written is at or above every version, applied or proposed.
 	written hlc.Timestamp
 	// newest is at or above every stored version, and unlike written does not rise when the lease moves.
@@ -94,10 +93,6 @@ func New(env *Env, m command.Machine, quorum lease.Quorum, wake func(urgent bool
 		state: m.State, quorum: quorum, mark: readtrack.From(floor), written: floor, newest: m.Progress.Written,
 	}
 	h.roster.wanted = env.Mono()
-	for i, ts := range m.Progress.ReadMarks {
-		h.detail.Keys[i] = ts
-		h.mark.Record(ts)
-	}
 	h.births.AddAll(max(m.Progress.Born, m.State.Born))
 	return h, h.loadParts(m.State.Range.Span())
 }

@@ -42,7 +42,6 @@ func (h *Holder) begin(req *wire.Request, at hlc.Timestamp) reading {
 // join those, so the wait ends (L5, X3).
 func (h *Holder) track(c *Call, r reading, until hlc.Timestamp) verdict {
 	h.mark.Record(r.at)
-	h.detail.Record(r.span.Start, r.span.End, r.at)
 	until = max(until, r.at)
 	if h.awaits(c, r.span.Start, r.span.End, until) {
 		return waitFor(soon)

@@ -105,8 +105,6 @@ func (h *Holder) handOff(to wire.StoreID) verdict {
 		return v
 	}
 	h.stop()
-	h.propose(&proposal{command: &command.Command{
-		Timestamp: max(h.written, h.detail.Spans.Summary()), ReleaseTo: to, ReadMarks: slices.Clone(h.detail.Keys[:]),
-	}})
+	h.propose(&proposal{command: &command.Command{Timestamp: h.mark.Summary(), ReleaseTo: to}})
 	return waitFor(again)
 }

@@ -5,7 +5,7 @@ const storeTests = "./internal/store"
 // successorWritesBeneathRead is one of the failures that bite at scale.
 var successorWritesBeneathRead = bug{
 	"L7", "a handoff leaves out the read summary",
-	[]edit{{"internal/holder/reshape.go", ", ReadMarks: slices.Clone(h.detail.Keys[:])", ""}},
+	[]edit{{"internal/holder/reshape.go", "Timestamp: h.mark.Summary(), ReleaseTo: to", "ReleaseTo: to"}},
 	storeTests, "TestNoWriteBeneathPredecessorsRead/^handoff$",
 }
 
