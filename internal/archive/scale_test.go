@@ -183,6 +183,19 @@ func TestGetReadsFewBlocksAndScanFewRequests(t *testing.T) {
 	require.LessOrEqual(t, scan.requests.Load(), int64(10), "some 130 blocks, in runs")
 }
 
+func TestVerifyReadsALargeLinkInPartsAndCountsEachVersionOnce(t *testing.T) {
+	store, entries := blobtest.NewMemory().Store(), make([]rows.Entry, 3*verifyUnitBytes>>20)
+	value := make([]byte, 1<<20)
+	for i := range entries {
+		entries[i] = put(numbered(i/5), hlc.Timestamp(1+i%5), "")
+		entries[i].Value = value
+	}
+	publish(t, store, draft(t, store, pack.Limits{}, 5, entries...))
+	report, err := Verify(t.Context(), store)
+	require.NoError(t, err)
+	require.EqualValues(t, len(entries), report.Versions)
+}
+
 func BenchmarkMerge(b *testing.B) {
 	const n = 500_000
 	for _, shape := range []struct{ links, perLink int }{{1, 0}, {2, n}, {18, n / 17}, {170, n / 169}} {

@@ -1,13 +1,16 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -16,6 +19,8 @@ import (
 	"github.com/tallowmere/waybill/internal/pack"
 	"github.com/tallowmere/waybill/internal/span"
 )
+
+const verifyUnitBytes = 64 << 20
 
 // Report says how much Verify read.
 type Report struct {
@@ -54,9 +59,10 @@ func Verify(ctx context.Context, store blob.Store) (Report, error) {
 	versions, damage := make([]uint64, len(trees)), make([]error, len(trees))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReads)
+	readers := semaphore.NewWeighted(parallelReads)
 	for i, t := range trees {
 		group.Go(func() (err error) {
-			if versions[i], err = t.verify(ctx, store); err == nil {
+			if versions[i], err = t.verify(ctx, store, readers); err == nil {
 				return nil
 			}
 			if damage[i] = fmt.Errorf("%s: %w", t.name, err); api.HasCode(err, api.Code_DAMAGED) {
@@ -95,13 +101,38 @@ type tree struct {
 	links []chain.Link
 }
 
-func (t tree) verify(ctx context.Context, src pack.Source) (versions uint64, err error) {
-	first, last := t.links[0], t.links[len(t.links)-1]
+// verify reads a large tree in parts, each of which takes one of readers.
+func (t tree) verify(ctx context.Context, src pack.Source, readers *semaphore.Weighted) (uint64, error) {
+	scope := t.links[len(t.links)-1].Scope
+	plan := &chainpb.Plan{Spans: scope, Layers: []*chainpb.Layer{{Spans: scope, Root: t.root}}}
+	units, err := Units(ctx, src, plan, verifyUnitBytes)
+	if err != nil {
+		return 0, err
+	}
 	var introduced span.Set
 	for _, l := range t.links {
 		introduced = chain.Union(introduced, chainpb.Set(l.Introduced))
 	}
-	r := pack.NewReader(ctx, src, t.root, chainpb.Set(last.Scope), maxBatchBytes)
+	var total atomic.Uint64
+	group, ctx := errgroup.WithContext(ctx)
+	for _, unit := range units {
+		if err = readers.Acquire(ctx, 1); err != nil {
+			break
+		}
+		group.Go(func() error {
+			defer readers.Release(1)
+			versions, err := t.verifyPart(ctx, src, chainpb.Set(chain.Clip(plan, unit.Span).Spans), introduced)
+			total.Add(versions)
+			return err
+		})
+	}
+	err = cmp.Or(group.Wait(), err)
+	return total.Load(), err
+}
+
+func (t tree) verifyPart(ctx context.Context, src pack.Source, part, introduced span.Set) (versions uint64, err error) {
+	first, last := t.links[0], t.links[len(t.links)-1]
+	r := pack.NewReader(ctx, src, t.root, part, maxBatchBytes)
 	defer r.Close()
 	for ; r.Next(); versions++ {
 		e := r.Entry
