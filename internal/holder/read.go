@@ -145,6 +145,7 @@ func uncertain(ts hlc.Timestamp) *wire.Response {
 func (h *Holder) get(c *Call) Wait {
 	get := c.Request.Get
 	var r reading
+	var hot bool
 	v := h.admitted(c, func(c *Call, now hlc.Timestamp) (v verdict) {
 		if get.LockOwner != 0 {
 			if h.locks.Crowded(c.Request.Key, get.LockOwner) {
@@ -153,6 +154,7 @@ func (h *Holder) get(c *Call) Wait {
 			if turn := h.locks.Acquire(c.Request.Key, get.LockOwner, h.env.Mono()); turn != nil {
 				return waitFor(Until(turn))
 			}
+			hot = h.locks.Hot(c.Request.Key)
 		}
 		r, v = h.pick(c, now, get.Timestamp, get.UncertainUntil)
 		return v
@@ -170,7 +172,7 @@ func (h *Holder) get(c *Call) Wait {
 		row      wire.Row
 		rows     [1]*wire.Row
 	}{}
-	reply.response.Timestamp = r.at
+	reply.response.Timestamp, reply.response.Contended = r.at, hot
 	if e.Timestamp != 0 {
 		reply.row.Value, reply.row.Timestamp, reply.row.Deleted = e.Value, e.Timestamp, e.Deleted
 		reply.rows[0] = &reply.row

@@ -25,7 +25,7 @@ type Tx struct {
 
 	lockOwner uint64
 	locked    [][]byte
-	// urgent is set once the transaction has had to queue for a lock, since others probably do too.
+	// urgent is set once others are known to queue for one of the transaction's locks.
 	urgent bool
 
 	// err fails every further call. It is set by a conflict, by a refused write, since the others

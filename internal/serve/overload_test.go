@@ -341,14 +341,3 @@ func TestBulkGivesWayToClientsButGoesOn(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
-
-func TestLockThatWasWaitedForIsContended(t *testing.T) {
-	simulate(t, func(c *cluster) {
-		stream, locking := c.stream(), &wire.Request{Key: key("a"), Get: &wire.Get{LockOwner: 1}}
-		require.False(c.t, c.ask(stream, locking).Contended)
-		c.intercept(1, func(_ *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
-			time.AfterFunc(time.Millisecond, func() { done(serve()) })
-		})
-		require.True(c.t, c.ask(stream, locking).Contended)
-	})
-}

@@ -202,21 +202,9 @@ func (s *Server) submit(req *wire.Request, waited time.Duration, done func(*wire
 		done(&wire.Response{Error: errExpired})
 	case req.Commit != nil && req.Commit.Attempt == nil:
 		s.commit(req, done)
-	case req.Get.GetLockOwner() != 0:
-		s.lock(req, done)
 	default:
 		s.store.Submit(req, done)
 	}
-}
-
-// lock serves a locking read, and marks it contended if it has to wait.
-func (s *Server) lock(req *wire.Request, done func(*wire.Response)) {
-	var waiting atomic.Bool
-	s.store.Submit(req, func(resp *wire.Response) {
-		resp.Contended = resp.Contended || waiting.Load() && !resp.Redirect && resp.Error == nil
-		done(resp)
-	})
-	waiting.Store(true)
 }
 
 func (s *Server) commit(req *wire.Request, done func(*wire.Response)) {

@@ -9,8 +9,13 @@ import (
 // without asking again. It also ends any circle of waiters.
 const LockTime = 100 * time.Millisecond
 
-// maxQueue is about half a second of turns.
-const maxQueue = 512
+const (
+	// maxQueue is about half a second of turns.
+	maxQueue = 512
+	// A key is hot once this many wait behind its lock's owner. Its turns then skip all batching, which
+	// costs a sync and several packets each. A shorter queue is soon gone without that.
+	hotWaiters = 2
+)
 
 // Locks queues transactions that mean to write a key they read, so that they take turns instead of
 // conflicting. Commits never consult it, so losing a lock costs a retry at most.
@@ -18,7 +23,7 @@ type Locks struct {
 	queues map[string][]*turn
 	// sweep is when to look for locks that were never released.
 	sweep time.Duration
-	// contended says that a lock has passed to a waiter.
+	// contended says that a hot key's lock has passed on.
 	contended bool
 }
 
@@ -66,7 +71,10 @@ func (l *Locks) expire(now time.Duration) {
 	}
 }
 
-// Contended reports whether a lock has passed to a waiter since the last call.
+// Hot reports whether so many wait for key's lock that its owner should hurry.
+func (l *Locks) Hot(key []byte) bool { return len(l.queues[string(key)]) > hotWaiters }
+
+// Contended reports whether a hot key's lock has passed on since the last call.
 func (l *Locks) Contended() (contended bool) {
 	contended, l.contended = l.contended, false
 	return contended
@@ -95,7 +103,7 @@ func (l *Locks) drop(key string, now time.Duration, leave func(*turn) bool) []*t
 		return nil
 	}
 	if first := queue[0]; first.granted != nil {
-		l.contended = true
+		l.contended = l.contended || len(queue) >= hotWaiters
 		first.wake()
 		first.expires = now + LockTime
 	}

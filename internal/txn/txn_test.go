@@ -181,3 +181,17 @@ func TestLockPassesInOrderOnReleaseOrExpiry(t *testing.T) {
 	locks.Clear()
 	require.True(t, closed(last))
 }
+
+func TestKeyIsHotWhileSeveralWait(t *testing.T) {
+	var locks txn.Locks
+	key := []byte("k")
+	for owner, hot := range []bool{false, false, true} {
+		locks.Acquire(key, uint64(owner+1), 0)
+		require.Equal(t, hot, locks.Hot(key))
+	}
+	for owner, contended := range []bool{true, false, false} {
+		locks.Release(key, uint64(owner+1), 0)
+		require.Equal(t, contended, locks.Contended())
+		require.False(t, locks.Hot(key))
+	}
+}
