@@ -23,6 +23,7 @@ const (
 	idTag       = 1<<3 | byte(protowire.VarintType)
 	errorTag    = 2<<3 | byte(protowire.BytesType)
 	redirectTag = 3<<3 | byte(protowire.VarintType)
+	rowsTag     = 6<<3 | byte(protowire.BytesType)
 	timeoutTag  = 14<<3 | byte(protowire.VarintType)
 )
 
@@ -171,6 +172,41 @@ func (a *Answer) Found() Found {
 		ReadAt: binary.LittleEndian.Uint64(b[8:]), Timestamp: binary.LittleEndian.Uint64(b[16:]),
 		Deleted: b[foundHeader-1] != 0, Value: b[foundHeader:],
 	}
+}
+
+// Decode fills an empty response, which then points into encoded. Its rows take one allocation, or none if
+// they fit the room that is given.
+func (r *Response) Decode(encoded []byte, room []Row) error {
+	count := 0
+	for rest := encoded; len(rest) > 0; {
+		_, _, n := protowire.ConsumeField(rest)
+		if n < 0 {
+			return ErrGarbled
+		}
+		if rest[0] == rowsTag {
+			count++
+		}
+		rest = rest[n:]
+	}
+	if count > len(room) {
+		room, r.Rows = make([]Row, count), make([]*Row, 0, count)
+	}
+	for len(encoded) > 0 {
+		var err error
+		_, _, n := protowire.ConsumeField(encoded)
+		if encoded[0] == rowsTag {
+			row, _ := protowire.ConsumeBytes(encoded[1:])
+			room[0] = Row{}
+			err, r.Rows, room = room[0].UnmarshalVTUnsafe(row), append(r.Rows, &room[0]), room[1:]
+		} else {
+			err = r.UnmarshalVTUnsafe(encoded[:n])
+		}
+		if err != nil {
+			return err
+		}
+		encoded = encoded[n:]
+	}
+	return nil
 }
 
 // SplitAnswers appends a frame's answers, which point into it, and decodes the rest of it into news.

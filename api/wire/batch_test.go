@@ -56,6 +56,17 @@ func TestAnswersComeApart(t *testing.T) {
 	require.Equal(t, []wire.Answer{{ID: 5, IsFound: true, Served: true}, {ID: 300, Served: true}, {ID: 7}}, answers)
 }
 
+func TestResponseDecodesWithOrWithoutRoom(t *testing.T) {
+	want := &wire.Response{Id: 1, Resume: []byte("r"), Rows: []*wire.Row{{Key: []byte("a"), Timestamp: 1}, {Deleted: true}}}
+	encoded, err := want.MarshalVT()
+	require.NoError(t, err)
+	for _, room := range [][]wire.Row{nil, {{Deleted: true}, {Timestamp: 9}}} {
+		got := &wire.Response{}
+		require.NoError(t, got.Decode(encoded, room))
+		require.Equal(t, want, got)
+	}
+}
+
 func FuzzBatches(f *testing.F) {
 	requests, _ := requestBatch()
 	f.Add(requests)
@@ -71,6 +82,8 @@ func FuzzBatches(f *testing.F) {
 		for _, a := range answers {
 			if a.IsFound {
 				a.Found()
+			} else {
+				_ = new(wire.Response).Decode(a.Bytes, nil)
 			}
 		}
 	})

@@ -13,6 +13,8 @@ import (
 const (
 	defaultPageBytes   = 1 << 20
 	defaultPageScanned = 100_000
+	// A scan allocates for fewRows at first, and later for up to manyRows or manyBytes.
+	fewRows, manyRows, manyBytes = 8, 256, 32 << 10
 )
 
 // rowBytes is about what a row takes in a response.
@@ -67,6 +69,9 @@ type scanner struct {
 	c     *cursor
 	page  ScanPage
 	bytes int
+
+	spareRows  []wire.Row
+	spareBytes []byte
 }
 
 func (s *scanner) full() bool {
@@ -80,11 +85,28 @@ func (s *scanner) add(ts hlc.Timestamp, value []byte, deleted bool) {
 		s.page.Uncertain = max(s.page.Uncertain, ts)
 		s.Limit-- // the row would count at the higher timestamp
 	case ts != 0 && !deleted:
-		n := len(s.c.held)
-		both := append(append(make([]byte, 0, n+len(value)), s.c.held...), value...)
-		s.page.Rows = append(s.page.Rows, &wire.Row{Key: both[:n:n], Value: both[n:], Timestamp: ts})
+		row := s.newRow(s.c.held, value)
+		row.Timestamp = ts
+		s.page.Rows = append(s.page.Rows, row)
 		s.bytes += rowBytes(s.c.held, value)
 	}
+}
+
+// newRow copies a row. Rows share allocations, which grow with the page.
+func (s *scanner) newRow(key, value []byte) *wire.Row {
+	n, size := len(key), len(key)+len(value)
+	ahead := min(max(len(s.page.Rows), fewRows), manyRows, max(s.Limit-len(s.page.Rows), 1))
+	if len(s.spareRows) == 0 {
+		s.spareRows = make([]wire.Row, ahead)
+	}
+	if len(s.spareBytes) < size {
+		s.spareBytes = make([]byte, max(size, min(size*ahead, manyBytes)))
+	}
+	row, both := &s.spareRows[0], s.spareBytes[:size:size]
+	s.spareRows, s.spareBytes = s.spareRows[1:], s.spareBytes[size:]
+	copy(both[copy(both, key):], value)
+	row.Key, row.Value = both[:n:n], both[n:]
+	return row
 }
 
 func (s *scanner) forward() {

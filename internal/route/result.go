@@ -11,7 +11,7 @@ import (
 // result has room for a response with one row, which then takes one allocation or none.
 type result struct {
 	resp wire.Response
-	row  wire.Row
+	row  [1]wire.Row
 	rows [1]*wire.Row
 }
 
@@ -26,8 +26,8 @@ func (r *result) decode(a *wire.Answer, lent bool) reply {
 			if lent || len(found.Value) == 0 {
 				found.Value = append([]byte(nil), found.Value...)
 			}
-			r.row = wire.Row{Value: slices.Clip(found.Value), Timestamp: found.Timestamp, Deleted: found.Deleted}
-			resp.Rows = append(resp.Rows, &r.row)
+			r.row[0] = wire.Row{Value: slices.Clip(found.Value), Timestamp: found.Timestamp, Deleted: found.Deleted}
+			resp.Rows = append(resp.Rows, &r.row[0])
 		}
 		return reply{resp: resp}
 	}
@@ -35,7 +35,7 @@ func (r *result) decode(a *wire.Answer, lent bool) reply {
 	if lent {
 		encoded = bytes.Clone(encoded)
 	}
-	if err := resp.UnmarshalVTUnsafe(encoded); err != nil {
+	if err := resp.Decode(encoded, r.row[:]); err != nil {
 		return reply{sent: true, err: api.Errorf(api.Code_UNAVAILABLE, "the node sent a malformed response: %v", err)}
 	}
 	// Callers may append to what they get, and routes outlive the response.
