@@ -33,10 +33,11 @@ const (
 	// A gate aims to have its quickest answers take this much longer than on an idle node.
 	readSlack   = 2 * time.Millisecond
 	commitSlack = 10 * time.Millisecond
-	// It judges by spells of spellSlacks times that, and then changes its window by at most maxStep.
-	spellSlacks = 5
-	maxStep     = 0.15
-	minWindow   = 16
+	// It judges by spells, and after each changes its window by at most maxStep.
+	spell       = 40 * time.Millisecond
+	maxStep     = 0.2
+	minWindow   = 32
+	firstWindow = 512
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -59,7 +60,7 @@ type gate struct {
 
 func (g *gate) init(slack, idle time.Duration) {
 	g.slack, g.idle, g.quickest = slack, idle, never
-	g.window.Store(minWindow)
+	g.window.Store(firstWindow)
 }
 
 // open reports whether there is room for another request.
@@ -76,15 +77,17 @@ func (g *gate) open() bool {
 // note is told how long an answer took.
 func (g *gate) note(took time.Duration) { g.quickest = min(g.quickest, took) }
 
-// adjust ends the spell, if it is time to.
-func (g *gate) adjust(now time.Duration) {
-	if g.quickest == never || now-g.began < spellSlacks*g.slack {
+// adjust ends the spell, if it is time to. The window moves only while it is in use.
+func (g *gate) adjust(now time.Duration, inUse bool) {
+	if g.quickest == never || now-g.began < spell {
 		return
 	}
 	g.idle = min(g.idle, g.quickest)
 	g.excess, g.began, g.quickest = g.quickest-g.idle, now, never
 	step := maxStep * max(1-float64(g.excess)/float64(g.slack), -1)
-	if full := g.full.Swap(false); full || step < 0 {
+	if full := g.full.Swap(false); !inUse {
+		g.window.Store(firstWindow)
+	} else if full || step < 0 {
 		// The one that is added evens out the windows of several clients.
 		g.window.Store(max(int64(float64(g.window.Load())*(1+step))+1, minWindow))
 	}

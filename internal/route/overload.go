@@ -28,8 +28,8 @@ const (
 	faultTicks   = 100
 	// A backlog has ended after calmTicks below the level.
 	calmTicks = 3
-	// Shedding ends after reliefTicks that failed fewer than one call in reliefShare.
-	reliefTicks = 10
+	// Shedding ends after reliefTicks in a row that failed fewer than one call in reliefShare.
+	reliefTicks = 5
 	reliefShare = 100
 )
 
@@ -45,7 +45,7 @@ type overload struct {
 	passed, failed atomic.Int64 // while shedding
 
 	// The router's ticker owns the rest, which are counts of its ticks.
-	standing, calm, sinceFault, shed int
+	standing, calm, sinceFault int
 }
 
 // tick is told how many calls are held up at nodes.
@@ -54,9 +54,10 @@ func (o *overload) tick(late int) {
 		o.sinceFault = 0
 	}
 	if o.shedding.Load() {
-		if o.shed++; o.shed%reliefTicks == 0 {
-			o.shedding.Store(o.failed.Swap(0)*reliefShare > o.passed.Swap(0) || late > 0)
+		if o.calm++; o.failed.Swap(0)*reliefShare > o.passed.Swap(0) || late > 0 {
+			o.calm = 0
 		}
+		o.shedding.Store(o.calm < reliefTicks)
 		return
 	}
 	backlog := int(o.waiting.Load()) + late
@@ -71,7 +72,7 @@ func (o *overload) tick(late int) {
 		patience = faultTicks
 	}
 	if o.standing > patience && o.calm == 0 || backlog >= maxBacklog {
-		o.standing = 0
+		o.standing, o.calm = 0, 0
 		o.shedding.Store(true)
 	}
 }
