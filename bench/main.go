@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -20,8 +19,6 @@ import (
 	"github.com/tallowmere/waybill/bench/system"
 )
 
-const memoryLimit = 12 << 30
-
 // bench is the settings that all measurements share.
 type bench struct {
 	system.Config
@@ -29,6 +26,8 @@ type bench struct {
 	rows     int
 	seed     uint64
 	duration time.Duration
+	// collect leaves this program's garbage collector as it is in any other.
+	collect bool
 	// rates are in requests a second.
 	rates []float64
 }
@@ -38,9 +37,6 @@ func main() {
 		system.ServeEtcd(os.Args[1:])
 		return
 	}
-	// A collection in this program would count against the store. Traffic collects before it starts.
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(memoryLimit)
 	log.SetFlags(0)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := rootCommand().ExecuteContext(ctx)
@@ -70,6 +66,7 @@ func rootCommand() *cobra.Command {
 	flags.IntVar(&b.rows, "rows", 1_000_000, "how many shipments or rows to load")
 	flags.Uint64Var(&b.seed, "seed", uint64(rand.Uint32()), "decides the data and the requests")
 	flags.DurationVar(&b.duration, "duration", 10*time.Second, "the length of each timed run")
+	flags.BoolVar(&b.collect, "collect", false, "let this program collect its garbage during traffic, as an ordinary one would")
 	flags.Float64SliceVar(&b.rates, "rates", nil, "requests a second (default: traffic searches, and the others send 50000)")
 	for _, c := range []struct {
 		name, short string

@@ -42,6 +42,8 @@ type Config struct {
 	Mix       Mix
 	// Ranges is how many pieces [Ledger.SplitKeys] cuts the data into.
 	Ranges int
+	// NoHeadroom lets the traffic's process collect its garbage as often as any other would.
+	NoHeadroom bool
 	Share  Share
 }
 

@@ -65,7 +65,10 @@ func (l *Ledger) Start(ctx context.Context, rate float64) *Traffic { return l.Pr
 
 // Prepare does the slow part of starting. The rate is that of all the run's shares together.
 func (l *Ledger) Prepare(rate float64) *Traffic {
-	t := &Traffic{ledger: l, rate: rate, headroom: make([]byte, int(min(rate/float64(l.share.Of)*headroomPerRate, maxHeadroom)))}
+	t := &Traffic{ledger: l, rate: rate}
+	if !l.config.NoHeadroom {
+		t.headroom = make([]byte, int(min(rate/float64(l.share.Of)*headroomPerRate, maxHeadroom)))
+	}
 	runtime.GC() // or the one that the headroom sets off would fall in the first requests
 	return t
 }
