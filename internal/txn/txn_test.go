@@ -183,7 +183,7 @@ func TestLockPassesInOrderOnReleaseOrExpiry(t *testing.T) {
 }
 
 func TestKeyIsHotWhileSeveralWait(t *testing.T) {
-	var locks txn.Locks
+	var locks Locks
 	key := []byte("k")
 	for owner, hot := range []bool{false, false, true} {
 		locks.Acquire(key, uint64(owner+1), 0)
