@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -21,6 +22,9 @@ import (
 const (
 	// drainTimeout bounds how long a stopping node hands its leases off.
 	drainTimeout = 5 * time.Second
+	// A flush and a compaction would hold both threads of a two-core machine, and Go takes 10 ms to notice
+	// a request behind them. The kernel is quicker.
+	leastThreads = 4
 )
 
 // startFlags describes one node.
@@ -60,6 +64,9 @@ func (f *startFlags) run(ctx context.Context, a *app) error {
 	cfg, err := f.config(a)
 	if err != nil {
 		return err
+	}
+	if os.Getenv("GOMAXPROCS") == "" && runtime.NumCPU() < leastThreads {
+		runtime.GOMAXPROCS(leastThreads)
 	}
 	if os.Getenv("GOGC") == "" {
 		ctx, stop := context.WithCancel(ctx)
