@@ -70,12 +70,16 @@ func New(router Router, store Store) *Coordinator {
 // Close ends the transactions in progress, and leaves their parts for others to settle.
 func (c *Coordinator) Close() { c.tasks.Close() }
 
-// Commit starts a transaction, and calls done once, with the response for its client.
-func (c *Coordinator) Commit(commit *wire.Commit, done func(*wire.Response)) {
+// Commit starts a transaction, and calls done once, with the response for its client. It is urgent
+// if others queue for its locks.
+func (c *Coordinator) Commit(commit *wire.Commit, urgent bool, done func(*wire.Response)) {
 	started := c.tasks.Go(func(ctx context.Context) {
 		// A transaction that is sent again keeps its place in line.
 		now := c.router.Time()
 		t := transaction{router: c.router, commit: commit, priority: min(cmp.Or(commit.Id.Born, commit.Began, now), now)}
+		if urgent {
+			t.router = hurried{c.router}
+		}
 		age := min(time.Duration(now-t.priority), maxExtra)
 		trying, giveUp := context.WithTimeout(ctx, patience+age+patiencePerMiB*time.Duration(commit.SizeVT()>>20))
 		defer giveUp()
@@ -101,6 +105,15 @@ func (c *Coordinator) watch(ctx context.Context, anchor []byte, giveUp func()) {
 	}
 	probeStranded.Hit()
 	giveUp()
+}
+
+// hurried has requests skip all batching. A hot key's next turn waits for this transaction's prepares and
+// its commit, and may then meet its parts.
+type hurried struct{ Router }
+
+func (r hurried) Send(ctx context.Context, req *wire.Request) (*wire.Response, bool, error) {
+	req.Urgent = true
+	return r.Router.Send(ctx, req)
 }
 
 // transaction is one copy of a client's commit.

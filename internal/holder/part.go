@@ -114,6 +114,7 @@ func (h *Holder) vote(c *Call, plan *txn.Plan) verdict {
 		}
 		record := command.PartRecord(part)
 		record.Value = command.Encode(part)
+		defer h.hurryFor(c.Request.Urgent)
 		return h.propose(&proposal{
 			command: &command.Command{Timestamp: part.Vote, Fresh: true, Records: []*command.Record{record}},
 			intent:  h.addPart(part), call: c, response: &wire.Response{Timestamp: part.Vote, Rows: results},
@@ -152,5 +153,13 @@ func (h *Holder) resolve(c *Call, _ hlc.Timestamp) verdict {
 		partRepeated.Hit()
 	}
 	in.Resolving = true
+	defer h.hurryFor(c.Request.Urgent)
 	return h.propose(&proposal{command: cmd, intent: in, call: c, response: &wire.Response{}})
+}
+
+// hurryFor has a part replicated at once if its transaction holds up a queue in another range.
+func (h *Holder) hurryFor(urgent bool) {
+	if urgent {
+		h.wake(true)
+	}
 }

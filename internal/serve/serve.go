@@ -219,7 +219,7 @@ func (s *Server) commit(req *wire.Request, done func(*wire.Response)) {
 			return
 		}
 		s.router.Learn(resp.Routes...)
-		s.coordinator.Commit(req.Commit, finish)
+		s.coordinator.Commit(req.Commit, req.Urgent, finish)
 	})
 }
 
