@@ -19,17 +19,9 @@ const formatName = "waybill.store.v2"
 // newestShare is the part of Options.CacheBytes, as a divisor, that goes to newest versions.
 const newestShare = 2
 
-// Pebble never gives its two memtables back, so they follow the size of the caches: each is this part of
-// them, as a divisor, from leastBuffer up to Options.MemTableBytes.
-const (
-	bufferShare = 16
-	leastBuffer = 16 << 20
-)
-
 func pebbleOptions(o Options, flushFailed func(error)) *pebble.Options {
 	comparer := cockroachkvs.Comparer
 	comparer.Name = formatName
-	buffer := min(o.MemTableBytes, max(o.CacheBytes/bufferShare, leastBuffer))
 	p := &pebble.Options{
 		FS:                      orderedMarkers{o.FS},
 		Logger:                  pebbleLogger{o.Logger},
@@ -41,8 +33,8 @@ func pebbleOptions(o Options, flushFailed func(error)) *pebble.Options {
 		DisableWAL:              true,
 
 		// Pebble takes its memtables, one filling and one being flushed, out of the block cache.
-		CacheSize:                   o.CacheBytes - o.CacheBytes/newestShare + 2*buffer,
-		MemTableSize:                uint64(buffer),
+		CacheSize:                   o.CacheBytes - o.CacheBytes/newestShare + 2*o.MemTableBytes,
+		MemTableSize:                uint64(o.MemTableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
 		// A stalled write stalls every range on its Raft loop, so slower reads are the lesser harm.
