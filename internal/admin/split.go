@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/enrol"
 	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/reshape"
 )
@@ -30,12 +32,22 @@ func (s *Service) SplitRanges(ctx context.Context, req *api.SplitRangesRequest) 
 	return &api.SplitRangesResponse{}, reshape.Split(ctx, s.router, s.cfg.Places(), slices.CompactFunc(tagged, bytes.Equal), true)
 }
 
-// awaitGossip keeps the nodes of a new cluster from being taken for dead, and dealt no ranges.
+// Scatter deals out the empty ranges at some keys, for a job that is about to fill them.
+func (s *Service) Scatter(ctx context.Context, starts [][]byte) {
+	if len(starts) > 0 {
+		s.awaitGossip(ctx)
+		reshape.Scatter(ctx, s.router, s.cfg.Places(), starts)
+	}
+}
+
+// awaitGossip keeps the nodes of a new cluster from being unknown or taken for dead, and dealt no ranges.
 func (s *Service) awaitGossip(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, gossipTime)
 	defer cancel()
-	for _, store := range s.cfg.Members.Stores() {
-		for !s.cfg.Members.Live(store) && pace.Sleep(ctx, pollTime) {
+	members := s.cfg.Members
+	heard := func(m *wire.Member) bool { return m != nil && (members.Live(m.Store) || members.Removed(m.Store)) }
+	for node, _ := enrol.LastNode(ctx, s.cfg.DB); node > 0; node-- {
+		for !heard(members.Node(node)) && pace.Sleep(ctx, pollTime) {
 			continue
 		}
 	}

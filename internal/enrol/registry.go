@@ -103,6 +103,15 @@ func Decommissioned(node uint32) error {
 	return api.Errorf(api.Code_ABORTED, "this disk belonged to node %d, which was decommissioned: use an empty store directory to join as a new node", node)
 }
 
+// LastNode returns the highest number that a node has been given on joining.
+func LastNode(ctx context.Context, db *kv.DB) (last uint32, err error) {
+	_, err = db.Update(ctx, func(tx *kv.Tx) (err error) {
+		last, err = registry{tx}.number(keys.NodeCounter)
+		return err
+	})
+	return last, err
+}
+
 func (r registry) newNode() (wire.StoreID, error) {
 	last, err := r.number(keys.NodeCounter)
 	if err != nil {

@@ -58,7 +58,7 @@ func (m *Manager) GetJob(ctx context.Context, req *api.GetJobRequest) (*api.Job,
 		if err != nil || !req.Wait || job.State != api.Job_RUNNING || waited >= longestWait {
 			return job, err
 		}
-		if !pause(ctx, min(2*time.Millisecond+waited/10, longestWait/10)) {
+		if !pause(ctx, min(2*time.Millisecond+waited/32, longestWait/10)) {
 			return job, nil
 		}
 	}

@@ -3,7 +3,6 @@ package restore_test
 import (
 	"context"
 	"math"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -249,10 +248,6 @@ func TestRestoreDealsItsRangesOverAllNodesBeforeItFillsThem(t *testing.T) {
 	source.backUp()
 	c := start(t, 6, source.blobs, func(cfg *server.Config) {
 		cfg.Limits.Restore.UnitBytes, cfg.Limits.Ingest.MinSplitBytes = 300, 300
-	})
-	c.eventually("all nodes are known", func() bool {
-		nodes, err := c.db.Nodes(t.Context())
-		return err == nil && len(nodes) == 6 && !slices.ContainsFunc(nodes, func(n waybill.Node) bool { return !n.Live })
 	})
 	scattered := probe.Counts()["split_scattered_range"]
 	_, err := c.db.Restore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: waybill.Latest})

@@ -13,7 +13,6 @@ import (
 	"github.com/tallowmere/waybill/internal/ingest"
 	"github.com/tallowmere/waybill/internal/job"
 	"github.com/tallowmere/waybill/internal/policy"
-	"github.com/tallowmere/waybill/internal/reshape"
 	"github.com/tallowmere/waybill/internal/restore"
 	"github.com/tallowmere/waybill/internal/upkeep"
 )
@@ -54,13 +53,6 @@ func (l *life) startServices() {
 	wire.RegisterUpkeepServer(l.server, keeper)
 	l.background(keeper.Run)
 
-	protocol.Scatter = func(ctx context.Context, starts [][]byte) {
-		reshape.Scatter(ctx, l.db.Router(), keeper.Places(), starts)
-	}
-	jobs.Start()
-	l.onClose(jobs.Close)
-	l.background(backups.RunSchedules)
-
 	l.admin = admin.New(admin.Config{
 		DB: l.db, Defaults: l.cfg.Limits.settings(), Members: l.members, Places: keeper.Places,
 		Measure: l.measure, Held: l.held, Unfinished: jobs.Unfinished,
@@ -68,6 +60,10 @@ func (l *life) startServices() {
 	})
 	api.RegisterAdminServer(l.server, l.admin)
 
+	protocol.Scatter = l.admin.Scatter
+	jobs.Start()
+	l.onClose(jobs.Close)
+	l.background(backups.RunSchedules)
 	l.jobs = jobs
 	l.startConsole(keeper)
 }
