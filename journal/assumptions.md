@@ -15,9 +15,10 @@ Pebble, etcd Raft, gRPC and minio-go and the documentation of S3. Each bug below
 | A failure that named a long key lost its code | That a gRPC status may be of any size. Most libraries take 8 KiB of trailers | The message is cut (20f7bc2). `TestFailureThatNamesTheLongestKeyKeepsItsCode` |
 | An import, restore, revert or backup that had succeeded exited 1, "nothing was applied" | That printing the result cannot fail | Exit code 4 (48a354d). `TestChangeThatCannotBePrintedIsNotReportedAsFailed` |
 | A call under a caller's own ID was told `conflict`, and its earlier copy then committed. Shown only with a stand-in for the store | That all copies conflict if one does. One also conflicts because history has just moved past its reads | The call is barred first (38caba2). `TestRefusalAfterDoubtBarsOnlyThatCallOfAnOwnID` |
+| In TypeScript, a function given to `update` threw because it missed an acknowledged write. Shown with a stand-in for a slow clock | That the commit checks every snapshot for freshness. A function that throws has no commit | Its reads are checked before its error is passed on. The client's test of a snapshot that was not fresh |
 
-The cores of leases, commits, imports and chains gave none. All eight lie at an edge: a library's default, a limit,
-or the end of history.
+The cores of leases, commits, imports and chains gave none. All nine lie at an edge: a library's default, a limit,
+a path of failure, or the end of history.
 
 ## Read and found sound
 

@@ -81,7 +81,13 @@ export class Client {
   async update<T>(run: (tx: Transaction) => T | Promise<T>, options: CallOptions = {}): Promise<{ value: T; timestamp: Timestamp }> {
     for (const deadline = this.transport.deadline(options); ; ) {
       const attempt = new Attempt(new Snapshot(this.transport), deadline);
-      const value = await run(attempt);
+      let value: T;
+      try {
+        value = await run(attempt);
+      } catch (error) {
+        if ((await this.overtaken(attempt, deadline)) && (await deadline.backOff())) continue;
+        throw error;
+      }
       const request = attempt.end();
       try {
         return { value, timestamp: request ? (await this.commit(randomUUID(), request, deadline)).timestamp : await this.now(options) };
@@ -99,6 +105,13 @@ export class Client {
   /** Says what became of a transaction. One that is `not_committed` may yet commit. */
   async txnStatus(id: string, options: CallOptions = {}): Promise<Outcome> {
     return (await this.transport.ask("/v1/txn/status", { id }, this.transport.deadline(options))) as Outcome;
+  }
+
+  /** A snapshot may lack an acknowledged commit until its reads are checked, so a function's error may rest on old rows. */
+  private async overtaken(attempt: Attempt, deadline: Deadline): Promise<boolean> {
+    const { reads, read_timestamp } = attempt.end() ?? {};
+    if (!read_timestamp) return false;
+    return this.transport.ask("/v1/txn", { reads, read_timestamp }, deadline).then(() => false, (error) => hasCode(error, "conflict"));
   }
 
   /** Sends the same request until it is answered. The ID makes the cluster apply it once. */

@@ -112,6 +112,17 @@ test("a function that throws writes nothing, nor does one that writes late", asy
   assert.equal(await db.get("never"), undefined);
 });
 
+test("a function that throws because its snapshot was not fresh runs again", async () => {
+  const early = await db.now();
+  await db.put("owner", "me");
+  // The first read's range has a slow clock.
+  const slow = spoilt("/v1/get", 1, (text, real) => new Response(JSON.stringify({ ...JSON.parse(text), read_timestamp: early }) + "\n", real));
+  await slow.update(async (tx) => {
+    await tx.get("account/");
+    assert.ok(await tx.get("owner"));
+  });
+});
+
 test("a commit whose answer is lost applies once, and its function does not run again", async () => {
   let runs = 0;
   for (const spoil of [lose, () => new Response("<html>Bad gateway\n", { status: 502 }), () => new Response("")]) {
