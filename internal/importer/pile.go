@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/importer/extsort"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 const (
@@ -95,7 +96,7 @@ func (ps *piles) dropIfDamaged(job uint64, err error) error {
 
 // SweepPiles removes the piles of jobs that no longer run, until ctx ends.
 func (s *Service) SweepPiles(ctx context.Context) {
-	for pause(ctx, sweepEvery) {
+	for pace.Sleep(ctx, sweepEvery) {
 		jobs := s.piles.jobs()
 		if len(jobs) == 0 {
 			continue
@@ -107,15 +108,6 @@ func (s *Service) SweepPiles(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// pause waits for d, and reports whether ctx is still live.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 func errNoPile(job uint64) error {

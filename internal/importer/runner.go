@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/ingest"
 	"github.com/tallowmere/waybill/internal/job"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/systable"
 )
@@ -135,7 +136,7 @@ func (t *task) load(ctx context.Context) (*api.ImportResult, error) {
 			return nil, api.Errorf(api.Code_UNAVAILABLE,
 				"nodes keep losing their share of the sorted input (%v); run the import again once `waybill status` is healthy", lost)
 		}
-		if !pause(ctx, time.Duration(setbacks)*setbackPause) {
+		if !pace.Sleep(ctx, time.Duration(setbacks)*setbackPause) {
 			return nil, ctx.Err()
 		}
 	}
