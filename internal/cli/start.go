@@ -104,6 +104,10 @@ func (f *startFlags) config(a *app) (cfg server.Config, err error) {
 		Dir: f.store, Advertise: f.advertise, Join: f.join, Zone: f.zone, Insecure: f.insecure,
 		Logger: a.logger(f.level), Limits: server.Limits{CacheBytes: int64(cache)},
 	}
+	cfg.Fatal = func(err error) {
+		cfg.Logger.Error("the store cannot be written, so the node stops; free space or mend the disk, and start it again", "error", err)
+		os.Exit(exitFailed)
+	}
 	if a.certsDir != "" {
 		if cfg.Certs, err = auth.Load(a.certsDir, auth.NodeName); err != nil {
 			return cfg, err
