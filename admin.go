@@ -32,6 +32,9 @@ type Node struct {
 	RequestsPerS   int    `json:"requests_per_s"`
 	DiskUsedBytes  uint64 `json:"disk_used_bytes"`
 	DiskTotalBytes uint64 `json:"disk_total_bytes"`
+	// DiskFull says that it refuses writes, and ClockBad that its clock is too far from the others' to serve.
+	DiskFull bool `json:"disk_full"`
+	ClockBad bool `json:"clock_bad"`
 	// CPUSeconds is the CPU time of the node's process since it started, or zero unless it is live.
 	CPUSeconds float64 `json:"cpu_seconds"`
 }
@@ -132,6 +135,7 @@ func publicNodes(list []*api.Node) (nodes []Node) {
 			Zone: n.Zone, Life: int(n.Life), Draining: n.Draining, Decommissioning: n.Decommissioning,
 			Bytes: n.Bytes, RequestsPerS: int(n.RequestsPerS),
 			DiskUsedBytes: n.DiskUsedBytes, DiskTotalBytes: n.DiskTotalBytes, CPUSeconds: n.CpuSeconds,
+			DiskFull: n.DiskFull, ClockBad: n.ClockBad,
 		})
 	}
 	return nodes

@@ -200,7 +200,7 @@ func unknownIfUnanswered(id JobID, err error) error {
 	if !api.HasCode(err, api.Code_UNAVAILABLE) {
 		return err
 	}
-	return api.Errorf(api.Code_OUTCOME_UNKNOWN, "job %d may still be running; follow it with `waybill job wait %[1]d`: %v", id, err)
+	return api.Errorf(api.Code_OUTCOME_UNKNOWN, "job %d may still be running; follow it with `waybill job wait %[1]d` (the wait ended with: %v)", id, err)
 }
 
 // callAnyNode makes a short call that is safe to repeat, at one node after another until one answers

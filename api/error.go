@@ -53,7 +53,9 @@ func AsError(err error) *Error {
 		}
 	}
 	switch s.Code() {
-	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
+	case codes.DeadlineExceeded, codes.Canceled:
+		return &Error{Code: Code_UNAVAILABLE, Message: "no answer came in time"}
+	case codes.Unavailable:
 		return &Error{Code: Code_UNAVAILABLE, Message: s.Message()}
 	default:
 		return &Error{Code: Code_INTERNAL, Message: s.Message()}

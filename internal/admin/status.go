@@ -129,7 +129,8 @@ func (f findings) judgeRanges(r report) {
 	}
 	r.UnavailableRanges, r.UnderReplicatedRanges = uint32(len(unavailable)), uint32(len(short))
 	if len(unavailable) > 0 {
-		r.problem("No node serves %s: %s. A range needs a majority of its replicas; see 'waybill range list --unavailable'.",
+		r.problem("No node serves %s: %s. A range needs a majority of its replicas; see 'waybill range list --unavailable', "+
+			"and if their disks are gone for good, 'waybill recover --help'.",
 			count(len(unavailable), "range"), examples(unavailable))
 	}
 	if len(short) > 0 {

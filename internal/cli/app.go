@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 )
 
 const (
@@ -59,6 +60,17 @@ func (a *app) job(run clusterFunc) runFunc {
 	return a.local(func(ctx context.Context, args []string) error { return a.connected(ctx, args, run) })
 }
 
+// changing wraps a command whose order may take effect although no answer comes. Exit code 1 would deny that.
+func changing(run clusterFunc) clusterFunc {
+	return func(ctx context.Context, db *waybill.DB, args []string) error {
+		err := run(ctx, db, args)
+		if api.HasCode(err, api.Code_UNAVAILABLE) {
+			return api.Errorf(api.Code_OUTCOME_UNKNOWN, "this may or may not have taken effect (the wait ended with: %v)", err)
+		}
+		return err
+	}
+}
+
 // local makes the RunE of a command that needs no connection. Only --timeout limits it.
 func (a *app) local(run func(ctx context.Context, args []string) error) runFunc {
 	return func(cmd *cobra.Command, args []string) error {
@@ -104,6 +116,12 @@ func (a *app) open(ctx context.Context) (*waybill.DB, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, a.requestTimeout())
 	defer cancel()
+	if isTerminal(a.stderr) {
+		notice := time.AfterFunc(2*time.Second, func() {
+			a.logf("waiting for a node at %s; name others with --endpoints, or start some with 'waybill dev'", strings.Join(endpoints, ","))
+		})
+		defer notice.Stop()
+	}
 	return waybill.Open(ctx, endpoints, options...)
 }
 

@@ -31,21 +31,22 @@ full backup is old enough or its chain cannot be continued. A failed backup is t
 	keys, every, fullEvery := addOptionalSpanFlags(cmd), time.Hour, 168*time.Hour
 	cmd.Flags().Var((*positiveDuration)(&every), "every", "the time between backups")
 	cmd.Flags().Var((*positiveDuration)(&fullEvery), "full-every", "the time between full backups")
-	cmd.RunE = a.request(func(ctx context.Context, db *waybill.DB, args []string) error {
+	cmd.RunE = a.request(changing(func(ctx context.Context, db *waybill.DB, args []string) error {
 		s, err := db.SetBackupSchedule(ctx, waybill.BackupSchedule{URL: args[0], Every: every, FullEvery: fullEvery, Span: keys()})
 		if err != nil {
 			return err
 		}
 		return a.print(scheduleObject(s), "backing up to %s every %v, in full every %v, starting now", s.URL, s.Every, s.FullEvery)
-	})
+	}))
 	return cmd
 }
 
 func scheduleListCommand(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:   "list",
-		Short: "List the schedules, each with its latest backup",
-		Args:  cobra.NoArgs,
+		Use:     "list",
+		Short:   "List the schedules, each with its latest backup",
+		Example: "  waybill backup schedule list",
+		Args:    cobra.NoArgs,
 		RunE: a.request(func(ctx context.Context, db *waybill.DB, _ []string) error {
 			schedules, err := db.BackupSchedules(ctx)
 			if err != nil {
@@ -86,13 +87,13 @@ func scheduleRemoveCommand(a *app) *cobra.Command {
 		Long:    `End a URL's schedule. Its backups stay, and so does their hold on history until "backup release".`,
 		Example: "  waybill backup schedule remove s3://backups/ledger",
 		Args:    cobra.ExactArgs(1),
-		RunE: a.request(func(ctx context.Context, db *waybill.DB, args []string) error {
+		RunE: a.request(changing(func(ctx context.Context, db *waybill.DB, args []string) error {
 			removed, err := db.RemoveBackupSchedule(ctx, args[0])
 			if err != nil {
 				return err
 			}
 			return a.print(shape.Object{}.With("removed", removed), "%s", either(removed, "removed the schedule", "this URL has no schedule"))
-		}),
+		})),
 	}
 }
 
@@ -104,14 +105,14 @@ func backupReleaseCommand(a *app) *cobra.Command {
 Once that history is gone, only a full backup can follow. A new link, scheduled or not, renews the hold.`,
 		Example: "  waybill backup release s3://backups/ledger",
 		Args:    cobra.ExactArgs(1),
-		RunE: a.request(func(ctx context.Context, db *waybill.DB, args []string) error {
+		RunE: a.request(changing(func(ctx context.Context, db *waybill.DB, args []string) error {
 			released, err := db.ReleaseBackup(ctx, args[0])
 			if err != nil {
 				return err
 			}
 			return a.print(shape.Object{}.With("released", released), "%s",
 				either(released, "released the chain's hold on history", "no history is held for this URL; `waybill status` lists the chains"))
-		}),
+		})),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/hlc"
 )
 
 func clusterCommands(a *app) []*cobra.Command {
@@ -49,9 +50,10 @@ Refused if that node, or any node in its join list that answers, already has a c
 
 func statusCommand(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:   "status",
-		Short: "Check every node and range, and exit 1 if anything is wrong",
-		Args:  cobra.NoArgs,
+		Use:     "status",
+		Short:   "Check every node and range, and exit 1 if anything is wrong",
+		Example: "  waybill status\n  until waybill status; do sleep 1; done",
+		Args:    cobra.NoArgs,
 		RunE: a.request(func(ctx context.Context, db *waybill.DB, _ []string) error {
 			status, err := db.Status(ctx)
 			if err != nil {
@@ -66,7 +68,7 @@ func statusCommand(a *app) *cobra.Command {
 }
 
 func showStatus(s waybill.Status) string {
-	verdict, live, fullest := "healthy", 0, uint64(0)
+	verdict, live, skewed, fullest := "healthy", 0, 0, uint64(0)
 	if !s.Healthy {
 		verdict = "not healthy"
 	}
@@ -74,11 +76,15 @@ func showStatus(s waybill.Status) string {
 		if fullest = max(fullest, diskPercent(n)); n.Live {
 			live++
 		}
+		if n.Live && n.ClockBad {
+			skewed++
+		}
 	}
 	var b strings.Builder
 	fmt.Fprintf(&b, "Cluster %s is %s.\n", s.Cluster, verdict)
 	fmt.Fprintf(&b, "  nodes:   %d of %d live\n", live, len(s.Nodes))
 	fmt.Fprintf(&b, "  ranges:  %d, with %d unavailable and %d short of replicas\n", s.Ranges, s.UnavailableRanges, s.UnderReplicatedRanges)
+	fmt.Fprintf(&b, "  clocks:  %d of %d within %v of the others\n", live-skewed, live, hlc.MaxOffset)
 	fmt.Fprintf(&b, "  disks:   the fullest is at %d%%", fullest)
 	for _, problem := range s.Problems {
 		b.WriteString("\nProblem: " + problem)
@@ -105,9 +111,10 @@ func nodeState(n waybill.Node) string {
 
 func nodeListCommand(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:   "list",
-		Short: "List the nodes, with their replicas and leases",
-		Args:  cobra.NoArgs,
+		Use:     "list",
+		Short:   "List the nodes, with their replicas and leases",
+		Example: "  waybill node list --json",
+		Args:    cobra.NoArgs,
 		RunE: a.request(func(ctx context.Context, db *waybill.DB, _ []string) error {
 			nodes, err := db.Nodes(ctx)
 			if err != nil {

@@ -57,7 +57,7 @@ func runDev(ctx context.Context, a *app, config dev.Config) (err error) {
 	}
 	defer cluster.Shutdown(devGrace)
 	err = a.print(cluster.Describe(), "%d nodes are serving from %s. Stop them with Ctrl-C.\n\n  export WAYBILL_ENDPOINTS=%s\n  waybill backup create '%s'\n",
-		config.Nodes, config.Dir, strings.Join(cluster.Endpoints(), ","), cluster.BackupURL())
+		len(cluster.Nodes), config.Dir, strings.Join(cluster.Endpoints(), ","), cluster.BackupURL())
 	if err != nil {
 		return err
 	}

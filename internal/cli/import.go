@@ -18,6 +18,7 @@ func importCommands(a *app) []*cobra.Command {
 	group := &cobra.Command{Use: "import", Short: "Load files of rows as one transaction"}
 	group.AddCommand(importRunCommand(a), &cobra.Command{
 		Use: "commit JOB", Short: "Commit a held import", Args: oneJob,
+		Example: "  waybill import commit 7546055405369590866",
 		RunE: a.job(withJob(func(ctx context.Context, db *waybill.DB, id waybill.JobID) error {
 			if _, err := db.CommitImport(ctx, id); err != nil {
 				return err
@@ -30,6 +31,7 @@ func importCommands(a *app) []*cobra.Command {
 		})),
 	}, &cobra.Command{
 		Use: "abort JOB", Short: "Abort a running or held import, and wait until its rows are cleared", Args: oneJob,
+		Example: "  waybill import abort 7546055405369590866",
 		RunE: a.job(withJob(func(ctx context.Context, db *waybill.DB, id waybill.JobID) error {
 			if err := db.AbortImport(ctx, id); err != nil {
 				return err
@@ -52,7 +54,8 @@ All rows appear at one timestamp, or none does. Reads, writes and other imports 
 and --on-existing goes by the rows that are live when the import commits.`,
 		Example: `  waybill import run rows.csv more.jsonl.gz
   waybill import run events.csv --key 'shipment/{id}/{seq}' --on-existing skip
-  waybill import run s3://drop/night.csv.gz --hold`,
+  waybill import run s3://drop/night.csv.gz --hold
+  waybill scan --json --endpoints old:7400 | waybill import run -`,
 		Args: cobra.MinimumNArgs(1),
 		PreRunE: func(*cobra.Command, []string) error {
 			if opts.Delimiter == `\t` || opts.Delimiter == "tab" {
@@ -62,6 +65,9 @@ and --on-existing goes by the rows that are live when the import commits.`,
 			return err
 		},
 		RunE: a.job(func(ctx context.Context, db *waybill.DB, files []string) error {
+			if i := slices.Index(files, "-"); i >= 0 {
+				files[i] = "/dev/stdin"
+			}
 			watch, done := a.jobProgress()
 			opts.Watch = watch
 			result, err := db.ImportFiles(ctx, files, opts)

@@ -17,16 +17,20 @@ func jobCommands(a *app) []*cobra.Command {
 	job := &cobra.Command{Use: "job", Short: "Follow and cancel imports, backups and restores"}
 	job.AddCommand(&cobra.Command{
 		Use: "list", Short: "List all jobs, oldest first", Args: cobra.NoArgs,
-		RunE: a.request(a.listJobs),
+		Example: "  waybill job list --json",
+		RunE:    a.request(a.listJobs),
 	}, &cobra.Command{
 		Use: "show JOB", Short: "Show one job", Args: oneJob,
-		RunE: a.request(withJob(a.showJob)),
+		Example: "  waybill job show 7546055405369590866",
+		RunE:    a.request(withJob(a.showJob)),
 	}, &cobra.Command{
 		Use: "wait JOB", Short: "Wait until a job is held or finished; exit 1 if it failed or was cancelled", Args: oneJob,
-		RunE: a.job(withJob(a.waitJob)),
+		Example: `  job=$(waybill backup create s3://backups/ledger --detach) && waybill job wait "$job"`,
+		RunE:    a.job(withJob(a.waitJob)),
 	}, &cobra.Command{
 		Use: "cancel JOB", Short: "Stop a job and undo its work; refused once it has taken effect", Args: oneJob,
-		RunE: a.job(withJob(a.cancelJob)),
+		Example: "  waybill job cancel 7546055405369590866",
+		RunE:    a.job(withJob(a.cancelJob)),
 	})
 	return []*cobra.Command{job}
 }

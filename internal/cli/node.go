@@ -11,8 +11,8 @@ import (
 )
 
 // onNode makes a command's function out of one that takes a node's number.
-func onNode(a *app, done string, order func(*waybill.DB, context.Context, int) error) func(context.Context, *waybill.DB, []string) error {
-	return func(ctx context.Context, db *waybill.DB, args []string) error {
+func onNode(a *app, done string, order func(*waybill.DB, context.Context, int) error) clusterFunc {
+	return changing(func(ctx context.Context, db *waybill.DB, args []string) error {
 		node, err := strconv.Atoi(args[0])
 		if err != nil || node < 1 {
 			return usagef("%q is not a node's number, as in 'waybill node list'", args[0])
@@ -21,7 +21,7 @@ func onNode(a *app, done string, order func(*waybill.DB, context.Context, int) e
 			return err
 		}
 		return a.print(struct{}{}, "node %d %s", node, done)
-	}
+	})
 }
 
 func drainCommand(a *app) *cobra.Command {

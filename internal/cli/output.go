@@ -43,7 +43,13 @@ func (a *app) logf(format string, args ...any) {
 
 // logger returns a server's log, which goes to standard error.
 func (a *app) logger(level slog.Level) *slog.Logger {
-	options := &slog.HandlerOptions{Level: level}
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: func(_ []string, attr slog.Attr) slog.Attr {
+		// Pebble's errors would otherwise be printed with their stacks.
+		if err, ok := attr.Value.Any().(error); ok {
+			attr.Value = slog.StringValue(err.Error())
+		}
+		return attr
+	}}
 	if a.json {
 		return slog.New(slog.NewJSONHandler(a.stderr, options))
 	}

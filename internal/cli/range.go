@@ -56,7 +56,7 @@ func rangeSplitCommand(a *app) *cobra.Command {
 		Short:   "Start a range at each key",
 		Example: "  waybill range split shipment/3 shipment/6",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: a.request(func(ctx context.Context, db *waybill.DB, args []string) error {
+		RunE: a.request(changing(func(ctx context.Context, db *waybill.DB, args []string) error {
 			keys := make([][]byte, len(args))
 			for i, arg := range args {
 				keys[i] = []byte(arg)
@@ -65,7 +65,7 @@ func rangeSplitCommand(a *app) *cobra.Command {
 				return err
 			}
 			return a.print(struct{}{}, "a range starts at each key")
-		}),
+		})),
 	}
 }
 
@@ -76,12 +76,12 @@ func rangeMergeCommand(a *app) *cobra.Command {
 		Long:    "Join the range that holds a key with the next one or, if it is the last, with the one before.",
 		Example: "  waybill range merge shipment/3",
 		Args:    cobra.ExactArgs(1),
-		RunE: a.request(func(ctx context.Context, db *waybill.DB, args []string) error {
+		RunE: a.request(changing(func(ctx context.Context, db *waybill.DB, args []string) error {
 			if err := db.Merge(ctx, []byte(args[0])); err != nil {
 				return err
 			}
 			return a.print(struct{}{}, "merged the range of %q", args[0])
-		}),
+		})),
 	}
 }
 
@@ -95,11 +95,11 @@ func transferLeaseCommand(a *app) *cobra.Command {
 	}
 	to := cmd.Flags().Int("to", 0, "the `NODE`'s number, as in 'waybill node list'")
 	cobra.CheckErr(cmd.MarkFlagRequired("to"))
-	cmd.RunE = a.request(func(ctx context.Context, db *waybill.DB, args []string) error {
+	cmd.RunE = a.request(changing(func(ctx context.Context, db *waybill.DB, args []string) error {
 		if err := db.TransferLease(ctx, []byte(args[0]), *to); err != nil {
 			return err
 		}
 		return a.print(struct{}{}, "node %d serves the range of %q", *to, args[0])
-	})
+	}))
 	return cmd
 }

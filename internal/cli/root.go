@@ -1,4 +1,4 @@
-// Package cli is the waybill command. Each file adds a group of commands to the list below, and
+// Package cli is the waybill command. Each file adds commands to a topic below, and
 // they share one [app]: global flags, the connection, output and exit codes.
 //
 // A command's RunE is made by app.request, app.job or app.local. It writes results with app.print,
@@ -7,6 +7,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -14,25 +15,23 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/waybill/api"
 )
 
-// commandGroups lists every group of commands, in the order that help shows them.
-func commandGroups() []func(*app) []*cobra.Command {
-	return []func(*app) []*cobra.Command{
-		writeCommands,
-		readCommands,
-		importCommands,
-		jobCommands,
-		startCommands,
-		clusterCommands,
-		rangeCommands,
-		recoverCommands,
-		backupCommands,
-		devCommands,
-		workloadCommands,
-		blobCommands,
-		certCommands,
-		versionCommands,
+// topic is a heading in the help, and the commands under it.
+type topic struct {
+	title    string
+	commands []func(*app) []*cobra.Command
+}
+
+func topics() []topic {
+	of := func(title string, commands ...func(*app) []*cobra.Command) topic { return topic{title, commands} }
+	return []topic{
+		of("Trying it out", devCommands, workloadCommands),
+		of("Reading and writing", writeCommands, readCommands),
+		of("Imports and backups", importCommands, backupCommands, jobCommands, blobCommands),
+		of("Running a cluster", startCommands, clusterCommands, rangeCommands, certCommands, recoverCommands),
 	}
 }
 
@@ -61,7 +60,13 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if !a.running {
 		// Parsing may have stopped before it reached --json.
 		a.json = a.json || asksForJSON(args)
+		if strings.HasPrefix(err.Error(), "unknown shorthand flag") {
+			err = fmt.Errorf("%w; put -- before a key or a value that starts with a dash", err)
+		}
 		err = usagef("%v", err)
+	} else if ctx.Err() != nil && api.HasCode(err, api.Code_UNAVAILABLE) {
+		// Whatever was being waited for is not to blame.
+		err = api.Errorf(api.Code_ABORTED, "interrupted; nothing was changed")
 	}
 	return a.fail(cmd, err)
 }
@@ -78,6 +83,7 @@ Exit codes: 0 done; 1 failed, and nothing was applied; 2 wrong usage;
   waybill dev --nodes 3 --dir ./cluster --port 7400
   waybill put shipment/1 packed
   waybill scan --prefix shipment/ --as-of -5m`,
+		Version:       version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -85,9 +91,16 @@ Exit codes: 0 done; 1 failed, and nothing was applied; 2 wrong usage;
 	root.SetOut(a.stdout)
 	root.SetErr(a.stderr)
 	a.addGlobalFlags(root)
-	for _, commands := range commandGroups() {
-		root.AddCommand(commands(a)...)
+	for _, t := range topics() {
+		root.AddGroup(&cobra.Group{ID: t.title, Title: t.title + ":"})
+		for _, commands := range t.commands {
+			for _, cmd := range commands(a) {
+				cmd.GroupID = t.title
+				root.AddCommand(cmd)
+			}
+		}
 	}
+	root.AddCommand(versionCommand(a))
 	root.InitDefaultCompletionCmd()
 	for _, cmd := range root.Commands() {
 		a.markRunning(cmd)
@@ -101,7 +114,11 @@ func (a *app) markRunning(cmd *cobra.Command) {
 	if !cmd.Runnable() {
 		cmd.Args = cobra.NoArgs
 		cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-			return usagef("%q needs a subcommand", cmd.CommandPath())
+			var names []string
+			for _, sub := range cmd.Commands() {
+				names = append(names, sub.Name())
+			}
+			return usagef("%q needs a subcommand: %s", cmd.CommandPath(), strings.Join(names, ", "))
 		}
 	}
 	if run := cmd.RunE; run != nil {

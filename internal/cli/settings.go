@@ -51,12 +51,12 @@ func settingsSetCommand(a *app) *cobra.Command {
 		Short:   "Change a setting on every node",
 		Example: "  waybill settings set history 48h\n  waybill settings set history default",
 		Args:    cobra.ExactArgs(2),
-		RunE: a.request(func(ctx context.Context, db *waybill.DB, args []string) error {
+		RunE: a.request(changing(func(ctx context.Context, db *waybill.DB, args []string) error {
 			s, err := db.SetSetting(ctx, args[0], args[1])
 			if err != nil {
 				return err
 			}
 			return a.print(s, "%s is %s", s.Name, s.Value)
-		}),
+		})),
 	}
 }

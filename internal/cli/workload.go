@@ -36,7 +36,8 @@ func demoCommand(a *app) *cobra.Command {
 It starts three nodes and a blob server in a temporary directory, and checks every answer while
 leases move, imports abort and commit, backups run, and nodes are killed and cut off. It then restores
 several moments, compares every row with the clients' record, and cleans up.`,
-		Args: cobra.NoArgs,
+		Example: "  waybill demo",
+		Args:    cobra.NoArgs,
 		RunE: a.local(func(ctx context.Context, _ []string) error {
 			return runWorkload(ctx, a, dev.Config{Nodes: 3}, config)
 		}),

@@ -109,6 +109,7 @@ func (c *Cluster) start(ctx context.Context, config Config) (err error) {
 	if err := c.checkFit(ctx); err != nil {
 		return err
 	}
+	c.leaveOutDecommissioned()
 	if config.Partitionable {
 		if c.network, err = startNetwork(c.Nodes); err != nil {
 			return err
