@@ -61,6 +61,7 @@ type Cluster struct {
 	Blob          *Process
 
 	dir         string
+	ports       ports
 	blobAddress string
 	access      access
 	lock        io.Closer
@@ -302,6 +303,7 @@ func (c *Cluster) Shutdown(grace time.Duration) {
 	if c.network != nil {
 		c.network.close()
 	}
+	c.ports.release()
 	c.lock.Close()
 }
 

@@ -3,6 +3,7 @@ package dev
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"path/filepath"
@@ -20,11 +21,34 @@ const (
 
 // ports lays out a cluster's ports in blocks: the nodes' own, their HTTP servers, and what the nodes
 // listen on behind proxies. The blob server's comes last.
-type ports struct{ first, nodes int }
+type ports struct {
+	first, nodes int
+	// claims keep other clusters from picking the same free ports.
+	claims []io.Closer
+}
 
-func (p ports) port(block, i int) int { return p.first + block*max(p.nodes, minPortBlock) + i }
+// claim binds, by UDP, the first port of each hundred that the cluster uses. A check of the TCP ports would
+// miss those of a node that has yet to start, or is down.
+func (p *ports) claim() error {
+	for port := p.first; port <= p.port(blobBlock, 0); port += 100 {
+		claim, err := net.ListenPacket("udp", fmt.Sprintf("127.0.0.1:%d", port))
+		if err != nil {
+			return err
+		}
+		p.claims = append(p.claims, claim)
+	}
+	return nil
+}
 
-func (p ports) address(block, i int) string { return fmt.Sprintf("127.0.0.1:%d", p.port(block, i)) }
+func (p *ports) release() {
+	for _, claim := range p.claims {
+		claim.Close()
+	}
+}
+
+func (p *ports) port(block, i int) int { return p.first + block*max(p.nodes, minPortBlock) + i }
+
+func (p *ports) address(block, i int) string { return fmt.Sprintf("127.0.0.1:%d", p.port(block, i)) }
 
 const (
 	nodeBlock = iota
@@ -38,14 +62,15 @@ const (
 func freePorts(nodes int) (ports, error) {
 	var err error
 	for range 100 {
-		p := ports{first: 10_000 + rand.IntN(10_000), nodes: nodes}
-		err = checkFree(p.address(blobBlock, 0))
+		p := ports{first: 10_000 + 100*rand.IntN(100), nodes: nodes}
+		err = errors.Join(p.claim(), checkFree(p.address(blobBlock, 0)))
 		for i := range blobBlock * nodes {
 			err = errors.Join(err, checkFree(p.address(i/nodes, i%nodes)))
 		}
 		if err == nil {
 			return p, nil
 		}
+		p.release()
 	}
 	return ports{}, fmt.Errorf("find free ports: %w", err)
 }
@@ -60,7 +85,7 @@ func checkFree(address string) error {
 
 // Validate refuses a number of nodes or a port that cannot work.
 func (c Config) Validate() error {
-	switch room := (ports{nodes: c.Nodes}).port(blobBlock, 0); {
+	switch room := (&ports{nodes: c.Nodes}).port(blobBlock, 0); {
 	case c.Nodes < 1 || c.Nodes > 1000:
 		return api.Errorf(api.Code_INVALID, "--nodes must be between 1 and 1000")
 	case c.Port < 0 || c.Port > maxPort-room:
@@ -84,18 +109,19 @@ func choosePorts(config Config) (ports, error) {
 func plan(config Config) (*Cluster, error) {
 	started := config.Nodes
 	config.Nodes += config.Spares
-	p, err := choosePorts(config)
-	if err != nil {
-		return nil, err
-	}
 	dir, err := filepath.Abs(config.Dir)
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{dir: dir, blobAddress: p.address(blobBlock, 0)}
-	if c.access, err = newAccess(config.CertsDir); err != nil {
+	access, err := newAccess(config.CertsDir)
+	if err != nil {
 		return nil, err
 	}
+	p, err := choosePorts(config)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{dir: dir, ports: p, blobAddress: p.address(blobBlock, 0), access: access}
 	c.Blob = &Process{
 		Command: append([]string{config.Binary, "blob", "serve", "--dir", c.blobDir(), "--listen", c.blobAddress}, c.access.flags...),
 		Log:     c.blobDir() + ".log",
