@@ -54,3 +54,15 @@ func TestDevKeepsItsPromisesToScripts(t *testing.T) {
 	require.Equal(t, c.Endpoints, awaitCluster(t, dir).Endpoints)
 	require.Contains(t, waybill("get", "greeting").stdout.String(), "still here")
 }
+
+func TestDevReopensWithoutADecommissionedNode(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	dev := start(t, "dev", "--nodes", "4", "--dir", dir, "--port", "0", "--timeout", patience.String())
+	start(t, "node", "decommission", "1", "--endpoints", awaitCluster(t, dir).Endpoints[1]).requireExit(0)
+	dev.interrupt().requireExit(0)
+	start(t, "dev", "--nodes", "4", "--dir", dir, "--port", "0")
+	c := awaitCluster(t, dir)
+	require.Len(t, c.Nodes, 3)
+	require.Equal(t, 2, c.Nodes[0].ID)
+}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -103,6 +104,15 @@ func (p *process) requireCleanedUp() {
 func eventually(t *testing.T, what string, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, condition, patience, 20*time.Millisecond, what)
+}
+
+// serveBlobs starts a blob server, and returns its endpoint.
+func serveBlobs(t *testing.T, dir string, flags ...string) string {
+	server := start(t, append([]string{"blob", "serve", "--dir", dir, "--listen", "127.0.0.1:0", "--json"}, flags...)...)
+	eventually(t, "the blob server starts", func() bool { return strings.HasSuffix(server.stdout.String(), "\n") })
+	var printed struct{ Endpoint string }
+	server.decode(&printed)
+	return printed.Endpoint
 }
 
 func listening(address string) bool {

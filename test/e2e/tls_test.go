@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"net"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -30,12 +28,8 @@ func TestBackupsUnderTLS(t *testing.T) {
 	as(admin, "put", "k", "v").requireExit(0)
 	as("", "get", "k", "--timeout", "500ms").requireExit(1)
 
-	var own struct{ Endpoint string }
-	server := as(vault, "blob", "serve", "--dir", filepath.Join(dir, "vault"), "--listen", "127.0.0.1:0", "--json")
-	eventually(t, "the blob server starts", func() bool { return strings.HasSuffix(server.stdout.String(), "\n") })
-	server.decode(&own)
-
-	for i, url := range []string{c.BackupURL, "s3://backups/ledger?endpoint=" + own.Endpoint} {
+	own := serveBlobs(t, t.TempDir(), "--certs-dir", vault)
+	for i, url := range []string{c.BackupURL, "s3://backups/ledger?endpoint=" + own} {
 		require.Contains(t, url, "https://")
 		as(admin, "backup", "create", url, "--prefix", "k").requireExit(0)
 		as(admin, "restore", url, "--as-of", "latest", "--into-prefix", strings.Repeat("copy/", i+1)).requireExit(0)
@@ -47,8 +41,6 @@ func TestBackupsUnderTLS(t *testing.T) {
 	}
 
 	// A blob server's certificate does not make it a node.
-	_, port, err := net.SplitHostPort(strings.TrimPrefix(own.Endpoint, "https://"))
-	require.NoError(t, err)
-	refusal := start(t, "get", "k", "--endpoints", "127.0.0.1:"+port, "--certs-dir", admin, "--timeout", "2s").requireExit(1)
+	refusal := start(t, "get", "k", "--endpoints", strings.TrimPrefix(own, "https://"), "--certs-dir", admin, "--timeout", "2s").requireExit(1)
 	require.Contains(t, refusal.stderr.String(), "has the role blob, not node")
 }
