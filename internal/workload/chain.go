@@ -48,13 +48,7 @@ func (r *run) chainURL(ctx context.Context) (string, error) {
 		return "", err
 	}
 	location.Path = location.Key(r.identity.Name)
-	var certs *auth.Certs
-	if r.CertsDir != "" {
-		if certs, err = auth.Load(r.CertsDir, auth.ClientName); err != nil {
-			return "", err
-		}
-	}
-	store, err := blob.OpenWith(certs)(ctx, location.String())
+	store, err := r.openBlobs(ctx, location)
 	if err != nil {
 		return "", err
 	}
@@ -64,6 +58,16 @@ func (r *run) chainURL(ctx context.Context) (string, error) {
 		}
 	}
 	return location.String(), nil
+}
+
+func (r *run) openBlobs(ctx context.Context, location blob.Location) (_ blob.Store, err error) {
+	var certs *auth.Certs
+	if r.CertsDir != "" {
+		if certs, err = auth.Load(r.CertsDir, auth.ClientName); err != nil {
+			return nil, err
+		}
+	}
+	return blob.OpenWith(certs)(ctx, location.Servers()[0].String())
 }
 
 // extend takes a backup, which is a full one the first time. Only client 0 calls it.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,7 +26,7 @@ const (
 // share of the duration and for the step before. The incrementals keep their own time.
 func (r *run) events(ctx context.Context, traffic *ledger.Traffic) error {
 	started := time.Now()
-	if _, err := r.backUp(ctx); err != nil {
+	if _, err := team.Once(ctx, r.team, func() (waybill.Link, error) { return r.chain.extend(ctx) }); err != nil {
 		return err
 	}
 	r.Logf("took the first backup")
@@ -71,51 +70,39 @@ func (r *run) events(ctx context.Context, traffic *ledger.Traffic) error {
 	return group.Wait()
 }
 
-// backUp takes a backup once all clients are ready for it.
-func (r *run) backUp(ctx context.Context) (waybill.Link, error) {
-	if err := r.team.Wait(ctx); err != nil {
-		return waybill.Link{}, err
-	}
-	return team.Once(ctx, r.team, func() (waybill.Link, error) { return r.chain.extend(ctx) })
-}
-
 func (r *run) abortImport(ctx context.Context) error {
-	options := waybill.ImportOptions{Hold: true, OnExisting: waybill.ReplaceExisting, Repeatable: true}
 	started := time.Now()
-	held, err := r.db.ImportRows(ctx, importRows(r.ledger.AbortedImport()), options)
+	held, err := r.runImport(ctx, r.ledger.AbortedImport(), waybill.ImportOptions{Hold: true, OnExisting: waybill.ReplaceExisting})
 	if err != nil {
 		return fmt.Errorf("run the import that is to abort: %w", err)
 	}
-	rows, backupErr := team.Sum(ctx, r.team, int64(held.Rows))
-	r.report.AbortedImport = &Import{Rows: rows, Seconds: rounded(time.Since(started).Seconds())}
-	var link waybill.Link
-	if backupErr == nil {
-		r.Logf("imported %d rows and held them", rows)
-		link, backupErr = r.backUp(ctx)
-	}
-	started = time.Now()
-	// Even an interrupted run aborts its import, which would otherwise be held for a day.
-	abortCtx, cancel := outlast(ctx, 5*time.Second)
-	defer cancel()
-	if err := r.db.AbortImport(abortCtx, held.Job); err != nil {
-		return fmt.Errorf("abort import %v: %w", held.Job, err)
-	}
-	if backupErr != nil {
-		return backupErr
-	}
-	if err := r.team.Wait(ctx); err != nil {
-		return err
-	}
-	r.report.AbortedImport.AbortSeconds = rounded(time.Since(started).Seconds())
-	after, err := team.Once(ctx, r.team, func() (waybill.Timestamp, error) { return r.db.Now(ctx) })
+	r.report.AbortedImport = &Import{Rows: held.Rows, Seconds: rounded(time.Since(started).Seconds())}
+	r.Logf("imported %d rows and held them", held.Rows)
+	moments, err := team.Once(ctx, r.team, func() ([]moment, error) { return r.backUpAndAbort(ctx, held.Job) })
 	if err != nil {
 		return err
 	}
-	r.chain.remember("inside the aborted import", link.End)
-	r.chain.remember("just after the abort", after)
-	r.report.ImportsAborted += r.team.Size
+	r.chain.moments = append(r.chain.moments, moments...)
+	r.report.ImportsAborted++
 	r.Logf("took a backup and aborted the import")
 	return nil
+}
+
+func (r *run) backUpAndAbort(ctx context.Context, job waybill.JobID) ([]moment, error) {
+	link, backupErr := r.chain.extend(ctx)
+	// Even an interrupted run aborts its import, which would otherwise be held for a day.
+	abortCtx, cancel := outlast(ctx, 5*time.Second)
+	defer cancel()
+	started := time.Now()
+	if err := r.db.AbortImport(abortCtx, job); err != nil {
+		return nil, fmt.Errorf("abort import %v: %w", job, err)
+	}
+	if backupErr != nil {
+		return nil, backupErr
+	}
+	r.report.AbortedImport.AbortSeconds = rounded(time.Since(started).Seconds())
+	after, err := r.db.Now(ctx)
+	return []moment{{"inside the aborted import", link.End}, {"just after the abort", after}}, err
 }
 
 // outlast returns a context that ends some time after its parent.
@@ -131,39 +118,20 @@ func outlast(parent context.Context, by time.Duration) (context.Context, context
 func (r *run) commitImport(ctx context.Context) error {
 	r.unsure = true
 	rows, skipped := r.ledger.CommittedImport()
-	done, err := r.db.ImportRows(ctx, importRows(rows), waybill.ImportOptions{OnExisting: waybill.SkipExisting, Repeatable: true})
+	done, err := r.runImport(ctx, rows, waybill.ImportOptions{OnExisting: waybill.SkipExisting})
 	if err != nil {
 		return fmt.Errorf("run the import that is to commit: %w", err)
 	}
-	if done.Skipped != skipped {
+	if done.Skipped != skipped && r.team.Index == 0 {
 		r.ledger.Violatef("the import skipped %d rows, but %d of its keys exist", done.Skipped, skipped)
 	}
-	results, err := team.Gather(ctx, r.team, done)
-	if err != nil {
-		return err
-	}
-	var timestamps []uint64
-	var total uint64
-	for _, result := range results {
-		timestamps, total = append(timestamps, uint64(result.Timestamp)), total+result.Rows
-	}
-	r.ledger.Imported(timestamps...)
+	r.ledger.Imported(uint64(done.Timestamp))
 	r.unsure = false
-	r.chain.remember("just before the import's commit", results[0].Timestamp-1)
-	r.chain.remember("at the import's commit", results[0].Timestamp)
-	r.report.ImportsCommitted += r.team.Size
-	r.Logf("imported %d rows and committed them", total)
+	r.chain.remember("just before the import's commit", done.Timestamp-1)
+	r.chain.remember("at the import's commit", done.Timestamp)
+	r.report.ImportsCommitted++
+	r.Logf("imported %d rows and committed them", done.Rows)
 	return nil
-}
-
-func importRows(rows iter.Seq2[[]byte, []byte]) iter.Seq2[waybill.Row, error] {
-	return func(yield func(waybill.Row, error) bool) {
-		for key, value := range rows {
-			if !yield(waybill.Row{Key: key, Value: value}, nil) {
-				return
-			}
-		}
-	}
 }
 
 func (r *run) purge(ctx context.Context) error {

@@ -21,7 +21,7 @@ import (
 	"github.com/tallowmere/waybill/internal/workload/team"
 )
 
-const recordVersion = 1
+const recordVersion = 2
 
 // identity decides a run's keys and values, and who sends what.
 type identity struct {
@@ -99,7 +99,7 @@ func (r *run) begin(ctx context.Context) (resumed bool, err error) {
 		return false, err
 	case id.Mix != r.Mix || id.Shipments != r.Shipments || id.Ranges != r.Ranges:
 		return false, api.Errorf(api.Code_INVALID, "%s goes with --mix %s --shipments %d --ranges %d", r.Record, id.Mix.Name, id.Shipments, id.Ranges)
-	case s.Ledger.Imported != nil && !r.Quiet && !r.skips(StepCommit):
+	case s.Ledger.Imported != 0 && !r.Quiet && !r.skips(StepCommit):
 		return false, api.Errorf(api.Code_INVALID, "the run in %s has committed its import; pass --skip %s", r.Record, StepCommit)
 	}
 	return true, r.adopt(ctx, s)

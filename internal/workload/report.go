@@ -89,9 +89,9 @@ func (b *BySecond) add(s *ledger.Second) {
 	b.TxnP99 = append(b.TxnP99, ms(s.Txns.Percentile(99)))
 }
 
-// Import is the rows of all clients' imports, how long until the last was held, and how long the aborts took.
+// Import is the size of the aborted import, how long until it was held, and how long the abort took.
 type Import struct {
-	Rows         int64   `json:"rows"`
+	Rows         uint64  `json:"rows"`
 	Seconds      float64 `json:"duration_s"`
 	AbortSeconds float64 `json:"abort_s"`
 }

@@ -42,7 +42,7 @@ func TestWorkloadSpreadOverSeveralClients(t *testing.T) {
 
 	loud := clients(0, ledger("--rate", "200", "--lease-moves", "10", "--skip", "restores", "--backup-url", c.BackupURL)...)
 	require.Equal(t, loaded["prefix"], loud["prefix"])
-	require.EqualValues(t, 3, loud["imports_committed"])
+	require.EqualValues(t, 1, loud["imports_committed"])
 	for _, moment := range []string{"1", "4", "7"} {
 		require.EqualValues(t, 1, clients(0, "restore", "--moment", moment)["restores_checked"])
 	}

@@ -47,7 +47,7 @@ func (l *Ledger) importBand() (from, to uint32) {
 
 // AbortedImport returns, unsorted, the rows of an import that must never commit. Some are new, some
 // have the keys of the later [Ledger.CommittedImport], and some replace live headers. Each share of a
-// run imports its own stretch of the band.
+// run has some of the rows, of both imports.
 func (l *Ledger) AbortedImport() iter.Seq2[[]byte, []byte] {
 	return l.importRows(func(shipment, number uint32) Row {
 		row := l.row(stamp{kind: kindAborted, shipment: shipment, number: 2 * number})
@@ -64,40 +64,26 @@ func (l *Ledger) CommittedImport() (rows iter.Seq2[[]byte, []byte], skipped uint
 	fresh := l.importRows(func(shipment, number uint32) Row {
 		return l.row(stamp{kind: kindImported, shipment: shipment, number: number})
 	})
-	from, to := l.part(l.share.Index, l.importFrom, l.importTo)
 	return func(yield func(key, value []byte) bool) {
-		for shipment := from; shipment < to; shipment += skippedEvery {
+		for shipment := l.importFrom; shipment < l.importTo && l.share.Index == 0; shipment += skippedEvery {
 			if !yield(l.key(nil, stamp{kind: kindHeader, shipment: shipment}), l.value(nil, stamp{kind: kindAborted, shipment: shipment})) {
 				return
 			}
 		}
 		fresh(yield)
-	}, uint64(to-from+skippedEvery-1) / skippedEvery
+	}, uint64(l.importTo-l.importFrom+skippedEvery-1) / skippedEvery
 }
 
-// Imported records when the rows of each share's [Ledger.CommittedImport] appeared. No audit may be running.
-func (l *Ledger) Imported(timestamps ...uint64) { l.imported = timestamps }
-
-// importedBy reports whether a shipment has its imported rows at a timestamp.
-func (l *Ledger) importedBy(shipment uint32, timestamp uint64) bool {
-	if shipment < l.importFrom || shipment >= l.importTo {
-		return false
-	}
-	for i, at := range l.imported {
-		if _, end := l.part(uint32(i), l.importFrom, l.importTo); shipment < end {
-			return at <= timestamp
-		}
-	}
-	return false
-}
+// Imported records when the rows of [Ledger.CommittedImport] appeared.
+func (l *Ledger) Imported(timestamp uint64) { l.imported.Store(timestamp) }
 
 func (l *Ledger) importRows(build func(shipment, number uint32) Row) iter.Seq2[[]byte, []byte] {
-	from, to := l.part(l.share.Index, l.importFrom, l.importTo)
-	count := (to - from) * importedRows
+	count := (l.importTo - l.importFrom) * importedRows
+	first, end := l.part(count)
 	return func(yield func(key, value []byte) bool) {
-		for i := range count {
+		for i := first; i < end; i++ {
 			n := scramble(i, count, l.seed)
-			if row := build(from+n/importedRows, n%importedRows); !yield(row.Key, row.Value) {
+			if row := build(l.importFrom+n/importedRows, n%importedRows); !yield(row.Key, row.Value) {
 				return
 			}
 		}

@@ -44,7 +44,7 @@ type Config struct {
 	Ranges int
 	// NoHeadroom lets the traffic's process collect its garbage as often as any other would.
 	NoHeadroom bool
-	Share  Share
+	Share      Share
 }
 
 // Ledger is one run. Its methods are safe for concurrent use, except where they say otherwise.
@@ -63,7 +63,7 @@ type Ledger struct {
 	share     Share
 	block     uint32 // how many shipments in a row belong to one share
 	histories []atomic.Pointer[history]
-	imported  []uint64 // when each share's import committed; nil if they have not
+	imported  atomic.Uint64 // when the import committed; zero if it has not
 
 	mu         sync.Mutex
 	violations int

@@ -51,7 +51,7 @@ func (l *Ledger) Stretches() (stretches []iter.Seq2[[]byte, []byte]) {
 	for _, p := range l.indexPieces(nil) {
 		add(p.rows)
 	}
-	first, end := l.part(l.share.Index, 0, l.config.Shipments)
+	first, end := l.part(l.config.Shipments)
 	for from := first; from < end; from += shipmentsPerStretch {
 		add(func(yield func(stamp) bool) {
 			for shipment := from; shipment < min(from+shipmentsPerStretch, end) && l.shipmentRows(shipment, nil, 0, yield); {

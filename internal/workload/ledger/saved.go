@@ -2,7 +2,7 @@ package ledger
 
 // Record is what a ledger knows beyond its [Config], in a form that can be stored.
 type Record struct {
-	Imported []uint64
+	Imported uint64
 	// Histories has, for each shipment that was written to: its number, its attempts, and its counts of
 	// commits and purges; then the attempt, depot and timestamp of each commit; then the bound and
 	// timestamp of each purge.
@@ -11,7 +11,7 @@ type Record struct {
 
 // Record returns the record. Traffic must have stopped and been settled.
 func (l *Ledger) Record() Record {
-	r := Record{Imported: l.imported}
+	r := Record{Imported: l.imported.Load()}
 	for shipment, h := range l.written {
 		r.Histories = append(r.Histories, uint64(shipment), uint64(h.attempts), uint64(len(h.commits)), uint64(len(h.purges)))
 		for _, c := range h.commits {
@@ -26,7 +26,7 @@ func (l *Ledger) Record() Record {
 
 // Resume takes up the record of a ledger with the same [Config], in place of [Ledger.Load].
 func (l *Ledger) Resume(r Record) {
-	l.imported = r.Imported
+	l.Imported(r.Imported)
 	rest := r.Histories
 	next := func() (n uint64) {
 		n, rest = rest[0], rest[1:]

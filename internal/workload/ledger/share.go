@@ -51,8 +51,8 @@ func (l *Ledger) written(yield func(uint32, *history) bool) {
 	}
 }
 
-// part returns the i-th of as many equal parts of [from, to) as there are shares.
-func (l *Ledger) part(i, from, to uint32) (first, end uint32) {
-	cut := func(i uint32) uint32 { return from + uint32(uint64(to-from)*uint64(i)/uint64(l.share.Of)) }
-	return cut(i), cut(i + 1)
+// part returns this share's equal part of [0, n).
+func (l *Ledger) part(n uint32) (first, end uint32) {
+	cut := func(i uint32) uint32 { return uint32(uint64(n) * uint64(i) / uint64(l.share.Of)) }
+	return cut(l.share.Index), cut(l.share.Index + 1)
 }

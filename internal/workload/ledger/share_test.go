@@ -58,12 +58,13 @@ func TestSharesCompareEveryRowOnceAtEveryMoment(t *testing.T) {
 		store := all[0].store
 		loaded := store.clock
 		all.traffic(random, 1000)
-		var imported []uint64
-		for _, b := range all {
-			imported = append(imported, b.ingest(b.skipExisting()))
-		}
+		imported := all[0].ingest(func(yield func(key, value []byte) bool) {
+			for _, b := range all {
+				b.skipExisting()(yield)
+			}
+		})
 		for i, b := range all {
-			b.Imported(imported...)
+			b.Imported(imported)
 			_, err := b.Purge(t.Context())
 			require.NoError(t, err)
 			all[i].Ledger = New(store, b.config)

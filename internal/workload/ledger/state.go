@@ -116,7 +116,7 @@ func (l *Ledger) shipmentRows(shipment uint32, h *history, timestamp uint64, yie
 	if !yield(stamp{kindHeader, shipment, uint32(len(commits)), l.lastWriter(shipment, commits)}) {
 		return false
 	}
-	if !l.importedBy(shipment, timestamp) {
+	if at := l.imported.Load(); at == 0 || at > timestamp || shipment < l.importFrom || shipment >= l.importTo {
 		return true
 	}
 	for number := range uint32(importedRows) {
