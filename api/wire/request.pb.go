@@ -545,7 +545,8 @@ type Response struct {
 	// Scan: the end of the range or, for a reverse scan, its start. A timestamp taken at the holder
 	// is at or above every commit acknowledged in the request's span as far as this bound.
 	Bound []byte `protobuf:"bytes,17,opt,name=bound,proto3" json:"bound,omitempty"`
-	// Get: others queue for the lock, so the transaction's next requests are urgent.
+	// Get: others queue for the lock, so the transaction's next requests are urgent. Prepare: it was urgent.
+	// Such a response waits for no batch to fill.
 	Contended     bool `protobuf:"varint,31,opt,name=contended,proto3" json:"contended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

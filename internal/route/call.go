@@ -3,6 +3,7 @@ package route
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -65,9 +66,10 @@ type call struct {
 	refused  bool  // the last round ended with OVERLOADED
 	cause    error // why the request has not been served yet
 	silences int   // how often it has stopped waiting for a node
-	// While the call is a range's scout: that range, and the holder that it last had.
-	scouting uint64
-	missed   wire.StoreID
+	// While the call is a range's scout: that range, the holder that it last had, and since when.
+	scouting      uint64
+	missed        wire.StoreID
+	scoutingSince time.Duration
 }
 
 func (c *call) key() []byte {
@@ -190,12 +192,14 @@ func (c *call) served(h hop, resp *wire.Response) {
 func (c *call) pause(ctx context.Context) bool {
 	r := c.router
 	if c.scouting == 0 && !c.hasHolder(r.reachable) {
-		r.overload.faulted.Store(true)
 		if found := r.scouts.join(c.route.Range.Id); found != nil {
 			c.endRound()
 			return awaitScout(ctx, found)
 		}
-		c.scouting, c.missed = c.route.Range.Id, c.route.Holder
+		c.scouting, c.missed, c.scoutingSince = c.route.Range.Id, c.route.Holder, r.mono()
+	}
+	if c.scouting != 0 {
+		c.noteFault()
 	}
 	if source, lookUp := c.endRound(); lookUp {
 		r.refresh(c.key(), c.req.Reverse(), source)

@@ -26,10 +26,15 @@ const (
 	maxBacklog   = 32 * backlogLevel
 	burstTicks   = 20
 	faultTicks   = 100
+	// For relapseTicks after it has shed load, a backlog is taken for the same overload after againTicks.
+	relapseTicks = 300
+	againTicks   = 2
+	// A range has met a fault if its holder is out of reach, or if it has had none for faultAfter.
+	faultAfter = time.Second
 	// A backlog has ended after calmTicks below the level.
 	calmTicks = 3
 	// Shedding ends after reliefTicks in a row that failed fewer than one call in reliefShare.
-	reliefTicks = 5
+	reliefTicks = 20
 	reliefShare = 100
 )
 
@@ -38,14 +43,14 @@ var errShed = api.Errorf(api.Code_OVERLOADED, "the cluster is overloaded, and th
 // overload decides when a client sheds load. Its calls then pass gates, and fail at once if those are shut.
 type overload struct {
 	shedding atomic.Bool
-	faulted  atomic.Bool // a call has found its range without a holder, since the last tick
+	faulted  atomic.Bool // a call has met a fault since the last tick
 	_        [64]byte    // every call reads shedding
 
 	waiting        atomic.Int64 // calls that wait to bring new work to an overloaded node again
 	passed, failed atomic.Int64 // while shedding
 
 	// The router's ticker owns the rest, which are counts of its ticks.
-	standing, calm, sinceFault int
+	standing, calm, sinceFault, sinceShed int
 }
 
 // tick is told how many calls are held up at nodes.
@@ -57,6 +62,7 @@ func (o *overload) tick(late int) {
 		if o.calm++; o.failed.Swap(0)*reliefShare > o.passed.Swap(0) || late > 0 {
 			o.calm = 0
 		}
+		o.sinceShed = 0
 		o.shedding.Store(o.calm < reliefTicks)
 		return
 	}
@@ -68,8 +74,10 @@ func (o *overload) tick(late int) {
 		o.standing = 0
 	}
 	patience := burstTicks
-	if o.sinceFault < faultTicks {
+	if o.sinceShed++; o.sinceFault < faultTicks {
 		patience = faultTicks
+	} else if o.sinceShed < relapseTicks {
+		patience = againTicks
 	}
 	if o.standing > patience && o.calm == 0 || backlog >= maxBacklog {
 		o.standing, o.calm = 0, 0
@@ -105,6 +113,14 @@ func (r *Router) exchangeAtGates(ctx context.Context, s *session, req *wire.Requ
 		defer inFlight.Add(-1)
 	}
 	return r.exchangeOn(ctx, s, req, forward, silences, into)
+}
+
+// noteFault is called by a scout between its rounds.
+func (c *call) noteFault() {
+	r := c.router
+	if r.mono()-c.scoutingSince > faultAfter || c.missed != 0 && !r.reachable(c.missed) {
+		r.overload.faulted.Store(true)
+	}
 }
 
 // giveWay pauses after a refusal for overload, and returns false if ctx has ended.

@@ -95,7 +95,7 @@ func newRouter(options rpc.Options, node *NodeConfig) *Router {
 		refreshes: make(chan struct{}, maxLookups),
 		started:   time.Now(),
 		rounds:    rounds{pacer: pace.New(narrowHold)},
-		overload:  overload{sinceFault: faultTicks},
+		overload:  overload{sinceFault: faultTicks, sinceShed: relapseTicks},
 		tasks:     NewTasks(),
 	}
 	r.waiters.New = newWaiter

@@ -139,7 +139,7 @@ func TestSheddingClientGetsTimelyAnswersAndStopsWithTheOverload(t *testing.T) {
 		assert.Greater(c.t, timely.Load(), int64(perSecond*8/10))
 		assert.Greater(c.t, timely.Load()+refusedAtOnce.Load(), int64(2*perSecond*95/100))
 
-		offer(perSecond/4, 2*time.Second)
+		offer(perSecond/4, 3*time.Second)
 		offer(100*perSecond, 5*time.Millisecond)
 		calls.Wait()
 		assert.Zero(c.t, refusedAtOnce.Load()+failed.Load(), "a burst is absorbed again")

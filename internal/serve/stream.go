@@ -186,6 +186,8 @@ func (st *stream) serve(req *wire.Request, waited time.Duration) {
 	}
 	done := func(resp *wire.Response) {
 		st.budget.give(cost)
+		// A hot key's next turn waits for the vote.
+		resp.Contended = resp.Contended || req.Urgent && req.Prepare != nil
 		st.respond(id, read, resp)
 	}
 	if err := st.check(req); err != nil {
