@@ -10,6 +10,8 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/mvcc"
+	"github.com/tallowmere/waybill/internal/replica"
 	"github.com/tallowmere/waybill/internal/server"
 	"github.com/tallowmere/waybill/internal/server/servertest"
 	"github.com/tallowmere/waybill/internal/statefile"
@@ -152,6 +154,18 @@ func TestStoreOfAnUnknownVersionIsRefused(t *testing.T) {
 	require.NoError(t, statefile.Write(c.Disk(0), data+"/identity", 200, nil))
 	_, err := server.Start(c.Config(0))
 	require.True(t, api.HasCode(err, api.Code_REFUSED), err)
+}
+
+func TestReplicasOfAnUnknownFormatAreRefused(t *testing.T) {
+	c := start(t, 1)
+	c.Stop(0)
+	stopped, err := server.OpenStopped(c.Disk(0), servertest.Dir)
+	require.NoError(t, err)
+	require.NoError(t, replica.CommitLocals(stopped.Engine, []mvcc.Local{{Name: []byte("replica-format"), Value: []byte{200}}}))
+	require.NoError(t, stopped.Close())
+	_, err = server.Start(c.Config(0))
+	require.True(t, api.HasCode(err, api.Code_REFUSED), err)
+	require.False(t, c.hasSetAside(0))
 }
 
 // R4: a disk that was found to be old stays out, even when the peer that knew it is away.

@@ -38,7 +38,7 @@ func paste(t *testing.T, dir, commands string, variables ...string) string {
 	defer cancel()
 	shell := exec.CommandContext(ctx, "sh", "-ec", commands)
 	shell.Dir = dir
-	shell.Env = append(variables, "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"), "HOME="+dir, "AWS_EC2_METADATA_DISABLED=true")
+	shell.Env = append([]string{"PATH=" + filepath.Dir(binary) + ":" + os.Getenv("PATH"), "HOME=" + dir, "AWS_EC2_METADATA_DISABLED=true"}, variables...)
 	shell.Cancel = func() error { return shell.Process.Signal(os.Interrupt) }
 	shell.WaitDelay = 30 * time.Second
 	printed, err := shell.CombinedOutput()
