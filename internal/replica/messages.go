@@ -9,8 +9,15 @@ import (
 	"github.com/tallowmere/waybill/internal/raftlog"
 )
 
-// Round collects, over all replicas of a loop, what goes to the log together.
+// Letter is a message and the store that it is for.
+type Letter struct {
+	To      wire.StoreID
+	Message *wire.RangeMessage
+}
+
+// Round collects, over all replicas of a turn, what goes to the network and to the log together.
 type Round struct {
+	Mail   []Letter
 	Writes []raftlog.Write
 	// Receipts are to be delivered on the loop once Writes are durable.
 	Receipts []Receipt
@@ -35,18 +42,23 @@ func (rc Receipt) Deliver() {
 	}
 }
 
-// Poll takes new proposals to Raft, sends what Raft has to send, and adds its writes to the round.
+// Poll takes new proposals to Raft, and adds the replica's messages and writes to the round.
 func (r *Replica) Poll(round *Round, now time.Duration) {
-	if r.group == nil {
-		return
+	if r.group != nil {
+		r.proposeQueued(now)
+		r.pollGroup(round, now)
+		if len(r.reports) > 0 {
+			round.Receipts = append(round.Receipts, Receipt{Replica: r, group: r.group, reports: r.reports})
+			r.reports = nil
+		}
 	}
-	r.proposeQueued(now)
-	r.pollGroup(round, now)
-	if len(r.reports) > 0 {
-		round.Receipts = append(round.Receipts, Receipt{Replica: r, group: r.group, reports: r.reports})
-		r.reports = nil
-	}
+	round.Mail = append(round.Mail, r.mail...)
+	clear(r.mail)
+	r.mail = r.mail[:0]
 }
+
+// HasMail reports whether messages wait for a poll.
+func (r *Replica) HasMail() bool { return len(r.mail) > 0 }
 
 func (r *Replica) pollGroup(round *Round, now time.Duration) {
 	for {
@@ -94,15 +106,15 @@ func (r *Replica) send(m *wire.RangeMessage) {
 	}
 	m.Urgent = r.Urgent()
 	if to := r.member(m.To); to != nil {
-		r.env.Host.Send(to.Store, m)
+		r.mail = append(r.mail, Letter{to.Store, m})
 	} else if store, ok := r.strangers[m.To]; ok {
-		r.env.Host.Send(store, m)
+		r.mail = append(r.mail, Letter{store, m})
 	}
 }
 
 func (r *Replica) tell(to *wire.Replica, m *wire.RangeMessage) {
 	m.Range, m.From, m.To = r.id.Range, r.id.Serial, to.Serial
-	r.env.Host.Send(to.Store, m)
+	r.mail = append(r.mail, Letter{to.Store, m})
 }
 
 // Receive takes a message from another store's replica.

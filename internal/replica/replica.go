@@ -44,7 +44,6 @@ type Host interface {
 	Post(r *Replica, fn func())
 	// Go runs fn in the background, with a context that ends when the store closes.
 	Go(fn func(context.Context))
-	Send(to wire.StoreID, m *wire.RangeMessage)
 	// Ask sends a request to whichever store serves it.
 	Ask(ctx context.Context, req *wire.Request) (*wire.Response, error)
 	// SendCopy sends a snapshot of the range, and returns the index as of which the receiver has it.
@@ -86,6 +85,9 @@ type Replica struct {
 	group *consensus.Group
 	// strangers holds the stores of replicas that the descriptor here does not list yet.
 	strangers map[uint32]wire.StoreID
+
+	// mail leaves with the next poll.
+	mail []Letter
 
 	// committed holds the entries that are still to apply, and staged those in the loop's batch.
 	committed []*raftpb.Entry

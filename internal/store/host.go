@@ -16,8 +16,6 @@ func (h host) Post(r *replica.Replica, fn func()) { h.loopOf(r).post(event{repli
 // Go is only called from tasks, so the store cannot have finished closing.
 func (h host) Go(fn func(context.Context)) { h.tasks.Go(func() { fn(h.ctx) }) }
 
-func (h host) Send(to wire.StoreID, m *wire.RangeMessage) { h.cfg.Network.Send(to, m) }
-
 func (h host) Ask(ctx context.Context, req *wire.Request) (*wire.Response, error) {
 	return h.cfg.Cluster.Do(ctx, req)
 }

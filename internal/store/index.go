@@ -22,6 +22,8 @@ type index struct {
 	onPeers func([]wire.StoreID)
 	// byKey is a copy of tree that is never modified.
 	byKey atomic.Pointer[slots]
+	// peers is the length of shared.
+	peers atomic.Int64
 
 	mu   sync.RWMutex
 	tree *slots
@@ -127,6 +129,7 @@ func (x *index) change(edit func() (peersChanged bool)) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if edit() {
+		x.peers.Store(int64(len(x.shared)))
 		x.onPeers(slices.Sorted(maps.Keys(x.shared)))
 	}
 	x.byKey.Store(x.tree.Copy())

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/mvcc"
 	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
+	"github.com/tallowmere/waybill/internal/raftlog"
 	"github.com/tallowmere/waybill/internal/replica"
 )
 
@@ -19,43 +19,50 @@ const (
 	tickTime = 25 * time.Millisecond
 	// Of the time between two ticks, what exceeds lateTick is lost to the loop's replicas.
 	lateTick = 2 * tickTime
-	// turnTime is how long a busy loop lets events gather. A turn costs a write to the disk and a packet to
-	// each peer, however few entries it has.
-	turnTime = time.Millisecond
 	// maxInboxBytes bounds the entries that wait for a loop. Raft sends again what is dropped.
 	maxInboxBytes = 128 << 20
 )
 
-// event is something for a loop to do: deliver a message, run a function, or deliver receipts. Its
+// event is something for a loop to do: deliver a message, run a function, or deliver a receipt. Its
 // replica, if any, is polled afterwards.
 type event struct {
-	replica  *replica.Replica
-	from     wire.StoreID
-	message  *wire.RangeMessage
-	run      func()
-	receipts []replica.Receipt
+	replica *replica.Replica
+	from    wire.StoreID
+	message *wire.RangeMessage
+	run     func()
+	receipt *replica.Receipt
 }
 
-// loop drives a share of the store's replicas on one goroutine.
+// loop is a share of the store's replicas, and the events that wait for them. One driver at a time runs it.
 type loop struct {
 	store *Store
-	pacer *pace.Pacer
+	// free holds a token while no driver has the loop.
+	free chan struct{}
+	// called has the loop's own driver run it.
+	called chan struct{}
 
 	mu         sync.Mutex
 	inbox      []event
 	inboxBytes int
 
 	// dirty replicas are polled in the next turn, and awake ones have a tick due.
-	dirty, polled, awake []*replica.Replica
-	round                replica.Round
-	batch                *mvcc.Batch
+	dirty, awake []*replica.Replica
+	events       []event
+	// ticking says that a tick is on its way. None is unless a replica is awake.
+	ticking bool
+	// failed says that a write was lost, so that the applied indexes must not be saved.
+	failed bool
 	// ticked is when the awake replicas last had a tick, or the first of them woke.
 	ticked time.Duration
 	// waking says that an event is on its way to wake all replicas.
 	waking atomic.Bool
 }
 
-func newLoop(s *Store) *loop { return &loop{store: s, pacer: pace.New(turnTime)} }
+func newLoop(s *Store) *loop {
+	l := &loop{store: s, free: make(chan struct{}, 1), called: make(chan struct{}, 1)}
+	l.free <- struct{}{}
+	return l
+}
 
 func (s *Store) loopOf(r *replica.Replica) *loop { return s.loops[r.ID().Range%uint64(len(s.loops))] }
 
@@ -68,66 +75,77 @@ func (l *loop) post(events ...event) {
 				inboxFull.Hit()
 				continue
 			}
-			l.inboxBytes += e.message.SizeVT()
+			l.inboxBytes += e.message.Weight()
 		}
 		urgent = urgent || e.urgent()
 		l.inbox = append(l.inbox, e)
-		l.pacer.Added(len(l.inbox))
 	}
 	l.mu.Unlock()
 	if urgent {
-		l.pacer.Hurry()
+		pace.Signal(l.called)
+	} else {
+		l.store.beat.add(len(events))
 	}
 }
 
-func (e event) urgent() bool {
-	return e.message.GetUrgent() || e.replica != nil && e.replica.Urgent() ||
-		slices.ContainsFunc(e.receipts, func(r replica.Receipt) bool { return r.Replica.Urgent() })
-}
+func (e event) urgent() bool { return e.message.GetUrgent() || e.replica != nil && e.replica.Urgent() }
 
-func (l *loop) run() {
-	l.batch = l.store.cfg.Engine.NewBatch()
-	defer l.batch.Close()
-	// The timer runs only while a replica is awake.
-	ticking := true
-	tick := event{run: func() {
-		ticking = false
-		l.tick()
-	}}
-	timer := time.AfterFunc(tickTime, func() { l.post(tick) })
-	defer timer.Stop()
-	var events []event
-	for l.pacer.Wait(l.store.ctx.Done()) && l.store.ctx.Err() == nil {
-		l.mu.Lock()
-		events, l.inbox, l.inboxBytes = l.inbox, events[:0], 0
-		l.pacer.Taken(len(events))
-		l.mu.Unlock()
-		l.handle(events)
-		clear(events)
-		for len(l.dirty) > 0 && l.store.ctx.Err() == nil {
-			if err := l.turn(); err != nil {
-				l.store.fatal(err)
-				return
+// post gives each of the events, which all have replicas, to its loop. It spoils the slice.
+func (s *Store) post(events []event) {
+	var few [64]event
+	for len(events) > 0 {
+		l, share, others := s.loopOf(events[0].replica), few[:0], events[:0]
+		for _, e := range events {
+			if s.loopOf(e.replica) == l {
+				share = append(share, e)
+			} else {
+				others = append(others, e)
 			}
 		}
-		if !ticking && len(l.awake) > 0 {
-			timer.Reset(tickTime)
-			ticking = true
-		}
+		l.post(share...)
+		events = others
 	}
-	l.saveAll()
 }
 
-// saveAll leaves a stopped store with just the rows of its applied indexes, and nothing to apply twice.
-func (l *loop) saveAll() {
+func (l *loop) backlog() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.inbox)
+}
+
+// handleInbox handles the events that have come, which leaves their replicas dirty.
+func (l *loop) handleInbox() {
+	l.mu.Lock()
+	l.events, l.inbox, l.inboxBytes = l.inbox, l.events[:0], 0
+	l.mu.Unlock()
+	l.handle(l.events)
+	clear(l.events)
+}
+
+// release lets the next driver have the loop.
+func (l *loop) release() {
+	if !l.ticking && len(l.awake) > 0 {
+		l.ticking = true
+		time.AfterFunc(tickTime, func() {
+			l.post(event{run: func() {
+				l.ticking = false
+				l.tick()
+			}})
+		})
+	}
+	l.free <- struct{}{}
+}
+
+// save writes the applied indexes of the loop's replicas to the engine, and returns them.
+func (l *loop) save() (map[raftlog.GroupID]uint64, error) {
+	batch, applied := l.store.cfg.Engine.NewBatch(), map[raftlog.GroupID]uint64{}
+	defer batch.Close()
 	for _, r := range l.store.index.all() {
 		if l.store.loopOf(r) == l {
-			r.Save(l.batch)
+			applied[r.ID()] = r.Save(batch)
 		}
 	}
-	if err := l.batch.Commit(); err != nil {
-		l.store.cfg.Logger.Warn("the last entries will be applied again at the next start", "error", err)
-	}
+	return applied, batch.Commit()
 }
 
 func (l *loop) touch(r *replica.Replica) {
@@ -157,15 +175,13 @@ func (l *loop) handle(events []event) {
 		switch {
 		case e.message != nil:
 			e.replica.Receive(e.from, e.message)
+		case e.receipt != nil:
+			e.receipt.Deliver()
 		case e.run != nil:
 			e.run()
 		}
 		if e.replica != nil {
 			l.touch(e.replica)
-		}
-		for _, receipt := range e.receipts {
-			receipt.Deliver()
-			l.touch(receipt.Replica)
 		}
 	}
 }
@@ -181,42 +197,11 @@ func (l *loop) tick() {
 	l.ticked = now
 	l.awake = slices.DeleteFunc(l.awake, func(r *replica.Replica) bool {
 		if schedule := &r.Schedule; schedule.Due <= now {
-			if schedule.Due = r.Tick(now); schedule.Due <= now {
+			if schedule.Due = r.Tick(now); schedule.Due <= now || r.HasMail() {
 				l.soil(r)
 			}
 			schedule.Awake = schedule.Due != replica.Never
 		}
 		return !r.Schedule.Awake
 	})
-}
-
-// turn polls the dirty replicas, hands their entries to the log, and applies what they have committed.
-func (l *loop) turn() error {
-	l.store.stir()
-	l.polled, l.dirty = l.dirty, l.polled[:0]
-	replicas, round, now := l.polled, &l.round, l.store.env.Mono()
-	for _, r := range replicas {
-		r.Schedule.Dirty = false
-		r.Poll(round, now)
-	}
-	if receipts := round.Receipts; len(receipts) > 0 {
-		l.store.cfg.Log.Append(round.Writes, func() { l.post(event{receipts: receipts}) })
-	} else if len(round.Writes) > 0 {
-		l.store.cfg.Log.Append(round.Writes, nil)
-	}
-	clear(round.Writes)
-	round.Writes, round.Receipts = round.Writes[:0], nil
-
-	for _, r := range replicas {
-		r.Stage(l.batch)
-	}
-	if err := l.batch.Commit(); err != nil {
-		return err
-	}
-	for _, r := range replicas {
-		if r.Applied() {
-			l.soil(r)
-		}
-	}
-	return nil
 }

@@ -50,17 +50,6 @@ func (s *Store) every(period time.Duration, chore func()) {
 	}
 }
 
-// visit runs fn on each loop, with that loop's replicas.
-func (s *Store) visit(fn func(*loop, []*replica.Replica)) {
-	shares := map[*loop][]*replica.Replica{}
-	for _, r := range s.index.all() {
-		shares[s.loopOf(r)] = append(shares[s.loopOf(r)], r)
-	}
-	for _, l := range s.loops {
-		l.post(event{run: func() { fn(l, shares[l]) }})
-	}
-}
-
 func (s *Store) wakeAll() {
 	for _, l := range s.loops {
 		if !l.waking.Swap(true) {
@@ -89,17 +78,15 @@ func (s *Store) Lost() time.Duration {
 // store closes first.
 func (s *Store) saveApplied() map[raftlog.GroupID]uint64 {
 	shares := make(chan map[raftlog.GroupID]uint64, len(s.loops))
-	s.visit(func(l *loop, replicas []*replica.Replica) {
-		share := map[raftlog.GroupID]uint64{}
-		for _, r := range replicas {
-			share[r.ID()] = r.Save(l.batch)
-		}
-		if err := l.batch.Commit(); err != nil {
-			s.fatal(err)
-			return
-		}
-		shares <- share
-	})
+	for _, l := range s.loops {
+		l.post(event{run: func() {
+			if share, err := l.save(); err != nil {
+				s.fatal(err)
+			} else {
+				shares <- share
+			}
+		}})
+	}
 	applied := map[raftlog.GroupID]uint64{}
 	for range s.loops {
 		select {

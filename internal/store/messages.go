@@ -19,20 +19,7 @@ func (s *Store) Deliver(from wire.StoreID, messages []*wire.RangeMessage) {
 			s.undeliverable(from, m)
 		}
 	}
-	if len(s.loops) > 1 {
-		slices.SortStableFunc(events, func(a, b event) int {
-			n := uint64(len(s.loops))
-			return int(a.message.Range%n) - int(b.message.Range%n)
-		})
-	}
-	for len(events) > 0 {
-		l, n := s.loopOf(events[0].replica), 1
-		for n < len(events) && s.loopOf(events[n].replica) == l {
-			n++
-		}
-		l.post(events[:n]...)
-		events = events[n:]
-	}
+	s.post(events)
 }
 
 func (s *Store) undeliverable(from wire.StoreID, m *wire.RangeMessage) {

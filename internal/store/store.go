@@ -1,8 +1,8 @@
 // Package store runs all the replicas of one node, over one engine and one log.
 //
-// A few event loops share the replicas among them. Each turn of a loop makes one write to the log and
-// one to the engine, for all of its replicas that have something to do. Requests run on their callers'
-// goroutines, and get one of their own only if they must wait.
+// A few event loops share the replicas among them, and take their turns together, to one beat. A turn
+// makes one write to the log, one to the engine and one packet to each peer, for all replicas that have
+// something to do. Requests run on their callers' goroutines, and get one of their own only if they must wait.
 package store
 
 import (
@@ -28,8 +28,8 @@ import (
 
 // Network carries messages to other stores.
 type Network interface {
-	// Send never blocks, and may drop the message.
-	Send(to wire.StoreID, m *wire.RangeMessage)
+	// Send never blocks, and may drop messages. It keeps them, but not their slice.
+	Send(to wire.StoreID, messages ...*wire.RangeMessage)
 	// SendSnapshot returns once the other store's ReceiveSnapshot has.
 	SendSnapshot(ctx context.Context, to wire.StoreID, h *wire.SnapshotHeader, write func(io.Writer) error) error
 }
@@ -66,6 +66,7 @@ type Store struct {
 	cfg     Config
 	env     replica.Env
 	loops   []*loop
+	beat    beat
 	index   index
 	early   earlyMessages
 	news    news
@@ -97,6 +98,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s := &Store{cfg: cfg, copying: make(chan struct{}, maxCopies)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.beat.begun = make(chan struct{}, 1)
 	s.news.signal = make(chan struct{}, 1)
 	s.index.init(cfg.ID, cfg.Liveness.Want)
 	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, LonelyAudits: rate.NewLimiter(1, 8), Env: holder.Env{
@@ -113,6 +115,7 @@ func Open(cfg Config) (*Store, error) {
 	for _, l := range s.loops {
 		s.tasks.Go(l.run)
 	}
+	s.tasks.Go(s.keepBeat)
 	s.tasks.Go(s.maintain)
 	return s, nil
 }

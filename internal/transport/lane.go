@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/rpc"
 )
@@ -50,12 +51,12 @@ func (t *Transport) newLane(to wire.StoreID, patience time.Duration) *lane {
 
 func (l *lane) run() {
 	ctx := l.t.ctx
-	for receive(ctx, l.t.started) && l.queue.pacer.Wait(ctx.Done()) {
+	for receive(ctx, l.t.started) && receive(ctx, l.queue.filled) {
 		s, err := l.t.connect(ctx, l.to, rpc.PeerMessages)
 		if err != nil {
 			l.queue.discard()
 		} else {
-			l.queue.pacer.Hurry()
+			pace.Signal(l.queue.filled)
 			err = l.serve(s)
 		}
 		if err != nil && ctx.Err() == nil {
@@ -109,7 +110,7 @@ func (l *lane) wentSilent(s *session) {
 
 func (l *lane) pump(s *session, watch *watch, used *atomic.Bool) error {
 	batch := &wire.PeerBatch{}
-	for l.queue.pacer.Wait(s.ctx.Done()) {
+	for receive(s.ctx, l.queue.filled) {
 		if !l.queue.take(batch) {
 			continue
 		}

@@ -3,7 +3,6 @@ package transport
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/pace"
@@ -17,8 +16,6 @@ const (
 	maxHeartbeats = 8
 	// A message of this weight is bulk, such as an import's rows.
 	bulkBytes = 128 << 10
-	// maxHold is how long a busy lane lets a batch grow.
-	maxHold = 2 * time.Millisecond
 )
 
 // queue holds what waits for one lane.
@@ -27,7 +24,8 @@ const (
 // lines, so neither can fill the other's room or keep it waiting for longer than one batch.
 type queue struct {
 	limits Limits
-	pacer  *pace.Pacer
+	// filled is signalled when there may be something to take.
+	filled chan struct{}
 
 	mu          sync.Mutex
 	small, bulk line
@@ -42,42 +40,32 @@ type line struct {
 }
 
 func newQueue(limits Limits) *queue {
-	return &queue{limits: limits, pacer: pace.New(maxHold), inBulk: map[uint64]int{}}
+	return &queue{limits: limits, filled: make(chan struct{}, 1), inBulk: map[uint64]int{}}
 }
 
-// weight estimates the memory that a message takes, more cheaply than its encoded size.
-func weight(m *wire.RangeMessage) int {
-	const perMessage, perEntry = 192, 96
-	n := perMessage + len(m.Context)
-	for _, e := range m.Entries {
-		n += perEntry + len(e.Data)
-	}
-	return n
-}
-
-// addMessage drops the message if its line is full. One that exceeds the whole limit still passes.
-func (q *queue) addMessage(m *wire.RangeMessage) {
-	n := weight(m)
+func (q *queue) addMessages(messages []*wire.RangeMessage) {
 	q.mu.Lock()
+	for _, m := range messages {
+		q.add(m)
+	}
+	q.mu.Unlock()
+	pace.Signal(q.filled)
+}
+
+// add drops the message if its line is full. One that exceeds the whole limit still passes.
+func (q *queue) add(m *wire.RangeMessage) {
+	n := m.Weight()
 	l, isBulk := &q.small, n >= bulkBytes || q.inBulk[m.Range] > 0
 	if isBulk {
 		l = &q.bulk
 	}
 	if l.bytes >= q.limits.QueueBytes {
-		q.mu.Unlock()
 		probeQueueFull.Hit()
 		return
 	}
 	l.messages, l.bytes = append(l.messages, m), l.bytes+n
 	if isBulk {
 		q.inBulk[m.Range]++
-	}
-	length := len(l.messages)
-	q.mu.Unlock()
-	if isBulk || m.Urgent {
-		q.pacer.Hurry()
-	} else {
-		q.pacer.Added(length)
 	}
 }
 
@@ -88,7 +76,7 @@ func (q *queue) addHeartbeat(h *wire.Heartbeat) {
 		q.heartbeats = slices.Delete(q.heartbeats, 0, 1)
 	}
 	q.heartbeats = append(q.heartbeats, h)
-	q.pacer.Hurry()
+	pace.Signal(q.filled)
 }
 
 // take moves a batch's worth into b, reusing its slices, and reports whether there was anything.
@@ -107,9 +95,8 @@ func (q *queue) take(b *wire.PeerBatch) bool {
 			delete(q.inBulk, m.Range)
 		}
 	}
-	q.pacer.Taken(small)
 	if q.small.bytes+q.bulk.bytes > 0 {
-		q.pacer.Hurry()
+		pace.Signal(q.filled)
 	}
 	return len(b.Messages)+len(b.Heartbeats) > 0
 }
@@ -119,7 +106,7 @@ func (l *line) take(batch []*wire.RangeMessage, limit int) []*wire.RangeMessage 
 	count, taken := len(l.messages), l.bytes
 	if taken > limit {
 		for count, taken = 0, 0; taken < limit; count++ {
-			taken += weight(l.messages[count])
+			taken += l.messages[count].Weight()
 		}
 	}
 	batch = append(batch, l.messages[:count]...)

@@ -144,9 +144,9 @@ func (t *Transport) Close() {
 	t.wg.Wait()
 }
 
-// Send queues a message, which must not be changed afterwards.
-func (t *Transport) Send(to wire.StoreID, m *wire.RangeMessage) {
-	t.link(to).ranges.queue.addMessage(m)
+// Send queues messages, which must not be changed afterwards. They leave at once, together.
+func (t *Transport) Send(to wire.StoreID, messages ...*wire.RangeMessage) {
+	t.link(to).ranges.queue.addMessages(messages)
 }
 
 // SendHeartbeat queues a heartbeat, which must not be changed afterwards.

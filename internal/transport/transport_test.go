@@ -20,7 +20,7 @@ func simulate(t *testing.T, test func(*testing.T, *world)) {
 
 func TestMessagesOfManyRangesShareBatchesInOrder(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
-		a := w.start(1, func(c *Config) { c.Limits.BatchBytes = 100 * weight(&wire.RangeMessage{}) })
+		a := w.start(1, func(c *Config) { c.Limits.BatchBytes = 100 * new(wire.RangeMessage).Weight() })
 		for i := range uint64(1000) {
 			a.Send(2, &wire.RangeMessage{Range: i})
 		}

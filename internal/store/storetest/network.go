@@ -63,8 +63,13 @@ func (n network) heartbeat(to wire.StoreID, h *wire.Heartbeat) {
 	n.deliver(to, func(p *process, _ bool) { p.live.Receive(n.node.id, h) })
 }
 
-func (n network) Send(to wire.StoreID, m *wire.RangeMessage) {
-	m = m.CloneVT()
+func (n network) Send(to wire.StoreID, messages ...*wire.RangeMessage) {
+	for _, m := range messages {
+		n.send(to, m.CloneVT())
+	}
+}
+
+func (n network) send(to wire.StoreID, m *wire.RangeMessage) {
 	if n.cluster.passes(n.node.id, to, m) {
 		n.deliver(to, func(p *process, admitted bool) {
 			if admitted {
