@@ -67,7 +67,8 @@ func (h *Holder) propose(p *proposal) verdict {
 		h.newest = max(h.newest, p.command.Timestamp)
 	}
 	log.waiting, log.bytes = append(log.waiting, p), log.bytes+p.size
-	if urgent := h.locks.Contended(); urgent || len(log.waiting) == log.taken+1 {
+	// Other requests wait for a contended key's write, a pause and a handoff.
+	if urgent := h.locks.Contended() || log.pause != nil || h.stopped; urgent || len(log.waiting) == log.taken+1 {
 		h.wake(urgent)
 	}
 	if p.call == nil {

@@ -7,68 +7,58 @@ import (
 	"github.com/tallowmere/waybill/internal/pace"
 )
 
-// A turn costs a sync and a packet to each peer, however few entries it has, so a busy store lets events
-// gather between turns. The gap grows with what the last ones gathered. Independent arrivals thus stretch it
-// to its limit, while a few callers that wait for their answers do not.
+// A turn costs a sync and a packet to each peer, however few entries it has. So a busy store leaves a gap
+// between turns, which grows with its peers.
 const (
 	gapForSync = time.Millisecond
 	gapPerPeer = 500 * time.Microsecond
 	longestGap = 4 * time.Millisecond
-	// Turns of fewEvents leave no gap, and those of manyEvents the whole.
-	fewEvents  = 12
-	manyEvents = 64
 	// A loop with this many events is worth a core of its own.
 	parallelFrom = 96
+	maxLoops     = 4
 )
 
 // beat paces all loops' turns. Urgent events do not wait for it.
 type beat struct {
-	// events counts those posted since the last beat, the first of which signals begun.
-	events atomic.Int64
-	begun  chan struct{}
+	// due is signalled when an event is posted.
+	due chan struct{}
+	// entries counts those that turns have added to the log since the last beat.
+	entries atomic.Int64
 }
 
-func (b *beat) add(events int) {
-	if n := int64(events); n > 0 && b.events.Add(n) == n {
-		pace.Signal(b.begun)
-	}
-}
-
-// gap returns the time from one beat to the next.
-func gap(events, peers int64) time.Duration {
-	if events <= fewEvents {
-		return 0
-	}
-	whole := min(gapForSync+time.Duration(peers)*gapPerPeer, longestGap)
-	return whole * time.Duration(min(events, manyEvents)) / manyEvents
-}
-
-// keepBeat runs all loops that have little to do as one, and leaves the others to their own drivers.
+// keepBeat runs the loops whenever they have events, and no more often than is worth while.
 func (s *Store) keepBeat() {
 	d := newDriver(s)
 	defer d.close()
-	var loops []*loop
-	for usual := int64(0); ; {
+	var governor pace.Governor
+	for {
 		select {
-		case <-s.beat.begun:
+		case <-s.beat.due:
 		case <-s.ctx.Done():
 			return
 		}
-		began := time.Now()
-		usual = (usual + min(s.beat.events.Swap(0), 2*manyEvents)) / 2
-		loops = loops[:0]
-		for _, l := range s.loops {
-			switch backlog := l.backlog(); {
-			case backlog == 0:
-			case (backlog < parallelFrom || len(loops) == 0) && l.tryTake():
-				loops = append(loops, l)
-			default:
-				pace.Signal(l.called)
-			}
+		began := s.env.Mono()
+		d.driveAll()
+		if governor.Waits(began, s.beat.entries.Swap(0)) {
+			gap := min(gapForSync+time.Duration(s.index.peers.Load())*gapPerPeer, longestGap)
+			time.Sleep(began + gap - s.env.Mono())
 		}
-		d.drive(loops...)
-		time.Sleep(gap(usual, s.index.peers.Load()) - time.Since(began))
 	}
+}
+
+// driveAll runs all loops that have little to do as one, and leaves the others to their own drivers.
+func (d *driver) driveAll() {
+	taken := make([]*loop, 0, maxLoops)
+	for _, l := range d.store.loops {
+		switch backlog := l.backlog(); {
+		case backlog == 0:
+		case (backlog < parallelFrom || len(taken) == 0) && l.tryTake():
+			taken = append(taken, l)
+		default:
+			pace.Signal(l.called)
+		}
+	}
+	d.drive(taken...)
 }
 
 func (l *loop) tryTake() bool {

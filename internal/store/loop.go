@@ -84,7 +84,7 @@ func (l *loop) post(events ...event) {
 	if urgent {
 		pace.Signal(l.called)
 	} else {
-		l.store.beat.add(len(events))
+		pace.Signal(l.store.beat.due)
 	}
 }
 

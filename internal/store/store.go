@@ -98,14 +98,14 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s := &Store{cfg: cfg, copying: make(chan struct{}, maxCopies)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.beat.begun = make(chan struct{}, 1)
+	s.beat.due = make(chan struct{}, 1)
 	s.news.signal = make(chan struct{}, 1)
 	s.index.init(cfg.ID, cfg.Liveness.Want)
 	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, LonelyAudits: rate.NewLimiter(1, 8), Env: holder.Env{
 		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.Heard, DiskFull: cfg.DiskFull, Horizon: &s.horizon.at,
 		PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
-	for range min(max(runtime.GOMAXPROCS(0)/4, 1), 4) {
+	for range min(max(runtime.GOMAXPROCS(0)/4, 1), maxLoops) {
 		s.loops = append(s.loops, newLoop(s))
 	}
 	if err := s.load(); err != nil {

@@ -59,6 +59,11 @@ func (d *driver) poll() {
 		r.Poll(round, now)
 	}
 	d.send(round.Mail)
+	entries := 0
+	for i := range round.Writes {
+		entries += len(round.Writes[i].Entries)
+	}
+	s.beat.entries.Add(int64(entries))
 	if receipts := round.Receipts; len(receipts) > 0 {
 		s.cfg.Log.Append(round.Writes, func() { s.postReceipts(receipts) })
 	} else if len(round.Writes) > 0 {
