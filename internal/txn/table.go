@@ -55,8 +55,7 @@ type Table struct{ slots []slot }
 // slot has enough of an intent for most searches to pass it by without a look at its keys.
 type slot struct {
 	*Intent
-	// touches has the bits of the keys that the intent writes or, as a part, locks.
-	touches sieve
+	writes sieve
 	// decides is the nonce of the transaction that it decides.
 	decides uint64
 }
@@ -75,19 +74,13 @@ func sieveOf(start, end []byte) sieve {
 	return 1 << (maphash.Bytes(sieveSeed, start) % 64)
 }
 
-func sieveOfAll(reads []*wire.Span, writes []*command.Version) (s sieve) {
-	for _, r := range reads {
-		s |= sieveOf(r.Start, r.End)
-	}
-	for _, w := range writes {
-		s |= sieveOf(w.Key, nil)
-	}
-	return s
-}
-
-// Add puts in a new intent.
+// Add puts in a new intent, whose written keys and Decides must not change afterwards.
 func (t *Table) Add(in *Intent) {
-	t.slots = append(t.slots, slot{in, sieveOfAll(in.Part.GetReads(), in.Writes), in.Decides.GetNonce()})
+	s := slot{Intent: in, decides: in.Decides.GetNonce()}
+	for _, w := range in.Writes {
+		s.writes |= sieveOf(w.Key, nil)
+	}
+	t.slots = append(t.slots, s)
 }
 
 // Empty reports whether the table has no intent.
@@ -116,10 +109,14 @@ func (t *Table) Find(match func(*Intent) bool) *Intent {
 	return nil
 }
 
-// touching is Find for a match that only an intent with one of the given keys can make.
-func (t *Table) touching(keys sieve, match func(*Intent) bool) *Intent {
+// writing is Find among the intents that write in [start, end).
+func (t *Table) writing(start, end []byte, match func(*Intent) bool) *Intent {
+	if t.Empty() {
+		return nil
+	}
+	keys := sieveOf(start, end)
 	for _, s := range t.slots {
-		if s.touches&keys != 0 && match(s.Intent) {
+		if s.writes&keys != 0 && match(s.Intent) && find(s.Writes, start, end) != nil {
 			return s.Intent
 		}
 	}
@@ -128,21 +125,13 @@ func (t *Table) touching(keys sieve, match func(*Intent) bool) *Intent {
 
 // Writer returns the first intent that may write in [start, end) at or below ts, or nil (X3).
 func (t *Table) Writer(start, end []byte, ts hlc.Timestamp) *Intent {
-	if t.Empty() {
-		return nil
-	}
-	return t.touching(sieveOf(start, end), func(in *Intent) bool { return in.Timestamp <= ts && find(in.Writes, start, end) != nil })
+	return t.writing(start, end, func(in *Intent) bool { return in.Timestamp <= ts })
 }
 
 // PreparedWriter is Writer for parts alone. Unlike a commit in flight, a part may belong to a
 // transaction that was already acknowledged.
 func (t *Table) PreparedWriter(start, end []byte, ts hlc.Timestamp) *Intent {
-	if t.Empty() {
-		return nil
-	}
-	return t.touching(sieveOf(start, end), func(in *Intent) bool {
-		return in.Part != nil && in.Timestamp <= ts && find(in.Writes, start, end) != nil
-	})
+	return t.writing(start, end, func(in *Intent) bool { return in.Part != nil && in.Timestamp <= ts })
 }
 
 // Part returns the part that an attempt prepared under key, or nil.
@@ -169,10 +158,7 @@ func (t *Table) Deciding(id *wire.TxnID) *Intent {
 // that it read and wrote (X1). A commit in flight only holds up the validation of reads: writes and
 // lookups may follow it through the log (X5).
 func (t *Table) Blocker(p *Plan) *Intent {
-	if t.Empty() {
-		return nil
-	}
-	return t.touching(sieveOfAll(p.Reads, p.Writes), func(in *Intent) bool {
+	return t.Find(func(in *Intent) bool {
 		if in.Part == nil {
 			return readsAny(p.Txn.Reads, in.Writes)
 		}
