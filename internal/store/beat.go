@@ -10,7 +10,7 @@ import (
 // A turn costs a sync and a packet to each peer, however few entries it has. So a busy store leaves a gap
 // between turns, which grows with its peers.
 const (
-	gapForSync = time.Millisecond
+	gapForSync = 500 * time.Microsecond
 	gapPerPeer = 500 * time.Microsecond
 	longestGap = 4 * time.Millisecond
 	// A loop with this many events is worth a core of its own.
