@@ -856,8 +856,9 @@ type Ingest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Import uint64                 `protobuf:"fixed64,1,opt,name=import,proto3" json:"import,omitempty"`
 	Span   *wire.Span             `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
-	// A block of rows, compressed with S2.
+	// Either a block of rows, compressed with S2, or a file of new rows as the engine stores them.
 	Packed        []byte `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
+	Table         []byte `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -909,6 +910,13 @@ func (x *Ingest) GetSpan() *wire.Span {
 func (x *Ingest) GetPacked() []byte {
 	if x != nil {
 		return x.Packed
+	}
+	return nil
+}
+
+func (x *Ingest) GetTable() []byte {
+	if x != nil {
+		return x.Table
 	}
 	return nil
 }
@@ -1295,11 +1303,12 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x14\n" +
-	"\x05value\x18\x04 \x01(\fR\x05value\"`\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\"v\n" +
 	"\x06Ingest\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x16\n" +
-	"\x06packed\x18\x03 \x01(\fR\x06packed\"s\n" +
+	"\x06packed\x18\x03 \x01(\fR\x06packed\x12\x14\n" +
+	"\x05table\x18\x04 \x01(\fR\x05table\"s\n" +
 	"\x05Clear\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x12\n" +

@@ -170,7 +170,10 @@ func (h *Holder) ingest(c *Call) Wait {
 	if err != nil || len(block) == 0 {
 		return h.finish(c, checked, response, err)
 	}
-	ingest := command.NewIngest(step.Import, checked.span, block)
+	ingest, err := h.pack(step.Import, checked, block)
+	if err != nil {
+		return c.fail(err)
+	}
 	return h.locked(c, func(c *Call, now hlc.Timestamp) verdict {
 		if v := ready(c, now); v.stops() {
 			return v
@@ -180,6 +183,15 @@ func (h *Holder) ingest(c *Call) Wait {
 		}
 		return h.proposeBulk(c, &command.Command{Timestamp: r.at, Ingest: ingest}, response)
 	})
+}
+
+// pack makes a large block into a file, which replicas only have to write down.
+func (h *Holder) pack(id uint64, r reading, block []byte) (*command.Ingest, error) {
+	if len(block) < 2*h.env.Engine.SmallBytes() {
+		return command.NewIngest(id, r.span, block), nil
+	}
+	table, err := h.env.Engine.Table(block, r.at, id)
+	return &command.Ingest{Import: id, Span: wire.NewSpan(r.span), Table: table}, err
 }
 
 func (h *Holder) proposeBulk(c *Call, cmd *command.Command, response *wire.Response) verdict {

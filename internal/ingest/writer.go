@@ -88,10 +88,19 @@ func (w *Writer) AddFrom(origin uint64, key, value []byte) error {
 			return err
 		}
 	}
+	w.reserve(len(key) + len(value))
 	w.block = rows.Append(w.block, rows.Entry{Key: key, Value: value}.WithOrigin(origin))
 	w.added++
 	w.last = append(w.last[:0], key...)
 	return nil
+}
+
+// reserve grows the block in few steps, where append would copy it five times over.
+func (w *Writer) reserve(rowBytes int) {
+	const head, step = 32, 16
+	if need := len(w.block) + head + rowBytes; need > cap(w.block) {
+		w.block = append(make([]byte, 0, min(step*need, w.p.limits.BlockBytes+2*(head+rowBytes))), w.block...)
+	}
 }
 
 func (w *Writer) startBlock(first []byte) error {
@@ -100,7 +109,7 @@ func (w *Writer) startBlock(first []byte) error {
 	if err := w.flush(); err != nil {
 		return err
 	}
-	w.block = make([]byte, 0, size+size/8)
+	w.block = make([]byte, 0, min(size+size/8, w.p.limits.BlockBytes+w.p.limits.BlockBytes/64))
 	for r, err := range w.p.router.Ranges(w.ctx, span.Key(bytes.Clone(first))) {
 		if err != nil {
 			return w.failure(err)

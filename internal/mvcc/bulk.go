@@ -17,17 +17,12 @@ import (
 // earlier timestamp of its own moves from there. It is atomic with the locals. Nothing else may write
 // those keys meanwhile.
 func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals ...Local) error {
-	if ts == 0 || importID == 0 {
-		return api.Errorf(api.Code_INVALID, "an ingest needs a timestamp and an import")
-	}
-	covered, err := blockSpan(block)
+	covered, err := checkIngest(block, ts, importID)
 	if err != nil {
 		return err
 	}
-	// Only a key that has a version can be cached, and most large imports fill empty spans.
-	c := e.spanCursor(covered)
-	mayBeCached := c.first()
-	if err := c.close(); err != nil {
+	mayBeCached, err := e.occupied(covered)
+	if err != nil {
 		return err
 	}
 	b := e.newBulk()
@@ -51,6 +46,13 @@ func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals 
 		e.newest.wrote(rows.Entry{Key: row.Key, Timestamp: ts, Import: importID})
 	}
 	return nil
+}
+
+func checkIngest(block []byte, ts hlc.Timestamp, importID uint64) (span.Span, error) {
+	if ts == 0 || importID == 0 {
+		return span.Span{}, api.Errorf(api.Code_INVALID, "an ingest needs a timestamp and an import")
+	}
+	return blockSpan(block)
 }
 
 // blockSpan checks that a block is well formed and in key order, and returns the span of its keys.

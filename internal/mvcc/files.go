@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -32,18 +33,36 @@ type fileSet struct {
 	open  []*sstable.Writer
 }
 
+func (f *fileSet) newPath() string {
+	path := f.e.opts.FS.PathJoin(f.e.scratchDir(), fmt.Sprintf("%d.sst", f.e.scratchFiles.Add(1)))
+	f.paths = append(f.paths, path)
+	return path
+}
+
 // create starts a file. It is finished by finish or, at the latest, by ingest.
 func (f *fileSet) create() (*sstable.Writer, error) {
-	path := f.e.opts.FS.PathJoin(f.e.scratchDir(), fmt.Sprintf("%d.sst", f.e.scratchFiles.Add(1)))
-	file, err := f.e.opts.FS.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := f.e.opts.FS.Create(f.newPath(), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	// Syncing as it goes keeps one large sync from holding up the Raft log's.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: f.e.tuning.BytesPerSync})
 	w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), f.e.tuning.MakeWriterOptions(0, f.e.db.TableFormat()))
-	f.paths, f.open = append(f.paths, path), append(f.open, w)
+	f.open = append(f.open, w)
 	return w, nil
+}
+
+// put adds a file that is finished already.
+func (f *fileSet) put(table []byte) error {
+	file, err := f.e.opts.FS.OpenReadWrite(f.newPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Unlike Write, WriteAt must leave the bytes as they are.
+	if _, err = file.WriteAt(table, 0); err == nil {
+		err = file.SyncData()
+	}
+	return errors.Join(err, file.Close())
 }
 
 func (f *fileSet) finish(w *sstable.Writer) error {

@@ -219,9 +219,7 @@ func (st *Staged) deleteRecords(it *pebble.Iterator, s span.Span) error {
 // frees space at once but cancels the compactions around it, so it is kept for where it is needed.
 func (st *Staged) deleteVersions(s span.Span) (excise pebble.KeyRange, err error) {
 	e := st.files.e
-	c := e.spanCursor(s)
-	occupied := c.first()
-	if err := c.close(); err != nil || !occupied {
+	if occupied, err := e.occupied(s); err != nil || !occupied {
 		return noExcise, err
 	}
 	size, err := e.Size(s)

@@ -35,6 +35,8 @@ func (r *Replica) startSlow() {
 func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *command.State, locals []mvcc.Local) error {
 	engine := r.env.Engine
 	switch {
+	case len(c.Ingest.GetTable()) > 0:
+		return engine.IngestTable(c.Ingest.Table, c.Ingest.Span.Span(), locals...)
 	case c.Ingest != nil:
 		block, err := c.Ingest.Block()
 		if err != nil {
