@@ -24,6 +24,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ingest"
 	"github.com/tallowmere/waybill/internal/job"
 	"github.com/tallowmere/waybill/internal/kv"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/pack"
 )
 
@@ -71,10 +72,11 @@ type Config struct {
 	// Blobs opens backup URLs: see archive.Opener.
 	Blobs  blob.Opener
 	Limits Limits
-	// Served changes whenever the node has served a client. While it does, exports and merges read Rate
+	// Idle is how long the node has served no client. While it serves some, exports and merges read Rate
 	// bytes a second for each core.
-	Served, Rate func() uint64
-	Logger       *slog.Logger
+	Idle   func() time.Duration
+	Rate   func() uint64
+	Logger *slog.Logger
 }
 
 // Service is one node's api.BackupsServer and wire.BackupWorkerServer.
@@ -85,13 +87,13 @@ type Service struct {
 	cfg Config
 	// slots bounds the node's exports, and merges its compactions.
 	slots, merges *semaphore.Weighted
-	pacer         *pacer
+	pacer         *pace.Throttle
 }
 
 // New returns the service, and registers its runners with cfg.Jobs.
 func New(cfg Config) *Service {
 	s := &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.exports())), merges: semaphore.NewWeighted(mergesPerNode)}
-	s.pacer = &pacer{served: cfg.Served, rate: cfg.Rate}
+	s.pacer = pace.NewThrottle(cfg.Idle, cfg.Rate)
 	cfg.Jobs.Register(kind, runner{cfg})
 	cfg.Jobs.Register(compactionKind, compactor{cfg})
 	cfg.Jobs.Register(expiryKind, expirer{cfg})

@@ -14,8 +14,12 @@ import (
 	"github.com/tallowmere/waybill/internal/keys"
 )
 
-// batchesAhead is how far reading may get ahead of sorting.
-const batchesAhead = 8
+const (
+	// batchesAhead is how far reading may get ahead of sorting.
+	batchesAhead = 8
+	// Sorting a row is about so many times cheaper than ingesting it among live ones.
+	sortDiscount = 16
+)
 
 type emitFunc = func(*api.ImportRows) error
 
@@ -55,6 +59,7 @@ func (s *Service) sort(ctx context.Context, job uint64, in *intake) error {
 			if err := in.add(sorter, batch); err != nil {
 				return err
 			}
+			s.cfg.Protocol.Throttle.Pay(ctx, len(batch.Data)/sortDiscount)
 			in.progress(uint64(len(batch.Lines)))
 		}
 		return nil

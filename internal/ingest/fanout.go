@@ -19,6 +19,14 @@ const (
 	patience = 2 * time.Second
 )
 
+// The throttle's unit is a byte that is ingested among live rows. A range's step, and each row that it
+// clears, cost about so many. Rows that fill an empty span go as files, which are so many times cheaper.
+const (
+	stepCost       = 16 << 10
+	clearedRowCost = 64
+	fileDiscount   = 8
+)
+
 // tally is what the ranges answered to a step.
 type tally struct {
 	// vote is the highest of their timestamps.
@@ -27,17 +35,36 @@ type tally struct {
 }
 
 // everywhere takes the span through one step.
-func (p *Protocol) everywhere(ctx context.Context, s span.Span, step *wire.ImportStep) (sum tally, err error) {
+func (p *Protocol) everywhere(ctx context.Context, s span.Span, step *wire.ImportStep) (tally, error) {
+	return p.tour(ctx, s, step, rangesAtOnce, nil)
+}
+
+// gradually is everywhere for a step that no request waits for. It spends the rate of all stores, since they
+// share the work.
+func (p *Protocol) gradually(ctx context.Context, s span.Span, step *wire.ImportStep) (tally, error) {
+	if !p.Throttle.Busy() {
+		return p.everywhere(ctx, s, step)
+	}
+	stores := max(len(p.router.Stores()), 1)
+	return p.tour(ctx, s, step, min(stores, rangesAtOnce), func(resp *wire.Response) {
+		p.Throttle.Pay(ctx, (stepCost+clearedRowCost*int(resp.Skipped))/stores)
+	})
+}
+
+func (p *Protocol) tour(ctx context.Context, s span.Span, step *wire.ImportStep, parallel int, answered func(*wire.Response)) (sum tally, err error) {
 	if s.Empty() {
 		return sum, nil
 	}
-	err = p.router.Each(ctx, s, rangesAtOnce, func(s span.Span) *wire.Request {
+	err = p.router.Each(ctx, s, parallel, func(s span.Span) *wire.Request {
 		return &wire.Request{Key: s.Start, End: s.End, ImportStep: step}
 	}, func(_ span.Span, resp *wire.Response) error {
 		if err := existsIn(resp); err != nil {
 			return err
 		}
 		sum.vote, sum.skipped = max(sum.vote, resp.Timestamp), sum.skipped+resp.Skipped
+		if answered != nil {
+			answered(resp)
+		}
 		return nil
 	})
 	return sum, err

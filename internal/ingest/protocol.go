@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/job"
 	"github.com/tallowmere/waybill/internal/kv"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/route"
 	"github.com/tallowmere/waybill/internal/span"
@@ -56,6 +57,8 @@ type Limits struct {
 type Protocol struct {
 	// Scatter, if it is set before use, moves the ranges at some keys to stores all over the cluster.
 	Scatter func(ctx context.Context, starts [][]byte)
+	// Throttle, if it is set before use, paces whatever no request waits for.
+	Throttle *pace.Throttle
 
 	ledger           ledger
 	router           *route.Router
@@ -84,7 +87,7 @@ func (p *Protocol) Begin(ctx context.Context, id uint64, s span.Span, rule wire.
 	if err := p.ledger.open(ctx, id, s, rule); err != nil {
 		return err
 	}
-	_, err := p.everywhere(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule})
+	_, err := p.gradually(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule})
 	return err
 }
 
@@ -168,10 +171,11 @@ func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Ti
 	if !entry.Promising {
 		// This does most of the work while nothing is held. It also waits out any range that is down, since a
 		// promise cannot be taken back.
-		if _, err := p.everywhere(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_RECONCILE}); err != nil {
+		if _, err := p.gradually(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_RECONCILE}); err != nil {
 			return 0, err
 		}
-		if _, err := p.ledger.whileUndecided(ctx, id, func(e *wire.ImportEntry) { e.Promising = true }); err != nil {
+		// If it was aborted meanwhile, the caller's decision finds that out.
+		if entry, err := p.ledger.whileUndecided(ctx, id, func(e *wire.ImportEntry) { e.Promising = true }); err != nil || !entry.Promising {
 			return 0, err
 		}
 	}
@@ -190,13 +194,18 @@ func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Ti
 // finish takes every range to a decided entry's outcome, and returns the entry as it then stands.
 func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire.ImportEntry, err error) {
 	id, s := entry.Id, spanOf(entry)
-	if entry.Outcome == wire.ImportEntry_ABORTED {
-		err = p.announce(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_FENCE})
-	} else if err = p.announce(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_COMMIT, Timestamp: entry.Timestamp}); err == nil {
-		entry, err = p.count(ctx, entry)
+	switch fence := (&wire.ImportStep{Import: id, Step: wire.ImportStep_FENCE}); {
+	case entry.Outcome == wire.ImportEntry_COMMITTED:
+		if err = p.announce(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_COMMIT, Timestamp: entry.Timestamp}); err == nil {
+			entry, err = p.count(ctx, entry)
+		}
+	case entry.Promising || entry.OnExisting == wire.ImportStep_RESERVE:
+		err = p.announce(ctx, s, fence)
+	default:
+		_, err = p.gradually(ctx, s, fence)
 	}
 	if err == nil && (entry.Outcome == wire.ImportEntry_ABORTED || entry.Skipped > 0) {
-		_, err = p.everywhere(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_CLEAR})
+		_, err = p.gradually(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_CLEAR})
 	}
 	return entry, err
 }
@@ -207,7 +216,7 @@ func (p *Protocol) count(ctx context.Context, entry *wire.ImportEntry) (*wire.Im
 	if entry.OnExisting != wire.ImportStep_SKIP || entry.Counted {
 		return entry, nil
 	}
-	sum, err := p.everywhere(ctx, spanOf(entry), &wire.ImportStep{Import: entry.Id, Step: wire.ImportStep_COUNT})
+	sum, err := p.gradually(ctx, spanOf(entry), &wire.ImportStep{Import: entry.Id, Step: wire.ImportStep_COUNT})
 	if err != nil {
 		return nil, err
 	}

@@ -201,6 +201,9 @@ func (w *Writer) sendPart(block, end []byte, gently bool) (*wire.Response, []byt
 			return nil, nil, err
 		}
 		defer w.p.gentle.Release(1)
+		w.p.Throttle.Pay(w.ctx, len(block))
+	} else {
+		w.p.Throttle.Pay(w.ctx, len(block)/fileDiscount)
 	}
 	resp, err := w.p.router.Do(w.ctx, &wire.Request{Key: bytes.Clone(first.Key), End: end, ImportStep: &wire.ImportStep{
 		Import: w.id, Step: wire.ImportStep_INGEST, Block: block,

@@ -52,6 +52,8 @@ type Meter struct {
 	// Every request reads skip, so it shares no cache line with what samples write.
 	_       [128]byte
 	tallies [kinds]tally
+	// heard is when a request was last counted, in Unix nanoseconds.
+	heard atomic.Int64
 }
 
 type tally struct {
@@ -76,13 +78,17 @@ func (m *Meter) Watch(req *wire.Request, waited time.Duration, done func(*wire.R
 		// A redirected request counts where it is served.
 		if !resp.Redirect {
 			t.add(waited+time.Since(began), resp.Error, uint64(skip)+1)
+			m.heard.Store(time.Now().UnixNano())
 		}
 		done(resp)
 	}
 }
 
 // CountGets counts gets that were answered together.
-func (m *Meter) CountGets(n int, took time.Duration) { m.tallies[kindGet].add(took, nil, uint64(n)) }
+func (m *Meter) CountGets(n int, took time.Duration) {
+	m.tallies[kindGet].add(took, nil, uint64(n))
+	m.heard.Store(time.Now().UnixNano())
+}
 
 func (t *tally) add(took time.Duration, failure *api.Error, weight uint64) {
 	t.buckets[bucketOf(took)].Add(weight)
@@ -92,13 +98,8 @@ func (t *tally) add(took time.Duration, failure *api.Error, weight uint64) {
 	}
 }
 
-// Served returns a number that changes whenever a client's request is counted.
-func (m *Meter) Served() (nanos uint64) {
-	for k := range kinds {
-		nanos += m.tallies[k].nanos.Load()
-	}
-	return nanos
-}
+// Idle returns how long ago a client's request was last counted.
+func (m *Meter) Idle() time.Duration { return time.Since(time.Unix(0, m.heard.Load())).Abs() }
 
 func (m *Meter) histogram(k kind) Histogram {
 	h := make(Histogram, bucketCount)

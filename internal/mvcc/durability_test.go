@@ -112,6 +112,26 @@ func TestCrashAtEveryWriteLeavesTheStateOfTheAppliedIndex(t *testing.T) {
 	}
 }
 
+// R2: a table's rows may be ahead of the applied index, but never behind it, and storing them again changes nothing.
+func TestTableSurvivesACrashThatLosesItsIndex(t *testing.T) {
+	fs, block := vfs.NewCrashableMem(), blockOf("a", "b", "c")
+	e, plain := openOn(t, fs, 0), openOn(t, vfs.NewMem(), 0)
+	table, err := e.Table(block, 2, 9)
+	require.NoError(t, err)
+	require.NoError(t, plain.Ingest(block, 2, 9))
+	want := snapshotOf(t, plain, everything)
+
+	commit(t, e, func(b *Batch) { b.SetLocal(applied("earlier")) })
+	require.NoError(t, e.IngestTable(table, between("a", "d"), applied("ingested")))
+	require.Equal(t, "ingested", local(t, e))
+	require.Zero(t, e.Metrics().Flush.Count)
+	after := crash(t, fs, 0)
+	require.Empty(t, local(t, after))
+	require.Equal(t, want, snapshotOf(t, after, everything))
+	require.NoError(t, after.IngestTable(table, between("a", "d"), applied("ingested")))
+	require.Equal(t, want, snapshotOf(t, after, everything))
+}
+
 // R2: a split's batch does not write the locals of the snapshot that follows it.
 func TestRemoveFollowsAllEarlierWrites(t *testing.T) {
 	fs := vfs.NewCrashableMem()

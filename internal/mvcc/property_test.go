@@ -102,7 +102,15 @@ func (p *pair) ingest(t *rapid.T) {
 	for _, key := range drawSortedKeys(t) {
 		block = p.store(block, version{Key: key, Value: p.value(t), Deleted: rapid.Bool().Draw(t, "dormant")}, p.opened)
 	}
-	require.NoError(t, p.e.Ingest(block, p.opened, p.importing))
+	if len(block) == 0 || rapid.Bool().Draw(t, "as a block") {
+		require.NoError(t, p.e.Ingest(block, p.opened, p.importing))
+		return
+	}
+	table, err := p.e.Table(block, p.opened, p.importing)
+	require.NoError(t, err)
+	covered, err := blockSpan(block)
+	require.NoError(t, err)
+	require.NoError(t, p.e.IngestTable(table, covered))
 }
 
 func (p *pair) undecided() Undecided {

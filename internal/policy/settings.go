@@ -14,17 +14,18 @@ import (
 
 // Values holds every setting. Each is explained in [Values.settings].
 type Values struct {
-	History               time.Duration
-	RangeSize, BackupRate uint64
-	SplitLoad             uint64
-	MergeAfter, DeadAfter time.Duration
+	History                time.Duration
+	RangeSize              uint64
+	BackupRate, ImportRate uint64
+	SplitLoad              uint64
+	MergeAfter, DeadAfter  time.Duration
 }
 
 // Defaults returns the settings of a new cluster.
 func Defaults() Values {
 	return Values{
 		History: 25 * time.Hour, RangeSize: 512 << 20, SplitLoad: 1000, MergeAfter: 10 * time.Minute, DeadAfter: 5 * time.Minute,
-		BackupRate: 3 << 20,
+		BackupRate: 3 << 20, ImportRate: 1 << 20,
 	}
 }
 
@@ -44,6 +45,7 @@ func (v *Values) settings() []setting {
 		{"merge_after", "How long two small neighbours must be quiet before they merge", duration{&v.MergeAfter, time.Second}},
 		{"dead_after", "How long a node may be silent before its replicas are rebuilt elsewhere", duration{&v.DeadAfter, time.Second}},
 		{"backup_rate", "The bytes a second that backups read for each core of a node that is serving clients", size{&v.BackupRate, 64 << 10}},
+		{"import_rate", "The bytes a second that imports and restores put among live rows for each core of a node that is serving clients", size{&v.ImportRate, 64 << 10}},
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/importer"
 	"github.com/tallowmere/waybill/internal/ingest"
 	"github.com/tallowmere/waybill/internal/job"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/policy"
 	"github.com/tallowmere/waybill/internal/restore"
 	"github.com/tallowmere/waybill/internal/upkeep"
@@ -25,6 +26,7 @@ func (l *life) startServices() {
 	jobs := job.New(job.Config{DB: l.db, Node: wire.NodeOf(l.identity.Store), Logger: l.log})
 	api.RegisterJobsServer(l.server, jobs)
 	protocol := ingest.New(l.db, l.cfg.Limits.Ingest)
+	protocol.Throttle = pace.NewThrottle(l.meter.Idle, func() uint64 { return l.cfg.Limits.settings().With(l.members.Policy()).ImportRate })
 	imports := importer.New(importer.Config{
 		DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: l.cfg.Blobs,
 		FS: l.cfg.FS, Dir: l.cfg.FS.PathJoin(l.cfg.Dir, "sort"), Sort: l.cfg.Limits.Sort,
@@ -35,7 +37,7 @@ func (l *life) startServices() {
 	archives := archive.Opener(l.cfg.Blobs, l.cfg.BackupKeys)
 	backups := backup.New(backup.Config{
 		Cluster: admin.ClusterName(l.identity.Cluster), DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: archives,
-		Limits: l.cfg.Limits.Backup, Logger: l.log, Served: l.meter.Served,
+		Limits: l.cfg.Limits.Backup, Logger: l.log, Idle: l.meter.Idle,
 		Rate: func() uint64 { return l.cfg.Limits.settings().With(l.members.Policy()).BackupRate },
 	})
 	api.RegisterBackupsServer(l.server, backups)

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
+	"sync"
 	"unicode/utf8"
 )
 
@@ -16,14 +18,35 @@ type csvParser struct {
 	*rowMaker
 	header header
 	object []byte
+	last   lastRecord
 }
+
+// lastRecord is where some text's records end, and whether the last is headed like a row of totals.
+type lastRecord struct {
+	line   uint64
+	totals bool
+}
+
+var totalsLabels = []string{"total", "totals", "grand total"}
 
 // readCSV reads the text that follows a header.
 func readCSV(in Input, text io.Reader, h header, m mapping) error {
 	c := chunker{in: in, text: text, line: h.nextLine, cut: lastRecordEnd}
-	return c.parseAll(func(chunk []byte, line uint64) error {
-		return (&csvParser{rowMaker: newRowMaker(in, m), header: h}).parse(chunk, line)
+	var mu sync.Mutex
+	var last lastRecord
+	err := c.parseAll(func(chunk []byte, line uint64) error {
+		p := &csvParser{rowMaker: newRowMaker(in, m), header: h}
+		err := p.parse(chunk, line)
+		if mu.Lock(); p.last.line > last.line {
+			last = p.last
+		}
+		mu.Unlock()
+		return err
 	})
+	if err == nil && last.totals {
+		return in.errorAt(last.line, errors.New("this last line looks like a row of totals; remove it or, if it is data, move it up"))
+	}
+	return err
 }
 
 // lastRecordEnd finds the last line end that has an even number of quotes before it. That is a
@@ -70,6 +93,8 @@ func (f *csvParser) addCells(cells []string, line uint64) error {
 		}
 	}
 	if f.templated() {
+		label := strings.TrimSuffix(cells[0], ":")
+		f.last = lastRecord{line, slices.ContainsFunc(totalsLabels, func(totals string) bool { return sameName(label, totals) })}
 		f.object = appendObject(f.object[:0], f.header.names, cells)
 	}
 	return f.addRecord(line, f.object)

@@ -127,11 +127,11 @@ func (f *Format) Read(in Input, file io.Reader) error {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return in.readError(err)
 	}
-	if len(bytes.TrimSpace(head)) == 0 && len(head) < headBytes {
-		return nil
-	}
 	if cmp.Or(f.syntax, syntaxOf(in.Name, head)) == "jsonl" {
 		return readJSONLines(in, text, f.mapping)
+	}
+	if len(bytes.TrimSpace(head)) == 0 && len(head) < headBytes {
+		return api.Errorf(api.Code_INVALID, "%s is empty, without even a header; did its export fail? If it is JSON Lines with no rows, pass --format jsonl", in.Name)
 	}
 	h, err := findHeader(in, head, f.delimiters, f.mapping)
 	if err != nil {

@@ -95,7 +95,7 @@ func TestRecordsBecomeRows(t *testing.T) {
 		format *api.ImportFormat
 		want   []row
 	}{
-		{"", nil, nil},
+		{"", &api.ImportFormat{Syntax: "jsonl"}, nil},
 		{"key,value\n", nil, nil},
 		{"Title\n\nkey,value\na,\"1\n2\"\n\n b , 2 \n", nil, []row{{"a", "1\n2", 4}, {" b ", " 2 ", 7}}},
 		{"key,key_base64,value_base64\n,/wA=,AAE=\na,,\n", nil, []row{{"\xff\x00", "\x00\x01", 2}, {"a", "", 3}}},
@@ -122,6 +122,8 @@ func TestBadFilesGetAMessageWithLineAndCause(t *testing.T) {
 		{"key,value\na,1\nkey,value\n", "", "line 3: this line repeats the header"},
 		{"key,value\na,1\nb,\"open\nc,3\n", "", "line 3: extraneous or missing \""},
 		{"key,value\na,\"" + strings.Repeat("x\n", maxRecordBytes), "", "line 2: the record is longer than"},
+		{" \n", "", "file is empty"},
+		{"id,x\n1,2\n3,4\nTotal,6\n\n", "{id}", "line 4: this last line looks like a row of totals"},
 		{"key,value\n,1\n", "", "line 2: the key is empty"},
 		{"key,value\n" + strings.Repeat("k", 4097) + ",1\n", "", "has 4097 bytes, and the limit is 4096"},
 		{"key,value\nbig," + strings.Repeat("v", 1<<20+1), "", `line 2: the value of key "big" has 1048577 bytes`},

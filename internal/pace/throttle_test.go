@@ -1,0 +1,23 @@
+package pace
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestThrottleHoldsWorkToItsRateOnlyWhileClientsAreServed(t *testing.T) {
+	idle := time.Minute
+	p := NewThrottle(func() time.Duration { return idle }, func() uint64 { return 1 << 20 })
+	second, now := runtime.GOMAXPROCS(0)<<20, time.Now()
+	require.Zero(t, p.charge(second, now))
+
+	idle = time.Millisecond
+	require.Equal(t, time.Second, p.charge(second, now))
+	require.Equal(t, 2*time.Second, p.charge(second, now), "callers share the rate")
+	require.Equal(t, time.Second, p.charge(second, now.Add(time.Hour)), "a pause earns no burst")
+	idle = 2 * calmAfter
+	require.Zero(t, p.charge(second, now.Add(time.Hour)))
+}
