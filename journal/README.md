@@ -11,7 +11,7 @@ Figures here are of their time. Current ones are in [the manual](../README.md#do
 | Network | [Routing](routing.md), [frames instead of gRPC](frames.md), [batching](batching.md), [overload](overload.md) |
 | The cluster | [Membership](membership.md), [placement](placement.md), [upkeep](upkeep.md), [merges](merges.md), [jobs](jobs.md) |
 | Imports | [Sorting](imports.md), [undecided rows](undecided-rows.md) |
-| Backups | [Restoring past an aborted import](chain-restore.md), [chain length](chain-length.md), [looking after chains](chain-upkeep.md) |
+| Backups | [Restoring past an aborted import](chain-restore.md), [chain length](chain-length.md), [looking after chains](chain-upkeep.md), [what a backup costs](backup-cost.md) |
 | Tools | [The console](console.md), [the TypeScript client](typescript-client.md) |
 | Measuring | [The baseline](baseline.md), [checking every answer](workload-checking.md) |
 | Bugs | [In the store](bugs-found-in-the-store.md), [by simulation](bugs-found-by-simulation.md), [by faults](bugs-found-by-faults.md), [by reading](assumptions.md), [changes to the checks](test-changes.md) |

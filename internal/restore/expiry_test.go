@@ -3,12 +3,18 @@ package restore_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/archive"
 	"github.com/tallowmere/waybill/internal/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/chain"
 )
@@ -195,4 +201,55 @@ func TestLateMergedLinkOrBaseNeverRefersToDeletedObjects(t *testing.T) {
 			})
 		}
 	}
+}
+
+// B9: two of each kind of upkeep race with backups, on a server that stalls calls and loses replies.
+func TestRacingUpkeepLeavesAChainThatVerifiesAndHasEveryKeptTime(t *testing.T) {
+	c := seeded(t, 3)
+	ctx := t.Context()
+	moments := c.extend(2)
+	c.blobs.SetFault(func(_ context.Context, call blobtest.Call) error {
+		if rand.N(20) == 0 {
+			time.Sleep(rand.N(30 * time.Millisecond))
+		}
+		if call.Op == blobtest.OpPutIfAbsent && rand.N(4) == 0 {
+			return blobtest.Unreachable()
+		}
+		return nil
+	})
+	var before atomic.Uint64
+	var done atomic.Bool
+	var upkeep sync.WaitGroup
+	for i := range 4 {
+		upkeep.Go(func() {
+			for !done.Load() {
+				var id waybill.JobID
+				var err error
+				if i%2 == 0 {
+					id, err = c.db.StartCompaction(ctx, chainURL)
+				} else {
+					id, err = c.db.StartExpiry(ctx, chainURL, waybill.ExpireOptions{Before: waybill.Timestamp(before.Load()), Apply: true})
+				}
+				if assert.NoError(t, err) && rand.N(4) == 0 {
+					time.Sleep(rand.N(100 * time.Millisecond))
+					_, _ = c.db.CancelJob(ctx, id)
+				}
+				_, _ = c.db.WaitJob(ctx, id, nil)
+				time.Sleep(rand.N(300 * time.Millisecond))
+			}
+		})
+	}
+	for i := 0; len(moments) < 30; i++ {
+		c.write(numbered("k/", 200, 20+i, fmt.Sprint("round ", i)))
+		if link, err := c.db.Backup(ctx, chainURL, waybill.BackupOptions{Full: rand.N(15) == 0}); err == nil {
+			moments = append(moments, c.at(fmt.Sprint("round ", i), link.End))
+			before.Store(uint64(moments[len(moments)-3].at))
+		}
+	}
+	done.Store(true)
+	upkeep.Wait()
+	c.blobs.SetFault(nil)
+	_, err := archive.Verify(ctx, c.store(chainURL))
+	require.NoError(t, err)
+	c.requireRestores(moments[len(moments)-3:]...)
 }
