@@ -37,8 +37,12 @@ type material struct {
 	roots *x509.CertPool
 }
 
-// Load reads the authorities, and the certificate with the given name, from a directory.
+// Load reads the authorities, and the certificate with the given name, from a directory. A node's
+// certificate stands in for one that is missing, so that commands and a blob server run on a node's machine.
 func Load(dir, name string) (*Certs, error) {
+	if !has(dir, name) && has(dir, NodeName) {
+		name = NodeName
+	}
 	first, err := read(dir, name)
 	if err != nil {
 		return nil, api.Errorf(api.Code_INVALID, "cannot use the certificates in %s: %v; make them with 'waybill cert create'", dir, err)
@@ -46,12 +50,9 @@ func Load(dir, name string) (*Certs, error) {
 	return &Certs{dir: dir, name: name, last: first}, nil
 }
 
-// LoadBlobServer is Load for a blob server. One that has no certificate of its own uses a node's.
-func LoadBlobServer(dir string) (*Certs, error) {
-	if _, err := os.Stat(filepath.Join(dir, BlobName+".crt")); err == nil {
-		return Load(dir, BlobName)
-	}
-	return Load(dir, NodeName)
+func has(dir, name string) bool {
+	_, err := os.Stat(filepath.Join(dir, name+".crt"))
+	return err == nil
 }
 
 func read(dir, name string) (m material, err error) {

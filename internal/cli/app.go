@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -122,7 +123,11 @@ func (a *app) open(ctx context.Context) (*waybill.DB, error) {
 		})
 		defer notice.Stop()
 	}
-	return waybill.Open(ctx, endpoints, options...)
+	db, err := waybill.Open(ctx, endpoints, options...)
+	if err != nil && a.certsDir == "" && strings.Contains(err.Error(), "server preface") {
+		err = fmt.Errorf("%w; if the cluster has TLS, pass --certs-dir", err)
+	}
+	return db, err
 }
 
 func (a *app) clientOptions() ([]waybill.Option, error) {

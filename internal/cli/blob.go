@@ -54,7 +54,7 @@ func (f *blobFlags) run(ctx context.Context, a *app) error {
 	defer listener.Close()
 	endpoint := "http://" + listener.Addr().String()
 	if a.certsDir != "" {
-		certs, err := auth.LoadBlobServer(a.certsDir)
+		certs, err := auth.Load(a.certsDir, auth.BlobName)
 		if err != nil {
 			return err
 		}

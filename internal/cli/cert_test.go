@@ -60,11 +60,12 @@ func TestRolesOnTheCommandLine(t *testing.T) {
 	require.Equal(t, "v", s.fields(s.as("read", "get", "k")...)["value"])
 	s.ok(s.as("read", "scan")...)
 	s.ok(s.as("read", "status")...)
+	s.ok(s.as("node", "status")...)
 
 	s.fails(1, "permission_denied", s.as("read", "put", "k", "other")...)
 	s.fails(1, "permission_denied", s.as("write", "range", "split", "c")...)
 	s.fails(1, "permission_denied", s.as("write", "settings", "set", "history", "1h")...)
-	s.fails(1, "unavailable", "get", "k", "--timeout", "500ms")
+	require.Contains(t, s.fails(1, "unavailable", "get", "k", "--timeout", "2s"), "--certs-dir")
 
 	s.dirs["stranger"] = t.TempDir()
 	s.ok(s.as("stranger", "cert", "create")...)

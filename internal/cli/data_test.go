@@ -1,12 +1,16 @@
 package cli_test
 
 import (
+	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/internal/cli"
@@ -132,6 +136,11 @@ func TestBadDataChangesNothing(t *testing.T) {
 	require.Contains(t, s.fails(1, "invalid", "put", strings.Repeat("k", 4097), "v"), "4096")
 	require.Contains(t, s.fails(1, "invalid", "put", "", "v"), "4096")
 	require.Contains(t, s.with(strings.Repeat("v", 1<<20+1)).fails(1, "invalid", "put", "k", "--value-file", "-"), "1 MiB")
+	var puts []string
+	for i := range 16 {
+		puts = append(puts, fmt.Sprintf(`{"put":{"key":"%d","value":"%s"}}`, i, strings.Repeat("v", 1<<20)))
+	}
+	require.Contains(t, s.with(`{"then":[`+strings.Join(puts, ",")+`]}`).fails(1, "invalid", "txn"), "16 MiB")
 	s.with(`{"then":[{"put":{"key":"a","value":"1"}},{"put":{"key":"b"}}]}`).fails(1, "invalid", "txn")
 	s.fails(1, "invalid", "txn", "status", "wbtx1.cut")
 	for _, at := range []string{"0", "-1h", "2001-01-01T00:00:00Z", "2200-01-01T00:00:00Z"} {
@@ -162,6 +171,37 @@ func TestTimeoutBoundsTheWait(t *testing.T) {
 	s.fails(1, "unavailable", "put", "a", "b", "--timeout", "50ms")
 	s.fails(1, "unavailable", "scan", "--timeout", "50ms")
 	require.NotEmpty(t, s.fields("version")["version"])
+}
+
+func TestAChangeWithNoAnswerIsNotReportedAsAFailure(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 3)
+	s := shell{t: t, endpoints: cluster.Endpoints()[0]}
+	s.ok("put", "a", "1")
+	cluster.Stop(1)
+	cluster.Stop(2)
+	var commands sync.WaitGroup
+	for _, line := range []string{"put a 2 --id mine", "range split m", "settings set history 30h"} {
+		commands.Go(func() {
+			// Exit code 1 is right only if the command cannot have been sent.
+			var stderr strings.Builder
+			code := cli.Run(t.Context(), strings.Fields(line+" --timeout 3s --endpoints "+s.endpoints), nil, io.Discard, &stderr)
+			assert.True(t, code == 4 || code == 1 && strings.Contains(stderr.String(), "no node answered at"), "%s: %s", line, &stderr)
+		})
+	}
+	commands.Wait()
+	cluster.Restart(1)
+	s.ok("put", "a", "2", "--id", "mine")
+	require.Equal(t, 2, strings.Count(s.ok("history", "a"), "\n"))
+}
+
+func TestAnInterruptBlamesNoNode(t *testing.T) {
+	t.Parallel()
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	var stderr strings.Builder
+	require.Equal(t, 1, cli.Run(ctx, []string{"scan", "--endpoints", silentShell(t).endpoints}, nil, io.Discard, &stderr))
+	require.Contains(t, stderr.String(), "interrupted")
 }
 
 func TestEndpointsFromTheEnvironment(t *testing.T) {

@@ -56,8 +56,8 @@ func runDev(ctx context.Context, a *app, config dev.Config) (err error) {
 		return err
 	}
 	defer cluster.Shutdown(devGrace)
-	err = a.print(cluster.Describe(), "%d nodes are serving from %s. Stop them with Ctrl-C.\n\n  export WAYBILL_ENDPOINTS=%s\n  waybill backup create '%s'\n",
-		len(cluster.Nodes), config.Dir, strings.Join(cluster.Endpoints(), ","), cluster.BackupURL())
+	err = a.print(cluster.Describe(), "%d nodes are serving from %s. Stop them with Ctrl-C. The console is at %s.\n\n  export WAYBILL_ENDPOINTS=%s\n  waybill backup create '%s'\n",
+		len(cluster.Nodes), config.Dir, cluster.ConsoleURL(), strings.Join(cluster.Endpoints(), ","), cluster.BackupURL())
 	if err != nil {
 		return err
 	}

@@ -116,8 +116,8 @@ func (f *startFlags) config(a *app) (cfg server.Config, err error) {
 	if cfg.Listener, err = listenOn("--listen", f.listen); err != nil {
 		return cfg, err
 	}
-	if cfg.Advertise == "" && !strings.HasSuffix(f.listen, ":0") {
-		cfg.Advertise = f.listen // A host's name outlasts its address.
+	if cfg.Advertise == "" {
+		cfg.Advertise = defaultAdvertise(f.listen, cfg.Listener.Addr(), f.join)
 	}
 	if f.http != "" {
 		if cfg.HTTP, err = listenOn("--http", f.http); err != nil {

@@ -27,10 +27,8 @@ import (
 
 const (
 	startLimit = 2 * time.Minute
-	// releaseLimit lets the processes of a cluster that was just killed give up their ports.
-	releaseLimit = 2 * time.Second
-	pollEvery    = 20 * time.Millisecond
-	replicas     = 3
+	pollEvery  = 20 * time.Millisecond
+	replicas   = 3
 )
 
 // Config describes a cluster.
@@ -91,7 +89,10 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err := os.MkdirAll(c.dir, 0o700); err != nil {
 		return nil, err
 	}
-	if c.lock, err = vfs.Default.Lock(filepath.Join(c.dir, "dev.lock")); err != nil {
+	if err := awaitRelease(ctx, func() (err error) {
+		c.lock, err = vfs.Default.Lock(filepath.Join(c.dir, "dev.lock"))
+		return err
+	}); err != nil {
 		return nil, api.Errorf(api.Code_REFUSED, "cannot lock %s (%v); is another cluster running in it?", c.dir, err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, startLimit)
@@ -140,14 +141,12 @@ func (c *Cluster) checkFit(ctx context.Context) error {
 	if _, err := os.Stat(storeDir(c.dir, len(c.Nodes))); err == nil {
 		return api.Errorf(api.Code_REFUSED, "%s holds a cluster of more than %d nodes; start them all, or use another directory", c.dir, len(c.Nodes))
 	}
-	ctx, cancel := context.WithTimeout(ctx, releaseLimit)
-	defer cancel()
 	addresses := []string{c.blobAddress}
 	for _, n := range c.Nodes {
 		addresses = append(addresses, n.listen, n.HTTP)
 	}
 	for _, address := range addresses {
-		if err := poll(ctx, func() error { return checkFree(address) }); err != nil {
+		if err := awaitRelease(ctx, func() error { return checkFree(address) }); err != nil {
 			return api.Errorf(api.Code_REFUSED, "%v; stop what uses that port, or choose another --port", err)
 		}
 	}
@@ -243,6 +242,13 @@ func (n *Node) AwaitReady(ctx context.Context) error {
 	return poll(ctx, func() error { return n.access.checkAnswers(ctx, n.HTTP+"/ready") })
 }
 
+// awaitRelease lets the processes of a cluster that was just killed give up what take needs.
+func awaitRelease(ctx context.Context, take func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	return poll(ctx, take)
+}
+
 // poll repeats check until it passes, and returns its last error if ctx ends first.
 func poll(ctx context.Context, check func() error) error {
 	for {
@@ -271,6 +277,9 @@ func (c *Cluster) Endpoints() []string {
 func (c *Cluster) BackupURL() string {
 	return "s3://" + bucket + "/dev?endpoint=" + c.access.url(c.blobAddress)
 }
+
+// ConsoleURL returns the first node's console.
+func (c *Cluster) ConsoleURL() string { return c.access.url(c.Nodes[0].HTTP) }
 
 // Open connects a client. It goes around the proxies, so it pays nothing for them, and it still
 // reaches a node that is cut off: such a node must refuse, rather than answer from old data.
