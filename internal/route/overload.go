@@ -14,6 +14,9 @@ const (
 	// New work that a node has refused comes back after one to two times refusedPause, and later in
 	// proportion while more than backlogLevel calls wait to do so.
 	refusedPause = 50 * time.Millisecond
+	// A locking read's pause also doubles, this often. A key that refuses has seconds of turns queued, and
+	// thousands of retries would take the CPU that those need.
+	lockDoublings = 4
 	// Calls also count as a backlog once a node has over nodeLevel of them, and even its quickest answers
 	// are late by lateBy.
 	nodeLevel = 2048
@@ -131,6 +134,9 @@ func (c *call) giveWay(ctx context.Context) bool {
 	waiting := &c.router.overload.waiting
 	pause := refusedPause * time.Duration(max(waiting.Add(1)/backlogLevel/2, 1))
 	defer waiting.Add(-1)
+	if c.req.Get.GetLockOwner() != 0 {
+		pause <<= min(c.round-1, lockDoublings)
+	}
 	return sleep(ctx, pause+rand.N(pause))
 }
 
