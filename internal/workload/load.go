@@ -32,7 +32,7 @@ func (r *run) load(ctx context.Context) error {
 	r.report.SplitSeconds, started = rounded(time.Since(started).Seconds()), time.Now()
 	r.Logf("made the ranges in %.1f s", r.report.SplitSeconds)
 	if r.LoadByImport {
-		err = r.importStretches(ctx, max(min(nodes, maxLoadImports)/r.team.Size, 1))
+		err = r.importStretches(ctx, max(min(nodes*3/2, maxLoadImports)/r.team.Size, 1))
 	} else {
 		_, err = r.ledger.Load(ctx)
 	}
