@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 )
@@ -22,6 +23,29 @@ type network struct {
 type cut struct {
 	node   *Node
 	healed chan struct{}
+
+	mu sync.Mutex
+	// holds knows the node's connections as of listed. They are not listed again before rested.
+	holds          func(from, to int) bool
+	listed, rested time.Time
+}
+
+// dialled reports whether the node opened a connection that was accepted at the given time. A listing is
+// costly and the node keeps dialling, so many connections share one, or they would starve the clients here.
+func (c *cut) dialled(conn net.Conn, accepted time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if rest := time.Until(c.rested); c.listed.Before(accepted) && rest > 0 {
+		c.mu.Unlock() // older connections need not wait
+		time.Sleep(rest)
+		c.mu.Lock()
+	}
+	if c.listed.Before(accepted) {
+		c.listed = time.Now()
+		c.holds = c.node.connections()
+		c.rested = c.listed.Add(10 * time.Since(c.listed))
+	}
+	return c.holds(port(conn.RemoteAddr()), port(conn.LocalAddr()))
 }
 
 func startNetwork(nodes []*Node) (*network, error) {
@@ -67,6 +91,7 @@ func (w *network) accept(listener net.Listener, target *Node) {
 
 func (w *network) connect(caller net.Conn, target *Node) {
 	defer caller.Close()
+	accepted := time.Now()
 	callee, err := new(net.Dialer).DialContext(w.ctx, "tcp", target.listen)
 	if err != nil {
 		return
@@ -77,22 +102,20 @@ func (w *network) connect(caller net.Conn, target *Node) {
 	for _, ends := range [][2]net.Conn{{caller, callee}, {callee, caller}} {
 		w.running.Go(func() {
 			defer hangUp()
-			w.copy(ends[0], ends[1], func(n *Node) bool {
-				return n == target || n.dialled(port(caller.RemoteAddr()), port(caller.LocalAddr()))
-			})
+			w.copy(ends[0], ends[1], func(c *cut) bool { return c.node == target || c.dialled(caller, accepted) })
 		})
 	}
 	<-ctx.Done()
 }
 
 // copy passes bytes on in one direction, and holds them while a node of this connection is cut off.
-func (w *network) copy(from, to net.Conn, involves func(*Node) bool) {
+func (w *network) copy(from, to net.Conn, involves func(*cut) bool) {
 	buffer := make([]byte, 128<<10)
 	var passed *cut // the last cut found not to concern this connection
 	for {
 		n, readErr := from.Read(buffer)
 		if c := w.cut.Load(); c != nil && c != passed {
-			if passed = c; involves(c.node) {
+			if passed = c; involves(c) {
 				select {
 				case <-c.healed:
 				case <-w.ctx.Done():

@@ -26,22 +26,22 @@ func (p *Process) CPUSeconds() (float64, bool) {
 	return stat.CPUTime(), err == nil
 }
 
-// dialled reports whether the process holds the TCP connection from one local port to another.
-func (p *Process) dialled(from, to int) bool {
-	process, err := procfs.NewProc(p.PID())
-	if err != nil {
-		return false
+// connections returns a test of whether the process now holds the TCP connection from one local port to another.
+func (p *Process) connections() func(from, to int) bool {
+	// These fail only if the process has ended, and it then holds nothing.
+	var files []string
+	if process, err := procfs.NewProc(p.PID()); err == nil {
+		files, _ = process.FileDescriptorTargets()
 	}
-	// Either fails only if the process has ended, and it then holds nothing.
-	files, _ := process.FileDescriptorTargets()
 	sockets, _ := os.ReadFile(fmt.Sprintf("/proc/%d/net/tcp", p.PID()))
 	const local, remote, inode = 1, 2, 9 // columns of that table
+	held := map[string]bool{}
 	for line := range strings.Lines(string(sockets)) {
-		columns := strings.Fields(line)
-		if len(columns) > inode && strings.HasSuffix(columns[local], fmt.Sprintf(":%04X", from)) &&
-			strings.HasSuffix(columns[remote], fmt.Sprintf(":%04X", to)) && slices.Contains(files, "socket:["+columns[inode]+"]") {
-			return true
+		if columns := strings.Fields(line); len(columns) > inode && slices.Contains(files, "socket:["+columns[inode]+"]") {
+			_, from, _ := strings.Cut(columns[local], ":")
+			_, to, _ := strings.Cut(columns[remote], ":")
+			held[from+to] = true
 		}
 	}
-	return false
+	return func(from, to int) bool { return held[fmt.Sprintf("%04X%04X", from, to)] }
 }
