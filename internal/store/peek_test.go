@@ -13,9 +13,9 @@ import (
 	. "github.com/tallowmere/waybill/internal/store/storetest"
 )
 
-// peek returns a timestamp of zero if the store leaves the read to Submit.
-func peek(c *Cluster, id wire.StoreID, key string) (value string, at hlc.Timestamp) {
-	c.Store(id).Peek([][]byte{Key(key)}, func(_ int, v rows.Entry, ts hlc.Timestamp) { value, at = string(v.Value), ts })
+// peek asks the first store. It returns a timestamp of zero if that leaves the read to Submit.
+func peek(c *Cluster, key string) (value string, at hlc.Timestamp) {
+	c.Store(1).Peek([][]byte{Key(key)}, func(_ int, v rows.Entry, ts hlc.Timestamp) { value, at = string(v.Value), ts })
 	return value, at
 }
 
@@ -24,11 +24,11 @@ func TestPeekIsTrackedLikeAnyRead(t *testing.T) {
 		c.Must(Put("k", "old"))
 		c.Must(Get("k", 0))
 		time.Sleep(time.Second)
-		value, at := peek(c, 1, "k")
+		value, at := peek(c, "k")
 		require.Equal(t, "old", value)
 		c.Skew(-200*time.Millisecond, 1)
 		require.Greater(t, c.Must(Put("k", "new")).Timestamp, at)
-		value, _ = peek(c, 1, "k")
+		value, _ = peek(c, "k")
 		require.Equal(t, "new", value)
 	})
 }
@@ -40,7 +40,7 @@ func TestPeekReadsBelowAWriteInFlight(t *testing.T) {
 		c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool { return !isRaft(m, raftpb.MsgApp) })
 		write := c.Start(1, Put("k", "new"))
 		time.Sleep(10 * time.Millisecond)
-		value, at := peek(c, 1, "k")
+		value, at := peek(c, "k")
 		c.SetFilter(nil)
 		require.Equal(t, "old", value)
 		require.Less(t, at, (<-write).Timestamp)
@@ -65,10 +65,10 @@ func TestPeekLeavesWhatItCannotAnswer(t *testing.T) {
 				time.Sleep(time.Second)
 				c.Must(Put("m", "1"))
 				c.Must(Get("m", 0))
-				value, _ := peek(c, 1, "m")
+				value, _ := peek(c, "m")
 				require.Equal(t, "1", value)
 				spoil(c)
-				_, at := peek(c, 1, "m")
+				_, at := peek(c, "m")
 				require.Zero(t, at)
 			})
 		})
