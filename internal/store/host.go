@@ -21,7 +21,7 @@ func (h host) Ask(ctx context.Context, req *wire.Request) (*wire.Response, error
 }
 
 func (h host) Overlapping(keys span.Span) (replicas []*replica.Replica) {
-	for _, s := range overlapping(h.index.byKey.Load(), keys) {
+	for _, s := range overlapping(h.index.byKey.Load().tree, keys) {
 		replicas = append(replicas, s.replica)
 	}
 	return replicas

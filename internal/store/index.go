@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/tidwall/btree"
 
@@ -20,8 +19,7 @@ type index struct {
 	self wire.StoreID
 	// onPeers is told which stores share ranges with this one.
 	onPeers func([]wire.StoreID)
-	// byKey is a copy of tree that is never modified.
-	byKey atomic.Pointer[slots]
+	byKey   atomic.Pointer[atlas]
 	// peers is the length of shared.
 	peers atomic.Int64
 
@@ -46,21 +44,11 @@ func (x *index) init(self wire.StoreID, onPeers func([]wire.StoreID)) {
 	x.self, x.onPeers = self, onPeers
 	x.tree = &slots{}
 	x.byID, x.arriving, x.shared = map[uint64]*slot{}, map[uint64]span.Span{}, map[wire.StoreID]int{}
-	x.byKey.Store(x.tree.Copy())
+	x.byKey.Store(&atlas{tree: x.tree.Copy()})
 }
 
-func (x *index) find(key []byte, reverse bool) (found *replica.Replica) {
-	pivot := unsafe.String(unsafe.SliceData(key), len(key))
-	x.byKey.Load().Descend(pivot, func(start string, s *slot) bool {
-		if reverse && start == pivot {
-			return true
-		}
-		if order := bytes.Compare(key, s.desc.End); order < 0 || order == 0 && reverse {
-			found = s.replica
-		}
-		return false
-	})
-	return found
+func (x *index) find(key []byte, reverse bool) *replica.Replica {
+	return x.byKey.Load().find(key, reverse)
 }
 
 func (x *index) get(id uint64) *replica.Replica {
@@ -73,7 +61,7 @@ func (x *index) get(id uint64) *replica.Replica {
 }
 
 func (x *index) all() []*replica.Replica {
-	tree := x.byKey.Load()
+	tree := x.byKey.Load().tree
 	replicas := make([]*replica.Replica, 0, tree.Len())
 	tree.Scan(func(_ string, s *slot) bool {
 		replicas = append(replicas, s.replica)
@@ -132,7 +120,7 @@ func (x *index) change(edit func() (peersChanged bool)) {
 		x.peers.Store(int64(len(x.shared)))
 		x.onPeers(slices.Sorted(maps.Keys(x.shared)))
 	}
-	x.byKey.Store(x.tree.Copy())
+	x.byKey.Store(&atlas{tree: x.tree.Copy()})
 }
 
 func (x *index) count(d *wire.Descriptor, delta int) (peersChanged bool) {
