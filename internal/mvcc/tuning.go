@@ -36,7 +36,8 @@ func pebbleOptions(o Options, flushFailed func(error)) *pebble.Options {
 		CacheSize:                   o.CacheBytes - o.CacheBytes/newestShare + 2*o.MemTableBytes,
 		MemTableSize:                uint64(o.MemTableBytes),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		// Each compaction out of level 0 rewrites the level below, so it waits for four flushes.
+		L0CompactionThreshold: 8,
 		// A stalled write stalls every range on its Raft loop, so slower reads are the lesser harm.
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              4 * o.MemTableBytes,
@@ -63,7 +64,7 @@ func pebbleOptions(o Options, flushFailed func(error)) *pebble.Options {
 	p.TargetFileSizes[0] = max(o.MemTableBytes/8, 32<<10)
 	for i := range p.Levels {
 		p.Levels[i] = pebble.LevelOptions{
-			BlockSize:      4 << 10,
+			BlockSize:      8 << 10,
 			IndexBlockSize: 128 << 10,
 			FilterPolicy:   bloom.FilterPolicy(10),
 			Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
