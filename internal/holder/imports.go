@@ -181,7 +181,15 @@ func (h *Holder) ingest(c *Call) Wait {
 		if r.version != checked.version {
 			return waitFor(again)
 		}
-		return h.proposeBulk(c, &command.Command{Timestamp: r.at, Ingest: ingest}, response)
+		cmd := &command.Command{Timestamp: r.at, Ingest: ingest}
+		if response.AmongLive {
+			return h.proposeBulk(c, cmd, response)
+		}
+		// No transaction is likely to wait behind it, and nothing else is made from its rows until a later phase.
+		if v := h.room(); v.stops() {
+			return v
+		}
+		return h.propose(&proposal{command: cmd, call: c, response: response})
 	})
 }
 
