@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/balance"
 	"github.com/tallowmere/waybill/internal/enrol"
 	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/reshape"
@@ -46,7 +47,8 @@ func (s *Service) awaitGossip(ctx context.Context) {
 	defer cancel()
 	members := s.cfg.Members
 	heard := func(m *wire.Member) bool { return m != nil && (members.Live(m.Store) || members.Removed(m.Store)) }
-	for node, _ := enrol.LastNode(ctx, s.cfg.DB); node > 0; node-- {
+	last, _ := enrol.LastNode(ctx, s.cfg.DB)
+	for node := last; node > 0 && last > balance.Replicas; node-- {
 		for !heard(members.Node(node)) && pace.Sleep(ctx, pollTime) {
 			continue
 		}

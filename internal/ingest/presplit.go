@@ -84,7 +84,7 @@ func (p *Protocol) emptyPieces(ctx context.Context, cuts [][]byte, end []byte) (
 func splitPoints(samples []Sample, share uint64) (points [][]byte) {
 	var filled uint64
 	for _, s := range samples {
-		if filled >= share {
+		if filled > 0 && filled+s.Bytes/2 >= share {
 			points, filled = append(points, s.Key), 0
 		}
 		filled += s.Bytes

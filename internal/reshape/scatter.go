@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api/wire"
 )
 
-// lendTime keeps a store that is down from holding up a job.
-const lendTime = 500 * time.Millisecond
+// placeTime keeps a store that is down from holding up a job.
+const placeTime = 500 * time.Millisecond
 
 // Scatter deals out the ranges at some keys, which are empty and about to be filled, over all stores.
 func Scatter(ctx context.Context, router Router, places Places, starts [][]byte) {
@@ -17,7 +19,8 @@ func Scatter(ctx context.Context, router Router, places Places, starts [][]byte)
 	stores := max(places.Open(), 1)
 	homes := places.Deal((len(starts) + stores - 1) / stores * stores)
 	if len(homes) == 0 {
-		scatterLeases(ctx, router, starts)
+		// Every store has every range.
+		place(ctx, router, starts, func(i int, d *wire.Descriptor) wire.StoreID { return d.Replicas[i%len(d.Replicas)].Store })
 		return
 	}
 	rand.Shuffle(len(homes), func(i, j int) { homes[i], homes[j] = homes[j], homes[i] })
@@ -26,22 +29,21 @@ func Scatter(ctx context.Context, router Router, places Places, starts [][]byte)
 		groups[i] = starts[i : i+1]
 	}
 	scatter(ctx, router, groups, starts, homes)
+	place(ctx, router, starts, func(i int, _ *wire.Descriptor) wire.StoreID { return homes[i][0] })
 }
 
-// scatterLeases is for a cluster in which every store has every range. It tries each lease once.
-func scatterLeases(ctx context.Context, router Router, starts [][]byte) {
-	ctx, cancel := context.WithTimeout(ctx, lendTime)
+// place tries once to move each lease as an operator would, so that it stays for a while. Otherwise each
+// store would give leases to the others, whose gossip does not show theirs yet.
+func place(ctx context.Context, router Router, starts [][]byte, holder func(int, *wire.Descriptor) wire.StoreID) {
+	ctx, cancel := context.WithTimeout(ctx, placeTime)
 	defer cancel()
 	var g errgroup.Group
 	g.SetLimit(splitsAtOnce)
 	for i, start := range starts {
 		g.Go(func() error {
 			r, err := describe(ctx, router, start)
-			if err != nil {
-				return err
-			}
-			if to := r.Range.Replicas[i%len(r.Range.Replicas)].Store; to != r.Holder {
-				_, err = router.Do(ctx, lend(r.Range, to))
+			if err == nil {
+				_, err = router.Do(ctx, &wire.Request{Key: start, TransferLease: &wire.TransferLease{Store: holder(i, r.Range)}})
 			}
 			return err
 		})
