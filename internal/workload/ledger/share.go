@@ -2,11 +2,12 @@ package ledger
 
 import (
 	"context"
+	"math/bits"
 	"sync/atomic"
 )
 
-// shipmentsPerBlock is few enough that a range has several clients, and enough to fill a scan's reply.
-const shipmentsPerBlock = 128
+// leastBlock is enough shipments to be worth a scan's request.
+const leastBlock = 128
 
 // Share is one process's part in a run of several. The zero value is the whole run.
 //
@@ -29,7 +30,10 @@ type Move struct {
 func (l *Ledger) deal() {
 	l.share, l.block = l.config.Share, shipmentsPerPiece
 	if l.share.Of = max(l.share.Of, 1); l.share.Of > 1 {
-		l.block = min(max(l.config.Shipments/l.share.Of/4, 1), shipmentsPerBlock)
+		// Every share has a block in each range, if those are large enough, and several blocks in any case.
+		each := l.config.Shipments / l.share.Of
+		l.block = 1 << (bits.Len32(max(each/uint32(l.config.Ranges), leastBlock)) - 1)
+		l.block = min(l.block, shipmentsPerPiece, max(each/4, 1))
 	}
 	l.histories = make([]atomic.Pointer[history], (l.config.Shipments/l.block/l.share.Of+1)*l.block)
 }
