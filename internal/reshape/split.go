@@ -19,7 +19,7 @@ const (
 	splitsAtOnce = 128
 	// seedsPerStore is how many ranges are scattered for each store, at most. Neighbours are often busy
 	// together, so more is better, but each must be about to yield leastOffspring more for its move to pay.
-	seedsPerStore  = 8
+	seedsPerStore  = 12
 	leastOffspring = 3
 	// scatterTime bounds the scattering, since ranges that hold much data move slowly.
 	scatterTime = 2 * time.Minute

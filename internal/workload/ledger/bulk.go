@@ -18,7 +18,17 @@ func (l *Ledger) indexRanges() int {
 	if l.config.Mix.HeadersOnly {
 		return 0
 	}
-	return min(max(l.config.Ranges/12, 1), depots)
+	return max(l.config.Ranges/12, 1)
+}
+
+// indexBound returns the first key of the i-th range of the index. Depots are cut only if they are too few.
+func (l *Ledger) indexBound(i int) []byte {
+	ranges := l.indexRanges()
+	depot, rest := uint16(i*depots/ranges), i*depots%ranges
+	if ranges <= depots || rest == 0 {
+		return l.depotKey(nil, depot)
+	}
+	return l.key(nil, indexRow(uint32(uint64(rest)*uint64(l.config.Shipments)/uint64(ranges)), depot))
 }
 
 // boundary returns the first shipment of the i-th range of shipments.
@@ -30,7 +40,7 @@ func (l *Ledger) boundary(i int) uint32 {
 func (l *Ledger) SplitKeys() [][]byte {
 	var keys [][]byte
 	for i := range l.indexRanges() {
-		keys = append(keys, l.depotKey(nil, uint16(i*depots/l.indexRanges())))
+		keys = append(keys, l.indexBound(i))
 	}
 	for i := range l.config.Ranges - l.indexRanges() {
 		keys = append(keys, l.shipmentKey(nil, l.boundary(i)))
