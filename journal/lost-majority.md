@@ -1,0 +1,39 @@
+# Going on after a lost majority
+
+Writing the runbook showed that two lost disks had one remedy: restore the last backup into a new cluster. With hourly
+backups that drops up to an hour of writes which the third replica still has. In a large cluster it also moves every
+range for the sake of the few that had replicas on both disks.
+
+| Option | Keeps | Drawback |
+|---|---|---|
+| Restore into a new cluster | A consistent, older state | As above. It stays the other choice in the runbook |
+| Dump a survivor's rows, and import them elsewhere | The survivor's applied rows | No history; still a new cluster; misses the log's tail |
+| Forge the lost replicas' votes in a running cluster | Everything the survivor has | A way to lie, inside the code that the promises rest on |
+| Rewrite stopped stores, from a survey of all of them | Everything the survivor has | The whole cluster stops for a moment |
+
+The last was built; the others were only reasoned about. With every node stopped nothing races, the plan is a pure function
+of the surveys, and the serving path has no new branch. On real processes with 71 ranges and 4.5 M rows, a survey took
+0.5 s and applying it 0.6 s. The two replacement nodes were full 21 s later. It has not been tried beyond six nodes, and
+planning takes time that grows with the square of the ranges.
+
+## What is easy to miss
+
+| Hole | Closed by |
+|---|---|
+| An acknowledged write may be in the survivor's log without its being known as committed | The whole log is applied, splits and merges included |
+| A replica that was removed, and does not know, looks like a lone survivor | For each key only the highest generation counts |
+| The two lost nodes are still a majority of the old descriptor | Their lives are ended in the member table, so they set their data aside if they return |
+| A chain may hold writes that the survivor never got, so later links would restore a state that the cluster never had | The range is stamped as if an import had been cleared from it, and the next link introduces it. Without the stamp, `TestBackupsFollowASurvivorThatWasBehind` fails |
+| The lost replicas may have used later generations, serials and range IDs | Each leaps ahead |
+| A range with no replica left would read as empty in the past | Its history starts at the rescue, so such a read is `not_covered` |
+
+A survivor that missed a split whose other half lives on is refused rather than cut to size. That is rare, and a restore remains.
+
+## A wrong guess
+
+The first version took the cluster's members from the saved member table. Its tests passed once, and failed in each of four
+repeated runs: the table is saved lazily, so a young cluster's survivor did not know the nodes that it had to shut out.
+The ranges' descriptors now count too.
+
+Eight more runs killed three or five node processes at a random moment of the ledger workload, amid splits and merges,
+and lost two. Each came back healthy, and its next link had the live fingerprint. They did not check which writes were lost.
