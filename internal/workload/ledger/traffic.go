@@ -13,11 +13,6 @@ import (
 const (
 	// ratePerLane is what one goroutine schedules with ease.
 	ratePerLane = 25_000
-	// clientsPerLane bounds the requests in flight. Later ones queue, and their latency shows it.
-	clientsPerLane = 4096
-	// idlePerLane is how many clients wait for a request. More would slow every garbage collection
-	// long after the stall that brought them into being.
-	idlePerLane = 256
 	// headroomPerRate is the garbage that about ten requests leave in a store's client, so that
 	// collections come about as many seconds apart at any rate.
 	headroomPerRate = 8192
@@ -51,10 +46,6 @@ type Traffic struct {
 // lane schedules a share of the requests, so that no lock or channel is common to them all.
 type lane struct {
 	*Traffic
-	requests chan request
-	// clients has a token for each client, and idle counts those without a request.
-	clients chan struct{}
-	idle    atomic.Int32
 
 	mu     sync.Mutex
 	result Result
@@ -81,7 +72,7 @@ func (t *Traffic) Start(ctx context.Context) *Traffic {
 	ctx, t.cancel = context.WithCancel(ctx)
 	lanes := min(int(math.Ceil(t.rate/float64(l.share.Of)/ratePerLane)), runtime.GOMAXPROCS(0))
 	for range lanes {
-		ln := &lane{Traffic: t, requests: make(chan request), clients: make(chan struct{}, clientsPerLane), result: newResult()}
+		ln := &lane{Traffic: t, result: newResult()}
 		t.lanes = append(t.lanes, ln)
 		random := rand.New(rand.NewPCG(l.seed, uint64(l.share.Index)<<32+l.runs.Add(1)))
 		t.running.Go(func() { ln.schedule(ctx, random, t.rate/float64(lanes)) })
@@ -114,7 +105,8 @@ func (t *Traffic) Stop() Result {
 // schedule draws from the whole run's requests and keeps this share's, so a share with popular
 // shipments sends more than the others.
 func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
-	defer close(ln.requests)
+	clients := &crew{lane: ln, freed: make(chan struct{}, 1)}
+	defer clients.dismiss()
 	var due time.Duration
 	// After the stop, the schedule is played to its end even if ctx is over, so that no miss is lost.
 	for ctx.Err() == nil || ln.stoppedAt.Load() != never {
@@ -131,25 +123,7 @@ func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
 			ln.count(r, errNeverSent)
 			continue
 		}
-		ln.dispatch(ctx, r)
-	}
-}
-
-// dispatch gives a request to an idle client if there is one, and otherwise to a new one or to the
-// first that becomes idle.
-func (ln *lane) dispatch(ctx context.Context, r request) {
-	select {
-	case ln.requests <- r:
-		return
-	default:
-	}
-	select {
-	case ln.requests <- r:
-	case ln.clients <- struct{}{}:
-		ln.running.Go(func() {
-			ln.serve(ctx, r)
-			<-ln.clients
-		})
+		clients.dispatch(ctx, r, now)
 	}
 }
 
@@ -162,24 +136,6 @@ func (ln *lane) await(due time.Duration) time.Duration {
 		}
 		time.Sleep(min(due-now, 100*time.Millisecond))
 	}
-}
-
-func (ln *lane) serve(ctx context.Context, r request) {
-	// A context of its own keeps thousands of waiting clients off one channel's lock.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	c := client{Ledger: ln.ledger}
-	for ok := true; ok; r, ok = ln.next() {
-		ln.count(r, c.do(ctx, r))
-	}
-}
-
-func (ln *lane) next() (r request, ok bool) {
-	defer ln.idle.Add(-1)
-	if ln.idle.Add(1) <= idlePerLane {
-		r, ok = <-ln.requests
-	}
-	return r, ok
 }
 
 func (ln *lane) count(r request, err error) {
