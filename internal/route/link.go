@@ -31,6 +31,7 @@ type link struct {
 	store       wire.StoreID
 	session     atomic.Pointer[session] // nil while there is none
 	lastErr     atomic.Pointer[api.Error]
+	refused     atomic.Bool // lastErr is the node's refusal, as of another version's stream
 	clockOffset atomic.Int64
 	wanted      chan struct{}
 	tried       chan struct{} // closed when the first connection is made, fails or is overdue
@@ -146,7 +147,9 @@ func (l *link) run(ctx context.Context) {
 	defer l.markTried()
 	defer time.AfterFunc(firstConnectWait, l.markTried).Stop()
 	for turn := 0; ; turn++ {
-		err := l.errorf("cannot be reached: %v", l.connect(ctx, turn))
+		cause := l.connect(ctx, turn)
+		l.refused.Store(api.HasCode(cause, api.Code_REFUSED))
+		err := l.errorf("cannot be reached: %v", cause)
 		l.lastErr.Store(err)
 		if s := l.session.Swap(nil); s != nil {
 			s.end(err)

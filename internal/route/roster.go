@@ -61,7 +61,12 @@ func Open(ctx context.Context, endpoints []string, options rpc.Options) (*Router
 		return nil, api.Errorf(api.Code_UNAVAILABLE, "no node answered at %v; check the endpoints and that the cluster is running: %v", endpoints, r.roster.lastErr)
 	}
 	r.cluster = r.roster.cluster
-	_, _ = r.link(r.roster.first).await(ctx) // calls cope if it has gone again
+	// Calls cope if the node has gone again, but not with a refusal.
+	first := r.link(r.roster.first)
+	if _, err := first.await(ctx); err != nil && first.refused.Load() {
+		r.Close()
+		return nil, api.Errorf(api.Code_REFUSED, "%v; use a client of the same version as the nodes", err)
+	}
 	r.tasks.Go(r.watchRoster)
 	return r, nil
 }
