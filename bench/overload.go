@@ -50,21 +50,23 @@ func (b *bench) overload(ctx context.Context) error {
 
 func reportGoodput(p point, refusals latencies) {
 	var timely, refused []string
-	var settled, late int64
+	var settled, txns, late int64
 	seconds := p.Seconds[:min(len(p.Seconds), int(p.Duration/time.Second))]
 	for i, second := range seconds {
-		good := second.Reads.Within(ledger.ReadLimit) + second.Txns.Within(ledger.TxnLimit)
+		goodTxns := second.Txns.Within(ledger.TxnLimit)
+		good := second.Reads.Within(ledger.ReadLimit) + goodTxns
 		timely, refused = append(timely, fmt.Sprint(good/1000)), append(refused, fmt.Sprint(second.Misses/1000))
 		if i >= onsetSeconds {
-			settled, late = settled+good, late+second.Requests-good
+			settled, txns, late = settled+good, txns+goodTxns, late+second.Requests-good
 		}
 	}
 	name, span := fmt.Sprintf("%.0f/s", p.offered), float64(len(seconds)-onsetSeconds)
 	fmt.Printf("%s: thousands a second timely %v, refused %v\n", name, timely, refused)
 	report(name, "goodput-after-onset", float64(settled)/span, "requests/s")
+	report(name, "of-which-transactions", float64(txns)/span, "requests/s")
 	report(name, "late-after-onset", float64(late)/span, "requests/s")
-	report(name, "refusal-p50", ms(refusals.percentile(50)), "ms")
-	report(name, "refusal-p90", ms(refusals.percentile(90)), "ms")
+	report(name, "refusal-p50", 1000*ms(refusals.percentile(50)), "µs")
+	report(name, "refusal-p99", 1000*ms(refusals.percentile(99)), "µs")
 	report(name, "largest-node", float64(p.Resident>>20), "MiB")
 }
 

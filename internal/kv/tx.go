@@ -79,6 +79,10 @@ func (tx *Tx) get(key []byte, lock bool) (*wire.Row, error) {
 		return req
 	})
 	if err != nil {
+		if lock && api.HasCode(err, api.Code_OVERLOADED) {
+			// An unlock would add to the load, for a lock that was hardly taken and would end by itself.
+			tx.locked = tx.locked[:len(tx.locked)-1]
+		}
 		return nil, err
 	}
 	tx.snapshot.reads, tx.urgent = append(tx.snapshot.reads, read), tx.urgent || resp.Contended

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/hlc"
 )
 
 // class sorts requests by what they wait for at a node.
@@ -33,11 +34,17 @@ const (
 	// A gate aims to have its quickest answers take this much longer than on an idle node.
 	readSlack   = 2 * time.Millisecond
 	commitSlack = 10 * time.Millisecond
-	// It judges by spells, and after each changes its window by at most maxStep.
+	// It judges by spells, and after each opens its window by up to maxStep, or closes it by half that.
 	spell       = 40 * time.Millisecond
-	maxStep     = 0.2
+	maxStep     = 0.25
 	minWindow   = 32
 	firstWindow = 512
+	// A trial is trialSpells spells. It has failed if the window shrank to shrunkTo or less, and the answers
+	// stayed late by over stillLate of what they were. No trial excuses an excess of over hopeless.
+	trialSpells = 5
+	shrunkTo    = 0.7
+	stillLate   = 0.8
+	hopeless    = 200 * time.Millisecond
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -46,16 +53,25 @@ const (
 //
 // It looks only at the quickest answer of each spell. A slow read or a stall delays some answers, but only
 // a queue that stands delays them all, wherever it is: in a socket, a scheduler or the node itself.
+//
+// But so does a crowded machine at either end, which the gate could only make worse by closing. So if a
+// smaller window has not made answers quicker, it takes that back. Spells follow the cluster's time, so that
+// all clients make that trial together.
 type gate struct {
 	inFlight, window atomic.Int64
 	// full says that the window has been reached in this spell.
 	full atomic.Bool
 
-	// The session's lock guards the rest. Times are the router's.
+	// The session's lock guards the rest.
 	slack time.Duration
 	// idle is the quickest answer ever, and excess how much slower the last spell's was.
-	idle, excess    time.Duration
-	began, quickest time.Duration
+	idle, excess time.Duration
+	spell        uint64
+	quickest     time.Duration
+	// The present trial, with its first spell's window and excess.
+	trial       uint64
+	trialWindow float64
+	trialExcess time.Duration
 }
 
 func (g *gate) init(slack, idle time.Duration) {
@@ -78,17 +94,31 @@ func (g *gate) open() bool {
 func (g *gate) note(took time.Duration) { g.quickest = min(g.quickest, took) }
 
 // adjust ends the spell, if it is time to. The window moves only while it is in use.
-func (g *gate) adjust(now time.Duration, inUse bool) {
-	if g.quickest == never || now-g.began < spell {
+func (g *gate) adjust(now hlc.Timestamp, inUse bool) {
+	if g.quickest == never || now/uint64(spell) == g.spell {
 		return
 	}
 	g.idle = min(g.idle, g.quickest)
-	g.excess, g.began, g.quickest = g.quickest-g.idle, now, never
-	step := maxStep * max(1-float64(g.excess)/float64(g.slack), -1)
-	if full := g.full.Swap(false); !inUse {
-		g.window.Store(firstWindow)
-	} else if full || step < 0 {
-		// The one that is added evens out the windows of several clients.
-		g.window.Store(max(int64(float64(g.window.Load())*(1+step))+1, minWindow))
+	ended, full, window := g.spell, g.full.Swap(false), float64(g.window.Load())
+	g.excess, g.spell, g.quickest = g.quickest-g.idle, now/uint64(spell), never
+	if ended/trialSpells != g.trial {
+		g.trial, g.trialWindow, g.trialExcess = ended/trialSpells, window, g.excess
 	}
+	switch step := maxStep * max(1-float64(g.excess)/float64(g.slack), -0.5); {
+	case !inUse:
+		window = firstWindow
+	case step < 0 && g.spell/trialSpells != g.trial && g.trialFailed(window):
+		window = g.trialWindow
+		if full {
+			window *= 1 + maxStep
+		}
+	case step < 0 || full:
+		// The one that is added evens out the windows of several clients.
+		window = window*(1+step) + 1
+	}
+	g.window.Store(max(int64(window), minWindow))
+}
+
+func (g *gate) trialFailed(window float64) bool {
+	return window <= max(shrunkTo*g.trialWindow, minWindow) && float64(g.excess) > stillLate*float64(g.trialExcess) && g.excess < hopeless
 }

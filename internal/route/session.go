@@ -212,7 +212,7 @@ func (s *session) claim(answers []wire.Answer, waiters []*waiter) []*waiter {
 		}
 	}
 	for i := range s.gates {
-		s.gates[i].adjust(now, s.link.router.overload.shedding.Load())
+		s.gates[i].adjust(s.link.router.Time(), s.link.router.overload.shedding.Load())
 	}
 	return waiters
 }
