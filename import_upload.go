@@ -66,11 +66,12 @@ func (db *DB) importBlobs(ctx context.Context, spec *api.ImportSpec, opts Import
 }
 
 // nodeForStream spreads a client's streams over the cluster, since each is sorted by the node that receives it.
+// The second try goes to a node that is known to answer.
 func (db *DB) nodeForStream(ctx context.Context, try int) (grpc.ClientConnInterface, error) {
-	if stores := db.router.Stores(); try == 0 && len(stores) > 0 {
+	if stores := db.router.Stores(); try != 1 && len(stores) > 0 {
 		return db.router.Conn(ctx, stores[rand.IntN(len(stores))])
 	}
-	return db.nodeForTry(ctx, max(try-1, 0))
+	return db.router.AnyConn(ctx)
 }
 
 // importStream sends the rows while it follows the job, which alone knows how the import ended.
