@@ -98,7 +98,7 @@ func (t *timeline) windows() (marks []mark) {
 func (t *timeline) links() (marks []mark) {
 	for _, l := range t.Links {
 		class := "link"
-		if l.Link == 0 {
+		if l.Link == 0 || l.IsBase() {
 			class = "full"
 		}
 		marks = append(marks, t.period(l.Start, l.End, class, fmt.Sprintf("Link %d, %s", l.Link, humanize.IBytes(l.Bytes))))

@@ -38,8 +38,11 @@ type Task struct {
 type Limits struct {
 	// PerNode is how many tasks each node is given at once.
 	PerNode int
-	// Patience is how long after its first failure a task is still tried. The default is 20 s.
+	// Patience is how long after its first failure a task is still tried. The default is 20 s. It grows
+	// by a quarter of the time that had passed by then since Began, so that an outage rarely undoes long work.
 	Patience time.Duration
+	// Began is when the job's work did, if that was before this Run.
+	Began time.Time
 }
 
 const (
@@ -53,7 +56,7 @@ const (
 // Run does all tasks, or returns the first error that trying elsewhere did not cure.
 func Run(ctx context.Context, nodes Nodes, limits Limits, tasks []Task) error {
 	r := &run{nodes: nodes, stores: slices.Clone(nodes.Stores()), patience: cmp.Or(limits.Patience, 20*time.Second),
-		queues: map[wire.StoreID][]Task{}, failed: map[wire.StoreID]time.Time{}}
+		began: cmp.Or(limits.Began, time.Now()), queues: map[wire.StoreID][]Task{}, failed: map[wire.StoreID]time.Time{}}
 	if len(r.stores) == 0 {
 		return api.Errorf(api.Code_UNAVAILABLE, "this node knows no member of the cluster yet")
 	}
@@ -87,6 +90,7 @@ type run struct {
 	nodes    Nodes
 	stores   []wire.StoreID
 	patience time.Duration
+	began    time.Time
 
 	mu     sync.Mutex
 	queues map[wire.StoreID][]Task // by Near
@@ -121,7 +125,7 @@ func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 		if attempt == 1 {
 			firstFailure = time.Now()
 		}
-		if attempt >= minAttempts && time.Since(firstFailure) > r.patience {
+		if attempt >= minAttempts && time.Since(firstFailure) > r.patience+firstFailure.Sub(r.began)/4 {
 			return err
 		}
 		r.shun(store)

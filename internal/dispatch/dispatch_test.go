@@ -82,3 +82,16 @@ func TestLastingFailureEndsTheRun(t *testing.T) {
 		require.LessOrEqual(t, attempts, most)
 	}
 }
+
+func TestLongWorkOutlastsALongOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		back := time.Now().Add(10 * time.Minute)
+		task := Task{Do: func(context.Context, grpc.ClientConnInterface) error {
+			if time.Now().Before(back) {
+				return api.Errorf(api.Code_UNAVAILABLE, "down")
+			}
+			return nil
+		}}
+		require.NoError(t, Run(t.Context(), threeNodes{}, Limits{PerNode: 1, Began: time.Now().Add(-time.Hour)}, []Task{task}))
+	})
+}

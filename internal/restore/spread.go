@@ -30,7 +30,8 @@ func (r *run) unitBytes(plan *chainpb.Plan, total uint64) uint64 {
 // mergeAll has the nodes merge whatever is not done yet. Progress is kept as keys, so it holds however
 // a later owner cuts its units.
 func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan, sections []archive.Unit) error {
-	p := &progress{run: r, total: archive.Total(sections), lastSave: time.Now()}
+	began := time.Now()
+	p := &progress{run: r, total: archive.Total(sections), lastSave: began}
 	done, unitBytes := chainpb.Set(r.saved.Done), r.unitBytes(plan, p.total)
 	p.report(0)
 	group, ctx := errgroup.WithContext(ctx)
@@ -53,7 +54,7 @@ func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan
 			if err != nil {
 				return err
 			}
-			return dispatch.Run(ctx, r.DB.Router(), dispatch.Limits{PerNode: r.Limits.Merges, Patience: r.Limits.Patience}, tasks)
+			return dispatch.Run(ctx, r.DB.Router(), dispatch.Limits{PerNode: r.Limits.Merges, Patience: r.Limits.Patience, Began: began}, tasks)
 		})
 	}
 	return group.Wait()
