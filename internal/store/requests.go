@@ -19,6 +19,8 @@ const (
 	importHoldTime = 10 * time.Second
 )
 
+const longestPoll = 40 * time.Millisecond
+
 // Submit starts a request, which it does not modify. It may read the disk, but never waits. done is
 // called once with a response that it may keep and change, perhaps before Submit returns and perhaps on
 // an event loop, so it must not block.
@@ -85,6 +87,10 @@ func (s *Store) hold(c *holder.Call, wait holder.Wait) {
 		if time.Since(began) > holdLimit(c.Request, wait) {
 			s.sendBack(c, wait)
 			return
+		}
+		// A call that polls does so ever more rarely, or those that wait would take the CPU from what they wait for.
+		if wait.For >= time.Millisecond {
+			wait.For = max(wait.For, min(time.Since(began)/4, longestPoll))
 		}
 		timer.Reset(wait.For)
 		select {
