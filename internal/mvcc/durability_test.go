@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -53,6 +54,14 @@ func (l lockedLinks) Link(oldname, newname string) error {
 // that returned from writing a file is lost. The batches write far from the files' keys, so only the
 // applied index orders them.
 func TestCrashAtEveryWriteLeavesTheStateOfTheAppliedIndex(t *testing.T) {
+	crashAtEveryWrite(t, 1)
+}
+
+// Only a replaced range must be durable at once if it is written as a batch.
+func TestCrashAtEveryWriteOfASmallRange(t *testing.T) { crashAtEveryWrite(t, 0, 2, 4) }
+
+// crashAtEveryWrite takes all the steps, or only those that are named.
+func crashAtEveryWrite(t *testing.T, bulkBytes int, only ...int) {
 	incoming := snapshotOf(t, sample(t, "sent"), between("b", "d"))
 	steps := []func(e *Engine, index Local) error{
 		func(e *Engine, index Local) error { return e.Ingest(blockOf("a", "b", "c"), 1, 9, index) },
@@ -83,10 +92,13 @@ func TestCrashAtEveryWriteLeavesTheStateOfTheAppliedIndex(t *testing.T) {
 			cutPower()
 		}
 		return nil
-	})), 1)
+	})), bulkBytes)
 
 	states := map[string][]byte{"": snapshotOf(t, e, everything)}
 	for i, step := range steps {
+		if only != nil && !slices.Contains(only, i) {
+			continue
+		}
 		batch, file := fmt.Sprint(i, " a batch"), fmt.Sprint(i, " a file")
 		commit(t, e, func(b *Batch) {
 			b.Put([]byte("x"), hlc.Timestamp(i+1), nil)
@@ -105,7 +117,7 @@ func TestCrashAtEveryWriteLeavesTheStateOfTheAppliedIndex(t *testing.T) {
 	taken := cuts
 	mu.Unlock()
 	for _, c := range taken {
-		after := openOn(t, c.fs, 1)
+		after := openOn(t, c.fs, bulkBytes)
 		index := local(t, after)
 		require.GreaterOrEqual(t, index, c.durable)
 		require.Equal(t, states[index], snapshotOf(t, after, everything), "at %q", index)

@@ -143,5 +143,5 @@ func (e *Engine) flushLocals(locals []Local) error {
 	if err := durable.Close(); err != nil || !unflushed {
 		return err
 	}
-	return e.sharedFlush()
+	return e.sharedFlush(1)
 }

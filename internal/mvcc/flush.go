@@ -58,8 +58,8 @@ func (e *Engine) Flush() error {
 	return diskError("flushing the store", err)
 }
 
-// sharedFlush is Flush, after a pause in which other callers can join it.
-func (e *Engine) sharedFlush() error {
+// sharedFlush is Flush, after some pauses in which other callers can join it.
+func (e *Engine) sharedFlush(pauses int) error {
 	f := &e.flushes
 	f.mu.Lock()
 	flush, last := f.next, f.last
@@ -73,7 +73,7 @@ func (e *Engine) sharedFlush() error {
 	f.mu.Unlock()
 
 	if f.versions.Load() >= scatteredVersions {
-		time.Sleep(time.Until(last.Add(e.flushPause())))
+		time.Sleep(time.Until(last.Add(min(time.Duration(pauses)*e.flushPause(), longestPause))))
 	}
 	f.mu.Lock()
 	f.next, f.last = nil, time.Now()
@@ -90,5 +90,5 @@ func (e *Engine) flushPause() time.Duration {
 			break
 		}
 	}
-	return min(time.Duration(size>>20)*pausePerMiB, longestPause)
+	return time.Duration(size>>20) * pausePerMiB
 }

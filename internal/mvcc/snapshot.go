@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 
@@ -73,17 +74,21 @@ func (v *View) Close() {
 	}
 }
 
-// Staged is a checked snapshot in files that are not yet part of the store.
+// Staged is a checked snapshot, in memory or in files, that is not yet part of the store.
 type Staged struct {
 	span  span.Span
 	files fileSet
 	// records has a file for each kind, open until Apply has added the deletion of the old records.
 	records  map[uint32]*sstable.Writer
 	versions *sstable.Writer
-	// versionBytes is how much the versions file holds, and last is the stored key added last.
+	// versionBytes is how much the versions file holds, and lastVersion is the stored key of its last version.
 	versionBytes int64
-	last         []byte
-	spent        bool
+	lastVersion  []byte
+	// held is what has been added but is in no file, heldBytes the size of all that has, and last its last stored key.
+	held      []storedEntry
+	heldBytes int
+	last      []byte
+	spent     bool
 }
 
 func (e *Engine) newStaged(s span.Span) *Staged {
@@ -113,17 +118,23 @@ func (st *Staged) add(stored, value []byte) error {
 	if !st.span.Contains(key) || st.files.e.tuning.Comparer.Compare(st.last, stored) >= 0 {
 		return errBadSnapshot("has a key out of place")
 	}
+	st.last = append(st.last[:0], stored...)
+	return st.hold(stored, value)
+}
+
+// write adds a checked entry to its file.
+func (st *Staged) write(stored, value []byte) (err error) {
 	var w *sstable.Writer
-	if isRecord {
+	if stored[0] == recordSpace {
 		w, err = st.recordsFile(recordKind(stored))
 	} else {
-		w, err = st.versionsFile(key)
+		w, err = st.versionsFile(stored)
 		st.versionBytes += int64(len(stored) + len(value))
+		st.lastVersion = append(st.lastVersion[:0], stored...)
 	}
 	if err != nil {
 		return err
 	}
-	st.last = append(st.last[:0], stored...)
 	return w.Set(stored, value)
 }
 
@@ -144,10 +155,11 @@ func (st *Staged) recordsFile(kind uint32) (w *sstable.Writer, err error) {
 	return st.records[kind], err
 }
 
-// versionsFile returns the file for a version of key. A full one is finished between two keys.
-func (st *Staged) versionsFile(key []byte) (w *sstable.Writer, err error) {
+// versionsFile returns the file for a stored version. A full one is finished between two keys.
+func (st *Staged) versionsFile(stored []byte) (w *sstable.Writer, err error) {
 	if st.versionBytes >= st.files.e.opts.MemTableBytes {
-		if last, _, _ := decodeVersionKey(st.last); !bytes.Equal(last, key) {
+		key, _, _ := decodeVersionKey(stored)
+		if last, _, _ := decodeVersionKey(st.lastVersion); !bytes.Equal(last, key) {
 			err = st.finishVersions()
 		}
 	}
@@ -180,9 +192,12 @@ func (st *Staged) Apply(replaced span.Span, locals ...Local) error {
 	if st.spent || !replaced.Covers(st.span) {
 		return api.Errorf(api.Code_INTERNAL, "a snapshot of %v applies once, to a span that covers it, not to %v", st.span, replaced)
 	}
+	if err := st.applySmall(replaced, locals); !errors.Is(err, errNotSmall) {
+		return diskError("replacing a range's data", err)
+	}
 	e := st.files.e
 	excise := noExcise
-	err := e.sharedFlush()
+	err := errors.Join(st.spill(), e.sharedFlush(1))
 	if err == nil {
 		err = e.withIterator(func(it *pebble.Iterator) error { return st.deleteRecords(it, replaced) })
 	}

@@ -55,7 +55,16 @@ func requireNoScratch(t tester, e *Engine) {
 }
 
 func TestApplyReplacesExactlyItsSpan(t *testing.T) {
-	from, to := sample(t, "new"), sample(t, "old")
+	// As files; as files because of what is there already; and as a batch.
+	for _, bulkBytes := range []int{1, 50, 1000} {
+		to := sample(t, "old")
+		to.opts.BulkBytes = bulkBytes
+		requireExactReplacement(t, sample(t, "new"), to)
+		require.Equal(t, bulkBytes < 1000, to.Metrics().Ingest.Count > 0)
+	}
+}
+
+func requireExactReplacement(t *testing.T, from, to *Engine) {
 	before, err := to.Get([]byte("b"), 1, nil)
 	require.NoError(t, err)
 	require.Equal(t, "old", string(before.Value))
@@ -124,7 +133,7 @@ func TestViewOfSpanBeingReplacedIsRefused(t *testing.T) {
 // An excise cancels any flush whose keys lie around its span. Pebble starts that flush again, so it
 // is no failure.
 func TestSnapshotsDoNotFailEachOthersFlushes(t *testing.T) {
-	e := open(t)
+	e := openOn(t, vfs.NewMem(), 1)
 	var appliers sync.WaitGroup
 	for i := range 8 {
 		s := span.Key(numbered(i))
@@ -156,7 +165,7 @@ func TestRemovalsShareAFlush(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := open(t)
 		fill(t, e, 2000, 1000, 1)
-		require.NoError(t, e.sharedFlush())
+		require.NoError(t, e.sharedFlush(1))
 		fill(t, e, scatteredVersions, 1, 2)
 		before := e.Metrics().Flush.Count
 		var removers sync.WaitGroup
