@@ -41,6 +41,9 @@ func (f *fleet) start(ctx context.Context) error {
 	if os.Getenv("GOMAXPROCS") == "" {
 		os.Setenv("GOMAXPROCS", strconv.Itoa(max(runtime.NumCPU()/f.nodes, 2)))
 	}
+	if f.memory != "" {
+		os.Setenv("GOMEMLIMIT", f.memory)
+	}
 	spares := max(f.nodes/10, 2)
 	f.cluster, err = dev.Start(ctx, dev.Config{Binary: binary, Dir: f.dir, Nodes: f.nodes, Spares: spares, Port: f.port, Cache: f.cache})
 	if err != nil {

@@ -27,7 +27,7 @@ type options struct {
 	rate, moves, band   float64
 	duration            time.Duration
 	dir, cache, steps   string
-	stormCPUs           string
+	stormCPUs, memory   string
 }
 
 func main() {
@@ -45,6 +45,7 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", time.Minute, "how long the ledger runs, at least")
 	flag.StringVar(&o.dir, "dir", "", "a directory for stores and logs, which is kept (default temporary)")
 	flag.StringVar(&o.cache, "cache", "16MiB", "each node's --cache")
+	flag.StringVar(&o.memory, "memory", "", "each node's GOMEMLIMIT, such as 400MiB, where many must share the machine's memory")
 	flag.StringVar(&o.steps, "steps", "ledger,level,band,idle", "which of split, ledger, level, band, burst, storm, idle and stay to run, as `A,B`")
 	flag.StringVar(&o.stormCPUs, "storm-cpus", "", "the cores that the nodes keep from the storm on, as for taskset (default all)")
 	flag.IntVar(&o.port, "port", 0, "use ports from this one up (default free ones)")
