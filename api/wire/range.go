@@ -3,6 +3,8 @@
 package wire
 
 import (
+	"slices"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/span"
 )
@@ -71,4 +73,9 @@ func (r *Response) Err() error {
 		return nil
 	}
 	return r.Error
+}
+
+// Settled reports whether no change of replicas is under way.
+func (d *Descriptor) Settled() bool {
+	return !slices.ContainsFunc(d.Replicas, func(r *Replica) bool { return r.Role != Replica_VOTER })
 }

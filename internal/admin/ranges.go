@@ -61,8 +61,10 @@ type inquiry struct {
 
 // survey visits the ranges that overlap a span, in key order. An unavailable one has no holder.
 func (s *Service) survey(ctx context.Context, in span.Span, visit func(*wire.Route) error) error {
-	// A span within one known range needs no directory.
-	if known := s.router.Cached(in.Start, false); known != nil && !in.Empty() && known.Range.Span().Covers(in) {
+	// A span within one range needs no more of the directory than any request does.
+	locating, cancel := context.WithTimeout(ctx, forlornTimeout)
+	known, _ := s.router.Locate(locating, in.Start, false)
+	if cancel(); known != nil && !in.Empty() && known.Range.Span().Covers(in) {
 		if r := s.describeOr(ctx, in.Start, known.Range); r.Holder != 0 && r.Range.Span().Covers(in) {
 			return visit(r)
 		}

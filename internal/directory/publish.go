@@ -21,6 +21,9 @@ const (
 	publishAtOnce  = 128
 	publishReads   = 32 // in parallel
 	publishTimeout = 10 * time.Second
+	// A node rests restShare times as long as its last write took.
+	restShare   = 8
+	longestRest = 2 * time.Second
 	// After this many failures in a row, one is logged.
 	quietFailures = 20
 )
@@ -77,7 +80,16 @@ func (d *Directory) publishAll(ctx context.Context) {
 			}
 			continue
 		}
-		if err := d.write(ctx, batch); err != nil {
+		began := time.Now()
+		err := d.write(ctx, batch)
+		if err == nil {
+			d.finish(batch)
+		}
+		// Every node writes to the one range. The slower it is, the more each lets gather.
+		if len(batch) < publishAtOnce || err != nil {
+			pace.Sleep(ctx, min(restShare*time.Since(began), longestRest))
+		}
+		if err != nil {
 			if failures++; failures == quietFailures {
 				d.logger.Warn("cannot publish to the range directory; still trying", "error", err)
 			}
@@ -85,7 +97,6 @@ func (d *Directory) publishAll(ctx context.Context) {
 			continue
 		}
 		failures = 0
-		d.finish(batch)
 	}
 }
 

@@ -282,6 +282,6 @@ func (h *Holder) Tick(followers Followers) (errands []Errand, busy bool) {
 	if h.log.pause == nil && now >= h.start && h.covered(mono, h.mark.Next(now)) {
 		h.finishReplicaChange(mono)
 	}
-	busy = len(h.log.waiting) > 0 || h.unsettled() || h.state.Merge != nil || h.state.FrozenFor != 0 || !h.intents.Empty()
+	busy = len(h.log.waiting) > 0 || !h.state.Range.Settled() || h.state.Merge != nil || h.state.FrozenFor != 0 || !h.intents.Empty()
 	return append(h.abandonedParts(mono), h.mergeErrand()...), busy
 }

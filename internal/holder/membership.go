@@ -133,9 +133,6 @@ func (h *Holder) dropLearner(store wire.StoreID) verdict {
 	})
 }
 
-// unsettled reports whether a replica change is under way.
-func (h *Holder) unsettled() bool { return h.state.Range.Joint() || h.learner() != nil }
-
 // finishReplicaChange completes or undoes a change that nobody is asking for any more.
 func (h *Holder) finishReplicaChange(mono time.Duration) {
 	if h.state.Range.Joint() {

@@ -203,6 +203,9 @@ func (r *Replica) reshape(old *wire.Descriptor, c *command.Command, own bool) {
 	r.strangers = nil
 	if own {
 		r.holderApplied()
+	}
+	// The steps of a replica change would be three quarters of the directory's writes.
+	if own && (d.Settled() || !d.Span().Equal(old.Span())) {
 		r.env.Host.Publish(d)
 	}
 	r.publish()

@@ -22,7 +22,7 @@ const (
 	campaignGap = 120 * time.Millisecond
 	// electionTime is how long a replica that has given its vote leaves the candidate to use it.
 	electionTime = 3 * campaignGap
-	// longestBackoff must exceed the time that a slow disk takes over a vote.
+	// longestBackoff should exceed the time that a slow disk takes over a vote.
 	longestBackoff = 3 * time.Second
 	// fateTime is how long a deposed holder's commits wait to learn whether they applied.
 	fateTime = 500 * time.Millisecond
@@ -44,8 +44,8 @@ type election struct {
 	auditDue time.Duration
 }
 
-func (e *election) postpone(now time.Duration) {
-	e.backoff = min(max(e.backoff*3/2, campaignGap), longestBackoff)
+func (e *election) postpone(now, longest time.Duration) {
+	e.backoff = min(max(e.backoff*3/2, campaignGap), longest)
 	e.due = now + e.backoff + rand.N(e.backoff/2)
 }
 
@@ -207,7 +207,7 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 
 func (r *Replica) campaign(now time.Duration) {
 	campaigned.Hit()
-	r.election.postpone(now)
+	r.election.postpone(now, r.stretched(longestBackoff))
 	r.group.Campaign()
 }
 

@@ -76,7 +76,7 @@ func (r *Replica) noteRole() {
 
 func (r *Replica) elected(term uint64) {
 	id, now := lease.ID{Holder: r.env.Store, Term: term}, r.env.Mono()
-	r.lead = &leadership{Tenure: lease.NewTenure(id, r.peer), deadline: now + startTime, promptUntil: now + promptTime, followers: map[uint32]*follower{}}
+	r.lead = &leadership{Tenure: lease.NewTenure(id, r.peer), deadline: now + r.stretched(startTime), promptUntil: now + promptTime, followers: map[uint32]*follower{}}
 	r.election = election{ledTerm: term}
 	r.lead.Backed(id.Holder, r.backing.Back(id))
 	r.setHint(id)

@@ -29,6 +29,14 @@ func (p *repeat) sent(now time.Duration) {
 // heeded starts afresh, now that nothing is wanted.
 func (p *repeat) heeded(now time.Duration) { *p = repeat{due: min(p.due, now+retryTime)} }
 
+// stretched doubles a time, up to eightfold, for each term beyond a few that has passed with no lease. The
+// only other voter may be so slow that it answers no election, and no new leader, within the usual time.
+func (r *Replica) stretched(usual time.Duration) time.Duration {
+	const usualTerms, mostDoublings = 3, 3
+	barren := int64(r.group.Status().Term - r.machine.Progress.LeaseTerm)
+	return usual << min(max(barren-usualTerms, 0), mostDoublings)
+}
+
 // Excuse puts the replica's timers off by the time that its loop has lost.
 func (r *Replica) Excuse(lost time.Duration) {
 	putOff := func(timers ...*time.Duration) {

@@ -37,7 +37,7 @@ func neighbours(ctx context.Context, router Router, bound []byte) (left, right *
 
 // mergeStep returns what to ask for next, or nil while either range is changing.
 func mergeStep(left *wire.Descriptor, right *wire.Route) *wire.Request {
-	if !bytes.Equal(left.End, right.Range.Start) || !settled(left) {
+	if !bytes.Equal(left.End, right.Range.Start) || !left.Settled() {
 		return nil
 	}
 	var stores []wire.StoreID

@@ -99,7 +99,3 @@ func towards(r *wire.Route, stores []wire.StoreID) (req *wire.Request, arrived b
 func lend(d *wire.Descriptor, to wire.StoreID) *wire.Request {
 	return &wire.Request{Key: d.Start, TransferLease: &wire.TransferLease{Store: to, Automatic: true}}
 }
-
-func settled(d *wire.Descriptor) bool {
-	return !slices.ContainsFunc(d.Replicas, func(r *wire.Replica) bool { return r.Role != wire.Replica_VOTER })
-}

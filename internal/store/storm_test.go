@@ -52,6 +52,17 @@ func TestStarvedStoresElectWithoutAStorm(t *testing.T) {
 	})
 }
 
+// The quick store sees no delay of its own, and must still wait longer for the slow one.
+func TestRangeElectsThoughItsOnlyOtherVoterTakesSecondsToAnswer(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Must(Put("m", "before"))
+		c.Lag(3, 6*time.Second)
+		c.Crash(1)
+		time.Sleep(3 * time.Minute)
+		require.Zero(t, unheld(c, 2, 3))
+	})
+}
+
 func TestLeadersAskASlowFollowerEverLessOften(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
 		id := c.Route("m").Range.Id

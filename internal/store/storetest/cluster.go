@@ -45,6 +45,7 @@ type node struct {
 	skew    atomic.Int64
 	cut     atomic.Bool
 	stalled atomic.Bool
+	lag     atomic.Int64
 	asks    atomic.Int64
 	running atomic.Pointer[process]
 }

@@ -28,6 +28,9 @@ func (c *Cluster) passes(from, to wire.StoreID, m *wire.RangeMessage) bool {
 // Delay makes every message that is sent from now on take this long.
 func (c *Cluster) Delay(d time.Duration) { c.delay.Store(int64(d)) }
 
+// Lag makes range messages, but not heartbeats, take so much longer to reach a store.
+func (c *Cluster) Lag(id wire.StoreID, by time.Duration) { c.node(id).lag.Store(int64(by)) }
+
 // network is one process's view of the others.
 type network struct {
 	cluster *Cluster
@@ -65,7 +68,11 @@ func (n network) heartbeat(to wire.StoreID, h *wire.Heartbeat) {
 
 func (n network) Send(to wire.StoreID, messages ...*wire.RangeMessage) {
 	for _, m := range messages {
-		n.send(to, m.CloneVT())
+		if m, lag := m.CloneVT(), n.cluster.node(to).lag.Load(); lag > 0 {
+			time.AfterFunc(time.Duration(lag), func() { n.send(to, m) })
+		} else {
+			n.send(to, m)
+		}
 	}
 }
 
