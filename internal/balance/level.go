@@ -83,7 +83,7 @@ func (r *round) giveLeases() {
 	if !l.overfull(float64(r.leases)) {
 		return
 	}
-	peers = filter(peers, func(s *store) bool { return s != r.self && r.leaseFor(s) != nil })
+	peers = filter(peers, func(s *store) bool { return s != r.self && r.now >= r.slowUntil[s.ID] && r.leaseFor(s) != nil })
 	// The stores that lack leases may share no range with this one. It then goes halfway to the mean
 	// at the cost of those that do, and they pass the leases on.
 	if levelOf(peers, leases).lowest >= l.mean-l.slack() && float64(r.leases) > l.mean+l.slack() {

@@ -23,6 +23,10 @@ const (
 	maxTries = 8 * maxReplicaMoves
 	// failureRest is how long a range is left alone after a move of it failed.
 	failureRest = 500 * time.Millisecond
+	// A store that took slowLease over a lease is given no more for slowRest, unless they must move. Each
+	// range is unserved for that long.
+	slowLease = 2 * time.Second
+	slowRest  = 15 * time.Second
 )
 
 // Range is one of the store's own replicas.
@@ -50,6 +54,7 @@ type Move struct {
 	Why string
 
 	load, bytes float64
+	began       time.Duration
 }
 
 // ChangesReplicas reports whether the move is of more than the lease.
@@ -61,8 +66,9 @@ type Planner struct {
 	self wire.StoreID
 	rand *rand.Rand
 
-	moving  map[uint64]Move
-	resting map[uint64]time.Duration
+	moving    map[uint64]Move
+	resting   map[uint64]time.Duration
+	slowUntil map[wire.StoreID]time.Duration
 	// finished is the moves that gossip may not show yet, oldest first.
 	finished []timedMove
 	// paced is the replica moves that began within the last second.
@@ -82,7 +88,9 @@ type timedMove struct {
 
 // NewPlanner returns a store's planner.
 func NewPlanner(self wire.StoreID, rand *rand.Rand) *Planner {
-	return &Planner{self: self, rand: rand, moving: map[uint64]Move{}, resting: map[uint64]time.Duration{}}
+	return &Planner{
+		self: self, rand: rand, moving: map[uint64]Move{}, resting: map[uint64]time.Duration{}, slowUntil: map[wire.StoreID]time.Duration{},
+	}
 }
 
 // Plan returns the moves to start now. Each must be reported to Done. A store that is strained, or whose
@@ -115,6 +123,9 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range, strained b
 // Done ends a move.
 func (p *Planner) Done(now time.Duration, m Move, succeeded bool) {
 	delete(p.moving, m.Range.Id)
+	if !m.ChangesReplicas() && now-m.began >= slowLease {
+		p.slowUntil[m.LeaseTo] = now + slowRest
+	}
 	if succeeded {
 		p.finished = append(p.finished, timedMove{m, now})
 	} else {
@@ -268,7 +279,7 @@ func (r *round) start(c *candidate, m Move) {
 	if m.ChangesReplicas() && m.LeaseTo == 0 && !r.pace(m) {
 		return
 	}
-	m.Range, m.load, m.bytes, c.taken = c.Descriptor, c.Load, c.Bytes, true
+	m.Range, m.load, m.bytes, m.began, c.taken = c.Descriptor, c.Load, c.Bytes, r.now, true
 	r.moves, r.moving[m.Range.Id] = append(r.moves, m), m
 	r.countMove(m)
 	if m.LeaseTo != 0 {

@@ -114,7 +114,7 @@ func (h *Holder) freeze(req *wire.MergeStep) verdict {
 	switch {
 	case frozen && h.allReady():
 		return respond(&wire.Response{Timestamp: h.mark.Summary(), Block: command.Encode(h.state)})
-	case before && h.allReady() && !!h.state.Range.Settled() && req.LeftGeneration != 0:
+	case before && h.allReady() && h.state.Range.Settled() && req.LeftGeneration != 0:
 		return h.change(&command.Command{Flush: true, State: h.nextGeneration(func(s *command.State) { s.FrozenFor = req.LeftGeneration })})
 	case before || frozen:
 		return h.awaitReplicas()

@@ -44,15 +44,15 @@ type election struct {
 	auditDue time.Duration
 }
 
-func (e *election) postpone(now, longest time.Duration) {
-	e.backoff = min(max(e.backoff*3/2, campaignGap), longest)
+func (e *election) postpone(now, least time.Duration) {
+	e.backoff = max(min(e.backoff*3/2, longestBackoff), least)
 	e.due = now + e.backoff + rand.N(e.backoff/2)
 }
 
 // giveWay puts off a campaign that is planned, which would only depose the candidate.
-func (e *election) giveWay(now time.Duration) {
+func (e *election) giveWay(until time.Duration) {
 	if e.due != 0 {
-		e.due = max(e.due, now+electionTime)
+		e.due = max(e.due, until)
 	}
 }
 
@@ -207,7 +207,7 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 
 func (r *Replica) campaign(now time.Duration) {
 	campaigned.Hit()
-	r.election.postpone(now, r.stretched(longestBackoff))
+	r.election.postpone(now, r.stretched(campaignGap))
 	r.group.Campaign()
 }
 

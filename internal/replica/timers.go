@@ -29,12 +29,12 @@ func (p *repeat) sent(now time.Duration) {
 // heeded starts afresh, now that nothing is wanted.
 func (p *repeat) heeded(now time.Duration) { *p = repeat{due: min(p.due, now+retryTime)} }
 
-// stretched doubles a time, up to eightfold, for each term beyond a few that has passed with no lease. The
+// stretched doubles a time, up to half a minute, for each term beyond a few that has passed with no lease. The
 // only other voter may be so slow that it answers no election, and no new leader, within the usual time.
 func (r *Replica) stretched(usual time.Duration) time.Duration {
-	const usualTerms, mostDoublings = 3, 3
+	const usualTerms, mostDoublings, longest = 3, 8, 30 * time.Second
 	barren := int64(r.group.Status().Term - r.machine.Progress.LeaseTerm)
-	return usual << min(max(barren-usualTerms, 0), mostDoublings)
+	return min(usual<<min(max(barren-usualTerms, 0), mostDoublings), longest)
 }
 
 // Excuse puts the replica's timers off by the time that its loop has lost.
