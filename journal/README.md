@@ -5,7 +5,7 @@ Figures here are of their time. Current ones are in [the manual](../README.md#do
 
 | Subject | Files |
 |---|---|
-| Leases | [Read tracking](read-tracking.md), [liveness, ceilings and old disks](liveness.md), [fresh reads across ranges](fresh-reads.md) |
+| Leases | [Read tracking](read-tracking.md), [liveness, ceilings and old disks](liveness.md), [fresh reads across ranges](fresh-reads.md), [failover](failover.md) |
 | Transactions | [Committing across ranges](commit-across-ranges.md), [stored outcomes](outcomes.md), [hot keys](hot-keys.md) |
 | Storage | [Versions in Pebble](version-layout.md), [the shared log](shared-log.md), [what one entry costs](raft-cost.md) |
 | Network | [Routing](routing.md), [frames instead of gRPC](frames.md), [batching](batching.md), [overload](overload.md) |

@@ -11,7 +11,7 @@ written from the promises and the user docs, before reading the product's code.
 | A backup stayed `running` after all had healed. Seeds 2 and 6, after `clock-jump-kill` | A node whose clock was an hour ahead saw every job's claim as lapsed, took one until an hour from then, and died. Claims were timed by each node's own wall clock | 773877c |
 | A restore failed with `damaged`, for good. Seed 14, after `manifest` | A backup's node was paused with the manifest of link 2-1 on its way. Another backup began chain 3. The job's next owner therefore wrote link 3-1, and deleted the first owner's objects. Then the first manifest arrived | b278d85 |
 | A restore failed with `not_covered` for a time that its chain covered. Seed 11, after `clock-chaos`, and seed 13 | A transaction took its timestamp from a holder whose clock was ahead, and the next holder refused it as a time in the future. That code reached callers who had named no time | 0a666a2, 20d3f23 |
-| One range of a cut-off holder took 3.65 s to serve again (seed 12), and another 3.14 s (seed 15) | Not found; neither was traced. Both were in hasty rounds. Traces of the usual case showed a commit waiting 2.5 s at the old holder, although kills showed that a new one serves after 1.8 s | 9d48cd4 cut the usual case to 2.0 s. 7bb1d7d, which hands no lease to a silent store, may be the cure: no miss has been seen since |
+| One range of a cut-off holder took 3.65 s to serve again (seed 12), and another 3.14 s (seed 15) | Probably a merge that kept its right range frozen for a dead store, or a leader that never served. Both were found later, and [reproduced](failover.md); these runs were not traced | 535e49d, c5ffa90 |
 | With `history` at 10 s, a repeat of a committed transaction with an `Add` got `outcome_unknown` for ever | Its counters were read back from history. At first the workload was changed to ask `TxnStatus` instead, which hid a broken promise; that excuse is gone again | 16f770a |
 | Reads that timed out could return a bare context error, with no code | `GetMany` and others passed `ctx.Err()` on | 0deba4d, for `GetMany` |
 
@@ -41,7 +41,19 @@ The misses seem to share a cause. With good clocks, a new holder's time is alrea
 ceiling runs out when support does, so these rules are a second guard. A first attempt, stepping a clock back
 and moving busy ranges to it, still missed the handoff bug: a busy range's last write is as high as its last read.
 `clock-handoff` uses a range that nothing else writes, and catches both the handoff and the split bug within a minute.
-The other four are caught only by the store's own tests, through `go run ./test/planted`.
+Three more fell to faults built the same way (c1ebeed), each in its first round of a minute with `--only` that fault:
+
+| Bug | Fault | Named by |
+|---|---|---|
+| A merge leaves out the right range's summary | `clock-handoff`, which now also merges | `write-under-read` |
+| A failover ignores ceilings | `clock-failover`: all other clocks step back 4 s, just before the read and the kill | `write-under-read` |
+| A holder serves after its support lapsed | `clock-cut`: its clock steps back once it has no peer's left to compare with | `fresh` |
+
+The snapshot that leaves out the floor is still caught only by the store's own test. Any handoff or failover after the
+snapshot raises the floor again, so its receiver must become the very next holder with neither, which takes a filter on single messages.
+
+A collector that kept three quarters of the `history` setting is named by `history` in the first hasty round. Until c1ebeed, those rounds
+accepted any missing old version.
 
 ## Runs
 

@@ -31,7 +31,7 @@ times each (three nodes on 12 cores of an AMD EPYC machine, a million headers, t
 for 10 s), they gave 22,214, 23,404 and 24,702 row operations per core-second, against 21,885, 22,054 and 22,616.
 That is 6% *better*, which we did not expect and cannot explain: the variant does strictly more work. Both series rose
 from run to run, the variant always ran second, and `f98f699` itself ranged from 21,661 to 27,026 over four such
-benchmarks. We kept the simpler one, and this deserves a longer run. A detailed read summary was not built.
+benchmarks. We kept the simpler one, and this deserves a longer run.
 
 It also makes timestamps rise along each range's log, so a blind write needs no look at its key's newest
 version, and the floor can simply be the highest timestamp of any applied command.
@@ -49,6 +49,26 @@ version, and the floor can simply be the highest timestamp of any applied comman
 **A holder is an object that lives for one lease.** It is built from the replicated state when its lease
 record applies, and thrown away when the lease ends. There is no hook that installs a summary in a
 long-lived cache, so there is none to forget: that was the cause of the first three bugs in the list.
+
+## A detailed read summary against a single floor
+
+`089ace5` has a handoff pass on a mark for each of 64 classes of keys, and raise the floor only over writes and reads of
+spans. The marks stay in the replicated state until the floor passes them, and a failover folds them in. `8c47e26` takes it out.
+They ran in turn, six times each and swapping places, on a virtual machine (AMD EPYC; five cores for three nodes, three for the clients):
+
+```sh
+waybill workload ledger --nodes 3 --node-cpus 0-4 --quiet --lease-moves 500 --shipments 200000 --rate 40000 --duration 20s
+```
+
+| Median and range | Row operations per core-second | Read p99, ms | Transaction p99, ms |
+|---|---|---|---|
+| Single floor | 23,500 (14,100–26,100) | 10.1 (9.9–15.2) | 18.1 (17.7–31.1) |
+| Detailed summary | 20,000 (14,900–22,600) | 11.1 (10.2–18.3) | 22.6 (18.1–44.5) |
+
+No run had a violation. The machine's speed drifted by more than the two differ, and each was ahead in some pairs (the floor in
+four), so this shows no gain and does not prove a loss. None should be expected. Detail helps only a successor whose clock is behind
+the last read, and the messages of a handoff raise its clock that far. It costs a hash in every read, 512 bytes in every handoff,
+and a second thing that each succession must carry. The single floor stays.
 
 ## Wrong guesses
 

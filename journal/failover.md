@@ -1,0 +1,68 @@
+# Failover: where the seconds beyond the lease went
+
+## The problem
+
+A lost holder's support ends 1.55 to 1.8 s later, and an election takes a few round trips. Yet two failovers in the
+fault suite took 3.14 and 3.65 s, single requests of the ledger waited up to 3.95 s, and one new holder kept plain reads
+for 1.9 s. The median was always right, so shortening the lease would have hidden these and cured none. It would also
+cost heartbeats, and leases on slow disks. The period stays at 1.8 s.
+
+We built the programs with a trace laid over them (`go build -overlay`): every campaign, step down and lease record,
+the reason for each long hold, and the hops of each call over 2.3 s. Each cause then got a test on the stores'
+simulated clock, which failed before its fix.
+
+## Causes
+
+| Cause | How we knew | Before | Fix |
+|---|---|---|---|
+| **A merge in progress.** Its next holder waited two seconds for the dead store to confirm, with the right range still frozen | Both slow runs were in rounds that merge. Reading the code gave 1.65 + 2 s | 3.83 s in the test | A step is refused once a replica is silent (535e49d). `TestFrozenRangeServesSoonAfterAStoreIsLost` |
+| **A leader that never served.** Two replicas campaigned at once. The winner was deposed, and won again. Its first lease record then committed, so it had to wait out the ceilings granted to itself, a live store | One of about 2,000 traced failovers at machine size had its floor 1.68 s ahead | 1.84 s more | Such a leader reports an empty summary, and replicas keep the last three (c5ffa90). `TestLeaderThatNeverServedDelaysNobody` |
+| **The duel behind that.** After a handoff to a dead store, the follower waited its turn behind that store and the old leader, and so met the old leader's campaign. Under load, a vote also outlasts the 120 ms between turns | The same trace | 0.4 s more | Nobody waits for a silent store or a leader that gave up, and a voter leaves its candidate 360 ms (c5ffa90) |
+| **A coordinator that is cut off** kept each client for 2 s, even one that came just before its lease ended | Requests sent a second after the cut still waited 2.01 s | Answers 3.7 s after the cut, by the code | It lets go once its store knows no holder for the anchor (898594e) |
+| **A hot key's queue fed itself.** A locking read that had waited a second was sent back, and went round the other replicas first. If its turn came meanwhile, the key stood still for 100 ms | Every call over 2.3 s at high rates was a locking read, with such hops | 8.8 and 16.7 s | A call goes straight back to a holder that names itself (0e564a0) |
+| **The measuring tool.** To cut a node off without root, the proxies look up who opened each connection. The node dials again and again, and each dial read the kernel's whole table of sockets | Only the cut-off's p99 stayed high. The clients' process used up to 2.3 cores of system time, against 0.3 | Waits of 10 to 12 s on three cores | Connections share one listing (35a40ae) |
+
+The merge fits the 3.65 s exactly. Either of the first two fits the 3.14 s. Those runs were not traced, so neither is proved.
+
+## Wrong guesses
+
+- *A returning node takes leases before it has caught up.* No trace showed it. A handoff waits for the target's log, and
+  one turn of a loop both logs and applies. The slowest request at a restart took 110 and 186 ms in two runs.
+- *Abandoned parts.* Reads do wait for a part whose anchor is failing over, but never for longer than that failover.
+- *The client's silence timers.* A paused node is left after 0.4 s, long before its successor serves.
+
+## What is left
+
+`bench faults --duration 8s` at 35a40ae, traced, three times at each rate. The machine was a virtual one (AMD EPYC) with five
+cores for the nodes and three for the clients. Its peak within the latency limits was 156,000 to 176,000 requests/s, in two searches.
+
+| Requests/s | Node | Longest wait, s | Read p99 8–10 s later, ms | Transaction p99, ms |
+|---|---|---|---|---|
+| 120,000 | Killed | 2.57, 3.14, 3.69 | 3.0–3.3 | 15–16 |
+| | Paused | 2.46, 2.74, 3.09 | 3.0–3.6 | 14–19 |
+| | Cut off | 2.01, 2.20, 2.55 | 3.1–7.7 | 14–21 |
+| 160,000 | Killed | 3.01, 3.96, 5.57 | 2.9–3.2 | 14–17 |
+| | Paused | 3.87, 3.88, 5.78 | 3.4–4.7 | 15–19 |
+| | Cut off | 2.53, 2.60, 3.31 | 3.7–9.0 | 15–23 |
+
+No request failed, and the p99 was back within the limits every time. The trace took a call of over 2.3 s at most every
+20 ms. All 436 were locking reads, so the ranges were serving by then. **The longest waits are a hot key's backlog.** The hottest has 300
+transactions waiting when its range returns, along with 100,000 other calls. While those clear, each turn at the lock
+waits behind them twice. Only a shorter lease, or [reading writes in flight](hot-keys.md), would shorten that.
+
+Keys that a committing import has promised wait for its job. If the job's node is the one lost, another takes over
+only after the claim's 3 s. The range serves its other keys meanwhile. We have not measured that wait.
+
+## A large transaction that never finished
+
+Under the race detector, on a quarter of a core, a transaction with 18 MiB of results under a caller's own ID ran until its
+context ended. We had blamed an entry that outlasts a lease. Leases did lapse at every attempt, since the in-memory disk
+copies a whole file at each sync, but the prepared parts outlived that. There were two other causes.
+
+Such a transaction had no age, so its coordinator gave it 5 s and its parts half a second, every time. It now says when
+its call began. With that alone it still failed: after any lost reply, the client resent it until the answer was one that
+all copies would get, and "too large" never is. Barring the ID would have used it up, and answering `outcome_unknown` would
+have left the caller with nothing to ask. So the anchor bars the copies of that one call (898594e). The test now passes there in 40 to 54 s.
+
+A coordinator still gives an attempt 22 s at most, plus a second for each MiB sent, and a part waits 10.5 s for its anchor.
+A machine that is slower than that never finishes.
