@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -83,8 +82,14 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 // claimAndAddLink tests the server beside the exports, since only the manifest depends on that.
 func (r *run) claimAndAddLink(ctx context.Context) (link chain.Link, err error) {
 	group, ctx := errgroup.WithContext(ctx)
-	claimed := sync.OnceValue(func() error { return archive.Claim(ctx, r.store, r.Cluster) })
-	group.Go(claimed)
+	claimed := make(chan struct{})
+	group.Go(func() error {
+		err := archive.Claim(ctx, r.store, r.Cluster)
+		if err == nil {
+			close(claimed)
+		}
+		return err
+	})
 	group.Go(func() (err error) {
 		link, err = r.addLink(ctx, claimed)
 		for drafts := 1; drafts < maxDrafts && r.startsOver(err); drafts++ {
@@ -115,7 +120,7 @@ func (r *run) startsOver(err error) bool {
 }
 
 // addLink fails with ALREADY_EXISTS if another backup extends the chain first.
-func (r *run) addLink(ctx context.Context, claimed func() error) (chain.Link, error) {
+func (r *run) addLink(ctx context.Context, claimed <-chan struct{}) (chain.Link, error) {
 	r.handle.Report("reading the chain", 0, 0, "")
 	catalog, err := archive.Load(ctx, r.store)
 	if err != nil {
@@ -140,8 +145,10 @@ func (r *run) addLink(ctx context.Context, claimed func() error) (chain.Link, er
 	if err != nil {
 		return chain.Link{}, err
 	}
-	if err := claimed(); err != nil {
-		return chain.Link{}, err
+	select {
+	case <-claimed:
+	case <-ctx.Done():
+		return chain.Link{}, ctx.Err()
 	}
 	r.saved.Publishing = true
 	if err := r.save(ctx); err != nil {
