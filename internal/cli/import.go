@@ -47,15 +47,14 @@ func importRunCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "run FILE...",
 		Short: "Import CSV or JSON Lines files, plain or gzip, local or at s3:// URLs",
-		Long: `Import CSV or JSON Lines files, plain or gzip, local or at s3:// URLs.
+		Long: `Import CSV or JSON Lines files, plain or gzip, local or at s3:// URLs. The name - is standard input.
 
 Records have the fields key and value (or key_base64 and value_base64), in any order of keys.
 All rows appear at one timestamp, or none does. Reads, writes and other imports go on meanwhile,
 and --on-existing goes by the rows that are live when the import commits.`,
 		Example: `  waybill import run rows.csv more.jsonl.gz
   waybill import run events.csv --key 'shipment/{id}/{seq}' --on-existing skip
-  waybill import run s3://drop/night.csv.gz --hold
-  waybill scan --json --endpoints old:7400 | waybill import run -`,
+  waybill import run s3://drop/night.csv.gz --hold`,
 		Args: cobra.MinimumNArgs(1),
 		PreRunE: func(*cobra.Command, []string) error {
 			if opts.Delimiter == `\t` || opts.Delimiter == "tab" {
