@@ -97,8 +97,9 @@ func (e *Engine) Contests(s span.Span, o ContestOptions) (contests []Contest, re
 
 // contest describes the held key, whose hidden row the cursor is at.
 func (c *cursor) contest(outcomes Outcomes) Contest {
-	contest := Contest{Row: c.Entry, Origin: originOf(c.it.Value())}
+	contest := Contest{Row: c.Entry}
 	contest.Row.Key, contest.Row.Value = bytes.Clone(c.Key), cloneValue(c.Value)
+	contest.Origin = originOf(c.it.Value()) // Fetching the value again may overwrite c.Value.
 	if c.seek(c.held, latest); c.findVisible(latest, outcomes) != 0 {
 		contest.Shown, contest.Live = c.Timestamp, !c.Deleted
 	}
