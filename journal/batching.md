@@ -26,10 +26,41 @@ takes a quarter of the throughput of 64 callers in a closed loop. The outlier of
 Longer limits were not tried. Read p99 was over 10 ms in all these runs, with either limit. That was later
 traced to garbage collections in the load generator.
 
+## Across machines
+
+Three nodes on four-core virtual machines and the load on a fourth: 100,000 rows, the simple mix at 60,000
+requests/s, three runs of 5 s in turn. The build was e7077aa's request path, with only the client's limit changed.
+
+| Limit | Row operations a core-second | Read p50, ms | Read p99, ms | Transaction p50, ms |
+|---|---|---|---|---|
+| None | 28,600 (27,400-29,300) | 2.0 | 4.0 | 9.0 |
+| 1 ms | 36,700 (35,800-36,900) | 1.6 | 3.2 | 9.0 |
+| **2 ms** | 46,000 (36,900-46,600) | 2.3 | 4.2 | 10.6 |
+| 4 ms | 43,200 (38,400-51,800) | 3.5 | 6.1 | 12.9 |
+
+Not waiting at all is slower than waiting 1 ms, as well as dearer. Among three nodes,
+4 ms bought nothing that can be told from the noise.
+
+## Many nodes
+
+With 30 nodes a client had only a few calls for each in 2 ms, so no stream ever saw a batch of eight, and none was
+held. Since 126728f the rule applies to a router's calls together: all its streams send in one round. A round that
+goes to eight nodes or more may wait 4 ms, and its batches tell the nodes that another will follow, so that commits'
+answers go with that one's instead of in packets of their own.
+
+On 30 two-core virtual machines with three clients and the ledger mix, in single runs before and after that commit,
+which also made [gets cheaper](request-path.md):
+
+| | Before | After |
+|---|---|---|
+| Packets that a node receives a second, at 300,000 requests/s | 10,000 | 6,000 |
+| Nodes' cores at 200,000 requests/s | 20.3 | 18.4 |
+| Read p99 there, ms | 26 | 15 |
+
 ## Hot keys
 
 The hottest key takes 1.3% of the writes, one at a time, and each hop's hold would be inside its lock. So a
-locking read that had to queue is marked, and its answer, the transaction's later requests and their Raft
+locking read that others queue behind is marked, and its answer, the transaction's later requests and their Raft
 messages all leave at once. Such a batch does not count as a sign that the load has fallen.
 
 That key still sets the limit. At 350,000 requests/s the nodes kept up, with read p99 of 30 to 37 ms, but

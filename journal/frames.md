@@ -25,6 +25,20 @@ Frames for clients gave 9%. Between nodes they gave 3% more, which is within the
 each of the three rounds. They were kept there so that there is one mechanism. The client's CPU did not
 clearly change. The gRPC side pays for one copy of each frame that a native stream would not make.
 
+## Across machines
+
+The same three builds, of d96d0cf, ran in turn three times with a node on each of three four-core virtual machines
+and the load on a fourth: 100,000 rows, the simple mix, 60,000 requests/s for 5 s. The machines' network is a tunnel
+that runs on their own cores, and its CPU time is not counted.
+
+| Between nodes | From clients | Row operations a core-second | Read p99, ms | Transaction p99, ms |
+|---|---|---|---|---|
+| gRPC | gRPC | 24,400 (24,400-27,400) | 3.8 (3.7-3.8) | 12.9 (11.8-16.5) |
+| gRPC | Frames | 26,700 (24,600-29,300) | 3.4 (3.1-3.7) | 9.5 (8.4-9.7) |
+| **Frames** | **Frames** | 28,100 (26,500-31,000) | 3.3 (2.9-3.7) | 8.9 (7.8-9.1) |
+
+The ranges overlap, since all three got faster from round to round, but the order was the same in each round.
+
 ## What it costs
 
 - Streams share the node's port and TLS: the server's gRPC credentials do the handshake, read four bytes, and

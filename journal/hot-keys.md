@@ -40,3 +40,32 @@ times each: three nodes on 12 cores of an AMD EPYC machine, a million headers, t
 CPU is the same within the noise. Locks gave the lower p99 in each pair, though the ranges overlap, and on a single hot
 key they gave 950 commits a second against 570 (one run each, in-memory disks, a busy machine). They stay. Rates near
 the peak, where the lock's queue is the limit, were not compared, and might favour retries.
+
+Across machines the difference is plain. Three nodes on four-core virtual machines, the load on a fourth, 100,000 headers,
+whose hottest takes 2.2% of the transactions; three runs of 5 s in turn, with that one line changed in e7077aa's client:
+
+| Requests/s | | Row operations per core-second | Transaction p99, ms |
+|---|---|---|---|
+| 60,000 | Locking reads | 36,900, 46,600, 46,000 | 24, 18, 18 |
+| | Optimistic retries | 40,000, 43,600, 44,800 | 174, 232, 38 |
+| 120,000 | Locking reads | 69,600, 68,300, 56,000 | 21, 18, 21 |
+| | Optimistic retries | 51,100, 60,900, 45,600 | 1,737, 1,278, 1,589 |
+
+## Where a turn's time goes
+
+Timers in the holder split the turn in two, on an eight-core virtual machine with the client on loopback.
+
+| Median, µs | From the grant until the commit arrives | From there until the next grant |
+|---|---|---|
+| 16 clients on one key, and nothing else: 1,934 commits/s | 93 | 400 |
+| The simple mix, on two cores that are nearly full | 180-900 | 1,700-15,000 |
+
+The second row is rough: it also counts the pauses in which a key had no queue. So about four fifths of a turn
+is replication, and what could be tried in the client is small beside it:
+
+| Idea | Outcome |
+|---|---|
+| The grant and the commit wait for nothing | Built. An urgent request leaves in a frame of its own, ahead of the client's round, and the goroutine that reads it at the node also serves it. Before, it took the whole queue along and passed through a worker |
+| Hurry only keys with two or more waiters | Built. Every hurried turn costs all ranges a sync and some packets, and a single waiter is soon served without. Its gain in CPU was not measured apart |
+| One client's transactions take turns in the client, or a commit's reply carries the next grant | Not built. The grant already leaves when the reply does, so the turn would have the same hops |
+| Send the value ahead, and confirm it | Not built. The confirmation is as slow as the value |
