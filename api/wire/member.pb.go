@@ -375,7 +375,9 @@ type Member struct {
 	// The node's clock disagrees with most of its peers', so it does not serve.
 	ClockBad bool `protobuf:"varint,13,opt,name=clock_bad,json=clockBad,proto3" json:"clock_bad,omitempty"`
 	// What its replicas take on disk, by estimate.
-	Bytes         uint64 `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes uint64 `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The log entries a second that its replicas apply, as holders or not.
+	WritesPerS    uint32 `protobuf:"varint,15,opt,name=writes_per_s,json=writesPerS,proto3" json:"writes_per_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +506,13 @@ func (x *Member) GetClockBad() bool {
 func (x *Member) GetBytes() uint64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Member) GetWritesPerS() uint32 {
+	if x != nil {
+		return x.WritesPerS
 	}
 	return 0
 }
@@ -992,7 +1001,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\x10\n" +
 	"\fDECOMMISSION\x10\x02\x12\v\n" +
-	"\aREMOVED\x10\x03\"\xce\x03\n" +
+	"\aREMOVED\x10\x03\"\xf0\x03\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x15\n" +
@@ -1008,7 +1017,9 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x10disk_total_bytes\x18\v \x01(\x04R\x0ediskTotalBytes\x12\x1b\n" +
 	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12\x1b\n" +
 	"\tclock_bad\x18\r \x01(\bR\bclockBad\x12\x14\n" +
-	"\x05bytes\x18\x0e \x01(\x04R\x05bytes\"!\n" +
+	"\x05bytes\x18\x0e \x01(\x04R\x05bytes\x12 \n" +
+	"\fwrites_per_s\x18\x0f \x01(\rR\n" +
+	"writesPerS\"!\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +

@@ -126,6 +126,7 @@ func (m *Member) CloneVT() *Member {
 	r.DiskFull = m.DiskFull
 	r.ClockBad = m.ClockBad
 	r.Bytes = m.Bytes
+	r.WritesPerS = m.WritesPerS
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -516,6 +517,11 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WritesPerS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WritesPerS))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Bytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
@@ -1126,6 +1132,9 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.Bytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
+	}
+	if m.WritesPerS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WritesPerS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2118,6 +2127,25 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Bytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WritesPerS", wireType)
+			}
+			m.WritesPerS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WritesPerS |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3832,6 +3860,25 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Bytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WritesPerS", wireType)
+			}
+			m.WritesPerS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WritesPerS |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

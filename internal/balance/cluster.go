@@ -43,6 +43,8 @@ type Store struct {
 	Replicas, Leases int
 	// Load is the requests a second that it serves, and Bytes the size of its replicas.
 	Load, Bytes float64
+	// Writes is the entries a second that its replicas apply. One costs each of them as much as ten reads or more.
+	Writes float64
 }
 
 // Limits says how large a range may be. Stores that differ by less are not worth levelling.
@@ -70,9 +72,9 @@ type Cluster struct {
 	byNode map[uint32]*store
 	cells  []*cell
 	// zones is how many zones a range can be spread over.
-	zones       int
-	limits      Limits
-	load, bytes scale
+	zones               int
+	limits              Limits
+	load, bytes, writes scale
 }
 
 // NewCluster takes every node that ever joined, in order of node number.
@@ -89,6 +91,8 @@ func NewCluster(stores []Store, limits Limits) *Cluster {
 		func(s *store) (float64, int) { return s.Load, s.Leases })
 	c.bytes = newScale(filter(c.all.stores, (*store).takesReplicas), bytesTolerance, limits.RangeSize,
 		func(s *store) (float64, int) { return s.Bytes, s.Replicas })
+	c.writes = newScale(filter(c.all.stores, (*store).takesReplicas), writesTolerance, limits.SplitLoad/2,
+		func(s *store) (float64, int) { return s.Writes, s.Replicas })
 	for _, cell := range c.cells {
 		cell.measure()
 		for _, s := range cell.stores {

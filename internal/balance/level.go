@@ -65,7 +65,7 @@ func (r *round) giveReplicas() {
 			continue
 		}
 		if to := draw(r.rand, peers, func(s *store) float64 {
-			if slices.Contains(c.voters, s) || !r.cluster.bytes.fits(c.Bytes, r.bytesOn(s)) {
+			if slices.Contains(c.voters, s) || !r.cluster.bytes.fits(c.Bytes, r.bytesOn(s)) || !r.cluster.writes.fits(c.Writes, r.writesOn(s)) {
 				return 0
 			}
 			return l.lack(r.replicasOn(s), r.replicas)
@@ -132,7 +132,7 @@ func (r *round) passRanges() {
 	}
 	for i := 0; i < len(r.idle) && r.passes > 0 && r.mayMoveReplica(); i++ {
 		c := &r.idle[i]
-		if !c.givable() || r.cluster.bytes.heavy(c.Bytes) && r.bytes < r.cluster.bytes.mean {
+		if !c.givable() || r.cluster.bytes.heavy(c.Bytes) && r.bytes < r.cluster.bytes.mean || r.busyWriting(c) {
 			continue
 		}
 		r.passes--

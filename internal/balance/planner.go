@@ -38,6 +38,8 @@ type Range struct {
 	// the lease has not been here long enough to tell.
 	Load, Bytes float64
 	Fresh       bool
+	// Writes is the entries a second that the replica applies.
+	Writes float64
 	// Young says that the replica split or arrived within the last few seconds.
 	Young bool
 	// Unheld says that the replica knows of no holder.
@@ -53,8 +55,8 @@ type Move struct {
 	// Why is for the log.
 	Why string
 
-	load, bytes float64
-	began       time.Duration
+	load, bytes, writes float64
+	began               time.Duration
 }
 
 // ChangesReplicas reports whether the move is of more than the lease.
@@ -79,6 +81,8 @@ type Planner struct {
 	// busySince is when the store's load went above its share, or zero. shedding says that it acts on that.
 	busySince time.Duration
 	shedding  bool
+	// writingSince is when its writes went above its share, or zero.
+	writingSince time.Duration
 }
 
 type timedMove struct {
@@ -107,7 +111,8 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range, strained b
 	if calm {
 		r.eachHeld(r.tidy)
 	}
-	if r.shedLoad(); !calm {
+	r.shedLoad()
+	if r.shedWrites(); !calm {
 		return r.moves
 	}
 	// While its ranges multiply, a store cannot tell where its count will end, nor what a range will become.
@@ -153,8 +158,8 @@ type round struct {
 
 // share is a part of the cluster's work.
 type share struct {
-	replicas, leases int
-	load, bytes      float64
+	replicas, leases    int
+	load, bytes, writes float64
 }
 
 // candidate is a range with no change of replicas under way.
@@ -192,7 +197,7 @@ func (p *Planner) newRound(now time.Duration, c *Cluster, ranges []Range) *round
 	// While ranges multiply, every store's own count is ahead of the gossiped mean. A gain counts
 	// only once gossip shows it too.
 	r.replicas, r.leases = min(r.replicas, r.self.Replicas), min(r.leases, r.self.Leases)
-	r.bytes = min(r.bytes, r.self.Bytes)
+	r.bytes, r.writes = min(r.bytes, r.self.Bytes), min(r.writes, r.self.Writes)
 	p.rand.Shuffle(len(r.idle), func(i, j int) { r.idle[i], r.idle[j] = r.idle[j], r.idle[i] })
 	return r
 }
@@ -207,6 +212,7 @@ func (r *round) consider(own Range, buffer []*store) []*store {
 	if m.Remove != r.self.ID {
 		r.replicas++
 		r.bytes += own.Bytes
+		r.writes += own.Writes
 	}
 	if own.Young {
 		r.young++
@@ -248,6 +254,7 @@ func (r *round) countGift(m Move) {
 	if m.Add != 0 {
 		gift.replicas++
 		gift.bytes += m.bytes
+		gift.writes += m.writes
 	}
 	r.gave[to] = gift
 }
@@ -260,10 +267,11 @@ func (r *round) countMove(m Move) {
 	}
 }
 
-func (r *round) replicasOn(s *store) int  { return s.Replicas + r.gave[s].replicas }
-func (r *round) leasesOn(s *store) int    { return s.Leases + r.gave[s].leases }
-func (r *round) loadOn(s *store) float64  { return s.Load + r.gave[s].load }
-func (r *round) bytesOn(s *store) float64 { return s.Bytes + r.gave[s].bytes }
+func (r *round) replicasOn(s *store) int   { return s.Replicas + r.gave[s].replicas }
+func (r *round) leasesOn(s *store) int     { return s.Leases + r.gave[s].leases }
+func (r *round) loadOn(s *store) float64   { return s.Load + r.gave[s].load }
+func (r *round) bytesOn(s *store) float64  { return s.Bytes + r.gave[s].bytes }
+func (r *round) writesOn(s *store) float64 { return s.Writes + r.gave[s].writes }
 
 func (r *round) mayMoveReplica() bool {
 	return r.replicaMoves < maxReplicaMoves && len(r.paced) < pacedMoves
@@ -279,7 +287,8 @@ func (r *round) start(c *candidate, m Move) {
 	if m.ChangesReplicas() && m.LeaseTo == 0 && !r.pace(m) {
 		return
 	}
-	m.Range, m.load, m.bytes, m.began, c.taken = c.Descriptor, c.Load, c.Bytes, r.now, true
+	m.Range, m.began, c.taken = c.Descriptor, r.now, true
+	m.load, m.bytes, m.writes = c.Load, c.Bytes, c.Writes
 	r.moves, r.moving[m.Range.Id] = append(r.moves, m), m
 	r.countMove(m)
 	if m.LeaseTo != 0 {
@@ -289,6 +298,7 @@ func (r *round) start(c *candidate, m Move) {
 	if m.Remove == r.self.ID {
 		r.replicas--
 		r.bytes -= c.Bytes
+		r.writes -= c.Writes
 	}
 }
 

@@ -34,10 +34,10 @@ type simNode struct {
 }
 
 type simRange struct {
-	descriptor  *wire.Descriptor
-	holder      wire.StoreID
-	placed      bool
-	load, bytes float64
+	descriptor          *wire.Descriptor
+	holder              wire.StoreID
+	placed              bool
+	load, bytes, writes float64
 }
 
 // newSim returns nodes in turn from each zone, with every range on the first alone.
@@ -80,7 +80,7 @@ func (s *sim) splitAll() {
 // count elects holders where they are missing, and brings each node's ranges and counts up to date.
 func (s *sim) count() {
 	for _, n := range s.nodes {
-		n.ranges, n.Replicas, n.Leases, n.Load, n.Bytes = n.ranges[:0], 0, 0, 0, 0
+		n.ranges, n.Replicas, n.Leases, n.Load, n.Bytes, n.Writes = n.ranges[:0], 0, 0, 0, 0, 0
 	}
 	for _, r := range s.ranges {
 		for _, replica := range r.descriptor.Replicas {
@@ -91,7 +91,8 @@ func (s *sim) count() {
 				r.holder = replica.Store
 			}
 			n, held := s.node(replica.Store), r.holder == replica.Store
-			own := Range{Descriptor: r.descriptor, Held: held, Placed: held && r.placed, Bytes: r.bytes}
+			own := Range{Descriptor: r.descriptor, Held: held, Placed: held && r.placed, Bytes: r.bytes, Writes: r.writes}
+			n.Writes += r.writes
 			if held {
 				own.Load = r.load
 				n.Leases++

@@ -3,15 +3,20 @@ package balance
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
-// How far above the cluster's mean a store's load and bytes may be before anything moves.
+// How far above the cluster's mean a store's load, bytes and writes may be before anything moves.
 const (
-	loadTolerance  = 0.15
-	bytesTolerance = 0.10
+	loadTolerance   = 0.15
+	bytesTolerance  = 0.10
+	writesTolerance = 0.30
 )
 
-// scale is how a weight, load or bytes, lies on the cluster's stores.
+// writesPatience lets a burst of writes pass before replicas are copied for it.
+const writesPatience = 5 * time.Second
+
+// scale is how a weight, such as load, lies on the cluster's stores.
 //
 // Counts and weights are levelled by different ranges, so that neither undoes the other. A store sheds
 // weight only with heavy ranges, and a heavy range moves for the sake of counts only if it fits.
@@ -126,23 +131,54 @@ func (r *round) sendAway(c *candidate, outlets []*store, lack func(*store) float
 
 // shedBytes moves large replicas off this store.
 func (r *round) shedBytes() {
-	s := r.cluster.bytes
-	if !s.over(r.bytes, false) || !r.mayMoveReplica() {
+	if r.cluster.bytes.over(r.bytes, false) {
+		r.shedReplicas(r.cluster.bytes, &r.bytes, r.bytesOn, func(c *candidate) float64 { return c.Bytes }, (*candidate).givable, "bytes")
+	}
+}
+
+// shedWrites moves the replicas of much-written ranges off this store. No lease move would help, since
+// followers do most of what the holder does.
+func (r *round) shedWrites() {
+	s := r.cluster.writes
+	if !s.over(r.writes, r.writingSince != 0) {
+		r.writingSince = 0
 		return
 	}
-	outlets := r.outlets(s, r.bytesOn)
-	for _, c := range r.heaviest(s, func(c *candidate) float64 { return c.Bytes }, (*candidate).givable) {
-		if !s.over(r.bytes, true) {
+	if r.writingSince = cmp.Or(r.writingSince, r.now); r.now-r.writingSince >= r.cluster.lag()+writesPatience {
+		movable := func(c *candidate) bool { return !c.taken && !(c.Held && c.Placed) && c.healthy() && c.atHome() }
+		r.shedReplicas(s, &r.writes, r.writesOn, func(c *candidate) float64 { return c.Writes }, movable, "writes")
+	}
+}
+
+// busyWriting reports whether a range's writes would be felt in a cell that took it whole.
+func (r *round) busyWriting(c *candidate) bool {
+	return r.cluster.writes.heavy(c.Writes) && c.Writes > r.cluster.writes.slack/100
+}
+
+// shedReplicas gives the heaviest replicas away, for as long as this store's own weight is too much.
+func (r *round) shedReplicas(s scale, own *float64, on func(*store) float64, weight func(*candidate) float64, ok func(*candidate) bool, what string) {
+	if !r.mayMoveReplica() {
+		return
+	}
+	outlets := r.outlets(s, on)
+	for _, c := range r.heaviest(s, weight, ok) {
+		if !s.over(*own, true) {
 			return
 		}
 		kept := without(c.voters, r.self)
-		if to := draw(r.rand, outlets, func(to *store) float64 {
+		to := draw(r.rand, outlets, func(to *store) float64 {
 			if slices.Contains(c.voters, to) || inZone(kept, to.Zone) > inZone(kept, r.self.Zone) {
 				return 0
 			}
-			return s.lack(c.Bytes, r.bytesOn(to), r.bytes)
-		}); to != nil {
-			r.start(c, Move{Add: to.ID, Remove: r.self.ID, Why: "this node has more than its share of the bytes"})
+			return s.lack(weight(c), on(to), *own)
+		})
+		m := Move{Remove: r.self.ID, Why: "this node has more than its share of the " + what}
+		if via := r.drawLight(filter(kept, (*store).takesLeases), r.leasesOn); c.Held && via != nil {
+			m.Via = via.ID
+		}
+		if to != nil && (m.Via != 0 || !c.Held) {
+			m.Add = to.ID
+			r.start(c, m)
 		}
 	}
 }

@@ -89,6 +89,42 @@ func TestBytesLevelAlongWithCounts(t *testing.T) {
 	}
 }
 
+// As when an index that is only written to lies on a few stores.
+func TestWritesAreSpreadOverFollowersToo(t *testing.T) {
+	for _, c := range []struct{ nodes, zones int }{{6, 1}, {12, 3}, {36, 1}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			s := settled(t, c.nodes, c.zones, 60*c.nodes)
+			for _, r := range s.ranges {
+				r.writes = 4
+			}
+			for parent := range 3 {
+				s.heat(s.ranges[parent], 2*c.nodes/3, 0)
+			}
+			for _, r := range s.ranges[60*c.nodes:] {
+				r.writes = 100
+			}
+			writes := func(n *simNode) float64 { return n.Writes }
+			before := s.heaviestNode(writes)
+			s.replicaMoves = 0
+			for range 30 {
+				s.step()
+			}
+			t.Logf("the busiest node had %.2f times the mean, and after 30 s %.2f", before, s.heaviestNode(writes))
+			require.Less(t, s.heaviestNode(writes), 2.0)
+			s.settle(t)
+			s.requireLevel(t)
+			s.requireReplicated(t, c.zones)
+			require.Less(t, s.heaviestNode(writes), 1.5)
+		})
+	}
+}
+
+func TestOneMuchWrittenRangeIsNotPassedAround(t *testing.T) {
+	s := settled(t, 6, 1, 120)
+	s.ranges[0].writes = 5000
+	require.Zero(t, s.settle(t))
+}
+
 func TestLeavingStoreIsEmptiedAndItsPlaceTaken(t *testing.T) {
 	s := settled(t, 24, 3, 800)
 	n := s.node(5)

@@ -35,6 +35,8 @@ type usage struct {
 	// in a row that call for a split.
 	load           float64
 	readings, busy int
+	// writes is the entries a second that the replica applies, averaged likewise.
+	writes float64
 	// shaped is when the replica arrived or last split, and quiet when it last had any load to speak of.
 	shaped, quiet time.Time
 	// mergeRest is the time before which no merge is tried again.
@@ -133,6 +135,9 @@ func (m *meter) take(infos []store.RangeInfo, splitLoad float64) (load float64) 
 		} else {
 			u.load, u.readings, u.busy = 0, 0, 0
 		}
+		if u.Route != nil && u.Applied <= info.Applied {
+			u.writes += (float64(info.Applied-u.Applied)/elapsed.Seconds() - u.writes) * min(elapsed.Seconds()/loadTime.Seconds(), 1)
+		}
 		u.RangeInfo, next[d.Id] = info, u
 	}
 	m.byID, m.taken, m.splitLoad = next, now, splitLoad
@@ -156,10 +161,11 @@ func (k *Keeper) measure(ctx context.Context) {
 	latest := k.meter.take(k.Store.Ranges(), cluster.SplitLoad())
 	k.flushForSizes()
 	k.takeSizes(ctx)
-	var load float64
+	var load, writes float64
 	var bytes uint64
 	var replicas, leases uint32
 	for u := range k.meter.all() {
+		writes += u.writes
 		if load, bytes, replicas = load+u.load, bytes+u.bytes, replicas+1; u.Held {
 			leases++
 		}
@@ -167,6 +173,7 @@ func (k *Keeper) measure(ctx context.Context) {
 	k.Members.Update(func(m *wire.Member) {
 		// A range that has just split or arrived has no load yet, and must not make the node look idle.
 		m.Replicas, m.Leases, m.RequestsPerS, m.Bytes = replicas, leases, uint32(max(load, latest)), bytes
+		m.WritesPerS = uint32(writes)
 	})
 }
 

@@ -111,7 +111,7 @@ func (m *mover) round(ctx context.Context) time.Duration {
 		u := m.meter.of(info)
 		ranges[i] = balance.Range{
 			Descriptor: info.Route.Range, Held: info.Held, Unheld: info.Route.Holder == 0, Placed: time.Since(info.Placed) < placedRest,
-			Load: u.load, Bytes: float64(u.bytes), Fresh: u.readings == 0, Young: u.Route == nil || time.Since(u.shaped) < youngTime,
+			Load: u.load, Writes: u.writes, Bytes: float64(u.bytes), Fresh: u.readings == 0, Young: u.Route == nil || time.Since(u.shaped) < youngTime,
 		}
 		if info.Held && len(info.Route.Range.Replicas) < min(live, balance.Replicas) {
 			next = retryPeriod
