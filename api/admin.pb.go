@@ -751,7 +751,8 @@ func (*MergeRangesResponse) Descriptor() ([]byte, []int) {
 type TransferLeaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any key of the range.
-	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Zero means any other node with a replica that can take the lease.
 	Node          uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/tallowmere/waybill/api"
@@ -21,6 +22,9 @@ func (s *Service) TransferLease(ctx context.Context, req *api.TransferLeaseReque
 	if err != nil {
 		return nil, err
 	}
+	if req.Node == 0 {
+		return &api.TransferLeaseResponse{}, s.moveLease(ctx, key)
+	}
 	target, err := s.member(ctx, req.Node)
 	switch {
 	case err != nil:
@@ -36,6 +40,20 @@ func (s *Service) TransferLease(ctx context.Context, req *api.TransferLeaseReque
 		}
 	}
 	return &api.TransferLeaseResponse{}, err
+}
+
+// moveLease gives a lease to any active voter other than its holder.
+func (s *Service) moveLease(ctx context.Context, key []byte) error {
+	r, err := s.describe(ctx, key)
+	if err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(voters(r.Range), func(v wire.StoreID) bool { return v == r.Holder || !s.active(v) })
+	if len(others) == 0 {
+		return api.Errorf(api.Code_REFUSED, "no other node with a replica of range %d is live and takes leases", r.Range.Id)
+	}
+	_, err = s.router.Do(ctx, &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: others[rand.IntN(len(others))]}})
+	return err
 }
 
 // draining asks the node itself before it says yes, since gossip may lag behind an undrain.

@@ -145,7 +145,7 @@ func (r *round) shedWrites() {
 		return
 	}
 	if r.writingSince = cmp.Or(r.writingSince, r.now); r.now-r.writingSince >= r.cluster.lag()+writesPatience {
-		movable := func(c *candidate) bool { return !c.taken && !(c.Held && c.Placed) && c.healthy() && c.atHome() }
+		movable := func(c *candidate) bool { return !c.taken && (!c.Held || !c.Placed) && c.healthy() && c.atHome() }
 		r.shedReplicas(s, &r.writes, r.writesOn, func(c *candidate) float64 { return c.Writes }, movable, "writes")
 	}
 }

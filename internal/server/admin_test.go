@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -68,6 +69,20 @@ func TestTransferLeaseBringsAReplicaAlong(t *testing.T) {
 		require.Len(t, r.Replicas, 3)
 	}
 	require.ErrorContains(t, c.db.TransferLease(c.ctx, []byte("k"), 9), "no node 9")
+}
+
+func TestMoveLeaseAlwaysMovesItOrRefuses(t *testing.T) {
+	c := start(t, 3)
+	holder := func() int { return c.ranges(waybill.Span{})[0].Leaseholder }
+	c.put("v")
+	c.requireServedBy(0, "v")
+	for range 5 {
+		before := holder()
+		require.NoError(t, c.db.MoveLease(c.ctx, []byte(key)))
+		require.NotEqual(t, before, holder())
+	}
+	require.NoError(t, errors.Join(c.db.Drain(c.ctx, 1), c.db.Drain(c.ctx, 2)))
+	eventually(t, func(t *assert.CollectT) { require.ErrorIs(t, c.db.MoveLease(c.ctx, []byte(key)), waybill.ErrRefused) })
 }
 
 func TestMergeLinesReplicasUp(t *testing.T) {

@@ -1,10 +1,11 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/workload/driver"
 	"github.com/tallowmere/waybill/internal/workload/ledger"
 )
 
@@ -27,16 +27,14 @@ const (
 
 var errNoMove = errors.New("no range had a lease that was free to move")
 
-// mover moves leases between the replicas of the run's ranges. It looks a range up just before it
-// moves it, so its work does not grow with their number.
+// mover moves leases between the replicas of the run's ranges.
 type mover struct {
 	db     *waybill.DB
 	ledger *ledger.Ledger
 
 	done, failed, refused atomic.Int64
 
-	mu        sync.Mutex
-	busyUntil map[uint64]time.Time // by range
+	moving sync.Map // by the index of the range's start
 }
 
 // run is an open loop too: every move that falls due is done or has failed within moveLimit.
@@ -70,42 +68,21 @@ func (m *mover) move(ctx context.Context, starts [][]byte) error {
 	defer cancel()
 	aimed := rand.Float64() < aimedShare
 	for draw := range drawsPerMove {
-		key := starts[rand.IntN(len(starts))]
+		i := rand.IntN(len(starts))
+		key := starts[i]
 		if aimed && draw < drawsPerMove/2 {
 			key = m.ledger.HotKey(rand.Uint32N(busiestKeys))
+			i = sort.Search(len(starts), func(i int) bool { return bytes.Compare(starts[i], key) > 0 }) - 1
 		}
-		asked := time.Now()
-		ranges, err := driver.Ranges(ctx, m.db, waybill.Between(key, append(slices.Clip(key), 0)))
-		if err != nil {
-			return err
-		}
-		r := ranges[0]
-		others := slices.DeleteFunc(r.Replicas, func(node int) bool { return node == r.Leaseholder })
-		if len(others) == 0 || !m.claim(r.ID, asked) {
+		// Two calls at once could both count one move.
+		if _, busy := m.moving.LoadOrStore(i, true); busy {
 			continue
 		}
-		err = m.db.TransferLease(ctx, key, others[rand.IntN(len(others))])
-		if m.release(r.ID); !errors.Is(err, waybill.ErrRefused) {
+		err := m.db.MoveLease(ctx, key)
+		if m.moving.Delete(i); !errors.Is(err, waybill.ErrRefused) {
 			return err
 		}
-		m.refused.Add(1) // the target is down or draining
+		m.refused.Add(1) // the other replicas are down or draining
 	}
 	return errNoMove
-}
-
-// claim reserves a range, unless a move was under way at some time since it was looked up.
-func (m *mover) claim(id uint64, lookedUp time.Time) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.busyUntil[id].After(lookedUp) {
-		return false
-	}
-	m.busyUntil[id] = time.Now().Add(2 * moveLimit)
-	return true
-}
-
-func (m *mover) release(id uint64) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.busyUntil[id] = time.Now()
 }

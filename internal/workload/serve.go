@@ -21,7 +21,7 @@ func (r *run) serve(ctx context.Context) (err error) {
 		return err
 	}
 	r.ledger.RestartHotSet()
-	r.moves = &mover{db: r.db, ledger: r.ledger, busyUntil: map[uint64]time.Time{}}
+	r.moves = &mover{db: r.db, ledger: r.ledger}
 	if r.LeaseMoves > 0 && r.team.Index == 0 {
 		defer background(ctx, func(ctx context.Context) { r.moves.run(ctx, r.LeaseMoves) })()
 	}
