@@ -157,15 +157,21 @@ func (l *Log) Groups() []GroupID {
 // If done is not nil, it runs on the log's goroutine, in order, once these and all earlier writes are
 // synced. Writes that only change Commit force no sync, and done does not wait for them.
 func (l *Log) Append(writes []Write, done func()) {
+	l.Add(writes)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.closed {
-		return
+	if !l.closed {
+		l.await(done)
 	}
-	for i := range writes {
+}
+
+// Add is Append without starting a sync, so that several calls can share that of a later Append.
+func (l *Log) Add(writes []Write) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := 0; i < len(writes) && !l.closed; i++ {
 		l.write(&writes[i])
 	}
-	l.await(done)
 }
 
 func (l *Log) write(w *Write) {

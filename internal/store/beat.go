@@ -50,7 +50,7 @@ func (s *Store) keepBeat() {
 func (d *driver) driveAll() {
 	taken := make([]*loop, 0, maxLoops)
 	for _, l := range d.store.loops {
-		switch backlog := l.backlog(); {
+		switch backlog := l.inbox.admit(); {
 		case backlog == 0:
 		case (backlog < parallelFrom || len(taken) == 0) && l.tryTake():
 			taken = append(taken, l)

@@ -2,36 +2,19 @@ package store
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/pace"
-	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/raftlog"
 	"github.com/tallowmere/waybill/internal/replica"
 )
-
-var inboxFull = probe.New("raft_message_dropped_at_inbox")
 
 const (
 	tickTime = 25 * time.Millisecond
 	// Of the time between two ticks, what exceeds lateTick is lost to the loop's replicas.
 	lateTick = 2 * tickTime
-	// maxInboxBytes bounds the entries that wait for a loop. Raft sends again what is dropped.
-	maxInboxBytes = 128 << 20
 )
-
-// event is something for a loop to do: deliver a message, run a function, or deliver a receipt. Its
-// replica, if any, is polled afterwards.
-type event struct {
-	replica *replica.Replica
-	from    wire.StoreID
-	message *wire.RangeMessage
-	run     func()
-	receipt *replica.Receipt
-}
 
 // loop is a share of the store's replicas, and the events that wait for them. One driver at a time runs it.
 type loop struct {
@@ -41,13 +24,10 @@ type loop struct {
 	// called has the loop's own driver run it.
 	called chan struct{}
 
-	mu         sync.Mutex
-	inbox      []event
-	inboxBytes int
+	inbox inbox
 
 	// dirty replicas are polled in the next turn, and awake ones have a tick due.
 	dirty, awake []*replica.Replica
-	events       []event
 	// ticking says that a tick is on its way. None is unless a replica is awake.
 	ticking bool
 	// failed says that a write was lost, so that the applied indexes must not be saved.
@@ -67,28 +47,14 @@ func newLoop(s *Store) *loop {
 func (s *Store) loopOf(r *replica.Replica) *loop { return s.loops[r.ID().Range%uint64(len(s.loops))] }
 
 func (l *loop) post(events ...event) {
-	urgent := false
-	l.mu.Lock()
-	for _, e := range events {
-		if e.message != nil {
-			if l.inboxBytes > maxInboxBytes {
-				inboxFull.Hit()
-				continue
-			}
-			l.inboxBytes += e.message.Weight()
-		}
-		urgent = urgent || e.urgent()
-		l.inbox = append(l.inbox, e)
-	}
-	l.mu.Unlock()
+	urgent, ordinary := l.inbox.add(events)
 	if urgent {
 		pace.Signal(l.called)
-	} else {
+	}
+	if ordinary {
 		pace.Signal(l.store.beat.due)
 	}
 }
-
-func (e event) urgent() bool { return e.message.GetUrgent() || e.replica != nil && e.replica.Urgent() }
 
 // post gives each of the events, which all have replicas, to its loop. It spoils the slice.
 func (s *Store) post(events []event) {
@@ -105,21 +71,6 @@ func (s *Store) post(events []event) {
 		l.post(share...)
 		events = others
 	}
-}
-
-func (l *loop) backlog() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.inbox)
-}
-
-// handleInbox handles the events that have come, which leaves their replicas dirty.
-func (l *loop) handleInbox() {
-	l.mu.Lock()
-	l.events, l.inbox, l.inboxBytes = l.inbox, l.events[:0], 0
-	l.mu.Unlock()
-	l.handle(l.events)
-	clear(l.events)
 }
 
 // release lets the next driver have the loop.
