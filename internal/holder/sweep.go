@@ -29,9 +29,9 @@ func (h *Holder) sweep(c *Call) Wait {
 	}); v.stops() {
 		return c.conclude(v)
 	}
-	left, err := h.env.Engine.Leftovers(r.span, step.Import, r.state.Committed, h.env.PageScanned)
+	left, err := h.env.Engine.Leftovers(r.span, step.Import, max(r.state.Import(step.Import).Opened, 1)-1, r.state.Committed, h.env.PageScanned)
 	page := span.Span{Start: r.span.Start, End: left.End}
-	response := &wire.Response{Skipped: left.Rows, Resume: resume(req, page, nil)}
+	response := &wire.Response{Skipped: left.Rows, AmongLive: left.Keys != nil, Resume: resume(req, page, nil)}
 	committed := r.state.Committed(step.Import) != 0
 	if err != nil || step.Step == wire.ImportStep_COUNT || committed && left.Rows == 0 {
 		return h.finish(c, r, response, err)

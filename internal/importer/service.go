@@ -49,6 +49,8 @@ type Config struct {
 	Dir   string
 	Blobs blob.Opener
 	Sort  extsort.Limits
+	// DiskFull reports whether the node's disk is too full to take more.
+	DiskFull func() bool
 	// IdleLimit is how long a stream may be silent, and HoldLimit how long an import may be held.
 	// Zero means a minute and a day.
 	IdleLimit, HoldLimit time.Duration

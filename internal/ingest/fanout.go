@@ -19,13 +19,22 @@ const (
 	patience = 2 * time.Second
 )
 
-// The throttle's unit is a byte that is ingested among live rows. A range's step, and each row that it
-// clears, cost about so many. Rows that fill an empty span go as files, which are so many times cheaper.
+// The throttle's unit is a byte that is ingested among live rows. A request and a row cost at least so many, and
+// no more to clear, so that an abort is no slower than its import. Rows that fill an empty span go as files, and
+// are cleared in runs, which is so many times cheaper.
 const (
-	stepCost       = 16 << 10
-	clearedRowCost = 64
-	fileDiscount   = 8
+	requestCost  = 16 << 10
+	rowCost      = 64
+	fileDiscount = 8
 )
+
+func price(rowBytes int, rows uint64, amongLive bool) int {
+	cost := max(rowBytes, rowCost*int(rows))
+	if !amongLive {
+		cost /= fileDiscount
+	}
+	return requestCost + cost
+}
 
 // tally is what the ranges answered to a step.
 type tally struct {
@@ -47,7 +56,7 @@ func (p *Protocol) gradually(ctx context.Context, s span.Span, step *wire.Import
 	}
 	stores := max(len(p.router.Stores()), 1)
 	return p.tour(ctx, s, step, min(stores, rangesAtOnce), func(resp *wire.Response) {
-		p.Throttle.Pay(ctx, (stepCost+clearedRowCost*int(resp.Skipped))/stores)
+		p.Throttle.Pay(ctx, price(0, resp.Skipped, resp.AmongLive)/stores)
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -64,6 +65,7 @@ type Protocol struct {
 	router           *route.Router
 	limits           Limits
 	inFlight, gentle *semaphore.Weighted
+	lastAnswer       atomic.Pointer[answer]
 }
 
 // New returns the protocol over a node's view of the cluster.

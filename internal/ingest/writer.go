@@ -67,12 +67,24 @@ type Writer struct {
 	delivered, skipped atomic.Uint64
 }
 
+// answer is what a range said of an import's block. The import's next Writer on the node goes by it.
+type answer struct {
+	id        uint64
+	amongLive bool
+}
+
 // NewWriter returns a Writer for an import that has begun. Unless it is nil, progress is told of each
 // further number of rows that ranges have taken, from several goroutines.
 func (p *Protocol) NewWriter(ctx context.Context, id uint64, progress func(rows uint64)) *Writer {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(rangesAtOnce)
-	return &Writer{p: p, ctx: ctx, group: group, id: id, progress: progress}
+	w := &Writer{p: p, ctx: ctx, group: group, id: id, progress: progress}
+	if last := p.lastAnswer.Load(); last != nil && last.id == id {
+		w.answered = make(chan struct{})
+		close(w.answered)
+		w.amongLive.Store(last.amongLive)
+	}
+	return w
 }
 
 // Add copies one row, whose key must be above all earlier ones. It waits while too much is in flight.
@@ -165,6 +177,7 @@ func (w *Writer) send(block, end []byte, heard func()) error {
 		}
 		gently = resp.AmongLive
 		w.amongLive.Store(gently)
+		w.p.lastAnswer.Store(&answer{w.id, gently})
 		heard()
 		if len(resp.Resume) > 0 {
 			probeBlockCut.Hit()
@@ -201,9 +214,10 @@ func (w *Writer) sendPart(block, end []byte, gently bool) (*wire.Response, []byt
 			return nil, nil, err
 		}
 		defer w.p.gentle.Release(1)
-		w.p.Throttle.Pay(w.ctx, len(block))
-	} else {
-		w.p.Throttle.Pay(w.ctx, len(block)/fileDiscount)
+	}
+	if w.p.Throttle.Busy() {
+		count, _, _ := dropBelow(block, end) // The range finds any damage.
+		w.p.Throttle.Pay(w.ctx, price(len(block), count, gently))
 	}
 	resp, err := w.p.router.Do(w.ctx, &wire.Request{Key: bytes.Clone(first.Key), End: end, ImportStep: &wire.ImportStep{
 		Import: w.id, Step: wire.ImportStep_INGEST, Block: block,

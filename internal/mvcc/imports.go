@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -112,23 +113,27 @@ type Leftovers struct {
 	End []byte
 	// Rows and Bytes measure what ClearImport would remove.
 	Rows, Bytes uint64
-	// LiveBytes measures the rows that reads see.
+	// LiveBytes measures the rows that reads see. It is the largest number if a stretch of them was passed over.
 	LiveBytes uint64
 	// Keys is a block of those rows without their values, for Erase. It is nil if that would not be small.
 	Keys []byte
 }
 
 // Leftovers reads the first page of s, which has about maxScanned versions. Among live rows, it also ends
-// while erasing it is still a small change.
-func (e *Engine) Leftovers(s span.Span, importID uint64, outcomes Outcomes, maxScanned int) (Leftovers, error) {
-	left, listing := Leftovers{End: s.End}, true
+// while erasing it is still a small change. The import's rows are stored above storedAbove, so where they are
+// far apart it need not read what lies between.
+func (e *Engine) Leftovers(s span.Span, importID uint64, storedAbove hlc.Timestamp, outcomes Outcomes, maxScanned int) (Leftovers, error) {
+	const farShare = 128
+	left, listing, passed, lastRow := Leftovers{End: s.End}, true, false, 0
 	c := e.spanCursor(s)
+	h := hint{c: c, span: s, above: storedAbove, upTo: hlc.Max, wanted: func(v rows.Entry) bool { return v.Import == importID }}
 	for c.first(); c.valid; {
 		shown := false
 		for c.hold(); c.onHeld(); c.next() {
 			size := uint64(rowBytes(c.Key, c.Value))
 			switch hidden := outcomes.hides(&c.Entry); {
 			case hidden && c.Import == importID:
+				lastRow = c.moves
 				if left.Rows, left.Bytes = left.Rows+1, left.Bytes+size; listing {
 					left.Keys = rows.Append(left.Keys, rows.Entry{Key: c.Key, Timestamp: c.Timestamp})
 				}
@@ -142,10 +147,17 @@ func (e *Engine) Leftovers(s span.Span, importID uint64, outcomes Outcomes, maxS
 		if listFull && left.LiveBytes == 0 {
 			left.Keys, listing, listFull = nil, false, false
 		}
+		if c.valid && !listFull && left.LiveBytes > left.Bytes && c.moves-lastRow > maxScanned/farShare {
+			h.skip(func() bool { return c.moves >= maxScanned })
+			passed = true
+		}
 		if c.valid && (listFull || c.moves >= maxScanned) {
 			left.End = bytes.Clone(c.Key)
 			break
 		}
+	}
+	if h.close(); passed {
+		left.LiveBytes = math.MaxUint64
 	}
 	return left, c.close()
 }

@@ -157,6 +157,19 @@ func TestTimeFilterDoesNotReviveClearedRows(t *testing.T) {
 	require.Equal(t, []version{{Key: string(numbered(400)), Value: "new", Timestamp: 6}}, got)
 }
 
+// I1: the rows are far apart, and reading all that lies between them would take forty pages.
+func TestClearingCostFollowsTheImportsRows(t *testing.T) {
+	e := openOn(t, vfs.NewMem(), 0)
+	fill(t, e, 40_000, 100, 1)
+	require.NoError(t, e.Ingest(blockOf(string(numbered(200)), string(numbered(20_000)), string(numbered(39_000))), 5, 9))
+	compact(t, e)
+	left, err := e.Leftovers(everything, 9, 4, nil, 1000)
+	require.NoError(t, err)
+	require.Equal(t, everything.End, left.End)
+	require.EqualValues(t, 3, left.Rows)
+	require.Greater(t, left.LiveBytes, uint64(40_000*100))
+}
+
 func TestIncrementalExportCostFollowsChanges(t *testing.T) {
 	e := open(t)
 	fill(t, e, 20_000, 100, 1)

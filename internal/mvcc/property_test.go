@@ -154,7 +154,7 @@ func (p *pair) decide(t *rapid.T) {
 	if s := drawSpan(t); !s.Empty() {
 		p.m.clear(s, p.importing)
 		for !s.Empty() {
-			left, err := p.e.Leftovers(s, p.importing, p.m.outcome, drawBudget(t, "scanned"))
+			left, err := p.e.Leftovers(s, p.importing, max(p.opened, 1)-1, p.m.outcome, drawBudget(t, "scanned"))
 			require.NoError(t, err)
 			if left.Keys != nil {
 				require.NoError(t, p.e.Erase(left.Keys))
@@ -179,7 +179,7 @@ func (p *pair) checkImport(t *rapid.T) {
 	require.NoError(t, err)
 	require.Equal(t, want > 0, has)
 	for maxScanned := drawBudget(t, "scanned"); !s.Empty(); {
-		left, err := p.e.Leftovers(s, p.importing, p.m.outcome, maxScanned)
+		left, err := p.e.Leftovers(s, p.importing, max(p.opened, 1)-1, p.m.outcome, maxScanned)
 		require.NoError(t, err)
 		want, s.Start = want-left.Rows, left.End
 	}

@@ -30,6 +30,7 @@ func (l *life) startServices() {
 	imports := importer.New(importer.Config{
 		DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: l.cfg.Blobs,
 		FS: l.cfg.FS, Dir: l.cfg.FS.PathJoin(l.cfg.Dir, "sort"), Sort: l.cfg.Limits.Sort,
+		DiskFull: func() bool { return l.diskFull(l.identity.Store) },
 	})
 	api.RegisterImportsServer(l.server, imports)
 	wire.RegisterImportWorkerServer(l.server, imports)
