@@ -83,7 +83,9 @@ type JobRecord struct {
 	// Its work has taken effect and cannot be undone, so it can only succeed.
 	Irrevocable bool `protobuf:"varint,6,opt,name=irrevocable,proto3" json:"irrevocable,omitempty"`
 	// Job.error stems from a cancel.
-	Cancelled     bool `protobuf:"varint,7,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Cancelled bool `protobuf:"varint,7,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// That of the job's claim, so that a checkpoint is fenced without the roster.
+	Token         uint64 `protobuf:"fixed64,8,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +167,13 @@ func (x *JobRecord) GetCancelled() bool {
 		return x.Cancelled
 	}
 	return false
+}
+
+func (x *JobRecord) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
 }
 
 // JobRoster is the one row that lists all unfinished jobs.
@@ -538,7 +547,7 @@ var File_api_wire_job_proto protoreflect.FileDescriptor
 
 const file_api_wire_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/wire/job.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\rapi/job.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xd8\x01\n" +
+	"\x12api/wire/job.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\rapi/job.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xee\x01\n" +
 	"\tJobRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
 	"\x03job\x18\x02 \x01(\v2\x0f.waybill.v1.JobR\x03job\x12\x12\n" +
@@ -548,7 +557,8 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"checkpoint\x12\x1a\n" +
 	"\breleased\x18\x05 \x01(\bR\breleased\x12 \n" +
 	"\virrevocable\x18\x06 \x01(\bR\virrevocable\x12\x1c\n" +
-	"\tcancelled\x18\a \x01(\bR\tcancelled\"\x98\x02\n" +
+	"\tcancelled\x18\a \x01(\bR\tcancelled\x12\x14\n" +
+	"\x05token\x18\b \x01(\x06R\x05token\"\x98\x02\n" +
 	"\tJobRoster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
 	"\x06claims\x18\x02 \x03(\v2\x1d.waybill.wire.JobRoster.ClaimR\x06claims\x1a\xb9\x01\n" +

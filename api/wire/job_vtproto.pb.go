@@ -31,6 +31,7 @@ func (m *JobRecord) CloneVT() *JobRecord {
 	r.Released = m.Released
 	r.Irrevocable = m.Irrevocable
 	r.Cancelled = m.Cancelled
+	r.Token = m.Token
 	if rhs := m.Job; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Job }); ok {
 			r.Job = vtpb.CloneVT()
@@ -220,6 +221,12 @@ func (m *JobRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Token != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Token))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.Cancelled {
 		i--
@@ -698,6 +705,9 @@ func (m *JobRecord) SizeVT() (n int) {
 	if m.Cancelled {
 		n += 2
 	}
+	if m.Token != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1070,6 +1080,16 @@ func (m *JobRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cancelled = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
+			}
+			m.Token = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Token = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2145,6 +2165,16 @@ func (m *JobRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Cancelled = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
+			}
+			m.Token = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Token = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

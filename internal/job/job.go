@@ -82,7 +82,7 @@ func (h *Handle) Checkpoint() []byte { return h.record.Load().Checkpoint }
 
 // Save durably replaces the checkpoint. It fails if another node has adopted the job.
 func (h *Handle) Save(ctx context.Context, checkpoint []byte) error {
-	return h.change(ctx, func(s *state) { s.record.Checkpoint = checkpoint })
+	return h.persist(ctx, func() (*wire.JobRecord, error) { return h.table.save(ctx, h.id, h.token, checkpoint) })
 }
 
 // Report notes how far the job has come. Users see it within a second. It is safe for concurrent use.
@@ -92,10 +92,9 @@ func (h *Handle) Report(phase string, done, total uint64, unit string) {
 
 var errDisowned = errors.New("another node has adopted the job")
 
-// change edits the job if this handle still owns it. It keeps trying through any other failure, so
-// edit must be safe to apply twice.
+// change edits the job if this handle still owns it. The edit must be safe to apply twice.
 func (h *Handle) change(ctx context.Context, edit func(*state)) error {
-	for {
+	return h.persist(ctx, func() (*wire.JobRecord, error) {
 		s, err := h.table.change(ctx, h.id, func(s *state) error {
 			if s.claim.GetToken() != h.token {
 				return errDisowned
@@ -103,9 +102,20 @@ func (h *Handle) change(ctx context.Context, edit func(*state)) error {
 			edit(s)
 			return nil
 		})
+		if err != nil {
+			return nil, err
+		}
+		return s.record, nil
+	})
+}
+
+// persist keeps trying a write of the record through any failure but the loss of the job.
+func (h *Handle) persist(ctx context.Context, write func() (*wire.JobRecord, error)) error {
+	for {
+		record, err := write()
 		switch {
 		case err == nil:
-			h.record.Store(s.record)
+			h.record.Store(record)
 			return nil
 		case errors.Is(err, errDisowned):
 			probeFenced.Hit()

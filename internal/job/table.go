@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	recordTable   = "job"
 	// maxUnfinished bounds the roster.
 	maxUnfinished = 256
@@ -155,7 +155,24 @@ func (t table) change(ctx context.Context, id uint64, edit func(*state) error) (
 		if len(roster.Claims) > maxUnfinished {
 			return api.Errorf(api.Code_OVERLOADED, "%d jobs are unfinished, which is the limit; wait for some or cancel them", maxUnfinished)
 		}
+		s.record.Token = s.claim.GetToken()
 		return systable.Put(tx, recordKey(id), s.record)
 	})
 	return s, err
+}
+
+// save replaces a checkpoint if the job still has the owner's token. All jobs would queue for the roster.
+func (t table) save(ctx context.Context, id, token uint64, checkpoint []byte) (record *wire.JobRecord, err error) {
+	_, err = t.db.Update(ctx, func(tx *kv.Tx) error {
+		row, err := tx.GetForUpdate(recordKey(id))
+		if record, err = systable.Decode[wire.JobRecord](row, err, formatVersion); err != nil {
+			return err
+		}
+		if record.GetToken() != token {
+			return errDisowned
+		}
+		record.Checkpoint = checkpoint
+		return systable.Put(tx, recordKey(id), record)
+	})
+	return record, err
 }
