@@ -25,6 +25,7 @@ func (r *Router) TryReads(ctx context.Context, reads []*wire.Request) []*wire.Re
 	}
 	for _, c := range copies {
 		if c.session != nil {
+			c.session.bundled.Add(1)
 			c.session.enqueue(c.waiter, false)
 		}
 	}
@@ -37,6 +38,7 @@ func (r *Router) TryReads(ctx context.Context, reads []*wire.Request) []*wire.Re
 		if resp := r.await(ctx, c.session, c.waiter, &results[i]).resp; resp != nil && resp.Error == nil && !resp.Redirect {
 			responses[i] = resp
 		}
+		c.session.bundled.Add(-1)
 	}
 	return responses
 }

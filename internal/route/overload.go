@@ -97,7 +97,7 @@ func (s *session) late() int {
 	}
 	s.queueMu.Lock()
 	defer s.queueMu.Unlock()
-	return max(len(s.sent)+len(s.queue)-nodeLevel, 0)
+	return max(len(s.sent)+len(s.queue)-int(s.bundled.Load())-nodeLevel, 0)
 }
 
 // exchangeAtGates is exchangeOn for a client that sheds load.

@@ -30,6 +30,7 @@ type session struct {
 	silent   atomic.Bool
 	ping     atomic.Bool
 	gates    [classes]gate
+	bundled  atomic.Int64 // requests from TryReads, of which one call makes hundreds
 
 	// queueMu is the only lock that callers take. It is taken after mu.
 	queueMu sync.Mutex

@@ -73,45 +73,12 @@ func TestRequestsPastTheBoundAreRefusedAtOnceAndRetried(t *testing.T) {
 
 func TestTwiceTheLoadKeepsGoodputAndBoundsWaitingCalls(t *testing.T) {
 	simulate(t, func(c *cluster) {
-		const cost, offered = 300 * time.Microsecond, 28_000
-		c.throttle(1, cost)
-		r := c.open(1)
-		c.mustGet(r, "a")
-		ctx, cancel := context.WithCancel(c.t.Context())
-		var calls sync.WaitGroup
-		var waiting, served, refusedAtOnce atomic.Int64
-		for i := range offered {
-			calls.Go(func() {
-				began := time.Now()
-				waiting.Add(1)
-				defer waiting.Add(-1)
-				if _, err := r.Do(ctx, get("a")); err == nil {
-					served.Add(1)
-				} else if api.HasCode(err, api.Code_OVERLOADED) && time.Since(began) < 5*time.Millisecond {
-					refusedAtOnce.Add(1)
-				}
-			})
-			if i%20 == 0 {
-				time.Sleep(10 * cost)
-			}
-		}
-		assert.Greater(c.t, served.Load(), int64(offered/2*8/10))
-		assert.Greater(c.t, refusedAtOnce.Load(), int64(100))
-		assert.Less(c.t, waiting.Load(), int64(4096+2*maxInFlight))
-		cancel()
-		calls.Wait()
-		time.Sleep(time.Second)
-	})
-}
-
-func TestSheddingClientGetsTimelyAnswersAndStopsWithTheOverload(t *testing.T) {
-	simulate(t, func(c *cluster) {
 		const cost, perSecond = 250 * time.Microsecond, 4000
 		c.throttle(1, cost)
 		r := c.open(1)
 		c.mustGet(r, "a")
 		var calls sync.WaitGroup
-		var timely, refusedAtOnce, failed atomic.Int64
+		var waiting, served, timely, refusedAtOnce, failed atomic.Int64
 		offer := func(rate int, d time.Duration) {
 			timely.Store(0)
 			refusedAtOnce.Store(0)
@@ -120,7 +87,12 @@ func TestSheddingClientGetsTimelyAnswersAndStopsWithTheOverload(t *testing.T) {
 				for range rate / 1000 {
 					calls.Go(func() {
 						began := time.Now()
+						waiting.Add(1)
 						_, err := r.Do(c.t.Context(), get("a"))
+						waiting.Add(-1)
+						if err == nil {
+							served.Add(1)
+						}
 						switch took := time.Since(began); {
 						case err == nil && took <= 10*time.Millisecond:
 							timely.Add(1)
@@ -135,6 +107,8 @@ func TestSheddingClientGetsTimelyAnswersAndStopsWithTheOverload(t *testing.T) {
 			}
 		}
 		offer(2*perSecond, 4*time.Second)
+		assert.Greater(c.t, served.Load(), int64(4*perSecond*8/10))
+		assert.Less(c.t, waiting.Load(), int64(maxInFlight))
 		offer(2*perSecond, time.Second)
 		assert.Greater(c.t, timely.Load(), int64(perSecond*8/10))
 		assert.Greater(c.t, timely.Load()+refusedAtOnce.Load(), int64(2*perSecond*95/100))

@@ -31,8 +31,9 @@ type stream struct {
 	sent       chan struct{} // what was in the outbox has been written
 	inlineFrom atomic.Int64  // when the reader may serve a job again
 
-	// writeMu lets the sender or the reader write, and guards what they write with.
-	writeMu sync.Mutex
+	// writing has a token while the sender or the reader writes, and guards what they write with. Simulated
+	// time would stand still while a mutex was waited for.
+	writing chan struct{}
 	frames  []*rpc.Frame
 	news    wire.ResponseBatch
 	moveSeq uint64
@@ -45,7 +46,7 @@ type stream struct {
 
 func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	defer context.AfterFunc(s.tasks.Context(), conn.Close)()
-	st := &stream{server: s, conn: conn, fromClient: fromClient, budget: &s.nodes, check: check, sent: make(chan struct{}, 1)}
+	st := &stream{server: s, conn: conn, fromClient: fromClient, budget: &s.nodes, check: check, sent: make(chan struct{}, 1), writing: make(chan struct{}, 1)}
 	if fromClient {
 		st.budget, st.check = &s.clients, checkForClient
 	}
@@ -59,8 +60,7 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	}
 	st.startReader()
 	st.send()
-	st.writeMu.Lock()
-	defer st.writeMu.Unlock()
+	st.writing <- struct{}{} // for good
 	st.out.close()
 	return nil
 }
@@ -258,25 +258,25 @@ func (st *stream) send() {
 		case <-st.conn.Context().Done():
 			return
 		}
-		st.writeMu.Lock()
+		st.writing <- struct{}{}
 		st.write()
-		st.writeMu.Unlock()
 	}
 }
 
 // flush has the responses written at once, by the caller unless the sender is at work. Only the reader may
 // call it, since it waits for a router that does not read.
 func (st *stream) flush() {
-	if !st.writeMu.TryLock() {
+	select {
+	case st.writing <- struct{}{}:
+		st.write()
+	default:
 		st.out.hurry()
-		return
 	}
-	defer st.writeMu.Unlock()
-	st.write()
 }
 
-// write runs under writeMu. An error ends the stream.
+// write empties the outbox, and gives back the token. An error ends the stream.
 func (st *stream) write() {
+	defer func() { <-st.writing }()
 	s := st.server
 	st.frames = st.out.take(st.frames)
 	defer clear(st.frames)
