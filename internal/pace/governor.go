@@ -5,8 +5,8 @@ import "time"
 const (
 	// sampleTime is how long a rate is measured for.
 	sampleTime = 200 * time.Millisecond
-	// Under busyRate items a second, a gap would gather too few to be worth it.
-	busyRate = 2000
+	// A gap that would gather fewer items than this saves too little for the time that it costs.
+	worthItems = 8
 	// Gaps are given up if the rate falls below this share of what it is without them.
 	keptShare = 0.8
 	// A verdict stands for verdictTime. One against gaps stands twice as long each time that it is repeated.
@@ -31,8 +31,8 @@ type Governor struct {
 	until, patience time.Duration
 }
 
-// Waits is told of each batch, at the monotonic time now, and reports whether a gap should follow it.
-func (g *Governor) Waits(now time.Duration, items int64) bool {
+// Waits is told of each batch, at the monotonic time now, and reports whether the gap should follow it.
+func (g *Governor) Waits(now time.Duration, items int64, gap time.Duration) bool {
 	g.items += items
 	elapsed := now - g.began
 	if elapsed < sampleTime {
@@ -41,7 +41,7 @@ func (g *Governor) Waits(now time.Duration, items int64) bool {
 	rate := float64(g.items) / elapsed.Seconds()
 	g.items, g.began = 0, now
 	switch {
-	case rate < busyRate && (!g.waiting || elapsed > 2*sampleTime):
+	case rate*gap.Seconds() < worthItems && (!g.waiting || elapsed > 2*sampleTime):
 		*g = Governor{began: now}
 	case !g.waiting:
 		if g.free = rate; now >= g.until {

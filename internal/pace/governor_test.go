@@ -14,7 +14,7 @@ func shareWaited(load func(now time.Duration, waiting bool) int64) float64 {
 	var g pace.Governor
 	waiting, waited := false, 0
 	for now := time.Duration(0); now < time.Minute; now += time.Millisecond {
-		if waiting = g.Waits(now, load(now, waiting)); waiting {
+		if waiting = g.Waits(now, load(now, waiting), 2*time.Millisecond); waiting {
 			waited++
 		}
 	}
@@ -36,5 +36,5 @@ func TestCallersThatWaitGetNoGaps(t *testing.T) {
 }
 
 func TestQuietQueueGetsNoGaps(t *testing.T) {
-	require.Zero(t, shareWaited(func(time.Duration, bool) int64 { return 1 }))
+	require.Zero(t, shareWaited(func(time.Duration, bool) int64 { return 3 }))
 }

@@ -39,8 +39,8 @@ func (s *Store) keepBeat() {
 		}
 		began := s.env.Mono()
 		d.driveAll()
-		if governor.Waits(began, s.beat.entries.Swap(0)) {
-			gap := min(gapForSync+time.Duration(s.index.peers.Load())*gapPerPeer, longestGap)
+		gap := min(gapForSync+time.Duration(s.index.peers.Load())*gapPerPeer, longestGap)
+		if governor.Waits(began, s.beat.entries.Swap(0), gap) {
 			time.Sleep(began + gap - s.env.Mono())
 		}
 	}
