@@ -56,6 +56,8 @@ type Table struct{ slots []slot }
 type slot struct {
 	*Intent
 	writes sieve
+	// locks has the keys of a part's reads too. It is zero until Blocker has needed it.
+	locks sieve
 	// decides is the nonce of the transaction that it decides.
 	decides uint64
 }
@@ -74,13 +76,19 @@ func sieveOf(start, end []byte) sieve {
 	return 1 << (maphash.Bytes(sieveSeed, start) % 64)
 }
 
+func sieveOfAll(reads []*wire.Span, writes []*command.Version) (s sieve) {
+	for _, r := range reads {
+		s |= sieveOf(r.Start, r.End)
+	}
+	for _, w := range writes {
+		s |= sieveOf(w.Key, nil)
+	}
+	return s
+}
+
 // Add puts in a new intent, whose written keys and Decides must not change afterwards.
 func (t *Table) Add(in *Intent) {
-	s := slot{Intent: in, decides: in.Decides.GetNonce()}
-	for _, w := range in.Writes {
-		s.writes |= sieveOf(w.Key, nil)
-	}
-	t.slots = append(t.slots, s)
+	t.slots = append(t.slots, slot{Intent: in, writes: sieveOfAll(nil, in.Writes), decides: in.Decides.GetNonce()})
 }
 
 // Empty reports whether the table has no intent.
@@ -158,13 +166,28 @@ func (t *Table) Deciding(id *wire.TxnID) *Intent {
 // that it read and wrote (X1). A commit in flight only holds up the validation of reads: writes and
 // lookups may follow it through the log (X5).
 func (t *Table) Blocker(p *Plan) *Intent {
-	return t.Find(func(in *Intent) bool {
-		if in.Part == nil {
-			return readsAny(p.Txn.Reads, in.Writes)
+	if t.Empty() {
+		return nil
+	}
+	keys := sieveOfAll(p.Reads, p.Writes)
+	for i := range t.slots {
+		s := &t.slots[i]
+		if s.locks == 0 && s.decides == 0 && s.Part != nil {
+			s.locks = s.writes | sieveOfAll(s.Part.Reads, nil)
 		}
-		return readsAny(p.Reads, in.Writes) || readsAny(in.Part.Reads, p.Writes) ||
-			slices.ContainsFunc(p.Writes, func(w *command.Version) bool { return find(in.Writes, w.Key, nil) != nil })
-	})
+		if (s.writes|s.locks)&keys != 0 && s.blocks(p) {
+			return s.Intent
+		}
+	}
+	return nil
+}
+
+func (in *Intent) blocks(p *Plan) bool {
+	if in.Part == nil {
+		return readsAny(p.Txn.Reads, in.Writes)
+	}
+	return readsAny(p.Reads, in.Writes) || readsAny(in.Part.Reads, p.Writes) ||
+		slices.ContainsFunc(p.Writes, func(w *command.Version) bool { return find(in.Writes, w.Key, nil) != nil })
 }
 
 // Unapplied returns, by key, the newest versions in flight among those that p looks up.
