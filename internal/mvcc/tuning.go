@@ -65,7 +65,7 @@ func pebbleOptions(o Options, flushFailed func(error)) *pebble.Options {
 	for i := range p.Levels {
 		p.Levels[i] = pebble.LevelOptions{
 			BlockSize:      8 << 10,
-			IndexBlockSize: 128 << 10,
+			IndexBlockSize: 32 << 10,
 			FilterPolicy:   bloom.FilterPolicy(10),
 			Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 		}

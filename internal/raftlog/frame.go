@@ -79,14 +79,20 @@ type tail struct {
 	forced uint64
 }
 
+const slabBytes = 256 << 10
+
 // open returns the frame for the next record.
 func (t *tail) open(segmentBytes int64) *frame {
 	if t.current != nil && int64(len(t.current.data)) < min(maxFrameBytes, segmentBytes) {
 		return t.current
 	}
 	t.forced = t.last.position
-	guess := min(max(len(t.last.data)*5/4, 512), 256<<10)
-	t.current = &frame{position: t.last.position + 1, address: t.last.end(), data: make([]byte, headerBytes, guess)}
+	// Frames differ too much in size to guess it, so each goes on in the memory that the last one left.
+	room := t.last.data[len(t.last.data):]
+	if cap(room) < slabBytes/8 {
+		room = make([]byte, 0, slabBytes)
+	}
+	t.current = &frame{position: t.last.position + 1, address: t.last.end(), data: room[:headerBytes]}
 	t.last = t.current
 	t.pending = append(t.pending, t.current)
 	return t.current
@@ -109,10 +115,10 @@ func (t *tail) retire(now time.Time, cacheBytes int64) {
 	if f.hasEntries {
 		f.syncedAt = now
 		t.cached = append(t.cached, f)
-		t.cachedBytes += int64(cap(f.data))
+		t.cachedBytes += int64(len(f.data))
 	}
 	for len(t.cached) > 0 && (t.cachedBytes > cacheBytes || now.Sub(t.cached[0].syncedAt) > cacheAge) {
-		t.cachedBytes -= int64(cap(shift(&t.cached).data))
+		t.cachedBytes -= int64(len(shift(&t.cached).data))
 	}
 }
 
