@@ -1,7 +1,8 @@
 # What the code assumes of its libraries and of itself
 
-A second reader went through the product's code at 83767dd, and the changes up to 99c52bc, beside the source of
-Pebble, etcd Raft, gRPC and minio-go and the documentation of S3. Each bug below failed a test before it was fixed.
+A second reader went through the product's code at 83767dd beside the source of Pebble, etcd Raft, gRPC and
+minio-go and the documentation of S3, and then the changes to storage, leases, commits and jobs up to ea9e628.
+Each bug below failed a test before it was fixed.
 
 ## Bugs
 
@@ -31,12 +32,14 @@ a path of failure, or the end of history.
 | An aborted import's rows | Every read, export, snapshot, merged link, base, restore and revert, across splits, merges, collection and overlapping imports |
 | An import over many nodes | Each input counts from one pile, a changed input is refused, and the parts' counts must add up to the rows read |
 | A range changing hands | Floors, prepared parts, outcomes and their horizon across handoff, failover, split, merge, snapshot and `recover` |
-| Shortcuts | Gets answered from the cache on a stream's reader, and exports that skip an idle range |
+| Shortcuts | Gets answered from the cache on a stream's reader, exports that skip an idle range, an import's file that outlives its applied index in a crash, and small ranges replaced by a batch |
 
 ## Left as it is
 
 - Nothing was run against Amazon itself. The independent server in the tests is versitygw.
 - A backup is not read back, and expiry deletes the links beneath a base without reading that back. A server that
   ignores the checksum, or damages an object later, is found out by `backup verify`.
+- The TypeScript client takes a conflict for final even after an unanswered call. As above, that call could still
+  commit if the transaction is as old as `history`.
 - A proxy that answers a listing with 200 and some other well-formed XML makes the directory look empty.
 - S3's directory buckets do not list in order, and are not supported.
