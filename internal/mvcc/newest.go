@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"slices"
 	"sync"
 
 	"github.com/tallowmere/waybill/internal/rows"
+	"github.com/tallowmere/waybill/internal/span"
 )
 
 // newestCache holds the newest version of keys that were read lately, if that version is live and
@@ -30,7 +32,18 @@ type newestShard struct {
 	head uint64
 	// index is buckets of slots. A slot is a position, shifted above a few bits of its key's hash.
 	index, ring []byte
-	_           [56]byte // keeps shards on cache lines of their own
+	// voids are the latest spans that were forgotten. Entries from before floor may lie in earlier ones.
+	voids []void
+	floor uint64
+	// voided is the head of the last void.
+	voided uint64
+	_      [16]byte // keeps shards on cache lines of their own
+}
+
+// void spoils the entries of a span that were written before head.
+type void struct {
+	span *span.Span
+	head uint64
 }
 
 // ticket counts a shard's writes. What was read from Pebble may be cached only if none came since.
@@ -44,6 +57,7 @@ const (
 	entryHeader = 24
 	// indexShare is the part of a shard, as a divisor, that goes to its index.
 	indexShare = 16
+	maxVoids   = 64
 )
 
 func newNewestCache(size int64) (*newestCache, error) {
@@ -58,7 +72,7 @@ func newNewestCache(size int64) (*newestCache, error) {
 	for i := range n.shards {
 		s, own := &n.shards[i], memory[i*shardBytes:][:shardBytes]
 		s.index, s.ring = own[:buckets*bucketBytes], own[buckets*bucketBytes:]
-		s.forgetAll()
+		s.head = uint64(len(s.ring)) + 1 // so that an empty slot is too old
 	}
 	return n, nil
 }
@@ -91,7 +105,7 @@ func (s *newestShard) find(hash uint64, key []byte) (slot []byte, v rows.Entry) 
 		}
 		entry := s.ring[packed>>tagBits%uint64(len(s.ring)):]
 		keyEnd := entryHeader + binary.LittleEndian.Uint32(entry[16:])
-		if bytes.Equal(entry[entryHeader:keyEnd], key) {
+		if bytes.Equal(entry[entryHeader:keyEnd], key) && !s.spoilt(packed>>tagBits, key) {
 			return slot, rows.Entry{
 				Key: key, Value: entry[keyEnd:][:binary.LittleEndian.Uint32(entry[20:])],
 				Timestamp: binary.LittleEndian.Uint64(entry), Import: binary.LittleEndian.Uint64(entry[8:]),
@@ -99,6 +113,11 @@ func (s *newestShard) find(hash uint64, key []byte) (slot []byte, v rows.Entry) 
 		}
 	}
 	return nil, rows.Entry{}
+}
+
+func (s *newestShard) spoilt(position uint64, key []byte) bool {
+	return position < s.voided && (position < s.floor ||
+		slices.ContainsFunc(s.voids, func(v void) bool { return position < v.head && v.span.Contains(key) }))
 }
 
 // put writes an entry at the head. If slot is nil it takes the oldest one of its bucket.
@@ -132,9 +151,12 @@ func (s *newestShard) write(slot []byte, v rows.Entry) {
 	copy(entry[entryHeader+copy(entry[entryHeader:], v.Key):], v.Value)
 }
 
-func (s *newestShard) forgetAll() {
+func (s *newestShard) forget(keys *span.Span) {
+	if len(s.voids) == maxVoids {
+		s.floor, s.voids = s.voids[0].head, slices.Delete(s.voids, 0, 1)
+	}
 	s.writes++
-	s.head += uint64(len(s.ring)) + 1
+	s.voids, s.voided = append(s.voids, void{keys, s.head}), s.head
 }
 
 // get returns key's newest version, with its value appended to buffer, or if that is not cached, a ticket for fill.
@@ -146,7 +168,8 @@ func (n *newestCache) get(key, buffer []byte) (v rows.Entry, t ticket, ok bool) 
 		return rows.Entry{}, s.writes, false
 	}
 	v.Value = append(buffer, v.Value...)
-	if s.age(slot) > uint64(len(s.ring))*3/4 {
+	// Written again, an entry is neither about to be overwritten nor older than any void.
+	if age := s.age(slot); age > uint64(len(s.ring))*3/4 || age > s.head-s.voided {
 		s.put(slot, hash, v)
 	}
 	return v, 0, true
@@ -179,12 +202,13 @@ func (n *newestCache) wrote(v rows.Entry) {
 	}
 }
 
-// forgetAll empties the cache.
-func (n *newestCache) forgetAll() {
+// forget takes a span's keys out of the cache, and spares the others.
+func (n *newestCache) forget(keys span.Span) {
+	keys = span.Span{Start: bytes.Clone(keys.Start), End: bytes.Clone(keys.End)}
 	for i := range n.shards {
 		s := &n.shards[i]
 		s.mu.Lock()
-		s.forgetAll()
+		s.forget(&keys)
 		s.mu.Unlock()
 	}
 }

@@ -67,7 +67,7 @@ func (st *Staged) applySmall(replaced span.Span, locals []Local) error {
 	probeSmallReplacement.Hit()
 	// Batch.Commit would tell the cache that each of these versions is its key's newest.
 	err := b.b.Commit(pebble.NoSync)
-	if e.newest.forgetAll(); err != nil {
+	if e.newest.forget(replaced); err != nil {
 		return err
 	}
 	e.flushes.versions.Add(int64(b.b.Count()))

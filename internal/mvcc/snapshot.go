@@ -206,7 +206,7 @@ func (st *Staged) Apply(replaced span.Span, locals ...Local) error {
 	}
 	if err == nil {
 		defer e.markReplacing(&replaced)()
-		defer e.newest.forgetAll()
+		defer e.newest.forget(replaced)
 		err = st.files.ingest(excise, locals)
 	}
 	return diskError("replacing a range's data", err)
