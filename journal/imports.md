@@ -1,7 +1,7 @@
-# Imports: sort everything first, on one node
+# Imports: sort everything first, then ingest by parts
 
 **Problem.** Input is unsorted and larger than memory, and a bad line must change nothing.
-The aim is 1 M rows/s on 12 cores.
+The aims are 1 M rows/s on 12 cores, and 500 M rows on machines with 20 GB of free disk each.
 
 ## Where to sort
 
@@ -9,16 +9,40 @@ The aim is 1 M rows/s on 12 cores.
 |---|---|---|
 | Ingest each sorted buffer as it fills | No scratch space | Every buffer overlaps every range; duplicates cannot be ordered; ranges take rows before the input is known to parse |
 | Sort in the client | No upload before the sort | Every language's client needs a sorter; URLs pass through the client |
-| **Sort on one node, then ingest** | The span is known and tight; parse errors come first | One node's disk and merge bound an import |
-| Partition the input over nodes | Scales with the cluster | Needs a shuffle and its recovery |
+| Sort on one node, then ingest (until `957f042`) | The span is known and tight; parse errors come first | One node's disk and merge bound an import, and its loss means starting over |
+| Push each row to the owner of its keys | One sort | The cuts must be known first, and gzip cannot be sampled. A lost owner means reading every file again |
+| **Each node sorts its files; any node pulls one part of the keys from all** | Keeps the gains of sorting first. A lost node costs its files | Rows are sorted twice, and every part asks every node |
 
-Only the chosen one was built. The last is the next step for imports of hundreds of millions of rows.
-Sorting 2 M rows of 128 bytes, with their generation, spill and merge, ran at 1.6 M rows/s.
+The third and the last were built. On three nodes that share eight cores, where spreading can gain nothing, the last
+takes 1.1–1.2 s for 1 M rows once memory is warm.
 
-Split points come from keys sampled as the input arrives. Sampling each sorted run was rejected: with
-random input, every run yields the same few quantiles.
+- **A part is sorted again, not merged.** A merge would hold a reader for every run of every node. A sort of 24 MiB
+  holds only that, and spills if one key repeats a million times.
+- **Every part reads a frame or two of every run,** which is quadratic. Frames are 32 KiB, and nodes merge until a job
+  has about 1,024 runs, so a part wastes about as much as it needs, however large the import.
+- **The checkpoint does not say who sorted what.** A new owner asks the nodes. A file that was sorted twice is in two
+  piles, so a part names the files that it wants from each. The counts of all parts must add up to the rows read.
+- **Samples are the frames' first keys.** I had rejected sampling the runs, because with random input each yields the same
+  few quantiles. Giving each run's first frame a random length cures that, and the sampler of arriving keys went.
+- **Streams stay on one node.** Spreading them would make the loss of any node lose the input.
 
-## Measurements
+With 180 imports at once on 120 nodes, some took over 7 s to start. Every checkpoint locked the roster, so they now lock only
+their own record. That they were the cause is a guess; it was not measured again at that size.
+
+## The line of a key that conflicts late
+
+A held import has no input at hand: it may be a day old, and its node gone.
+
+| Option | Against |
+|---|---|
+| Keep the sorted input until the decision | A day of scratch space, lost with a node |
+| Read the files again | Local files and streams are gone |
+| **Store the place with the row, under `fail` only** | 3 to 5 bytes a row, for good |
+
+The place travels in the block's field for the import, which the request names anyway. My first version put it there too
+early, and a dormant row then no longer counted as one. A store test caught it.
+
+## Measurements of the first version
 
 All ran on a 32-core virtual machine with a load average of 25 to 30 from other work, so they are rough.
 
@@ -65,5 +89,10 @@ the promises 15 s before the job aborts. A successor that finds the note skips t
   the race detector.
 - **`key, value` files kept a space before every value,** with no warning. Found by rewriting samples as
   people save them. The header now says whether the space is part of the delimiter.
+
+- **A blob that was replaced while it was read gave rows of both versions.** Its size came from one listing, and each piece
+  from whatever had the name. Found by reading. The end of a file now counts only if its version is unchanged.
+- **An empty CSV file imported nothing, and a row of totals became a row,** both without a word. Found among 138 rewritten
+  samples. The other differences were changes of content, which is stored as it is written.
 
 Lines that end in a bare carriage return are refused with the cause, not read.
