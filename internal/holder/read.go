@@ -149,7 +149,8 @@ func (h *Holder) get(c *Call) Wait {
 	v := h.admitted(c, func(c *Call, now hlc.Timestamp) (v verdict) {
 		if get.LockOwner != 0 {
 			if h.locks.Crowded(c.Request.Key, get.LockOwner) {
-				return refuse(api.Errorf(api.Code_OVERLOADED, "too many transactions queue for key %q", keys.Bare(c.Request.Key)))
+				full := api.Errorf(api.Code_OVERLOADED, "too many transactions queue for key %q", keys.Bare(c.Request.Key))
+				return respond(&wire.Response{Error: full, Contended: true})
 			}
 			if turn := h.locks.Acquire(c.Request.Key, get.LockOwner, h.env.Mono()); turn != nil {
 				return waitFor(Until(turn))

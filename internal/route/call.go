@@ -64,6 +64,7 @@ type call struct {
 
 	doubt    bool
 	refused  bool  // the last round ended with OVERLOADED
+	crowded  bool  // because of one key's queue, and not of the node
 	cause    error // why the request has not been served yet
 	silences int   // how often it has stopped waiting for a node
 	// While the call is a range's scout: that range, the holder that it last had, and since when.
@@ -88,6 +89,9 @@ func (c *call) run(ctx context.Context) (resp *wire.Response, err error) {
 	for {
 		if resp := c.goRound(ctx); resp != nil {
 			return resp, nil
+		}
+		if c.refused && c.crowded && r.overload.crowd.Load() >= maxCrowd {
+			return nil, c.cause
 		}
 		if c.sheds() {
 			probeShed.Hit()
@@ -122,7 +126,7 @@ func (c *call) goRound(ctx context.Context) *wire.Response {
 			c.follow(h, resp.Routes)
 		case resp.Error.GetCode() == api.Code_OVERLOADED:
 			probeOverloaded.Hit()
-			c.cause, c.informant, c.refused = resp.Error, h.store, true
+			c.cause, c.informant, c.refused, c.crowded = resp.Error, h.store, true, resp.Contended
 			return nil
 		default:
 			c.served(h, resp)

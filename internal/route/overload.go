@@ -14,9 +14,11 @@ const (
 	// New work that a node has refused comes back after one to two times refusedPause, and later in
 	// proportion while more than backlogLevel calls wait to do so.
 	refusedPause = 50 * time.Millisecond
-	// A locking read's pause also doubles, this often. A key that refuses has seconds of turns queued, and
-	// thousands of retries would take the CPU that those need.
+	// After a refusal by a key's full queue, the pause instead doubles, this often. The key has seconds of turns
+	// queued, and thousands of retries would take the CPU that those need. Beyond maxCrowd such calls, more fail
+	// at once. They are no backlog: shedding for them would fail the calls for all other keys too.
 	lockDoublings = 4
+	maxCrowd      = 2048
 	// Calls also count as a backlog once a node has over nodeLevel of them, and even its quickest answers
 	// are late by lateBy.
 	nodeLevel = 2048
@@ -50,6 +52,7 @@ type overload struct {
 	_        [64]byte    // every call reads shedding
 
 	waiting        atomic.Int64 // calls that wait to bring new work to an overloaded node again
+	crowd          atomic.Int64 // calls that wait for room in the queue of a key
 	passed, failed atomic.Int64 // while shedding
 
 	// The router's ticker owns the rest, which are counts of its ticks.
@@ -131,12 +134,15 @@ func (c *call) giveWay(ctx context.Context) bool {
 	if !c.req.Begins() {
 		return Backoff(ctx, c.round+4)
 	}
+	if c.crowded {
+		c.router.overload.crowd.Add(1)
+		defer c.router.overload.crowd.Add(-1)
+		pause := refusedPause << min(c.round-1, lockDoublings)
+		return sleep(ctx, pause+rand.N(pause))
+	}
 	waiting := &c.router.overload.waiting
 	pause := refusedPause * time.Duration(max(waiting.Add(1)/backlogLevel/2, 1))
 	defer waiting.Add(-1)
-	if c.req.Get.GetLockOwner() != 0 {
-		pause <<= min(c.round-1, lockDoublings)
-	}
 	return sleep(ctx, pause+rand.N(pause))
 }
 

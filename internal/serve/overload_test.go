@@ -120,6 +120,41 @@ func TestTwiceTheLoadKeepsGoodputAndBoundsWaitingCalls(t *testing.T) {
 	})
 }
 
+func TestOneKeysFullQueueFailsNoOtherCalls(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		r := c.open(1)
+		c.mustGet(r, "a")
+		c.intercept(1, func(req *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+			if req.Get.GetLockOwner() != 0 {
+				done(&wire.Response{Error: api.Errorf(api.Code_OVERLOADED, "the queue is full"), Contended: true})
+			} else {
+				time.AfterFunc(30*time.Millisecond, func() { done(serve()) })
+			}
+		})
+		ctx, cancel := context.WithCancel(c.t.Context())
+		var locking, reading sync.WaitGroup
+		var waiting atomic.Int64
+		for range 5000 {
+			waiting.Add(1)
+			locking.Go(func() {
+				_, err := r.Do(ctx, &wire.Request{Key: key("hot"), Get: &wire.Get{LockOwner: 1}})
+				assert.True(c.t, api.HasCode(err, api.Code_OVERLOADED), err)
+				waiting.Add(-1)
+			})
+			time.Sleep(100 * time.Microsecond)
+		}
+		time.Sleep(3 * time.Second)
+		assert.InDelta(c.t, 2048, waiting.Load(), 100)
+		for range 1000 {
+			reading.Go(func() { c.mustGet(r, "a") })
+			time.Sleep(10 * time.Microsecond)
+		}
+		reading.Wait()
+		cancel()
+		locking.Wait()
+	})
+}
+
 func TestReaderWhoseJobHangsIsRelieved(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		r, release := c.open(1), make(chan struct{})
