@@ -581,7 +581,9 @@ type Command struct {
 	// Removes the versions in this span that no read at or after the range's oldest timestamp can see.
 	Collect *wire.Span `protobuf:"bytes,14,opt,name=collect,proto3" json:"collect,omitempty"`
 	// When the transaction whose outcome the command stores was born.
-	Born          uint64 `protobuf:"fixed64,20,opt,name=born,proto3" json:"born,omitempty"`
+	Born uint64 `protobuf:"fixed64,20,opt,name=born,proto3" json:"born,omitempty"`
+	// An ingest's new rows, as a file of the engine's. This field must come last, for the log to keep it apart.
+	Table         []byte `protobuf:"bytes,100,opt,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +723,13 @@ func (x *Command) GetBorn() uint64 {
 	return 0
 }
 
+func (x *Command) GetTable() []byte {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
 // Version is a value or a deletion.
 type Version struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -856,9 +865,8 @@ type Ingest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Import uint64                 `protobuf:"fixed64,1,opt,name=import,proto3" json:"import,omitempty"`
 	Span   *wire.Span             `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
-	// Either a block of rows, compressed with S2, or a file of new rows as the engine stores them.
+	// A block of rows, compressed with S2, unless the command has a table.
 	Packed        []byte `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
-	Table         []byte `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,13 +918,6 @@ func (x *Ingest) GetSpan() *wire.Span {
 func (x *Ingest) GetPacked() []byte {
 	if x != nil {
 		return x.Packed
-	}
-	return nil
-}
-
-func (x *Ingest) GetTable() []byte {
-	if x != nil {
-		return x.Table
 	}
 	return nil
 }
@@ -1276,7 +1277,7 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\breleased\x18\x06 \x01(\bR\breleased\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x18\n" +
 	"\awritten\x18\b \x01(\x06R\awritten\x12\x12\n" +
-	"\x04born\x18\t \x01(\x06R\x04born\"\xbc\x04\n" +
+	"\x04born\x18\t \x01(\x06R\x04born\"\xd2\x04\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x14\n" +
@@ -1294,7 +1295,8 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\x06absorb\x18\f \x01(\x04R\x06absorb\x12\x14\n" +
 	"\x05flush\x18\r \x01(\bR\x05flush\x12,\n" +
 	"\acollect\x18\x0e \x01(\v2\x12.waybill.wire.SpanR\acollect\x12\x12\n" +
-	"\x04born\x18\x14 \x01(\x06R\x04born\"K\n" +
+	"\x04born\x18\x14 \x01(\x06R\x04born\x12\x14\n" +
+	"\x05table\x18d \x01(\fR\x05table\"K\n" +
 	"\aVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -1303,12 +1305,11 @@ const file_internal_command_command_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x14\n" +
-	"\x05value\x18\x04 \x01(\fR\x05value\"v\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\"`\n" +
 	"\x06Ingest\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x16\n" +
-	"\x06packed\x18\x03 \x01(\fR\x06packed\x12\x14\n" +
-	"\x05table\x18\x04 \x01(\fR\x05table\"s\n" +
+	"\x06packed\x18\x03 \x01(\fR\x06packed\"s\n" +
 	"\x05Clear\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x12\n" +

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/s2"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
@@ -19,6 +20,29 @@ func NewIngest(id uint64, s span.Span, block []byte) *Ingest {
 
 // Block returns the rows to store.
 func (in *Ingest) Block() ([]byte, error) { return s2.Decode(nil, in.Packed) }
+
+// TableBytes returns the size of the table that ends an encoded command, or zero.
+func TableBytes(data []byte) int {
+	const tableField, smallestTable = 100, 512
+	for len(data) > smallestTable {
+		field, kind, n := protowire.ConsumeTag(data)
+		if n < 0 {
+			break
+		}
+		if data = data[n:]; field == tableField {
+			table, n := protowire.ConsumeBytes(data)
+			if n != len(data) {
+				break
+			}
+			return len(table)
+		}
+		if n = protowire.ConsumeFieldValue(field, kind, data); n < 0 {
+			break
+		}
+		data = data[n:]
+	}
+	return 0
+}
 
 // undecided returns the imports that have no outcome yet. A range remembers every import that has committed in
 // it, so requests must not walk them all: the undecided ones come first, and the others by ID.

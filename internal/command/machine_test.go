@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -133,4 +134,11 @@ func TestClearedSinceCutsAtEachStamp(t *testing.T) {
 		require.Equal(t, c.piece, piece)
 		require.Equal(t, c.cleared, cleared, "%v since %d", c.within, c.since)
 	}
+}
+
+func TestTableIsTheEndOfAnEncodedCommand(t *testing.T) {
+	table := bytes.Repeat([]byte("table"), 200)
+	data := Encode(&Command{Sequence: 7, Born: 9, Ingest: &Ingest{Import: 1}, Table: table})
+	require.Equal(t, table, data[len(data)-TableBytes(data):])
+	require.Zero(t, TableBytes(Encode(&Command{Ingest: &Ingest{Packed: data}})))
 }

@@ -170,7 +170,7 @@ func (h *Holder) ingest(c *Call) Wait {
 	if err != nil || len(block) == 0 {
 		return h.finish(c, checked, response, err)
 	}
-	ingest, err := h.pack(step.Import, checked, block)
+	cmd, err := h.pack(step.Import, checked, block)
 	if err != nil {
 		return c.fail(err)
 	}
@@ -181,7 +181,6 @@ func (h *Holder) ingest(c *Call) Wait {
 		if r.version != checked.version {
 			return waitFor(again)
 		}
-		cmd := &command.Command{Timestamp: r.at, Ingest: ingest}
 		if response.AmongLive {
 			return h.proposeBulk(c, cmd, response)
 		}
@@ -194,12 +193,13 @@ func (h *Holder) ingest(c *Call) Wait {
 }
 
 // pack makes a large block into a file, which replicas only have to write down.
-func (h *Holder) pack(id uint64, r reading, block []byte) (*command.Ingest, error) {
+func (h *Holder) pack(id uint64, r reading, block []byte) (cmd *command.Command, err error) {
 	if len(block) < 2*h.env.Engine.SmallBytes() {
-		return command.NewIngest(id, r.span, block), nil
+		return &command.Command{Timestamp: r.at, Ingest: command.NewIngest(id, r.span, block)}, nil
 	}
-	table, err := h.env.Engine.Table(block, r.at, id)
-	return &command.Ingest{Import: id, Span: wire.NewSpan(r.span), Table: table}, err
+	cmd = &command.Command{Timestamp: r.at, Ingest: &command.Ingest{Import: id, Span: wire.NewSpan(r.span)}}
+	cmd.Table, err = h.env.Engine.Table(block, r.at, id)
+	return cmd, err
 }
 
 func (h *Holder) proposeBulk(c *Call, cmd *command.Command, response *wire.Response) verdict {

@@ -134,13 +134,13 @@ func TestTableSurvivesACrashThatLosesItsIndex(t *testing.T) {
 	want := snapshotOf(t, plain, everything)
 
 	commit(t, e, func(b *Batch) { b.SetLocal(applied("earlier")) })
-	require.NoError(t, e.IngestTable(table, between("a", "d"), applied("ingested")))
+	require.NoError(t, e.IngestTable(table, "", between("a", "d"), applied("ingested")))
 	require.Equal(t, "ingested", local(t, e))
 	require.Zero(t, e.Metrics().Flush.Count)
 	after := crash(t, fs, 0)
 	require.Empty(t, local(t, after))
 	require.Equal(t, want, snapshotOf(t, after, everything))
-	require.NoError(t, after.IngestTable(table, between("a", "d"), applied("ingested")))
+	require.NoError(t, after.IngestTable(table, "gone", between("a", "d"), applied("ingested")))
 	require.Equal(t, want, snapshotOf(t, after, everything))
 }
 

@@ -11,7 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/waybill/internal/probe"
 )
+
+var probeLinked = probe.New("table_linked_from_the_log")
 
 // noExcise is the span of an ingest that removes nothing.
 var noExcise pebble.KeyRange
@@ -52,9 +56,14 @@ func (f *fileSet) create() (*sstable.Writer, error) {
 	return w, nil
 }
 
-// put adds a file that is finished already.
-func (f *fileSet) put(table []byte) error {
-	file, err := f.e.opts.FS.OpenReadWrite(f.newPath(), vfs.WriteCategoryUnspecified)
+// put adds a file that is finished already, as a link to its copy at original if that is still there.
+func (f *fileSet) put(table []byte, original string) error {
+	path := f.newPath()
+	if original != "" && f.e.opts.FS.Link(original, path) == nil {
+		probeLinked.Hit()
+		return nil
+	}
+	file, err := f.e.opts.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -110,7 +110,7 @@ func (p *pair) ingest(t *rapid.T) {
 	require.NoError(t, err)
 	covered, err := blockSpan(block)
 	require.NoError(t, err)
-	require.NoError(t, p.e.IngestTable(table, covered))
+	require.NoError(t, p.e.IngestTable(table, "", covered))
 }
 
 func (p *pair) undecided() Undecided {

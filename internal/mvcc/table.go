@@ -48,17 +48,18 @@ func (e *Engine) Table(block []byte, ts hlc.Timestamp, importID uint64) ([]byte,
 }
 
 // IngestTable stores a table whose rows lie in s, and then the locals. Nothing else may write to s meanwhile.
+// Unless path is empty, the table is or was durably in that file, which saves writing it again.
 //
 // The table is durable at once, and may survive a crash that loses the locals and earlier batches. That spares a
 // flush and does no harm: its rows are hidden, and storing them again changes nothing (R2).
-func (e *Engine) IngestTable(table []byte, s span.Span, locals ...Local) error {
+func (e *Engine) IngestTable(table []byte, path string, s span.Span, locals ...Local) error {
 	occupied, err := e.occupied(s)
 	if err != nil {
 		return err
 	}
 	files := fileSet{e: e}
 	defer files.discard()
-	if err = files.put(table); err == nil {
+	if err = files.put(table, path); err == nil {
 		err = files.ingest(noExcise, nil)
 	}
 	if err != nil {

@@ -11,9 +11,12 @@ const maxGap = 1 << 27
 
 // contents is the result of applying records in order. It does no I/O.
 type contents struct {
-	log     *Log
-	groups  map[GroupID]*Group
-	notes   map[string][]byte
+	log    *Log
+	groups map[GroupID]*Group
+	notes  map[string][]byte
+	// annexes are by their entries' addresses. Those being written wait in fresh, by name, for their record.
+	annexes map[uint64]*annex
+	fresh   map[string]*annex
 	scratch record
 }
 
@@ -31,6 +34,9 @@ func (c *contents) apply(address uint64, b []byte) error {
 	r := &c.scratch
 	for len(b) > 0 {
 		n, err := r.decode(address, b)
+		if err == nil {
+			err = c.noteAnnexes(r, address, b)
+		}
 		if err != nil {
 			return err
 		}

@@ -153,7 +153,7 @@ func (f *life) capture(mem *vfs.MemFS) {
 }
 
 func (f *life) run(t *testing.T, rng *rand.Rand, mem *vfs.MemFS, start model) []model {
-	l := open(t, tiny(f.fs(mem)))
+	l := open(t, withAnnexes(tiny(f.fs(mem)), 1500))
 	f.log.Store(l)
 	history := []model{start}
 	var cuts sync.WaitGroup
@@ -203,7 +203,7 @@ func TestCrashLeavesAPrefixWithEveryConfirmedWrite(t *testing.T) {
 			}
 		}
 	}
-	for _, name := range []string{"log_dropped_torn_tail", "log_cut_carried_entries", "log_entry_read_from_disk"} {
+	for _, name := range []string{"log_dropped_torn_tail", "log_cut_carried_entries", "log_entry_read_from_disk", "log_annex_read_from_disk"} {
 		require.Positive(t, probe.Counts()[name], name)
 	}
 }

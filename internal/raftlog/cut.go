@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -25,10 +26,14 @@ func (l *Log) NeedsCut() bool {
 // surplus counts the oldest segments without which the log still holds KeepBytes.
 func (l *Log) surplus() int {
 	n := 0
-	for n+1 < len(l.segments) && l.tail.last.end()-l.segments[n+1].address >= uint64(l.opts.KeepBytes) {
+	for n+1 < len(l.segments) && l.bytesFrom(l.segments[n+1].address) >= uint64(l.opts.KeepBytes) {
 		n++
 	}
 	return n
+}
+
+func (l *Log) bytesFrom(address uint64) uint64 {
+	return l.tail.last.end() - address + l.contents.annexBytesFrom(address)
 }
 
 // Cut drops the oldest segments beyond KeepBytes (R1). Of the entries in them, it forgets those at
@@ -58,7 +63,7 @@ func (l *Log) Cut(flushed map[GroupID]uint64) error {
 	case <-l.stopped:
 		return errStopped()
 	}
-	return l.disk.removeSegments(segments[:n])
+	return errors.Join(l.disk.removeSegments(segments[:n]), l.removeAnnexes(segments[n].address))
 }
 
 // A carrying says what a group needs so that the log below some address can go.

@@ -32,7 +32,8 @@ type segment struct {
 	// The position and address of its first frame.
 	position, address uint64
 	file              vfs.File
-	size              int64 // of the file, padding included
+	size              int64  // of the file, padding included
+	annexBytes        uint64 // of the frames written since Open
 	users             atomic.Int32
 }
 
@@ -57,7 +58,7 @@ func (s *segment) read(r ref) ([]byte, error) {
 	return payload, nil
 }
 
-// disk is the log's directory. After Open, only the writer uses it, save for removeSegments.
+// disk is the log's directory. After Open, only the writer uses it, save for annexes and removeSegments.
 type disk struct {
 	Options
 	closing <-chan struct{}

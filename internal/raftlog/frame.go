@@ -23,11 +23,21 @@ type frame struct {
 	address uint64
 	// data only grows, so readers may keep slices of its records.
 	data       []byte
+	annexes    []*annex
 	hasEntries bool
 	syncedAt   time.Time
 }
 
 func (f *frame) end() uint64 { return f.address + uint64(len(f.data)) }
+
+// weight is the memory that the frame keeps alive.
+func (f *frame) weight() int64 {
+	weight := len(f.data)
+	for _, a := range f.annexes {
+		weight += len(a.data)
+	}
+	return int64(weight)
+}
 
 // seal fills in the header. The salt keeps stored values from ever passing for a header.
 func (f *frame) seal(salt uint32) {
@@ -112,13 +122,20 @@ func (t *tail) take() *frame {
 // retire moves the frame just synced to the cache, and trims that.
 func (t *tail) retire(now time.Time, cacheBytes int64) {
 	f := shift(&t.pending)
+	for _, a := range f.annexes {
+		a.written = nil
+	}
 	if f.hasEntries {
 		f.syncedAt = now
 		t.cached = append(t.cached, f)
-		t.cachedBytes += int64(len(f.data))
+		t.cachedBytes += f.weight()
 	}
 	for len(t.cached) > 0 && (t.cachedBytes > cacheBytes || now.Sub(t.cached[0].syncedAt) > cacheAge) {
-		t.cachedBytes -= int64(len(shift(&t.cached).data))
+		old := shift(&t.cached)
+		t.cachedBytes -= old.weight()
+		for _, a := range old.annexes {
+			a.data = nil
+		}
 	}
 }
 

@@ -1,10 +1,12 @@
 package raftlog
 
 import (
+	"cmp"
 	"fmt"
 	"sort"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -95,6 +97,31 @@ type fetch struct {
 	ref     ref
 	payload []byte
 	segment *segment // held, if the payload is only on disk
+	annex   *annex
+	file    vfs.File // the annex, if it is only on disk
+}
+
+// load completes the entry, and releases what the fetch holds.
+func (f *fetch) load() (err error) {
+	switch {
+	case f.file != nil:
+		f.entry.Data, err = f.annex.read(f.file)
+	case f.segment != nil:
+		f.payload, err = f.segment.read(f.ref)
+		f.segment.release()
+	}
+	switch {
+	case err != nil:
+		return err
+	case f.annex != nil:
+		f.kind = raftpb.EntryType(f.annex.kind)
+	default:
+		if f.kind = raftpb.EntryType(f.payload[0]); len(f.payload) > 1 {
+			f.entry.Data = f.payload[1:]
+		}
+	}
+	f.entry.Index, f.entry.Term, f.entry.Type = &f.index, &f.ref.term, &f.kind
+	return nil
 }
 
 // Entries returns the entries in [lo, hi), stopping before they exceed maxBytes but not before the
@@ -105,20 +132,8 @@ func (g *Group) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	entries := make([]*raftpb.Entry, len(fetches))
 	for i := range fetches {
 		f := &fetches[i]
-		if f.segment != nil {
-			if err == nil {
-				f.payload, err = f.segment.read(f.ref)
-			}
-			f.segment.release()
-		}
-		if err == nil {
-			f.index, f.kind = lo+uint64(i), raftpb.EntryType(f.payload[0])
-			f.entry.Index, f.entry.Term, f.entry.Type = &f.index, &f.ref.term, &f.kind
-			if len(f.payload) > 1 {
-				f.entry.Data = f.payload[1:]
-			}
-			entries[i] = &f.entry
-		}
+		f.index, entries[i] = lo+uint64(i), &f.entry
+		err = cmp.Or(err, f.load())
 	}
 	if err != nil {
 		return nil, err
@@ -140,12 +155,19 @@ func (g *Group) locate(lo, hi, maxBytes uint64) ([]fetch, error) {
 	case len(l.segments) == 0:
 		return nil, errStopped()
 	}
-	refs := limit(g.refs[lo-g.first:hi-g.first], maxBytes)
+	refs := l.limit(g.refs[lo-g.first:hi-g.first], maxBytes)
 	fetches := make([]fetch, len(refs))
 	for i, r := range refs {
 		f := &fetches[i]
-		f.ref, f.payload = r, l.tail.payload(r)
-		if f.payload == nil {
+		if f.ref, f.annex = r, l.contents.annexes[r.address]; f.annex != nil {
+			if f.entry.Data = f.annex.data; f.entry.Data == nil {
+				probeAnnexRead.Hit()
+				var err error
+				if f.file, err = l.disk.openAnnex(f.annex); err != nil {
+					return fetches[:i], err
+				}
+			}
+		} else if f.payload = l.tail.payload(r); f.payload == nil {
 			probeDiskRead.Hit()
 			f.segment = l.segments[sort.Search(len(l.segments), func(i int) bool { return l.segments[i].address > r.address })-1]
 			f.segment.users.Add(1)
@@ -157,9 +179,12 @@ func (g *Group) locate(lo, hi, maxBytes uint64) ([]fetch, error) {
 // entryOverhead is at least what Raft's encoding adds to a payload.
 const entryOverhead = 28
 
-func limit(refs []ref, maxBytes uint64) []ref {
+func (l *Log) limit(refs []ref, maxBytes uint64) []ref {
 	var size uint64
 	for i, r := range refs {
+		if a := l.contents.annexes[r.address]; a != nil {
+			size += uint64(a.size)
+		}
 		if size += uint64(r.size) + entryOverhead; size > maxBytes && i > 0 {
 			return refs[:i]
 		}

@@ -31,6 +31,8 @@ type Options struct {
 	KeepBytes int64
 	// CacheBytes bounds the recent entries kept in memory. The default is 64 MiB.
 	CacheBytes int64
+	// AnnexBytes, if set, says how much of the end of an entry's data is to be kept in a file of its own.
+	AnnexBytes func(data []byte) int
 	Logger     *slog.Logger
 	// Fatal is called once if the disk fails for any reason but being full. Nothing becomes durable
 	// afterwards, so the node must stop. The default panics.
@@ -78,11 +80,12 @@ type Log struct {
 	disk   *disk
 	synced atomic.Uint64
 
-	wake    chan struct{}
-	cutting chan struct{} // held by the one Cut that may run
-	closing chan struct{}
-	stopped chan struct{} // closed when the writer has ended
-	err     error         // why it ended; set before stopped is closed
+	wake     chan struct{}
+	cutting  chan struct{} // held by the one Cut that may run
+	closing  chan struct{}
+	stopped  chan struct{}  // closed when the writer has ended
+	annexers sync.WaitGroup // write the annexes
+	err      error          // why it ended; set before stopped is closed
 
 	mu       sync.Mutex // taken before any Group.mu
 	contents contents
@@ -111,7 +114,7 @@ func Open(opts Options) (*Log, error) {
 		stopped: make(chan struct{}),
 	}
 	l.disk = &disk{Options: l.opts, closing: l.closing}
-	l.contents = contents{log: l, groups: map[GroupID]*Group{}, notes: map[string][]byte{}}
+	l.contents = contents{log: l, groups: map[GroupID]*Group{}, notes: map[string][]byte{}, annexes: map[uint64]*annex{}, fresh: map[string]*annex{}}
 	if err := l.recover(); err != nil {
 		l.releaseSegments(len(l.segments))
 		return nil, err
@@ -130,6 +133,7 @@ func (l *Log) Close() error {
 		close(l.closing)
 	}
 	<-l.stopped
+	l.annexers.Wait()
 	return l.err
 }
 
@@ -152,7 +156,8 @@ func (l *Log) Groups() []GroupID {
 	return ids
 }
 
-// Append adds writes to the log. It copies them and never waits for the disk.
+// Append adds writes to the log. It never waits for the disk, and copies all but the data of entries that get
+// an annex.
 //
 // If done is not nil, it runs on the log's goroutine, in order, once these and all earlier writes are
 // synced. Writes that only change Commit force no sync, and done does not wait for them.
@@ -205,7 +210,7 @@ func (l *Log) write(w *Write) {
 func (l *Log) add(r *record, entries []*raftpb.Entry, force bool) {
 	f := l.tail.open(l.opts.SegmentBytes)
 	start := len(f.data)
-	f.data = appendRecord(f.data, r, entries)
+	f.data = appendRecord(f.data, r, l.detach(f, entries))
 	f.hasEntries = f.hasEntries || len(entries) > 0
 	if err := l.contents.apply(f.address+uint64(start), f.data[start:]); err != nil {
 		panic(err)

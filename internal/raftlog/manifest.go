@@ -15,7 +15,7 @@ import (
 const (
 	manifestName  = "MANIFEST"
 	manifestMagic = "waybill log\n"
-	formatVersion = 1
+	formatVersion = 2
 )
 
 // A manifest lists the segments that make up the log, so that a missing one is noticed.

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// run is the log's goroutine. It alone writes to the disk.
+// run is the log's goroutine. It alone writes frames.
 func (l *Log) run() {
 	if err := l.writeUntilClosed(); err != nil {
 		l.err = fmt.Errorf("writing the log in %s: %w", l.opts.Dir, err)
@@ -77,11 +77,16 @@ func (l *Log) drain(due *[]waiter) error {
 
 // commit makes one frame durable.
 func (l *Log) commit(f *frame) error {
-	if f.address-l.active().address >= uint64(l.opts.SegmentBytes) {
+	if s := l.active(); f.address-s.address+s.annexBytes >= uint64(l.opts.SegmentBytes) {
 		if err := l.roll(f.position, f.address); err != nil {
 			return err
 		}
 	}
+	annexBytes, err := l.disk.awaitAnnexes(f)
+	if err != nil {
+		return err
+	}
+	l.active().annexBytes += annexBytes
 	f.seal(l.disk.salt)
 	if err := l.disk.append(l.active(), f); err != nil {
 		return err

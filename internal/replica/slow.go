@@ -25,6 +25,9 @@ func (r *Replica) startSlow() {
 		if !staged.accepted {
 			return CommitLocals(r.env.Engine, locals)
 		}
+		if len(c.Table) > 0 {
+			return r.env.Engine.IngestTable(c.Table, r.env.Log.Group(r.id).Annex(e.GetIndex()), c.Ingest.Span.Span(), locals...)
+		}
 		return r.applySlow(ctx, c, m.State, locals)
 	}, func() {
 		r.saved = m.Progress.Index
@@ -35,8 +38,6 @@ func (r *Replica) startSlow() {
 func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *command.State, locals []mvcc.Local) error {
 	engine := r.env.Engine
 	switch {
-	case len(c.Ingest.GetTable()) > 0:
-		return engine.IngestTable(c.Ingest.Table, c.Ingest.Span.Span(), locals...)
 	case c.Ingest != nil:
 		block, err := c.Ingest.Block()
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/command"
 	"github.com/tallowmere/waybill/internal/datadir"
 	"github.com/tallowmere/waybill/internal/enrol"
 	"github.com/tallowmere/waybill/internal/member"
@@ -41,7 +42,7 @@ func (n *Node) openHalves(paths datadir.Paths, log *slog.Logger) (storage, error
 		return storage{}, err
 	}
 	raft, err := raftlog.Open(raftlog.Options{
-		FS: n.cfg.FS, Dir: paths.Log, Logger: log, Fatal: n.cfg.Fatal,
+		FS: n.cfg.FS, Dir: paths.Log, Logger: log, Fatal: n.cfg.Fatal, AnnexBytes: command.TableBytes,
 		SegmentBytes: limits.SegmentBytes, KeepBytes: limits.LogKeepBytes, CacheBytes: limits.LogCacheBytes,
 	})
 	if err != nil {
