@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/s2"
 
@@ -22,14 +21,14 @@ import (
 type Limits struct {
 	// BlockBytes is the uncompressed size at which a block ends. The default is 64 KiB.
 	BlockBytes int
-	// ObjectBytes is the most that an object takes, unless one block is larger. The default is 5 MiB.
+	// ObjectBytes is the most that an object takes, unless one block is larger. The default is 4 MiB.
 	ObjectBytes int
 	// IndexRefs is the most references in an index block, at least 2. The default is 256.
 	IndexRefs int
 }
 
 func (l Limits) withDefaults() Limits {
-	return Limits{cmp.Or(l.BlockBytes, 64<<10), cmp.Or(l.ObjectBytes, 5<<20), max(cmp.Or(l.IndexRefs, 256), 2)}
+	return Limits{cmp.Or(l.BlockBytes, 64<<10), cmp.Or(l.ObjectBytes, 4<<20), max(cmp.Or(l.IndexRefs, 256), 2)}
 }
 
 // maxEntryBytes bounds one version with its lengths, timestamp and mark.
@@ -163,7 +162,7 @@ func (w *Writer) place(ctx context.Context, ref *chainpb.Ref, content []byte) er
 	}
 	// One step to the full size leaves less garbage than growing by halves.
 	if need := len(w.object) + len(content); need > cap(w.object) && need > w.limits.ObjectBytes/16 {
-		w.object = append(newObject(max(need, w.limits.ObjectBytes)), w.object...)
+		w.object = append(make([]byte, 0, max(need, w.limits.ObjectBytes)), w.object...)
 	}
 	sum := sha256.Sum256(content)
 	ref.Object, ref.Offset, ref.Size, ref.Sha256 = w.name, uint64(len(w.object)), uint32(len(content)), sum[:]
@@ -186,22 +185,6 @@ func (w *Writer) endObject(ctx context.Context) error {
 
 // Close stores the last object, after the last EndRun or Fold, and returns the size of all of them.
 func (w *Writer) Close(ctx context.Context) (uint64, error) {
-	if err := w.endObject(ctx); err != nil {
-		return 0, err
-	}
-	if spare := w.object; cap(spare) >= w.limits.ObjectBytes {
-		w.object = nil
-		spareObjects.Put(&spare)
-	}
-	return w.stored, nil
-}
-
-// spareObjects keeps a long backup from bringing on garbage collections.
-var spareObjects sync.Pool
-
-func newObject(size int) []byte {
-	if spare, ok := spareObjects.Get().(*[]byte); ok && cap(*spare) >= size {
-		return *spare
-	}
-	return make([]byte, 0, size)
+	err := w.endObject(ctx)
+	return w.stored, err
 }
