@@ -180,17 +180,25 @@ func TestAChangeWithNoAnswerIsNotReportedAsAFailure(t *testing.T) {
 	s.ok("put", "a", "1")
 	cluster.Stop(1)
 	cluster.Stop(2)
-	var commands sync.WaitGroup
-	for _, line := range []string{"put a 2 --id mine", "range split m", "settings set history 30h"} {
-		commands.Go(func() {
-			// Exit code 1 is right only if the command cannot have been sent.
-			var stderr strings.Builder
-			code := cli.Run(t.Context(), strings.Fields(line+" --timeout 3s --endpoints "+s.endpoints), nil, io.Discard, &stderr)
-			assert.True(t, code == 4 || code == 1 && strings.Contains(stderr.String(), "no node answered at"), "%s: %s", line, &stderr)
+	try := func(line string) (code int, stderr string) {
+		var printed strings.Builder
+		return cli.Run(t.Context(), strings.Fields(line+" --timeout 3s --endpoints "+s.endpoints), nil, io.Discard, &printed), printed.String()
+	}
+	var orders sync.WaitGroup
+	for _, line := range []string{"range split m", "settings set history 30h"} {
+		orders.Go(func() {
+			code, stderr := try(line)
+			assert.True(t, code == 4 || code == 1 && strings.Contains(stderr, "no node answered at"), "%s: %s", line, stderr)
 		})
 	}
-	commands.Wait()
+	// A write exits 1 only if no holder can have taken it, and it must then never show.
+	code, stderr := try("put a 2 --id mine")
+	require.Contains(t, []int{1, 4}, code, stderr)
+	orders.Wait()
 	cluster.Restart(1)
+	if code == 1 {
+		require.Equal(t, "1\n", s.ok("get", "a"))
+	}
 	s.ok("put", "a", "2", "--id", "mine")
 	require.Equal(t, 2, strings.Count(s.ok("history", "a"), "\n"))
 }

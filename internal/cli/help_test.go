@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"io"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -12,7 +14,35 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var exampleCall = regexp.MustCompile(`waybill ([^|;)&>\n]*)`)
+var (
+	call       = regexp.MustCompile(`(?:^|[\s(/])waybill ([a-z][^|;)&>#\n]*)`)
+	variable   = regexp.MustCompile(`"\$@"|"?\$\w+"?|\bJOB\b`)
+	shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")
+)
+
+// checkCalls parses each waybill command line in some shell text, and runs none.
+func checkCalls(t *testing.T, text string) {
+	for _, found := range call.FindAllStringSubmatch(strings.ReplaceAll(text, "\\\n", ""), -1) {
+		line := strings.ReplaceAll(variable.ReplaceAllStringFunc(found[1], func(name string) string { return either(name == `"$@"`, "", "1") }), "'", "")
+		named, args, err := rootCommand(&app{}).Find(strings.Fields(line))
+		if assert.NoError(t, err, line) && assert.NoError(t, named.ParseFlags(args), line) {
+			assert.NoError(t, named.ValidateArgs(named.Flags().Args()), line)
+			assert.NoError(t, named.ValidateRequiredFlags(), line)
+		}
+	}
+}
+
+func TestEveryCommandInTheManualParses(t *testing.T) {
+	pages, err := filepath.Glob("../../docs/*.md")
+	require.NoError(t, err)
+	for _, page := range append(pages, "../../README.md") {
+		text, err := os.ReadFile(page)
+		require.NoError(t, err)
+		for _, block := range shellBlock.FindAllSubmatch(text, -1) {
+			checkCalls(t, string(block[1]))
+		}
+	}
+}
 
 func TestEveryCommandHasAnExampleThatParses(t *testing.T) {
 	var visit func(*cobra.Command)
@@ -21,14 +51,7 @@ func TestEveryCommandHasAnExampleThatParses(t *testing.T) {
 			return
 		}
 		assert.True(t, cmd.HasSubCommands() || strings.Contains(cmd.Example, cmd.CommandPath()), "%s has no example", cmd.CommandPath())
-		for _, call := range exampleCall.FindAllStringSubmatch(cmd.Example, -1) {
-			line := strings.NewReplacer("'", "", `"$t"`, "1", `"$job"`, "1").Replace(call[1])
-			named, args, err := rootCommand(&app{}).Find(strings.Fields(line))
-			if assert.NoError(t, err, line) && assert.NoError(t, named.ParseFlags(args), line) {
-				assert.NoError(t, named.ValidateArgs(named.Flags().Args()), line)
-				assert.NoError(t, named.ValidateRequiredFlags(), line)
-			}
-		}
+		checkCalls(t, cmd.Example)
 		for _, sub := range cmd.Commands() {
 			visit(sub)
 		}

@@ -4,7 +4,9 @@ package docs
 import (
 	"io/fs"
 	"os"
+	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,8 +20,8 @@ var (
 	testInPage = regexp.MustCompile("`((?:Test|Fuzz)[A-Z]\\w+)`")
 )
 
-func read(t *testing.T, path string) string {
-	data, err := fs.ReadFile(root, path)
+func read(t *testing.T, name string) string {
+	data, err := fs.ReadFile(root, name)
 	require.NoError(t, err)
 	return string(data)
 }
@@ -51,5 +53,26 @@ func TestEveryKnownBugHasATestOrAReason(t *testing.T) {
 	require.GreaterOrEqual(t, len(rows), 48)
 	for _, row := range rows {
 		assert.True(t, testInPage.MatchString(row) || strings.Contains(row, "| Cannot occur: "), row)
+	}
+}
+
+func TestEveryLinkLeadsSomewhere(t *testing.T) {
+	link, heading := regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`), regexp.MustCompile(`(?m)^#+ (.*)$`)
+	anchorOf := strings.NewReplacer(" ", "-", ",", "", "`", "", "?", "", "'", "", ":", "", ".", "")
+	pages, err := fs.Glob(root, "docs/*.md")
+	require.NoError(t, err)
+	for _, page := range append(pages, "README.md", "journal/README.md") {
+		for _, found := range link.FindAllStringSubmatch(read(t, page), -1) {
+			target := page
+			if found[1] != "" {
+				target = path.Join(path.Dir(page), found[1])
+			}
+			if _, err := fs.Stat(root, target); !assert.NoError(t, err, page) || found[2] == "" {
+				continue
+			}
+			assert.True(t, slices.ContainsFunc(heading.FindAllStringSubmatch(read(t, target), -1), func(h []string) bool {
+				return anchorOf.Replace(strings.ToLower(h[1])) == found[2]
+			}), "%s links to %s#%s", page, target, found[2])
+		}
 	}
 }
