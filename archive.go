@@ -100,8 +100,29 @@ type Verified struct {
 
 // Verify reads back and checks all that is under the URL now. Its error names any damage.
 func (a *Archive) Verify(ctx context.Context) (Verified, error) {
-	report, err := archive.Verify(ctx, a.store)
+	return a.VerifyWatching(ctx, func(uint64) {})
+}
+
+// VerifyWatching is Verify that tells watch, one call at a time, how many bytes it has read.
+func (a *Archive) VerifyWatching(ctx context.Context, watch func(read uint64)) (Verified, error) {
+	report, err := archive.Verify(ctx, &watchedStore{Store: a.store, watch: watch})
 	return Verified(report), err
+}
+
+type watchedStore struct {
+	blob.Store
+	mu    sync.Mutex
+	read  uint64
+	watch func(uint64)
+}
+
+func (s *watchedStore) GetRange(ctx context.Context, name string, off, n int64) ([]byte, error) {
+	data, err := s.Store.GetRange(ctx, name, off, n)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.read += uint64(len(data))
+	s.watch(s.read)
+	return data, err
 }
 
 func (a *Archive) plan(asOf Timestamp, s *Span) (*chainpb.Plan, error) {

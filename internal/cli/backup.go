@@ -114,8 +114,13 @@ func backupVerifyCommand(a *app) *cobra.Command {
 		Example: "  waybill backup verify s3://backups/ledger",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.archive(func(ctx context.Context, archive *waybill.Archive, _ []string) error {
-			v, err := archive.Verify(ctx)
-			if err != nil {
+			var total uint64
+			for _, l := range archive.Links() {
+				total += l.Bytes
+			}
+			bar := a.progress("verifying", "bytes")
+			v, err := archive.VerifyWatching(ctx, func(read uint64) { bar.set(int64(read), int64(max(total, read))) })
+			if bar.finish(); err != nil {
 				return err
 			}
 			return a.print(shape.Object{}.With("links", v.Links).With("versions", v.Versions).With("bytes", v.Bytes),

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/blob/s3test"
 )
 
@@ -53,6 +54,12 @@ func TestBackupCommands(t *testing.T) {
 	require.Equal(t, 2, strings.Count(offline.ok("backup", "list", url, "--json"), `"manifest":"ledger/`))
 	require.Equal(t, map[string]string{"start": full.Start, "end": next.End}, offline.fields("backup", "windows", url))
 	require.Contains(t, offline.ok("backup", "verify", url), "2 links, 4 versions")
+	chain, err := waybill.OpenArchive(t.Context(), url)
+	require.NoError(t, err)
+	var read uint64
+	verified, err := chain.VerifyWatching(t.Context(), func(n uint64) { read = n })
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, read, verified.Bytes)
 	for _, query := range [][]string{
 		{"get", "k/1", "--as-of", first},
 		{"scan", "--prefix", "k/", "--as-of", full.End},

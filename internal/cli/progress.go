@@ -19,31 +19,41 @@ type progress struct {
 	app         *app
 	label, unit string
 	lastLine    time.Time
-	bars        *mpb.Progress
-	bar         *mpb.Bar
+	// drawn says that standard error is a terminal.
+	drawn, totalKnown bool
+	bars              *mpb.Progress
+	bar               *mpb.Bar
 }
 
 // progress starts showing work that is counted in unit, such as "bytes" or "rows". The caller must
 // call finish before it prints anything else.
 func (a *app) progress(label, unit string) *progress {
-	p := &progress{app: a, label: label, unit: unit, lastLine: time.Now()}
-	if a.json || !isTerminal(a.stderr) {
-		return p
+	return &progress{app: a, label: label, unit: unit, lastLine: time.Now(), drawn: !a.json && isTerminal(a.stderr)}
+}
+
+// draw starts a bar or, while the total is unknown, a spinner.
+func (p *progress) draw(totalKnown bool) {
+	p.finish()
+	p.bars, p.totalKnown = mpb.New(mpb.WithOutput(p.app.stderr), mpb.WithWidth(40)), totalKnown
+	done, counts, rate := decor.CurrentNoUnit("%d "+p.unit), decor.CountersNoUnit("%d / %d "+p.unit), decor.AverageSpeed(0, "%.0f/s")
+	if p.unit == "bytes" {
+		done, counts, rate = decor.CurrentKibiByte("% .1f"), decor.CountersKibiByte("% .1f / % .1f"), decor.AverageSpeed(decor.SizeB1024(0), "% .1f")
 	}
-	counts, rate := decor.CountersNoUnit("%d / %d "+unit), decor.AverageSpeed(0, "%.0f/s")
-	if unit == "bytes" {
-		counts, rate = decor.CountersKibiByte("% .1f / % .1f"), decor.AverageSpeed(decor.SizeB1024(0), "% .1f")
+	if !totalKnown {
+		p.bar = p.bars.AddSpinner(0, mpb.BarWidth(1), mpb.PrependDecorators(decor.Name(p.label+" "), done), mpb.AppendDecorators(rate))
+		return
 	}
-	p.bars = mpb.New(mpb.WithOutput(a.stderr), mpb.WithWidth(40))
 	p.bar = p.bars.AddBar(0,
-		mpb.PrependDecorators(decor.Name(label+" "), counts),
+		mpb.PrependDecorators(decor.Name(p.label+" "), counts),
 		mpb.AppendDecorators(rate, decor.Name(", "), decor.AverageETA(decor.ET_STYLE_GO), decor.Name(" left")))
-	return p
 }
 
 // set reports the amount done out of total, which is zero while unknown.
 func (p *progress) set(done, total int64) {
-	if p.bar != nil {
+	if p.drawn {
+		if p.bar == nil || p.totalKnown != (total > 0) {
+			p.draw(total > 0)
+		}
 		p.bar.SetTotal(max(total, done), false)
 		p.bar.SetCurrent(done)
 		return
