@@ -30,6 +30,11 @@ type evaluation struct {
 // enter makes a plan wait until nothing under way stands against it. It runs under mu.
 func (h *Holder) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, now hlc.Timestamp) (evaluation, verdict) {
 	if !plan.Within(h.state.Range.Span()) {
+		if t := plan.Txn; t.LockOwner != 0 {
+			for _, read := range t.Reads {
+				h.locks.Committing(read.Start, t.LockOwner, h.env.Mono())
+			}
+		}
 		v := h.describe()
 		v.response.CrossesRanges = true
 		return evaluation{}, v

@@ -10,6 +10,8 @@ import (
 const LockTime = 100 * time.Millisecond
 
 const (
+	// commitTime is how long an owner may keep them waiting once its commit across ranges has begun.
+	commitTime = 5 * LockTime
 	// maxQueue is about half a second of turns.
 	maxQueue = 512
 	// A key is hot once this many wait behind its lock's owner. Its turns then skip all batching, which
@@ -55,6 +57,14 @@ func (l *Locks) Acquire(key []byte, owner uint64, now time.Duration) <-chan stru
 		queue[i].granted = make(chan struct{})
 	}
 	return queue[i].granted
+}
+
+// Committing lets an owner keep its lock while its other ranges prepare. If the lock passed on meanwhile, the
+// next owner's commit would overtake this one, and under load every later attempt too.
+func (l *Locks) Committing(key []byte, owner uint64, now time.Duration) {
+	if queue := l.queues[string(key)]; len(queue) > 0 && queue[0].owner == owner {
+		queue[0].expires = now + commitTime
+	}
 }
 
 // Release takes the owner out of the key's queue.
