@@ -13,6 +13,8 @@ import (
 const (
 	publishEvery    = time.Second
 	diskFullPercent = 95
+	// fastestFill is the most bytes a second that a node is expected to write.
+	fastestFill = 2 << 30
 )
 
 // measure returns this node's record with its present counts, where gossip's are those of upkeep's last look.
@@ -76,7 +78,18 @@ func (l *life) diskFull(store wire.StoreID) bool {
 }
 
 func (l *life) keepPublishing(ctx context.Context) {
-	for pace.Sleep(ctx, publishEvery) {
+	for pace.Sleep(ctx, l.untilNextLook()) {
 		l.publish()
 	}
+}
+
+// untilNextLook is short while a live node's disk could reach its limit within the usual wait.
+func (l *life) untilNextLook() time.Duration {
+	wait := publishEvery
+	for _, m := range l.members.Everyone() {
+		if limit := m.DiskTotalBytes / 100 * diskFullPercent; m.DiskUsedBytes < limit && l.members.Live(m.Store) {
+			wait = min(wait, time.Duration(min(limit-m.DiskUsedBytes, fastestFill))*time.Second/fastestFill)
+		}
+	}
+	return max(wait, 10*time.Millisecond)
 }
