@@ -21,6 +21,7 @@ const (
 	loneRows   = 100_000
 	loneRanges = 12
 	manyKeys   = 100
+	warmUpGets = 2000
 )
 
 // call is one kind of request.
@@ -54,6 +55,12 @@ func (b *bench) lone(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close()
+	// The first read into each huge page of a node's cache waits milliseconds for the kernel to clear it.
+	for range warmUpGets {
+		if _, err := w.DB.Get(ctx, b.anyKey()); err != nil {
+			return err
+		}
+	}
 	calls := slices.Concat(b.goCalls(ctx, w.DB), b.grpcCalls(ctx, api.NewKVClient(conn)), b.commandCalls(ctx, endpoint))
 	for _, c := range calls {
 		var took latencies
