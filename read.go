@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/kv"
+	"github.com/tallowmere/waybill/internal/slab"
 )
 
 // Row is one version of a key.
@@ -94,7 +95,7 @@ func (s Snapshot) Get(ctx context.Context, key []byte) ([]byte, error) {
 
 // GetRow is [DB.GetRow] as of the snapshot.
 func (s Snapshot) GetRow(ctx context.Context, key []byte) (Row, error) {
-	tagged := keys.User(key)
+	tagged := keys.AppendUser(slab.Make(len(key)+1), key)
 	found, err := s.db.kv.Find(ctx, tagged, uint64(s.at))
 	if err == nil && found.Deleted {
 		err = kv.NotFound(tagged)

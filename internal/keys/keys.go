@@ -41,7 +41,10 @@ var (
 const FirstFreeRangeID = 5
 
 // User returns the tagged form of a user's key.
-func User(key []byte) []byte { return append(append(make([]byte, 0, len(key)+1), userTag), key...) }
+func User(key []byte) []byte { return AppendUser(make([]byte, 0, len(key)+1), key) }
+
+// AppendUser appends what User returns.
+func AppendUser(dst, key []byte) []byte { return append(append(dst, userTag), key...) }
 
 // UserSpan returns the tagged form of a user's span, in which an empty end is unbounded.
 func UserSpan(from, to []byte) span.Span {

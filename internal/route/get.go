@@ -18,7 +18,7 @@ type plainGet struct {
 var plainGets = sync.Pool{New: func() any { return &plainGet{} }}
 
 // Get is Do for a read of one key as of at, or of the present if that is zero. An absent key is found
-// deleted. The most common call allocates nothing here but the value.
+// deleted. The most common call seldom allocates.
 func (r *Router) Get(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Found, error) {
 	p := plainGets.Get().(*plainGet)
 	defer plainGets.Put(p)

@@ -1,11 +1,11 @@
 package route
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/slab"
 )
 
 // result has room for a response with one row, which then takes one allocation or none.
@@ -24,7 +24,7 @@ func (r *result) decode(a *wire.Answer, lent bool) reply {
 		found := a.Found()
 		if resp.Timestamp = found.ReadAt; found.Timestamp != 0 {
 			if lent || len(found.Value) == 0 {
-				found.Value = append([]byte(nil), found.Value...)
+				found.Value = slab.Clone(found.Value)
 			}
 			r.row[0] = wire.Row{Value: slices.Clip(found.Value), Timestamp: found.Timestamp, Deleted: found.Deleted}
 			resp.Rows = append(resp.Rows, &r.row[0])
@@ -33,7 +33,7 @@ func (r *result) decode(a *wire.Answer, lent bool) reply {
 	}
 	encoded := a.Bytes
 	if lent {
-		encoded = bytes.Clone(encoded)
+		encoded = slab.Clone(encoded)
 	}
 	if err := resp.Decode(encoded, r.row[:]); err != nil {
 		return reply{sent: true, err: api.Errorf(api.Code_UNAVAILABLE, "the node sent a malformed response: %v", err)}
