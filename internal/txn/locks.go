@@ -22,14 +22,26 @@ const (
 // Locks queues transactions that mean to write a key they read, so that they take turns instead of
 // conflicting. Commits never consult it, so losing a lock costs a retry at most.
 type Locks struct {
-	queues map[string][]*turn
+	queues map[string]queue
 	// sweep is when to look for locks that were never released.
 	sweep time.Duration
 	// contended says that a hot key's lock has passed on.
 	contended bool
 }
 
-// turn is a place in a queue. The first one has the lock.
+// queue is a key's turns. The first has the lock. Hundreds may each ask again several times a second, so
+// asking passes over them once, in one piece of memory, and a turn that has expired is dropped only at the front.
+type queue []turn
+
+func (q queue) find(owner uint64) int {
+	for i := range q {
+		if q[i].owner == owner {
+			return i
+		}
+	}
+	return -1
+}
+
 type turn struct {
 	owner   uint64
 	expires time.Duration
@@ -43,41 +55,45 @@ func (l *Locks) Acquire(key []byte, owner uint64, now time.Duration) <-chan stru
 	if now >= l.sweep {
 		l.expire(now)
 	}
-	queue := l.drop(string(key), now, func(t *turn) bool { return t.owner != owner && t.expires <= now })
-	i := slices.IndexFunc(queue, func(t *turn) bool { return t.owner == owner })
+	before := l.queues[string(key)]
+	q, i := before, before.find(owner)
 	if i < 0 {
-		i, queue = len(queue), append(queue, &turn{owner: owner})
-		if l.queues == nil {
-			l.queues = map[string][]*turn{}
-		}
-		l.queues[string(key)] = queue
+		i, q = len(q), append(q, turn{owner: owner})
 	}
-	queue[i].expires = now + LockTime
-	if i > 0 && queue[i].granted == nil {
-		queue[i].granted = make(chan struct{})
+	t := &q[i]
+	t.expires = now + LockTime
+	if i > 0 && t.granted == nil {
+		t.granted = make(chan struct{})
 	}
-	return queue[i].granted
+	if rest := l.advance(q, now); len(q) != len(before) || len(rest) != len(q) {
+		l.put(string(key), rest)
+	}
+	return t.granted
 }
 
 // Committing lets an owner keep its lock while its other ranges prepare. If the lock passed on meanwhile, the
 // next owner's commit would overtake this one, and under load every later attempt too.
 func (l *Locks) Committing(key []byte, owner uint64, now time.Duration) {
-	if queue := l.queues[string(key)]; len(queue) > 0 && queue[0].owner == owner {
-		queue[0].expires = now + commitTime
+	if q := l.queues[string(key)]; len(q) > 0 && q[0].owner == owner {
+		q[0].expires = now + commitTime
 	}
 }
 
 // Release takes the owner out of the key's queue.
 func (l *Locks) Release(key []byte, owner uint64, now time.Duration) {
-	if _, locked := l.queues[string(key)]; locked {
-		l.drop(string(key), now, func(t *turn) bool { return t.owner == owner })
+	q := l.queues[string(key)]
+	switch i := q.find(owner); {
+	case i == 0:
+		l.put(string(key), l.advance(q[1:], now))
+	case i > 0:
+		l.put(string(key), slices.Delete(q, i, i+1))
 	}
 }
 
 func (l *Locks) expire(now time.Duration) {
 	l.sweep = now + time.Second
-	for key := range l.queues {
-		l.drop(key, now, func(t *turn) bool { return t.expires <= now })
+	for key, q := range l.queues {
+		l.put(key, l.advance(q, now))
 	}
 }
 
@@ -92,33 +108,42 @@ func (l *Locks) Contended() (contended bool) {
 
 // Crowded reports whether so many queue for key that a new owner should be turned away.
 func (l *Locks) Crowded(key []byte, owner uint64) bool {
-	queue := l.queues[string(key)]
-	return len(queue) >= maxQueue && !slices.ContainsFunc(queue, func(t *turn) bool { return t.owner == owner })
+	q := l.queues[string(key)]
+	return len(q) >= maxQueue && q.find(owner) < 0
 }
 
 // Clear wakes all waiters and forgets every lock.
 func (l *Locks) Clear() {
-	for _, queue := range l.queues {
-		for _, t := range queue {
-			t.wake()
+	for _, q := range l.queues {
+		for i := range q {
+			q[i].wake()
 		}
 	}
 	l.queues = nil
 }
 
-func (l *Locks) drop(key string, now time.Duration, leave func(*turn) bool) []*turn {
-	queue := slices.DeleteFunc(l.queues[key], leave)
-	if len(queue) == 0 {
+// advance drops the expired turns at a queue's front, and gives the lock to the one that is then first.
+func (l *Locks) advance(q queue, now time.Duration) queue {
+	for len(q) > 0 && q[0].expires <= now {
+		q = q[1:]
+	}
+	if len(q) > 0 && q[0].granted != nil {
+		l.contended = l.contended || len(q) >= hotWaiters
+		q[0].wake()
+		q[0].expires = now + LockTime
+	}
+	return q
+}
+
+func (l *Locks) put(key string, q queue) {
+	if l.queues == nil {
+		l.queues = map[string]queue{}
+	}
+	if len(q) == 0 {
 		delete(l.queues, key)
-		return nil
+	} else {
+		l.queues[key] = q
 	}
-	if first := queue[0]; first.granted != nil {
-		l.contended = l.contended || len(queue) >= hotWaiters
-		first.wake()
-		first.expires = now + LockTime
-	}
-	l.queues[key] = queue
-	return queue
 }
 
 func (t *turn) wake() {
