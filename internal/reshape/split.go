@@ -16,6 +16,7 @@ import (
 var probeScattered = probe.New("split_scattered_range")
 
 const (
+	// splitsAtOnce is for a small cluster. A large one takes one for each store.
 	splitsAtOnce = 128
 	// seedsPerStore is how many ranges are scattered for each store, at most. Neighbours are often busy
 	// together, so more is better, but each must be about to yield leastOffspring more for its move to pay.
@@ -43,7 +44,7 @@ func Split(ctx context.Context, router Router, places Places, sorted [][]byte, p
 	stores := max(places.Open(), 1)
 	homes := places.Deal(stores * min(len(sorted)/(1+leastOffspring)/stores, seedsPerStore))
 	if len(homes) == 0 {
-		return bisect(ctx, router, [][][]byte{sorted}, pinned)
+		return bisect(ctx, router, [][][]byte{sorted}, pinned, stores)
 	}
 	var starts [][]byte
 	var groups [][][]byte
@@ -51,17 +52,17 @@ func Split(ctx context.Context, router Router, places Places, sorted [][]byte, p
 		group := sorted[i*len(sorted)/len(homes) : (i+1)*len(sorted)/len(homes)]
 		starts, groups = append(starts, group[0]), append(groups, group[1:])
 	}
-	if err := bisect(ctx, router, [][][]byte{starts}, pinned); err != nil {
+	if err := bisect(ctx, router, [][][]byte{starts}, pinned, stores); err != nil {
 		return err
 	}
 	scatter(ctx, router, groups, starts, homes)
-	return bisect(ctx, router, groups, pinned)
+	return bisect(ctx, router, groups, pinned, stores)
 }
 
-func bisect(ctx context.Context, router Router, groups [][][]byte, pinned bool) error {
+func bisect(ctx context.Context, router Router, groups [][][]byte, pinned bool, stores int) error {
 	for len(groups) > 0 {
 		g, ctx := errgroup.WithContext(ctx)
-		g.SetLimit(splitsAtOnce)
+		g.SetLimit(max(splitsAtOnce, stores))
 		var halves [][][]byte
 		// Neighbours share their stores, so in key order a few stores would do all the work at a time.
 		rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
@@ -96,7 +97,7 @@ func scatter(ctx context.Context, router Router, groups [][][]byte, starts [][]b
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	var g errgroup.Group
-	g.SetLimit(splitsAtOnce / 2)
+	g.SetLimit(max(splitsAtOnce, len(homes)/seedsPerStore) / 2)
 	for i, start := range starts {
 		g.Go(func() error {
 			return pursue(ctx, router, func() (*wire.Request, bool, error) {

@@ -11,12 +11,21 @@ import (
 	"github.com/tallowmere/waybill"
 )
 
-const moveLimit = 2 * time.Second
+const (
+	moveLimit = 2 * time.Second
+	// A cluster with more nodes than replicas deals ranges out by itself, given dealtFrom for each node.
+	replicas  = 3
+	dealtFrom = 4
+)
 
 // Split cuts ranges at bounds, which are in order, and deals their leases out among the nodes.
 func Split(ctx context.Context, db *waybill.DB, bounds [][]byte) error {
 	if err := db.Split(ctx, bounds...); err != nil {
 		return fmt.Errorf("split the ranges: %w", err)
+	}
+	nodes, err := db.Nodes(ctx)
+	if err != nil || len(nodes) > replicas && len(bounds) >= dealtFrom*len(nodes) {
+		return err
 	}
 	if err := spreadLeases(ctx, db, waybill.Between(bounds[0], bounds[len(bounds)-1])); err != nil {
 		return fmt.Errorf("spread the leases: %w", err)
