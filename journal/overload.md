@@ -27,6 +27,45 @@ Throughput holds, and memory does not grow. The figure for 700,000 includes the 
 catches up, so it is up to a tenth too high. Answers were not timely there. The generator used 12 to 14 cores
 and fell behind its schedule, so these runs do not show how quickly a call is answered or refused.
 
+## Timely answers
+
+Those runs kept their throughput and lost their point, since every answer was seconds late. Refusing at the node cannot
+mend that. The queue that matters stands wherever the CPU runs out: in a socket, a scheduler or the client. And the client
+held on to thousands of refused calls, and sent them again.
+
+So a client that has had a backlog for two seconds now bounds its requests at each node, and fails the rest unsent. It sets
+each bound by the quickest answer of every 40 ms, which only a standing queue delays. Outside an overload there is no bound, so a
+wrong one cannot slow a healthy cluster.
+
+`bench overload --cpus 0-1 --rates 100000,160000,320000 --duration 10s`: 1 M rows, three nodes on two cores of an eight-core
+AMD EPYC virtual machine and the load on the others, three runs in turn. Timely means within 10 ms for a read and 50 ms for
+a transaction, from when it fell due. The first four seconds are left out. The later commit also has a faster store.
+
+| Offered, requests/s | | 83767dd | 0666c9c |
+|---|---|---|---|
+| 100,000 | Timely, thousands a second | 99 (96-100) | 100 (100-100) |
+| 160,000 | Timely | 18 (4-75) | 153 (142-155) |
+| | Of which transactions | 0.9 (0-5.3) | 9.8 (8.5-10.4) |
+| 320,000 | Timely | 0 (0-1) | 265 (257-269) |
+| | Of which transactions | 0 | 6.9 (6.8-9.5) |
+| | Answered late | 142 (134-164) | 40 (39-48) |
+| | A refused get, median and p99 | 31 ms, 508 ms | 0.5 µs, 1.5 µs |
+| | Largest node, MiB, against that at 100,000 | 1,913 against 1,610 | 1,543 against 1,499 |
+
+Goodput *rises* under overload only because the mix changes. Transactions are shed first, and a read from memory costs a
+small part of one. Timely transactions fall to 70% of their peak. Nearly all answers in the overload's second second are late.
+
+What went wrong on the way:
+
+- **Spells of 10 ms** took a crowded machine's noise for a queue, and throughput fell to a twentieth.
+- **A client short of CPU** saw every answer 30 ms late whatever it sent, and closed its bounds to the least: 20,000 requests/s
+  of 1,000,000. A bound is now put back if shrinking it for 200 ms has not made answers quicker. In a model that keeps 76% of
+  the throughput. On a machine with twice as many busy threads as cores it only raised 20,000 to 60,000, so this case is still poor.
+- **Any range without a holder counted as a fault**, which puts shedding off for ten seconds, and overload makes such moments.
+  Now the holder must be out of reach, or missing for a second.
+- **Shedding ended at every lull**, and took two seconds to begin again. A relapse now takes 0.2 s.
+- **A refused locking read sent an unlock**, which was neither quick nor free.
+
 ## The long waits
 
 **12 to 17 s at 400,000 requests/s.** One key was written faster than its lock could pass, and its queue had no
