@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/test/faults/proxy"
 	"github.com/tallowmere/waybill/test/history"
 	"github.com/tallowmere/waybill/test/load"
@@ -27,6 +28,8 @@ type suite struct {
 	// earlier has each finished round's fingerprint, by its prefix.
 	earlier map[string]waybill.Fingerprint
 	totals  *totals
+	// stubs are gRPC clients, one for each node, in a wide run.
+	stubs []api.KVClient
 }
 
 func run(ctx context.Context, o options, out io.Writer) (_ *totals, err error) {
@@ -90,6 +93,13 @@ func (s *suite) rounds(ctx context.Context, endpoints []string, opts ...waybill.
 		return err
 	}
 	s.nodes = len(nodes)
+	if s.wide {
+		hangUp, err := s.dialStubs(endpoints)
+		defer hangUp()
+		if err != nil {
+			return err
+		}
+	}
 	for n, left := 1, s.duration; left > 0; n, left = n+1, left-s.round {
 		if err := s.runRound(ctx, n, min(left, s.round)); err != nil {
 			return fmt.Errorf("round %d: %w", n, err)
@@ -111,6 +121,9 @@ func (s *suite) newLoad(round int) *load.Load {
 	}
 	if s.nemesis != nil {
 		config.Before = s.nemesis.notice
+	}
+	if s.wide {
+		config.Wide = s.wideLoad(round)
 	}
 	return load.New(config)
 }

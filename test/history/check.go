@@ -71,6 +71,8 @@ func Check(record *Record) Report {
 	}
 	c.checkTimes()
 	c.checkCoverage()
+	c.checkLatest()
+	c.checkIDs()
 	c.checkLists()
 	c.checkRegisters()
 	return c.report

@@ -174,7 +174,7 @@ func (c *checker) checkFingerprint(op *Op) {
 // the deletion of a key that was absent and what no read within the kept history could see.
 func (c *checker) checkVersions(op *Op) {
 	for _, read := range op.Reads {
-		t, rows, forgotten := c.model.timelines[read.From], read.Rows, c.forgotten(op)
+		t, rows, forgotten := c.model.timelines[read.From], read.Rows, max(c.forgotten(op), op.Expired)
 		for n := t.upTo(op.ReadAt); n > 0; n-- {
 			v := t[n-1]
 			switch {

@@ -38,6 +38,8 @@ const (
 	Backup   Kind = "backup"   // a link that covers the times after ReadAt, up to Timestamp
 	Now      Kind = "now"      // a Timestamp at or above every acknowledged commit
 	Versions Kind = "versions" // one Read, with all the versions of one key up to ReadAt, newest first
+	Expiry   Kind = "expiry"   // leave for the backups to lose the times before ReadAt
+	Cancel   Kind = "cancel"   // the end of the job TxnID, which then has no effect
 )
 
 // Outcome is what the client was told.
@@ -84,6 +86,10 @@ type Op struct {
 	Fresh bool `json:",omitempty"`
 	// NeedsClocks limits Fresh to the times outside BadClocks.
 	NeedsClocks bool `json:",omitempty"`
+	// Latest says that a backup was asked for its newest time, and that ReadAt was its answer.
+	Latest bool `json:",omitempty"`
+	// Expired is the time before which a backup's versions may be gone.
+	Expired uint64 `json:",omitempty"`
 	// Sum is a fingerprint as of ReadAt or, for a restore, that of the rows it wrote.
 	Sum *Sum `json:",omitempty"`
 

@@ -61,12 +61,7 @@ func (c *checker) checkTimes() {
 
 // checkCoverage checks that a time which an acknowledged link covers is never called uncovered.
 func (c *checker) checkCoverage() {
-	var links []*Op
-	for _, op := range c.Ops {
-		if op.Kind == Backup && op.Outcome == OK {
-			links = append(links, op)
-		}
-	}
+	links := c.links()
 	for _, op := range c.Ops {
 		if op.Code != NotCovered || op.Kind != Restore && op.Kind != Archive {
 			continue
@@ -74,6 +69,9 @@ func (c *checker) checkCoverage() {
 		at := op.ReadAt
 		if op.Source != nil {
 			at = op.Source.AsOf
+		}
+		if c.expired(at, op.Return) {
+			continue
 		}
 		for _, link := range links {
 			if link.Return < op.Call && link.ReadAt < at && at <= link.Timestamp {

@@ -61,10 +61,10 @@ func (c *client) coveredTime() uint64 {
 	}
 	for _, link := range c.links {
 		if link.Start < at && at <= link.End {
-			return uint64(at)
+			return c.unexpired(uint64(at))
 		}
 	}
-	return uint64(c.links[c.IntN(len(c.links))].End)
+	return c.unexpired(uint64(c.links[c.IntN(len(c.links))].End))
 }
 
 // useBackup restores or reads some of the data as it was at some time.

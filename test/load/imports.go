@@ -24,6 +24,11 @@ func (c *client) importRows(ctx context.Context) {
 			}
 		}
 	}, options)
+	c.endImport(ctx, op, options, result, err)
+}
+
+// endImport records what an import's call returned, and decides one that is held.
+func (c *client) endImport(ctx context.Context, op *history.Op, options waybill.ImportOptions, result waybill.ImportResult, err error) {
 	switch {
 	case !options.Hold:
 		if c.end(op, result.Timestamp, err); err == nil {
@@ -72,17 +77,18 @@ func (c *client) decide(ctx context.Context, op *history.Op, job waybill.JobID) 
 	op.Call = c.recorder.Time()
 	c.Before(Moment{Step: Decision, Key: op.Writes[c.IntN(len(op.Writes))].Key})
 	if c.oneIn(3) {
-		op.Name = "import-abort"
+		op.Name += "-abort"
 		c.end(op, 0, errors.Join(c.db.AbortImport(ctx, job), waybill.ErrAborted))
 		op.Outcome = history.Failed
 		c.doubt(op, (*client).askImport)
 		return
 	}
-	op.Name = "import-commit"
+	name := op.Name
+	op.Name = name + "-commit"
 	var race sync.WaitGroup
 	aborted := false
 	if c.oneIn(3) {
-		op.Name = "import-race"
+		op.Name = name + "-race"
 		delay := c.upTo(c.JobPause / 50)
 		race.Go(func() { aborted = sleep(ctx, delay) && c.db.AbortImport(ctx, job) == nil })
 	}

@@ -44,6 +44,8 @@ type Config struct {
 	History time.Duration
 	// Before is called just before each Moment, from any goroutine. It should return at once.
 	Before func(Moment)
+	// Wide, if set, adds more kinds of call.
+	Wide *Wide
 }
 
 // Moment is a step at which a fault is most likely to do harm.
@@ -75,12 +77,16 @@ type Load struct {
 	recorder *history.Recorder
 	// appends moves the window of lists on, and newest is the highest commit timestamp seen.
 	appends, newest atomic.Uint64
+	// shelved counts the imports of files.
+	shelved atomic.Uint64
 
 	mu sync.Mutex
 	// doubts are the writes whose outcome is unknown, and times some timestamps worth reading at.
 	doubts []doubt
 	times  []uint64
 	links  []waybill.Link
+	// expired is the latest time before which an expiry was asked for.
+	expired uint64
 }
 
 // New returns a Load that has done nothing yet.
@@ -139,6 +145,9 @@ func (l *Load) Run(ctx context.Context) {
 			repeat(l.Pause, (*client).watch)
 			repeat(2*l.Pause, (*client).poke)
 		}
+	}
+	if l.Wide != nil {
+		l.repeatWide(repeat)
 	}
 	wg.Wait()
 }

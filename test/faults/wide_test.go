@@ -1,0 +1,21 @@
+package main
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// TestWideSlice keeps the wide load working. It counts only the calls that are frequent even on a slow machine.
+func TestWideSlice(t *testing.T) {
+	totals, err := run(t.Context(), options{
+		seed: 1, duration: 12 * time.Second, round: 12 * time.Second, nodes: 3, clients: 4, pause: 10 * time.Millisecond,
+		only: "restart", wide: true, dir: filepath.Join(t.TempDir(), "run"),
+	}, t.Output())
+	require.NoError(t, err)
+	for _, call := range []string{"get-value ok", "put-long ok", "reuse-id failed id_reused", "revert ok", "stub-scan ok", "stub-update ok"} {
+		require.Positive(t, totals.calls[call], call)
+	}
+}

@@ -1,0 +1,58 @@
+package history
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnExpiryExcusesOnlyTheTimesBeforeItsOwn(t *testing.T) {
+	check := func(before uint64, names ...string) []string {
+		s := newStory()
+		ops := map[string]Op{
+			"expiry": {Kind: Expiry, ReadAt: before},
+			"read":   {Kind: Archive, ReadAt: 19, Reply: Reply{Outcome: Failed, Code: NotCovered}},
+		}
+		for _, name := range names {
+			s.add(name, ops[name])
+		}
+		return findings(&s.Record)
+	}
+	require.Empty(t, check(20, "expiry", "read"))
+	require.Equal(t, []string{"P7 coverage"}, check(19, "expiry", "read"))
+	require.Equal(t, []string{"P7 coverage"}, check(20, "read", "expiry"))
+}
+
+func TestAnExpiredVersionMayBeGone(t *testing.T) {
+	s := newStory()
+	s.op("versions").Reads[0].Rows = []Row{row("a", "a2", 20)}
+	s.op("versions").Expired = 20
+	require.Empty(t, findings(&s.Record))
+	s.op("versions").Expired = 19
+	require.Equal(t, []string{"P1 versions"}, findings(&s.Record))
+}
+
+func TestLatestNeverFallsBack(t *testing.T) {
+	s := newStory()
+	s.add("latest", Op{Kind: Archive, Latest: true, ReadAt: 80})
+	require.Empty(t, findings(&s.Record))
+	s.op("latest").ReadAt = 79
+	require.Equal(t, []string{"P7 latest"}, findings(&s.Record))
+}
+
+func TestAnIDCommitsOneTransaction(t *testing.T) {
+	s := newStory()
+	s.op("put").TxnID, s.op("refused").TxnID = "mine", "mine"
+	require.Empty(t, findings(&s.Record))
+	s.op("overwrite").TxnID = "mine"
+	require.Equal(t, []string{"P4 one-id"}, findings(&s.Record))
+}
+
+func TestACancelledJobHasNoEffect(t *testing.T) {
+	s := newStory()
+	s.op("aborted import").TxnID, s.op("restore").TxnID = "1", "2"
+	s.add("cancel", Op{Kind: Cancel, TxnID: "1"})
+	require.Empty(t, findings(&s.Record))
+	s.op("cancel").TxnID = "2"
+	require.Equal(t, []string{"P8 cancelled"}, findings(&s.Record))
+}

@@ -1,0 +1,108 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/test/history"
+)
+
+// callStub makes one call through any node, as a client in another language would.
+func (c *client) callStub(ctx context.Context) {
+	stub := c.Wide.Stubs[c.IntN(len(c.Wide.Stubs))]
+	[...]func(context.Context, api.KVClient){c.stubGetOnly, c.stubScan, c.stubUpdate}[c.IntN(3)](ctx, stub)
+}
+
+func (c *client) stubGetOnly(ctx context.Context, stub api.KVClient) {
+	op := c.recorder.Begin(history.Txn, "stub-get")
+	op.Fresh = true
+	c.end(op, 0, stubGet(ctx, stub, op, c.key(c.anyArea())))
+}
+
+// stubGet reads a key at the Op's timestamp, or gives it one.
+func stubGet(ctx context.Context, stub api.KVClient, op *history.Op, key string) error {
+	got, err := stub.Get(ctx, &api.GetRequest{Key: []byte(key), AsOf: op.ReadAt})
+	if err != nil {
+		return stubError(err, waybill.ErrUnavailable)
+	}
+	op.ReadAt = got.GetReadTimestamp()
+	return noteRow(op, key, stubRow(got.GetRow()), nil)
+}
+
+func (c *client) stubScan(ctx context.Context, stub api.KVClient) {
+	op, s := c.recorder.Begin(history.Txn, "stub-scan"), c.someScan(c.anyArea())
+	op.Fresh = true
+	c.end(op, 0, s.note(op, func(yield func(waybill.Row, error) bool) {
+		stream, err := stub.Scan(ctx, &api.ScanRequest{
+			Span: &api.KeySpan{From: []byte(s.From), To: []byte(s.To)}, Limit: uint32(s.limit), Reverse: s.reverse,
+		})
+		for err == nil {
+			var page *api.ScanResponse
+			if page, err = stream.Recv(); err == nil {
+				op.ReadAt = page.GetReadTimestamp()
+			}
+			for _, row := range page.GetRows() {
+				if !yield(stubRow(row), nil) {
+					return
+				}
+			}
+		}
+		if !errors.Is(err, io.EOF) {
+			yield(waybill.Row{}, stubError(err, waybill.ErrUnavailable))
+		}
+	}))
+}
+
+// stubUpdate is an interactive transaction as docs/api.md has it. A lost answer is had from another node.
+func (c *client) stubUpdate(ctx context.Context, stub api.KVClient) {
+	op := c.recorder.Begin(history.Txn, "stub-update")
+	request := &api.TxnRequest{Id: fmt.Sprintf("%s%d", c.Prefix, op.ID)}
+	for _, key := range c.distinct(3, func() string { return c.key(c.anyArea()) }) {
+		if err := stubGet(ctx, stub, op, key); err != nil {
+			c.end(op, 0, err)
+			return
+		}
+		request.ReadKeys = append(request.ReadKeys, []byte(key))
+	}
+	op.TxnID, request.ReadTimestamp = request.Id, op.ReadAt
+	for i, key := range c.distinct(2, func() string { return c.key(registers()) }) {
+		op.Writes = append(op.Writes, history.Write{Verb: history.Put, Key: key, Value: value(op, i)})
+		request.Writes = append(request.Writes, &api.TxnRequest_Write{Key: []byte(key), Value: []byte(value(op, i))})
+	}
+	done, err := stub.Txn(ctx, request)
+	if c.end(op, waybill.Timestamp(done.GetTimestamp()), stubError(err, waybill.ErrOutcomeUnknown)); op.Outcome != history.Unknown {
+		return
+	}
+	c.doubt(op, func(c *client, ctx context.Context, op *history.Op) error {
+		done, err := c.Wide.Stubs[op.ID%len(c.Wide.Stubs)].Txn(ctx, request)
+		err = stubError(err, waybill.ErrOutcomeUnknown)
+		if err != nil && !errors.Is(err, waybill.ErrConflict) && !errors.Is(err, waybill.ErrNotCovered) {
+			return err
+		}
+		c.learn(op, replyOf(waybill.Timestamp(done.GetTimestamp()), err))
+		return nil
+	})
+}
+
+func stubRow(row *api.KeyValue) waybill.Row {
+	return waybill.Row{Key: row.GetKey(), Value: row.GetValue(), Timestamp: waybill.Timestamp(row.GetTimestamp()), Deleted: row.GetAbsent()}
+}
+
+// stubError returns a status's detail. One without any comes from the connection, and stands for broken.
+func stubError(err, broken error) error {
+	if err == nil {
+		return nil
+	}
+	for _, detail := range status.Convert(err).Details() {
+		if e, ok := detail.(*api.Error); ok {
+			return e
+		}
+	}
+	return fmt.Errorf("%w: %s", broken, status.Convert(err).Message())
+}
