@@ -126,7 +126,8 @@ func (f *fleet) level(ctx context.Context) error {
 				return err
 			}
 			if status.Healthy {
-				f.logf("level after %.0f s: %d ranges on %d nodes; replicas %v, leases %v", took.Seconds(), status.Ranges, len(nodes), replicas, leases)
+				f.logf("level after %.0f s: %d ranges on %d nodes; replicas %v, leases %v; status took %.1f s",
+					took.Seconds(), status.Ranges, len(nodes), replicas, leases, (time.Since(began) - took).Seconds())
 				return nil
 			}
 			f.logf("not healthy: %v", status.Problems)

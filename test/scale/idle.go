@@ -40,35 +40,40 @@ func (f *fleet) idle(ctx context.Context) error {
 		i := slices.IndexFunc(before, func(was waybill.Node) bool { return was.ID == n.ID })
 		return 100 * (n.CPUSeconds - before[i].CPUSeconds) / idleTime.Seconds()
 	})
-	resident := map[string]float64{}
+	used := map[string]memory{}
 	for _, n := range f.running {
-		if resident[n.Address], err = residentMiB(ctx, n); err != nil {
+		if used[n.Address], err = memoryOf(ctx, n); err != nil {
 			return err
 		}
 	}
-	f.logf("idle with %v replicas: %.1f%% to %.1f%% of a core (mean %.1f%%), and %v MiB with a cache of %s; machine load %s",
+	f.logf("idle with %v replicas: %.1f%% to %.1f%% of a core (mean %.1f%%), and %v MiB with a cache of %s, or %v without write buffers; machine load %s",
 		spreadOf(after, func(n waybill.Node) float64 { return float64(n.Replicas) }), cpu.least, cpu.most, cpu.mean,
-		spreadOf(after, func(n waybill.Node) float64 { return resident[n.Address] }), f.cache, machineLoad())
+		spreadOf(after, func(n waybill.Node) float64 { return used[n.Address].resident }), f.cache,
+		spreadOf(after, func(n waybill.Node) float64 { return used[n.Address].resident - used[n.Address].buffers }), machineLoad())
 	return f.restart(ctx, f.running[len(f.running)/2])
 }
 
-func residentMiB(ctx context.Context, n *dev.Node) (float64, error) {
+// memory is what a node has resident, and how much of that is write buffers, in MiB.
+type memory struct{ resident, buffers float64 }
+
+func memoryOf(ctx context.Context, n *dev.Node) (memory, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTP+"/metrics", nil)
 	if err != nil {
-		return 0, err
+		return memory{}, err
 	}
 	reply, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return 0, err
+		return memory{}, err
 	}
 	defer reply.Body.Close()
 	text, err := io.ReadAll(reply.Body)
-	match := regexp.MustCompile(`(?m)^process_resident_memory_bytes (.*)$`).FindSubmatch(text)
-	if match == nil {
-		return 0, err
+	mib := func(metric string) (value float64) {
+		if match := regexp.MustCompile(`(?m)^` + metric + ` (.*)$`).FindSubmatch(text); match != nil {
+			value, _ = strconv.ParseFloat(string(match[1]), 64)
+		}
+		return value / (1 << 20)
 	}
-	bytes, err := strconv.ParseFloat(string(match[1]), 64)
-	return bytes / (1 << 20), err
+	return memory{mib("process_resident_memory_bytes"), mib("waybill_write_buffer_bytes")}, err
 }
 
 // restart kills a node, starts it at once, and times how soon it is ready and serves a range.
@@ -101,7 +106,7 @@ func (f *fleet) restart(ctx context.Context, n *dev.Node) error {
 		return err
 	}
 	served := time.Since(began)
-	resident, err := residentMiB(ctx, n)
-	f.logf("after a kill, node %d was ready in %.1f s and served a range in %.1f s, with %.0f MiB", n.ID, ready.Seconds(), served.Seconds(), resident)
+	used, err := memoryOf(ctx, n)
+	f.logf("after a kill, node %d was ready in %.1f s and served a range in %.1f s, with %.0f MiB", n.ID, ready.Seconds(), served.Seconds(), used.resident)
 	return err
 }
