@@ -25,8 +25,13 @@ serving. So every answer came too late, and every timer added messages to the qu
 `TestStarvedStoresElectWithoutAStorm` makes each message cost its sender 20 ms. It ends after 43 messages a range.
 Without the excused time, no range has a holder after 1,000.
 
-A quick store cannot see that a peer is slow, so claims, probes and releases also back off, from 100 ms to 2 s. Other
-sources of work in a storm went too:
+A quick store cannot see that a peer is slow, so claims, probes and releases also back off, from 100 ms to 2 s. That was
+not enough. With 72 nodes on 8 cores and one killed, some ranges had no holder for 50 s: the quick voter gave up each election before the
+slow one had answered. Its timers now double with each term beyond three that passes with no lease, which needs no state. With a voter that
+takes 6 s to answer, a test elects nobody in 20 minutes without that. Stretching only the longest back-off took up to 5 minutes, as the two
+kept deposing each other; stretching the shortest too takes 75 s.
+
+Other sources of work in a storm went too:
 
 - Replicas with no leader were ticked and polled 40 times a second. They now sleep until a timer is due.
 - Each change of support queued another walk over all replicas. Those now merge.
@@ -35,6 +40,7 @@ sources of work in a storm went too:
 - Gossip fails before heartbeats do, so a long storm would have had live nodes rebuilt elsewhere. A store that answers
   heartbeats is now never dead.
 - A replica change polled for its snapshot every 5 ms, eight at once on each node. Held calls now back off to 40 ms.
+- The balancer kept handing leases to the slow node, each a failed handoff. It now leaves such a node alone for 15 s.
 - A call to an unserved range has its node ask every member, now at 50 members a second. Every ten minutes all idle
   replicas audited at once, now 32 a second. Leaderless ones audited in step, so the same eight always got the allowance.
 
@@ -68,11 +74,20 @@ half a dozen files. Ranges of up to 256 KiB are now replaced by one batch, and w
 
 Each flush of scattered writes still costs a share of a compaction. Only a log in Pebble would avoid the flush.
 
+## The directory
+
+When seven nodes joined 72 on 8 cores, the directory's three nodes fell behind first, and its range turned calls away for 43 s. Each
+replica move published four descriptors, each with two reads and a transaction. Only the last is published now, and a node rests eight
+times as long as its last write took, so writes gather as the range slows. The next run's trace had 15 complaints of that range, none
+among its longest. Splitting the directory would need a second level, and was not tried.
+
 ## Smaller findings
 
 - A third of bulk splits took 5 s longer and ended uneven. A lease move had a replica change refused, and the dealer
   waited for the learner that this left to be dropped. It now goes on with that learner.
 - The 480 lease moves a second were the workload's: it gave a move up when its target was the dead or the draining node.
+- A lease move by itself cost three nodes 950 µs, over half of it wake-ups and system calls that traffic would share, and about 230 µs
+  in Raft. The workload's listing of the range before each move cost more than the call that moved it, hence `MoveLease`.
 - Listing one key's range scanned the directory and made a queue for 32,768 answers, and each replica's first lease read the
   directory twice. At 500 moves a second, both put the single directory range on the path of every move.
 - A drain or decommission asked every range in the cluster every two seconds. It now asks those that the directory lists on

@@ -28,6 +28,14 @@ receiver's limit.
 - On twelve real nodes the hot node reported 2 requests a second just after a split, because the new pieces
   had no readings yet. Gossip now gets at least the node's total for the last second.
 
+## Writes
+
+On 120 machines, an index that is only written to lay on nine nodes and overloaded them. A prepare counted as one request, at the
+holder, though it costs about fifteen reads on each of three nodes. Weighing writes more in the load was rejected: load is shed by moving
+leases, mostly to followers that do the same work already. Writes are instead a fourth measure, counted in entries on every replica and
+shed as bytes are. In the simulation of that case the busiest of 120 nodes went from 6.6 times the mean to 1.5 in 30 s, with three
+times the fewest possible moves. It has a wide tolerance and waits five seconds more, since a replica can be half a gigabyte.
+
 ## Fifteen thousand splits
 
 Ranges are born on their parent's stores. On 30 nodes, 15,000 splits left three nodes with nearly all
@@ -51,14 +59,8 @@ about 100 replicas moved each second and requests waited up to 9.8 s. Compaction
 9 of 40 samples of the Raft loops were blocked in Pebble's commit pipeline: however small a replica, adding
 or removing it is a flush and a file ingest. With 5 moves a second from each node, the longest wait away
 from the kill was 0.19 s, and the p99 of reads fell from 619 ms to 28 ms. The price is that a node with
-1,500 small replicas takes a minute or two to fill or empty under traffic. Applying small snapshots as
-plain batches would attack the cause.
-
-## The idle node
-
-Upkeep walked all replicas eight times a second, which was over a third of an idle node's CPU. The store now
-keeps one flag that any request or turn sets, and an idle node measures every five seconds. What is left is
-mostly heartbeats: about 2% of a core in the profile, with eleven peers.
+1,500 small replicas takes a minute or two to fill or empty under traffic. Small snapshots are now
+[plain batches](storms.md#moving-small-replicas), but each still needs a flush.
 
 ## Orders and settings
 
@@ -73,11 +75,4 @@ slowest. The survey now keeps asking past a slow range.
 
 ## What failed
 
-Three runs ended in collapse, all while the processes got only five to eight cores between them. Twice, on 30
-nodes at 5,000 requests a second, a range went unserved for a minute; the cause was not traced beyond nodes
-that took seconds to answer. On 120 nodes the 60,000 splits finished, but the balancing that followed starved
-the heartbeats. Nearly every lease lapsed, and three minutes later they had not come back. The first guess
-was campaigns. One profile of five nodes instead showed requests that stores send themselves, which fits each
-leaderless replica asking every 10 s whether it is still a member, and the surveys of all members that such a
-request sets off while the directory is away. Neither is limited in rate yet. `status` then
-printed a sentence for each of 116 silent nodes; it now names three and counts the rest.
+Three runs ended in collapse while the processes got only five to eight cores between them. See [storms](storms.md).
