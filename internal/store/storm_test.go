@@ -58,10 +58,8 @@ func TestRangeElectsThoughItsOnlyOtherVoterTakesSecondsToAnswer(t *testing.T) {
 		c.Must(Put("m", "before"))
 		c.Lag(3, 6*time.Second)
 		c.Crash(1)
-		began := time.Now()
-		for ; unheld(c, 2, 3) > 0; time.Sleep(time.Second) {
-			require.Less(t, time.Since(began), 5*time.Minute)
-		}
+		time.Sleep(3 * time.Minute)
+		require.Zero(t, unheld(c, 2, 3))
 	})
 }
 
