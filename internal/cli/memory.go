@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -64,6 +65,7 @@ func trimWhenIdle(ctx context.Context) {
 		if allocated-before >= idleBytes {
 			needed = 0
 		} else if kept > needed+spareBytes {
+			runtime.GC() // pooled buffers outlast one collection
 			debug.FreeOSMemory()
 			_, needed = read()
 		}

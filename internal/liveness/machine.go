@@ -142,6 +142,9 @@ func (m *machine) advance(now instant) {
 	if now.mono >= m.nextTick {
 		m.nextTick, m.tickDue = now.mono+Tick, true
 		m.idle, m.position = m.writing == nil && now.position <= m.position+1, now.position
+		if m.idle {
+			m.nextTick = now.mono + untilSharedTick(now.wall)
+		}
 		for _, p := range m.peers {
 			if p.session.owed != nil && (m.writing != nil || !p.active(now)) {
 				m.send(now, p, &wire.Heartbeat{Answer: p.takeAnswer(now)})
@@ -149,6 +152,13 @@ func (m *machine) advance(now instant) {
 		}
 		m.flush(now)
 	}
+}
+
+// untilSharedTick has idle stores tick together, as far as their wall clocks agree, so that each wakes once
+// for all its peers' heartbeats. The wait is never much over a Tick, whatever the wall clock does.
+func untilSharedTick(wall hlc.Timestamp) time.Duration {
+	const early = Tick / 25
+	return Tick + early - time.Duration((wall+hlc.Timestamp(early))%hlc.Timestamp(Tick))
 }
 
 // deadline returns when advance next has work to do.

@@ -34,7 +34,7 @@ func (m *machine) request(now instant, p *peer) {
 		r.Lineage = m.lineage
 	}
 	// Waking for packets is most of what an idle store does. It can spare a Tick of its support to halve them.
-	r.Patient = m.idle && p.grant.Until > now.mono+usable-3*Tick/2
+	r.Patient = m.idle && p.grant.Until > now.mono+usable-5*Tick/2
 	m.send(now, p, &wire.Heartbeat{Request: r, Answer: p.takeAnswer(now)})
 }
 
