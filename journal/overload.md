@@ -55,6 +55,9 @@ a transaction, from when it fell due. The first four seconds are left out. The l
 Goodput *rises* under overload only because the mix changes. Transactions are shed first, and a read from memory costs a
 small part of one. Timely transactions fall to 70% of their peak. Nearly all answers in the overload's second second are late.
 
+A fault's backlog still fails no call: `bench faults` on that machine at 0217f92, with the nodes on four cores, missed no request in
+nine kills, pauses and cut-offs at 60,000 and 100,000 requests/s.
+
 What went wrong on the way:
 
 - **Spells of 10 ms** took a crowded machine's noise for a queue, and throughput fell to a twentieth.

@@ -19,10 +19,9 @@ const (
 // batch is held until it is as large, which takes no time if the same callers come straight back, but
 // for no longer than the pacer's limit after the last. A lone caller never makes a crowd, so never waits.
 type Pacer struct {
-	queued  chan struct{} // the queue is not empty
-	ripe    chan struct{} // it should be held no longer
-	fill    atomic.Int64  // the length at which it is ripe
-	hurried atomic.Bool
+	queued chan struct{} // the queue is not empty
+	ripe   chan struct{} // it should be held no longer
+	fill   atomic.Int64  // the length at which it is ripe
 
 	limit    time.Duration
 	full     int
@@ -46,13 +45,6 @@ func (p *Pacer) Added(length int) {
 	}
 }
 
-// Hurry has the queue sent at once, even if it is empty.
-func (p *Pacer) Hurry() {
-	p.hurried.Store(true)
-	Signal(p.ripe)
-	Signal(p.queued)
-}
-
 // Wait returns when the queue should be sent, or false once done is closed.
 func (p *Pacer) Wait(done <-chan struct{}) bool {
 	if p.fill.Load() >= Crowd {
@@ -69,7 +61,7 @@ func (p *Pacer) Wait(done <-chan struct{}) bool {
 // Hold waits until the pacer's limit after the last batch, unless the queue is ripe or until is ready.
 func (p *Pacer) Hold(until <-chan struct{}) {
 	left := p.limit - time.Since(p.lastSent)
-	if left <= 0 || p.hurried.Load() {
+	if left <= 0 {
 		return
 	}
 	p.timer.Reset(left)
@@ -81,15 +73,11 @@ func (p *Pacer) Hold(until <-chan struct{}) {
 	}
 }
 
-// Taken is told how much the sender took. Call it under the queue's lock, having emptied the queue or
-// meaning to call Hurry.
+// Taken is told how much the sender is about to take. It must then take all that has been added.
 func (p *Pacer) Taken(length int) {
 	drain(p.queued)
 	drain(p.ripe)
-	// A batch that was cut short says nothing about the load.
-	if fill := int64(min(length, p.full)); !p.hurried.Swap(false) || fill > p.fill.Load() {
-		p.fill.Store(fill)
-	}
+	p.fill.Store(int64(min(length, p.full)))
 	p.lastSent = time.Now()
 }
 

@@ -9,36 +9,31 @@ import (
 // TryReads sends reads all at once, without a goroutine for each, to the holders that the cache names.
 // It makes one try, and returns nil in place of each response that did not succeed. Those are for Do.
 func (r *Router) TryReads(ctx context.Context, reads []*wire.Request) []*wire.Response {
-	type sent struct {
-		session *session
-		waiter  *waiter
-	}
-	copies := make([]sent, len(reads))
+	sessions, waiters, bundles := make([]*session, len(reads)), make([]*waiter, len(reads)), map[*session][]*waiter{}
 	for i, req := range reads {
 		route := r.cache.find(req.Key, false)
 		if route.GetHolder() == 0 || r.isSelf(route.Holder) {
 			continue
 		}
 		if s := r.link(route.Holder).up(); s != nil {
-			copies[i] = sent{s, r.newCopy(ctx, req, false, 0)}
+			sessions[i], waiters[i] = s, r.newCopy(ctx, req, false, 0)
+			bundles[s] = append(bundles[s], waiters[i])
 		}
 	}
-	for _, c := range copies {
-		if c.session != nil {
-			c.session.bundled.Add(1)
-			c.session.enqueue(c.waiter, false)
-		}
+	// They are no crowd of calls, so they neither wait for a round nor make the next one wait.
+	for s, bundle := range bundles {
+		s.bundled.Add(int64(len(bundle)))
+		defer s.bundled.Add(-int64(len(bundle)))
+		s.hurry(bundle...)
 	}
-	r.rounds.pacer.Hurry()
 	responses, results := make([]*wire.Response, len(reads)), make([]result, len(reads))
-	for i, c := range copies {
-		if c.session == nil {
+	for i, s := range sessions {
+		if s == nil {
 			continue
 		}
-		if resp := r.await(ctx, c.session, c.waiter, &results[i]).resp; resp != nil && resp.Error == nil && !resp.Redirect {
+		if resp := r.await(ctx, s, waiters[i], &results[i]).resp; resp != nil && resp.Error == nil && !resp.Redirect {
 			responses[i] = resp
 		}
-		c.session.bundled.Add(-1)
 	}
 	return responses
 }

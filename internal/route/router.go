@@ -1,7 +1,7 @@
 // Package route takes requests to the holders of ranges. Go clients and nodes use the same Router.
 //
 // A Router keeps one stream to each node that it talks to, and all its callers share those streams'
-// packets. It finds holders through a cache that lookups fill, and that redirects and the nodes'
+// packets, which leave in rounds. It finds holders through a cache that lookups fill, and that redirects and the nodes'
 // news of lease moves correct. The cache is only a hint (R5): a wrong entry costs a round trip.
 //
 // Every request is safe to send again, so a call goes on through lease moves, splits and dead or

@@ -59,23 +59,33 @@ func newSession(l *link, conn *grpc.ClientConn, stream *rpc.Stream, greeting tim
 	return s
 }
 
-func (s *session) enqueue(w *waiter, urgent bool) {
-	s.queueMu.Lock()
-	err, first := s.err, len(s.queue) == 0
-	if err == nil && urgent {
-		s.urgent = append(s.urgent, w)
-	} else if err == nil {
-		s.queue = append(s.queue, w)
-	}
-	s.queueMu.Unlock()
-	switch {
-	case err != nil:
-		w.replies <- reply{err: err}
-	case urgent:
-		pace.Signal(s.wake)
-	default:
+// enqueue has a request sent in the router's next round.
+func (s *session) enqueue(w *waiter) {
+	if first, ok := s.push(&s.queue, w); ok {
 		s.link.router.rounds.add(s, first)
 	}
+}
+
+// hurry has requests sent at once.
+func (s *session) hurry(waiters ...*waiter) {
+	s.push(&s.urgent, waiters...)
+	pace.Signal(s.wake)
+}
+
+// push adds to a queue and reports whether that was empty, or else fails the waiters if the stream has ended.
+func (s *session) push(queue *[]*waiter, waiters ...*waiter) (first, ok bool) {
+	s.queueMu.Lock()
+	err, first := s.err, len(*queue) == 0
+	if err == nil {
+		*queue = append(*queue, waiters...)
+	}
+	s.queueMu.Unlock()
+	if err != nil {
+		for _, w := range waiters {
+			w.replies <- reply{err: err}
+		}
+	}
+	return first, err == nil
 }
 
 // flush has the queue sent.

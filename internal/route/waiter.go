@@ -58,7 +58,11 @@ func (w *waiter) deliver(a wire.Answer) {
 // exchangeOn sends one copy of a request on a session, and waits for its reply.
 func (r *Router) exchangeOn(ctx context.Context, s *session, req *wire.Request, forward bool, silences int, into *result) reply {
 	w := r.newCopy(ctx, req, forward, silences)
-	s.enqueue(w, req.Urgent)
+	if req.Urgent {
+		s.hurry(w)
+	} else {
+		s.enqueue(w)
+	}
 	return r.await(ctx, s, w, into)
 }
 

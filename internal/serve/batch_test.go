@@ -1,6 +1,7 @@
 package serve_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -45,6 +46,16 @@ func TestGetsFromMemoryShareAFrameWithTheRestAndPassTheSameChecks(t *testing.T) 
 		require.Equal(c.t, &wire.Response{Id: 4}, in.Responses[2])
 		requireCode(c.t, api.Code_PERMISSION_DENIED, in.Responses[0].Err())
 		requireCode(c.t, api.Code_INVALID, in.Responses[1].Err())
+	})
+}
+
+func TestLoneCallerWaitsForNoRoundAfterManyReads(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		r := c.open(1)
+		c.mustGet(r, "a")
+		responses := r.TryReads(c.t.Context(), slices.Repeat([]*wire.Request{get("a")}, 100))
+		require.NotContains(c.t, responses, (*wire.Response)(nil))
+		require.Zero(c.t, c.mustGet(r, "a"))
 	})
 }
 

@@ -4,6 +4,9 @@
 // client's stream unless it is a client operation on users' keys. A commit that the store finds to
 // cross ranges goes on to the node's coordinator.
 //
+// A stream's reader answers the gets that are in the store's memory, and serves a few other requests
+// itself. Larger batches go to workers.
+//
 // Under overload the node refuses at once, with OVERLOADED, what it could only have queued. It first
 // refuses clients' new work, once a queue has stood for a while, and anything else only at a hard bound.
 package serve

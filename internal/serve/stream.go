@@ -137,23 +137,12 @@ func (st *stream) admit(requests []*wire.Request) *job {
 		st.refuseAll(requests)
 		return nil
 	}
-	urgentFirst(requests)
 	return newJob(st, requests, now)
 }
 
 func (st *stream) refuseAll(requests []*wire.Request) {
 	for _, req := range requests {
 		st.refuse(req)
-	}
-}
-
-func urgentFirst(requests []*wire.Request) {
-	front := 0
-	for i, req := range requests {
-		if req.Urgent {
-			requests[front], requests[i] = req, requests[front]
-			front++
-		}
 	}
 }
 
