@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/assert"
@@ -65,4 +66,18 @@ func TestErrorsSayWhatToDo(t *testing.T) {
 		require.Equal(t, exitUsage, Run(context.Background(), strings.Fields(line), nil, io.Discard, &stderr))
 		require.Contains(t, stderr.String(), want)
 	}
+}
+
+func TestDefaults(t *testing.T) {
+	t.Setenv("WAYBILL_ENDPOINTS", "")
+	a := &app{}
+	require.NoError(t, rootCommand(a).ParseFlags(nil))
+	endpoints, err := a.endpoints()
+	require.NoError(t, err)
+	require.Equal(t, []string{"127.0.0.1:7400"}, endpoints)
+	require.Equal(t, 30*time.Second, a.requestTimeout())
+	job, cancel := a.bounded(t.Context())
+	defer cancel()
+	_, limited := job.Deadline()
+	require.False(t, limited)
 }
