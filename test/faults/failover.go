@@ -41,7 +41,7 @@ func (s *strike) failoverCut() error {
 }
 
 // timeFailover takes a holder away, and times how long a client needs to write to and read from each
-// of its ranges. The load and its lease moves, splits and jobs go on meanwhile.
+// range: a merge or a handoff may involve others than its own. The load goes on meanwhile.
 func (s *strike) timeFailover(lose func(*member) (heal func() error)) error {
 	if err := s.awaitHealth(s.ctx); err != nil {
 		return err
@@ -53,8 +53,11 @@ func (s *strike) timeFailover(lose func(*member) (heal func() error)) error {
 		return nil
 	}
 	m := s.byID(ranges[s.IntN(len(ranges))].Leaseholder)
-	ranges = slices.DeleteFunc(ranges, func(r waybill.Range) bool { return r.Leaseholder != m.id })
-	s.logf("%v, which holds %d of the load's ranges", m, len(ranges))
+	if s.oneIn(2) {
+		m = s.aim()
+	} else {
+		s.logf("%v", m)
+	}
 	ctx, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
 	var probes errgroup.Group
