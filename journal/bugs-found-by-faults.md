@@ -11,7 +11,7 @@ written from the promises and the user docs, before reading the product's code.
 | A backup stayed `running` after all had healed. Seeds 2 and 6, after `clock-jump-kill` | A node whose clock was an hour ahead saw every job's claim as lapsed, took one until an hour from then, and died. Claims were timed by each node's own wall clock | 773877c |
 | A restore failed with `damaged`, for good. Seed 14, after `manifest` | A backup's node was paused with the manifest of link 2-1 on its way. Another backup began chain 3. The job's next owner therefore wrote link 3-1, and deleted the first owner's objects. Then the first manifest arrived | b278d85 |
 | A restore failed with `not_covered` for a time that its chain covered. Seed 11, after `clock-chaos`, and seed 13 | A transaction took its timestamp from a holder whose clock was ahead, and the next holder refused it as a time in the future. That code reached callers who had named no time | 0a666a2, 20d3f23 |
-| One range of a cut-off holder took 3.65 s to serve again (seed 12), and another 3.14 s (seed 15) | Probably a merge that kept its right range frozen for a dead store, or a leader that never served. Both were found later, and [reproduced](failover.md); these runs were not traced | 535e49d, c5ffa90 |
+| One range of a cut-off holder took 3.65 s to serve again (seed 12), and others 3.14 s (seed 15) and 3.69 s (seed 303) | Probably a merge that kept its right range frozen for a dead store, or a leader that never served. Both were found later, and [reproduced](failover.md); these runs were not traced | 535e49d, c5ffa90 |
 | With `history` at 10 s, a repeat of a committed transaction with an `Add` got `outcome_unknown` for ever | Its counters were read back from history. At first the workload was changed to ask `TxnStatus` instead, which hid a broken promise; that excuse is gone again | 16f770a |
 | Reads that timed out could return a bare context error, with no code | `GetMany` and others passed `ctx.Err()` on | 0deba4d, for `GetMany` |
 
@@ -57,9 +57,6 @@ accepted any missing old version.
 
 ## Runs
 
-**No single run of one hour has passed.** All five were on a build from before the last fixes. Since those, the
-longest run that passed had 18 minutes of load.
-
 Each run had a virtual machine of 8 cores to itself, unless the table says otherwise. Times are of load.
 
 | Commit | Seeds | Length | Result |
@@ -81,9 +78,16 @@ Each run had a virtual machine of 8 cores to itself, unless the table says other
 | eee0ae6 | 104, 4 cores | 8 min | Passed; only `failover-cut`, kills and skew. The worst of 49 took 2.19 s |
 | 90bec3e | 60, 63, 71, 72 | 7 min | Passed: 4.2 M operations and 772 faults in all |
 | a7e5e71 | 80; 90, 4 cores | 4 min | Passed |
+| 83767dd | 301, 302 | 1 h | **Passed:** 10.7 M and 8.8 M operations, under 1,502 and 1,500 faults. The worst of 99 failovers took 2.28 s |
+| 83767dd | 303 | 1 h | No violation in 11.7 M operations, under 1,514 faults. Failed on one failover of 3.69 s, of 49 |
+| About 83767dd, traced | 401 | 12 min | Passed; only failovers and skew. The worst of 127 took 2.21 s |
+| c1ebeed, traced | 402 | 30 min | Passed: 4.8 M operations and 744 faults. The worst of 25 failovers took 2.28 s |
+| 627eb6c | 403 | 22 min | Clean; stopped to repeat seed 303 on a fixed build |
+| 83767dd, traced, on a shared machine | 411 to 413 | 5 min | Only `failover-cut`, aimed at merges. All failed on slow failovers, 5 of 137 |
+| Just before cecd20f, the same | 411 to 413 | 5 min | Passed. The worst of 144 took 2.35 s |
 
 From eee0ae6 on, the runs' median times until all of a lost holder's ranges served were 1.8 to 1.9 s after a kill,
-1.8 to 2.0 s after a pause, and 1.9 to 2.1 s after a cut. The worst reported was 2.37 s.
+1.8 to 2.0 s after a pause, and 1.9 to 2.1 s after a cut. The worst up to a7e5e71 was 2.37 s.
 
 On separate virtual machines, four nodes and a blob server ran the release binary. A loss of power dropped all
 writes that had not been synced. All three runs passed, and no node had to start a new life.
