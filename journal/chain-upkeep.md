@@ -44,7 +44,11 @@ chain that is never renewed frees nothing, and a weekly one keeps up to a week t
 | Keep all manifests, and mark a merged link as the floor | Hourly links leave 8,760 manifests a year for every reader to load. A merged link may also have rotted unseen |
 | A *base*: a new manifest with the last dropped link's number and hash | Chosen. The next link's `parent` still matches, so nothing else is rewritten |
 
-A base is always written afresh, which checks every block that it takes. Its head marker stays, or a lost base that no link
+A base is always written afresh, which checks every block that it takes. At first its upload was trusted as a backup's is, but
+a backup that was stored badly destroys nothing. Now an expiry reads back the chain that takes over before it gives anything up. It does not
+read later chains: nothing that it deletes could help them, and each has its turn.
+
+A base's head marker stays, or a lost base that no link
 follows would make an older chain the latest. Deleting manifests frees their names, so a slow backup could publish into an
 expired place and report a link that no reader sees. Its pin therefore names that place.
 

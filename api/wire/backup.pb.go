@@ -950,10 +950,11 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12)\n" +
 	"\x05scope\x18\x03 \x03(\v2\x13.waybill.chain.SpanR\x05scope\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\x06R\x03end2\xb6\x01\n" +
+	"\x03end\x18\x04 \x01(\x06R\x03end2\x88\x02\n" +
 	"\fBackupWorker\x12R\n" +
 	"\vExportSpans\x12 .waybill.wire.ExportSpansRequest\x1a!.waybill.wire.ExportSpansResponse\x12R\n" +
-	"\vCompactUnit\x12 .waybill.wire.CompactUnitRequest\x1a!.waybill.wire.ExportSpansResponse2Z\n" +
+	"\vCompactUnit\x12 .waybill.wire.CompactUnitRequest\x1a!.waybill.wire.ExportSpansResponse\x12P\n" +
+	"\tCheckUnit\x12 .waybill.wire.CompactUnitRequest\x1a!.waybill.wire.ExportSpansResponse2Z\n" +
 	"\rRestoreWorker\x12I\n" +
 	"\vRestoreUnit\x12 .waybill.wire.RestoreUnitRequest\x1a\x18.waybill.wire.RestoreSumB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
@@ -1011,12 +1012,14 @@ var file_api_wire_backup_proto_depIdxs = []int32{
 	14, // 16: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
 	0,  // 17: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
 	5,  // 18: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
-	9,  // 19: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
-	2,  // 20: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
-	2,  // 21: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
-	10, // 22: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
-	20, // [20:23] is the sub-list for method output_type
-	17, // [17:20] is the sub-list for method input_type
+	5,  // 19: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
+	9,  // 20: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
+	2,  // 21: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
+	2,  // 22: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
+	2,  // 23: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
+	10, // 24: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
+	21, // [21:25] is the sub-list for method output_type
+	17, // [17:21] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	BackupWorker_ExportSpans_FullMethodName = "/waybill.wire.BackupWorker/ExportSpans"
 	BackupWorker_CompactUnit_FullMethodName = "/waybill.wire.BackupWorker/CompactUnit"
+	BackupWorker_CheckUnit_FullMethodName   = "/waybill.wire.BackupWorker/CheckUnit"
 )
 
 // BackupWorkerClient is the client API for BackupWorker service.
@@ -33,6 +34,8 @@ type BackupWorkerClient interface {
 	ExportSpans(ctx context.Context, in *ExportSpansRequest, opts ...grpc.CallOption) (*ExportSpansResponse, error)
 	// CompactUnit merges a plan into new objects, and answers with one receipt once those are stored.
 	CompactUnit(ctx context.Context, in *CompactUnitRequest, opts ...grpc.CallOption) (*ExportSpansResponse, error)
+	// CheckUnit reads and checks every block of a plan, and stores nothing.
+	CheckUnit(ctx context.Context, in *CompactUnitRequest, opts ...grpc.CallOption) (*ExportSpansResponse, error)
 }
 
 type backupWorkerClient struct {
@@ -63,6 +66,16 @@ func (c *backupWorkerClient) CompactUnit(ctx context.Context, in *CompactUnitReq
 	return out, nil
 }
 
+func (c *backupWorkerClient) CheckUnit(ctx context.Context, in *CompactUnitRequest, opts ...grpc.CallOption) (*ExportSpansResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExportSpansResponse)
+	err := c.cc.Invoke(ctx, BackupWorker_CheckUnit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupWorkerServer is the server API for BackupWorker service.
 // All implementations must embed UnimplementedBackupWorkerServer
 // for forward compatibility.
@@ -73,6 +86,8 @@ type BackupWorkerServer interface {
 	ExportSpans(context.Context, *ExportSpansRequest) (*ExportSpansResponse, error)
 	// CompactUnit merges a plan into new objects, and answers with one receipt once those are stored.
 	CompactUnit(context.Context, *CompactUnitRequest) (*ExportSpansResponse, error)
+	// CheckUnit reads and checks every block of a plan, and stores nothing.
+	CheckUnit(context.Context, *CompactUnitRequest) (*ExportSpansResponse, error)
 	mustEmbedUnimplementedBackupWorkerServer()
 }
 
@@ -88,6 +103,9 @@ func (UnimplementedBackupWorkerServer) ExportSpans(context.Context, *ExportSpans
 }
 func (UnimplementedBackupWorkerServer) CompactUnit(context.Context, *CompactUnitRequest) (*ExportSpansResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CompactUnit not implemented")
+}
+func (UnimplementedBackupWorkerServer) CheckUnit(context.Context, *CompactUnitRequest) (*ExportSpansResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckUnit not implemented")
 }
 func (UnimplementedBackupWorkerServer) mustEmbedUnimplementedBackupWorkerServer() {}
 func (UnimplementedBackupWorkerServer) testEmbeddedByValue()                      {}
@@ -146,6 +164,24 @@ func _BackupWorker_CompactUnit_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _BackupWorker_CheckUnit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CompactUnitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupWorkerServer).CheckUnit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BackupWorker_CheckUnit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupWorkerServer).CheckUnit(ctx, req.(*CompactUnitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // BackupWorker_ServiceDesc is the grpc.ServiceDesc for BackupWorker service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,6 +196,10 @@ var BackupWorker_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CompactUnit",
 			Handler:    _BackupWorker_CompactUnit_Handler,
+		},
+		{
+			MethodName: "CheckUnit",
+			Handler:    _BackupWorker_CheckUnit_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

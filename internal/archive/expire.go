@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -21,8 +22,24 @@ type Expiry struct {
 	// Settled reports whether all that a job will ever refer to shows in kept, the chains that stay.
 	// gone is the numbers of the others.
 	Settled func(job uint64, kept chain.Catalog, gone []uint32) (bool, error)
-	// Rebase publishes a base at one of a chain's links.
-	Rebase func(c *chain.Chain, link uint32) error
+	// Check reads back all that a chain's links hold. Nothing is given up unless what takes its place passes.
+	Check func(chain.Chain) error
+	// Rebase stores a base at one of a chain's links, and publishes it if check passes.
+	Rebase func(c *chain.Chain, link uint32, check func(base *chainpb.Manifest) error) error
+
+	// checked holds the jobs that wrote the first links of the chains that have passed.
+	checked map[uint64]bool
+}
+
+func (x Expiry) check(c chain.Chain) error {
+	if !x.Apply || x.checked[c.Links[0].Job] {
+		return nil
+	}
+	if err := x.Check(c); err != nil {
+		return fmt.Errorf("older times are kept, because chain %d could not be read back: %w", c.Number, err)
+	}
+	x.checked[c.Links[0].Job] = true
+	return nil
 }
 
 // Expired is what an Expiry did, or would do.
@@ -39,12 +56,14 @@ type Expired struct {
 // Run expires the backup in a store. A base takes space, so whatever can go without one goes first.
 func (x Expiry) Run(ctx context.Context, store blob.Store) (*Expired, error) {
 	result := &Expired{}
+	x.checked = map[uint64]bool{}
 	place, err := x.pass(ctx, store, result)
 	if err != nil || place == nil {
 		return result, err
 	}
 	if x.Apply {
-		if err := x.Rebase(result.Kept.Find(place.Chain), place.Link); err != nil {
+		c := result.Kept.Find(place.Chain)
+		if err := x.Rebase(c, place.Link, func(base *chainpb.Manifest) error { return x.check(c.Rebased(base)) }); err != nil {
 			return nil, err
 		}
 		if _, err := x.pass(ctx, store, result); err != nil {
@@ -86,7 +105,8 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 	}
 	if place != nil && !x.Apply {
 		c := s.catalog.Find(place.Chain)
-		*c = c.Rebased(place.Link)
+		base, _ := c.DraftBase(place.Link)
+		*c = c.Rebased(base)
 	}
 	result.Chains, result.InUse, result.Kept = append(result.Chains, marked...), spared, s.catalog.Without(marked)
 	return place, x.remove(ctx, store, s.catalog, slices.Concat(s.expired, marked), result)
@@ -94,10 +114,16 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 
 // mark gives up the chains that are old enough and not in use. From then on no reader sees them.
 func (x Expiry) mark(ctx context.Context, store blob.Store, catalog chain.Catalog, inUse pins) (marked, spared []uint32, err error) {
-	for _, number := range catalog.Expirable(x.Before) {
+	old := catalog.Expirable(x.Before)
+	kept := catalog.Without(old)
+	for _, number := range old {
 		if inUse.holdsAny(number) {
 			spared = append(spared, number)
 			continue
+		}
+		next := slices.IndexFunc(kept, func(c chain.Chain) bool { return c.Number > number && len(c.Links) > 0 })
+		if err := x.check(kept[next]); err != nil {
+			return nil, nil, err
 		}
 		if marked = append(marked, number); x.Apply {
 			if _, err := create(ctx, store, chain.ExpiredName(number), chain.Seal(&chainpb.Expired{Jobs: catalog.Find(number).Jobs})); err != nil {
@@ -123,6 +149,11 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, catalog chain.Cata
 		switch {
 		case len(c.Links) == 0 || !c.Links[0].IsBase():
 		case !inUse.holds(c.Number, c.Links[0].Link):
+			if len(c.Replaced) > 0 {
+				if err := x.check(c); err != nil {
+					return err
+				}
+			}
 			rebased, replaced, kept[i].Replaced = append(rebased, c), append(replaced, c.Replaced...), nil
 		case !slices.Contains(result.InUse, c.Number):
 			result.InUse = append(result.InUse, c.Number)

@@ -82,6 +82,11 @@ func Compact(ctx context.Context, src pack.Source, plan *chainpb.Plan, bottom bo
 	return cmp.Or(err, failure)
 }
 
+// ReadAll reads and checks every version of a plan.
+func ReadAll(ctx context.Context, src pack.Source, plan *chainpb.Plan) error {
+	return merge(ctx, src, plan, func(*rows.Entry, hlc.Timestamp) bool { return true })
+}
+
 // visible yields the versions that had appeared by the plan's time, in key order and newest first.
 func visible(ctx context.Context, src pack.Source, plan *chainpb.Plan) iter.Seq2[rows.Entry, error] {
 	return func(yield func(rows.Entry, error) bool) {

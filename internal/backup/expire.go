@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/chain"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/job"
+	"github.com/tallowmere/waybill/internal/pack"
 	"github.com/tallowmere/waybill/internal/systable"
 )
 
@@ -57,7 +58,10 @@ func (e expirer) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	}
 	x, err := archive.Expiry{
 		Before: req.Before, Now: began, Apply: req.Apply, Settled: e.settledAt(ctx, began),
-		Rebase: func(c *chain.Chain, link uint32) error { return m.rebase(ctx, c, link) },
+		Check: func(c chain.Chain) error { return m.readBack(ctx, c) },
+		Rebase: func(c *chain.Chain, link uint32, check func(*chainpb.Manifest) error) error {
+			return m.rebase(ctx, c, link, check)
+		},
 	}.Run(ctx, m.store)
 	if err != nil {
 		return nil, err
@@ -78,26 +82,45 @@ func (e expirer) Undo(ctx context.Context, h *job.Handle) error {
 	return nil
 }
 
-// rebase publishes a base. It copies even a merged link that has the same content, because nothing has read
-// that since it was written, and from now on there is no other way to its rows.
-func (m *merger) rebase(ctx context.Context, target *chain.Chain, link uint32) error {
+// CheckUnit implements wire.BackupWorkerServer.
+func (s *Service) CheckUnit(ctx context.Context, req *wire.CompactUnitRequest) (*wire.ExportSpansResponse, error) {
+	return s.asMerge(ctx, req, func(from pack.Source, _ blob.Store) (*wire.ExportSpansResponse, error) {
+		return &wire.ExportSpansResponse{}, archive.ReadAll(ctx, from, req.Plan)
+	})
+}
+
+// readBack has the nodes read all of a chain's links.
+func (m *merger) readBack(ctx context.Context, c chain.Chain) error {
+	_, err := m.spread(ctx, &chainpb.Merged{}, c.Everything(), wire.BackupWorkerClient.CheckUnit, m.reporter(fmt.Sprintf("reading chain %d back", c.Number)))
+	m.handle.Report("deleting", 0, 0, "")
+	return err
+}
+
+func (m *merger) reporter(phase string) func(of int) {
+	var done atomic.Uint64
+	m.handle.Report(phase, 0, 0, "")
+	return func(of int) { m.handle.Report(phase, done.Add(1), uint64(of), "parts") }
+}
+
+// rebase publishes a base, which is always a new copy.
+func (m *merger) rebase(ctx context.Context, target *chain.Chain, link uint32, check func(*chainpb.Manifest) error) error {
 	if m.saved.Chain != 0 && m.saved.Chain != target.Number {
 		return nil // All of a job's objects go when its chain expires.
 	}
 	base, plan := target.DraftBase(link)
 	err := m.pinned(ctx, target, func() error {
-		merged, phase := &chainpb.Merged{}, fmt.Sprintf("merging the links up to %d", link)
-		var done atomic.Uint64
-		m.handle.Report(phase, 0, 0, "")
-		if err := m.write(ctx, merged, plan, func(of int) { m.handle.Report(phase, done.Add(1), uint64(of), "parts") }); err != nil {
+		merged := &chainpb.Merged{}
+		if err := m.write(ctx, merged, plan, m.reporter(fmt.Sprintf("merging the links up to %d", link))); err != nil {
 			return err
 		}
 		base.Job, base.Root, base.Bytes, base.Writers = merged.Job, merged.Root, merged.Bytes, merged.Writers
+		if err := check(base); err != nil {
+			return err
+		}
 		_, err := m.publish(ctx, chain.ID{Chain: base.Chain, Link: link}.BaseName(), base)
 		return err
 	})
 	if err == nil {
-		m.handle.Report("deleting", 0, 0, "")
 		m.tidyUp(ctx)
 	}
 	return err

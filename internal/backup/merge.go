@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -26,6 +25,13 @@ const mergesPerNode = 2
 
 // CompactUnit implements wire.BackupWorkerServer.
 func (s *Service) CompactUnit(ctx context.Context, req *wire.CompactUnitRequest) (*wire.ExportSpansResponse, error) {
+	return s.asMerge(ctx, req, func(from pack.Source, to blob.Store) (*wire.ExportSpansResponse, error) {
+		return compactUnit(ctx, from, to, s.cfg.Limits.Pack, req)
+	})
+}
+
+// asMerge does work as one of the node's merges, at their pace.
+func (s *Service) asMerge(ctx context.Context, req *wire.CompactUnitRequest, work func(from pack.Source, to blob.Store) (*wire.ExportSpansResponse, error)) (*wire.ExportSpansResponse, error) {
 	if err := s.merges.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -34,7 +40,7 @@ func (s *Service) CompactUnit(ctx context.Context, req *wire.CompactUnitRequest)
 	if err != nil {
 		return nil, err
 	}
-	return compactUnit(ctx, pacedSource{store, s.pacer}, store, s.cfg.Limits.Pack, req)
+	return work(pacedSource{store, s.pacer}, store)
 }
 
 func compactUnit(ctx context.Context, from pack.Source, store blob.Store, limits pack.Limits, req *wire.CompactUnitRequest) (resp *wire.ExportSpansResponse, err error) {
@@ -147,35 +153,38 @@ func (m *merger) pinned(ctx context.Context, target *chain.Chain, work func() er
 	return work()
 }
 
-// write has the nodes store a merged link's objects, and completes its manifest. finished is told of each
-// unit, from several goroutines.
+// write has the nodes store a merged link's objects, and completes its manifest.
 func (m *merger) write(ctx context.Context, merged *chainpb.Merged, plan *chainpb.Plan, finished func(of int)) error {
-	router := m.DB.Router()
-	stores := router.Stores()
 	merged.Job = m.handle.ID()
-	requests, err := unitRequests(ctx, m.store, merged, plan, archive.UnitBytes(plan, archive.Weight(plan.Layers), len(stores)*mergesPerNode))
+	calls, err := m.spread(ctx, merged, plan, wire.BackupWorkerClient.CompactUnit, finished)
 	if err != nil {
 		return err
+	}
+	return completeMerged(ctx, merged, plan, calls, m.store, m.Limits.Pack)
+}
+
+type unitMethod func(wire.BackupWorkerClient, context.Context, *wire.CompactUnitRequest, ...grpc.CallOption) (*wire.ExportSpansResponse, error)
+
+// spread has some node call method for each unit of a plan. finished is told of each, from several goroutines.
+func (m *merger) spread(ctx context.Context, merged *chainpb.Merged, plan *chainpb.Plan, method unitMethod, finished func(of int)) ([]*wire.ExportSpansResponse, error) {
+	router := m.DB.Router()
+	stores := router.Stores()
+	requests, err := unitRequests(ctx, m.store, merged, plan, archive.UnitBytes(plan, archive.Weight(plan.Layers), len(stores)*mergesPerNode))
+	if err != nil {
+		return nil, err
 	}
 	calls, tasks := make([]*wire.ExportSpansResponse, len(requests)), make([]dispatch.Task, len(requests))
 	for i, unit := range requests {
 		tasks[i].Do = func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
 			req := unit.CloneVT()
 			req.Url, req.Plan = m.url, chain.Clip(plan, unit.Span.Span())
-			if calls[i], err = wire.NewBackupWorkerClient(conn).CompactUnit(ctx, req); err == nil {
+			if calls[i], err = method(wire.NewBackupWorkerClient(conn), ctx, req); err == nil {
 				finished(len(tasks))
 			}
 			return err
 		}
 	}
-	// Otherwise the first node would get the only unit of every small run.
-	if len(tasks) == 1 && len(stores) > 0 {
-		tasks[0].Near = stores[rand.N(len(stores))]
-	}
-	if err := dispatch.Run(ctx, router, dispatch.Limits{PerNode: mergesPerNode, Patience: m.Limits.Patience}, tasks); err != nil {
-		return err
-	}
-	return completeMerged(ctx, merged, plan, calls, m.store, m.Limits.Pack)
+	return calls, dispatch.Run(ctx, router, dispatch.Limits{PerNode: mergesPerNode, Patience: m.Limits.Patience}, tasks)
 }
 
 // publish returns the file that has the name afterwards, which is a rival's if that came first.

@@ -288,11 +288,13 @@ func (w *world) expire(t *rapid.T) {
 	x := archive.Expiry{
 		Before:  rapid.Uint64Range(0, w.now).Draw(t, "before"),
 		Settled: func(uint64, chain.Catalog, []uint32) (bool, error) { return false, nil },
-		Rebase: func(c *chain.Chain, link uint32) error {
+		Check:   func(c chain.Chain) error { return archive.ReadAll(ctx, w.store, c.Everything()) },
+		Rebase: func(c *chain.Chain, link uint32, check func(*chainpb.Manifest) error) error {
 			base, plan := c.DraftBase(link)
 			m := &chainpb.Merged{}
 			w.merge(t, m, plan)
 			base.Job, base.Root, base.Bytes, base.Writers = m.Job, m.Root, m.Bytes, m.Writers
+			require.NoError(t, check(base))
 			return w.store.Put(ctx, chain.ID{Chain: c.Number, Link: link}.BaseName(), chain.Seal(base))
 		},
 	}

@@ -33,10 +33,19 @@ func (c Chain) DraftBase(number uint32) (*chainpb.Manifest, *chainpb.Plan) {
 	}, c.plan(Run{0, number}, l.End, chainpb.Set(l.Scope))
 }
 
-// Rebased returns the chain as it will be once it has a base at a link.
-func (c Chain) Rebased(number uint32) Chain {
-	base, _ := c.DraftBase(number)
-	next := c
+// Everything returns a plan that reads all versions in the chain's own links.
+func (c Chain) Everything() *chainpb.Plan {
+	last := c.Last()
+	p := &chainpb.Plan{AsOf: last.End, Spans: last.Scope, Ledger: last.Ledger}
+	for _, l := range slices.Backward(c.Links) {
+		p.Layers = append(p.Layers, &chainpb.Layer{Start: l.Start, Spans: l.Scope, Root: l.Root})
+	}
+	return p
+}
+
+// Rebased returns the chain as it will be once it has a base.
+func (c Chain) Rebased(base *chainpb.Manifest) Chain {
+	next, number := c, base.Link
 	next.Links = append([]Link{{base, base.Replaces}}, c.In(Run{number + 1, c.Last().Link})...)
 	next.Merged, next.Replaced = nil, slices.Clone(c.Replaced)
 	for _, l := range c.In(Run{0, number}) {

@@ -71,6 +71,7 @@ func TestExpirySparesWhatARestoreInAnotherClusterOrABackupIsUsing(t *testing.T) 
 	restore, err := other.db.StartRestore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: old.at})
 	require.NoError(t, err)
 	reading.await(t)
+	c.blobs.SetFault(nil)
 
 	end := c.backUpInFull().End
 	spared := c.expire(end, true)
@@ -252,4 +253,33 @@ func TestRacingUpkeepLeavesAChainThatVerifiesAndHasEveryKeptTime(t *testing.T) {
 	_, err := archive.Verify(ctx, c.store(chainURL))
 	require.NoError(t, err)
 	c.requireRestores(moments[len(moments)-3:]...)
+}
+
+// B9: the server takes an object and loses it, which nothing but reading it back can show.
+func TestExpiryGivesUpNothingUnlessWhatTakesItsPlaceReadsBack(t *testing.T) {
+	c := seeded(t, 1)
+	moments := c.extend(3)
+	store := c.store(chainURL)
+	lose := func(work func()) {
+		var lost atomic.Bool
+		c.blobs.SetFault(func(ctx context.Context, call blobtest.Call) error {
+			if calls(blobtest.OpPut, "data/", true)(call) && strings.HasSuffix(call.Name, "-0.pack") && !lost.Swap(true) {
+				return store.Delete(ctx, call.Name)
+			}
+			return nil
+		})
+		defer c.blobs.SetFault(nil)
+		work()
+	}
+	refused := func(before waybill.Timestamp) {
+		_, err := c.db.ExpireBackup(t.Context(), chainURL, waybill.ExpireOptions{Before: before, Apply: true})
+		require.ErrorIs(t, err, waybill.ErrDamaged)
+		require.Equal(t, moments[1].rows, c.restored(chainURL, moments[1].at))
+	}
+	lose(func() { refused(moments[3].at) })
+	c.requireNoWaste()
+
+	var full waybill.Link
+	lose(func() { full = c.backUpInFull() })
+	refused(full.End)
 }

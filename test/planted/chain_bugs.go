@@ -49,6 +49,11 @@ var chainBugs = []bug{
 		"./internal/backup", chainProperty,
 	},
 	{
+		"B9", "an expiry gives up links without reading back what takes their place",
+		[]edit{{"internal/archive/expire.go", "x.Check(c); err != nil", "x.Check(c); false"}},
+		"./internal/restore", "TestExpiryGivesUpNothingUnlessWhatTakesItsPlaceReadsBack",
+	},
+	{
 		"B3", "a stripe that is down counts as one without the object",
 		[]edit{{"internal/archive/stripes.go", "read(server); !api.HasCode(err, api.Code_NOT_FOUND)", "read(server); err == nil"}},
 		"./internal/archive", "TestStripesShareTheObjectsAndOneThatIsDownNeverMeansAbsent",
