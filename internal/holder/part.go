@@ -54,7 +54,9 @@ func (h *Holder) abandonedParts(mono time.Duration) (errands []Errand) {
 	h.intents.Find(func(in *txn.Intent) bool {
 		if in.Durable && !in.Resolving && in.Due <= mono {
 			partAbandoned.Hit()
-			in.Due = mono + leastPatience
+			// An errand keeps trying by itself. Ten at once for each part would keep a slow anchor from ever answering.
+			age := time.Duration(max(h.env.Clock.Now(), in.Part.Vote) - in.Part.Vote)
+			in.Due = mono + min(max(age, leastPatience), mostPatience/2)
 			errands = append(errands, settlePart(in.Part))
 		}
 		return false

@@ -19,6 +19,9 @@ const (
 	// at once. They are no backlog: shedding for them would fail the calls for all other keys too.
 	lockDoublings = 4
 	maxCrowd      = 2048
+	// Work that has begun comes back sooner, eagerRounds times, and then doubles its pause too. Between nodes
+	// each retry is a packet of its own, and refusing those can take a small node's whole CPU.
+	eagerRounds = 4
 	// Calls also count as a backlog once a node has over nodeLevel of them, and even its quickest answers
 	// are late by lateBy.
 	nodeLevel = 2048
@@ -131,8 +134,12 @@ func (c *call) noteFault() {
 
 // giveWay pauses after a refusal for overload, and returns false if ctx has ended.
 func (c *call) giveWay(ctx context.Context) bool {
-	if !c.req.Begins() {
+	if !c.req.Begins() && c.round < eagerRounds {
 		return Backoff(ctx, c.round+4)
+	}
+	if !c.req.Begins() {
+		pause := refusedPause << min(c.round-eagerRounds, lockDoublings)
+		return sleep(ctx, pause+rand.N(pause))
 	}
 	if c.crowded {
 		c.router.overload.crowd.Add(1)
