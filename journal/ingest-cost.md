@@ -34,6 +34,10 @@ core-seconds to 3.4.
 Of those 3.4, writing three copies takes 0.7, faults on the heap 0.75, building the files 0.4, and reading and hashing the chain 0.7.
 A file is still copied by the encoder, by Raft and by each receiver.
 
+**Where it stands.** On a quiet machine with 12 cores, in three alternating runs, the restore went from 1.26 s (1.21–2.71) to
+0.86 s (0.69–0.88) at `021e242`, against 1.05 s for etcd. That is 1.2 times its speed, and the aim is missed. On the 8-core machine
+etcd took 1.77 s and the restore 0.81 s, so the ratio depends on the machine. Three replicas write 450 MB to one disk where etcd writes one copy.
+
 | Not built | Why |
 |---|---|
 | Direct I/O for the files | The rows' first readers would go to the disk |
@@ -57,8 +61,13 @@ transactions, beside an import of 363,636 rows into 250 ranges. Each row of the 
 | **1 MiB, in parts of 128 KiB** | 4.5 | 2.8, 7.2 | 2.1 | 3.7, 12 |
 
 The windows are short, and the aborts at 1 MiB, which are all alike, ranged from 6.6 to 12 ms. I expected smaller parts to disturb
-less, and they did not. Below 1 MiB nothing more is gained. The price is an import that takes nine times as long beside traffic.
+less, and they did not. At 512 KiB the import disturbed no less. The price is an import that takes nine times as long beside traffic.
 In a profile of the whole main job, ingesting was then about 3% of the nodes' CPU, and compactions of all causes 9%.
+
+Over 15 s of imports and aborts back to back, at `11531eb`, the p99 of reads rose from 2.7 to 3.2 ms (3.0–3.3), and that of
+transactions from 5.7 to 8.8 ms (7.8–9.3), in three runs. So reads meet the aim and transactions miss it. Batches for files, a lower
+rate and smaller parts have all been tried. I suspect the flushes and compactions that the rows bring on, which no rate here paces,
+but did not show it.
 
 The throttle is the backups'. It compared a counter with its last reading, so a request from an hour before made a job start slowly.
 It now asks how long the node has been idle.

@@ -65,7 +65,7 @@ second. The range's later writes wait behind it. So among live rows, ingests and
 With that alone, the ledger mix at 30,000 requests/s had a p99 of 17.5 ms for reads and 124 ms for transactions
 during imports, against 2.1 and 6.4 ms without, in one run on a quiet machine. Up to 64 MiB of batches could be
 in the shared log at once, so a node now keeps only four in flight. That change was made by reasoning,
-and `bench tail` measures it.
+and was not enough: see [what an ingest costs](ingest-cost.md).
 
 An abort among live rows took twice as long as the import, because all three replicas searched each page again.
 The command now names the rows, unless they lie in long runs. The nodes' CPU for the abort above fell from 15 to
