@@ -26,6 +26,9 @@ takes 1.1–1.2 s for 1 M rows once memory is warm.
   few quantiles. Giving each run's first frame a random length cures that, and the sampler of arriving keys went.
 - **Streams stay on one node.** Spreading them would make the loss of any node lose the input.
 
+Six node processes on one busy machine imported 20 M rows from 30 files, 4 M of them duplicates, under `--on-duplicate last`. The job's
+node was killed with an eighth ingested. The import ended after 13 s with the 16 M rows, and 16,000 that were compared had their last values.
+
 With 180 imports at once on 120 nodes, some took over 7 s to start. Every checkpoint locked the roster, so they now lock only
 their own record. That they were the cause is a guess; it was not measured again at that size.
 

@@ -38,6 +38,10 @@ A file is still copied by the encoder, by Raft and by each receiver.
 0.86 s (0.69–0.88) at `021e242`, against 1.05 s for etcd. That is 1.2 times its speed, and the aim is missed. On the 8-core machine
 etcd took 1.77 s and the restore 0.81 s, so the ratio depends on the machine. Three replicas write 450 MB to one disk where etcd writes one copy.
 
+Settings did not help there, in two runs each against 0.66–0.82 s: eight merges a node took 0.77 and 0.84 s, blocks of 1 MiB 0.85 and
+0.88, blocks of 16 MiB 0.97 and 0.94, and stores on tmpfs 0.75 and 0.61. In one traced run of 841 ms, splitting took 136 and the commit 55.
+Most of a split is the wait for the directory, which only the last level needs. That is the next thing to try.
+
 | Not built | Why |
 |---|---|
 | Direct I/O for the files | The rows' first readers would go to the disk |
