@@ -50,9 +50,10 @@ func (e *election) postpone(now, least time.Duration) {
 }
 
 // giveWay puts off a campaign that is planned, which would only depose the candidate.
-func (e *election) giveWay(until time.Duration) {
+// Two candidates that split the vote give way to each other at the same moment, so the time must vary.
+func (e *election) giveWay(now, least time.Duration) {
 	if e.due != 0 {
-		e.due = max(e.due, until)
+		e.due = max(e.due, now+least+rand.N(least/2))
 	}
 }
 

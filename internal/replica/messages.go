@@ -102,7 +102,7 @@ func (r *Replica) member(serial uint32) *wire.Replica {
 
 func (r *Replica) send(m *wire.RangeMessage) {
 	if consensus.GrantsVote(m) {
-		r.election.giveWay(r.env.Mono() + r.stretched(electionTime))
+		r.election.giveWay(r.env.Mono(), r.stretched(electionTime))
 	}
 	m.Urgent = r.Urgent()
 	if to := r.member(m.To); to != nil {
