@@ -184,6 +184,25 @@ func TestFullDiskOfAFollowerRefusesWritesAndImports(t *testing.T) {
 	})
 }
 
+// An operator who has freed space waits for a healthy status, and then starts a restore.
+func TestStatusIsHealthyOnlyOnceAFreedDiskTakesWrites(t *testing.T) {
+	t.Parallel()
+	var percent atomic.Uint64
+	c := connect(t, servertest.Start(t, 1, func(cfg *server.Config) { cfg.FS = gauged{cfg.FS, &percent} }))
+	percent.Store(95)
+	eventually(t, func(t *assert.CollectT) {
+		_, err := c.db.Put(c.ctx, []byte(key), nil)
+		require.ErrorIs(t, err, waybill.ErrDiskFull)
+	})
+	percent.Store(10)
+	eventually(t, func(t *assert.CollectT) {
+		status, err := c.db.Status(c.ctx)
+		require.NoError(t, err)
+		require.Empty(t, status.Problems)
+	})
+	c.put("v")
+}
+
 func TestFullDiskRefusesWritesButNotReadsOrDeletes(t *testing.T) {
 	t.Parallel()
 	var percent atomic.Uint64

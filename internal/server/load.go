@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/keys"
-	"github.com/tallowmere/waybill/internal/pace"
 )
 
 const (
@@ -21,6 +20,10 @@ const (
 func (l *life) measure() *wire.Member {
 	m, ranges := l.condition(), l.store.Ranges()
 	m.Replicas, m.Leases = uint32(len(ranges)), 0
+	// Writes are refused until the next look, and the status must not be healthy before that.
+	if own := l.ownRecord(); l.diskFull(own.Store) {
+		m.DiskUsedBytes, m.DiskTotalBytes, m.DiskFull = own.DiskUsedBytes, own.DiskTotalBytes, true
+	}
 	for _, r := range ranges {
 		if r.Held {
 			m.Leases++
@@ -62,7 +65,10 @@ func (l *life) publish() {
 		m.DiskUsedBytes, m.DiskTotalBytes, m.DiskFull = now.DiskUsedBytes, now.DiskTotalBytes, now.DiskFull
 	})
 	l.members.SetDirectoryRange(l.store.Lookup(keys.Directory.Start, false).GetRange())
+	l.noteFullStores()
+}
 
+func (l *life) noteFullStores() {
 	var full []wire.StoreID
 	for _, m := range l.members.Everyone() {
 		if m.DiskFull && l.members.Live(m.Store) {
@@ -77,9 +83,21 @@ func (l *life) diskFull(store wire.StoreID) bool {
 	return full != nil && slices.Contains(*full, store)
 }
 
+// keepPublishing also follows other nodes' disks as soon as gossip tells of them.
 func (l *life) keepPublishing(ctx context.Context) {
-	for pace.Sleep(ctx, l.untilNextLook()) {
-		l.publish()
+	look := time.NewTimer(l.untilNextLook())
+	defer look.Stop()
+	for changed := l.members.Changed(); ; {
+		select {
+		case <-look.C:
+			l.publish()
+			look.Reset(l.untilNextLook())
+		case <-changed:
+			changed = l.members.Changed()
+			l.noteFullStores()
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
