@@ -62,3 +62,9 @@ Thought through and not built:
 The first sieve took a part's reads from the intent when it was added. The holder has set them by then. The rules simulation
 sets them later, and failed at its first seed with a lost lock; it had not been run before the change was shared. The table now
 looks at a part's reads when it first needs them.
+
+## Lease moves
+
+Side by side at 60,000 requests/s, 500 moves a second took three nodes from 3.8 to 5.0 cores: 2.3 ms a move, in one run on a busy
+machine. No part of the profile stood out. Each move has half a dozen urgent turns, and leaves its range's keys cold in the new holder's cache.
+Letting handoffs wait for the beat was tried once, while the machine was too crowded for the result to mean anything.

@@ -58,7 +58,8 @@ It was served all along. A trace of every range that kept sending calls back, wi
 requests a second, showed one hot shipment. Once a transaction takes longer than a lock's 100 ms, the lock passes on in
 the middle of its commit. Transactions across ranges then queue doomed prepares on the same index row, two rounds of the log
 each, and lose to the quicker ones at the anchor. One waited 107 s. None failed, and the queue cleared with the overload.
-A lock time that stretches when its owners come back late would cure it, but also slows the end of every deadlock. It is not built.
+A lock time that stretches for everyone would slow the end of every deadlock. A commit waits for no lock, though, so its owner
+now keeps the lock for half a second once its other ranges begin to prepare (26a7960).
 
 ## Moving small replicas
 

@@ -1,0 +1,18 @@
+# Targets that are still missed
+
+For each: what was tried, and what limits it now. [Performance](../docs/performance.md) has the figures, and the linked
+files have each attack's own. Only attacks that were built and run are listed.
+
+| Target | Attacks | What limits it now |
+|---|---|---|
+| Peer size, per core-second | [Half the messages for an entry](raft-cost.md); [frames for gRPC](frames.md); [a cache of newest versions](version-layout.md); [gets answered by the stream's reader, with no garbage](request-path.md); [one beat](beat.md); [Pebble's settings, huge pages and profile-guided compilation](store-cost.md) | Transactions are 7% of the requests and about three quarters of the CPU: nine inserts into skip lists, their compactions, and Raft. Nothing else is over a tenth |
+| Peer size, requests/s | The same; [locks against retries, and turns that skip all batching](hot-keys.md); [urgent events that pass the others](beat.md#urgent-work) | The hottest key takes 1.3% of the transactions, one replication at a time. Its turn stretches past 2 ms as the cores fill, and it alone then breaks the p99 |
+| Machine size, per core-second | [One beat](beat.md); [fewer compactions and larger blocks](store-cost.md); [imports as paced batches](ingest-cost.md); [paced backups, and incrementals that skip idle ranges](backup-cost.md); [lease moves with no lookup](storms.md#smaller-findings) | The events cost about two cores whatever the rate, half of that for 500 lease moves a second. A hand-over is five log entries. The hottest key caps the rate that could spread the fixed costs |
+| Transactions' p99 during an import | [Batches for files; a limit on the rate; smaller parts](ingest-cost.md#among-live-rows) | Not shown. The suspect is the flushes and compactions that the rows bring on |
+| Restore | [The holder builds the file once; several files at a time; the log keeps the file for Pebble to link; other block sizes](ingest-cost.md#filling-empty-spans); [dealing out the ranges](backup-cost.md#spreading-a-restore) | Three replicas write three copies to one disk, and fresh memory is slow on these machines |
+| Full backup | [Reading beside packing; checks beside the exports; more and smaller calls; dealt leases](backup-cost.md#an-idle-cluster) | Reading blocks that are not cached, and about 60 ms of fixed steps |
+| Interactive commits on one key | [Locks against retries; skipping batches; frames of their own](hot-keys.md) | A turn is one round trip and one replication. Only showing callers a write in flight would take the sync out, and that would end the promise that every run of a transaction sees a true snapshot |
+| The longest wait at a fault at peak | [Six causes, each traced and fixed](failover.md) | Ranges serve again in time. The hottest key's backlog then drains one turn at a time |
+
+The hottest key is in four of these rows. The rules allow a locking read to see a write in flight, if nothing computed from it
+stands unless it applies. That is the one design left that would move all four, and it needs a decision about the promise first.
