@@ -13,6 +13,7 @@ written from the promises and the user docs, before reading the product's code.
 | A restore failed with `not_covered` for a time that its chain covered. Seed 11, after `clock-chaos`, and seed 13 | A transaction took its timestamp from a holder whose clock was ahead, and the next holder refused it as a time in the future. That code reached callers who had named no time | 0a666a2, 20d3f23 |
 | One range of a cut-off holder took 3.65 s to serve again (seed 12), and others 3.14 s (seed 15) and 3.69 s (seed 303) | Probably a merge that kept its right range frozen for a dead store, or a leader that never served. Both were found later, and [reproduced](failover.md); these runs were not traced | 535e49d, c5ffa90 |
 | With `history` at 10 s, a repeat of a committed transaction with an `Add` got `outcome_unknown` for ever | Its counters were read back from history. At first the workload was changed to ask `TxnStatus` instead, which hid a broken promise; that excuse is gone again | 16f770a |
+| A restore failed with `disk_full`, just after the status had turned healthy. Seed 313 | The status measured the disk afresh. The nodes refused writes until that node's next look and then their own, up to 2 s later | 851f10d. Other nodes still learn by gossip, a moment after the status can |
 | Reads that timed out could return a bare context error, with no code | `GetMany` and others passed `ctx.Err()` on | 0deba4d, for `GetMany` |
 
 Known, and not seen in any run: a cancelled compaction's late manifest can outlive its objects in the same way.
@@ -85,6 +86,7 @@ Each run had a virtual machine of 8 cores to itself, unless the table says other
 | 627eb6c | 403 | 22 min | Clean; stopped to repeat seed 303 on a fixed build |
 | 83767dd, traced, on a shared machine | 411 to 413 | 5 min | Only `failover-cut`, aimed at merges. All failed on slow failovers, 5 of 137 |
 | Just before cecd20f, the same | 411 to 413 | 5 min | Passed. The worst of 144 took 2.35 s |
+| 26a7960 | 313 | 16 min | Failed: `disk_full` after a healthy status |
 
 From eee0ae6 on, the runs' median times until all of a lost holder's ranges served were 1.8 to 1.9 s after a kill,
 1.8 to 2.0 s after a pause, and 1.9 to 2.1 s after a cut. The worst up to a7e5e71 was 2.37 s.

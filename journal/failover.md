@@ -17,7 +17,7 @@ simulated clock, which failed before its fix.
 |---|---|---|---|
 | **A merge in progress.** Its next holder waited two seconds for the dead store to confirm, with the right range still frozen | Both slow runs were in rounds that merge the most. Reading the code gave 1.65 + 2 s | 3.83 s in the test | A step is refused once a replica is silent (535e49d). `TestFrozenRangeServesSoonAfterAStoreIsLost` |
 | **A leader that never served.** Two replicas campaigned at once. The winner was deposed, and won again. Its first lease record then committed, so it had to wait out the ceilings granted to itself, a live store | One of about 2,000 traced failovers at machine size had its floor 1.68 s ahead | 1.84 s more | Such a leader reports an empty summary, and replicas keep the last three (c5ffa90). `TestLeaderThatNeverServedDelaysNobody` |
-| **The duel behind that.** After a handoff to a dead store, the follower waited its turn behind that store and the old leader, and so met the old leader's campaign. Under load, a vote also outlasts the 120 ms between turns | The same trace | 0.4 s more | Nobody waits for a silent store or a leader that gave up, and a voter leaves its candidate 360 ms (c5ffa90) |
+| **The duel behind that.** After a handoff to a dead store, the follower waited its turn behind that store and the old leader, and so met the old leader's campaign. Under load, a vote also outlasts the 120 ms between turns | The same trace | 0.4 s more | Nobody waits for a silent store or a leader that gave up, and a voter leaves its candidate 360 to 540 ms (c5ffa90). At first that time was fixed, which [kept two candidates in step](bugs-found-by-simulation.md) |
 | **A coordinator that is cut off** kept each client for 2 s, even one that came just before its lease ended | Requests sent a second after the cut still waited 2.01 s | Answers 3.7 s after the cut, by the code | It lets go once its store knows no holder for the anchor (898594e) |
 | **A hot key's queue fed itself.** A locking read that had waited a second was sent back, and went round the other replicas first. If its turn came meanwhile, the key stood still for 100 ms | Every call over 2.3 s at high rates was a locking read, with such hops | 8.8 and 16.7 s | A call goes straight back to a holder that names itself (0e564a0) |
 | **The measuring tool.** To cut a node off without root, the proxies look up who opened each connection. The node dials again and again, and each dial read the kernel's whole table of sockets | Only the cut-off's p99 stayed high. The clients' process used up to 2.3 cores of system time, against 0.3 | Waits of 10 to 12 s on three cores | Connections share one listing (35a40ae) |
