@@ -69,3 +69,6 @@ is replication, and what could be tried in the client is small beside it:
 | Hurry only keys with two or more waiters | Built. Every hurried turn costs all ranges a sync and some packets, and a single waiter is soon served without. Its gain in CPU was not measured apart |
 | One client's transactions take turns in the client, or a commit's reply carries the next grant | Not built. The grant already leaves when the reply does, so the turn would have the same hops |
 | Send the value ahead, and confirm it | Not built. The confirmation is as slow as the value |
+
+With all of that, and the store's urgent queue, the same machine gave 1,751 commits/s (1,591-1,795) at 0217f92. A slower one gave 1,033
+against 921 before. The target of 2,000 is missed: what is left is one round of replication with its sync.

@@ -31,7 +31,8 @@ times each (three nodes on 12 cores of an AMD EPYC machine, a million headers, t
 for 10 s), they gave 22,214, 23,404 and 24,702 row operations per core-second, against 21,885, 22,054 and 22,616.
 That is 6% *better*, which we did not expect and cannot explain: the variant does strictly more work. Both series rose
 from run to run, the variant always ran second, and `f98f699` itself ranged from 21,661 to 27,026 over four such
-benchmarks. We kept the simpler one, and this deserves a longer run.
+benchmarks. We kept the simpler one. Across [four machines](shared-log.md#against-keeping-the-log-in-pebble) the gain
+did not come back: 31,477, 33,729 and 34,021 with the marks, against 31,533, 35,914 and 35,562 without.
 
 It also makes timestamps rise along each range's log, so a blind write needs no look at its key's newest
 version, and the floor can simply be the highest timestamp of any applied command.

@@ -74,4 +74,15 @@ each, on a 32-core AMD EPYC machine: three nodes on 12 cores, a million headers,
 
 The shared log is 6% cheaper at the median, which is less than we expected, and stays. The latencies say nothing:
 that version's load generator still collected its garbage during runs. Ten seconds is also too short to charge Pebble
-for all its compactions, and neither side was measured across machines.
+for all its compactions.
+
+Across machines the order was the other way round. The same two commits ran in turn three times, with a node on four cores of each of
+three virtual machines and the load on a fourth: 300,000 headers, the simple mix at 80,000 requests/s for 8 s.
+
+| | Row operations per core-second | Transaction p50, ms | Transaction p99, ms |
+|---|---|---|---|
+| Shared log | 31,533, 35,914, 35,562 | 5.8, 5.2, 5.1 | 11.8, 9.7, 8.3 |
+| In Pebble | 33,262, 38,499, 37,466 | 6.8, 6.1, 5.7 | 12.2, 10.6, 10.2 |
+
+Pebble's side was 5 to 7% cheaper in each round, and its median transaction 0.6 to 1 ms slower. Slower syncs may just have made larger
+batches, and the runs were again too short for its compactions. So the CPU figures do not decide this either way.

@@ -77,5 +77,6 @@ budget says.
 takes that back. Against `f98f699`, alternately three times on a 32-core AMD EPYC machine (three nodes on 12 cores, a
 million headers, the simple mix at 150,000 requests/s for 10 s), it served 18,533–19,262 row operations per
 core-second, against 22,693–23,676 with the cache: a fifth less. Latencies overlapped. The cache stays. It has since
-left the Go heap, so it no longer raises the collector's target. Not measured across machines, or on the ledger mix,
-whose scans cannot use it.
+left the Go heap, so it no longer raises the collector's target. Across [four machines](shared-log.md#against-keeping-the-log-in-pebble), with 300,000
+headers at 80,000 requests/s, it served 29,551, 31,344 and 30,533 against 31,533, 35,914 and 35,562 with the cache: a seventh less.
+Not measured on the ledger mix, whose scans cannot use it.
