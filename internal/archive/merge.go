@@ -117,7 +117,7 @@ func merge(ctx context.Context, src pack.Source, plan *chainpb.Plan, visit func(
 		}
 	}
 	// Layers cover separate times and the newest comes first, which is how the tournament breaks ties.
-	ledger, order := chain.Ledger(plan.Ledger), newTournament(firsts)
+	ledger, order := chain.Ledger(plan.Ledger), newTournament(firsts, sharedBytes(plan.Layers))
 	for i, more := order.winner(); more; i, more = order.winner() {
 		r := readers[i]
 		appeared, err := ledger.VisibleFrom(r.Entry)
@@ -134,6 +134,26 @@ func merge(ctx context.Context, src pack.Source, plan *chainpb.Plan, visit func(
 		}
 	}
 	return nil
+}
+
+// sharedBytes returns the length of a prefix that all the layers' keys have.
+func sharedBytes(layers []*chainpb.Layer) int {
+	var prefix []byte
+	first := true
+	for _, layer := range layers {
+		if len(layer.Root) == 0 || len(layer.Spans) == 0 {
+			continue
+		}
+		stored := span.Span{Start: layer.Root[0].Start, End: layer.Root[len(layer.Root)-1].End}
+		bounds := stored.Intersect(span.Span{Start: layer.Spans[0].Start, End: layer.Spans[len(layer.Spans)-1].End})
+		if first {
+			prefix, first = bounds.Start, false
+		}
+		for !bytes.HasPrefix(bounds.Start, prefix) || !bytes.HasPrefix(bounds.End, prefix) {
+			prefix = prefix[:len(prefix)-1]
+		}
+	}
+	return len(prefix)
 }
 
 // openReaders gives out half of the read-ahead evenly, and half by weight.

@@ -1,18 +1,29 @@
 package archive
 
-import "bytes"
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+)
 
 // tournament picks, among streams of ascending keys, the one whose key is least, and of equals the first.
 // It is a tree of losers, so a new key costs one comparison a level, which is half of what a heap takes.
 type tournament struct {
 	// keys holds each stream's current key, or nil once it has ended.
 	keys [][]byte
+	// heads holds the eight bytes of each key after the shared ones, which mostly decide.
+	heads  []uint64
+	shared int
 	// losers holds the stream that lost at each inner node, and at 0 the winner.
 	losers []int
 }
 
-func newTournament(keys [][]byte) *tournament {
-	t := &tournament{keys, make([]int, len(keys))}
+// newTournament is for streams whose keys all start with the same shared bytes.
+func newTournament(keys [][]byte, shared int) *tournament {
+	t := &tournament{keys, make([]uint64, len(keys)), shared, make([]int, len(keys))}
+	for i, key := range keys {
+		t.heads[i] = t.head(key)
+	}
 	if len(keys) > 0 {
 		t.losers[0] = t.play(1)
 	}
@@ -32,7 +43,23 @@ func (t *tournament) play(node int) int {
 	return winner
 }
 
+func (t *tournament) head(key []byte) uint64 {
+	if key == nil {
+		return math.MaxUint64
+	}
+	var padded [8]byte
+	copy(padded[:], key[min(t.shared, len(key)):])
+	return binary.BigEndian.Uint64(padded[:])
+}
+
 func (t *tournament) beats(a, b int) bool {
+	if x, y := t.heads[a], t.heads[b]; x != y {
+		return x < y
+	}
+	return t.beatsByKey(a, b)
+}
+
+func (t *tournament) beatsByKey(a, b int) bool {
 	if t.keys[a] == nil || t.keys[b] == nil {
 		return t.keys[a] != nil
 	}
@@ -51,7 +78,7 @@ func (t *tournament) winner() (int, bool) {
 // replace gives the winner its next key, or nil.
 func (t *tournament) replace(key []byte) {
 	winner := t.losers[0]
-	t.keys[winner] = key
+	t.keys[winner], t.heads[winner] = key, t.head(key)
 	for node := (winner + len(t.keys)) / 2; node > 0; node /= 2 {
 		if t.beats(t.losers[node], winner) {
 			t.losers[node], winner = winner, t.losers[node]

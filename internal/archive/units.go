@@ -101,7 +101,7 @@ func sweep(ctx context.Context, src pack.Source, layers []*chainpb.Layer, unitBy
 		firsts[i] = cursors[i].key()
 	}
 	// This drains every cursor. After a failure the others soon fail too, since their context has ended.
-	order := newTournament(firsts)
+	order := newTournament(firsts, 0)
 	for i, more := order.winner(); more; i, more = order.winner() {
 		c := &cursors[i]
 		visit(c.refs[0])

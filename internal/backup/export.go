@@ -34,7 +34,7 @@ func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits,
 		}}
 		out := &spill{w: w, room: room}
 		if err := c.copy(ctx, from, out); err != nil {
-			return nil, fmt.Errorf("exporting %s: %w", chain.Describe(span.Set{s.Span.Span()}), err)
+			return nil, fmt.Errorf("exporting %s: %w", chain.Describe(span.Set{s.Span.Span()}), blameClocks(err, req.Start))
 		}
 		refs, err := w.EndRun(ctx)
 		if err != nil {
@@ -48,6 +48,14 @@ func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits,
 		return nil, err
 	}
 	return resp, nil
+}
+
+// blameClocks keeps a time that lies ahead of a holder's clock from passing for history that is gone.
+func blameClocks(err error, start hlc.Timestamp) error {
+	if e := api.AsError(err); e.Code == api.Code_NOT_COVERED && len(e.Windows) > 0 && e.Windows[0].Start <= start {
+		return api.Errorf(api.Code_UNAVAILABLE, "the nodes' clocks disagree: %v", err)
+	}
+	return err
 }
 
 // spill keeps a span's versions inline while they fit, and gives them all to a writer once they do not.

@@ -178,3 +178,18 @@ func TestIntroductionInsideAnOldBlockSupersedesOnlyItsOwnKeys(t *testing.T) {
 	require.True(t, bytes.Equal(link.Introduced[0].Start, key(2)) && bytes.Equal(link.Introduced[0].End, key(3)))
 	require.Equal(t, want, stateAt(t, store, 3))
 }
+
+// refusing answers every export with the times that it covers.
+type refusing struct{ window *api.Window }
+
+func (r refusing) Do(context.Context, *wire.Request) (*wire.Response, error) {
+	return nil, &api.Error{Code: api.Code_NOT_COVERED, Windows: []*api.Window{r.window}}
+}
+
+func TestEndAheadOfAHoldersClockIsNotTakenForLostHistory(t *testing.T) {
+	req := &wire.ExportSpansRequest{Start: 10, End: 30, Spans: []*wire.ExportSpan{{Span: chainpb.Spans(everything)[0]}}}
+	for oldest, want := range map[hlc.Timestamp]api.Code{10: api.Code_UNAVAILABLE, 11: api.Code_NOT_COVERED} {
+		_, err := exportSpans(t.Context(), refusing{&api.Window{Start: oldest, End: 20}}, nil, Limits{}, req)
+		require.True(t, api.HasCode(err, want), err)
+	}
+}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -14,8 +15,12 @@ import (
 	"github.com/tallowmere/waybill/internal/span"
 )
 
-// maxRootRefs keeps manifests small, since a reader loads all of them.
-const maxRootRefs = 128
+const (
+	// maxRootRefs keeps manifests small, since a reader loads all of them.
+	maxRootRefs = 128
+	// inlineBlockBytes is small because a get, and each end of a restore's unit, reads a block of every link.
+	inlineBlockBytes = 32 << 10
+)
 
 // complete turns a draft into the manifest of the calls' blocks, whose index and inline versions it stores
 // under prefix.
@@ -28,6 +33,7 @@ func complete(ctx context.Context, draft *chainpb.Manifest, calls []*wire.Export
 	if err != nil {
 		return err
 	}
+	limits.BlockBytes = cmp.Or(limits.BlockBytes, inlineBlockBytes)
 	index, stored := pack.NewWriter(store, prefix, limits), &wire.ExportSpansResponse{Prefix: prefix}
 	refs, err := gather(ctx, receipts, index)
 	if err != nil {

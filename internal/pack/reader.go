@@ -25,6 +25,8 @@ type Reader struct {
 	batch []*block
 	ref   *chainpb.Ref
 	rest  []byte
+	// wanted says that all of the block's keys are.
+	wanted bool
 	// spare takes each block that is decompressed, and lastKey the key before it.
 	spare, lastKey []byte
 	err            error
@@ -60,7 +62,9 @@ func (r *Reader) Next() bool {
 			r.err = damaged(r.ref, "holds keys outside its bounds")
 			return false
 		}
-		r.Entry, r.rest = e, rest
+		if r.Entry, r.rest = e, rest; r.wanted {
+			return true
+		}
 		for len(r.want) > 0 && bytes.Compare(r.want[0].End, e.Key) <= 0 {
 			r.want = r.want[1:]
 		}
@@ -79,6 +83,7 @@ func (r *Reader) nextBlock() bool {
 		}
 	}
 	r.ref = r.batch[0].ref
+	r.wanted = r.want[0].Covers(r.ref.Span())
 	if r.Entry.Key != nil {
 		r.lastKey = append(r.lastKey[:0], r.Entry.Key...)
 		r.Entry.Key = r.lastKey

@@ -54,7 +54,11 @@ var errMalformed = api.Errorf(api.Code_DAMAGED, "a block of rows is malformed")
 func Cut(block []byte) (first Entry, rest []byte, err error) {
 	var head [4]uint64
 	for i := range head {
-		value, n := binary.Uvarint(block)
+		if len(block) > 0 && block[0] < 0x80 {
+			head[i], block = uint64(block[0]), block[1:]
+			continue
+		}
+		value, n := longUvarint(block)
 		if n <= 0 {
 			return Entry{}, nil, errMalformed
 		}
@@ -69,6 +73,18 @@ func Cut(block []byte) (first Entry, rest []byte, err error) {
 		Key: block[:keyEnd:keyEnd], Value: block[keyEnd:end:end],
 		Timestamp: head[2], Import: head[3], Deleted: head[1]&1 != 0,
 	}, block[end:], nil
+}
+
+// longUvarint is binary.Uvarint, but quick for the nine bytes that timestamps and imports' IDs take.
+func longUvarint(b []byte) (uint64, int) {
+	const more = 0x8080808080808080
+	if len(b) < 9 || b[8] >= 0x80 || binary.LittleEndian.Uint64(b)&more != more {
+		return binary.Uvarint(b)
+	}
+	x := binary.LittleEndian.Uint64(b)
+	x = x&0x007f007f007f007f | x&0x7f007f007f007f00>>1
+	x = x&0x00003fff00003fff | x&0x3fff00003fff0000>>2
+	return x&0x0fffffff | x&0x0fffffff00000000>>4 | uint64(b[8])<<56, 9
 }
 
 // Head returns a block's entries up to the one at which they reach size bytes, and the key of the next, if any.
