@@ -48,7 +48,16 @@ func (s *Service) moveLease(ctx context.Context, key []byte) error {
 	if err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(voters(r.Range), func(v wire.StoreID) bool { return v == r.Holder || !s.active(v) })
+	others := slices.DeleteFunc(voters(r.Range), func(v wire.StoreID) bool { return v == r.Holder })
+	if slices.ContainsFunc(others, s.active) {
+		others = slices.DeleteFunc(others, func(v wire.StoreID) bool { return !s.active(v) })
+	} else {
+		// Gossip may not know yet that they have started, or no longer drain.
+		others = slices.DeleteFunc(others, func(v wire.StoreID) bool {
+			m, err := s.member(ctx, wire.NodeOf(v))
+			return err != nil || m.Store != v || s.draining(ctx, m) || !s.answers(ctx, v)
+		})
+	}
 	if len(others) == 0 {
 		return api.Errorf(api.Code_REFUSED, "no other node with a replica of range %d is live and takes leases", r.Range.Id)
 	}
