@@ -9,7 +9,7 @@ Figures here are of their time. Current ones are in [the manual](../README.md#do
 | Transactions | [Committing across ranges](commit-across-ranges.md), [stored outcomes](outcomes.md), [hot keys](hot-keys.md) |
 | Storage | [Versions in Pebble](version-layout.md), [the shared log](shared-log.md), [what one entry costs](raft-cost.md), [where a store's CPU goes](store-cost.md) |
 | Network | [Routing](routing.md), [frames instead of gRPC](frames.md), [batching](batching.md), [the request path](request-path.md), [one beat](beat.md), [overload](overload.md) |
-| The cluster | [Membership](membership.md), [placement](placement.md), [upkeep](upkeep.md), [merges](merges.md), [jobs](jobs.md), [a lost majority](lost-majority.md) |
+| The cluster | [Membership](membership.md), [placement](placement.md), [upkeep](upkeep.md), [storms](storms.md), [the idle node](idle.md), [merges](merges.md), [jobs](jobs.md), [a lost majority](lost-majority.md) |
 | Imports | [Sorting](imports.md), [undecided rows](undecided-rows.md), [what an ingest costs](ingest-cost.md) |
 | Backups | [Restoring past an aborted import](chain-restore.md), [chain length](chain-length.md), [looking after chains](chain-upkeep.md), [what a backup costs](backup-cost.md) |
 | Tools | [The console](console.md), [the TypeScript client](typescript-client.md), [the blob server](blob-server.md), [trying the command line](command-line.md) |

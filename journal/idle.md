@@ -15,6 +15,7 @@ with every timer and packet, and another quarter is the scheduler. So the attack
 | An answer rides with the next request, and an answered heartbeat stands in for a ping | 2.1 |
 | The same with stores on disk and eight threads a node | 2.6 and 2.9 |
 | Idle stores tick on the wall clock's grid, so all peers' heartbeats arrive together | 1.9 and 2.0 |
+| The same on a 32-core machine, with 30 and 130 nodes | 2.7 and 2.5 |
 
 Holding an answer takes up to a tick, 250 ms, from the 1.5 s of silence that a lease survives. So it is done only between two stores whose
 logs took no entry in the last tick, and failover is no slower, since the promise counts from the request's arrival. The answer says how long it
@@ -33,7 +34,7 @@ A node with empty ranges has about 78 MiB, of which 34 is the program's file. Af
 | Garbage and pooled buffers | Collect twice and return the memory once the node is idle | Kept |
 | Pebble's two write buffers double up to 64 MiB each, and it has no way to shrink them | Buffers of 16 MiB for small caches (1d03f3a) | 6.6% fewer operations per core at machine size (16,130 to 15,070, three alternating runs), and one run in three stalled. Removed |
 | | Flushing early while writes are slow, which keeps the buffers small | Not built: each small flush costs a share of a compaction, for ever |
-| Spans that a few survivors keep, 40 to 100 MiB after a heap of a gigabyte | `GOMEMLIMIT`, which keeps the peak down | See the 120-node run in the manual. Go does not move objects |
+| Spans that a few survivors keep, 40 to 100 MiB after a heap of a gigabyte | None: Go does not move objects | |
 
 So a node that has written 128 MiB since it started misses the target by about its write buffers, unless they count among its caches, as they do for
 Pebble. `waybill_write_buffer_bytes` shows them.

@@ -49,8 +49,9 @@ Other sources of work in a storm went too:
 | 24 nodes on one core, before | never | not run |
 | 24 nodes on one core | 3 to 6 s | 29 s |
 | 120 nodes on five cores | 12 s | 53 s |
+| The same with all the changes below, and the stores' loops since rebuilt | 23 s | 87 s |
 
-The freeze is now cheap because it is excused too: most holders claim their followers again, with no election.
+The freeze is now cheap because it is excused too: most holders claim their followers again, with no election. Why the last run was slower is not known.
 
 ## The range that went unserved for a minute
 
@@ -95,4 +96,7 @@ among its longest. Splitting the directory would need a second level, and was no
   the node, and all of them once at the end.
 - A decommission test had failed once on two cores. It passed 540 runs, three at a time on two cores, so the cause remains
   unproven. A neighbouring test showed one candidate, now fixed: a node that has just joined was unknown to the node that was asked.
+- With 32 cores, 120 nodes miss the latency limits while twelve more fill: 23 and 135 ms at p99, on 23 cores for 5,000 requests a second.
+  The small batches, the directory's relief and slower polling were the three attacks. A node with 40 requests a second batches nothing, and
+  each move still forces a flush.
 - One run with 132 nodes collapsed because the machine's 32 GiB ran out. The harness now takes `--memory`.

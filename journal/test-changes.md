@@ -26,5 +26,5 @@ This is that check, for every change to `test/sim`, `test/faults`, `test/load`, 
 | An idle store's support ends one tick after its last answer says (1e86484) | Right: the answer to the last request was still waiting. The check that matters, that the grant ends first, is unchanged |
 | Sort files may outlast an import (957f042) | Looser in time alone, and of necessity: piles are now swept once a second. They must still all go |
 | A short history must be kept whole (c1ebeed) | Stricter: it excuses a subset of what 5c8b705 did, and closes the gap noted there. Handoffs and splits are straddled as often as before. Two new faults change what each seed does |
-| A range whose other voter lags by 6 s may take five minutes to elect, not three (45cd121) | **Looser.** The limit rose with the product's own waits, one commit after the test was written, and the range need no longer stay held. It now shows only that the duel ends |
+| A range whose other voter lags by 6 s was given five minutes to elect, not three (45cd121) | **Looser, and undone** (be87f1e): every range must again be held at three minutes. That passed 200 runs of 200 |
 | The rest | They add faults, traffic or checks, or change none. The 3 s limit on a failover has not moved |
