@@ -32,7 +32,7 @@ A node with empty ranges has about 78 MiB, of which 34 is the program's file. Af
 | Cause | Attack | Result |
 |---|---|---|
 | Garbage and pooled buffers | Collect twice and return the memory once the node is idle | Kept |
-| Pebble's two write buffers double up to 64 MiB each, and it has no way to shrink them | Buffers of 16 MiB for small caches (1d03f3a) | 6.6% fewer operations per core at machine size (16,130 to 15,070, three alternating runs), and one run in three stalled. Removed |
+| Pebble's two write buffers double up to 64 MiB each, and it has no way to shrink them | Buffers of 16 MiB for small caches (1d03f3a) | 6.6% fewer operations per core at machine size (16,130 to 15,070, three alternating runs), and one run in three had a wait of 1.4 s. Removed |
 | | Flushing early while writes are slow, which keeps the buffers small | Not built: each small flush costs a share of a compaction, for ever |
 | Spans that a few survivors keep, 40 to 100 MiB after a heap of a gigabyte | None: Go does not move objects | |
 

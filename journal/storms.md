@@ -6,7 +6,7 @@ runs of `go run ./test/scale` on 8-core virtual machines, with stores in memory.
 ## Reproducing it
 
 The `storm` step freezes all nodes for four seconds and wakes them on few cores; then it kills them all and starts
-them again. With 24 nodes and 12,000 ranges on one core, the collapse came every time and in 20 seconds: three minutes after
+them again. With 24 nodes and 12,000 ranges on one core, the collapse came at the first try, within 20 seconds: three minutes after
 the freeze, 1,184 ranges had holders and the number was not rising.
 
 The earlier guess, audits of leaderless replicas, was wrong, or at least not enough: they had been limited by then.
@@ -55,10 +55,11 @@ The freeze is now cheap because it is excused too: most holders claim their foll
 
 ## The range that went unserved for a minute
 
-It was served all along. A trace of every range that kept sending calls back, with 30 nodes on five cores at 5,000
-requests a second, showed one hot shipment. Once a transaction takes longer than a lock's 100 ms, the lock passes on in
+The original two failures left no trace, but starved runs showed three ways to get one: the slow voter above, the directory below, and
+a range that is served all along. A trace of every range that kept sending calls back, with 30 nodes on five cores at 5,000
+requests a second, showed one hot shipment. By the code, once a transaction takes longer than a lock's 100 ms, the lock passes on in
 the middle of its commit. Transactions across ranges then queue doomed prepares on the same index row, two rounds of the log
-each, and lose to the quicker ones at the anchor. One waited 107 s. None failed, and the queue cleared with the overload.
+each, and lose to the quicker ones at the anchor. That went on for 107 s. None failed, and the queue cleared with the overload.
 A lock time that stretches for everyone would slow the end of every deadlock. A commit waits for no lock, though, so its owner
 now keeps the lock for half a second once its other ranges begin to prepare (26a7960).
 
@@ -94,7 +95,7 @@ among its longest. Splitting the directory would need a second level, and was no
   directory twice. At 500 moves a second, both put the single directory range on the path of every move.
 - A drain or decommission asked every range in the cluster every two seconds. It now asks those that the directory lists on
   the node, and all of them once at the end.
-- A decommission test had failed once on two cores. It passed 540 runs, three at a time on two cores, so the cause remains
+- A decommission test had failed once on two cores. Both such tests passed 180 runs each, three at a time on two cores, so the cause remains
   unproven. A neighbouring test showed one candidate, now fixed: a node that has just joined was unknown to the node that was asked.
 - With 32 cores, 120 nodes miss the latency limits while twelve more fill: 23 and 135 ms at p99, on 23 cores for 5,000 requests a second.
   The small batches, the directory's relief and slower polling were the three attacks. A node with 40 requests a second batches nothing, and
