@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"time"
 )
 
 const (
 	importedRows   = 4  // for each shipment in the import's band
 	skippedEvery   = 16 // one shipment in so many has its header in the import that commits
 	purgeBatchRows = 256
+	// A purge waits out a busy store, which refuses it, for about a minute.
+	purgeTries = 240
+	purgePause = 250 * time.Millisecond
 )
 
 // indexRanges is how many ranges the depot index gets: about its share of the writes' bytes.
@@ -140,20 +144,7 @@ func (l *Ledger) purge(ctx context.Context, batch purgeBatch) error {
 	if len(batch.keys) == 0 {
 		return nil
 	}
-	timestamp, err := l.store.Update(ctx, func(tx Txn) error {
-		for _, key := range batch.keys {
-			if err := tx.Delete(key); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if unknown, ok := errors.AsType[*Unknown](err); ok {
-		var committed bool
-		if committed, timestamp, err = unknown.Settle(ctx); err == nil && !committed {
-			return l.purge(ctx, batch)
-		}
-	}
+	timestamp, err := l.deleteAll(ctx, batch.keys)
 	if err != nil {
 		return fmt.Errorf("purge old events: %w", err)
 	}
@@ -161,4 +152,29 @@ func (l *Ledger) purge(ctx context.Context, batch purgeBatch) error {
 		l.history(shipment).recordPurge(purge{below: below, timestamp: timestamp})
 	}
 	return nil
+}
+
+// deleteAll deletes keys in one transaction, and tries again if that is known to have applied nothing.
+func (l *Ledger) deleteAll(ctx context.Context, keys [][]byte) (uint64, error) {
+	for try := 1; ; try++ {
+		timestamp, err := l.store.Update(ctx, func(tx Txn) error {
+			for _, key := range keys {
+				if err := tx.Delete(key); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if unknown, ok := errors.AsType[*Unknown](err); ok {
+			committed, timestamp, err := unknown.Settle(ctx)
+			if err != nil || committed {
+				return timestamp, err
+			}
+			continue
+		}
+		if err == nil || try >= purgeTries || ctx.Err() != nil {
+			return timestamp, err
+		}
+		time.Sleep(purgePause)
+	}
 }

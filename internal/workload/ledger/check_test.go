@@ -196,3 +196,17 @@ func TestPlantedWrongAnswersAreCaught(t *testing.T) {
 		})
 	}
 }
+
+func TestAPurgeOutlastsARefusal(t *testing.T) {
+	b := newBench(t, Mixes()[0])
+	b.send(post, post, post)
+	b.store.end = func(func() uint64) (uint64, error) {
+		b.store.end = nil
+		return 0, errRefused
+	}
+	purged, err := b.Purge(t.Context())
+	require.NoError(t, err)
+	require.Positive(t, purged)
+	b.audit()
+	require.Empty(t, b.found())
+}
