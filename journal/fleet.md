@@ -1,0 +1,79 @@
+# From 6 machines to 120
+
+[The fleet page](../docs/fleet.md) has the figures. This is what stood in the way at each step. Every figure here is from a
+single run on virtual machines whose speed varies, so small differences mean nothing.
+
+## Checking from many clients
+
+A read must be no older than any version acknowledged before it began. With one process that is an atomic load.
+
+| Option | |
+|---|---|
+| Every client touches every shipment, and logs all its reads to be judged afterwards | 2 M records a second, and "before" across machines depends on their clocks: a weaker check |
+| A client owns blocks of shipments, draws from the whole run's distribution, and keeps its own draws | Chosen. Every check stays as it was. Only the index's scan needs an exchange |
+
+The price is that one key's requests all come from one client, which flatters the batching of the hottest keys. No
+client sees another's writes until the scans; the [fault suite](../docs/testing.md) covers that.
+
+At first each client imported its own stretch of the band. That gave twelve commit timestamps, and no import that spanned
+10,000 ranges, so `dcf327a` has them write files for one job.
+
+One run reported 2,023 wrong rows. A second run had been started from the saved record while the first was still
+scanning, and its own scan then found every row right. The record is now saved after the scan.
+
+## Bottlenecks
+
+| Step | What we saw | Cause | Fix |
+|---|---|---|---|
+| 6 | A node with `--cache 2GiB` grew to 7 GB of 8 | Without cgo, Pebble's cache is on the Go heap, and `GOGC=400` allowed five of it | Garbage is bounded at 1 GiB (`de13a15`) |
+| 6 | Half of the CPU was the kernel's | A page's first use is dear in a nested VM | None. The runs touch all memory once beforehand |
+| 30 | 30 imports ran on 3 nodes | Each client sent all of them to one node | [Imports](imports.md) pick a node at random |
+| 30 | A packet for each request: 10,000 a second into each node | No one stream was ever busy enough to be batched | [Common rounds](batching.md). At 200,000 requests/s, 20.3 cores became 18.4, and read p99 26 ms became 15 |
+| 30 | Read p99 of 11 ms at 100,000 requests/s and 36 ms at 300,000 | Presumably a flush and a compaction holding both of Go's threads | At least four threads (`4c50649`): 7 and 24 ms |
+| 120 | Collapse at 400,000 requests/s, with most nodes idle | The index had 200 ranges in a row, which the split dealt to nine nodes. The balancer counts a prepare as one request and a follower's work as none, so in a minute it moved only a third of them | The index has a twelfth of the ranges at any size, and splits deal finer (`b7d51b4`). The balancer's blindness stays |
+| 120 | 23 of 180 imports queued on node 2 | They were slow to start together, and everyone's third try went there | Later tries are random too (`1b88015`) |
+| 120 | At 600,000 requests/s, 11% of all requests failed over 225 s of faults, and went on failing between them | A hot key's waiters counted as backlog, which keeps a client shedding calls for every node | They no longer count, and are bounded apart (`3b126b3`). The next fault run, at a lower rate on larger machines, failed no request |
+| 120 | With 1.2 TB on disk, 200,000 requests/s fell to 20,000 and stayed there. A few nodes refused 20,000 packets a second | Each abandoned part started a new errand every 0.5 s. An errand lived for 5 s and retried every 100 ms, in a packet of its own | Errands and retries back off (`e112615`). What first made those nodes slow is not established; their workers were in cold reads. Not run again at that rate |
+
+Lowering the priority of flushes and compactions to nice 15 did not help: read p99 was 12, 15 and 22 ms at 100,000, 200,000 and
+300,000 requests/s, against 7, 16 and 24 without. It was never committed.
+
+## The hottest key
+
+Among 100 M shipments, the hottest header takes 4.9% of the reads and 0.51% of the transactions, and the next two take 0.29% and
+0.21%. At the target's 1.73 M requests/s that is 620 commits a second on one key, a fifth of them across ranges, while its
+lease moves six times a second. Ten times the shipments would only lower it to 390.
+
+The timestamps of its versions showed 300 to 370 commits a second on idle machines, and 20 to 60 once its queue had overflowed.
+On one machine the rate does not fall with the queue's length, nor with lease moves, so the loss is CPU on the key's node.
+
+| Attack | Result |
+|---|---|
+| A hand-over's prepares and resolves skip batching too (`da39223`) | Transaction p99 at 143 commits a second went from 344 to 249 ms, which is within the noise |
+| Refused locking reads back off further (`bceb2e1`) | Spares the node thousands of refusals a second. Not measured alone |
+| Its waiters stop counting as backlog (`3b126b3`) | At 1.2 M requests/s only 0.02% of the requests failed |
+| Show the next transaction the write in flight | [Rejected](hot-keys.md): the caller would see a value that may never commit |
+
+A turn is still a round trip to the client and one of replication, about 3 ms here. So from about 700,000 requests/s the hottest
+key queues, and soon after the second and third bring the late transactions above 1%.
+
+## Packets
+
+Six nodes and one client met the latency limits at 17,000 requests/s for each node. With 120 nodes and 12 clients they
+did not at 1,700. A client sends to every node each 4 ms, so a node gets 3,000 packets a second from twelve, whatever
+the rate, and a hand-over's parts cross links that carry nothing else. At 6,700 requests/s a node took in 7,700 packets a second;
+one of six took in 4,600. A two-core machine was full when its node had 0.8 of a core: the kernel and the tunnel took as
+much again, and the host 0.4.
+
+We guessed that four cores would bring the tail within the limits. They did not: read p99 at 400,000 requests/s was 19 ms
+against 14. Those machines were idle half the time, so the tail there is waiting: for the round, and for wake-ups of idle
+virtual CPUs, of which a request needs six or more. That is inferred, not traced.
+
+Longer rounds would save packets and break the limit for reads outright. What is left to try is fewer, larger client machines,
+and a network without a tunnel in user space.
+
+## Many ranges
+
+Loading by sorted imports cut every 13 MB range in two, since an import spreads itself over four ranges for each node. So
+the data run had 115,000 ranges, not 60,000. An incremental lists them all and asks each, and took 3 s at best, against 0.55 s for 15,000.
+That, and not its bytes, is why the chain stopped short of 170 links.
