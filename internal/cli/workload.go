@@ -118,7 +118,7 @@ To spread the run over several machines, give the same command on each, with --m
 func checkRestoreCommand(a *app) *cobra.Command {
 	var config workload.Config
 	var client string
-	var moment int
+	var check workload.RestoreCheck
 	cmd := &cobra.Command{
 		Use:   "restore --record FILE",
 		Short: "Restore a moment of an earlier run into any cluster, and compare every row with its record",
@@ -136,12 +136,14 @@ the record. The cluster that made the backups may be gone. A run of several clie
 			}
 			defer db.Close()
 			config.Logf = a.logf
-			report, err := workload.CheckRestore(ctx, db, config, moment)
+			report, err := workload.CheckRestore(ctx, db, config, check)
 			return printReport(ctx, a, report, err)
 		}),
 	}
 	cmd.Flags().StringVar(&config.Record, "record", "", "the `file` with this client's record")
-	cmd.Flags().IntVar(&moment, "moment", 0, "which of the run's moments, where 1 is inside the aborted import (default the end)")
+	cmd.Flags().IntVar(&check.Moment, "moment", 0, "which of the run's moments, where 1 is inside the aborted import (default the end)")
+	cmd.Flags().BoolVar(&check.ImportsOnly, "imports-only", false, "restore and compare only the shipments that the imports land among")
+	cmd.Flags().BoolVar(&check.CompareOnly, "compare-only", false, "compare the rows that an earlier call restored")
 	cobra.CheckErr(cmd.MarkFlagRequired("record"))
 	addTeamFlags(cmd, &client, &config.Team)
 	return cmd

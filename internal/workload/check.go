@@ -61,13 +61,13 @@ func (r *run) checkMoment(ctx context.Context, m moment, prefix string) error {
 	if _, err := r.audit(ctx, "the scan as of "+m.String(), m.At, driver.Scanner(r.db.AsOf(m.At), "")); err != nil {
 		return err
 	}
-	return r.checkRestore(ctx, m, prefix)
+	return r.checkRestore(ctx, m, prefix, nil)
 }
 
-func (r *run) checkRestore(ctx context.Context, m moment, prefix string) error {
+func (r *run) checkRestore(ctx context.Context, m moment, prefix string, span *waybill.Span) error {
 	started := time.Now()
 	restored, err := team.Once(ctx, r.team, func() (waybill.Restored, error) {
-		return r.db.Restore(ctx, r.chain.url, waybill.RestoreOptions{AsOf: m.At, IntoPrefix: []byte(prefix)})
+		return r.db.Restore(ctx, r.chain.url, waybill.RestoreOptions{AsOf: m.At, Span: span, IntoPrefix: []byte(prefix)})
 	})
 	if err != nil {
 		return err
@@ -98,9 +98,19 @@ func (r *run) audit(ctx context.Context, name string, at waybill.Timestamp, scan
 	return rows, err
 }
 
-// CheckRestore restores a moment of the run in config.Record, counted from 1, and compares every row
-// with the record. Zero is the last moment, the chain's end. The cluster that the run used may be gone.
-func CheckRestore(ctx context.Context, db *waybill.DB, config Config, nth int) (Report, error) {
+// RestoreCheck says what [CheckRestore] does.
+type RestoreCheck struct {
+	// Moment counts from 1. Zero is the last, the chain's end.
+	Moment int
+	// ImportsOnly takes only the keys around the imports.
+	ImportsOnly bool
+	// CompareOnly compares the rows that an earlier call has restored.
+	CompareOnly bool
+}
+
+// CheckRestore restores a moment of the run in config.Record, and compares every row with the record.
+// The cluster that the run used may be gone.
+func CheckRestore(ctx context.Context, db *waybill.DB, config Config, check RestoreCheck) (Report, error) {
 	r := &run{Config: config, db: db}
 	return r.execute(ctx, func(ctx context.Context) error {
 		s, err := readRecord(r.Record)
@@ -110,9 +120,19 @@ func CheckRestore(ctx context.Context, db *waybill.DB, config Config, nth int) (
 		if err := r.adopt(ctx, s); err != nil {
 			return err
 		}
-		if nth = cmp.Or(nth, len(s.Moments)); nth < 1 || nth > len(s.Moments) {
+		nth := cmp.Or(check.Moment, len(s.Moments))
+		if nth < 1 || nth > len(s.Moments) {
 			return api.Errorf(api.Code_INVALID, "the record has %d moments: %v", len(s.Moments), s.Moments)
 		}
-		return r.checkRestore(ctx, s.Moments[nth-1], fmt.Sprintf("restored-%d/", nth))
+		var span *waybill.Span
+		if check.ImportsOnly {
+			span = new(waybill.Between(r.ledger.NarrowToImports()))
+		}
+		m, prefix := s.Moments[nth-1], fmt.Sprintf("restored-%d/", nth)
+		if check.CompareOnly {
+			_, err := r.audit(ctx, "the restore to "+m.String(), m.At, driver.Scanner(db, prefix))
+			return err
+		}
+		return r.checkRestore(ctx, m, prefix, span)
 	})
 }

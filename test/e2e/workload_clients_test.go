@@ -47,6 +47,12 @@ func TestWorkloadSpreadOverSeveralClients(t *testing.T) {
 		require.EqualValues(t, 1, clients(0, "restore", "--moment", moment)["restores_checked"])
 	}
 
+	narrow := clients(0, "restore", "--moment", "2", "--imports-only")["rows_compared"]
+	require.Greater(t, narrow, 50.0*6)
+	require.Less(t, narrow, loud["rows_compared"].(float64)/2)
+
+	require.Equal(t, narrow, clients(0, "restore", "--moment", "2", "--imports-only", "--compare-only")["rows_compared"])
+
 	// Only the last client reads this key, and all of them fail.
 	start(t, "put", fmt.Sprint(loud["prefix"], "d/002/stray"), "row", "--endpoints", c.Endpoints[0]).requireExit(0)
 	spoilt := clients(1, ledger("--quiet", "--rate", "200")...)

@@ -59,6 +59,8 @@ type Ledger struct {
 
 	// Imports land among the shipments in [importFrom, importTo).
 	importFrom, importTo uint32
+	// Audits cover the blocks in [narrowFrom, narrowTo), or everything if both are zero.
+	narrowFrom, narrowTo uint32
 
 	share     Share
 	block     uint32 // how many shipments in a row belong to one share

@@ -132,16 +132,25 @@ func (l *Ledger) shipmentRows(shipment uint32, h *history, timestamp uint64, yie
 func (l *Ledger) eachPiece(ctx context.Context, timestamp uint64, moves []Move, work func(context.Context, piece) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(min(4*runtime.GOMAXPROCS(0), piecesAtOnce) * min(int(l.share.Of), 4))
-	for _, p := range l.indexPieces(moves) {
-		group.Go(func() error { return work(groupCtx, p) })
+	if l.narrowTo == 0 {
+		for _, p := range l.indexPieces(moves) {
+			group.Go(func() error { return work(groupCtx, p) })
+		}
 	}
 	blocks := (l.config.Shipments + l.block - 1) / l.block
 	for i := uint32(0); i < blocks && groupCtx.Err() == nil; i++ {
-		if block := scramble(i, blocks, l.seed); l.owns(block * l.block) {
+		if block := scramble(i, blocks, l.seed); l.owns(block*l.block) && block >= l.narrowFrom && block < cmp.Or(l.narrowTo, blocks) {
 			group.Go(func() error { return work(groupCtx, l.blockPiece(block, timestamp)) })
 		}
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// NarrowToImports has later audits cover only the blocks of shipments that the imports land among, and
+// returns their keys.
+func (l *Ledger) NarrowToImports() (from, to []byte) {
+	l.narrowFrom, l.narrowTo = l.importFrom/l.block, (l.importTo+l.block-1)/l.block
+	return l.blockPiece(l.narrowFrom, 0).from, l.blockPiece(l.narrowTo-1, 0).to
 }
 
 // Audit compares every row of the store with the record, and returns how many rows it read.
