@@ -17,8 +17,9 @@ Each bug below failed a test before it was fixed.
 | An import, restore, revert or backup that had succeeded exited 1, "nothing was applied" | That printing the result cannot fail | Exit code 4 (48a354d). `TestChangeThatCannotBePrintedIsNotReportedAsFailed` |
 | A call under a caller's own ID was told `conflict`, and its earlier copy then committed. Shown only with a stand-in for the store | That all copies conflict if one does. One also conflicts because history has just moved past its reads | The call is barred first (38caba2). `TestRefusalAfterDoubtBarsOnlyThatCallOfAnOwnID` |
 | In TypeScript, a function given to `update` threw because it missed an acknowledged write. Shown with a stand-in for a slow clock | That the commit checks every snapshot for freshness. A function that throws has no commit | Its reads are checked before its error is passed on. The client's test of a snapshot that was not fresh |
+| The same `conflict` reached thin clients, whose earlier copy no node knows of. TypeScript's `update` would have run its function again | That barring a call covers copies sent through another node | The end of history is `not_covered`, so a conflict holds for every copy. `TestReadsFromBeforeHistoryAreNoConflict` |
 
-The cores of leases, commits, imports and chains gave none. All nine lie at an edge: a library's default, a limit,
+The cores of leases, commits, imports and chains gave none. All of these lie at an edge: a library's default, a limit,
 a path of failure, or the end of history.
 
 ## Read and found sound
@@ -39,7 +40,5 @@ a path of failure, or the end of history.
 - Nothing was run against Amazon itself. The independent server in the tests is versitygw.
 - A backup is not read back, and expiry deletes the links beneath a base without reading that back. A server that
   ignores the checksum, or damages an object later, is found out by `backup verify`.
-- The TypeScript client takes a conflict for final even after an unanswered call. As above, that call could still
-  commit if the transaction is as old as `history`.
 - A proxy that answers a listing with 200 and some other well-formed XML makes the directory look empty.
 - S3's directory buckets do not list in order, and are not supported.

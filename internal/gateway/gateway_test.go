@@ -18,7 +18,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/gateway"
+	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/server"
 	"github.com/tallowmere/waybill/internal/server/servertest"
 )
@@ -188,5 +190,23 @@ func TestFailureThatNamesTheLongestKeyKeepsItsCode(t *testing.T) {
 		_, err := client.Txn(t.Context(), &api.TxnRequest{Conditions: []*api.TxnRequest_Condition{{Key: key}}})
 		require.Equal(t, api.Code_CONDITION_FAILED, api.AsError(err).Code, err)
 		require.ErrorContains(t, err, "is not met")
+	}
+}
+
+// P4: a thin client takes a conflict for the answer to every copy of its request. A copy that meets the end
+// of history cannot speak for an earlier one, whose reads may have been checked in time.
+func TestReadsFromBeforeHistoryAreNoConflict(t *testing.T) {
+	t.Parallel()
+	db := servertest.Start(t, 1).KV(0)
+	h := httpAPI{t, gateway.Handler(db)}
+	readAt := h.field(h.post("/v1/get", `{"key":"a"}`, http.StatusNotFound), "read_timestamp")
+	later, err := db.Put(t.Context(), keys.User([]byte("b")), nil)
+	require.NoError(t, err)
+	_, err = db.Router().Do(t.Context(), &wire.Request{Key: keys.Users.Start, End: keys.Users.End, Collect: &wire.Collect{Oldest: later}})
+	require.NoError(t, err)
+	for _, id := range []string{``, `"id":"mine",`} {
+		refusal := h.post("/v1/txn", `{`+id+`"read_timestamp":"`+readAt+`","reads":[{"key":"a"}],"then":[{"delete":{"key":"b"}}]}`, http.StatusBadRequest)
+		require.Contains(t, refusal.Body.String(), `"code":"not_covered"`)
+		require.Contains(t, refusal.Body.String(), `"windows":[{"start":"`+strconv.FormatUint(later, 10))
 	}
 }

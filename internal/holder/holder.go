@@ -216,15 +216,19 @@ func (h *Holder) reach(req *wire.Request, ts, now hlc.Timestamp) verdict {
 		oldest = h.state.OldestIn(req.Span())
 	}
 	if ts < oldest || ts > hlc.Add(h.mark.Present(now), hlc.MaxOffset) {
-		err := api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: the cluster covers %s to %s",
-			showTime(ts), showTime(oldest), showTime(now))
-		err.Windows = []*api.Window{{Start: oldest, End: now}}
-		return refuse(err)
+		return refuse(notCovered(ts, oldest, now))
 	}
 	if ts > h.mark.Present(now) {
 		return waitFor(waitForClock(now, ts))
 	}
 	return verdict{}
+}
+
+func notCovered(ts, oldest, now hlc.Timestamp) error {
+	err := api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: the cluster covers %s to %s",
+		showTime(ts), showTime(oldest), showTime(now))
+	err.Windows = []*api.Window{{Start: oldest, End: now}}
+	return err
 }
 
 // adopt lets a request go on with a timestamp that another holder chose.

@@ -236,10 +236,11 @@ func (h *Holder) refresh(c *Call) Wait {
 	return h.finish(c, r, &wire.Response{Timestamp: r.at, Resume: resume(c.Request, r.span, nil)}, err)
 }
 
-// unchanged returns a conflict if a span has a version in (from, to].
+// unchanged returns a conflict if a span has a version in (from, to]. That the history is gone is no
+// conflict, since an earlier copy of the same commit may have passed, and clients take a conflict as final.
 func (h *Holder) unchanged(state *command.State, s *wire.Span, from, to hlc.Timestamp) error {
 	if from < state.Oldest {
-		return api.Errorf(api.Code_CONFLICT, "the transaction read at %s, before the history that is kept", showTime(from))
+		return notCovered(from, state.Oldest, h.env.Clock.Now())
 	}
 	changed, err := h.env.Engine.Changed(s.Span(), from, to, state.Committed)
 	if err == nil && changed {

@@ -92,7 +92,7 @@ export class Client {
       try {
         return { value, timestamp: request ? (await this.commit(randomUUID(), request, deadline)).timestamp : await this.now(options) };
       } catch (error) {
-        if (!hasCode(error, "conflict", "aborted") || !(await deadline.backOff())) throw error;
+        if (!hasCode(error, "conflict", "aborted", "not_covered") || !(await deadline.backOff())) throw error;
       }
     }
   }
@@ -111,7 +111,7 @@ export class Client {
   private async overtaken(attempt: Attempt, deadline: Deadline): Promise<boolean> {
     const { reads, read_timestamp } = attempt.end() ?? {};
     if (!read_timestamp) return false;
-    return this.transport.ask("/v1/txn", { reads, read_timestamp }, deadline).then(() => false, (error) => hasCode(error, "conflict"));
+    return this.transport.ask("/v1/txn", { reads, read_timestamp }, deadline).then(() => false, (error) => hasCode(error, "conflict", "not_covered"));
   }
 
   /** Sends the same request until it is answered. The ID makes the cluster apply it once. */

@@ -141,6 +141,26 @@ test("a refusal after a lost answer leaves the outcome unknown", async () => {
   await assert.rejects(db.put("unsent", "v", { signal: AbortSignal.abort() }), { code: "unavailable" });
 });
 
+test("a snapshot that history has passed runs again, unless an earlier copy of its commit is unanswered", async () => {
+  let runs = 0;
+  const ancient = (text: string, real: Response) => new Response(JSON.stringify({ ...JSON.parse(text), read_timestamp: "1" }) + "\n", real);
+  await spoilt("/v1/get", 1, ancient).update((tx) => (runs++, increment(tx, "outlived")));
+  assert.deepEqual([runs, (await db.get("outlived"))?.value], [2, "1"]);
+
+  // The first copy commits unheard, and the second is refused as the cluster would once history has moved on.
+  let copies = 0;
+  const late = new Client(cluster.endpoints, {
+    fetch: async (url, init) => {
+      if (!String(url).endsWith("/v1/txn")) return fetch(url, init);
+      if (copies++ === 0) return fetch(url, init).then(lose);
+      return fetch(url, { ...init, body: JSON.stringify({ ...JSON.parse(init!.body as string), id: undefined, read_timestamp: "1" }) });
+    },
+    timeoutMs: 5000,
+  });
+  await assert.rejects(late.update((tx) => (runs++, increment(tx, "outlived"))), { code: "outcome_unknown" });
+  assert.deepEqual([runs, (await db.get("outlived"))?.value], [3, "2"]);
+});
+
 test("a scan that is cut short goes on in the same snapshot", async () => {
   const all = ["s/1", "s/2", "s/3", "s/4"];
   const firstLine = async (text: string, real: Response) => {
