@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/rpc"
 	"github.com/tallowmere/waybill/internal/span"
 )
@@ -99,10 +100,8 @@ func whileUnavailable(ctx context.Context, call func() error) error {
 		if last == nil || ctx.Err() == nil {
 			last = err // It says more than that time ran out.
 		}
-		select {
-		case <-ctx.Done():
+		if !pace.Sleep(ctx, 50*time.Millisecond) {
 			return last
-		case <-time.After(50 * time.Millisecond):
 		}
 	}
 }

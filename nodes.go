@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 // Drain returns once a node holds no lease. It keeps its replicas, and takes no leases or new replicas
@@ -54,9 +55,7 @@ func (db *DB) order(ctx context.Context, node int, order api.OrderNodeRequest_Or
 		if progress != nil {
 			progress(remaining)
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !pace.Sleep(ctx, pause) {
 			return api.Errorf(api.Code_OUTCOME_UNKNOWN, "node %d has its order, but is not done: %s", node, remaining)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/chain"
 	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 const (
@@ -38,13 +39,8 @@ func Pin(ctx context.Context, store blob.Store, job uint64, from chain.ID, now h
 	}
 	var renewing sync.WaitGroup
 	renewing.Go(func() {
-		for {
-			select {
-			case <-time.After(renewEvery):
-				_ = write() // There are many more tries before the pin lapses.
-			case <-ctx.Done():
-				return
-			}
+		for pace.Sleep(ctx, renewEvery) {
+			_ = write() // There are many more tries before the pin lapses.
 		}
 	})
 	stop = func() {

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/keys"
 	"github.com/tallowmere/waybill/internal/kv"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/systable"
 )
 
@@ -121,9 +122,7 @@ func (s *Service) editSchedule(ctx context.Context, location blob.Location, edit
 func (s *Service) RunSchedules(ctx context.Context) {
 	for {
 		mean := lookEvery * time.Duration(max(len(s.cfg.DB.Router().Stores()), 1))
-		select {
-		case <-time.After(mean/2 + rand.N(mean)):
-		case <-ctx.Done():
+		if !pace.Sleep(ctx, mean/2+rand.N(mean)) {
 			return
 		}
 		if err := s.startDue(ctx); err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 const (
@@ -159,9 +160,7 @@ func (s *s3Store) retry(ctx context.Context, name string, attempt func() error) 
 		if failure.Code != api.Code_UNAVAILABLE || time.Since(firstFailure) > patience {
 			return failure
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !pace.Sleep(ctx, pause) {
 			return failure
 		}
 	}

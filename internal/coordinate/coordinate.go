@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/route"
 )
@@ -97,9 +98,7 @@ func (c *Coordinator) Commit(commit *wire.Commit, urgent bool, done func(*wire.R
 // it came. The node may be cut off, and the client had better ask the others than wait out its patience.
 func (c *Coordinator) watch(ctx context.Context, anchor []byte, giveUp func()) {
 	for c.store.Lookup(anchor, false).GetHolder() != 0 {
-		select {
-		case <-time.After(lookEvery):
-		case <-ctx.Done():
+		if !pace.Sleep(ctx, lookEvery) {
 			return
 		}
 	}

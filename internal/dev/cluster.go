@@ -23,6 +23,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 const (
@@ -256,9 +257,7 @@ func poll(ctx context.Context, check func() error) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-time.After(pollEvery):
-		case <-ctx.Done():
+		if !pace.Sleep(ctx, pollEvery) {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 )
 
@@ -130,9 +131,7 @@ func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 		}
 		r.shun(store)
 		probeMoved.Hit()
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !pace.Sleep(ctx, pause) {
 			return err
 		}
 	}

@@ -134,9 +134,7 @@ func (p *Protocol) takeTurn(ctx context.Context, id uint64) (*wire.ImportEntry, 
 			return entry, err
 		}
 		probeQueued.Hit()
-		select {
-		case <-time.After(turnPoll):
-		case <-ctx.Done():
+		if !pace.Sleep(ctx, turnPoll) {
 			return nil, api.AsError(ctx.Err())
 		}
 	}

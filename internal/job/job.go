@@ -19,6 +19,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 // Runner does the work of one kind of job.
@@ -121,17 +122,8 @@ func (h *Handle) persist(ctx context.Context, write func() (*wire.JobRecord, err
 			probeFenced.Hit()
 			h.disown()
 			return err
-		case api.HasCode(err, api.Code_INVALID) || !pause(ctx, retryEvery):
+		case api.HasCode(err, api.Code_INVALID) || !pace.Sleep(ctx, retryEvery):
 			return err
 		}
 	}
-}
-
-// pause waits for d, and reports whether ctx is still live.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

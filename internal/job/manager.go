@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/kv"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/systable"
 )
@@ -149,7 +150,7 @@ func (m *Manager) launch(s *state) {
 
 func (m *Manager) repeat(gap func() time.Duration, step func(context.Context) error) {
 	m.running.Go(func() {
-		for pause(m.ctx, gap()) {
+		for pace.Sleep(m.ctx, gap()) {
 			ctx, cancel := context.WithTimeout(m.ctx, claimFor)
 			if err := step(ctx); err != nil {
 				m.log.Debug("the job roster is out of reach", "error", err)

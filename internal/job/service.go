@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 // longestWait is how long GetJob waits for a running job.
@@ -58,7 +59,7 @@ func (m *Manager) GetJob(ctx context.Context, req *api.GetJobRequest) (*api.Job,
 		if err != nil || !req.Wait || job.State != api.Job_RUNNING || waited >= longestWait {
 			return job, err
 		}
-		if !pause(ctx, min(2*time.Millisecond+waited/32, longestWait/10)) {
+		if !pace.Sleep(ctx, min(2*time.Millisecond+waited/32, longestWait/10)) {
 			return job, nil
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 // turn is one node's time as a job's owner.
@@ -39,7 +40,7 @@ func (t turn) drive(ctx context.Context) {
 		}
 		if err := step(ctx); err != nil && ctx.Err() == nil {
 			t.log.Warn("job cannot finish yet", "error", err)
-			pause(ctx, renewEvery)
+			pace.Sleep(ctx, renewEvery)
 		}
 		if job := t.record.Load().Job; job.State != api.Job_RUNNING {
 			t.log.Info("job "+job.State.Name(), "error", job.Error.GetMessage())

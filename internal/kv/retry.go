@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/span"
 )
@@ -107,12 +108,8 @@ func (tx *Tx) freshen(wanted span.Set, settle bool) error {
 
 // backOff waits for a random time that grows with tries. If ctx ends first it returns cause.
 func backOff(ctx context.Context, tries int, cause error) error {
-	timer := time.NewTimer(rand.N(min(firstBackoff<<min(tries-1, 16), maxBackoff)))
-	defer timer.Stop()
-	select {
-	case <-timer.C:
+	if pace.Sleep(ctx, rand.N(min(firstBackoff<<min(tries-1, 16), maxBackoff))) {
 		return nil
-	case <-ctx.Done():
-		return fmt.Errorf("%w; gave up after %d tries: %w", cause, tries, ctx.Err())
 	}
+	return fmt.Errorf("%w; gave up after %d tries: %w", cause, tries, ctx.Err())
 }

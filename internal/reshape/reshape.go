@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/balance"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 const (
@@ -42,10 +43,7 @@ func pursue(ctx context.Context, router Router, next func() (req *wire.Request, 
 				return err
 			}
 		}
-		select {
-		case <-time.After(retryPause):
-		case <-ctx.Done():
-		}
+		pace.Sleep(ctx, retryPause)
 	}
 	return api.Errorf(api.Code_REFUSED, "the ranges keep changing their replicas; try again once they have settled")
 }

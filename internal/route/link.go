@@ -156,7 +156,7 @@ func (l *link) run(ctx context.Context) {
 			turn = -1
 		}
 		l.markTried()
-		if !sleep(ctx, reconnectEvery) {
+		if !pace.Sleep(ctx, reconnectEvery) {
 			return
 		}
 		select {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 const (
@@ -139,18 +140,18 @@ func (c *call) giveWay(ctx context.Context) bool {
 	}
 	if !c.req.Begins() {
 		pause := refusedPause << min(c.round-eagerRounds, lockDoublings)
-		return sleep(ctx, pause+rand.N(pause))
+		return pace.Sleep(ctx, pause+rand.N(pause))
 	}
 	if c.crowded {
 		c.router.overload.crowd.Add(1)
 		defer c.router.overload.crowd.Add(-1)
 		pause := refusedPause << min(c.round-1, lockDoublings)
-		return sleep(ctx, pause+rand.N(pause))
+		return pace.Sleep(ctx, pause+rand.N(pause))
 	}
 	waiting := &c.router.overload.waiting
 	pause := refusedPause * time.Duration(max(waiting.Add(1)/backlogLevel/2, 1))
 	defer waiting.Add(-1)
-	return sleep(ctx, pause+rand.N(pause))
+	return pace.Sleep(ctx, pause+rand.N(pause))
 }
 
 // sheds reports whether a call that a round has left unserved should fail at once. It need not have been

@@ -80,7 +80,7 @@ func (r *Router) watchEndpoint(ctx context.Context, endpoint string) {
 		}
 		if err == nil {
 			failures = 0
-			for sleep(ctx, rosterAtMost) && r.connected() {
+			for pace.Sleep(ctx, rosterAtMost) && r.connected() {
 				continue
 			}
 			continue
@@ -89,7 +89,7 @@ func (r *Router) watchEndpoint(ctx context.Context, endpoint string) {
 		r.roster.lastErr = err
 		r.roster.mu.Unlock()
 		if r.connected() {
-			sleep(ctx, rosterEvery)
+			pace.Sleep(ctx, rosterEvery)
 		} else {
 			Backoff(ctx, failures+4)
 		}
@@ -128,7 +128,7 @@ func (r *Router) watchRoster(ctx context.Context) {
 		if r.askAny(ctx, turn, ask) != nil {
 			turn++
 		}
-		sleep(ctx, rosterAtMost)
+		pace.Sleep(ctx, rosterAtMost)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 // Tasks is a set of goroutines that end together. Unlike a bare sync.WaitGroup, it lets Go race
@@ -48,13 +50,5 @@ func (t *Tasks) Close() {
 // never for over a tenth of a second. It returns false if ctx has ended.
 func Backoff(ctx context.Context, failures int) bool {
 	longest := min(time.Millisecond<<min(max(failures-1, 0), 7), 100*time.Millisecond)
-	return sleep(ctx, longest/2+rand.N(longest/2))
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	return pace.Sleep(ctx, longest/2+rand.N(longest/2))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/span"
 )
 
@@ -89,7 +90,7 @@ func (r *Router) observe(ctx context.Context) hlc.Timestamp {
 		return 0
 	}
 	// A holder refuses reads that are too far ahead of its clock, so let the slowest one catch up.
-	if lag := time.Duration(highest-lowest) - hlc.MaxOffset/2; lag > 0 && !sleep(ctx, min(lag, hlc.MaxOffset)) {
+	if lag := time.Duration(highest-lowest) - hlc.MaxOffset/2; lag > 0 && !pace.Sleep(ctx, min(lag, hlc.MaxOffset)) {
 		return 0
 	}
 	return highest

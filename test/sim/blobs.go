@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 // beforeBlob delays each request and reply of the blob server, and loses some while it is failing.
@@ -14,7 +15,7 @@ func (w *world) beforeBlob(ctx context.Context, _ blobtest.Call) error {
 	if failing && w.dice.oneIn(8) {
 		delay = between(w.dice, time.Millisecond, 2*time.Second)
 	}
-	if !sleep(ctx, delay) || failing && w.dice.oneIn(4) {
+	if !pace.Sleep(ctx, delay) || failing && w.dice.oneIn(4) {
 		return blobtest.Unreachable()
 	}
 	return nil

@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"context"
 	"math"
 	"math/rand/v2"
 	"sync"
-	"time"
 )
 
 // dice is a stream of random choices that is safe for concurrent use.
@@ -37,12 +35,3 @@ func between[N ~int | ~int64 | ~uint64](d dice, least, most N) N {
 }
 
 func oneOf[T any](d dice, choices ...T) T { return choices[d.IntN(len(choices))] }
-
-// sleep waits for d, and reports false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

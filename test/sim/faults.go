@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/waybill/internal/crashfs"
 	"github.com/tallowmere/waybill/internal/hlc"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 // fault is one thing going wrong for a while. Its methods return once they have put it right.
@@ -43,7 +44,7 @@ func (w *world) injectFaults(d dice) {
 	reshaper := operator{w, d.fork()}
 	running.Go(func() { reshaper.run(ctx) })
 	gap := between(d, 600*time.Millisecond, 4*time.Second)
-	for sleep(ctx, time.Duration(d.Int64N(int64(gap)))) {
+	for pace.Sleep(ctx, time.Duration(d.Int64N(int64(gap)))) {
 		f, kind := fault{w, d.fork(), ctx, oneOf(d, w.machines...), oldDisks}, oneOf(d, kinds...)
 		running.Go(func() {
 			if f.dice.oneIn(2) {
@@ -89,7 +90,7 @@ func (f fault) last(format string, args ...any) {
 		d = 1500*time.Millisecond + time.Duration(f.dice.Int64N(int64(2*time.Second)))
 	}
 	f.logf(format+" for %v", append(args, d.Round(time.Millisecond))...)
-	sleep(f.ctx, d)
+	pace.Sleep(f.ctx, d)
 }
 
 // down takes the target down by stop, unless another fault has it, and starts it again later.
@@ -239,7 +240,7 @@ func (f fault) loseReplies() {
 	paths := slices.DeleteFunc(f.pathsOf(f.target), func(p path) bool { return p.from != f.target.address || f.dice.oneIn(3) })
 	f.logf("losing replies on %v", paths)
 	open := f.network.block(paths)
-	sleep(f.ctx, between(f.dice, 5*time.Millisecond, 500*time.Millisecond))
+	pace.Sleep(f.ctx, between(f.dice, 5*time.Millisecond, 500*time.Millisecond))
 	f.network.reset(paths)
 	open()
 }
@@ -255,7 +256,7 @@ func (f fault) resetConnections() {
 	f.logf("resetting connections")
 	for range between(f.dice, 1, 20) {
 		f.network.reset(f.somePaths())
-		sleep(f.ctx, between(f.dice, time.Millisecond, 100*time.Millisecond))
+		pace.Sleep(f.ctx, between(f.dice, time.Millisecond, 100*time.Millisecond))
 	}
 }
 

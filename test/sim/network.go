@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/internal/inlet"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 // address names a machine.
@@ -75,7 +76,7 @@ func (s *socket) unplug(silent bool) {
 }
 
 func (s *socket) dial(ctx context.Context, to string) (net.Conn, error) {
-	for sleep(ctx, 2*s.network.latency) {
+	for pace.Sleep(ctx, 2*s.network.latency) {
 		near, listener, err := s.connect(address(to))
 		if err != nil {
 			return nil, err
@@ -84,7 +85,7 @@ func (s *socket) dial(ctx context.Context, to string) (net.Conn, error) {
 			listener.Hand(near.peer)
 			return near, nil
 		}
-		sleep(ctx, 200*time.Millisecond)
+		pace.Sleep(ctx, 200*time.Millisecond)
 	}
 	return nil, ctx.Err()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/route"
 	"github.com/tallowmere/waybill/internal/span"
 )
@@ -21,7 +22,7 @@ type operator struct {
 
 func (o operator) run(ctx context.Context) {
 	gap := between(o.dice, 500*time.Millisecond, 5*time.Second)
-	for sleep(ctx, time.Duration(o.dice.Int64N(int64(gap)))) {
+	for pace.Sleep(ctx, time.Duration(o.dice.Int64N(int64(gap)))) {
 		o.act(ctx)
 	}
 }
