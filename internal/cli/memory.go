@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 const (
@@ -25,17 +27,12 @@ const (
 // paceCollector bounds the garbage between collections, until ctx ends.
 func paceCollector(ctx context.Context) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for percent, tick := 0, time.Tick(time.Second); ; {
+	for percent := 0; ctx.Err() == nil; pace.Sleep(ctx, pace.Coarse(time.Second)) {
 		metrics.Read(live)
 		// A change stops the world for a moment.
 		if wanted := gcPercentFor(live[0].Value.Uint64()); wanted != percent {
 			percent = wanted
 			debug.SetGCPercent(percent)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
 		}
 	}
 }
@@ -55,12 +52,7 @@ func trimWhenIdle(ctx context.Context) {
 		return samples[0].Value.Uint64(), samples[1].Value.Uint64() - samples[2].Value.Uint64()
 	}
 	var before, needed uint64
-	for tick := time.Tick(trimPeriod); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-		}
+	pace.Every(ctx, trimPeriod, func() {
 		allocated, kept := read()
 		if allocated-before >= idleBytes {
 			needed = 0
@@ -70,5 +62,5 @@ func trimWhenIdle(ctx context.Context) {
 			_, needed = read()
 		}
 		before = allocated
-	}
+	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 const (
@@ -138,8 +139,9 @@ func (g *Gossip) call(ctx context.Context, addresses []string, period time.Durat
 		if time.Since(began) >= period {
 			return true
 		}
-		wait(ctx, breath, nil)
-		wait(ctx, round-breath, changed)
+		exchanged := time.Now()
+		wait(ctx, round, changed)
+		wait(ctx, breath-time.Since(exchanged), nil)
 	}
 }
 
@@ -199,10 +201,10 @@ func (g *Gossip) keepSaved(ctx context.Context) {
 	}
 }
 
-// wait returns after d, or sooner when ctx ends or early is closed.
+// wait returns after about d, or sooner when ctx ends or early is closed.
 func wait(ctx context.Context, d time.Duration, early <-chan struct{}) {
 	select {
-	case <-time.After(d):
+	case <-time.After(pace.Coarse(d)):
 	case <-early:
 	case <-ctx.Done():
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/member"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/route"
 	"github.com/tallowmere/waybill/internal/span"
 	"github.com/tallowmere/waybill/internal/store"
@@ -47,18 +48,12 @@ func New(cfg Config) *Service { return &Service{cfg: cfg} }
 
 // Run reads the meter at each period, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	ticker := time.NewTicker(Period)
-	defer ticker.Stop()
-	for last := time.Now(); ; {
-		select {
-		case <-ticker.C:
-			now := time.Now()
-			s.endPeriod(max(now.Sub(last), time.Millisecond))
-			last = now
-		case <-ctx.Done():
-			return
-		}
-	}
+	last := time.Now()
+	pace.Every(ctx, Period, func() {
+		now := time.Now()
+		s.endPeriod(max(now.Sub(last), time.Millisecond))
+		last = now
+	})
 }
 
 func (s *Service) endPeriod(length time.Duration) {

@@ -46,6 +46,7 @@ type Router struct {
 
 	links   atomic.Pointer[map[wire.StoreID]*link] // replaced, never changed
 	linksMu sync.Mutex
+	used    chan struct{} // a link has taken a call
 
 	tasks *Tasks
 }
@@ -93,6 +94,7 @@ func newRouter(options rpc.Options, node *NodeConfig) *Router {
 		cache:     newCache(),
 		misses:    make(chan struct{}, maxLookups),
 		refreshes: make(chan struct{}, maxLookups),
+		used:      make(chan struct{}, 1),
 		started:   time.Now(),
 		rounds:    rounds{pacer: pace.New(narrowHold)},
 		overload:  overload{sinceFault: faultTicks, sinceShed: relapseTicks},

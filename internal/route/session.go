@@ -43,7 +43,7 @@ type session struct {
 	sent     map[uint64]*waiter
 	watchers map[uint64]context.CancelFunc
 	ticks    int
-	usedAt   int // the tick of the last call
+	unused   int // ticks since the last call
 	quiet    int // ticks since a ping that is still unanswered
 	idle     int // ticks with nothing to wait for
 }
@@ -145,6 +145,9 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 	if len(taken) == 0 && !ping {
 		return taken, frames
 	}
+	if len(taken) > 0 {
+		pace.Signal(s.link.router.used)
+	}
 	select {
 	case <-s.answered:
 	default:
@@ -158,7 +161,7 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 			gets++
 		}
 		s.lastID++
-		s.sent[s.lastID], w.sentAt, w.sentTime, s.usedAt = w, s.ticks, now, s.ticks
+		s.sent[s.lastID], w.sentAt, w.sentTime, s.unused = w, s.ticks, now, 0
 		if f.Bytes = w.request.AppendTo(f.Bytes, s.lastID); f.Size() >= batchBytes {
 			// The ping keeps a node audible while it takes in a long queue.
 			f.Bytes = wire.AppendPing(f.Bytes)

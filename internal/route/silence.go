@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 )
 
@@ -25,6 +26,8 @@ const (
 	overdueTicks = 25
 	importTicks  = 600
 	sweepTicks   = 5
+	// A node whose links all have nothing to wait for takes this many ticks as one.
+	restTicks = 10
 	// A request may take a tick for this many bytes to cross the network.
 	bytesPerTick = 1 << 20
 )
@@ -53,22 +56,24 @@ func patienceFor(req *wire.Request, size, silences int) patience {
 
 // watchLinks is the router's one timer. Calls have none of their own.
 func (r *Router) watchLinks(ctx context.Context) {
-	ticker := time.NewTicker(tickEvery)
-	defer ticker.Stop()
 	var offsets []int64
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
+	for resting := false; ; {
+		passed := 1
+		if resting && r.rest(ctx) {
+			passed = restTicks
+		} else if !pace.Sleep(ctx, tickEvery) {
 			return
 		}
+		resting = r.node != nil
 		offsets = offsets[:0]
 		late := 0
 		for _, l := range *r.links.Load() {
 			if s := l.session.Load(); s != nil {
-				if s.tick() {
+				waiting, dead := s.tick(passed)
+				if dead {
 					s.stream.Close() // and with it the session
 				}
+				resting = resting && !waiting
 				offsets, late = append(offsets, l.clockOffset.Load()), late+s.late()
 			}
 		}
@@ -82,11 +87,25 @@ func (r *Router) watchLinks(ctx context.Context) {
 	}
 }
 
-// tick pings a node that has gone quiet, and takes calls away from one that stays so. It reports
-// whether the connection should be given up.
-func (s *session) tick() (dead bool) {
+// rest lets restTicks pass, or reports false as soon as a link is used.
+func (r *Router) rest(ctx context.Context) bool {
+	select {
+	case <-time.After(pace.Coarse(restTicks * tickEvery)):
+		return true
+	case <-r.used:
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// tick pings a node that has gone quiet, and takes calls away from one that stays so. It reports whether an
+// answer is awaited, and whether the connection should be given up. Ticks that passed in a rest
+// bring the next ping nearer, but count against no node.
+func (s *session) tick(passed int) (waiting, dead bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.unused += passed
+	calls := len(s.sent) > 0 || len(s.watchers) > 0
 	if s.ticks++; s.ticks%sweepTicks == 0 {
 		s.sweep()
 	}
@@ -98,18 +117,18 @@ func (s *session) tick() (dead bool) {
 		if s.quiet++; s.quiet >= silentTicks {
 			s.giveUp()
 		}
-	case len(s.sent) > 0 || len(s.watchers) > 0 || s.idle >= s.pingEvery():
+	case calls || s.idle >= s.pingEvery():
 		s.quiet = 1
 		s.ping.Store(true)
 		s.flush()
 	default:
-		s.idle++
+		s.idle += passed
 	}
-	return s.quiet >= deadTicks && len(s.sent) == 0
+	return calls || s.quiet > 0, s.quiet >= deadTicks && len(s.sent) == 0
 }
 
 func (s *session) pingEvery() int {
-	if s.ticks-s.usedAt > unusedTicks {
+	if s.unused > unusedTicks {
 		return rareTicks
 	}
 	return idleTicks
@@ -119,7 +138,7 @@ func (s *session) pingEvery() int {
 func (s *session) use() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.usedAt = s.ticks
+	s.unused = 0
 }
 
 func (s *session) sweep() {
@@ -157,6 +176,7 @@ func (s *session) watch(ctx context.Context) (context.Context, context.CancelFun
 	s.lastID++
 	id := s.lastID
 	s.watchers[id] = cancel
+	pace.Signal(s.link.router.used)
 	return ctx, func() {
 		cancel()
 		s.mu.Lock()

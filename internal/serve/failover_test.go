@@ -109,6 +109,21 @@ func TestUnusedStreamStaysOpen(t *testing.T) {
 	})
 }
 
+func TestRestingNodeNoticesSilenceAsSoonAsABusyOne(t *testing.T) {
+	for idle := time.Minute; idle < time.Minute+time.Second; idle += 130 * time.Millisecond {
+		simulate(t, func(c *cluster) {
+			r := c.nodes[5].router
+			c.mustGet(r, "a")
+			time.Sleep(idle)
+			c.silence(1)
+			c.place(key("a"), 3)
+			took := c.mustGet(r, "a")
+			require.Greater(c.t, took, 300*time.Millisecond, "a rest counts against no node")
+			require.Less(c.t, took, 600*time.Millisecond)
+		})
+	}
+}
+
 func TestSilentNodeIsUsedAgainOnceItAnswers(t *testing.T) {
 	for _, silence := range []time.Duration{time.Second, 30 * time.Second} {
 		simulate(t, func(c *cluster) {

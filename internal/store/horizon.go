@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/command"
 	"github.com/tallowmere/waybill/internal/hlc"
 	"github.com/tallowmere/waybill/internal/mvcc"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 // horizon is the time before which this store may have forgotten transactions' outcomes, and so refuses
@@ -46,12 +47,12 @@ const expirySteps = 6
 // monotonic clock measures that. So a wall clock that jumps ahead for a while forgets nothing early.
 func (s *Store) expireOutcomes() {
 	var readings []hlc.Timestamp
-	s.every(s.cfg.OutcomeTime/expirySteps, func() {
+	for pace.Sleep(s.ctx, s.cfg.OutcomeTime/expirySteps) {
 		if !s.cfg.Liveness.ClockOK() {
-			return
+			continue
 		}
 		if readings = append(readings, s.cfg.Clock.Now()); len(readings) <= expirySteps {
-			return
+			continue
 		}
 		to := min(slices.Min(readings), hlc.Add(s.cfg.Clock.Now(), -s.cfg.OutcomeTime))
 		readings = readings[1:]
@@ -60,7 +61,7 @@ func (s *Store) expireOutcomes() {
 			return
 		}
 		s.expireRecords(to)
-	})
+	}
 }
 
 func (s *Store) expireRecords(horizon hlc.Timestamp) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/raftlog"
 	"github.com/tallowmere/waybill/internal/replica"
@@ -21,29 +22,16 @@ const (
 
 // maintain wakes all replicas when support between stores changes, and starts the periodic chores.
 func (s *Store) maintain() {
-	s.tasks.Go(func() { s.every(time.Second, s.cutLog) })
+	s.tasks.Go(func() { pace.Every(s.ctx, time.Second, s.cutLog) })
 	s.tasks.Go(s.expireOutcomes)
 	s.tasks.Go(func() {
 		var applied map[raftlog.GroupID]uint64
-		s.every(auditTime, func() { applied = s.auditIdle(applied) })
+		pace.Every(s.ctx, auditTime, func() { applied = s.auditIdle(applied) })
 	})
 	for {
 		select {
 		case <-s.cfg.Liveness.Changed():
 			s.wakeAll()
-		case <-s.ctx.Done():
-			return
-		}
-	}
-}
-
-func (s *Store) every(period time.Duration, chore func()) {
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			chore()
 		case <-s.ctx.Done():
 			return
 		}

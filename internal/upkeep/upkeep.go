@@ -121,7 +121,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		due = append(due, signal)
 		loops.Go(func() { upon(ctx, signal, chore) })
 	}
-	loops.Go(func() { upon(ctx, time.Tick(policyPeriod), k.spreadPolicy) })
+	loops.Go(func() { pace.Every(ctx, policyPeriod, func() { k.spreadPolicy(ctx) }) })
 	k.keepMeasuring(ctx, due)
 	loops.Wait()
 }
@@ -131,7 +131,7 @@ func (k *Keeper) Run(ctx context.Context) {
 func (k *Keeper) keepMeasuring(ctx context.Context, due []chan struct{}) {
 	k.measure(ctx)
 	stirred, measured := time.Now(), time.Now()
-	upon(ctx, time.Tick(period), func(ctx context.Context) {
+	pace.Every(ctx, period, func() {
 		if k.Store.Stirred() {
 			stirred = time.Now()
 		}
@@ -146,7 +146,7 @@ func (k *Keeper) keepMeasuring(ctx context.Context, due []chan struct{}) {
 	})
 }
 
-func upon[T any](ctx context.Context, signal <-chan T, chore func(context.Context)) {
+func upon(ctx context.Context, signal <-chan struct{}, chore func(context.Context)) {
 	for {
 		select {
 		case <-ctx.Done():
