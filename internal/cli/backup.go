@@ -71,7 +71,7 @@ func backupListCommand(a *app) *cobra.Command {
 					return err
 				}
 			}
-			defer a.warnOfDamage(archive)
+			defer a.explainListing(archive)
 			return table.flush()
 		}),
 	}
@@ -100,7 +100,7 @@ func backupWindowsCommand(a *app) *cobra.Command {
 				return err
 			}
 		}
-		defer a.warnOfDamage(archive)
+		defer a.explainListing(archive)
 		return table.flush()
 	})
 	return cmd
@@ -129,9 +129,12 @@ func backupVerifyCommand(a *app) *cobra.Command {
 	}
 }
 
-func (a *app) warnOfDamage(archive *waybill.Archive) {
+// explainListing says why a list of links or windows is short.
+func (a *app) explainListing(archive *waybill.Archive) {
 	if damage := archive.Damage(); damage != nil {
 		a.logf("warning: %v", damage)
+	} else if len(archive.Links()) == 0 {
+		a.logf("there is no backup at this URL")
 	}
 }
 
