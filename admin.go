@@ -65,8 +65,8 @@ type Status struct {
 }
 
 // Init founds a cluster on the first endpoint that answers, and returns the cluster's ID. It waits
-// for one to listen, and then until the ranges are replicated. It is refused if that node, or any
-// node of its join list that answers, already has a cluster.
+// for one to listen, for a second node of its join list, and then until the ranges are replicated.
+// It is refused if that node, or any node of its join list that answers, already has a cluster.
 func Init(ctx context.Context, endpoints []string, opts ...Option) (cluster string, err error) {
 	if len(endpoints) == 0 {
 		return "", api.Errorf(api.Code_INVALID, "no endpoint was given; name the node to initialise as HOST:PORT")

@@ -18,6 +18,7 @@ Each bug below failed a test before it was fixed.
 | A call under a caller's own ID was told `conflict`, and its earlier copy then committed. Shown only with a stand-in for the store | That all copies conflict if one does. One also conflicts because history has just moved past its reads | The call is barred first (38caba2). `TestRefusalAfterDoubtBarsOnlyThatCallOfAnOwnID` |
 | In TypeScript, a function given to `update` threw because it missed an acknowledged write. Shown with a stand-in for a slow clock | That the commit checks every snapshot for freshness. A function that throws has no commit | Its reads are checked before its error is passed on. The client's test of a snapshot that was not fresh |
 | The same `conflict` reached thin clients, whose earlier copy no node knows of. TypeScript's `update` would have run its function again | That barring a call covers copies sent through another node | The end of history is `not_covered`, so a conflict holds for every copy. `TestReadsFromBeforeHistoryAreNoConflict` |
+| `init` on a lost disk founded a second, empty cluster if the other nodes were off. The manual only warned of it | That a silent node has no cluster | Another listed node must answer first. `TestInitOnALoneEmptyDiskFoundsNoSecondCluster` |
 
 The cores of leases, commits, imports and chains gave none. All of these lie at an edge: a library's default, a limit,
 a path of failure, or the end of history.

@@ -25,7 +25,8 @@ func initCommand(a *app) *cobra.Command {
 		Short: "Found a cluster on nodes that have just been started",
 		Long: `Found a cluster on the first endpoint that answers. The nodes that list it in --join then join.
 Returns once every range has three replicas, or one for each node in that node's join list.
-Refused if that node, or any node in its join list that answers, already has a cluster.`,
+Refused if that node, or any node in its join list that answers, already has a cluster.
+If the list names other nodes, it first waits for one of them to answer.`,
 		Example: "  waybill init --endpoints 127.0.0.1:7400",
 		Args:    cobra.NoArgs,
 		RunE: a.local(func(ctx context.Context, _ []string) error {

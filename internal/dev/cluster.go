@@ -187,12 +187,13 @@ func (c *Cluster) launchNodes(ctx context.Context, launch func(*Process) error) 
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		for _, n := range c.Nodes {
+		for i, n := range c.Nodes {
 			if err := launch(n.Process); err != nil {
 				return err
 			}
 			// Nodes are numbered as they join, so one at a time gives numbers in the order of the ports.
-			if brandNew {
+			// The first cannot found the cluster until the second answers.
+			if brandNew && i > 0 {
 				if err := n.AwaitReady(ctx); err != nil {
 					return err
 				}

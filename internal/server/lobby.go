@@ -118,6 +118,10 @@ func (n *Node) mayFound(ctx context.Context) (listed int, err error) {
 			nonces[s.Nonce] = true
 		}
 	}
+	if len(nonces) == 1 && silent > 0 {
+		// This may be a lost disk of a cluster that is off, whose clients would take the new one for theirs.
+		return 0, api.Errorf(api.Code_UNAVAILABLE, "no other node of the join list answers, so they may have a cluster already: start them first")
+	}
 	// A survey that was cut short says nothing of the nodes that it missed.
 	return len(nonces) + silent, ctx.Err()
 }

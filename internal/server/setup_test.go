@@ -58,13 +58,35 @@ func TestInitSaysWhenListedNodesDoNotCome(t *testing.T) {
 	t.Parallel()
 	c := servertest.New(t, 3)
 	c.Launch(0)
+	c.Launch(1)
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 	defer cancel()
 	_, err := waybill.Init(ctx, c.Endpoints())
 	require.Error(t, err)
-	c.Restart(1)
 	c.Restart(2)
 	connect(t, c).awaitHealthy()
+}
+
+// P9: a script that runs init at every boot meets a lost disk while the other nodes are still off.
+func TestInitOnALoneEmptyDiskFoundsNoSecondCluster(t *testing.T) {
+	c := start(t, 3)
+	c.put("kept")
+	for i := range 3 {
+		c.Stop(i)
+	}
+	require.NoError(t, c.Disk(0).RemoveAll(data))
+	c.Launch(0)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	_, err := waybill.Init(ctx, c.Endpoints()[:1])
+	require.ErrorIs(t, err, waybill.ErrUnavailable)
+	require.Zero(t, c.Node(0).Store())
+
+	c.Launch(1)
+	c.Launch(2)
+	c.AwaitReady(0)
+	c.awaitHealthy()
+	c.requireValue("kept")
 }
 
 func TestNodeOfAnotherClusterIsNotLetIn(t *testing.T) {

@@ -147,7 +147,8 @@ func (w *world) found(d dice) error {
 		_, err := waybill.Init(ctx, w.endpoints()[:1], dialers[0])
 		initialised <- err
 	})
-	for _, m := range w.machines {
+	w.machines[0].start(0) // It founds the cluster once the second answers.
+	for _, m := range w.machines[1:] {
 		m.start(0)
 		if err := await(m.process.node.Ready); err != nil {
 			return err

@@ -46,12 +46,17 @@ type node struct {
 func Start(t testing.TB, n int, options ...func(*server.Config)) *Cluster {
 	t.Helper()
 	c := New(t, n, options...)
-	c.Launch(0)
+	founders := min(n, 2) // Init needs a second node to vouch that there is no cluster yet.
+	for i := range founders {
+		c.Launch(i)
+	}
 	initialised := make(chan error, 1)
 	go func() { initialised <- c.Init(0) }()
-	c.AwaitReady(0)
-	for i := 1; i < n; i++ {
-		c.Restart(i)
+	for i := range n {
+		if i >= founders {
+			c.Launch(i)
+		}
+		c.AwaitReady(i)
 	}
 	require.NoError(t, <-initialised)
 	return c
