@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -222,7 +223,7 @@ func (r runner) Undo(lasting context.Context, h *job.Handle) error {
 	run, err := r.open(ctx, h)
 	switch {
 	case err != nil:
-		r.Logger.Warn("cannot look for a failed backup's objects", "job", h.ID(), "error", err)
+		r.Logger.Warn("cannot look for a failed backup's objects", "job", strconv.FormatUint(h.ID(), 10), "error", err)
 	case run.saved.Draft == nil:
 	case !run.saved.Publishing:
 		r.tidy(ctx, run.store, h.ID(), keep(nil))
@@ -247,7 +248,7 @@ func published(ctx context.Context, store blob.Store, id uint64) bool {
 func (c Config) tidy(ctx context.Context, store blob.Store, id uint64, writers func() ([]string, error)) {
 	archive.Unpin(ctx, store, id)
 	if err := archive.Sweep(ctx, store, id, writers); err != nil {
-		c.Logger.Warn("unused backup objects remain until `waybill backup expire`", "job", id, "error", err)
+		c.Logger.Warn("unused backup objects remain until `waybill backup expire`", "job", strconv.FormatUint(id, 10), "error", err)
 	}
 }
 

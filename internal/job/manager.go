@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -139,7 +140,7 @@ func (m *Manager) launch(s *state) {
 	h.record.Store(s.record)
 	h.progress.Store(s.claim.Progress)
 	m.owned[h.token] = h
-	t := turn{h, runner, m.log.With("job", h.id, "kind", s.claim.Kind)}
+	t := turn{h, runner, m.log.With("job", strconv.FormatUint(h.id, 10), "kind", s.claim.Kind)}
 	m.running.Go(func() {
 		t.drive(ctx)
 		m.mu.Lock()
