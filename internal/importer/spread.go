@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/dispatch"
 	"github.com/tallowmere/waybill/internal/ingest"
+	"github.com/tallowmere/waybill/internal/job"
 	"github.com/tallowmere/waybill/internal/span"
 )
 
@@ -25,7 +26,7 @@ func (t *task) ingestParts(ctx context.Context, have *stock) error {
 	if err != nil {
 		return err
 	}
-	p := &progress{task: t, total: have.rows, lastSave: time.Now()}
+	p := &progress{task: t, total: have.rows, saver: job.NewSaver(saveEvery)}
 	for _, s := range t.saved.Done {
 		p.done = append(p.done, s.Span())
 	}
@@ -87,11 +88,10 @@ func cut(rest span.Span, rangeEnds [][]byte, samples []ingest.Sample, size uint6
 type progress struct {
 	*task
 	total uint64
+	saver *job.Saver
 
-	mu       sync.Mutex
-	done     span.Set
-	lastSave time.Time
-	saving   bool
+	mu   sync.Mutex
+	done span.Set
 }
 
 func (p *progress) report() {
@@ -119,19 +119,13 @@ func (p *progress) ingest(ctx context.Context, conn grpc.ClientConnInterface, re
 	case resp.Clash != nil:
 		return explain(p.spec, resp.Clash)
 	}
-	if checkpoint := p.finish(req.Span.Span(), resp.Result); checkpoint != nil {
-		// An error must not reach the dispatcher, which would have the part counted again. A lost checkpoint
-		// only costs work, and an owner that was replaced fails at the last one.
-		_ = p.save(ctx, checkpoint)
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.saving, p.lastSave = false, time.Now()
-	}
+	p.finish(req.Span.Span(), resp.Result)
+	p.saver.IfDue(func() error { return p.save(ctx, p.checkpoint()) })
 	return nil
 }
 
-// finish counts a part, and returns a checkpoint if the caller should save it.
-func (p *progress) finish(part span.Span, result *api.ImportResult) *wire.ImportCheckpoint {
+// finish counts a part.
+func (p *progress) finish(part span.Span, result *api.ImportResult) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	sum := p.saved.SoFar
@@ -141,9 +135,10 @@ func (p *progress) finish(part span.Span, result *api.ImportResult) *wire.Import
 		p.saved.Done = append(p.saved.Done, wire.NewSpan(s))
 	}
 	p.report()
-	if p.saving || time.Since(p.lastSave) < saveEvery {
-		return nil
-	}
-	p.saving = true
+}
+
+func (p *progress) checkpoint() *wire.ImportCheckpoint {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	return p.saved.CloneVT()
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/internal/blob"
 	"github.com/tallowmere/waybill/internal/chain"
 	"github.com/tallowmere/waybill/internal/dispatch"
+	"github.com/tallowmere/waybill/internal/job"
 	"github.com/tallowmere/waybill/internal/span"
 )
 
@@ -31,7 +32,7 @@ func (r *run) unitBytes(plan *chainpb.Plan, total uint64) uint64 {
 // a later owner cuts its units.
 func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan, sections []archive.Unit) error {
 	began := time.Now()
-	p := &progress{run: r, total: archive.Total(sections), lastSave: began}
+	p := &progress{run: r, total: archive.Total(sections), saver: job.NewSaver(r.Limits.SaveEvery)}
 	done, unitBytes := chainpb.Set(r.saved.Done), r.unitBytes(plan, p.total)
 	p.report(0)
 	group, ctx := errgroup.WithContext(ctx)
@@ -94,11 +95,10 @@ func (p *progress) tasks(ctx context.Context, plan *chainpb.Plan, units []archiv
 type progress struct {
 	*run
 	total  uint64
+	saver  *job.Saver
 	merged atomic.Uint64
 
-	mu       sync.Mutex
-	lastSave time.Time
-	saving   bool
+	mu sync.Mutex
 }
 
 // report counts further bytes as done. A block that straddles two sections counts in both.
@@ -115,19 +115,13 @@ func (p *progress) merge(ctx context.Context, conn grpc.ClientConnInterface, pla
 	if err != nil {
 		return err
 	}
-	if checkpoint := p.finish(unit, sum); checkpoint != nil {
-		// An error must not reach the dispatcher, which would merge, and count, the unit again. A lost
-		// checkpoint only costs work, and an owner that was replaced fails at the last one.
-		_ = p.save(ctx, checkpoint)
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.saving, p.lastSave = false, time.Now()
-	}
+	p.finish(unit, sum)
+	p.saver.IfDue(func() error { return p.save(ctx, p.checkpoint()) })
 	return nil
 }
 
-// finish counts a unit, and returns a checkpoint if the caller should save it.
-func (p *progress) finish(unit archive.Unit, unitSum *wire.RestoreSum) *wire.RestoreCheckpoint {
+// finish counts a unit.
+func (p *progress) finish(unit archive.Unit, unitSum *wire.RestoreSum) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	sum := decodeSum(p.saved.Sum)
@@ -135,9 +129,10 @@ func (p *progress) finish(unit archive.Unit, unitSum *wire.RestoreSum) *wire.Res
 	p.saved.Sum = encodeSum(sum)
 	p.saved.Done = chainpb.Spans(chain.Union(chainpb.Set(p.saved.Done), span.Set{unit.Span}))
 	p.report(unit.Weight)
-	if p.saving || time.Since(p.lastSave) < p.Limits.SaveEvery {
-		return nil
-	}
-	p.saving = true
+}
+
+func (p *progress) checkpoint() *wire.RestoreCheckpoint {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	return p.saved.CloneVT()
 }
