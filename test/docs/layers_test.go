@@ -1,6 +1,7 @@
 package docs
 
 import (
+	"go/build"
 	"os"
 	"os/exec"
 	"regexp"
@@ -22,6 +23,20 @@ func layerOf(path string) string {
 	}
 	name, _, _ := strings.Cut(rest, "/")
 	return name
+}
+
+func TestPurePackagesImportNoWayToDoIO(t *testing.T) {
+	pure := regexp.MustCompile("`(\\w+)` \\(pure\\)|(`.*`) \\(all pure\\)").FindAllStringSubmatch(read(t, "docs/architecture.md"), -1)
+	require.NotEmpty(t, pure)
+	for _, match := range pure {
+		for _, name := range regexp.MustCompile(`\w+`).FindAllString(match[1]+match[2], -1) {
+			pkg, err := build.ImportDir("../../internal/"+name, 0)
+			require.NoError(t, err)
+			for _, path := range pkg.Imports {
+				require.NotRegexp(t, `^(os|net|context)$|pebble|grpc|/(mvcc|raftlog|rpc|blob|route|kv)$`, path, name)
+			}
+		}
+	}
 }
 
 func TestImportsPointDownTheArchitecturesTable(t *testing.T) {
