@@ -47,14 +47,17 @@ func (c *client) importFiles(ctx context.Context) {
 
 // planFiles deals rows out to files. The first row is a witness, and a key's first file has the value that counts.
 func (c *client) planFiles(op *history.Op) [][]byte {
-	shelf := fmt.Sprintf("%sshelf/%05d/", c.keys.data().From, c.shelved.Add(1)/importsPerShelf+c.Uint64N(2))
+	shelf := c.shelf(c.shelved.Add(1)/importsPerShelf + c.Uint64N(2))
 	keys := []string{fmt.Sprintf("%simport-%d", shelf, op.ID)}
 	for _, n := range c.Perm(shelfRows)[:1+c.IntN(shelfRows)] {
 		keys = append(keys, fmt.Sprintf("%s%03d", shelf, n))
 	}
-	files := make([][]byte, 2+c.IntN(6))
+	files, longest := make([][]byte, 2+c.IntN(6)), 400
+	if c.oneIn(5) {
+		longest = 32 << 10 // so that the nodes store the rows as files
+	}
 	for i, key := range keys {
-		w := history.Write{Verb: history.Put, Key: key, Value: padded(value(op, i), 40+c.IntN(400)) + "."}
+		w := history.Write{Verb: history.Put, Key: key, Value: c.padded(value(op, i), 1+c.IntN(longest))}
 		op.Writes = append(op.Writes, w)
 		n := c.IntN(len(files))
 		files[n] = fmt.Appendf(files[n], "%s,%s\n", key, w.Value)
@@ -63,4 +66,15 @@ func (c *client) planFiles(op *history.Op) [][]byte {
 		}
 	}
 	return files
+}
+
+func (c *client) shelf(n uint64) string { return fmt.Sprintf("%sshelf/%05d/", c.keys.data().From, n) }
+
+// restoreShelves restores the shelves that were in use lately.
+func (c *client) restoreShelves(ctx context.Context) {
+	ctx, cancel := c.job(ctx)
+	defer cancel()
+	if at, next := c.coveredTime(), c.shelved.Load()/importsPerShelf+2; at != 0 {
+		_ = c.restore(ctx, history.Span{From: c.shelf(max(next, 6) - 6), To: c.shelf(next)}, at) // the record has the error
+	}
 }

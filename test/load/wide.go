@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/tallowmere/waybill"
@@ -46,6 +45,7 @@ func (l *Load) repeatWide(repeat func(time.Duration, func(*client, context.Conte
 	if l.BackupURL != "" && l.OpenArchive != nil {
 		repeat(10*l.JobPause, (*client).expire)
 		repeat(l.JobPause/2, (*client).queryArchive)
+		repeat(4*l.JobPause, (*client).restoreShelves)
 	}
 	if l.Wide.Flood > 0 {
 		repeat(60*l.JobPause, (*client).flood)
@@ -67,16 +67,20 @@ func (c *client) putSized(ctx context.Context) {
 	op := c.recorder.Begin(history.Txn, "put-empty")
 	w := history.Write{Verb: history.Put, Key: c.key(registers())}
 	if !c.oneIn(3) {
-		op.Name, w.Value = "put-long", padded(value(op, 0), waybill.MaxValueBytes>>c.IntN(12))
+		op.Name, w.Value = "put-long", c.padded(value(op, 0), waybill.MaxValueBytes>>c.IntN(12))
 	}
 	op.Writes = []history.Write{w}
 	at, err := c.db.Put(ctx, []byte(w.Key), []byte(w.Value))
 	c.endWrite(op, at, err)
 }
 
-// padded repeats a value up to a size, so that no part of it could pass for another's.
-func padded(value string, size int) string {
-	return strings.Repeat(value+" ", size/len(value)+1)[:size]
+// padded fills a value up to a size, with letters that do not compress and can pass for no other's.
+func (c *client) padded(value string, size int) string {
+	filled := append(make([]byte, 0, size), value+"-"...)
+	for len(filled) < size {
+		filled = append(filled, 'a'+byte(c.IntN(26)))
+	}
+	return string(filled)
 }
 
 // reuseID sends two different transactions under one ID. At most one may commit.
