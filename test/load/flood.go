@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	floodKeys = 2048
+	floodKeys = 8192
 	// floodCalls is how many calls each caller of a flood makes, one after the other.
 	floodCalls = 4
 )
