@@ -64,6 +64,7 @@ func Check(record *Record) Report {
 		c.count(op)
 		c.checkOutcome(op)
 		c.checkHistory(op)
+		c.checkHold(op)
 	}
 	c.replay()
 	for _, op := range c.Ops {

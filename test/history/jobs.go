@@ -33,6 +33,13 @@ func (c *checker) checkLatest() {
 	}
 }
 
+// checkHold checks that the cluster kept the history that a chain's next link needs.
+func (c *checker) checkHold(op *Op) {
+	if op.Kind == Backup && op.Code == NotCovered && c.goodClocks(op) {
+		c.violate("P7", "hold", evidence(op), "a chain could not go on: %s", op.Message)
+	}
+}
+
 // checkIDs checks that an ID commits at most one transaction, and that no cancelled job took effect.
 func (c *checker) checkIDs() {
 	committed := map[string]*Op{}

@@ -56,3 +56,9 @@ func TestACancelledJobHasNoEffect(t *testing.T) {
 	s.op("cancel").TxnID = "2"
 	require.Equal(t, []string{"P8 cancelled"}, findings(&s.Record))
 }
+
+func TestAChainKeepsItsHoldOnHistory(t *testing.T) {
+	s := newStory()
+	s.add("next link", Op{Kind: Backup, Reply: Reply{Outcome: Failed, Code: NotCovered}})
+	require.Equal(t, []string{"P7 hold"}, findings(&s.Record))
+}
