@@ -188,6 +188,9 @@ func (s *suite) underLoad(ctx context.Context, l *load.Load, length time.Duratio
 	if s.nemesis != nil {
 		err = s.nemesis.run(ctx, l, length)
 	} else {
+		if s.badClocks {
+			l.Recorder().BadClocks()
+		}
 		sleep(ctx, length)
 	}
 	stop()

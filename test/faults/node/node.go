@@ -81,13 +81,16 @@ func Run(args []string) (err error) {
 	flags.StringVar(&cfg.Dir, "store", "", "the store directory")
 	flags.StringVar(&cfg.Advertise, "advertise", "", "the address at which others reach the node")
 	flags.StringVar(&m.path, "conditions", "", "the file of conditions")
+	flags.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback")
 	listen, http, join := flags.String("listen", "", ""), flags.String("http", "", ""), flags.String("join", "", "")
-	party := flags.Uint("party", 0, "the node's index, for the proxies")
+	party := flags.Int("party", -1, "the node's index, if there are proxies")
 	small := flags.Bool("small", false, "use small buffers, logs and pages")
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
-	cfg.Join, cfg.Dial = strings.Split(*join, ","), proxy.Dialer(proxy.Party(*party))
+	if cfg.Join = strings.Split(*join, ","); *party >= 0 {
+		cfg.Dial = proxy.Dialer(proxy.Party(*party))
+	}
 	if *small {
 		// Flushes, log cuts, snapshots and paged reads then happen all the time.
 		cfg.Limits = server.Limits{
