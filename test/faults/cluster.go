@@ -117,13 +117,13 @@ func (c *cluster) addMember(o options, self string, i int) error {
 	if err != nil {
 		return err
 	}
-	m := &member{party: proxy.Party(i), address: front.Addr().String(), store: filepath.Join(o.dir, "store"+strconv.Itoa(i))}
+	m := &member{party: proxy.Party(i), address: front.Addr().String(), http: free[1], store: filepath.Join(o.dir, "store"+strconv.Itoa(i))}
 	command := []string{o.binary, "start"}
 	if o.binary == "" {
 		command = []string{self, "node", "--party", strconv.Itoa(i), "--conditions", m.store + ".conditions", "--small=" + strconv.FormatBool(i%2 == 0)}
 	}
 	m.Process = &dev.Process{
-		Command: append(command, "--store", m.store, "--listen", free[0], "--http", free[1], "--advertise", m.address),
+		Command: append(command, "--store", m.store, "--listen", free[0], "--http", m.http, "--advertise", m.address),
 		Log:     m.store + ".log",
 	}
 	c.network.Forward(front, m.party, free[0])

@@ -31,9 +31,9 @@ type options struct {
 	port              int
 	// failoverLimit is how soon a lost holder's ranges must serve again. Zero only measures.
 	failoverLimit time.Duration
-	// endpoints and backupURL name a cluster whose faults come from outside.
-	endpoints, backupURL string
-	badClocks            bool
+	// endpoints, http and backupURL name a cluster whose faults come from outside.
+	endpoints, http, backupURL string
+	badClocks                  bool
 	// wide and flood add to the load.
 	wide  bool
 	flood int
@@ -55,6 +55,7 @@ func main() {
 	flag.DurationVar(&o.failoverLimit, "failover-limit", 3*time.Second, "fail if a lost holder's ranges take longer to serve; 0 only measures")
 	flag.StringVar(&o.endpoints, "endpoints", "", "check this running cluster in one round, and cause no faults: they must end with --duration")
 	flag.StringVar(&o.backupURL, "backup-url", "", "with --endpoints, an s3:// URL to put backups under")
+	flag.StringVar(&o.http, "http", "", "with --endpoints and --wide, some nodes' HTTP addresses, as `A,B`")
 	flag.BoolVar(&o.badClocks, "bad-clocks", false, "with --endpoints, excuse what is promised only for good clocks")
 	flag.BoolVar(&o.wide, "wide", false, "add the rest of the public interface to the load")
 	flag.IntVar(&o.flood, "flood", 0, "with --wide, have this many callers come at once about every minute")

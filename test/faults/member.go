@@ -17,9 +17,10 @@ import (
 // member is one node.
 type member struct {
 	*dev.Process
-	party          proxy.Party
-	id             int
-	address, store string
+	party         proxy.Party
+	id            int
+	address, http string
+	store         string
 	// logged is how much of the log came before the present run.
 	logged int
 

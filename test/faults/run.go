@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/test/faults/proxy"
 	"github.com/tallowmere/waybill/test/history"
 	"github.com/tallowmere/waybill/test/load"
@@ -28,8 +27,8 @@ type suite struct {
 	// earlier has each finished round's fingerprint, by its prefix.
 	earlier map[string]waybill.Fingerprint
 	totals  *totals
-	// stubs are gRPC clients, one for each node, in a wide run.
-	stubs []api.KVClient
+	// stubs are a wide run's clients of single nodes.
+	stubs []load.Stub
 }
 
 func run(ctx context.Context, o options, out io.Writer) (_ *totals, err error) {
@@ -68,7 +67,7 @@ func (s *suite) runLocal(ctx context.Context) (err error) {
 	if s.nemesis, err = newNemesis(s, c); err != nil {
 		return err
 	}
-	s.backupURL = c.backupURL
+	s.backupURL, s.http = c.backupURL, c.members[0].http+","+c.members[1].http
 	return errors.Join(s.rounds(ctx, c.endpoints(), waybill.WithDialer(proxy.Dialer(proxy.Client))), c.crashed())
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,7 +18,7 @@ import (
 	"github.com/tallowmere/waybill/test/load"
 )
 
-// dialStubs makes a plain gRPC client for each endpoint.
+// dialStubs makes a plain gRPC client for each endpoint, and a JSON one for each HTTP address.
 func (s *suite) dialStubs(endpoints []string) (hangUp func(), _ error) {
 	opts := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
@@ -37,7 +38,10 @@ func (s *suite) dialStubs(endpoints []string) (hangUp func(), _ error) {
 		if err != nil {
 			return hangUp, err
 		}
-		conns, s.stubs = append(conns, conn), append(s.stubs, api.NewKVClient(conn))
+		conns, s.stubs = append(conns, conn), append(s.stubs, load.Stub{KVClient: api.NewKVClient(conn), Name: "stub"})
+	}
+	for _, address := range strings.FieldsFunc(s.http, func(r rune) bool { return r == ',' }) {
+		s.stubs = append(s.stubs, load.Stub{KVClient: httpStub{address: address}, Name: "http"})
 	}
 	return hangUp, nil
 }

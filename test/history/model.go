@@ -156,6 +156,11 @@ func (c *checker) write(op *Op, key, value string, live bool) {
 }
 
 func (c *checker) restore(op *Op) {
+	for _, key := range c.model.in(op.Source.Target()) {
+		if v := c.model.timelines[key].seenBy(op, op.Timestamp); v.live {
+			c.violate("P7", "target", evidence(op, v.op), "a restore's target held %q", key)
+		}
+	}
 	var sum fingerprint
 	for _, key := range c.model.in(op.Source.Span) {
 		if v := c.model.timelines[key].seenBy(op, op.Source.AsOf); v.live {

@@ -144,17 +144,22 @@ func (c *checker) checkFresh(op *Op, sights []sight) {
 func (c *checker) checkConditions(op *Op) {
 	mayFail := false
 	for _, condition := range op.Conditions {
-		t := c.model.timelines[condition.Key]
-		if v := t.seenBy(op, op.Timestamp); op.changes() && !v.meets(condition) {
+		if v := c.model.timelines[condition.Key].seenBy(op, op.Timestamp); op.changes() && !v.meets(condition) {
 			c.violate("P2", "condition", evidence(op, v.op), "%q was %v, against the condition %+v", condition.Key, v, condition)
 		}
-		n := t.acked(op.Call)
-		mayFail = mayFail || !t.newest(n).meets(condition) ||
-			slices.ContainsFunc(t[n:], func(v version) bool { return v.op.Call < op.Return && !v.meets(condition) })
+		mayFail = mayFail || c.mayFail(op, condition)
 	}
 	if op.Code == ConditionFailed && !mayFail {
 		c.violate("P2", "condition", evidence(op), "the conditions %+v held all the while", op.Conditions)
 	}
+}
+
+// mayFail reports whether a condition may have been false at some time during an Op.
+func (c *checker) mayFail(op *Op, condition Row) bool {
+	t := c.model.timelines[condition.Key]
+	n := t.acked(op.Call)
+	return !t.newest(n).meets(condition) ||
+		slices.ContainsFunc(t[n:], func(v version) bool { return v.op.Call < op.Return && !v.meets(condition) })
 }
 
 func (c *checker) checkFingerprint(op *Op) {

@@ -56,6 +56,10 @@ const (
 const (
 	ConditionFailed = "condition_failed"
 	NotCovered      = "not_covered"
+	Conflict        = "conflict"
+	SpanBusy        = "span_busy"
+	AlreadyExists   = "already_exists"
+	Damaged         = "damaged"
 )
 
 // OnExisting is what an import does about a key that has a live row.
@@ -176,6 +180,9 @@ type Source struct {
 	AsOf uint64
 	Into string
 }
+
+// Target returns the keys that a restore fills.
+func (s *Source) Target() Span { return Span{s.Into + s.From, s.Into + s.To} }
 
 // Sum is a span's fingerprint.
 type Sum struct {

@@ -42,7 +42,7 @@ func (c *client) tidyBackup(ctx context.Context) {
 	var err error
 	op := c.recorder.Begin(history.Txn, "compact")
 	if c.oneIn(3) {
-		op.Name = "expire"
+		op.Kind, op.Name = history.Expiry, "expire"
 		first := slices.MinFunc(links, func(a, b waybill.Link) int { return cmp.Compare(a.Start, b.Start) })
 		_, err = c.db.ExpireBackup(ctx, c.BackupURL, waybill.ExpireOptions{Before: first.Start + 1, Apply: true})
 	} else {
@@ -87,15 +87,25 @@ func (c *client) useBackup(ctx context.Context) {
 
 // restore copies a span to a prefix of its own, which is read meanwhile and afterwards.
 func (c *client) restore(ctx context.Context, s history.Span, at uint64) error {
+	return c.restoreWith(ctx, s, at, false)
+}
+
+// restoreWith can have an intruder write the target's first key, which the backup must lack.
+func (c *client) restoreWith(ctx context.Context, s history.Span, at uint64, intruder bool) error {
 	op := c.recorder.Begin(history.Restore, "restore")
 	into := c.keys.restored(op.ID)
 	op.Source = &history.Source{Span: s, AsOf: at, Into: into}
-	target := prefix(into)
+	target, witness := prefix(into), prefix(into)
 	c.Before(Moment{Step: Restore, Key: into})
 	job, err := c.db.StartRestore(ctx, c.BackupURL, waybill.RestoreOptions{AsOf: waybill.Timestamp(at), Span: new(spanOf(s)), IntoPrefix: []byte(into)})
 	var restored waybill.Restored
 	if err == nil {
 		op.TxnID = job.String()
+		if intruder {
+			sleep(ctx, c.upTo(c.JobPause>>(4+c.IntN(6))))
+			c.putKey(ctx, "intrude", into+s.From)
+			witness.From = history.Key(into + s.From).To
+		}
 		sleep(ctx, c.upTo(c.JobPause/10))
 		_ = c.scanAll(ctx, target, 0) // the record has the error
 		restored, err = c.db.WaitRestore(ctx, job, nil)
@@ -103,7 +113,7 @@ func (c *client) restore(ctx context.Context, s history.Span, at uint64) error {
 	if c.end(op, restored.Timestamp, err); err == nil {
 		op.Sum = &history.Sum{Span: target, Rows: restored.Rows, Hex: restored.Sum}
 	} else if op.Outcome == history.Unknown {
-		c.doubtJob(op, target)
+		c.doubtJob(op, witness)
 	}
 	return err
 }

@@ -75,6 +75,6 @@ func (c *client) restoreShelves(ctx context.Context) {
 	ctx, cancel := c.job(ctx)
 	defer cancel()
 	if at, next := c.coveredTime(), c.shelved.Load()/importsPerShelf+2; at != 0 {
-		_ = c.restore(ctx, history.Span{From: c.shelf(max(next, 6) - 6), To: c.shelf(next)}, at) // the record has the error
+		_ = c.restoreWith(ctx, history.Span{From: c.shelf(max(next, 6) - 6), To: c.shelf(next)}, at, c.oneIn(2)) // the record has the error
 	}
 }

@@ -13,20 +13,26 @@ import (
 	"github.com/tallowmere/waybill/test/history"
 )
 
+// Stub is a client of one node, which forwards each call. Name starts the names of its calls.
+type Stub struct {
+	api.KVClient
+	Name string
+}
+
 // callStub makes one call through any node, as a client in another language would.
 func (c *client) callStub(ctx context.Context) {
 	stub := c.Wide.Stubs[c.IntN(len(c.Wide.Stubs))]
-	[...]func(context.Context, api.KVClient){c.stubGetOnly, c.stubScan, c.stubUpdate}[c.IntN(3)](ctx, stub)
+	[...]func(context.Context, Stub){c.stubGetOnly, c.stubScan, c.stubUpdate}[c.IntN(3)](ctx, stub)
 }
 
-func (c *client) stubGetOnly(ctx context.Context, stub api.KVClient) {
-	op := c.recorder.Begin(history.Txn, "stub-get")
+func (c *client) stubGetOnly(ctx context.Context, stub Stub) {
+	op := c.recorder.Begin(history.Txn, stub.Name+"-get")
 	op.Fresh = true
 	c.end(op, 0, stubGet(ctx, stub, op, c.key(c.anyArea())))
 }
 
 // stubGet reads a key at the Op's timestamp, or gives it one.
-func stubGet(ctx context.Context, stub api.KVClient, op *history.Op, key string) error {
+func stubGet(ctx context.Context, stub Stub, op *history.Op, key string) error {
 	got, err := stub.Get(ctx, &api.GetRequest{Key: []byte(key), AsOf: op.ReadAt})
 	if err != nil {
 		return stubError(err, waybill.ErrUnavailable)
@@ -35,8 +41,8 @@ func stubGet(ctx context.Context, stub api.KVClient, op *history.Op, key string)
 	return noteRow(op, key, stubRow(got.GetRow()), nil)
 }
 
-func (c *client) stubScan(ctx context.Context, stub api.KVClient) {
-	op, s := c.recorder.Begin(history.Txn, "stub-scan"), c.someScan(c.anyArea())
+func (c *client) stubScan(ctx context.Context, stub Stub) {
+	op, s := c.recorder.Begin(history.Txn, stub.Name+"-scan"), c.someScan(c.anyArea())
 	op.Fresh = true
 	c.end(op, 0, s.note(op, func(yield func(waybill.Row, error) bool) {
 		stream, err := stub.Scan(ctx, &api.ScanRequest{
@@ -60,8 +66,8 @@ func (c *client) stubScan(ctx context.Context, stub api.KVClient) {
 }
 
 // stubUpdate is an interactive transaction as docs/api.md has it. A lost answer is had from another node.
-func (c *client) stubUpdate(ctx context.Context, stub api.KVClient) {
-	op := c.recorder.Begin(history.Txn, "stub-update")
+func (c *client) stubUpdate(ctx context.Context, stub Stub) {
+	op := c.recorder.Begin(history.Txn, stub.Name+"-update")
 	request := &api.TxnRequest{Id: fmt.Sprintf("%s%d", c.Prefix, op.ID)}
 	for _, key := range c.distinct(3, func() string { return c.key(c.anyArea()) }) {
 		if err := stubGet(ctx, stub, op, key); err != nil {
@@ -79,15 +85,19 @@ func (c *client) stubUpdate(ctx context.Context, stub api.KVClient) {
 	if c.end(op, waybill.Timestamp(done.GetTimestamp()), stubError(err, waybill.ErrOutcomeUnknown)); op.Outcome != history.Unknown {
 		return
 	}
-	c.doubt(op, func(c *client, ctx context.Context, op *history.Op) error {
+	c.keep(doubt{op: op, ask: func(c *client, ctx context.Context, op *history.Op) error {
 		done, err := c.Wide.Stubs[op.ID%len(c.Wide.Stubs)].Txn(ctx, request)
 		err = stubError(err, waybill.ErrOutcomeUnknown)
-		if err != nil && !errors.Is(err, waybill.ErrConflict) && !errors.Is(err, waybill.ErrNotCovered) {
+		switch {
+		case err == nil || errors.Is(err, waybill.ErrConflict):
+			c.learn(op, replyOf(waybill.Timestamp(done.GetTimestamp()), err))
+		case errors.Is(err, waybill.ErrNotCovered): // the first copy may still commit
+			c.keep(doubt{op: op, last: true, ask: (*client).askStatus})
+		default:
 			return err
 		}
-		c.learn(op, replyOf(waybill.Timestamp(done.GetTimestamp()), err))
 		return nil
-	})
+	}})
 }
 
 func stubRow(row *api.KeyValue) waybill.Row {

@@ -7,14 +7,12 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/test/history"
 )
 
 // Wide adds the rest of the public interface to a Load, on the same keys and the same backups.
 type Wide struct {
-	// Stubs, if any, are gRPC clients, whose nodes forward each call.
-	Stubs []api.KVClient
+	Stubs []Stub
 	// Upload, if set, stores a file that the nodes can read, and returns its URL.
 	Upload func(ctx context.Context, name string, content []byte) (url string, err error)
 	// Flood, unless zero, is how many callers now and then come at once, so that some are refused.

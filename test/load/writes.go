@@ -42,7 +42,7 @@ func (c *client) endWrite(op *history.Op, at waybill.Timestamp, err error) {
 	case op.TxnID == "":
 	case op.Outcome == history.Unknown:
 		c.doubt(op, (*client).askStatus)
-	case op.Code != "conflict" && op.Outcome == history.Failed || c.oneIn(100):
+	case op.Code != history.Conflict && op.Outcome == history.Failed || c.oneIn(100):
 		c.doubt(op, (*client).askStatus)
 	}
 }

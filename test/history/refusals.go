@@ -1,0 +1,34 @@
+package history
+
+import "slices"
+
+// checkRefusal checks that an error which blames the data has a cause in the record.
+func (c *checker) checkRefusal(op *Op) {
+	switch {
+	case op.Code == Conflict && len(op.Writes) > 0 && len(op.Reads) == 0 && !op.Fresh:
+		c.violate("P2", "refusal", evidence(op), "a transaction that read nothing had a conflict")
+	case op.Code == SpanBusy && op.Kind != Restore && !slices.ContainsFunc(op.Writes, c.inATarget):
+		c.violate("P6", "refusal", evidence(op), "keys that no restore was filling were busy: %s", op.Message)
+	// A held import's Call is that of its decision, and it may have met a key before.
+	case op.Code == AlreadyExists && op.Kind == Import && op.TxnID == "" && !c.mayHaveMetARow(op):
+		c.violate("P6", "refusal", evidence(op), "an import had no row to fail for: %s", op.Message)
+	case op.Code == Damaged && op.Kind == Archive && !c.mayHaveMetAnExpiry(op):
+		c.violate("P8", "refusal", evidence(op), "a backup that nobody harmed is damaged: %s", op.Message)
+	}
+}
+
+func (c *checker) inATarget(w Write) bool {
+	return slices.ContainsFunc(c.Ops, func(op *Op) bool { return op.Kind == Restore && op.Source.Target().Contains(w.Key) })
+}
+
+func (c *checker) mayHaveMetARow(op *Op) bool {
+	return op.OnExisting == FailExisting &&
+		slices.ContainsFunc(op.Writes, func(w Write) bool { return c.mayFail(op, Row{Key: w.Key, Absent: true}) })
+}
+
+// mayHaveMetAnExpiry allows for an expiry that outlives a failed call.
+func (c *checker) mayHaveMetAnExpiry(op *Op) bool {
+	return slices.ContainsFunc(c.Ops, func(e *Op) bool {
+		return e.Kind == Expiry && e.Call < op.Return && (e.Return > op.Call || e.Outcome != OK)
+	})
+}
