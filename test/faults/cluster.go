@@ -163,6 +163,7 @@ func (c *cluster) crashed() error {
 
 // await repeats a check until it passes, a process crashes, or patience runs out.
 func (c *cluster) await(ctx context.Context, what string, check func(context.Context) error) error {
+	overdue := 15 * time.Second
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
 		try, cancel := context.WithTimeout(ctx, 30*time.Second)
 		err := check(try)
@@ -172,6 +173,10 @@ func (c *cluster) await(ctx context.Context, what string, check func(context.Con
 		}
 		if stop := errors.Join(ctx.Err(), c.crashed()); stop != nil {
 			return stop
+		}
+		if time.Since(began) > overdue {
+			fmt.Fprintf(os.Stderr, "waited %v for %s: %v\n", overdue, what, err)
+			overdue += 15 * time.Second
 		}
 		if time.Since(began) > patience {
 			return fmt.Errorf("no progress: waited %v for %s: %w", patience, what, err)

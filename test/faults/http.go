@@ -57,7 +57,7 @@ func (s httpStub) post(ctx context.Context, path string, fields object) (*json.D
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, errors.New(err.Error()) // it may wrap io.EOF, which would pass for a scan's end
 	}
 	context.AfterFunc(ctx, func() { response.Body.Close() })
 	return json.NewDecoder(response.Body), response.Header, nil

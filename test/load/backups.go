@@ -102,7 +102,7 @@ func (c *client) restoreWith(ctx context.Context, s history.Span, at uint64, int
 	if err == nil {
 		op.TxnID = job.String()
 		if intruder {
-			sleep(ctx, c.upTo(c.JobPause>>(4+c.IntN(6))))
+			sleep(ctx, c.upTo(c.JobPause/5))
 			c.putKey(ctx, "intrude", into+s.From)
 			witness.From = history.Key(into + s.From).To
 		}
