@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -61,7 +62,7 @@ func backupListCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:     "list URL",
 		Short:   "List a backup's links, oldest first",
-		Long:    "List a backup's links, oldest first. A damaged chain is listed up to the damage, with a warning.",
+		Long:    "List a backup's links, oldest first. A damaged chain is listed up to the damage; if it is the newest, the exit code is 1.",
 		Example: "  waybill backup list s3://backups/ledger",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.archive(func(_ context.Context, archive *waybill.Archive, _ []string) error {
@@ -71,8 +72,11 @@ func backupListCommand(a *app) *cobra.Command {
 					return err
 				}
 			}
-			defer a.explainListing(archive)
-			return table.flush()
+			if err := cmp.Or(table.flush(), archive.CutShort()); err != nil {
+				return err
+			}
+			a.explainListing(archive)
+			return nil
 		}),
 	}
 }

@@ -88,10 +88,15 @@ func TestBackupCommands(t *testing.T) {
 
 	require.NoError(t, os.Remove(filepath.Join(bucket, next.Manifest)))
 	require.Contains(t, offline.fails(1, "damaged", "backup", "verify", url), filepath.Base(next.Manifest))
+	listed, failure := offline.run(1, "backup", "list", url, "--json")
+	require.Equal(t, 1, strings.Count(listed, "\n"))
+	require.Contains(t, failure, `"code":"damaged"`)
 	s.run(1, "restore", url, "--as-of", "latest", "--into-prefix", "again/")
 	require.Empty(t, s.ok("scan", "--prefix", "again/"))
 	s.run(0, "job", "wait", s.fields("backup", "create", url, "--full", "--detach")["job"])
 	require.Equal(t, "changed\n", offline.ok("backup", "get", url, "k/2", "--as-of", next.End), "a new chain covers what the damage lost")
+	_, warning := offline.run(0, "backup", "list", url)
+	require.Contains(t, warning, filepath.Base(next.Manifest))
 }
 
 func TestBackupUpkeepCommands(t *testing.T) {
