@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"runtime"
+	"runtime/metrics"
 	"testing"
 	"time"
 
@@ -20,17 +21,20 @@ import (
 	"github.com/tallowmere/waybill/internal/server/servertest"
 )
 
-func liveHeap() int64 {
-	var stats runtime.MemStats
+// heap is what a garbage collection found live, and that with the garbage made before the collection returned.
+type heap struct{ live, withGarbage int64 }
+
+func collect() heap {
 	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(samples)
+	return heap{int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())}
 }
 
-// heapGrowth returns the most that the live heap grew by while work ran.
-func heapGrowth(work func()) (peak int64) {
-	liveHeap() // empties the pools
-	before, done := liveHeap(), make(chan struct{})
+// heapGrowth returns the most that the heap grew by while work ran.
+func heapGrowth(work func()) (peak heap) {
+	collect() // empties the pools
+	before, done := collect(), make(chan struct{})
 	go func() {
 		defer close(done)
 		work()
@@ -40,7 +44,8 @@ func heapGrowth(work func()) (peak int64) {
 		case <-done:
 			return peak
 		case <-time.After(20 * time.Millisecond):
-			peak = max(peak, liveHeap()-before)
+			now := collect()
+			peak = heap{max(peak.live, now.live-before.live), max(peak.withGarbage, now.withGarbage-before.withGarbage)}
 		}
 	}
 }
@@ -106,7 +111,8 @@ func BenchmarkExportMemory(b *testing.B) {
 				url = "s3://test/" + rand.Text() + "?endpoint=" + endpoint
 				peak := heapGrowth(func() { _, err = db.Backup(ctx, url, waybill.BackupOptions{}) })
 				require.NoError(b, err)
-				b.ReportMetric(float64(peak)/(1<<20), "peak-MiB")
+				b.ReportMetric(float64(peak.live)/(1<<20), "live-MiB")
+				b.ReportMetric(float64(peak.withGarbage)/(1<<20), "with-garbage-MiB")
 			}
 			archive, err := waybill.OpenArchive(ctx, url)
 			require.NoError(b, err)
