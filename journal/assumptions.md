@@ -2,7 +2,7 @@
 
 A second reader went through the product's code at 83767dd beside the source of Pebble, etcd Raft, gRPC and
 minio-go and the documentation of S3, and then the changes to storage, leases, commits and jobs up to ea9e628.
-Each bug below failed a test before it was fixed.
+The last three bugs came from a third reading, of the manual's warnings. Each has a test that fails without its fix.
 
 ## Bugs
 
@@ -19,6 +19,7 @@ Each bug below failed a test before it was fixed.
 | In TypeScript, a function given to `update` threw because it missed an acknowledged write. Shown with a stand-in for a slow clock | That the commit checks every snapshot for freshness. A function that throws has no commit | Its reads are checked before its error is passed on. The client's test of a snapshot that was not fresh |
 | The same `conflict` reached thin clients, whose earlier copy no node knows of. TypeScript's `update` would have run its function again | That barring a call covers copies sent through another node | The end of history is `not_covered`, so a conflict holds for every copy. `TestReadsFromBeforeHistoryAreNoConflict` |
 | `init` on a lost disk founded a second, empty cluster if the other nodes were off. The manual only warned of it | That a silent node has no cluster | Another listed node must answer first. `TestInitOnALoneEmptyDiskFoundsNoSecondCluster` |
+| `backup list` ended at a lost manifest with a warning and exit code 0, so a script took an old link for the last | That someone reads the warning | Exit code 1. `TestBackupCommands` |
 
 The cores of leases, commits, imports and chains gave none. All of these lie at an edge: a library's default, a limit,
 a path of failure, or the end of history.
@@ -41,5 +42,6 @@ a path of failure, or the end of history.
 - Nothing was run against Amazon itself. The independent server in the tests is versitygw.
 - A backup is not read back, and expiry deletes the links beneath a base without reading that back. A server that
   ignores the checksum, or damages an object later, is found out by `backup verify`.
+- `init` still founds a second cluster if two listed nodes have empty disks and all the others are off.
 - A proxy that answers a listing with 200 and some other well-formed XML makes the directory look empty.
 - S3's directory buckets do not list in order, and are not supported.

@@ -75,3 +75,7 @@ a restore of 10 TB. This measures the planner alone: no cluster of that size was
 The budget of 64 MiB allowed four exports, by a formula. Measured, the live heap grew by 62 and 71 MiB in two runs with a fast
 blob server. That includes the engine's iterators and the blob server, but it was over. Objects went from 8 to 5 MiB, and six
 runs then peaked between 46 and 60 MiB.
+
+On a faster machine the same measure gave 61, 65 and 66 MiB, while a heap profile at one such peak held 43. The measure was
+read after the collection had returned, so it counted the garbage made meanwhile. The benchmark now reports that figure beside what
+the collection found live, which was at most 59 MiB.
