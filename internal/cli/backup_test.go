@@ -128,6 +128,8 @@ func TestBackupUpkeepCommands(t *testing.T) {
 	s.fails(1, "invalid", "backup", "schedule", "set", url, "--every", "1ms")
 	s.ok("backup", "schedule", "set", url)
 	require.Contains(t, s.ok("backup", "schedule", "list", "--json"), `"every":"1h0m0s","full_every":"168h0m0s"`)
+	s.ok("backup", "schedule", "set", url, "--every", "2h", "--full-every", "48h")
+	require.Contains(t, s.ok("backup", "schedule", "list", "--json"), `"every":"2h0m0s","full_every":"48h0m0s"`)
 	require.JSONEq(t, `{"removed":true}`, s.ok("backup", "schedule", "remove", url, "--json"))
 	require.JSONEq(t, `{"removed":false}`, s.ok("backup", "schedule", "remove", url, "--json"))
 	require.Empty(t, s.ok("backup", "schedule", "list", "--json"))

@@ -53,11 +53,11 @@ func TestRangeAndNodeCommands(t *testing.T) {
 }
 
 // startNode runs the start command, and returns what interrupts it and gives its exit code.
-func startNode(t *testing.T, store, address string) (interrupt func() int) {
+func startNode(t *testing.T, store, address string, flags ...string) (interrupt func() int) {
 	ctx, cancel := context.WithCancel(t.Context())
 	exited := make(chan int, 1)
 	go func() {
-		exited <- cli.Run(ctx, []string{"start", "--store", store, "--listen", address, "--cache", "8MiB"}, nil, io.Discard, io.Discard)
+		exited <- cli.Run(ctx, append([]string{"start", "--store", store, "--listen", address, "--cache", "8MiB"}, flags...), nil, io.Discard, io.Discard)
 	}()
 	return func() int {
 		cancel()
@@ -76,8 +76,10 @@ func TestStartInitAndRestart(t *testing.T) {
 	require.Contains(t, s.fails(1, "refused", "start", "--store", store, "--listen", "127.0.0.1:0"), "another node may be running")
 	require.Zero(t, interrupt())
 
-	interrupt = startNode(t, store, s.endpoints)
+	byName := strings.Replace(s.endpoints, "127.0.0.1", "localhost", 1)
+	interrupt = startNode(t, store, s.endpoints, "--advertise", byName, "--zone", "east")
 	require.Equal(t, "v", s.fields("get", "k")["value"])
+	require.Regexp(t, `"address":"`+byName+`".*"zone":"east"`, s.ok("node", "list", "--json"))
 	require.Zero(t, interrupt())
 }
 

@@ -41,6 +41,16 @@ func TestImportWithKeyTemplate(t *testing.T) {
 	require.EqualValues(t, 1, s.jobFields(0, append(run, "--on-existing", "skip")...)["skipped"])
 }
 
+func TestImportOfDuplicatesAndExistingKeys(t *testing.T) {
+	s := clusterShell(t)
+	run := []string{"import", "run", s.importFile("key,value\nk,first\nk,last\n")}
+	require.Contains(t, s.fails(1, "invalid", run...), `line 3: key "k" is a duplicate`)
+	for _, keep := range []string{"first", "last"} {
+		require.EqualValues(t, 1, s.jobFields(0, append(run, "--on-duplicate", keep, "--on-existing", "replace")...)["duplicates"])
+		require.Equal(t, keep+"\n", s.ok("get", "k"))
+	}
+}
+
 func TestHeldImportsAndTheirJobs(t *testing.T) {
 	s := clusterShell(t)
 	file := s.importFile("key,value\na,1\n")

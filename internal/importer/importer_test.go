@@ -211,6 +211,26 @@ func TestBadInputChangesNothing(t *testing.T) {
 	require.NotContains(t, err.Error()+e.newestJob().Description, "hunter2")
 }
 
+func TestHeldImportAbortsItselfAfterADay(t *testing.T) {
+	var ahead atomic.Int64
+	e := start(t, 1, func(cfg *server.Config) {
+		cfg.Wall = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+	})
+	held, err := e.db.ImportRows(e.ctx, shuffled(50), waybill.ImportOptions{Hold: true})
+	require.NoError(t, err)
+	ahead.Store(int64(23 * time.Hour))
+	for until := time.Now().Add(3 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+		require.Equal(t, waybill.JobHeld, e.newestJob().State)
+	}
+	ahead.Store(int64(24 * time.Hour))
+	for e.newestJob().State != waybill.JobFailed {
+		time.Sleep(100 * time.Millisecond)
+	}
+	_, err = e.db.CommitImport(e.ctx, held.Job)
+	require.ErrorIs(t, err, waybill.ErrRefused)
+	require.Empty(t, e.state())
+}
+
 func TestHeldImportTakesOneDecision(t *testing.T) {
 	e := start(t, 1)
 	aborted, err := e.db.ImportRows(e.ctx, shuffled(50), waybill.ImportOptions{Hold: true})

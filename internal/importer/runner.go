@@ -17,6 +17,8 @@ import (
 
 const (
 	checkpointVersion = 2
+	// holdLimit is how long an import may stay undecided.
+	holdLimit = 24 * time.Hour
 	// An import fails once it has lost sorted rows so many times with no part done in between.
 	maxSetbacks  = 10
 	setbackPause = 250 * time.Millisecond
@@ -61,7 +63,7 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	switch {
 	case t.spec.DryRun:
 	case t.spec.Hold && !h.Released():
-		hold = job.Hold(r.cfg.HoldLimit)
+		hold = job.Hold(holdLimit)
 	default:
 		if result, err = t.commit(ctx, result); err != nil {
 			return nil, err

@@ -51,9 +51,8 @@ type Config struct {
 	Sort  extsort.Limits
 	// DiskFull reports whether the node's disk is too full to take more.
 	DiskFull func() bool
-	// IdleLimit is how long a stream may be silent, and HoldLimit how long an import may be held.
-	// Zero means a minute and a day.
-	IdleLimit, HoldLimit time.Duration
+	// IdleLimit is how long a stream may be silent. Zero means a minute.
+	IdleLimit time.Duration
 }
 
 // Service is a node's api.ImportsServer and wire.ImportWorkerServer.
@@ -77,7 +76,7 @@ type upload struct {
 
 // New returns the service, and registers the runner of its jobs.
 func New(cfg Config) *Service {
-	cfg.IdleLimit, cfg.HoldLimit = cmp.Or(cfg.IdleLimit, time.Minute), cmp.Or(cfg.HoldLimit, 24*time.Hour)
+	cfg.IdleLimit = cmp.Or(cfg.IdleLimit, time.Minute)
 	scratch := extsort.NewScratch(cfg.FS, cfg.Dir, cfg.Sort)
 	s := &Service{
 		cfg: cfg, scratch: scratch, piles: piles{scratch: scratch, byJob: map[uint64]*pile{}},
