@@ -14,4 +14,4 @@ Figures here are of their time. Current ones are in [the manual](../README.md#do
 | Backups | [Restoring past an aborted import](chain-restore.md), [chain length](chain-length.md), [looking after chains](chain-upkeep.md), [what a backup costs](backup-cost.md) |
 | Tools | [The console](console.md), [the TypeScript client](typescript-client.md), [the blob server](blob-server.md), [trying the command line](command-line.md) |
 | Measuring | [The baseline](baseline.md), [checking every answer](workload-checking.md), [targets that are still missed](missed-targets.md), [from 6 machines to 120](fleet.md) |
-| Bugs | [In the store](bugs-found-in-the-store.md), [by simulation](bugs-found-by-simulation.md), [by faults](bugs-found-by-faults.md), [by reading](assumptions.md), [changes to the checks](test-changes.md) |
+| Bugs | [In the store](bugs-found-in-the-store.md), [by simulation](bugs-found-by-simulation.md), [by faults](bugs-found-by-faults.md), [by reading](assumptions.md), [changes to the checks](test-changes.md), [the promises, checked afresh](promises-checked.md) |

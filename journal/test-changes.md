@@ -4,7 +4,8 @@ When a fault test fails, the system gets fixed. The test's limits, timing, workl
 itself wrong is replaced with one as strict, and someone who did not write the change checks it.
 
 This is that check, for every change to `test/sim`, `test/faults`, `test/load`, `test/history` and
-`internal/workload` since their first commits, and for changed checks of leases and commits elsewhere.
+`internal/workload` since their first commits, and for changed checks of leases and commits elsewhere. From 83767dd on,
+it also covers every assertion that any other test changed or lost.
 
 | Change | Verdict |
 |---|---|
@@ -27,4 +28,20 @@ This is that check, for every change to `test/sim`, `test/faults`, `test/load`, 
 | Sort files may outlast an import (957f042) | Looser in time alone, and of necessity: piles are now swept once a second. They must still all go |
 | A short history must be kept whole (c1ebeed) | Stricter: it excuses a subset of what 5c8b705 did, and closes the gap noted there. Handoffs and splits are straddled as often as before. Two new faults change what each seed does |
 | A range whose other voter lags by 6 s was given five minutes to elect, not three (45cd121) | **Looser, and undone** (be87f1e): every range must again be held at three minutes. That passed 200 runs of 200 |
+| The stored fixture was made anew when the formats of jobs and of the log rose (65f54bc, 11531eb) | **Not as strict.** Its purpose is that later versions open it, and a format's change is to add a file. No release had been made, so no user has such a store, but the test has not yet shown that a store survives a change of format |
+| The workload counts a refused lease move apart, and tries another range (a525b0e) | **Looser** for the count of failed moves. The report shows the refusals, and a move that finds no range still fails |
+| The workload no longer names a move's target (09cda3b) | As strict for answers. A counted move now rests on `MoveLease`'s word, which `TestMoveLeaseAlwaysMovesItOrRefuses` checks |
+| The workload's purge tries again for a minute (bae642d) | As strict for answers: an unknown outcome is still settled, and the audit is unchanged. **Looser** for errors: it repeats after any that is known, not only a refusal, and no figure counts them |
+| A restore's check can take only the imports' band, or only compare (0af8036) | The default is unchanged. A run with either flag proves less, so a figure from one must say so |
+| Several clients make one import, and the record is saved after the last scan (dcf327a, 324c5bb) | Stricter: all clients' rows must appear at one timestamp |
+| The load generator keeps its goroutines longer, and may collect as usual (9c35dcf, 46c91ce) | No check changes. Latency still counts from when a request was due |
+| A timed failover probes every range, and half are aimed (cecd20f) | Stricter |
+| A write that exits 1 with no majority need not say that no node answered (6428613) | As strict: the test now demands that it never shows, which is the promise. The other commands keep the old check |
+| The shedding test rests 3 s before its burst, not 2 s (525f0e1) | **Looser** in time: shedding is documented to end after 2 s of calm, and the test would now allow 3 s |
+| Two tests of overload became one (44afecc) | As strict: the same 80% of goodput, a tighter bound on waiting calls, and 95% answered in time or refused at once |
+| Tests of a hurried pacer and of a contended reply are gone (021e242, a675469) | Right: the first went with its feature. The second gave way to `TestKeyIsHotWhileSeveralWait`, which tests the lock table and not the reply |
+| The tests of the README, of expiry, of the backup's pacer and of samples moved (b48380f, 6268968, 759e6be, 957f042) | Each has a successor. The README's was absent until 4ec2c4b. The new test of samples **drops the bound** on their number |
+| The rules simulation gives a leader that never served an empty summary (c5ffa90) | Right: the model follows the product, and no check changed |
+| An expiry excuses `coverage` and `versions` before its own time (8f674c4) | Right: only `--wide` makes such an expiry, and a test shows that the very next timestamp is not excused |
+| Export memory is measured as the live heap (2b3aae3) | A benchmark, with no limit. It reports the old figure too |
 | The rest | They add faults, traffic or checks, or change none. The 3 s limit on a failover has not moved |

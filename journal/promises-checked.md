@@ -1,0 +1,86 @@
+# The promises, checked afresh
+
+Tests grow beside the code, and so can share its blind spots. This list was made from the design's promises, the README
+and `docs/` alone, without reading the product's code. It says what judges each promise, and what nothing does.
+
+## What a record of clients' calls judges
+
+Names are [the checker's](../docs/testing.md#the-checker). Those in bold, and the calls in bold, were added for this list.
+
+| Promise | Judged by |
+|---|---|
+| P1. An acknowledged write survives crashes and power loss, of a minority or of all | `versions`, `replay`, earlier rounds' fingerprints |
+| P2. Transactions are serializable, whatever the clocks say | `replay`, `one-version`; without timestamps, `cycle`, `list-order`, `lost-append` |
+| Every run of a transaction sees one snapshot; gaps and absent keys count as read | `replay`, also of the runs that failed |
+| A one-shot's conditions, gets and counters hold just before its writes | `condition`, `counter`, `replay` |
+| `Put`, `Delete` and `Exec` cannot conflict | **`refusal`** |
+| P3. No write goes beneath a read; a read as of T never changes | `write-under-read`, `replay` |
+| The whole `history` setting is kept | `history`, `versions` |
+| P4. A commit applies once, and its outcome can be asked for | `settled`, `one-outcome`, `counter`, `versions` |
+| An own ID returns its first outcome, and refuses other content | `one-outcome`, `one-id` |
+| A failed call applied nothing, also under overload or on a full disk | `not-applied`, `versions`, with `--flood` and `disk-full` |
+| A scan has each row once, and one that fails has given a right first part | `scan-order`, `replay` |
+| P5. Reads, `now` and a backup's end follow every acknowledged commit | `fresh`, `linearizable`, `write-order`, `now` |
+| P6. An import appears whole at its timestamp, or never; it has one decision | `replay`, `not-applied`, `one-outcome` |
+| `--on-existing` goes by the commit's timestamp; `--on-duplicate` by the files' order | `on-existing`, `replay`, **`refusal`**, also of **rows stored as files** |
+| An import's span stays writable | **`refusal`** |
+| P7. A restore, and each query of a backup, gives the state at T, also after compaction and expiry | `replay`, `fingerprint`, `versions` |
+| Every time in a link is covered; `latest` never falls back | `coverage`, `latest` |
+| The cluster keeps what the next link needs; of two racing backups, one starts over | **`hold`** |
+| A restore's target has no other rows, and refuses writes | **`target`**, with **writes into it** |
+| P8. Partitions and interrupted jobs never give partial data; a cancelled job has no effect | Every check, and `cancelled` |
+| Faults never damage a chain; the blob server keeps what it acknowledged | `coverage`, **`refusal`**, and the last `verify`, with power loss |
+| P9. An old, empty or damaged disk catches up first | Every check, and the demand for a new life |
+| A lost holder's ranges serve within 3 s; after healing, all is healthy and every job ends | The timed failovers, and each round's end |
+| gRPC and **JSON** clients have the same guarantees; `revert` restores a span; values may be empty or 1 MiB | Every check, with `--wide` |
+| The fingerprint is as specified | `fingerprint`, which the checker computes from the specification |
+
+## What only other tests judge
+
+| Promise | Why no record does | Tests |
+|---|---|---|
+| A damaged or gapped chain fails explicitly | No fault harms a backup's files, so that `damaged` stays a violation | `archive`, `restore`, under [P8](../docs/guarantees.md#p8-no-partial-answers) |
+| A chain holds history for seven days; a held import aborts after one | Runs last minutes | `test/ageing`, new, through the public client |
+| Outcomes last an hour, and then an ID is too old | The same | `store`: `RetryTooOldToBeRecognisedIsRefused` |
+| Monotonic clocks may differ by 2% | One machine has one rate | `liveness`: `RandomFaults`, at up to 1.8% |
+| A transaction sees its own writes; `View` ends; limits on sizes | They concern one client alone | `kv`: `TxSeesItsOwnWrites`, `ViewEndsUnderConstantChange`, `LimitsAreNamedAndChangeNothing` |
+| Schedules | A record must know each link | `restore`: `ScheduleMakesEachBackupOnceAndRenewsItsChain` |
+| A rolling restart fails no request; the runbook's steps work; `recover` | Other faults would excuse a failure, and `recover` may lose writes | `test/e2e`, `rescue` |
+| File formats, exit codes, TLS and roles, secrecy of backups, the TypeScript client | They are not about the state of keys | `importer`, `cli`, `archive`, `npm test` |
+| Balance, bounds on queues and memory, speed | They are not answers | `balance`, `upkeep`, `serve`, and [measurements](../docs/performance.md) |
+
+## What nothing was found to check
+
+- That an outcome under a caller's own ID lasts a day more than others. Skipping the wall clock ahead does not
+  age outcomes, so `test/ageing` cannot show it.
+- That a scan over more than 256 ranges is fresh under faults. A round has about 50.
+- How soon a lost replica is replaced under load. The suite fails only after three minutes, and prints each wait over 15 s.
+- Backups on Amazon's own S3, and a disk that lies about its syncs.
+- A store that lives through a change of format; see [the review](test-changes.md).
+
+## Runs
+
+One machine is a 32-core virtual machine that other work shared, at load averages from 9 to over 400. Separate machines
+are five nodes of two cores, a blob server and a client, each a virtual machine. A loss of power dropped all unsynced
+writes. Two nodes ran the release binary, and three the test node with small buffers. Every such run was `--wide`.
+
+### First pass
+
+| Where | Commit | Seed | Load | Operations | Faults | Result |
+|---|---|---|---|---|---|---|
+| One machine | aa8f814 | 9101 | 10 min | 1,477,721 | 268 | Passed; the worst of 10 failovers took 1.99 s |
+| `--wide` | c7426e0 | 9102 | 8 min | 1,230,205 | 214 | Passed; the worst of 6 took 2.12 s |
+| `--wide --flood 20000`, no failover limit | 83f3d91 | 9103 | 1 round | 900,979 | 51 | **Failed**, by a bug in the suite |
+| The same, with that mended | c7426e0 | 9103 | 8 min | 1,619,452 | 213 | Passed |
+| `--wide --only disk-old,disk-empty` | c7426e0 | 9104 | 4 min | 859,897 | 23 | Passed, with slow repairs |
+| Separate machines | a9db16d | 9111 | 8 min | 1,065,554 | 33 power losses (23 of one to three nodes, 7 of the blob server, 3 of all); 8 partitions; 4 pauses | Passed |
+| The same, striped and encrypted, with `--bad-clocks` and rebuilds after 4 s | c7426e0 | 9112 | 6 min | 713,242 | 14 power losses (3, 4, 7); 1 partition; 6 pauses; 19 clock jumps of 0.4 s to an hour | Passed |
+| Simulator | c7426e0 | 1–3,000 | | | | **4 failed**, all by `hold` |
+
+On separate machines, no node exited by itself or had to start a new life.
+
+| Finding | Evidence |
+|---|---|
+| The loser of two racing backups could fail with `not_covered`, and advise a new chain | Simulator seeds 491, 1261, 1504 and 2444. It had begun from the old last link, and the winner's success released that history. No data was wrong, and the chain went on. Until `hold`, a backup was free to fail |
+| A range kept a lost disk's replica for 20 to 100 s, where most took under 3 s | Seeds 9102 to 9104. The one range that was watched for 45 s changed holders at least 17 times meanwhile |
+| The suite's new JSON client took a killed node's `EOF` for the end of a scan | Both empty scans of seed 9103 fell on the deaths of the two nodes that it called. `TestOnlyItsLastLineEndsAScan` fails without the fix. A run of seed 9102 with the same bug was stopped in its first round |
