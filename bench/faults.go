@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/workload/driver"
 	"github.com/tallowmere/waybill/internal/workload/ledger"
 )
@@ -45,7 +46,7 @@ func (b *bench) faults(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", f.name, err)
 		}
 		// The next fault must meet a whole cluster, with a third of the leases on its node.
-		if err := errors.Join(node.AwaitReady(ctx), sleep(ctx, 3*time.Second), driver.Split(ctx, w.DB, l.SplitKeys())); err != nil {
+		if err := errors.Join(node.AwaitReady(ctx), pace.Wait(ctx, 3*time.Second), driver.Split(ctx, w.DB, l.SplitKeys())); err != nil {
 			return err
 		}
 	}
@@ -55,12 +56,12 @@ func (b *bench) faults(ctx context.Context) error {
 func (b *bench) suffer(ctx context.Context, l *ledger.Ledger, f fault, node *dev.Node) error {
 	traffic := l.Start(ctx, b.rate())
 	calm := traffic.Disturb()
-	early := sleep(ctx, time.Second)
+	early := pace.Wait(ctx, time.Second)
 	end, err := f.begin(node)
 	if err = errors.Join(early, err); err == nil {
-		err = sleep(ctx, b.duration)
+		err = pace.Wait(ctx, b.duration)
 		calm()
-		err = errors.Join(err, sleep(ctx, trialTime))
+		err = errors.Join(err, pace.Wait(ctx, trialTime))
 	}
 	result := traffic.Stop()
 	if err != nil {

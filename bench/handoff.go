@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/workload/driver"
 	"github.com/tallowmere/waybill/internal/workload/ledger"
 )
@@ -51,7 +52,7 @@ func (b *bench) handoff(ctx context.Context) error {
 }
 
 func (b *bench) moveLease(ctx context.Context, db *waybill.DB, nodes int) (moves []period, err error) {
-	for started := time.Now(); err == nil && time.Since(started) < b.duration; err = sleep(ctx, handoffGap) {
+	for started := time.Now(); err == nil && time.Since(started) < b.duration; err = pace.Wait(ctx, handoffGap) {
 		from := time.Now()
 		if err := db.TransferLease(ctx, []byte(ledgerPrefix), 1+len(moves)%nodes); err != nil {
 			return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tallowmere/waybill/bench/system"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/workload/driver"
 	"github.com/tallowmere/waybill/internal/workload/ledger"
 )
@@ -21,7 +22,7 @@ func (b *bench) idle(ctx context.Context) error {
 	}
 	var used [2]system.Usage
 	for i := range used {
-		if err := sleep(ctx, b.duration); err != nil {
+		if err := pace.Wait(ctx, b.duration); err != nil {
 			return err
 		}
 		if used[i], err = system.Measure(w); err != nil {

@@ -147,12 +147,3 @@ func timed(system, measure string, work func() error) error {
 	report(system, measure, time.Since(started).Seconds(), "s")
 	return nil
 }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

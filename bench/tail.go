@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/workload/ledger"
 )
 
@@ -22,7 +23,7 @@ func (b *bench) tail(ctx context.Context) error {
 	}
 	l.Run(ctx, b.rate(), b.duration/2) // lets the compactions that follow the loading end
 	for _, work := range []call{
-		{"alone", func() error { return sleep(ctx, time.Second) }},
+		{"alone", func() error { return pace.Wait(ctx, time.Second) }},
 		{"in-backups", func() error {
 			return errorOf(w.DB.Backup(ctx, w.Cluster.BackupURL(), waybill.BackupOptions{Full: true}))
 		}},

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 const (
@@ -74,7 +75,7 @@ func (f *fleet) watchBand(ctx context.Context) error {
 	var load spread
 	var spreadAt time.Duration
 	for began := time.Now(); time.Since(began) < bandTime; {
-		if err := sleep(ctx, time.Second); err != nil {
+		if err := pace.Wait(ctx, time.Second); err != nil {
 			return err
 		}
 		nodes, err := f.db.Nodes(ctx)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 // patience bounds each wait for the cluster.
@@ -80,15 +81,6 @@ func machineLoad() string {
 	return strings.Fields(string(text))[0]
 }
 
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // spread is how a figure lies on the live nodes.
 type spread struct{ least, mean, most float64 }
 
@@ -134,7 +126,7 @@ func (f *fleet) level(ctx context.Context) error {
 		} else if round%10 == 0 {
 			f.logf("replicas %v, leases %v", replicas, leases)
 		}
-		if err := sleep(ctx, time.Second); err != nil {
+		if err := pace.Wait(ctx, time.Second); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 const (
@@ -22,14 +23,14 @@ const (
 
 // idle measures the nodes while nothing is asked of them, and then one's restart.
 func (f *fleet) idle(ctx context.Context) error {
-	if err := sleep(ctx, calmTime); err != nil {
+	if err := pace.Wait(ctx, calmTime); err != nil {
 		return err
 	}
 	before, err := f.db.Nodes(ctx)
 	if err != nil {
 		return err
 	}
-	if err := sleep(ctx, idleTime); err != nil {
+	if err := pace.Wait(ctx, idleTime); err != nil {
 		return err
 	}
 	after, err := f.db.Nodes(ctx)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/workload"
 	"github.com/tallowmere/waybill/internal/workload/ledger"
 )
@@ -60,19 +61,19 @@ func (f *fleet) ledger(ctx context.Context) error {
 
 // churn adds the spare nodes, kills one node, and decommissions another and then the dead one.
 func (f *fleet) churn(ctx context.Context) error {
-	if err := sleep(ctx, f.duration/10); err != nil {
+	if err := pace.Wait(ctx, f.duration/10); err != nil {
 		return err
 	}
 	dead, leaving := f.takeNode(), f.takeNode()
 	if err := f.addSpares(ctx); err != nil {
 		return err
 	}
-	if err := sleep(ctx, f.duration/5); err != nil {
+	if err := pace.Wait(ctx, f.duration/5); err != nil {
 		return err
 	}
 	dead.Kill()
 	f.logf("killed node %d for good", dead.ID)
-	if err := sleep(ctx, f.duration/5); err != nil {
+	if err := pace.Wait(ctx, f.duration/5); err != nil {
 		return err
 	}
 	for _, n := range []*dev.Node{leaving, dead} {

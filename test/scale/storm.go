@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 // frozenTime outlasts all support between stores, so that every lease is lost at once.
@@ -24,7 +25,7 @@ func (f *fleet) storm(ctx context.Context) error {
 		return err
 	}
 	err = f.eachNode(func(n *dev.Node) error { return errors.Join(n.Pause(), f.confine(ctx, n.PID())) })
-	if err := errors.Join(err, sleep(ctx, frozenTime), f.eachNode((*dev.Node).Resume)); err != nil {
+	if err := errors.Join(err, pace.Wait(ctx, frozenTime), f.eachNode((*dev.Node).Resume)); err != nil {
 		return err
 	}
 	if err := f.awaitLeases(ctx, status.Ranges, "freeze"); err != nil {
@@ -49,7 +50,7 @@ func (f *fleet) eachNode(do func(*dev.Node) error) (err error) {
 func (f *fleet) awaitLeases(ctx context.Context, ranges int, after string) error {
 	began := time.Now()
 	for {
-		if err := sleep(ctx, 2*time.Second); err != nil {
+		if err := pace.Wait(ctx, 2*time.Second); err != nil {
 			return err
 		}
 		live, leases := f.leases(ctx)
