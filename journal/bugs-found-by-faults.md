@@ -14,6 +14,7 @@ written from the promises and the user docs, before reading the product's code.
 | One range of a cut-off holder took 3.65 s to serve again (seed 12), and others 3.14 s (seed 15) and 3.69 s (seed 303) | Probably a merge that kept its right range frozen for a dead store, or a leader that never served. Both were found later, and [reproduced](failover.md); these runs were not traced | 535e49d, c5ffa90 |
 | With `history` at 10 s, a repeat of a committed transaction with an `Add` got `outcome_unknown` for ever | Its counters were read back from history. At first the workload was changed to ask `TxnStatus` instead, which hid a broken promise; that excuse is gone again | 16f770a |
 | A restore failed with `disk_full`, just after the status had turned healthy. Seed 313 | The status measured the disk afresh. The nodes refused writes until that node's next look and then their own, up to 2 s later | 851f10d. Other nodes still learn by gossip, a moment after the status can |
+| After an old or empty disk, a range kept its dead replica for 20 to 100 s. Seeds 9103 and 9104; no check failed, but the status stayed unhealthy | By the code, and then a failing test: a range with a learner is not repaired, an abandoned learner goes after 5 s, and each new holder began those 5 s afresh. The range's lease moved every second | A new holder waits only 250 ms for the request that follows the lease. `TestAbandonedLearnerGoesThoughTheLeaseKeepsMoving` |
 | Reads that timed out could return a bare context error, with no code | `GetMany` and others passed `ctx.Err()` on | 0deba4d, for `GetMany` |
 
 Known, and not seen in any run: a cancelled compaction's late manifest can outlive its objects in the same way.

@@ -92,7 +92,7 @@ func New(env *Env, m command.Machine, quorum lease.Quorum, wake func(urgent bool
 		env: env, term: m.Progress.LeaseTerm, wake: wake, start: floor,
 		state: m.State, quorum: quorum, mark: readtrack.From(floor), written: floor, newest: m.Progress.Written,
 	}
-	h.roster.wanted = env.Mono()
+	h.roster.wanted, h.roster.keepUntil = env.Mono(), env.Mono()+heirPatience
 	h.births.AddAll(max(m.Progress.Born, m.State.Born))
 	return h, h.loadParts(m.State.Range.Span())
 }

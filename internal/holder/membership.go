@@ -11,8 +11,13 @@ import (
 	"github.com/tallowmere/waybill/internal/lease"
 )
 
-// learnerPatience is how long a learner stays after the last request that wanted it.
-const learnerPatience = 5 * time.Second
+const (
+	// learnerPatience is how long a learner stays after the last request that wanted it.
+	learnerPatience = 5 * time.Second
+	// heirPatience is how long a new holder waits for such a request, which follows the lease at once. It is
+	// short because a learner blocks repairs, and must go even if the lease keeps moving.
+	heirPatience = 250 * time.Millisecond
+)
 
 // changeReplicas takes the next step of a replica change: add a learner; once it is ready, enter a
 // joint configuration; leave it, which makes the old voter a learner; drop that learner. Each step is
@@ -50,6 +55,7 @@ func (h *Holder) changeReplicas(c *Call, _ hlc.Timestamp) verdict {
 	if slices.Contains(h.roster.Live, req.Add) {
 		h.roster.wanted = h.env.Mono()
 	}
+	h.roster.keepUntil = h.roster.wanted + learnerPatience
 	return h.enterJoint(req, added)
 }
 
@@ -71,6 +77,7 @@ func (h *Holder) addLearner(store wire.StoreID) verdict {
 		return waitFor(Wait{For: longestWait})
 	}
 	h.roster.wanted = h.env.Mono()
+	h.roster.keepUntil = h.roster.wanted + learnerPatience
 	return h.reconfigure(func(d *wire.Descriptor) {
 		d.Replicas = append(d.Replicas, &wire.Replica{Store: store, Serial: d.NextSerial, Role: wire.Replica_LEARNER})
 		d.NextSerial++
@@ -106,7 +113,7 @@ func (h *Holder) leaveJoint() verdict {
 		return waitFor(soon)
 	}
 	// The learner that this leaves behind is not waiting for anyone.
-	h.roster.wanted = h.env.Mono() - learnerPatience
+	h.roster.keepUntil = 0
 	return h.reconfigure(func(d *wire.Descriptor) {
 		for _, r := range d.Replicas {
 			switch r.Role {
@@ -137,7 +144,7 @@ func (h *Holder) dropLearner(store wire.StoreID) verdict {
 func (h *Holder) finishReplicaChange(mono time.Duration) {
 	if h.state.Range.Joint() {
 		h.leaveJoint()
-	} else if learner := h.learner(); learner != nil && mono >= h.roster.wanted+learnerPatience {
+	} else if learner := h.learner(); learner != nil && mono >= h.roster.keepUntil {
 		h.dropLearner(learner.Store)
 	}
 }

@@ -30,6 +30,8 @@ type roster struct {
 	Followers
 	// wanted is when a request last asked for the replica change that is under way.
 	wanted time.Duration
+	// keepUntil is when a learner is dropped, unless a request asks for it first.
+	keepUntil time.Duration
 }
 
 func (h *Holder) ready(store wire.StoreID) bool {
