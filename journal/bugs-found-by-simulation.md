@@ -19,6 +19,7 @@ runs now.
 | A run hung; a real node would spin for up to 250 ms | 2 of 120 | A clock that has observed a timestamp ahead of it stands still. A request that needed the next nanosecond slept for one nanosecond at a time | A least pause. `TestWaitForAStalledClockDoesNotSpin` |
 | Stopped replicas differed at one applied index | 1 in 5 | The applied index had come to be saved every 64 entries, so rows ran ahead of it. No answer was wrong | A stopping store saves it. The comparison is unchanged |
 | A range with two live voters never elected either | 1 of 3,000; 61 of 300 repeats of seed 3178 | A new rule has a voter put off its own campaign. Two that split the vote put theirs off at the same moment, by the same time, and so split it again | The time varies (fcc1039), and none of 300 repeats failed. `TestCandidatesThatGiveWayToEachOtherFallOutOfStep` |
+| A backup said that its chain's history was gone, though the chain was whole | 4 of 3,000, once a check asked | Of two racing backups, the loser had read the old head. The winner moved the hold up, and history went before the loser's export. A schedule would have begun a needless chain | It reads the chain again, and starts over if it was overtaken. `TestOvertakenBackupStartsOverThoughItsHistoryIsGone` |
 
 The lost write first looked like a fault of snapshots, since the first key that it hit was a range's start. The
 clue was that every victim was a one-shot transaction under a caller's ID, whose writes are all in parts.

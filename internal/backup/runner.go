@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -143,6 +144,9 @@ func (r *run) addLink(ctx context.Context, claimed <-chan struct{}) (chain.Link,
 		return chain.Link{}, err
 	}
 	manifest, err := r.write(ctx)
+	if api.HasCode(err, api.Code_NOT_COVERED) {
+		err = cmp.Or(r.overtaken(ctx, now), err)
+	}
 	if err != nil {
 		return chain.Link{}, err
 	}
@@ -160,6 +164,20 @@ func (r *run) addLink(ctx context.Context, claimed <-chan struct{}) (chain.Link,
 		err = api.Errorf(api.Code_OUTCOME_UNKNOWN, "%v: `waybill backup list` shows whether %v exists", err, link.ID())
 	}
 	return link, err
+}
+
+// overtaken fails with ALREADY_EXISTS if the draft no longer is the next link. The backup that came first
+// has then given up the history that the draft needed.
+func (r *run) overtaken(ctx context.Context, now hlc.Timestamp) error {
+	catalog, err := archive.Load(ctx, r.store)
+	if err != nil {
+		return err
+	}
+	next, err := r.nextDraft(catalog, now)
+	if err != nil || resumes(r.saved.Draft, next) {
+		return err
+	}
+	return api.Errorf(api.Code_ALREADY_EXISTS, "another backup extended the chain first")
 }
 
 // draft saves what the next link will be, unless an earlier owner's draft is still that.

@@ -181,6 +181,29 @@ func TestRacingBackupsBothExtendTheOneChain(t *testing.T) {
 	c.requireRestores(c.at("the old chain's end", link.End), c.at("the new chain", full.End))
 }
 
+// B8.
+func TestOvertakenBackupStartsOverThoughItsHistoryIsGone(t *testing.T) {
+	c := seeded(t, 1)
+	_, err := c.db.SetSetting(t.Context(), "history", "2s")
+	require.NoError(t, err)
+	first := c.backUp()
+	// This listing is the last step in reading the chain.
+	gate := c.gate(1, calls(blobtest.OpList, chain.ExpiredPrefix, false))
+	slow, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
+	require.NoError(t, err)
+	gate.await(t)
+	c.blobs.SetFault(nil)
+	c.write(numbered("k/", 200, 7, "changed"))
+	time.Sleep(time.Second) // history is collected in steps of a quarter of its length
+	c.backUp()
+	c.collectedPast("k/000", first.End)
+	gate.open()
+	link, err := c.db.WaitBackup(t.Context(), slow, nil)
+	require.NoError(t, err)
+	require.Equal(t, uint32(2), link.Link)
+	require.Len(t, c.catalog(), 1)
+}
+
 // P8.
 func TestFailedOrCancelledBackupLeavesNoLinkAndNoObjects(t *testing.T) {
 	c := seeded(t, 1)
