@@ -17,8 +17,7 @@ written from the promises and the user docs, before reading the product's code.
 | After an old or empty disk, a range kept its dead replica for 20 to 100 s. Seeds 9103 and 9104; no check failed, but the status stayed unhealthy | By the code, and then a failing test: a range with a learner is not repaired, an abandoned learner goes after 5 s, and each new holder began those 5 s afresh. The range's lease moved every second | A new holder waits only 250 ms for the request that follows the lease. `TestAbandonedLearnerGoesThoughTheLeaseKeepsMoving` |
 | Reads that timed out could return a bare context error, with no code | `GetMany` and others passed `ctx.Err()` on | 0deba4d, for `GetMany` |
 
-Known, and not seen in any run: a cancelled compaction's late manifest can outlive its objects in the same way.
-Restores then use the original links, and `backup verify` names the file.
+A cancelled compaction's late manifest could outlive its objects in the same way. No run showed it; [it is fixed](chain-upkeep.md#a-compactions-late-manifest).
 
 ## Bugs in the suite
 
