@@ -189,8 +189,10 @@ func (p *partner) exchange(ctx context.Context) error {
 	return nil
 }
 
+// keepSaved ends with a save, so that a node which stops forgets no news.
 func (g *Gossip) keepSaved(ctx context.Context) {
-	for ctx.Err() == nil {
+	for last := false; !last; {
+		last = ctx.Err() != nil
 		changed := g.cfg.Table.Changed()
 		err := Save(g.cfg.FS, g.cfg.Path, g.cfg.Table.Since(0))
 		if err != nil {
