@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/test/faults/node"
 )
 
@@ -22,7 +23,7 @@ func (s *strike) sicken(mayStop bool, alter func(*node.Conditions)) error {
 	if !mayStop {
 		return err
 	}
-	sleep(s.ctx, time.Second)
+	pace.Sleep(s.ctx, time.Second)
 	if stopped := m.Crashed(); stopped != nil {
 		s.logf("%v stopped", m)
 		err = errors.Join(err, m.revive())

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 // calm is how long a healthy cluster is left alone before a failover is timed. A node that has just
@@ -46,7 +47,7 @@ func (s *strike) timeFailover(lose func(*member) (heal func() error)) error {
 	if err := s.awaitHealth(s.ctx); err != nil {
 		return err
 	}
-	sleep(s.ctx, calm)
+	pace.Sleep(s.ctx, calm)
 	ranges := slices.DeleteFunc(s.ranges(), func(r waybill.Range) bool { return r.Leaseholder == 0 })
 	if len(ranges) == 0 {
 		s.logf("no range was listed in time")

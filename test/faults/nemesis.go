@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/test/load"
 )
 
@@ -202,7 +203,7 @@ func (s *strike) between(low, high time.Duration) time.Duration {
 	return low + time.Duration(s.Int64N(int64(high-low)))
 }
 
-func (s *strike) wait(low, high time.Duration) { sleep(s.ctx, s.between(low, high)) }
+func (s *strike) wait(low, high time.Duration) { pace.Sleep(s.ctx, s.between(low, high)) }
 
 // last lets a fault last: often for about as long as a lease does, and otherwise for less or far more.
 func (s *strike) last() {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/test/faults/proxy"
 	"github.com/tallowmere/waybill/test/history"
 	"github.com/tallowmere/waybill/test/load"
@@ -190,7 +191,7 @@ func (s *suite) underLoad(ctx context.Context, l *load.Load, length time.Duratio
 		if s.badClocks {
 			l.Recorder().BadClocks()
 		}
-		sleep(ctx, length)
+		pace.Sleep(ctx, length)
 	}
 	stop()
 	<-stopped
@@ -212,11 +213,4 @@ func (s *suite) checkEarlier(ctx context.Context, finished string) (err error) {
 	}
 	s.earlier[finished], err = s.dbs[0].Fingerprint(ctx, waybill.Prefix(finished))
 	return err
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }
