@@ -37,15 +37,22 @@ func (p *Protocol) Presplit(ctx context.Context, samples []Sample) error {
 	if total <= share {
 		return nil
 	}
-	var points, empty [][]byte
+	var ends, points, empty [][]byte
 	sampled := span.Span{Start: samples[0].Key, End: span.Next(samples[len(samples)-1].Key)}
 	for r, err := range p.router.Ranges(ctx, sampled) {
 		if err != nil {
 			return err
 		}
-		n, _ := slices.BinarySearchFunc(samples, r.Range.End, func(s Sample, end []byte) int { return bytes.Compare(s.Key, end) })
+		ends = append(ends, r.Range.End)
+	}
+	// Many ranges share the work already, so only those with well over their part are cut.
+	if len(ends) >= wantedRanges {
+		share = min(max(share, 2*total/uint64(len(ends))), p.limits.MaxSplitBytes)
+	}
+	for _, end := range ends {
+		n, _ := slices.BinarySearchFunc(samples, end, func(s Sample, end []byte) int { return bytes.Compare(s.Key, end) })
 		cuts := slices.CompactFunc(splitPoints(samples[:n], share), bytes.Equal)
-		starts, err := p.emptyPieces(ctx, cuts, r.Range.End)
+		starts, err := p.emptyPieces(ctx, cuts, end)
 		if err != nil {
 			return err
 		}

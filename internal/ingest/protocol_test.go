@@ -138,6 +138,7 @@ func TestProtocol(t *testing.T) {
 		"a restore's span admits no write and no rival":          rivalImport,
 		"a block is cut when its range has split":                splitUnderWriter,
 		"large imports are split beforehand":                     presplit,
+		"of many ranges, only those with a large part are split": presplitAmongMany,
 	}
 	for i := range 4 {
 		scenarios[fmt.Sprint("commit races abort ", i)] = func(s *scene) { commitRacesAbort(s, time.Duration(i*i)*time.Millisecond) }
@@ -316,6 +317,24 @@ func presplit(s *scene) {
 		resp, err := s.db.Router().Do(s.ctx, &wire.Request{Key: s.key(i + 9), Describe: &wire.Describe{}})
 		require.NoError(s, err)
 		require.Equal(s, s.key(i), resp.Routes[0].Range.Start)
+	}
+}
+
+func presplitAmongMany(s *scene) {
+	const ranges = rowCount / 2
+	var samples []ingest.Sample
+	for i := range rowCount {
+		if i%2 == 0 {
+			s.split(i)
+		}
+		samples = append(samples, ingest.Sample{Key: s.key(i), Bytes: 10_000})
+	}
+	samples[0].Bytes = 100_000
+	require.NoError(s, s.first.Presplit(s.ctx, samples))
+	for i := 1; i < 2*ranges; i += 2 {
+		resp, err := s.db.Router().Do(s.ctx, &wire.Request{Key: s.key(i), Describe: &wire.Describe{}})
+		require.NoError(s, err)
+		require.Equal(s, s.key(max(i-1, 1)), resp.Routes[0].Range.Start)
 	}
 }
 
