@@ -9,12 +9,12 @@ import (
 	"github.com/tallowmere/waybill/internal/keys"
 )
 
-// idsAtOnce is how many range IDs a node takes from the counter. Those it has not used when it stops
-// are never used.
-const idsAtOnce = 32
+// A node takes leastIDs range IDs from the counter, and then twice as many each time, since all its splits
+// wait meanwhile. Those it has not used when it stops are never used.
+const leastIDs, mostIDs = 32, 2048
 
 // idBlock is the IDs from next up to, but not including, end.
-type idBlock struct{ next, end uint64 }
+type idBlock struct{ next, end, size uint64 }
 
 // NewRangeID returns an ID that no range has had.
 func (d *Directory) NewRangeID(ctx context.Context) (uint64, error) {
@@ -27,7 +27,7 @@ func (d *Directory) NewRangeID(ctx context.Context) (uint64, error) {
 	}
 	for block.next == block.end {
 		var err error
-		if block, err = d.takeBlock(ctx); err != nil {
+		if block, err = d.takeBlock(ctx, min(max(2*block.size, leastIDs), mostIDs)); err != nil {
 			return 0, err
 		}
 	}
@@ -36,8 +36,8 @@ func (d *Directory) NewRangeID(ctx context.Context) (uint64, error) {
 }
 
 // takeBlock returns an empty block if the counter's new value was lost with a reply.
-func (d *Directory) takeBlock(ctx context.Context) (idBlock, error) {
-	add := &wire.Write{Key: keys.RangeCounter, Kind: wire.Write_ADD, Delta: idsAtOnce}
+func (d *Directory) takeBlock(ctx context.Context, size uint64) (idBlock, error) {
+	add := &wire.Write{Key: keys.RangeCounter, Kind: wire.Write_ADD, Delta: int64(size)}
 	resp, err := d.transact(ctx, &wire.Txn{Writes: []*wire.Write{add}})
 	if api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
 		return idBlock{}, api.Errorf(api.Code_UNAVAILABLE, "taking a range ID: %v", err)
@@ -46,8 +46,8 @@ func (d *Directory) takeBlock(ctx context.Context) (idBlock, error) {
 		return idBlock{}, err
 	}
 	taken, err := strconv.ParseUint(string(resp.Rows[0].Value), 10, 64)
-	if err != nil || taken < idsAtOnce {
+	if err != nil || taken < size {
 		return idBlock{}, api.Errorf(api.Code_DAMAGED, "the counter of range IDs holds %q", resp.Rows[0].Value)
 	}
-	return idBlock{keys.FirstFreeRangeID + taken - idsAtOnce, keys.FirstFreeRangeID + taken}, nil
+	return idBlock{keys.FirstFreeRangeID + taken - size, keys.FirstFreeRangeID + taken, size}, nil
 }

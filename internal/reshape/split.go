@@ -3,6 +3,7 @@ package reshape
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	// together, so more is better, but each must be about to yield leastOffspring more for its move to pay.
 	seedsPerStore  = 12
 	leastOffspring = 3
+	// seedsInOneStep is the most that are all scattered from where the keys were.
+	seedsInOneStep = 256
 	// scatterTime bounds the scattering, since ranges that hold much data move slowly.
 	scatterTime = 2 * time.Minute
 )
@@ -46,17 +49,33 @@ func Split(ctx context.Context, router Router, places Places, sorted [][]byte, p
 	if len(homes) == 0 {
 		return bisect(ctx, router, [][][]byte{sorted}, pinned, stores)
 	}
-	var starts [][]byte
-	var groups [][][]byte
-	for i := range homes {
-		group := sorted[i*len(sorted)/len(homes) : (i+1)*len(sorted)/len(homes)]
-		starts, groups = append(starts, group[0]), append(groups, group[1:])
+	// All seeds would have to leave the same three stores, so a few of many go ahead and bear the others.
+	if step := int(math.Sqrt(float64(len(homes)))); len(homes) > seedsInOneStep {
+		if _, err := sow(ctx, router, sorted, homes, step, pinned, stores); err != nil {
+			return err
+		}
 	}
-	if err := bisect(ctx, router, [][][]byte{starts}, pinned, stores); err != nil {
+	groups, err := sow(ctx, router, sorted, homes, 1, pinned, stores)
+	if err != nil {
 		return err
 	}
-	scatter(ctx, router, groups, starts, homes)
 	return bisect(ctx, router, groups, pinned, stores)
+}
+
+// sow gives each home an equal part of the keys, starts a range at every step-th part, and moves it to that
+// part's home. It returns the other keys of each such range.
+func sow(ctx context.Context, router Router, sorted [][]byte, homes [][]wire.StoreID, step int, pinned bool, stores int) (groups [][][]byte, err error) {
+	var starts [][]byte
+	var chosen [][]wire.StoreID
+	for i := 0; i < len(homes); i += step {
+		group := sorted[i*len(sorted)/len(homes) : min(i+step, len(homes))*len(sorted)/len(homes)]
+		starts, groups, chosen = append(starts, group[0]), append(groups, group[1:]), append(chosen, homes[i])
+	}
+	if err := bisect(ctx, router, [][][]byte{starts}, pinned, stores); err != nil {
+		return nil, err
+	}
+	scatter(ctx, router, groups, starts, chosen)
+	return groups, nil
 }
 
 func bisect(ctx context.Context, router Router, groups [][][]byte, pinned bool, stores int) error {
@@ -98,10 +117,10 @@ func scatter(ctx context.Context, router Router, groups [][][]byte, starts [][]b
 	defer cancel()
 	var g errgroup.Group
 	g.SetLimit(max(splitsAtOnce, len(homes)/seedsPerStore) / 2)
-	for i, start := range starts {
+	for _, i := range rand.Perm(len(starts)) { // neighbours leave the same stores
 		g.Go(func() error {
 			return pursue(ctx, router, func() (*wire.Request, bool, error) {
-				r, err := describe(ctx, router, start)
+				r, err := describe(ctx, router, starts[i])
 				if err != nil || !r.Range.Span().Contains(groups[i][len(groups[i])-1]) {
 					return nil, true, err
 				}
