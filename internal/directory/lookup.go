@@ -3,12 +3,15 @@ package directory
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/probe"
 	"github.com/tallowmere/waybill/internal/span"
 )
@@ -22,6 +25,8 @@ const (
 	maxSurveys     = 4
 	surveyParallel = 32
 	surveyTimeout  = time.Second // for each member
+	// surveyHeadStart is how long the likeliest members have before the others are asked.
+	surveyHeadStart = 200 * time.Millisecond
 	// A node asks this many members a second, after a burst. When ranges are unserved, every node's calls
 	// start surveys, and each of those asks every node.
 	surveyRate  = 50
@@ -143,8 +148,8 @@ func (d *Directory) heal(desc *wire.Descriptor, rows map[uint64]uint64) {
 	}
 }
 
-// survey puts in the cache what the other members' replicas know of a key. If any answer will do, it
-// ends with the first.
+// survey puts in the cache what the other members' replicas know of a key. It ends with the first answer
+// if any will do, and otherwise with one from the holder.
 func (d *Directory) survey(ctx context.Context, req *wire.LookupRequest, anyAnswer bool) {
 	select {
 	case d.surveys <- struct{}{}:
@@ -152,30 +157,52 @@ func (d *Directory) survey(ctx context.Context, req *wire.LookupRequest, anyAnsw
 	case <-ctx.Done():
 		return
 	}
-	ctx, enough := context.WithCancel(ctx)
-	defer enough()
-	answered := func() bool { return anyAnswer && d.router.Cached(req.Key, req.Reverse) != nil }
 	probeSurveyed.Hit()
 	ask := req.CloneVT()
 	ask.Source = wire.LookupRequest_REPLICAS
+	ctx, enough := context.WithCancel(ctx)
+	defer enough()
 	var members errgroup.Group
 	members.SetLimit(surveyParallel)
-	for _, store := range d.node.Members.Stores() {
-		if answered() || d.surveyPace.Wait(ctx) != nil {
-			enough()
-			break
-		}
-		if store == d.node.Self {
-			continue
-		}
+	start := func(store wire.StoreID) {
 		members.Go(func() error {
-			if d.router.Learn(d.ask(ctx, store, ask)...); answered() {
+			routes := d.ask(ctx, store, ask)
+			d.router.Learn(routes...)
+			known := d.router.Cached(req.Key, req.Reverse)
+			if known != nil && (anyAnswer || len(routes) > 0 && routes[0].Holder == store && known.Holder == store) {
 				enough()
 			}
 			return nil
 		})
 	}
+	likely, others := surveyOrder(d.node.Members.Stores(), d.node.Self, d.router.Around(req.Key))
+	for _, store := range likely {
+		start(store)
+	}
+	pace.Sleep(ctx, surveyHeadStart)
+	for _, store := range others {
+		if anyAnswer && d.router.Cached(req.Key, req.Reverse) != nil || d.surveyPace.Wait(ctx) != nil {
+			enough()
+			break
+		}
+		start(store)
+	}
 	_ = members.Wait()
+}
+
+// surveyOrder picks out the stores of the ranges around a key, since a range is born on its neighbour's.
+// The others come at random, or a survey that runs out of time would always miss the same ones.
+func surveyOrder(stores []wire.StoreID, self wire.StoreID, around []*wire.Route) (likely, others []wire.StoreID) {
+	for _, i := range rand.Perm(len(stores)) {
+		switch store := stores[i]; {
+		case store == self:
+		case slices.ContainsFunc(around, func(r *wire.Route) bool { return r.Range.ReplicaOn(store) != nil }):
+			likely = append(likely, store)
+		default:
+			others = append(others, store)
+		}
+	}
+	return likely, others
 }
 
 // ask returns nothing if the member cannot be asked.

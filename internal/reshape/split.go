@@ -23,6 +23,9 @@ const (
 	// together, so more is better, but each must be about to yield leastOffspring more for its move to pay.
 	seedsPerStore  = 12
 	leastOffspring = 3
+	// A move opens connections between stores that share nothing else, so a large cluster gets fewer seeds for each.
+	mostSeeds          = 1500
+	leastSeedsPerStore = 3
 	// seedsInOneStep is the most that are all scattered from where the keys were.
 	seedsInOneStep = 256
 	// scatterTime bounds the scattering, since ranges that hold much data move slowly.
@@ -45,7 +48,7 @@ type Places interface {
 // for each range.
 func Split(ctx context.Context, router Router, places Places, sorted [][]byte, pinned bool) error {
 	stores := max(places.Open(), 1)
-	homes := places.Deal(stores * min(len(sorted)/(1+leastOffspring)/stores, seedsPerStore))
+	homes := places.Deal(stores * min(len(sorted)/(1+leastOffspring)/stores, seedsPerStore, max(mostSeeds/stores, leastSeedsPerStore)))
 	if len(homes) == 0 {
 		return bisect(ctx, router, [][][]byte{sorted}, pinned, stores)
 	}

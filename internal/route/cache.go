@@ -53,6 +53,18 @@ func (c *cache) find(key []byte, reverse bool) (found *wire.Route) {
 	return found
 }
 
+// around returns the last route that starts at or below key, and the first that starts at or above it.
+func (c *cache) around(key []byte) (routes []*wire.Route) {
+	tree := c.snapshot.Load()
+	first := func(_ string, s *slot) bool {
+		routes = append(routes, s.Load())
+		return false
+	}
+	tree.Descend(string(key), first)
+	tree.Ascend(string(key), first)
+	return routes
+}
+
 // newest combines two routes that overlap: the higher generation wins and, within a range, the
 // higher term. It returns known itself if heard adds nothing.
 func newest(known, heard *wire.Route) *wire.Route {

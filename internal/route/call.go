@@ -63,6 +63,7 @@ type call struct {
 	relay  bool
 
 	doubt    bool
+	strayed  bool  // a store of the route has said that it has no such range
 	refused  bool  // the last round ended with OVERLOADED
 	crowded  bool  // because of one key's queue, and not of the node
 	cause    error // why the request has not been served yet
@@ -181,6 +182,7 @@ func (c *call) follow(h hop, routes []*wire.Route) {
 			heard = route
 		}
 	}
+	c.strayed = c.strayed || heard == nil && !h.forward
 	c.redirected(h, heard)
 	c.cause = nil
 }
@@ -190,6 +192,10 @@ func (c *call) served(h hop, resp *wire.Response) {
 		c.router.Learn(&wire.Route{Range: c.route.Range, Holder: h.store, Term: c.route.Term})
 	}
 	c.router.Learn(resp.Routes...)
+	// The node that passed it on knew better. Without a lookup, every later call would go the same way round.
+	if h.forward && c.strayed {
+		c.router.refresh(c.key(), c.req.Reverse(), wire.LookupRequest_DIRECTORY)
+	}
 }
 
 // pause waits between rounds, and returns false if ctx has ended.

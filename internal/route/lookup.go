@@ -32,6 +32,9 @@ func (r *Router) Learn(routes ...*wire.Route) {
 // Like every route that a Router returns, it is shared and must not be changed.
 func (r *Router) Cached(key []byte, reverse bool) *wire.Route { return r.cache.find(key, reverse) }
 
+// Around returns the cached routes that lie nearest to key, on either side.
+func (r *Router) Around(key []byte) []*wire.Route { return r.cache.around(key) }
+
 // Locate is Cached, except that it looks the key up if need be.
 func (r *Router) Locate(ctx context.Context, key []byte, reverse bool) (*wire.Route, error) {
 	if route := r.cache.find(key, reverse); route != nil {

@@ -164,3 +164,20 @@ func TestNowPassesEveryCommit(t *testing.T) {
 		}
 	})
 }
+
+func TestARouteThatOnlyWorksByForwardingIsReplaced(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		r := c.open(6)
+		c.mustGet(r, "a")
+		c.place(key("a"), 6, 4, 5, 6)
+		require.NoError(c.t, c.nodes[6].server.Publish(c.t.Context(), c.route(key("a")).Range))
+		for _, n := range c.nodes {
+			n.router.Learn(c.route(key("a")))
+		}
+		c.mustGet(r, "a")
+		time.Sleep(time.Second)
+		c.takeRequests()
+		c.mustGet(r, "a")
+		require.Equal(c.t, 1, c.takeRequests())
+	})
+}
