@@ -31,6 +31,10 @@ const (
 	// start surveys, and each of those asks every node.
 	surveyRate  = 50
 	surveyBurst = 256
+	// Beyond this many members, both fall in proportion: each member asked costs two connections.
+	surveyCrowd = 40
+	// surveyTime is how long a survey goes on asking. The directory may have the answer by then.
+	surveyTime = 3 * time.Second
 )
 
 var (
@@ -51,7 +55,8 @@ func (d *Directory) Lookup(ctx context.Context, req *wire.LookupRequest) []*wire
 	}
 	rows, read := d.read(ctx, req)
 	routes := walk(req, d.known)
-	if len(routes) == 0 || req.Source == wire.LookupRequest_MEMBERS {
+	// Gossip says where the directory is. When that is slow, all nodes doubt it at once, and must not all ask each other.
+	if len(routes) == 0 || req.Source == wire.LookupRequest_MEMBERS && !inDirectory(req.Key, req.Reverse) {
 		d.survey(ctx, req, len(routes) == 0)
 		routes = walk(req, d.known)
 	}
@@ -180,9 +185,15 @@ func (d *Directory) survey(ctx context.Context, req *wire.LookupRequest, anyAnsw
 		start(store)
 	}
 	pace.Sleep(ctx, surveyHeadStart)
+	asking, stop := context.WithTimeout(ctx, surveyTime)
+	defer stop()
+	cost := min(1+len(others)/surveyCrowd, surveyBurst)
 	for _, store := range others {
-		if anyAnswer && d.router.Cached(req.Key, req.Reverse) != nil || d.surveyPace.Wait(ctx) != nil {
+		if anyAnswer && d.router.Cached(req.Key, req.Reverse) != nil || ctx.Err() != nil {
 			enough()
+			break
+		}
+		if d.surveyPace.WaitN(asking, cost) != nil {
 			break
 		}
 		start(store)

@@ -18,8 +18,12 @@ import (
 )
 
 const (
-	publishAtOnce  = 128
-	publishReads   = 32 // in parallel
+	publishAtOnce = 128
+	publishReads  = 32 // in parallel
+	// clusterReads is how many of those all nodes together may ask of the one range.
+	clusterReads = 1024
+	// readsInTurn bounds a batch by the time that its reads take.
+	readsInTurn    = 16
 	publishTimeout = 10 * time.Second
 	// A node rests restShare times as long as its last write took.
 	restShare   = 8
@@ -71,7 +75,9 @@ func (d *Directory) publishAll(ctx context.Context) {
 		if changed := d.store.TakeChanged(); len(changed) > 0 {
 			d.enqueue(changed...)
 		}
-		batch := d.nextBatch()
+		parallel := min(max(clusterReads/max(len(d.node.Members.Stores()), 1), 1), publishReads)
+		most := min(parallel*readsInTurn, publishAtOnce)
+		batch := d.nextBatch(most)
 		if len(batch) == 0 {
 			select {
 			case <-d.wake:
@@ -81,12 +87,12 @@ func (d *Directory) publishAll(ctx context.Context) {
 			continue
 		}
 		began := time.Now()
-		err := d.write(ctx, batch)
+		err := d.write(ctx, batch, parallel)
 		if err == nil {
 			d.finish(batch)
 		}
 		// Every node writes to the one range. The slower it is, the more each lets gather.
-		if len(batch) < publishAtOnce || err != nil {
+		if len(batch) < most || err != nil {
 			pace.Sleep(ctx, min(restShare*time.Since(began), longestRest))
 		}
 		if err != nil {
@@ -100,11 +106,11 @@ func (d *Directory) publishAll(ctx context.Context) {
 	}
 }
 
-func (d *Directory) nextBatch() (batch []*wire.Descriptor) {
+func (d *Directory) nextBatch(most int) (batch []*wire.Descriptor) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, p := range d.unpublished {
-		if batch = append(batch, p.desc); len(batch) == publishAtOnce {
+		if batch = append(batch, p.desc); len(batch) == most {
 			break
 		}
 	}
@@ -125,7 +131,7 @@ func (d *Directory) finish(batch []*wire.Descriptor) {
 }
 
 // write publishes a batch in one transaction, which fails if another node has changed the same rows.
-func (d *Directory) write(ctx context.Context, batch []*wire.Descriptor) error {
+func (d *Directory) write(ctx context.Context, batch []*wire.Descriptor, parallel int) error {
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
 	now, err := d.router.Do(ctx, &wire.Request{Key: keys.Directory.Start, End: keys.Directory.End, Observe: &wire.Observe{}})
@@ -134,7 +140,7 @@ func (d *Directory) write(ctx context.Context, batch []*wire.Descriptor) error {
 	}
 	stored := make([][]*wire.Descriptor, len(batch))
 	var reads errgroup.Group
-	reads.SetLimit(publishReads)
+	reads.SetLimit(parallel)
 	for i, desc := range batch {
 		reads.Go(func() (err error) {
 			stored[i], err = d.scan(ctx, rowsAfter(desc.Start), &wire.Scan{Timestamp: now.Timestamp, Limit: 2}, desc.End)

@@ -22,7 +22,9 @@ const (
 	// Calls wait this long for a link's first connection, and never for a later one.
 	firstConnectWait = silentTicks * tickEvery
 	connectTimeout   = 3 * time.Second
-	reconnectEvery   = 50 * time.Millisecond
+	// enoughLinks is how many nodes that answer a router needs before it stops trying others at random.
+	enoughLinks    = 32
+	reconnectEvery = 50 * time.Millisecond
 )
 
 // link is a router's way to one store. It connects again for as long as calls ask for it.
@@ -87,7 +89,7 @@ func (r *Router) anyLink(turn int) (*link, error) {
 		}
 	}
 	err := api.Errorf(api.Code_UNAVAILABLE, "no node answers")
-	if stores := r.Stores(); len(stores) > 0 && (turn > 0 || len(up) == 0) {
+	if stores := r.Stores(); len(stores) > 0 && (turn > 0 && len(up) < enoughLinks || len(up) == 0) {
 		if store := stores[rand.IntN(len(stores))]; !r.reachable(store) {
 			err.Message += ": " + r.link(store).fault().Error()
 		}

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/tallowmere/waybill/api"
@@ -22,14 +23,29 @@ func (r *Router) Cut(ctx context.Context, key []byte, pinned bool) error {
 		if split.Range, err = local.NewRangeID(ctx); err != nil {
 			return err
 		}
+		whole := r.Cached(key, false)
 		resp, err := r.Do(ctx, &wire.Request{Key: key, Split: split.CloneVT()})
 		if err == nil {
+			r.learnLeftHalf(whole, split.Range, resp.Routes)
 			return nil
 		}
 		if len(resp.GetRoutes()) == 0 {
 			return err
 		}
 		split.Generation = resp.Routes[0].Range.Generation
+	}
+}
+
+// learnLeftHalf fills the gap that news of a split's right half leaves in the cache, if whole is what was split.
+// The next cut there would otherwise ask the directory, which has not heard yet.
+func (r *Router) learnLeftHalf(whole *wire.Route, rightID uint64, news []*wire.Route) {
+	if whole == nil || len(news) == 0 {
+		return
+	}
+	if right := news[0].Range; right.Id == rightID && right.Generation == whole.Range.Generation+1 && bytes.Equal(right.End, whole.Range.End) {
+		left := whole.CloneVT()
+		left.Range.End, left.Range.Generation = right.Start, right.Generation
+		r.Learn(left)
 	}
 }
 

@@ -181,3 +181,15 @@ func TestARouteThatOnlyWorksByForwardingIsReplaced(t *testing.T) {
 		require.Equal(c.t, 1, c.takeRequests())
 	})
 }
+
+func TestACutLeavesBothHalvesInTheCache(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		r := c.nodes[5].router
+		c.mustGet(r, "a")
+		require.NoError(c.t, r.Cut(c.t.Context(), key("m"), false))
+		for _, name := range []string{"a", "z"} {
+			want, got := c.route(key(name)).Range, r.Cached(key(name), false).GetRange()
+			require.Equal(c.t, want.String(), got.String())
+		}
+	})
+}
