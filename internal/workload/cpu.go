@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/workload/team"
 )
 
@@ -53,7 +54,7 @@ func startCPUMeter(ctx context.Context, db *waybill.DB, cluster *dev.Cluster, cl
 }
 
 func (m *cpuMeter) keepSampling(ctx context.Context) {
-	for sleep(ctx, sampleEvery) == nil {
+	for pace.Wait(ctx, sampleEvery) == nil {
 		_, _ = m.read(ctx) // the next sample makes up for one that failed
 	}
 }

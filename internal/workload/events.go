@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/workload/ledger"
 	"github.com/tallowmere/waybill/internal/workload/team"
 )
@@ -34,7 +35,7 @@ func (r *run) events(ctx context.Context, traffic *ledger.Traffic) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		for i := time.Duration(1); i < backups && r.team.Index == 0; i++ {
-			if err := sleep(ctx, time.Until(started.Add(i*r.Duration/backups))); err != nil {
+			if err := pace.Wait(ctx, time.Until(started.Add(i*r.Duration/backups))); err != nil {
 				return err
 			}
 			if _, err := r.chain.extend(ctx); err != nil {
@@ -58,7 +59,7 @@ func (r *run) events(ctx context.Context, traffic *ledger.Traffic) error {
 			if r.skips(step.name) {
 				continue
 			}
-			if err := sleep(ctx, time.Until(started.Add(step.percent*r.Duration/100))); err != nil {
+			if err := pace.Wait(ctx, time.Until(started.Add(step.percent*r.Duration/100))); err != nil {
 				return err
 			}
 			if err := step.do(ctx); err != nil {
@@ -162,7 +163,7 @@ func (r *run) disturb(ctx context.Context, traffic *ledger.Traffic, nth uint64, 
 	if err := fault(ctx, r.cluster.Nodes[(r.Seed%count+nth)%count]); err != nil {
 		return err
 	}
-	return sleep(ctx, min(max(r.Duration/15, 2*time.Second), maxAftermath))
+	return pace.Wait(ctx, min(max(r.Duration/15, 2*time.Second), maxAftermath))
 }
 
 func (r *run) kill(ctx context.Context, node *dev.Node) error {
@@ -172,7 +173,7 @@ func (r *run) kill(ctx context.Context, node *dev.Node) error {
 	}
 	r.report.NodesKilled++
 	r.Logf("killed node %d", node.ID)
-	if err := sleep(ctx, outage); err != nil {
+	if err := pace.Wait(ctx, outage); err != nil {
 		return err
 	}
 	if err := node.Start(); err != nil {
@@ -195,5 +196,5 @@ func (r *run) cutOff(ctx context.Context, node *dev.Node) error {
 	defer heal()
 	r.report.NodesCutOff++
 	r.Logf("cut node %d off from the others for %v", node.ID, outage)
-	return sleep(ctx, outage)
+	return pace.Wait(ctx, outage)
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/workload/ledger"
 )
 
@@ -42,7 +43,7 @@ func (m *mover) run(ctx context.Context, perSecond float64) {
 	bounds := m.ledger.SplitKeys()
 	var moves errgroup.Group
 	moves.SetLimit(1 + int(perSecond*2*moveLimit.Seconds()))
-	for started, n := time.Now(), 0.0; sleep(ctx, time.Until(started.Add(time.Duration(n/perSecond*float64(time.Second))))) == nil; n++ {
+	for started, n := time.Now(), 0.0; pace.Wait(ctx, time.Until(started.Add(time.Duration(n/perSecond*float64(time.Second))))) == nil; n++ {
 		moves.Go(func() error {
 			if m.move(ctx, bounds[:len(bounds)-1]) == nil {
 				m.done.Add(1)

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/workload/ledger"
 	"github.com/tallowmere/waybill/internal/workload/team"
 )
@@ -66,7 +67,7 @@ func (r *run) serveHighest(ctx context.Context) error {
 }
 
 func (r *run) sendFor(ctx context.Context, rate float64, duration time.Duration) (ledger.Result, error) {
-	return r.send(ctx, r.ledger.Prepare(rate), func(*ledger.Traffic) error { return sleep(ctx, duration) })
+	return r.send(ctx, r.ledger.Prepare(rate), func(*ledger.Traffic) error { return pace.Wait(ctx, duration) })
 }
 
 // send has all clients send traffic until each has done some work, and merges their results.
@@ -102,7 +103,7 @@ func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict
 	result, err := r.send(ctx, traffic, func(traffic *ledger.Traffic) error {
 		started, moves = time.Now(), r.moves.since(moveCounts{})
 		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() error { return sleep(ctx, r.Duration) })
+		group.Go(func() error { return pace.Wait(ctx, r.Duration) })
 		if !r.Quiet {
 			group.Go(func() error { return r.events(ctx, traffic) })
 		}

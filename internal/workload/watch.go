@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/pace"
 )
 
 // silenceLimit is how long the cluster may answer nothing. The client itself would wait for ever.
@@ -36,7 +37,7 @@ func (r *run) watched(ctx context.Context, work func(context.Context) error) err
 
 // everySecond repeats a check until it fails or ctx ends.
 func everySecond(ctx context.Context, check func() error) error {
-	for sleep(ctx, time.Second) == nil {
+	for pace.Wait(ctx, time.Second) == nil {
 		if err := check(); ctx.Err() == nil && err != nil {
 			return err
 		}

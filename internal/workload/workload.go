@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/internal/pace"
 	"github.com/tallowmere/waybill/internal/workload/ledger"
 	"github.com/tallowmere/waybill/internal/workload/team"
 )
@@ -141,20 +142,11 @@ func background(ctx context.Context, work func(context.Context)) (stop func()) {
 	}
 }
 
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // persist repeats a step that a failing node can interrupt, a few times. Other errors are final.
 func persist(ctx context.Context, step func() error) error {
 	for attempt := 1; ; attempt++ {
 		err := step()
-		if !errors.Is(err, waybill.ErrUnavailable) || attempt == 5 || sleep(ctx, time.Second) != nil {
+		if !errors.Is(err, waybill.ErrUnavailable) || attempt == 5 || pace.Wait(ctx, time.Second) != nil {
 			return err
 		}
 	}
