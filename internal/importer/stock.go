@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -165,5 +166,23 @@ func (t *task) spread(ctx context.Context, perNode int, tasks []dispatch.Task) e
 	if len(tasks) == 1 {
 		tasks[0].Near = t.self()
 	}
-	return dispatch.Run(ctx, t.cfg.DB.Router(), dispatch.Limits{PerNode: perNode}, tasks)
+	return dispatch.Run(ctx, t.cfg.DB.Router(), dispatch.Limits{PerNode: perNode}, interleave(tasks))
+}
+
+// lanes bounds the stretches of finished parts that a checkpoint must list.
+const lanes = 256
+
+// interleave cuts a list into lanes, and takes from each in turn. Neighbouring ranges often share their stores,
+// so parts in key order would keep a few stores busy at a time.
+func interleave[T any](list []T) (mixed []T) {
+	length := (len(list) + lanes - 1) / lanes
+	order := rand.Perm(lanes)
+	for step := range length {
+		for _, lane := range order {
+			if i := lane*length + step; i < len(list) {
+				mixed = append(mixed, list[i])
+			}
+		}
+	}
+	return mixed
 }

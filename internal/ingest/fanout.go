@@ -64,7 +64,7 @@ func (p *Protocol) tour(ctx context.Context, s span.Span, step *wire.ImportStep,
 	if s.Empty() {
 		return sum, nil
 	}
-	err = p.router.Each(ctx, s, parallel, func(s span.Span) *wire.Request {
+	err = p.router.EachAtRandom(ctx, s, parallel, func(s span.Span) *wire.Request {
 		return &wire.Request{Key: s.Start, End: s.End, ImportStep: step}
 	}, func(_ span.Span, resp *wire.Response) error {
 		if err := existsIn(resp); err != nil {

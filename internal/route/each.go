@@ -1,8 +1,10 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"iter"
+	"math/rand/v2"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +26,29 @@ func (r *Router) Each(ctx context.Context, s span.Span, parallel int, build func
 		return t.cover(ctx, s)
 	}
 	return t.spread(ctx, s, parallel, r.Ranges)
+}
+
+// EachAtRandom is Each for heavy work. Neighbouring ranges often share their stores, so in key order a few
+// stores would do all of it at a time.
+func (r *Router) EachAtRandom(ctx context.Context, s span.Span, parallel int, build func(span.Span) *wire.Request, got func(covered span.Span, resp *wire.Response) error) error {
+	t := tour{router: r, build: build, got: got, turn: make(chan struct{}, 1)}
+	var pieces []span.Span
+	for route, err := range r.Ranges(ctx, s) {
+		if err != nil {
+			return err
+		}
+		piece := s.Intersect(span.Span{Start: s.Start, End: route.Range.End})
+		pieces, s.Start = append(pieces, piece), piece.End
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallel)
+	for _, i := range rand.Perm(len(pieces)) {
+		if err := ctx.Err(); err != nil {
+			return cmp.Or(group.Wait(), error(api.AsError(err)))
+		}
+		group.Go(func() error { return t.cover(ctx, pieces[i]) })
+	}
+	return group.Wait()
 }
 
 // tour is one call of Each.
