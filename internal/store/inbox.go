@@ -14,6 +14,10 @@ var inboxFull = probe.New("raft_message_dropped_at_inbox")
 // maxInboxBytes bounds the entries that wait for a loop. Raft sends again what is dropped.
 const maxInboxBytes = 128 << 20
 
+// maxPassed is the most events that an urgent one passes. It must look at them all, and behind a long queue
+// that would take the CPU that the loop needs to catch up.
+const maxPassed = 4096
+
 // event is something for a loop to do: deliver a message or a receipt, or run a function. Its replica, if
 // any, is polled afterwards.
 type event struct {
@@ -52,7 +56,7 @@ func (in *inbox) add(events []event) (urgent, ordinary bool) {
 			e.weight = e.message.Weight()
 			in.bytes += e.weight
 		}
-		if e.urgent() {
+		if e.urgent() && len(in.ordinary)-in.taken <= maxPassed {
 			in.hasten(e.replica)
 			urgent, in.urgent = true, append(in.urgent, e)
 		} else {

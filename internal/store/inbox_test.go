@@ -35,3 +35,18 @@ func TestUrgentEventPassesOnlyOtherReplicas(t *testing.T) {
 	require.Equal(t, []uint64{5, 6, 3}, take(9))
 	require.Zero(t, in.bytes)
 }
+
+func TestUrgentEventWaitsBehindALongQueue(t *testing.T) {
+	var in inbox
+	hot, cold := &replica.Replica{}, &replica.Replica{}
+	for range maxPassed + 1 {
+		in.add([]event{{replica: cold}})
+	}
+	urgent, ordinary := in.add([]event{{replica: hot, message: &wire.RangeMessage{Urgent: true}}})
+	require.False(t, urgent)
+	require.True(t, ordinary)
+	events, _, more := in.take(nil, in.admit())
+	require.False(t, more)
+	require.Len(t, events, maxPassed+2)
+	require.Same(t, hot, events[maxPassed+1].replica)
+}
