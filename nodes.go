@@ -8,6 +8,63 @@ import (
 	"github.com/tallowmere/waybill/internal/pace"
 )
 
+// Node is one member of a cluster.
+type Node struct {
+	ID      int    `json:"id"`
+	Address string `json:"address"`
+	// Live says that the node answered just now. If not, its counts are the last that it reported.
+	Live bool `json:"live"`
+	// Replicas and Leases include the cluster's own ranges.
+	Replicas int    `json:"replicas"`
+	Leases   int    `json:"leases"`
+	Zone     string `json:"zone"`
+	// Life is how often the node has started again from an empty disk.
+	Life int `json:"life"`
+	// A node that is Decommissioning is Draining too.
+	Draining        bool `json:"draining"`
+	Decommissioning bool `json:"decommissioning"`
+	// Bytes is what its replicas take on disk. It and RequestsPerS are estimates.
+	Bytes          uint64 `json:"bytes"`
+	RequestsPerS   int    `json:"requests_per_s"`
+	DiskUsedBytes  uint64 `json:"disk_used_bytes"`
+	DiskTotalBytes uint64 `json:"disk_total_bytes"`
+	// DiskFull says that it refuses writes, and ClockBad that its clock is too far from the others' to serve.
+	DiskFull bool `json:"disk_full"`
+	ClockBad bool `json:"clock_bad"`
+	// CPUSeconds is the CPU time of the node's process since it started, or zero unless it is live.
+	CPUSeconds float64 `json:"cpu_seconds"`
+}
+
+// Nodes lists the cluster's members in order of ID, asking each one.
+func (db *DB) Nodes(ctx context.Context) (nodes []Node, err error) {
+	err = db.administer(ctx, func(admin api.AdminClient) error {
+		resp, err := admin.ListNodes(ctx, &api.ListNodesRequest{})
+		nodes = publicNodes(resp.GetNodes())
+		return err
+	})
+	return nodes, err
+}
+
+func publicNodes(list []*api.Node) (nodes []Node) {
+	for _, n := range list {
+		nodes = append(nodes, Node{
+			ID: int(n.Id), Address: n.Address, Live: n.Live, Replicas: int(n.Replicas), Leases: int(n.Leases),
+			Zone: n.Zone, Life: int(n.Life), Draining: n.Draining, Decommissioning: n.Decommissioning,
+			Bytes: n.Bytes, RequestsPerS: int(n.RequestsPerS),
+			DiskUsedBytes: n.DiskUsedBytes, DiskTotalBytes: n.DiskTotalBytes, CPUSeconds: n.CpuSeconds,
+			DiskFull: n.DiskFull, ClockBad: n.ClockBad,
+		})
+	}
+	return nodes
+}
+
+func checkNode(node int) error {
+	if node < 1 || node != int(uint32(node)) {
+		return api.Errorf(api.Code_INVALID, "%d is not a node's number", node)
+	}
+	return nil
+}
+
 // Drain returns once a node holds no lease. It keeps its replicas, and takes no leases or new replicas
 // until [DB.Undrain], even after a restart. Drain is refused, naming the ranges, if a lease has nowhere
 // to go. If ctx ends first the error is [ErrOutcomeUnknown], and the node goes on draining.

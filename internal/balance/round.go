@@ -1,0 +1,226 @@
+package balance
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+// round is the state of one call of Plan.
+type round struct {
+	*Planner
+	now     time.Duration
+	cluster *Cluster
+	self    *store
+	// idle is the ranges that may be moved, in random order.
+	idle  []candidate
+	moves []Move
+
+	// share is what this store has once the moves under way have ended.
+	share
+	// gave is what it lately gave to others.
+	gave                     map[*store]share
+	replicaMoves, leaseMoves int
+	young, electing          int
+}
+
+// share is a part of the cluster's work.
+type share struct {
+	replicas, leases    int
+	load, bytes, writes float64
+}
+
+// candidate is a range with no change of replicas under way.
+type candidate struct {
+	Range
+	voters []*store
+	// home is the cell of its newest replica. Adding a replica in another cell thus moves its home,
+	// and whoever holds the range brings the other replicas after.
+	home  *cell
+	taken bool
+}
+
+func (p *Planner) newRound(now time.Duration, c *Cluster, ranges []Range) *round {
+	r := &round{
+		Planner: p, now: now, cluster: c, self: c.find(p.self), idle: make([]candidate, 0, len(ranges)),
+		gave: map[*store]share{},
+	}
+	p.finished = slices.DeleteFunc(p.finished, func(f timedMove) bool { return now-f.at > c.lag() })
+	p.paced = slices.DeleteFunc(p.paced, func(f timedMove) bool { return now-f.at >= time.Second })
+	for _, f := range p.finished {
+		r.countGift(f.Move)
+	}
+	for _, m := range p.moving {
+		r.countMove(m)
+	}
+	for id, until := range p.resting {
+		if now >= until {
+			delete(p.resting, id)
+		}
+	}
+	voters := make([]*store, 0, Replicas*len(ranges))
+	for _, own := range ranges {
+		voters = r.consider(own, voters)
+	}
+	// While ranges multiply, every store's own count is ahead of the gossiped mean. A gain counts
+	// only once gossip shows it too.
+	r.replicas, r.leases = min(r.replicas, r.self.Replicas), min(r.leases, r.self.Leases)
+	r.bytes, r.writes = min(r.bytes, r.self.Bytes), min(r.writes, r.self.Writes)
+	p.rand.Shuffle(len(r.idle), func(i, j int) { r.idle[i], r.idle[j] = r.idle[j], r.idle[i] })
+	return r
+}
+
+// consider counts a range and, if it is idle, makes it a candidate. Its voters are appended to buffer.
+func (r *round) consider(own Range, buffer []*store) []*store {
+	d := own.Descriptor
+	m, moving := r.moving[d.Id]
+	if self := d.ReplicaOn(r.self.ID); self == nil || self.Role == wire.Replica_LEARNER || self.Role == wire.Replica_OUTGOING {
+		return buffer
+	}
+	if m.Remove != r.self.ID {
+		r.replicas++
+		r.bytes += own.Bytes
+		r.writes += own.Writes
+	}
+	if own.Young {
+		r.young++
+	}
+	if own.Held && m.LeaseTo == 0 {
+		r.leases++
+		r.load += own.Load
+	}
+	if _, resting := r.resting[d.Id]; moving || resting {
+		return buffer
+	}
+	c := candidate{Range: own}
+	// An idle store has no busy lease.
+	c.Fresh = c.Fresh && r.self.Load > r.cluster.load.slack
+	start, newest := len(buffer), uint32(0)
+	for _, replica := range d.Replicas {
+		if replica.Role != wire.Replica_VOTER {
+			return buffer[:start]
+		}
+		s := r.cluster.find(replica.Store)
+		if buffer = append(buffer, s); replica.Serial >= newest {
+			newest, c.home = replica.Serial, s.cell
+		}
+	}
+	c.voters = slices.Clip(buffer[start:])
+	if r.idle = append(r.idle, c); own.Unheld && c.healthy() {
+		r.electing++
+	}
+	return buffer
+}
+
+func (r *round) countGift(m Move) {
+	to := r.cluster.find(cmp.Or(m.LeaseTo, m.Add))
+	gift := r.gave[to]
+	if m.LeaseTo != 0 {
+		gift.leases++
+		gift.load += m.load
+	}
+	if m.Add != 0 {
+		gift.replicas++
+		gift.bytes += m.bytes
+		gift.writes += m.writes
+	}
+	r.gave[to] = gift
+}
+
+func (r *round) countMove(m Move) {
+	if r.countGift(m); m.ChangesReplicas() {
+		r.replicaMoves++
+	} else {
+		r.leaseMoves++
+	}
+}
+
+func (r *round) replicasOn(s *store) int   { return s.Replicas + r.gave[s].replicas }
+func (r *round) leasesOn(s *store) int     { return s.Leases + r.gave[s].leases }
+func (r *round) loadOn(s *store) float64   { return s.Load + r.gave[s].load }
+func (r *round) bytesOn(s *store) float64  { return s.Bytes + r.gave[s].bytes }
+func (r *round) writesOn(s *store) float64 { return s.Writes + r.gave[s].writes }
+
+func (r *round) mayMoveReplica() bool {
+	return r.replicaMoves < maxReplicaMoves && len(r.paced) < pacedMoves
+}
+
+func (r *round) mayMoveLease() bool { return r.leaseMoves < maxLeaseMoves }
+
+// start plans a move, unless too many of its kind are under way.
+func (r *round) start(c *candidate, m Move) {
+	if !m.ChangesReplicas() && !r.mayMoveLease() || m.ChangesReplicas() && !r.mayMoveReplica() {
+		return
+	}
+	if m.ChangesReplicas() && m.LeaseTo == 0 && !r.pace(m) {
+		return
+	}
+	m.Range, m.began, c.taken = c.Descriptor, r.now, true
+	m.load, m.bytes, m.writes = c.Load, c.Bytes, c.Writes
+	r.moves, r.moving[m.Range.Id] = append(r.moves, m), m
+	r.countMove(m)
+	if m.LeaseTo != 0 {
+		r.leases--
+		r.load -= c.Load
+	}
+	if m.Remove == r.self.ID {
+		r.replicas--
+		r.bytes -= c.Bytes
+		r.writes -= c.Writes
+	}
+}
+
+// pace reports whether a replica move may begin now, and if so counts it.
+func (r *round) pace(m Move) bool {
+	if r.cluster.load.mean <= pacedLoad {
+		return true
+	}
+	gifts := 0
+	for _, earlier := range r.paced {
+		if earlier.Add == m.Add {
+			gifts++
+		}
+	}
+	if gifts*len(r.self.cell.stores) >= pacedGifts {
+		return false
+	}
+	r.paced = append(r.paced, timedMove{m, r.now})
+	return true
+}
+
+func (r *round) eachHeld(plan func(*candidate)) {
+	for i := range r.idle {
+		if c := &r.idle[i]; c.Held && !c.taken {
+			plan(c)
+		}
+	}
+}
+
+// draw picks an item with a chance in proportion to its weight. It returns nil if none is above zero.
+func draw[T any](rand *rand.Rand, items []*T, weight func(*T) float64) (picked *T) {
+	total := 0.0
+	for _, item := range items {
+		if w := weight(item); w > 0 {
+			if total += w; rand.Float64()*total < w {
+				picked = item
+			}
+		}
+	}
+	return picked
+}
+
+func without(stores []*store, s *store) []*store {
+	return slices.DeleteFunc(slices.Clone(stores), func(other *store) bool { return other == s })
+}
+
+func filter(stores []*store, keep func(*store) bool) (kept []*store) {
+	for _, s := range stores {
+		if keep(s) {
+			kept = append(kept, s)
+		}
+	}
+	return kept
+}
