@@ -18,12 +18,8 @@ func (c *client) expire(ctx context.Context) {
 		return
 	}
 	op := c.recorder.Begin(history.Expiry, "expire-links")
-	op.ReadAt = before
-	c.mu.Lock()
-	c.expired = max(c.expired, before)
-	c.mu.Unlock()
 	c.Before(Moment{Step: Manifest, Key: c.key(c.anyArea())})
-	expired, err := c.db.ExpireBackup(ctx, c.BackupURL, waybill.ExpireOptions{Before: waybill.Timestamp(before), Apply: true})
+	expired, err := c.expireBefore(ctx, op, before)
 	if expired.Base != nil {
 		op.Name = "expire-into-base"
 	}

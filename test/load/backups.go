@@ -28,8 +28,7 @@ func (c *client) addLink(ctx context.Context, full bool) error {
 	return err
 }
 
-// tidyBackup compacts the chain, or expires all but the times that acknowledged links cover. Neither
-// may change a restore, so they are recorded only to be counted.
+// tidyBackup compacts the chain, or expires all but the times that acknowledged links cover.
 func (c *client) tidyBackup(ctx context.Context) {
 	ctx, cancel := c.job(ctx)
 	defer cancel()
@@ -44,11 +43,20 @@ func (c *client) tidyBackup(ctx context.Context) {
 	if c.oneIn(3) {
 		op.Kind, op.Name = history.Expiry, "expire"
 		first := slices.MinFunc(links, func(a, b waybill.Link) int { return cmp.Compare(a.Start, b.Start) })
-		_, err = c.db.ExpireBackup(ctx, c.BackupURL, waybill.ExpireOptions{Before: first.Start + 1, Apply: true})
+		_, err = c.expireBefore(ctx, op, uint64(first.Start+1))
 	} else {
 		_, err = c.db.CompactBackup(ctx, c.BackupURL)
 	}
 	c.end(op, 0, err)
+}
+
+// expireBefore notes what may be lost, which can include a link that is acknowledged only later.
+func (c *client) expireBefore(ctx context.Context, op *history.Op, before uint64) (waybill.Expired, error) {
+	op.ReadAt = before
+	c.mu.Lock()
+	c.expired = max(c.expired, before)
+	c.mu.Unlock()
+	return c.db.ExpireBackup(ctx, c.BackupURL, waybill.ExpireOptions{Before: waybill.Timestamp(before), Apply: true})
 }
 
 // coveredTime returns a time that an acknowledged link covers, or zero if there is no link.
