@@ -52,15 +52,18 @@ func TestCutOffHolderGivesUpItsCommitsWhenItStepsDown(t *testing.T) {
 
 // L2, P5: a holder that is cut off has stopped by the time its successor acknowledges a write.
 func TestCutOffHolderServesNoStaleRead(t *testing.T) {
-	Run(t, 3, func(c *Cluster) {
-		time.Sleep(time.Second)
-		c.Must(Put("k", "old"))
-		// With its wall clock behind, the holder has yet to reach its ceiling when its support lapses.
-		c.Cut(1, true)
-		c.Skew(-240*time.Millisecond, 1)
-		c.Must(Put("k", "new"))
-		require.True(t, (<-c.Start(1, Get("k", 0))).Redirect)
-	})
+	// One run in two passes by luck even if the holder ignores its support.
+	for range 20 {
+		Run(t, 3, func(c *Cluster) {
+			time.Sleep(time.Second)
+			c.Must(Put("k", "old"))
+			// With its wall clock behind, the holder has yet to reach its ceiling when its support lapses.
+			c.Cut(1, true)
+			c.Skew(-240*time.Millisecond, 1)
+			c.Must(Put("k", "new"))
+			require.True(t, (<-c.Start(1, Get("k", 0))).Redirect)
+		})
+	}
 }
 
 // L2: a follower that has lost touch with the leader cannot depose it while the other still backs it.
