@@ -17,38 +17,33 @@ var (
 	copyBlocked = probe.New("snapshot_met_overlapping_replica")
 )
 
-// maxCopies bounds the snapshots that a store sends at once, each of which pins files.
-const maxCopies = 4
-
 // SendCopy reads the range's state from the same pinned view as its rows, so the two agree whatever
-// happens to the replica meanwhile (R3).
-func (h host) SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wire.Replica, leaderTerm uint64) (uint64, error) {
-	select {
-	case h.copying <- struct{}{}:
-		defer func() { <-h.copying }()
-	case <-ctx.Done():
-		return 0, ctx.Err()
-	}
-	view, err := h.cfg.Engine.Pin()
-	if err != nil {
-		return 0, err
-	}
-	defer view.Close()
-	m, err := replica.Load(view.Local, rangeID)
-	if err != nil {
-		return 0, err
-	}
-	header := &wire.SnapshotHeader{
-		Range: m.State.Range, From: from, To: to.Serial, LeaderTerm: leaderTerm,
-		State: command.Encode(m.State), Progress: command.Encode(m.Progress), Horizon: h.horizon.at.Load(),
-	}
-	err = h.cfg.Network.SendSnapshot(ctx, to.Store, header, func(w io.Writer) error {
-		return view.WriteSnapshot(w, m.State.Range.Span())
+// happens to the replica meanwhile (R3). It pins nothing until the network gives it a turn.
+func (h host) SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wire.Replica, leaderTerm uint64) (index uint64, err error) {
+	err = h.cfg.Network.SendSnapshot(ctx, to.Store, func(begin func(*wire.SnapshotHeader) error, body io.Writer) error {
+		view, err := h.cfg.Engine.Pin()
+		if err != nil {
+			return err
+		}
+		defer view.Close()
+		m, err := replica.Load(view.Local, rangeID)
+		if err != nil {
+			return err
+		}
+		index = m.Progress.Index
+		err = begin(&wire.SnapshotHeader{
+			Range: m.State.Range, From: from, To: to.Serial, LeaderTerm: leaderTerm,
+			State: command.Encode(m.State), Progress: command.Encode(m.Progress), Horizon: h.horizon.at.Load(),
+		})
+		if err != nil {
+			return err
+		}
+		return view.WriteSnapshot(body, m.State.Range.Span())
 	})
 	if err != nil {
 		h.cfg.Logger.Debug("snapshot not taken", "range", rangeID, "node", wire.NodeOf(to.Store), "error", err)
 	}
-	return m.Progress.Index, err
+	return index, err
 }
 
 // ReceiveSnapshot creates or replaces a replica from a copy of its range. It succeeds once the replica

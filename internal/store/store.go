@@ -8,7 +8,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"io"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -31,7 +30,7 @@ type Network interface {
 	// Send never blocks, and may drop messages. It keeps them, but not their slice.
 	Send(to wire.StoreID, messages ...*wire.RangeMessage)
 	// SendSnapshot returns once the other store's ReceiveSnapshot has.
-	SendSnapshot(ctx context.Context, to wire.StoreID, h *wire.SnapshotHeader, write func(io.Writer) error) error
+	SendSnapshot(ctx context.Context, to wire.StoreID, write wire.SnapshotSource) error
 }
 
 // Cluster sends a request to whichever store serves it.
@@ -75,8 +74,6 @@ type Store struct {
 	stirred atomic.Bool
 	// lost sums the nanoseconds by which the loops' ticks were late.
 	lost atomic.Int64
-	// copying holds a token for each snapshot that is being sent.
-	copying chan struct{}
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -96,7 +93,7 @@ func Open(cfg Config) (*Store, error) {
 	if cfg.DiskFull == nil {
 		cfg.DiskFull = func(wire.StoreID) bool { return false }
 	}
-	s := &Store{cfg: cfg, copying: make(chan struct{}, maxCopies)}
+	s := &Store{cfg: cfg}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.beat.due = make(chan struct{}, 1)
 	s.news.signal = make(chan struct{}, 1)

@@ -3,7 +3,6 @@ package transport
 import (
 	"bufio"
 	"context"
-	"io"
 	"slices"
 	"time"
 
@@ -23,7 +22,7 @@ const (
 
 // SendSnapshot streams what write produces, and returns once the peer has applied it. It waits its
 // turn while too many others are under way.
-func (t *Transport) SendSnapshot(ctx context.Context, to wire.StoreID, h *wire.SnapshotHeader, write func(io.Writer) error) error {
+func (t *Transport) SendSnapshot(ctx context.Context, to wire.StoreID, write wire.SnapshotSource) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
@@ -51,7 +50,7 @@ func (t *Transport) SendSnapshot(ctx context.Context, to wire.StoreID, h *wire.S
 	answer.Go(s.awaitAck)
 	chunks := &chunkWriter{s: s, stalled: time.AfterFunc(snapshotPatience, func() { s.cancel(errSilent) })}
 	defer chunks.stalled.Stop()
-	if err = chunks.sendAll(h, write); err == nil || s.Context().Err() != nil {
+	if err = chunks.sendAll(write); err == nil || s.Context().Err() != nil {
 		return answer.Wait()
 	}
 	s.close()
@@ -59,13 +58,11 @@ func (t *Transport) SendSnapshot(ctx context.Context, to wire.StoreID, h *wire.S
 	return err
 }
 
-func (w *chunkWriter) sendAll(h *wire.SnapshotHeader, write func(io.Writer) error) error {
+func (w *chunkWriter) sendAll(write wire.SnapshotSource) error {
 	s, t := w.s, w.s.t
-	if err := s.Send(t.stamp(&wire.PeerBatch{Header: h})); err != nil {
-		return err
-	}
+	begin := func(h *wire.SnapshotHeader) error { return s.Send(t.stamp(&wire.PeerBatch{Header: h})) }
 	body := bufio.NewWriterSize(w, t.cfg.Limits.ChunkBytes)
-	if err := write(body); err != nil {
+	if err := write(begin, body); err != nil {
 		return err
 	}
 	if err := body.Flush(); err != nil {
@@ -110,58 +107,4 @@ func (w *chunkWriter) pace(bytes int) (err error) {
 		err = w.s.t.pace.WaitN(w.s.ctx, bytes)
 	}
 	return err
-}
-
-// receiveSnapshot hands a peer's snapshot to the store.
-func (t *Transport) receiveSnapshot(stream *rpc.Stream) error {
-	from, err := t.accept(stream)
-	if err != nil {
-		return err
-	}
-	first := &wire.PeerBatch{}
-	if err := stream.Recv(first); err != nil {
-		return err
-	}
-	if first.Header.GetRange() == nil {
-		return api.Errorf(api.Code_INVALID, "a snapshot must start with a header that names its range")
-	}
-	if !from.admit(first) {
-		return api.Errorf(api.Code_UNAVAILABLE, "node %d's disk has not been checked since it started", wire.NodeOf(from.id))
-	}
-	if err := acquire(stream.Context(), t.receiving); err != nil {
-		return err
-	}
-	defer func() { <-t.receiving }()
-	body := &chunkReader{stream: stream}
-	if err := t.store.ReceiveSnapshot(stream.Context(), from.id, first.Header, body); err != nil {
-		return err
-	}
-	// The store may have had no use for the rest, but the sender expects to reach its end.
-	if _, err := io.Copy(io.Discard, body); err != nil {
-		return err
-	}
-	return stream.Send(&wire.Ack{})
-}
-
-// chunkReader reads a snapshot's body. It gives io.EOF only at the end that the sender marked.
-type chunkReader struct {
-	stream *rpc.Stream
-	rest   []byte
-	ended  bool
-}
-
-func (r *chunkReader) Read(p []byte) (int, error) {
-	for len(r.rest) == 0 {
-		if r.ended {
-			return 0, io.EOF
-		}
-		b := &wire.PeerBatch{}
-		if err := r.stream.Recv(b); err != nil {
-			return 0, err
-		}
-		r.rest, r.ended = b.Chunk, b.End
-	}
-	n := copy(p, r.rest)
-	r.rest = r.rest[n:]
-	return n, nil
 }

@@ -17,8 +17,15 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 )
 
+func snapshotHeader() *wire.SnapshotHeader {
+	return &wire.SnapshotHeader{Range: &wire.Descriptor{Id: 1, Start: []byte("a"), End: []byte("b")}}
+}
+
 func (e *end) sendSnapshot(to wire.StoreID, body []byte, failure error) error {
-	return e.SendSnapshot(e.ctx, to, &wire.SnapshotHeader{Range: &wire.Descriptor{Id: 1}}, func(w io.Writer) error {
+	return e.SendSnapshot(e.ctx, to, func(begin func(*wire.SnapshotHeader) error, w io.Writer) error {
+		if err := begin(snapshotHeader()); err != nil {
+			return err
+		}
 		_, err := w.Write(body)
 		return errors.Join(err, failure)
 	})
@@ -101,5 +108,56 @@ func TestSnapshotGivesUpOnASilentPeer(t *testing.T) {
 		began := time.Now()
 		require.Error(t, a.sendSnapshot(2, make([]byte, 20<<20), nil))
 		require.Less(t, time.Since(began), snapshotPatience+time.Second)
+	})
+}
+
+// stall starts a snapshot whose sender falls silent after its header, until the test ends.
+func (e *end) stall(t *testing.T, to wire.StoreID) {
+	go func() {
+		_ = e.SendSnapshot(e.ctx, to, func(begin func(*wire.SnapshotHeader) error, _ io.Writer) error {
+			err := begin(snapshotHeader())
+			<-t.Context().Done()
+			return err
+		})
+	}()
+}
+
+func TestSnapshotsThatStallWithOnePeerKeepNoOtherWaiting(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		a, b, c := w.start(1), w.start(2), w.start(3)
+		b.snapshot = func(r io.Reader) error {
+			_, err := io.ReadAll(r)
+			return err
+		}
+		c.snapshot = b.snapshot
+		for range 20 {
+			a.stall(t, 2)
+		}
+		synctest.Wait()
+		began := time.Now()
+		require.NoError(t, a.sendSnapshot(3, nil, nil))
+		require.NoError(t, c.sendSnapshot(2, nil, nil))
+		require.Zero(t, time.Since(began))
+	})
+}
+
+func TestStalledSnapshotGivesWayToAnotherOfItsKeys(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		a, b, c := w.start(1), w.start(2), w.start(3)
+		var broken atomic.Int32
+		b.snapshot = func(r io.Reader) error {
+			_, err := io.ReadAll(r)
+			if err != nil {
+				broken.Add(1)
+			}
+			return err
+		}
+		a.stall(t, 2)
+		for _, want := range []int32{0, 1} {
+			time.Sleep(rivalPatience * 2 / 3)
+			require.NoError(t, c.sendSnapshot(2, nil, nil))
+			synctest.Wait()
+			require.Equal(t, want, broken.Load())
+		}
 	})
 }

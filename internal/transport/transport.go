@@ -53,8 +53,8 @@ type Limits struct {
 	BatchBytes int
 	// ChunkBytes is the size of a snapshot's pieces. The default is 256 KiB.
 	ChunkBytes int
-	// Snapshots bounds the snapshots being sent, and apart from them those being received. The
-	// default is 4.
+	// Snapshots bounds the snapshots being sent to one peer. The default is 4. Twice as many may be sent in
+	// all, and apart from them received, so that a peer that falls silent cannot keep every turn.
 	Snapshots int
 	// SnapshotBytesPerSecond paces all outgoing snapshots together. The default is 128 MiB. They get
 	// a quarter of it while the node is busy.
@@ -103,6 +103,7 @@ type Transport struct {
 	wg    sync.WaitGroup
 
 	sending, receiving chan struct{} // a token for each snapshot under way
+	arrivals           arrivals
 	pace               *rate.Limiter
 }
 
@@ -119,8 +120,9 @@ func New(cfg Config) *Transport {
 	t := &Transport{
 		cfg:       cfg,
 		started:   make(chan struct{}),
-		sending:   make(chan struct{}, cfg.Limits.Snapshots),
-		receiving: make(chan struct{}, cfg.Limits.Snapshots),
+		arrivals:  arrivals{all: map[*chunkReader]bool{}},
+		sending:   make(chan struct{}, 2*cfg.Limits.Snapshots),
+		receiving: make(chan struct{}, 2*cfg.Limits.Snapshots),
 		pace:      rate.NewLimiter(rate.Limit(cfg.Limits.SnapshotBytesPerSecond), cfg.Limits.ChunkBytes),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -132,7 +134,7 @@ func New(cfg Config) *Transport {
 func (t *Transport) Start(server *rpc.Server, liveness Liveness, store Store, busy func() bool) {
 	t.liveness, t.store, t.busy = liveness, store, busy
 	server.Handle(rpc.PeerMessages, receivePatience, t.receiveMessages)
-	server.Handle(rpc.PeerSnapshot, receivePatience, t.receiveSnapshot)
+	server.Handle(rpc.PeerSnapshot, snapshotPatience, t.receiveSnapshot)
 	close(t.started)
 }
 

@@ -3,7 +3,6 @@ package storetest
 import (
 	"bytes"
 	"context"
-	"io"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -86,9 +85,10 @@ func (n network) send(to wire.StoreID, m *wire.RangeMessage) {
 	}
 }
 
-func (n network) SendSnapshot(ctx context.Context, to wire.StoreID, h *wire.SnapshotHeader, write func(io.Writer) error) error {
+func (n network) SendSnapshot(ctx context.Context, to wire.StoreID, write wire.SnapshotSource) error {
+	var h *wire.SnapshotHeader
 	var body bytes.Buffer
-	if err := write(&body); err != nil {
+	if err := write(func(header *wire.SnapshotHeader) error { h = header; return nil }, &body); err != nil {
 		return err
 	}
 	p := n.reach(to)
