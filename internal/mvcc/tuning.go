@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/cockroachkvs"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/time/rate"
 )
 
 // formatName carries the version of this package's layout. Pebble stores it as the comparer's name,
@@ -22,6 +24,8 @@ const newestShare = 2
 func pebbleOptions(o Options, flushFailed func(error)) *pebble.Options {
 	comparer := cockroachkvs.Comparer
 	comparer.Name = formatName
+	// Pebble retries at once, and a line for each try would fill the log's disk too.
+	complain := rate.Sometimes{Interval: 5 * time.Second}
 	p := &pebble.Options{
 		FS:                      orderedMarkers{o.FS},
 		Logger:                  pebbleLogger{o.Logger},
@@ -56,7 +60,7 @@ func pebbleOptions(o Options, flushFailed func(error)) *pebble.Options {
 			},
 			BackgroundError: func(err error) {
 				if isFailure(err) {
-					o.Logger.Error("a flush or compaction failed, and will be tried again", "error", err)
+					complain.Do(func() { o.Logger.Error("a flush or compaction failed, and will be tried again", "error", err) })
 				}
 			},
 		},
