@@ -64,25 +64,36 @@ func (r *Replica) Audit() {
 		if err != nil || len(response.Routes) == 0 {
 			return
 		}
-		r.env.Host.Post(r, func() {
-			if r.outlived(response.Routes[0].Range) {
-				removedByAudit.Hit()
-				r.Remove()
-			}
-		})
+		r.env.Host.Post(r, func() { r.judge(response.Routes[0].Range) })
 	})
 }
 
-// outlived reports whether the replica is of no more use, given the range that holds its first key.
-func (r *Replica) outlived(current *wire.Descriptor) bool {
+// Obstructs acts on the news that the replica keeps out a copy of another range. If that range has
+// taken over its first key, the copy is the answer to an audit: nobody may hold that range until it is in.
+func (r *Replica) Obstructs(copied *wire.Descriptor) {
+	if copied.Span().Contains(r.desc().Start) {
+		r.judge(copied)
+	}
+	r.Audit()
+}
+
+// judge removes the replica if it is of no more use, given the range that holds its first key.
+func (r *Replica) judge(current *wire.Descriptor) {
 	d := r.desc()
-	if current.Generation <= d.Generation {
-		return false
+	if r.removed || current.Generation <= d.Generation {
+		return
 	}
-	if current.Id == d.Id {
-		return current.ReplicaOn(r.env.Store).GetSerial() != r.id.Serial
+	if current.Id == d.Id && current.ReplicaOn(r.env.Store).GetSerial() == r.id.Serial {
+		return
 	}
-	// The range was merged away. A neighbour here that has yet to apply that merge will need its rows.
-	left := r.env.Host.Lookup(d.Start, true)
-	return left == nil || left.Range.Generation > r.machine.State.FrozenFor
+	// If the range was merged away, a neighbour here that has yet to apply that merge will need its rows.
+	if left := r.env.Host.Lookup(d.Start, true); current.Id != d.Id && left != nil && left.Range.Generation <= r.machine.State.FrozenFor {
+		// It never will if it has lost its own place.
+		for _, neighbour := range r.env.Host.Overlapping(left.Range.Span()) {
+			r.env.Host.Post(neighbour, neighbour.Audit)
+		}
+		return
+	}
+	removedByAudit.Hit()
+	r.Remove()
 }

@@ -139,18 +139,21 @@ func (x *index) count(d *wire.Descriptor, delta int) (peersChanged bool) {
 }
 
 // reserve keeps a snapshot's span for it until release is called. If something is in the way it fails,
-// and returns that if it is a replica.
+// and returns the replicas that are.
 //
 // A snapshot for an existing replica, own, may cover older replicas that start within it. Ranges keep
 // their starts for life, so those have been merged away.
-func (x *index) reserve(d *wire.Descriptor, own *replica.Replica) (release func(), obstacle *replica.Replica) {
+func (x *index) reserve(d *wire.Descriptor, own *replica.Replica) (release func(), obstacles []*replica.Replica) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, s := range overlapping(x.tree, d.Span()) {
 		absorbed := own != nil && bytes.Compare(s.desc.Start, d.Start) > 0 && s.desc.Generation < d.Generation
 		if s.replica != own && !absorbed {
-			return nil, s.replica
+			obstacles = append(obstacles, s.replica)
 		}
+	}
+	if len(obstacles) > 0 {
+		return nil, obstacles
 	}
 	for _, s := range x.arriving {
 		if s.Overlaps(d.Span()) {

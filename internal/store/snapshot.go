@@ -65,11 +65,11 @@ func (s *Store) ReceiveSnapshot(ctx context.Context, _ wire.StoreID, h *wire.Sna
 	if own != nil && (own.ID() != id || h.LeaderTerm == 0) {
 		own = nil
 	}
-	release, obstacle := s.index.reserve(m.State.Range, own)
+	release, obstacles := s.index.reserve(m.State.Range, own)
 	if release == nil {
-		if obstacle != nil {
+		for _, obstacle := range obstacles {
 			copyBlocked.Hit()
-			s.loopOf(obstacle).post(event{replica: obstacle, run: obstacle.Audit})
+			s.loopOf(obstacle).post(event{replica: obstacle, run: func() { obstacle.Obstructs(m.State.Range) }})
 		}
 		return api.Errorf(api.Code_REFUSED, "another replica here still holds keys of range %d", id.Range)
 	}
