@@ -35,6 +35,9 @@ const (
 	RangeMessage_REMOVED RangeMessage_Kind = 4
 	// The sender no longer serves, and never again will, in term or any earlier one.
 	RangeMessage_RELEASE RangeMessage_Kind = 5
+	// The sender still backs the addressed replica's term, though another asks for votes. A store that no
+	// longer has that replica answers with RELEASE.
+	RangeMessage_DOUBT RangeMessage_Kind = 6
 )
 
 // Enum value maps for RangeMessage_Kind.
@@ -46,6 +49,7 @@ var (
 		3: "MISSING",
 		4: "REMOVED",
 		5: "RELEASE",
+		6: "DOUBT",
 	}
 	RangeMessage_Kind_value = map[string]int32{
 		"RAFT":    0,
@@ -54,6 +58,7 @@ var (
 		"MISSING": 3,
 		"REMOVED": 4,
 		"RELEASE": 5,
+		"DOUBT":   6,
 	}
 )
 
@@ -459,7 +464,7 @@ var File_api_wire_message_proto protoreflect.FileDescriptor
 
 const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\x81\x05\n" +
+	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\x8c\x05\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -485,14 +490,15 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x13 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
-	"\x06urgent\x18\x14 \x01(\bR\x06urgent\"O\n" +
+	"\x06urgent\x18\x14 \x01(\bR\x06urgent\"Z\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +
 	"\x05CLAIM\x10\x01\x12\v\n" +
 	"\aBACKING\x10\x02\x12\v\n" +
 	"\aMISSING\x10\x03\x12\v\n" +
 	"\aREMOVED\x10\x04\x12\v\n" +
-	"\aRELEASE\x10\x05\"Y\n" +
+	"\aRELEASE\x10\x05\x12\t\n" +
+	"\x05DOUBT\x10\x06\"Y\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

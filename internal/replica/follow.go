@@ -40,6 +40,8 @@ type election struct {
 	resigned time.Duration
 	// releases paces the release of that term.
 	releases repeat
+	// backed is the leader that was backed last.
+	backed *wire.Replica
 	// auditDue is when to doubt that the replica is still a member, or zero.
 	auditDue time.Duration
 }
@@ -88,8 +90,11 @@ func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
 	if consensus.AsksForVote(m) {
 		r.backing.Released(lease.ID{Holder: sender.Holder, Term: m.Term - 1})
 	}
-	if _, bound := r.backing.Bound(); bound {
+	if id, bound := r.backing.Bound(); bound {
 		voteWithheld.Hit()
+		if leader := r.election.backed; leader.GetStore() == id.Holder && consensus.AsksForVote(m) {
+			r.tell(leader, &wire.RangeMessage{Kind: wire.RangeMessage_DOUBT, Term: id.Term})
+		}
 		return false
 	}
 	return r.mayVote() || !consensus.AsksForVote(m)
@@ -126,7 +131,7 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 	if epoch == 0 {
 		return
 	}
-	r.election.due, r.election.backoff, r.election.auditDue = 0, 0, 0
+	r.election.due, r.election.backoff, r.election.auditDue, r.election.backed = 0, 0, 0, leader
 	r.setHint(id)
 	answer := &wire.RangeMessage{Kind: wire.RangeMessage_BACKING, Term: term, Epoch: epoch, Generation: r.Route().Range.Generation}
 	if prior.Term == 0 {

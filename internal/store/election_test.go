@@ -171,3 +171,21 @@ func TestCeilingIsReportedOnlyOnceTheTermIsDurable(t *testing.T) {
 		require.True(t, reported.Load())
 	})
 }
+
+// L10: store 2 sleeps through the holder's handoff and removal, and the next holder is lost before it wakes.
+func TestRemovedHolderBindsNobody(t *testing.T) {
+	Run(t, 4, func(c *Cluster) {
+		c.Must(Put("m", "before"))
+		id := c.Route("m").Range.Id
+		c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool { return to != 2 || m.Range != id })
+		c.Stall(2, true)
+		c.Transfer("m", 3)
+		c.ChangeReplicas("m", 4, 1)
+		time.Sleep(time.Second)
+		require.Nil(t, c.Store(1).Lookup(Key("m"), false))
+		c.Crash(3)
+		c.Stall(2, false)
+		c.SetFilter(nil)
+		require.Equal(t, "before", Value(c.Must(Get("m", 0))))
+	})
+}

@@ -13,9 +13,15 @@ import (
 func (s *Store) Deliver(from wire.StoreID, messages []*wire.RangeMessage) {
 	events := make([]event, 0, len(messages))
 	for _, m := range messages {
-		if r := s.index.get(m.Range); r != nil {
+		switch r := s.index.get(m.Range); {
+		case m.Kind == wire.RangeMessage_DOUBT:
+			// A replica that has led and is gone has stopped for good, but cannot say so itself (L10).
+			if r == nil || r.ID().Serial > m.To {
+				s.cfg.Network.Send(from, &wire.RangeMessage{Range: m.Range, From: m.To, To: m.From, Kind: wire.RangeMessage_RELEASE, Term: m.Term})
+			}
+		case r != nil:
 			events = append(events, event{replica: r, from: from, message: m})
-		} else {
+		default:
 			s.undeliverable(from, m)
 		}
 	}
