@@ -37,3 +37,13 @@ The ranges' descriptors now count too.
 
 Eight more runs killed three or five node processes at a random moment of the ledger workload, amid splits and merges,
 and lost two. Each came back healthy, and its next link had the live fingerprint. They did not check which writes were lost.
+
+## Two bugs that took a crowded machine
+
+Both need the loss to come in the middle of a change of replicas. `TestARangeWithNoReplicaLeftComesBackEmptyForARestore` met them
+five times in about 1,560 runs that shared a few cores, and in none of 1,359 after the fixes.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| A range with two of three replicas left was passed over, and never served again | One survivor had missed the change. It may vote only once most of the peers that it knows have checked it (R4), and they were lost | The plan counts only survivors that may vote |
+| A survivor panicked at every start | Its log ended with its own removal, so the last descriptor had no serial for it | It keeps the serial under which it was stored. Eight of the later runs took this path |

@@ -142,7 +142,7 @@ func (s share) takeOver(_ context.Context, change Change) error {
 	})
 	m.State.Merge, m.State.FrozenFor = nil, 0
 	d := m.State.Range
-	d.Replicas = []*wire.Replica{{Store: self, Serial: groupOf(s.store, m).Serial}}
+	d.Replicas = []*wire.Replica{{Store: self, Serial: change.serial()}}
 	d.Generation, d.NextSerial = s.generation, d.NextSerial+skipped
 	return s.commit(m)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/keys"
+	"github.com/tallowmere/waybill/internal/lease"
 	"github.com/tallowmere/waybill/internal/span"
 )
 
@@ -37,6 +38,9 @@ type Change struct {
 	// From is the replica to go on from. Without one, the range starts empty.
 	From *Replica
 }
+
+// serial returns the one under which the store has kept the replica, whose log may end with its own removal.
+func (c Change) serial() uint32 { return c.From.Descriptors[0].ReplicaOn(c.Store).GetSerial() }
 
 // NewPlan takes the survey of every node but the lost ones, which are given by number.
 func NewPlan(surveys []*Survey, lost []uint32) (*Plan, error) {
@@ -139,32 +143,31 @@ func (p *Plan) newestFirst() []*Replica {
 	})
 }
 
-// canServe reports whether the survivors are a majority under each descriptor that may be in force.
+// canServe reports whether the survivors that may vote are a majority.
 func (p *Plan) canServe(r *Replica) bool {
-	for _, d := range r.Descriptors {
-		for _, half := range []wire.Replica_Role{wire.Replica_INCOMING, wire.Replica_OUTGOING} {
-			lead := 0
-			for _, voter := range d.Replicas {
-				switch {
-				case voter.Role != wire.Replica_VOTER && voter.Role != half:
-				case p.holds(voter.Store, r.Range().Span()):
-					lead++
-				default:
-					lead--
-				}
-			}
-			if lead <= 0 {
-				return false
-			}
-		}
-	}
-	return true
+	return r.hasMajority(func(store wire.StoreID) bool { return p.mayVote(store, r.Range().Span()) })
 }
+
+// mayVote reports whether a store has a replica of some of the keys, and can be checked by most of the peers
+// that this replica knows (R4). One that missed a change of replicas may know only lost ones.
+func (p *Plan) mayVote(store wire.StoreID, s span.Span) bool {
+	survey := p.surveys[store]
+	return survey != nil && slices.ContainsFunc(survey.Replicas, func(r *Replica) bool {
+		return r.overlaps(s) && r.hasMajority(func(peer wire.StoreID) bool { return p.surveys[peer] != nil })
+	})
+}
+
+// hasMajority reports whether some stores are a majority under each descriptor that may be in force.
+func (r *Replica) hasMajority(counts func(wire.StoreID) bool) bool {
+	return !slices.ContainsFunc(r.Descriptors, func(d *wire.Descriptor) bool { return !lease.Majority(d, counts) })
+}
+
+func (r *Replica) overlaps(s span.Span) bool { return r.Descriptors[0].Span().Overlaps(s) }
 
 // holds reports whether a store survives with a replica that has some of the keys.
 func (p *Plan) holds(store wire.StoreID, s span.Span) bool {
 	survey := p.surveys[store]
-	return survey != nil && slices.ContainsFunc(survey.Replicas, func(r *Replica) bool { return r.Descriptors[0].Span().Overlaps(s) })
+	return survey != nil && slices.ContainsFunc(survey.Replicas, func(r *Replica) bool { return r.overlaps(s) })
 }
 
 // fill plans an empty range for each span that has no replica left.

@@ -57,6 +57,9 @@ func TestPlans(t *testing.T) {
 		"both halves of a joint change count": {
 			[]*Replica{on(1, 4, 5, "", "", 1, 2, 3, 4).with(joint), on(2, 4, 5, "", "", 1, 2, 3, 4).with(joint).with(func(r *Replica) { r.Index++ })}, "4 on 2;",
 		},
+		"a voter that knows only of lost peers may not vote": {
+			[]*Replica{on(1, 4, 3, "", "", 1, 3, 4), on(2, 4, 5, "", "", 1, 2, 3)}, "4 on 2;",
+		},
 		"a replica whose range has moved on is not revived": {
 			[]*Replica{on(1, 4, 3, "", "", 1, 3, 4), on(2, 9, 2, "m", "", 2, 3, 5)}, "4 on 1;",
 		},
@@ -113,4 +116,13 @@ func TestSurveysMustAccountForEveryNode(t *testing.T) {
 		_, err := NewPlan(surveys, c.lost)
 		require.ErrorContains(t, err, want)
 	}
+}
+
+// A node cannot start with a replica that has no serial.
+func TestASurvivorWhoseLogEndsWithItsRemovalKeepsItsSerial(t *testing.T) {
+	survivor := on(1, 4, 1, "", "", 1, 3, 4).with(func(r *Replica) { r.Range().Replicas[0].Serial = 7 }).then(on(1, 4, 2, "", "", 3, 4, 5))
+	plan, err := NewPlan(surveysOf(survivor), []uint32{3, 4, 5})
+	require.NoError(t, err)
+	require.Len(t, plan.Changes, 1)
+	require.EqualValues(t, 7, plan.Changes[0].serial())
 }
