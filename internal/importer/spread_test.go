@@ -44,12 +44,22 @@ func (e *env) manyBlobs() (urls []string, last map[string]string) {
 // slowScratch makes the reading of sorted rows very slow once its allowance of reads is spent.
 type slowScratch struct {
 	vfs.FS
-	allowance *atomic.Int32
+	m *midway
+}
+
+// scratchFile names a file on one node's disk.
+type scratchFile struct {
+	disk vfs.FS
+	name string
 }
 
 func (fs slowScratch) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if strings.Contains(name, "/sort/") && fs.allowance.Add(-1) < 0 {
-		time.Sleep(500 * time.Millisecond)
+	if strings.Contains(name, "/sort/") {
+		_, again := fs.m.opened.LoadOrStore(scratchFile{fs.FS, name}, false)
+		fs.m.opened.Store(scratchFile{fs.FS, name}, again)
+		if fs.m.allowance.Add(-1) < 0 {
+			time.Sleep(500 * time.Millisecond)
+		}
 	}
 	return fs.FS.Open(name, options...)
 }
@@ -61,11 +71,12 @@ type midway struct {
 	want      map[string]string
 	allowance atomic.Int32
 	reads     sync.Map // of each file's name to an *atomic.Int32
+	opened    sync.Map // of each scratchFile to whether it was opened again
 }
 
 func startMidway(t *testing.T) *midway {
 	m := new(midway)
-	m.env = start(t, 3, func(cfg *server.Config) { cfg.FS = slowScratch{cfg.FS, &m.allowance} }).replicated()
+	m.env = start(t, 3, func(cfg *server.Config) { cfg.FS = slowScratch{cfg.FS, m} }).replicated()
 	urls, want := m.manyBlobs()
 	m.blobs.SetFault(func(_ context.Context, call blobtest.Call) error {
 		if call.Op == blobtest.OpGetRange && !call.Applied {
@@ -74,7 +85,7 @@ func startMidway(t *testing.T) *midway {
 		}
 		return nil
 	})
-	m.allowance.Store(250)
+	m.allowance.Store(180) // The whole import takes from about 240 up.
 	_, err := m.db.ImportFiles(m.ctx, urls, waybill.ImportOptions{Detach: true, OnDuplicate: waybill.KeepLast})
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
@@ -118,7 +129,12 @@ func TestLostNodeCostsOnlyTheFilesThatItSorted(t *testing.T) {
 func TestDamagedScratchIsSortedAgain(t *testing.T) {
 	m := startMidway(t)
 	for _, name := range m.scratch(1) {
-		file, err := m.cluster.Disk(1).OpenReadWrite(servertest.Dir+"/sort/"+name, vfs.WriteCategoryUnspecified)
+		// Every part reads the sorted inputs. A part's own files are read once, and damage to them fails the import.
+		name = servertest.Dir + "/sort/" + name
+		if again, _ := m.opened.Load(scratchFile{m.cluster.Disk(1), name}); again != true {
+			continue
+		}
+		file, err := m.cluster.Disk(1).OpenReadWrite(name, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		info, err := file.Stat()
 		require.NoError(t, err)
