@@ -18,7 +18,7 @@ var leaseBugs = []bug{
 	},
 	{
 		"L6", "a snapshot leaves out the floor",
-		[]edit{{"internal/store/snapshot.go", "	header := ", "	m.Progress.Floor = 0\n	header := "}},
+		[]edit{{"internal/store/snapshot.go", "		index = m.Progress.Index\n", "		index, m.Progress.Floor = m.Progress.Index, 0\n"}},
 		storeTests, "TestSnapshotCarriesFloor",
 	},
 	{
@@ -68,7 +68,7 @@ var leaseBugs = []bug{
 	},
 	{
 		"L2", "a follower votes while it backs the leader",
-		[]edit{{"internal/replica/follow.go", "voteWithheld.Hit()\n\t\treturn false", "voteWithheld.Hit()"}},
+		[]edit{{"internal/replica/follow.go", "r.backing.Bound(); bound {\n\t\tvoteWithheld.Hit()", "r.backing.Bound(); bound && false {\n\t\tvoteWithheld.Hit()"}},
 		storeTests, "TestBackerWithholdsItsVote",
 	},
 	{
