@@ -1,6 +1,6 @@
 # From 6 machines to 120
 
-[The fleet page](../docs/fleet.md) has the figures. This is what stood in the way at each step. Every figure here is from a
+[The fleet page](../docs/fleet.md) has the figures. This is what stood in the way at each step. The raw results of the runs for traffic and faults were not kept, only their plots. Every figure here is from a
 single run on virtual machines whose speed varies, so small differences mean nothing.
 
 ## Checking from many clients
@@ -72,8 +72,44 @@ virtual CPUs, of which a request needs six or more. That is inferred, not traced
 Longer rounds would save packets and break the limit for reads outright. What is left to try is fewer, larger client machines,
 and a network without a tunnel in user space.
 
-## Many ranges
+## A thousand nodes
 
-Loading by sorted imports cut every 13 MB range in two, since an import spreads itself over four ranges for each node. So
-the data run had 115,000 ranges, not 60,000. An incremental lists them all and asks each, and took 3 s at best, against 0.55 s for 15,000.
-That, and not its bytes, is why the chain stopped short of 170 links.
+The first three rows were found with 180 or 360 processes on 14 cores. After their fixes 36,000 ranges took 38 and 58 s, where
+they had not been made in 135 s. Other work shared those cores.
+
+| What we saw | Cause | Fix |
+|---|---|---|
+| Dealing out the seeds of a large split ran at 45 a second, and opened connections between all nodes | Twelve seeds for each store, all leaving the first three stores | A few go ahead and bear the rest, and a large cluster gets three for each store |
+| Each round of splits waited for seconds | A route that the directory lacked was asked of all members, in order of number, 50 a second | The neighbours' stores are asked first, and the others at random |
+| 39,000 forwarded requests for 36,000 splits | A route whose stores had all lost the range was never replaced, since forwarding worked | It is looked up again: 1,300 |
+| Seen by reading | Every 32nd split waited for a commit of the ID counter | Blocks double, up to 2,048 |
+| 1,008 nodes collapsed at 390,000 of 504,000 ranges. One machine's nodes refused a million requests | Each publisher had 32 reads at the directory. Nodes that it kept waiting then asked all members where it was | Publishers share 1,024 reads, nobody surveys for the directory, and a cut keeps both halves in the cache |
+| They made all 504,000, and collapsed as rows were loaded. Some 25 were killed for memory | Transactions' lookups, presumably for rows that the directory did not have yet, went to all members: 2,300 connections a node | Surveys slow down with the cluster's size, and end after 3 s. Tried only with 100,800 ranges |
+
+We had guessed that gossip would be the trouble. It never was: 1,008 nodes were all live within 6 s. What remains:
+
+- The directory is one range, and its holder was the busiest process by far. It takes a scan for each descriptor.
+- A router keeps every link that it has opened.
+- The large splits came out uneven: 382 to 3,587 replicas on a node, and 151 to 562 in the smaller run, which the balancer levelled
+  within a minute. We suspect that it moves seeds before they have been split, but did not trace it.
+
+## The data run
+
+A first try had 120 nodes and 1.2 TB. Sorted imports cut every range in two, since an import spread itself over four ranges for each node,
+and with 115,000 ranges an incremental took 3 s. It was never finished, and its records are lost. An import now leaves ranges whole if it
+already meets many.
+
+The second had 60 one-core nodes, which give the most disk for their cost, and was rehearsed on six. Six nodes hid everything below, since
+there each holds half of all the ranges.
+
+| What we saw | Cause | Fix |
+|---|---|---|
+| The import took in 0.5 M rows/s, with about ten nodes full and the rest half idle | Parts went in key order, and runs of 42 ranges share their stores. The abort went the same way | Parts are interleaved, and steps go at random (`8893d4d`). The abort then kept 53 nodes full and took 121 s. The import reached 0.6 to 0.9 M rows/s, on a cluster that was still recovering |
+| After all nodes were restarted under traffic, five never got their leases back. Later five more stopped answering | Each urgent event searched the whole inbox. That was 50 to 63% of their CPU, and held the lock that the loop needed to empty it | Urgent events pass at most 4,096 others (`6ffa2ba`) |
+| Restarted with that fix, the first five still did not catch up in 150 s | Thousands of held and relayed requests from the clients' backlog took their one core | **None.** They recovered within half a minute of the clients being paused |
+| 32 of the 752 loading imports failed, most of the first twelve with "input was lost" | Not traced. Sorting nodes were at full CPU | None; the workload runs them again |
+| The restore of everything stalled at 73% | Profiles of three stuck nodes show them receiving and checking blocks; one had 0.9 GB of them on its heap. Every node keeps about 16 in flight, wherever they go, and sends one again whole. Replicas were being copied too. `GOMEMLIMIT` may have made it worse | **None.** The next thing to try is a limit for each receiver, granted before a block is sent |
+| The restore to the end stood nearly still for a minute or so | Not traced. One node was far behind, with a queue of snapshots | None |
+
+Lowering `import_rate` did not help the stuck nodes, whose trouble was the inbox. The restart was meant to save time, and cost about ten minutes. To leave time for the
+restores we then stopped the scan of the source, and so lost the run's report with its latencies by second.

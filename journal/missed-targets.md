@@ -13,6 +13,10 @@ files have each attack's own. Only attacks that were built and run are listed.
 | Full backup | [Reading beside packing; checks beside the exports; more and smaller calls; dealt leases](backup-cost.md#an-idle-cluster) | Reading blocks that are not cached, and about 60 ms of fixed steps |
 | Interactive commits on one key | [Locks against retries; skipping batches; frames of their own](hot-keys.md) | A turn is one round trip and one replication. Only showing callers a write in flight would take the sync out, and that would end the promise that every run of a transaction sees a true snapshot |
 | The longest wait at a fault at peak | [Six causes, each traced and fixed](failover.md) | Ranges serve again in time. The hottest key's backlog then drains one turn at a time |
+| Fleet traffic, and its growth from 6 nodes | [Common rounds; four threads; a finer index; four cores for each node](fleet.md#bottlenecks); [three changes for the hot key](fleet.md#the-hottest-key) | [Packets](fleet.md#packets): every client sends to every node, over a network that makes each dear. From 700,000 requests/s, one key's queue too |
+| Waits at the fleet's faults | [A hot key's waiters no longer shed other calls; errands back off](fleet.md#bottlenecks) | Not traced. The waits include queues at hot keys, so they only bound how long a range was away |
+| 2 TB, restored in full | [No needless splits; parts and steps spread out; a bounded search of the inbox](fleet.md#the-data-run) | 0.9 TB was the most that fitted the machine time. Its full restore stalled, since nothing limits what all nodes send to one |
+| 500,000 ranges on 1,000 nodes | [Seeds in two steps; surveys that start nearby and slow down; fewer reads at the directory](fleet.md#a-thousand-nodes) | The directory is one range. The last fix has run only with 100,800 ranges |
 
-The hottest key is in four of these rows. The rules allow a locking read to see a write in flight, if nothing computed from it
+The hottest key is in four of the rows for one machine, and in the fleet's. The rules allow a locking read to see a write in flight, if nothing computed from it
 stands unless it applies. That is the one design left that would move all four, and it needs a decision about the promise first.
