@@ -15,6 +15,8 @@ written from the promises and the user docs, before reading the product's code.
 | With `history` at 10 s, a repeat of a committed transaction with an `Add` got `outcome_unknown` for ever | Its counters were read back from history. At first the workload was changed to ask `TxnStatus` instead, which hid a broken promise; that excuse is gone again | 16f770a |
 | A restore failed with `disk_full`, just after the status had turned healthy. Seed 313 | The status measured the disk afresh. The nodes refused writes until that node's next look and then their own, up to 2 s later | 851f10d. Other nodes still learn by gossip, a moment after the status can |
 | After an old or empty disk, a range kept its dead replica for 20 to 100 s. Seeds 9103 and 9104; no check failed, but the status stayed unhealthy | By the code, and then a failing test: a range with a learner is not repaired, an abandoned learner goes after 5 s, and each new holder began those 5 s afresh. The range's lease moved every second | A new holder waits only 250 ms for the request that follows the lease. `TestAbandonedLearnerGoesThoughTheLeaseKeepsMoving` |
+| A cut-off holder's ranges took up to 26 s to serve again. Seed 502 | Probably [stale replicas on a store that had just returned](failover.md#a-returned-store-that-could-not-stand-in) | fabc842 |
+| A node with a full disk logged 197 MB, nearly all in one fault. Seed 502 | Pebble retries a failed flush at once, and each try was logged | One line in five seconds. It has no test |
 | Reads that timed out could return a bare context error, with no code | `GetMany` and others passed `ctx.Err()` on | 0deba4d, for `GetMany` |
 
 A cancelled compaction's late manifest could outlive its objects in the same way. No run showed it; [it is fixed](chain-upkeep.md#a-compactions-late-manifest).
@@ -87,6 +89,9 @@ Each run had a virtual machine of 8 cores to itself, unless the table says other
 | 83767dd, traced, on a shared machine | 411 to 413 | 5 min | Only `failover-cut`, aimed at merges. All failed on slow failovers, 5 of 137 |
 | Just before cecd20f, the same | 411 to 413 | 5 min | Passed. The worst of 144 took 2.35 s |
 | 26a7960 | 313 | 16 min | Failed: `disk_full` after a healthy status |
+| 66470b8 | 501 | 1 h | **Passed:** 8.3 M operations under 1,494 faults. The worst of 45 failovers took 2.57 s |
+| 66470b8 | 502 | 1 h | No violation in 10.9 M operations, under 1,474 faults. Failed on one failover of 26 s, of 44 |
+| 6ffa2ba | 601 | 14 min | Clean; stopped for a fixed build |
 
 From eee0ae6 on, the runs' median times until all of a lost holder's ranges served were 1.8 to 1.9 s after a kill,
 1.8 to 2.0 s after a pause, and 1.9 to 2.1 s after a cut. The worst up to a7e5e71 was 2.37 s.

@@ -20,6 +20,9 @@ runs now.
 | Stopped replicas differed at one applied index | 1 in 5 | The applied index had come to be saved every 64 entries, so rows ran ahead of it. No answer was wrong | A stopping store saves it. The comparison is unchanged |
 | A range with two live voters never elected either | 1 of 3,000; 61 of 300 repeats of seed 3178 | A new rule has a voter put off its own campaign. Two that split the vote put theirs off at the same moment, by the same time, and so split it again | The time varies (fcc1039), and none of 300 repeats failed. `TestCandidatesThatGiveWayToEachOtherFallOutOfStep` |
 | A backup said that its chain's history was gone, though the chain was whole | 4 of 3,000, once a check asked | Of two racing backups, the loser had read the old head. The winner moved the hold up, and history went before the loser's export. A schedule would have begun a needless chain | It reads the chain again, and starts over if it was overtaken. `TestOvertakenBackupStartsOverThoughItsHistoryIsGone` |
+| One lost disk took a range away for good, with two replicas intact | 1 of 10,000; 9 of 200 repeats of seed 8077 | A returned store's frozen half of a merge kept out the copy of a range that had no holder to audit it against | [See failover](failover.md#a-returned-store-that-could-not-stand-in) |
+| The same, by another way | 1 of 10,000; 1 of 150 repeats of seed 371 | A stalled follower missed its holder's handoff. That holder's replica was then removed, so nobody repeated its release, and the follower withheld its vote for as long as that node lived. The next holder lost its disk | A follower that withholds a vote asks the store that it backs, which releases it if the replica is gone. `TestRemovedHolderBindsNobody` |
+| A run hung | 1 of 10,000 | A compaction held a mutex while it saved its checkpoint, which stops the simulated clock. Harmless on a real one | A channel |
 
 The lost write first looked like a fault of snapshots, since the first key that it hit was a range's start. The
 clue was that every victim was a one-shot transaction under a caller's ID, whose writes are all in parts.

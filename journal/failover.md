@@ -28,6 +28,28 @@ in 5 of 137 failovers, each with a frozen range waiting for the lost store. The 
 the likely cause of the 3.65 and 3.69 s, though the leader that never served fits them too, and the 3.14 s. Half of the suite's timed
 failovers are now aimed, and it times every range (cecd20f).
 
+## A returned store that could not stand in
+
+An hour on 66470b8 (seed 502) had one failover of 26 s; its other 43 took at most 2.1 s. All 17 slow ranges had a replica on a node that had come back
+four seconds earlier, after seven away, in a round that splits, merges and rebuilds within seconds. The logs said no more.
+
+| Guess | Test | Result |
+|---|---|---|
+| Copies to the cut-off node kept every turn at sending | Traced runs that took a node away before each failover | No slow failover in 39, and no such queue. Wrong, probably |
+| The returned store had stale replicas in the way of ones that it needed | Random histories on the stores' simulated clock: crash in a merge, split and rebuild, return, lose the holder | 10 of 3,000 took 9 to 17 s, or never ended |
+
+The times gave it away: the slow ranges came back in two waves, 10 and 21 to 26 s after the cut, and a leaderless replica audits itself every 10 to 15 s.
+A store that crashes in a merge keeps the frozen right half until its left neighbour has applied that merge. If the left range has meanwhile been rebuilt
+elsewhere, it never will. A copy that met the right half had only that one audited, and nothing asked about the left. Worse, an audit asks the holder of the
+replica's first key, which may be the very range that waits for the copy; then nothing ended the wait. The simulator found that form by itself, in 1 seed of 10,000.
+
+Now every replica in a copy's way is audited, so is the neighbour that one is kept for, and the copy's own descriptor counts as an answer (fabc842).
+None of 8,000 histories then took over 3 s (`TestReturnedStoreStandsInForALostHolder`). The real run was not traced, so this cause fits it but is not proven.
+
+The first guess showed real holes by reading, and they are closed too (edcdfee). A store's four turns were taken before connecting, so an absent peer
+could hold them all. A half-received copy from a lost sender kept its keys for three minutes. Now a view is pinned only once it has a turn, one peer
+gets at most half the turns, and a copy that has stalled for a second gives way to another of its keys.
+
 ## Wrong guesses
 
 - *A returning node takes leases before it has caught up.* No trace showed it. A handoff waits for the target's log, and
