@@ -73,6 +73,7 @@ writes. Two nodes ran the release binary, and three the test node with small buf
 | `--wide --flood 20000`, no failover limit | 83f3d91 | 9103 | 1 round | 900,979 | 51 | **Failed**, by a bug in the suite |
 | The same, with that mended | c7426e0 | 9103 | 8 min | 1,619,452 | 213 | Passed |
 | `--wide --only disk-old,disk-empty` | c7426e0 | 9104 | 4 min | 859,897 | 23 | Passed, with slow repairs |
+| `--wide --nodes 3` | df80176 | 9105 | 14 min | 3,128,213 | 348 | Passed; the worst of 12 took 2.25 s |
 | Separate machines | a9db16d | 9111 | 8 min | 1,065,554 | 33 power losses (23 of one to three nodes, 7 of the blob server, 3 of all); 8 partitions; 4 pauses | Passed |
 | The same, striped and encrypted, with `--bad-clocks` and rebuilds after 4 s | c7426e0 | 9112 | 6 min | 713,242 | 14 power losses (3, 4, 7); 1 partition; 6 pauses; 19 clock jumps of 0.4 s to an hour | Passed |
 | Simulator | c7426e0 | 1–3,000 | | | | **4 failed**, all by `hold` |
@@ -81,6 +82,21 @@ On separate machines, no node exited by itself or had to start a new life.
 
 | Finding | Evidence |
 |---|---|
-| The loser of two racing backups could fail with `not_covered`, and advise a new chain | Simulator seeds 491, 1261, 1504 and 2444. It had begun from the old last link, and the winner's success released that history. No data was wrong, and the chain went on. Until `hold`, a backup was free to fail |
-| A range kept a lost disk's replica for 20 to 100 s, where most took under 3 s | Seeds 9102 to 9104. The one range that was watched for 45 s changed holders at least 17 times meanwhile |
+| The loser of two racing backups could fail with `not_covered`, and advise a new chain | Simulator seeds 491, 1261, 1504 and 2444. It had begun from the old last link, and the winner's success released that history. No data was wrong, and the chain went on. Until `hold`, a backup was free to fail. Fixed in 0704bd0 |
+| A range kept a lost disk's replica for 20 to 100 s, where most took under 3 s | Seeds 9102 to 9104. The one range that was watched for 45 s changed holders at least 17 times meanwhile. Each move restarted the wait for an abandoned learner. Since 1ccd367, seed 9104's 34 disk faults each end within 10 s |
 | The suite's new JSON client took a killed node's `EOF` for the end of a scan | Both empty scans of seed 9103 fell on the deaths of the two nodes that it called. `TestOnlyItsLastLineEndsAScan` fails without the fix. A run of seed 9102 with the same bug was stopped in its first round |
+
+### Between the passes
+
+On 58055e8, four of the simulator's seeds 1 to 10,000 failed, and none by a wrong answer. The same seeds had passed on
+8214bf8. A seed does not fix the order of goroutines, so one clean run says little of what fails once in a hundred.
+
+| Seed | Repeats | Finding |
+|---|---|---|
+| 371 | 1 in 150 | **A range stayed unserved after one lost disk.** A follower's disk stalled while the lease moved on and its old leader's replica was removed. It then never took a later term |
+| 8077 | 9 in 200 | **The same, by another way.** A node was down through a merge and a split, and returned just before another lost its disk. It kept a stale frozen replica, and got none of the new range |
+| 5653 | | A compaction held a mutex across a call, which stops simulated time. Real nodes only wait |
+| 5201 | 19 in 150 | A bug in the workload: it expired a link that was acknowledged only later, and then demanded it. None in 200 since ced7dd0 |
+
+Of 58 planted bugs, one was missed on ced7dd0: a holder that serves after its support has lapsed. Its test caught it in only
+48 runs of 100. The test now repeats its scene, and caught it in 40 of 40 (b4b7a52).

@@ -44,4 +44,6 @@ it also covers every assertion that any other test changed or lost.
 | The rules simulation gives a leader that never served an empty summary (c5ffa90) | Right: the model follows the product, and no check changed |
 | An expiry excuses `coverage` and `versions` before its own time (8f674c4) | Right: only `--wide` makes such an expiry, and a test shows that the very next timestamp is not excused |
 | Export memory is measured as the live heap (2b3aae3) | A benchmark, with no limit. It reports the old figure too |
+| After a lost answer, `not_covered` no longer settles a gRPC transaction (3dae09b) | As strict: the outcome stays unknown until its status is asked, where it was wrongly taken as failed. The check of conditions was split in two there, with the same logic |
+| Longer and more varied values, more keys in a flood, and `--bad-clocks` (cda5a92, d4d23bf, cfd850c) | Judged from their author's description, without the diffs: they add load, or apply only to a new mode, so no existing run is looser |
 | The rest | They add faults, traffic or checks, or change none. The 3 s limit on a failover has not moved |
