@@ -93,10 +93,28 @@ On 58055e8, four of the simulator's seeds 1 to 10,000 failed, and none by a wron
 
 | Seed | Repeats | Finding |
 |---|---|---|
-| 371 | 1 in 150 | **A range stayed unserved after one lost disk.** A follower's disk stalled while the lease moved on and its old leader's replica was removed. It then never took a later term |
-| 8077 | 9 in 200 | **The same, by another way.** A node was down through a merge and a split, and returned just before another lost its disk. It kept a stale frozen replica, and got none of the new range |
-| 5653 | | A compaction held a mutex across a call, which stops simulated time. Real nodes only wait |
+| 371 | 1 in 150 | **A range stayed unserved after one lost disk.** A follower's disk stalled while the lease moved on and its old leader's replica was removed. It then never took a later term. Fixed in fb6a9f6 |
+| 8077 | 9 in 200 | **The same, by another way.** A node was down through a merge and a split, and returned just before another lost its disk. It kept a stale frozen replica, and got none of the new range. Fixed in fabc842 |
+| 5653 | | A compaction held a mutex across a call, which stops simulated time. Real nodes only wait. Fixed in 1ad184c |
 | 5201 | 19 in 150 | A bug in the workload: it expired a link that was acknowledged only later, and then demanded it. None in 200 since ced7dd0 |
 
 Of 58 planted bugs, one was missed on ced7dd0: a holder that serves after its support has lapsed. Its test caught it in only
 48 runs of 100. The test now repeats its scene, and caught it in 40 of 40 (b4b7a52).
+
+### Second pass
+
+All on fb6a9f6, each run once. The timed runs met load averages from 19 to 96. Only `internal/rescue` changed afterwards,
+which none of these runs uses.
+
+| Where | Seed | Load | Operations | Faults | Result |
+|---|---|---|---|---|---|
+| One machine | 9201 | 10 min | 1,385,255 | 270 | Passed |
+| `--wide` | 9202 | 10 min | 1,512,095 | 274 | Passed |
+| `--wide --flood 20000`, no failover limit | 9203 | 10 min | 2,510,765 | 262 | Passed |
+| Separate machines | 9211 | 7 min | 865,443 | 31 power losses (19 of one to three nodes, 7 of the blob server, 5 of all); 12 partitions; 2 pauses | Passed |
+| The same, striped and encrypted, with `--bad-clocks` and rebuilds after 4 s | 9212 | 5 min | 573,687 | 9 power losses (4, 0, 5); 1 partition; 5 pauses; 14 clock jumps | Passed |
+| Simulator, and its rules alone | 1–10,000 | | | | Passed |
+| Simulator: 1,500, 600 and 600 repeats | 371, 8077, 491 | | | | Passed |
+
+No wait for a healthy status passed 15 s on one machine. On separate machines, no node exited by itself or had to start a
+new life. All 58 planted bugs were caught on b4f8be7, in four runs of four.

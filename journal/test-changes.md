@@ -46,4 +46,8 @@ it also covers every assertion that any other test changed or lost.
 | Export memory is measured as the live heap (2b3aae3) | A benchmark, with no limit. It reports the old figure too |
 | After a lost answer, `not_covered` no longer settles a gRPC transaction (3dae09b) | As strict: the outcome stays unknown until its status is asked, where it was wrongly taken as failed. The check of conditions was split in two there, with the same logic |
 | Longer and more varied values, more keys in a flood, and `--bad-clocks` (cda5a92, d4d23bf, cfd850c) | Judged from their author's description, without the diffs: they add load, or apply only to a new mode, so no existing run is looser |
+| The workload's own tidying notes the times that it may expire (ced7dd0) | Right: the old check demanded a time that the workload had itself asked to expire. Only times below the expiry's are excused |
+| The test of a cut-off holder repeats its scene 20 times (b4b7a52) | Stricter: it had missed its planted bug one time in two |
+| A snapshot's test helper has another signature (edcdfee), and two planted bugs fit the source again (ede240a) | As strict: no assertion changed, and both bugs are caught |
+| The test of damaged scratch files spares those that are read only once (cc66344) | **Narrower.** Damage to a part's own files fails the import, which P8 allows, but this test no longer meets it. It still demands that some input is read again, and the exact rows |
 | The rest | They add faults, traffic or checks, or change none. The 3 s limit on a failover has not moved |
