@@ -12,7 +12,6 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/pace"
 )
 
 const (
@@ -139,9 +138,8 @@ func (g *Gossip) call(ctx context.Context, addresses []string, period time.Durat
 		if time.Since(began) >= period {
 			return true
 		}
-		exchanged := time.Now()
-		wait(ctx, round, changed)
-		wait(ctx, breath-time.Since(exchanged), nil)
+		wait(ctx, breath, nil)
+		wait(ctx, round-breath, changed)
 	}
 }
 
@@ -203,10 +201,10 @@ func (g *Gossip) keepSaved(ctx context.Context) {
 	}
 }
 
-// wait returns after about d, or sooner when ctx ends or early is closed.
+// wait returns after d, or sooner when ctx ends or early is closed.
 func wait(ctx context.Context, d time.Duration, early <-chan struct{}) {
 	select {
-	case <-time.After(pace.Coarse(d)):
+	case <-time.After(d):
 	case <-early:
 	case <-ctx.Done():
 	}
