@@ -9,7 +9,7 @@ array colours = ["#0072b2", "#56b4e9", "#d55e00", "#e69f00", "#009e73"]
 array panels = ["Reads", "Transactions"]
 array limits = [10, 50]
 set logscale y
-set xrange [0:470]
+set xrange [0:540]
 set yrange [1:3000]
 set xtics 100
 set grid lc "#dddddd"

@@ -92,6 +92,8 @@ Each run had a virtual machine of 8 cores to itself, unless the table says other
 | 66470b8 | 501 | 1 h | **Passed:** 8.3 M operations under 1,494 faults. The worst of 45 failovers took 2.57 s |
 | 66470b8 | 502 | 1 h | No violation in 10.9 M operations, under 1,474 faults. Failed on one failover of 26 s, of 44 |
 | 6ffa2ba | 601 | 14 min | Clean; stopped for a fixed build |
+| fb6a9f6 | 502 | 20 min | Clean; stopped for lack of machine time. The worst of 18 failovers took 2.04 s |
+| b4f8be7 | 502, 602 | | Unknown: their machines were released before the logs were read |
 
 From eee0ae6 on, the runs' median times until all of a lost holder's ranges served were 1.8 to 1.9 s after a kill,
 1.8 to 2.0 s after a pause, and 1.9 to 2.1 s after a cut. The worst up to a7e5e71 was 2.37 s.

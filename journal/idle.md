@@ -17,11 +17,15 @@ with every timer and packet, and another quarter is the scheduler. So the attack
 | Idle stores tick on the wall clock's grid, so all peers' heartbeats arrive together | 1.9 and 2.0 |
 | The same on a 32-core machine, with 30 and 130 nodes | 2.7 and 2.5 |
 | Chores and gossip on that grid too, and a router that stops ticking while it awaits nothing (83f3d91). 30 nodes with empty ranges on 32 cores, three alternating runs | 1.5 in each, against 2.1, 2.1 and 2.0 |
+| Gossip off the grid again (bd05d6d); one run | 1.7 |
 
 Holding an answer takes up to a tick, 250 ms, from the 1.5 s of silence that a lease survives. So it is done only between two stores whose
 logs took no entry in the last tick, and failover is no slower, since the promise counts from the request's arrival. The answer says how long it
 was held, or the clock check would have lost a quarter second of precision. The shared grid gains only as much as clocks agree, and they
 agree exactly on one machine.
+
+Gossip on the grid was a mistake. With all rounds in step, news waits a whole round at each hop, and `TestNewsReachesEveryNodeWithinASecond` failed
+37 runs of 320, against 1 before. I had run that test only once. Its waits of no length also crashed the race detector.
 
 A slower tick for idle stores was not built: a handoff wants its target heard within 0.7 s. What is left is four syncs and rounds of heartbeats a
 second, and gossip. Two timers stay off the grid, since rounding would loosen a bound: the look at the disk, and the expiry of outcomes.

@@ -11,6 +11,7 @@ files have each attack's own. Only attacks that were built and run are listed.
 | Transactions' p99 during an import | [Batches for files; a limit on the rate; smaller parts](ingest-cost.md#among-live-rows) | Not shown. The suspect is the flushes and compactions that the rows bring on |
 | Restore | [The holder builds the file once; several files at a time; the log keeps the file for Pebble to link; other block sizes](ingest-cost.md#filling-empty-spans); [dealing out the ranges](backup-cost.md#spreading-a-restore) | Three replicas write three copies to one disk, and fresh memory is slow on these machines |
 | Full backup | [Reading beside packing; checks beside the exports; more and smaller calls; dealt leases](backup-cost.md#an-idle-cluster) | Reading blocks that are not cached, and about 60 ms of fixed steps |
+| An idle node's memory after traffic | [Collecting and returning memory when idle; smaller write buffers](idle.md#memory) | Pebble's two write buffers, which it never shrinks |
 | Interactive commits on one key | [Locks against retries; skipping batches; frames of their own](hot-keys.md) | A turn is one round trip and one replication. Only showing callers a write in flight would take the sync out, and that would end the promise that every run of a transaction sees a true snapshot |
 | The longest wait at a fault at peak | [Six causes, each traced and fixed](failover.md) | Ranges serve again in time. The hottest key's backlog then drains one turn at a time |
 | Fleet traffic, and its growth from 6 nodes | [Common rounds; four threads; a finer index; four cores for each node](fleet.md#bottlenecks); [three changes for the hot key](fleet.md#the-hottest-key) | [Packets](fleet.md#packets): every client sends to every node, over a network that makes each dear. From 700,000 requests/s, one key's queue too |
