@@ -94,6 +94,7 @@ Each run had a virtual machine of 8 cores to itself, unless the table says other
 | 6ffa2ba | 601 | 14 min | Clean; stopped for a fixed build |
 | fb6a9f6 | 502 | 20 min | Clean; stopped for lack of machine time. The worst of 18 failovers took 2.04 s |
 | b4f8be7 | 502, 602 | | Unknown: their machines were released before the logs were read |
+| bd05d6d | 502, 602 | 14 min | Passed: 4.5 M operations and 750 faults in all. The worst of 28 failovers took 2.11 s |
 
 From eee0ae6 on, the runs' median times until all of a lost holder's ranges served were 1.8 to 1.9 s after a kill,
 1.8 to 2.0 s after a pause, and 1.9 to 2.1 s after a cut. The worst up to a7e5e71 was 2.37 s.
