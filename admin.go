@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/pace"
-	"github.com/tallowmere/waybill/internal/rpc"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 // Status describes a cluster's health. Its counts include the cluster's own ranges.

@@ -6,10 +6,10 @@ import (
 	"sync"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/archive"
-	"github.com/tallowmere/waybill/internal/auth"
-	"github.com/tallowmere/waybill/internal/blob"
-	"github.com/tallowmere/waybill/internal/chain"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
 // Archive reads the backups under a URL, with no cluster. It sees the links that were there when it was

@@ -11,11 +11,11 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
-	"github.com/tallowmere/waybill/internal/archive"
-	"github.com/tallowmere/waybill/internal/chain"
-	"github.com/tallowmere/waybill/internal/fingerprint"
-	"github.com/tallowmere/waybill/internal/keys"
-	"github.com/tallowmere/waybill/internal/rows"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/fingerprint"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/rows"
 )
 
 func (a *Archive) plan(asOf Timestamp, s *Span) (*chainpb.Plan, error) {

@@ -29,5 +29,5 @@ func TestClientImportsNeitherPebbleNorRaft(t *testing.T) {
 		}
 	}
 	visit(module, module)
-	require.True(t, seen[module+"/internal/route"], "the walk must get past the first package")
+	require.True(t, seen[module+"/internal/client/route"], "the walk must get past the first package")
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/server"
+	"github.com/tallowmere/waybill/internal/node/server"
 )
 
 func Example() {

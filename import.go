@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/importer/source"
+	"github.com/tallowmere/waybill/internal/jobs/importer/source"
 )
 
 // OnExisting says what an import does about a key that has a live row.

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/route"
+	"github.com/tallowmere/waybill/internal/client/route"
 )
 
 // JobID names an import, a backup or a restore. In JSON it is a string of decimal digits.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/pace"
+	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
 // Node is one member of a cluster.

@@ -7,7 +7,7 @@ import (
 	"iter"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/span"
+	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 // Range is a part of the key space, and where it is kept.

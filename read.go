@@ -5,9 +5,9 @@ import (
 	"iter"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/keys"
-	"github.com/tallowmere/waybill/internal/kv"
-	"github.com/tallowmere/waybill/internal/slab"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/slab"
+	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
 // Row is one version of a key.

@@ -6,7 +6,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/chain"
+	"github.com/tallowmere/waybill/internal/backups/chain"
 )
 
 // Latest stands for the end of the newest link, wherever a backup is read as of a time.

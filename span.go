@@ -3,8 +3,8 @@ package waybill
 import (
 	"bytes"
 
-	"github.com/tallowmere/waybill/internal/keys"
-	"github.com/tallowmere/waybill/internal/span"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 // Span is the keys from From up to, but not including, To. An empty end is unbounded, so the zero

@@ -4,8 +4,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tallowmere/waybill/internal/hlc"
-	"github.com/tallowmere/waybill/internal/shape"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/client/apijson"
 )
 
 // Timestamp orders commits. It is close to the commit's time in Unix nanoseconds. Zero means none.
@@ -13,12 +13,12 @@ import (
 type Timestamp uint64
 
 // At returns the timestamp of a calendar time.
-func At(t time.Time) Timestamp { return Timestamp(shape.FromTime(t)) }
+func At(t time.Time) Timestamp { return Timestamp(apijson.FromTime(t)) }
 
 // ParseTimestamp reads a decimal timestamp, an RFC 3339 time, or a negative duration such as "-5m",
 // which counts back from this machine's clock.
 func ParseTimestamp(text string) (Timestamp, error) {
-	t, err := shape.ParseTime(text, time.Now())
+	t, err := apijson.ParseTime(text, time.Now())
 	return Timestamp(t), err
 }
 

@@ -6,8 +6,8 @@ import (
 	"iter"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/keys"
-	"github.com/tallowmere/waybill/internal/kv"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
 // Tx is a serializable transaction. Its reads come from one snapshot, with its own writes on top,

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/kv"
+	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
 // Txn is a one-shot transaction for [DB.Exec]: conditions, reads and writes that are all known

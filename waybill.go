@@ -31,10 +31,10 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/auth"
-	"github.com/tallowmere/waybill/internal/kv"
-	"github.com/tallowmere/waybill/internal/route"
-	"github.com/tallowmere/waybill/internal/rpc"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/internal/network/auth"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 // DB is a connection to a cluster. It is safe for concurrent use.

@@ -5,4 +5,4 @@ set -eu
 cd "$(dirname "$0")/.."
 buf generate "$@"
 # The generated decoders have a variable named wire, which would hide the package of that name.
-sed -i -E 's/\bwire( uint64| \|=| >> 3| & 0x7|\)$)/tag\1/' internal/command/command_vtproto.pb.go
+sed -i -E 's/\bwire( uint64| \|=| >> 3| & 0x7|\)$)/tag\1/' internal/ranges/command/command_vtproto.pb.go

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/bench/system"
-	"github.com/tallowmere/waybill/internal/workload/ledger"
+	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 )
 
 const (

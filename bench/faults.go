@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallowmere/waybill/internal/dev"
-	"github.com/tallowmere/waybill/internal/pace"
-	"github.com/tallowmere/waybill/internal/workload/driver"
-	"github.com/tallowmere/waybill/internal/workload/ledger"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/programs/dev"
+	"github.com/tallowmere/waybill/internal/programs/workload/driver"
+	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 )
 
 // fault takes a node away, and returns what brings it back.

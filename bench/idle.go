@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"github.com/tallowmere/waybill/bench/system"
-	"github.com/tallowmere/waybill/internal/pace"
-	"github.com/tallowmere/waybill/internal/workload/driver"
-	"github.com/tallowmere/waybill/internal/workload/ledger"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/programs/workload/driver"
+	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 )
 
 // idle measures empty ranges, so that the caches hold next to nothing.

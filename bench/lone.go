@@ -14,7 +14,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/workload/driver"
+	"github.com/tallowmere/waybill/internal/programs/workload/driver"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/pace"
-	"github.com/tallowmere/waybill/internal/workload/ledger"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 )
 
 // tail sends the ledger mix to 1,500 ranges while one kind of bulk work runs back to back.

@@ -75,7 +75,7 @@ core-second (33,300-34,000) against 34,000 (33,300-35,600), and took about 150 M
 ## Many keys, scans and large values
 
 `GetMany` took a round trip for every 64 keys, and now sends 512 at once. A scan now fetches its next page while
-the caller reads the last. `BenchmarkShapes` in `internal/kv` ran three times in turn at the tag `baseline` and
+the caller reads the last. `BenchmarkShapes` in `internal/client/kv` ran three times in turn at the tag `baseline` and
 at 51b2e85, on a machine with a load average of 140 to 190, so only large differences mean anything.
 
 | Milliseconds | Before | After |

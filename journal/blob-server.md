@@ -17,7 +17,7 @@ made readers wait for it, and synced every parent directory at each write. Now e
 whoever has looked at one with unsynced changes syncs it before answering. That also closed a hole: after a server was killed
 between a rename and its sync, the next one showed the name at once.
 
-`go test -bench Puts ./internal/blob/blobserver`, with 20 writers of 256 KiB on a busy machine, in turn:
+`go test -bench Puts ./internal/backups/blob/blobserver`, with 20 writers of 256 KiB on a busy machine, in turn:
 
 | | MB/s in three runs |
 |---|---|

@@ -10,7 +10,7 @@ A cached read costs a few microseconds, so two clock readings, a closure and sha
 | Time a fixed share | Not measured | | A quiet cluster would show almost nothing |
 | Time a share that follows the load | 11 ns, no allocation | 4 ns of wall time | Counts are estimates under load |
 
-The figures are from `go test -bench Watch -cpu 1,8 ./internal/monitor` on a busy shared 32-core Xeon. The last
+The figures are from `go test -bench Watch -cpu 1,8 ./internal/node/monitor` on a busy shared 32-core Xeon. The last
 option was chosen. Each sample adds the number of requests that it stands for, so sums stay unbiased while the
 share changes. The choice is random, since a counter would be shared between cores and could fall in step with a
 client's pattern. Its price is that a rare error under heavy load is usually missed, and then counted many times.

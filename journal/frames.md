@@ -5,7 +5,7 @@ requests/s gave 17% to the scheduler, 8% to gRPC's writer goroutines and 5% to i
 message through one more goroutine at either end, and on a virtual machine a wake-up costs more than a read.
 
 The other side is a stream of length-prefixed frames, whose users read and write the socket themselves. Commit
-d96d0cf has both: `grpcKinds` in `internal/rpc/overgrpc.go` names the streams that go over gRPC, one frame to a
+d96d0cf has both: `grpcKinds` in `internal/network/rpc/overgrpc.go` names the streams that go over gRPC, one frame to a
 message. Commit a18ff74 removes the loser.
 
 Three builds of ae179af ran in turn, three times, on a quiet 32-core AMD EPYC virtual machine:

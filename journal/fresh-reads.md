@@ -46,7 +46,7 @@ Otherwise it drops the page, asks every holder, and starts again.
 
 ## Measured
 
-`go test -run - -bench . -cpu 8 -count 3 ./internal/kv`: three nodes in the benchmark's process, on in-memory
+`go test -run - -bench . -cpu 8 -count 3 ./internal/client/kv`: three nodes in the benchmark's process, on in-memory
 disks and loopback, on a 32-core Xeon virtual machine that other work kept at a load of about 20. Only figures
 in one row are comparable. Medians of three.
 

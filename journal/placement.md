@@ -35,7 +35,7 @@ the replicas that hold them. So its own transfers are marked, and only the other
   gain only once gossip shows it cut the lease moves of one run from 2,057 to 303.
 
 **Results.** Simulated, with moves of one second and stale gossip
-(`go test ./internal/balance -run Growing -v -timeout 20m -nodes 999 -ranges 500000`):
+(`go test ./internal/placement/balance -run Growing -v -timeout 20m -nodes 999 -ranges 500000`):
 
 | | Replicas | Leases | Most peers |
 |---|---|---|---|

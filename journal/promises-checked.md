@@ -103,7 +103,7 @@ Of 58 planted bugs, one was missed on ced7dd0: a holder that serves after its su
 
 ### Second pass
 
-All on fb6a9f6, each run once. The timed runs met load averages from 19 to 96. Only `internal/rescue` changed afterwards,
+All on fb6a9f6, each run once. The timed runs met load averages from 19 to 96. Only `internal/node/rescue` changed afterwards,
 which none of these runs uses.
 
 | Where | Seed | Load | Operations | Faults | Result |

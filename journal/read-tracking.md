@@ -21,7 +21,7 @@ their reads.
 
 ## What Waybill does
 
-**One mark a range** (`internal/readtrack`). A read raises it; a write takes `max(clock, mark + 1)`.
+**One mark a range** (`internal/ranges/lease`). A read raises it; a write takes `max(clock, mark + 1)`.
 A commit always takes a new timestamp at the holder and always validates its reads there, in the same
 request. A client's read is made to wait for the holder's clock instead of running ahead of it. So the
 mark is almost never above the clock, and a mark for each key would give the very same commit timestamps.

@@ -14,7 +14,7 @@ virtual machine, so they show proportions.
 | Urgent requests come in frames of their own | They are then such a small batch |
 
 At 300,000 requests/s, `serve`, `rpc` and decoding now take about 5% of a node, or 0.7 µs a request.
-`BenchmarkGet` in `internal/serve`, which has both ends in one process and no store, in single runs:
+`BenchmarkGet` in `internal/node/kvservice`, which has both ends in one process and no store, in single runs:
 
 | | Before | After |
 |---|---|---|

@@ -12,7 +12,7 @@ other work kept its load average between 20 and 30. They show proportions, not l
 This is the first version. [Frames](frames.md) later replaced gRPC, and [the limit](batching.md) became 2 ms.
 
 Each router has one gRPC stream to each node. The test node, in a process of its own with 4 cores,
-answered every read at once with a 256-byte row, over 65,536 ranges. `BenchmarkGet` in `internal/serve`
+answered every read at once with a 256-byte row, over 65,536 ranges. `BenchmarkGet` in `internal/node/kvservice`
 is the same set-up in one process.
 
 A lone call cost that node about 250 µs, and a call in a full batch about 3 µs. So the size of a batch

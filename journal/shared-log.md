@@ -3,7 +3,7 @@
 A node has 1,500 Raft groups, and an average one writes five times a second. Only a log shared by all
 of them can spread the cost of a sync. The format is in `docs/log-format.md`.
 
-Figures come from `go test -bench . ./internal/raftlog` on a 32-core Xeon virtual machine with ext4,
+Figures come from `go test -bench . ./internal/storage/raftlog` on a 32-core Xeon virtual machine with ext4,
 at a load average near 29 from other work. Entries hold 300 bytes and go round 1,500 groups.
 
 | Entries a sync | Time a sync | Allocations a sync |

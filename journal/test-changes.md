@@ -4,7 +4,7 @@ When a fault test fails, the system gets fixed. The test's limits, timing, workl
 itself wrong is replaced with one as strict, and someone who did not write the change checks it.
 
 This is that check, for every change to `test/sim`, `test/faults`, `test/load`, `test/history` and
-`internal/workload` since their first commits, and for changed checks of leases and commits elsewhere. From 83767dd on,
+`internal/programs/workload` since their first commits, and for changed checks of leases and commits elsewhere. From 83767dd on,
 it also covers every assertion that any other test changed or lost.
 
 | Change | Verdict |

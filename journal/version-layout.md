@@ -4,7 +4,7 @@
 whole row operation. A versioned read through Pebble took 7–11 µs here, on a store with several
 levels and a full memtable. That is twice the 4–5 µs that the design assumed.
 
-**Method.** `go test ./internal/mvcc -bench Ledger -cpu 2`: 1 M keys and 1.5 M versions of 256 bytes,
+**Method.** `go test ./internal/storage/mvcc -bench Ledger -cpu 2`: 1 M keys and 1.5 M versions of 256 bytes,
 an outcome record with each write, a 1 GiB cache. The figures are process CPU in µs, compactions
 included. They are single runs, side by side on a busy 32-core virtual machine, so differences under
 about 15% mean nothing. The benchmark's Zipf exponent is 1.01.

@@ -1,7 +1,7 @@
 // Package chainpb holds the messages that backups are stored in.
 package chainpb
 
-import "github.com/tallowmere/waybill/internal/span"
+import "github.com/tallowmere/waybill/internal/base/span"
 
 // Span converts the message.
 func (s *Span) Span() span.Span { return span.Span{Start: s.Start, End: s.End} }

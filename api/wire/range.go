@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/span"
+	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 // StoreID names one life of a node's disk. A node that loses its data keeps its number but takes

@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdmain"
 	"go.uber.org/zap"
 
-	"github.com/tallowmere/waybill/internal/workload/ledger"
+	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 )
 
 // EtcdCommand is the first argument with which this program must call [ServeEtcd].

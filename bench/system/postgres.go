@@ -13,7 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/tallowmere/waybill/internal/workload/ledger"
+	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 )
 
 // postgresSettings keep all data in memory and checkpoints out of the runs. A commit waits for the

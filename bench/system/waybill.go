@@ -5,9 +5,9 @@ import (
 	"os"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/dev"
-	"github.com/tallowmere/waybill/internal/workload/driver"
-	"github.com/tallowmere/waybill/internal/workload/ledger"
+	"github.com/tallowmere/waybill/internal/programs/dev"
+	"github.com/tallowmere/waybill/internal/programs/workload/driver"
+	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 )
 
 // Waybill is three nodes with default settings, and a blob server on this program's own cores.

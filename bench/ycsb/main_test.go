@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/server/servertest"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
 func TestCoreWorkloads(t *testing.T) {

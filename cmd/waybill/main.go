@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/tallowmere/waybill/internal/cli"
+	"github.com/tallowmere/waybill/internal/programs/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

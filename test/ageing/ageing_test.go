@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/blob/s3test"
-	"github.com/tallowmere/waybill/internal/server"
-	"github.com/tallowmere/waybill/internal/server/servertest"
+	"github.com/tallowmere/waybill/internal/backups/blob/s3test"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
 const day = 24 * time.Hour

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/blob/blobtest"
-	"github.com/tallowmere/waybill/internal/server"
-	"github.com/tallowmere/waybill/internal/server/servertest"
+	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
 const (

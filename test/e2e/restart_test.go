@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/internal/programs/dev"
 )
 
 const accounts = 24

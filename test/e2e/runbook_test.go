@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/internal/programs/dev"
 )
 
 // drill is a cluster with a few rows and a backup, on which a section of the runbook is tried.

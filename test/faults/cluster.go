@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/internal/programs/dev"
 	"github.com/tallowmere/waybill/test/faults/node"
 	"github.com/tallowmere/waybill/test/faults/proxy"
 )

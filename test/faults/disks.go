@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallowmere/waybill/internal/pace"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/test/faults/node"
 )
 

@@ -17,7 +17,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tallowmere/waybill/internal/cli"
+	"github.com/tallowmere/waybill/internal/programs/cli"
 	"github.com/tallowmere/waybill/test/faults/node"
 )
 

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/internal/programs/dev"
 	"github.com/tallowmere/waybill/test/faults/node"
 	"github.com/tallowmere/waybill/test/faults/proxy"
 )

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/pace"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/test/faults/proxy"
 	"github.com/tallowmere/waybill/test/history"
 	"github.com/tallowmere/waybill/test/load"

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallowmere/waybill/internal/server/servertest"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
 const module = "github.com/tallowmere/waybill"

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/fingerprint"
+	"github.com/tallowmere/waybill/internal/base/fingerprint"
 )
 
 const (

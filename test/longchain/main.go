@@ -20,8 +20,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/cli"
-	"github.com/tallowmere/waybill/internal/dev"
+	"github.com/tallowmere/waybill/internal/programs/cli"
+	"github.com/tallowmere/waybill/internal/programs/dev"
 )
 
 type options struct {

@@ -6,18 +6,18 @@ const abortedRowsTest = "TestOldLinksNeverReplayAnAbortedImportsRows"
 var (
 	restoreIgnoresLedger = bug{
 		"B7", "a restore does not consult the import ledger",
-		[]edit{{"internal/chain/ledger.go", "cmp.Or(l[i].Committed, hlc.Max)", "cmp.Or(l[i].Committed, e.Timestamp)"}},
-		"./internal/restore", abortedRowsTest + "/the_ledger_alone",
+		[]edit{{"internal/backups/chain/ledger.go", "cmp.Or(l[i].Committed, hlc.Max)", "cmp.Or(l[i].Committed, e.Timestamp)"}},
+		"./internal/jobs/restore", abortedRowsTest + "/the_ledger_alone",
 	}
 	restoreIgnoresIntroductions = bug{
 		"B7", "a restore reads links from before a span's introduction",
-		[]edit{{"internal/chain/plan.go", "if len(l.Introduced) > 0 {", "if false {"}},
-		"./internal/restore", abortedRowsTest + "/introduction_alone",
+		[]edit{{"internal/backups/chain/plan.go", "if len(l.Introduced) > 0 {", "if false {"}},
+		"./internal/jobs/restore", abortedRowsTest + "/introduction_alone",
 	}
 	rowLostBesideTombstones = bug{
 		"B2", "an export page that holds nothing ends the export",
-		[]edit{{"internal/mvcc/export.go", "if done > 0 && x.full() {\n", "if done > 0 && x.full() {\nif len(x.page.Block) == 0 { return }\n"}},
-		"./internal/mvcc", "TestLiveRowIsNeverLostBesideTombstones",
+		[]edit{{"internal/storage/mvcc/export.go", "if done > 0 && x.full() {\n", "if done > 0 && x.full() {\nif len(x.page.Block) == 0 { return }\n"}},
+		"./internal/storage/mvcc", "TestLiveRowIsNeverLostBesideTombstones",
 	}
 )
 
@@ -27,67 +27,67 @@ var importBugs = []bug{
 	rowLostBesideTombstones,
 	{
 		"I1", "a split drops an import's fence",
-		[]edit{{"internal/command/imports.go", "len(imp.Spans) == 0 && imp.Phase != Import_FENCED", "len(imp.Spans) == 0 || imp.Phase == Import_FENCED"}},
+		[]edit{{"internal/ranges/command/imports.go", "len(imp.Spans) == 0 && imp.Phase != Import_FENCED", "len(imp.Spans) == 0 || imp.Phase == Import_FENCED"}},
 		storeTests, "TestFenceFollowsSplitsAndLeases",
 	},
 	{
 		"I2", "reads do not wait for a promised import",
-		[]edit{{"internal/command/imports.go", "imp.Phase == Import_PROMISED && imp.Timestamp <= ts", "ts == 0"}},
+		[]edit{{"internal/ranges/command/imports.go", "imp.Phase == Import_PROMISED && imp.Timestamp <= ts", "ts == 0"}},
 		storeTests, "TestImportAppearsAtItsCommitTimestamp",
 	},
 	{
 		"B5", "a clear does not stamp its span",
-		[]edit{{"internal/holder/sweep.go", "imp.Stamp(page, cmd.Timestamp)", ""}},
+		[]edit{{"internal/ranges/holder/sweep.go", "imp.Stamp(page, cmd.Timestamp)", ""}},
 		storeTests, "TestAbortClearsRowsAndIntroducesTheirSpan",
 	},
 	{
 		"I4", "a row stays beneath a version that was written over it",
-		[]edit{{"internal/holder/reconcile.go", " || !dormant && contest.Shown > row.Timestamp", ""}},
+		[]edit{{"internal/ranges/holder/reconcile.go", " || !dormant && contest.Shown > row.Timestamp", ""}},
 		storeTests, "TestImportedRowsRiseAboveWhatWasWrittenMeanwhile",
 	},
 	{
 		"I4", "a row that was skipped at first stays skipped",
-		[]edit{{"internal/holder/reconcile.go", "row.Deleted = dormant", "row.Deleted = row.Deleted || dormant"}},
+		[]edit{{"internal/ranges/holder/reconcile.go", "row.Deleted = dormant", "row.Deleted = row.Deleted || dormant"}},
 		storeTests, "TestSkipGoesByWhatIsLiveAtTheCommit",
 	},
 	{
 		"I4", "a promise does not wait for earlier parts",
-		[]edit{{"internal/holder/reconcile.go", "h.drained(imp); v.stops()", "h.drained(imp); false"}},
+		[]edit{{"internal/ranges/holder/reconcile.go", "h.drained(imp); v.stops()", "h.drained(imp); false"}},
 		storeTests, "TestFailNoticesAKeyThatIsWrittenAtTheLastMoment",
 	},
 	{
 		"I4", "another import's commit counts from its timestamp, not from when the range learnt of it",
-		[]edit{{"internal/command/imports.go", "imp.Learnt > ts", "s.Committed(imp.Id) > ts"}},
+		[]edit{{"internal/ranges/command/imports.go", "imp.Learnt > ts", "s.Committed(imp.Id) > ts"}},
 		storeTests, "TestImportNoticesAnotherThatCommitsMeanwhile",
 	},
 	{
 		"I4", "collection removes an undecided row that lies beneath a version",
-		[]edit{{"internal/mvcc/bulk.go", "if !outcomes.hides(&c.Entry) {", "if true {"}},
+		[]edit{{"internal/storage/mvcc/bulk.go", "if !outcomes.hides(&c.Entry) {", "if true {"}},
 		storeTests, "TestCollectionLosesNoUndecidedRow",
 	},
 	{
 		"I4", "a commit looks only for changes, although they may have been collected",
-		[]edit{{"internal/holder/reconcile.go", "since < state.Oldest", "false"}},
+		[]edit{{"internal/ranges/holder/reconcile.go", "since < state.Oldest", "false"}},
 		storeTests, "TestCollectionLosesNoUndecidedRow",
 	},
 	{
 		"I2", "writes do not wait for a promised import",
-		[]edit{{"internal/holder/promised.go", "spans = append(spans, span.Key(w.Key))", "_ = w"}},
+		[]edit{{"internal/ranges/holder/promised.go", "spans = append(spans, span.Key(w.Key))", "_ = w"}},
 		storeTests, "TestPromiseHoldsOnlyRequestsThatTouchItsRows",
 	},
 	{
 		"I1", "an import keeps a position at which a part has committed",
-		[]edit{{"internal/holder/part.go", "h.state.Occupant(req.Timestamp); imp != nil", "h.state.Occupant(req.Timestamp); false"}},
+		[]edit{{"internal/ranges/holder/part.go", "h.state.Occupant(req.Timestamp); imp != nil", "h.state.Occupant(req.Timestamp); false"}},
 		storeTests, "TestImportNeverOverwritesAPartThatCommitsAtItsPosition",
 	},
 	{
 		"B4", "an export's time filter skips the rows of an import that began before the link",
-		[]edit{{"internal/holder/export.go", "r.state.StoredAbove(export.Start)", "export.Start"}},
+		[]edit{{"internal/ranges/holder/export.go", "r.state.StoredAbove(export.Start)", "export.Start"}},
 		storeTests, "TestLinkHoldsAnImportsRowsOnlyIfItHoldsTheCommit",
 	},
 	{
 		"B4", "a range in which only an import committed counts as idle",
-		[]edit{{"internal/holder/export.go", "return imp.Learnt > export.Start", "return false"}},
+		[]edit{{"internal/ranges/holder/export.go", "return imp.Learnt > export.Start", "return false"}},
 		storeTests, "TestLinkHoldsAnImportsRowsOnlyIfItHoldsTheCommit",
 	},
 }

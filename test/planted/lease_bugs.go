@@ -1,11 +1,11 @@
 package main
 
-const storeTests = "./internal/store"
+const storeTests = "./internal/ranges/store"
 
 // successorWritesBeneathRead is one of the failures that bite at scale.
 var successorWritesBeneathRead = bug{
 	"L7", "a handoff leaves out the read summary",
-	[]edit{{"internal/holder/reshape.go", "Timestamp: h.mark.Summary(), ReleaseTo: to", "ReleaseTo: to"}},
+	[]edit{{"internal/ranges/holder/reshape.go", "Timestamp: h.mark.Summary(), ReleaseTo: to", "ReleaseTo: to"}},
 	storeTests, "TestNoWriteBeneathPredecessorsRead/^handoff$",
 }
 
@@ -13,87 +13,87 @@ var leaseBugs = []bug{
 	successorWritesBeneathRead,
 	{
 		"L5", "reads are not recorded",
-		[]edit{{"internal/holder/read.go", "	h.mark.Record(r.at)\n", ""}},
+		[]edit{{"internal/ranges/holder/read.go", "	h.mark.Record(r.at)\n", ""}},
 		storeTests, "TestNoWriteBeneathPredecessorsRead",
 	},
 	{
 		"L6", "a snapshot leaves out the floor",
-		[]edit{{"internal/store/snapshot.go", "		index = m.Progress.Index\n", "		index, m.Progress.Floor = m.Progress.Index, 0\n"}},
+		[]edit{{"internal/ranges/store/snapshot.go", "		index = m.Progress.Index\n", "		index, m.Progress.Floor = m.Progress.Index, 0\n"}},
 		storeTests, "TestSnapshotCarriesFloor",
 	},
 	{
 		"L8", "a split or replica change does not raise the floor",
-		[]edit{{"internal/holder/pipeline.go", "max(c.Timestamp, h.mark.Summary())", "max(c.Timestamp, h.written)"}},
+		[]edit{{"internal/ranges/holder/pipeline.go", "max(c.Timestamp, h.mark.Summary())", "max(c.Timestamp, h.written)"}},
 		storeTests, "TestNoWriteBeneathPredecessorsRead/split",
 	},
 	{
 		"L8", "a merge leaves out the right range's read summary",
-		[]edit{{"internal/holder/merge.go", "Summary: frozen.Timestamp", "Summary: 0"}},
+		[]edit{{"internal/ranges/holder/merge.go", "Summary: frozen.Timestamp", "Summary: 0"}},
 		storeTests, "TestNoWriteBeneathPredecessorsRead/merge",
 	},
 	{
 		"L8", "a freeze does not bind the range",
-		[]edit{{"internal/holder/holder.go", "case h.state.FrozenFor != 0 && req.MergeStep == nil:", "case false:"}},
+		[]edit{{"internal/ranges/holder/holder.go", "case h.state.FrozenFor != 0 && req.MergeStep == nil:", "case false:"}},
 		storeTests, "TestFreezeBindsLaterHoldersUntilTheMergeIsGivenUp",
 	},
 	{
 		"L9", "a failover ignores the reported ceilings",
-		[]edit{{"internal/replica/lead.go", "Timestamp: floor, Acquire", "Timestamp: min(floor, 1), Acquire"}},
+		[]edit{{"internal/ranges/replica/lead.go", "Timestamp: floor, Acquire", "Timestamp: min(floor, 1), Acquire"}},
 		storeTests, "TestNoWriteBeneathPredecessorsRead/^failover$",
 	},
 	{
 		"L9", "a ceiling is reported before the new term is durable",
-		[]edit{{"internal/replica/follow.go", "r.reports = append(r.reports, answer)", "r.tell(leader, answer)"}},
+		[]edit{{"internal/ranges/replica/follow.go", "r.reports = append(r.reports, answer)", "r.tell(leader, answer)"}},
 		storeTests, "TestCeilingIsReportedOnlyOnceTheTermIsDurable",
 	},
 	{
 		"L3", "a claim that came early outlives its support epoch",
-		[]edit{{"internal/store/messages.go", "early.epoch != 0 && early.epoch == live.Peer(early.from).Supported()", "true"}},
+		[]edit{{"internal/ranges/store/messages.go", "early.epoch != 0 && early.epoch == live.Peer(early.from).Supported()", "true"}},
 		storeTests, "TestClaimFromAnEndedEpochIsNotBacked",
 	},
 	{
 		"L10", "a holder that steps down says that it never served",
-		[]edit{{"internal/replica/lead.go", "if !lead.served {", "if true {"}, {"internal/replica/lead.go", "	r.backing.Released(lead.ID)\n", "	r.backing.Released(lead.ID)\n	if r.holder != nil {\n		r.holder.Stop()\n	}\n"}},
+		[]edit{{"internal/ranges/replica/lead.go", "if !lead.served {", "if true {"}, {"internal/ranges/replica/lead.go", "	r.backing.Released(lead.ID)\n", "	r.backing.Released(lead.ID)\n	if r.holder != nil {\n		r.holder.Stop()\n	}\n"}},
 		storeTests, "TestNoWriteBeneathPredecessorsRead/step",
 	},
 	{
 		"T1", "a snapshot from a clock far ahead is the caller's fault",
-		[]edit{{"internal/kv/snapshot.go", "if !api.HasCode(err, api.Code_NOT_COVERED) {", "if true {"}},
-		"./internal/kv", "TestSnapshotFromAClockFarAhead",
+		[]edit{{"internal/client/kv/snapshot.go", "if !api.HasCode(err, api.Code_NOT_COVERED) {", "if true {"}},
+		"./internal/client/kv", "TestSnapshotFromAClockFarAhead",
 	},
 	{
 		"L2", "a holder goes on serving after its support has lapsed",
-		[]edit{{"internal/lease/tenure.go", "return now < c.Until && ts <= c.Ceiling", "return ts <= c.Ceiling"}},
+		[]edit{{"internal/ranges/lease/tenure.go", "return now < c.Until && ts <= c.Ceiling", "return ts <= c.Ceiling"}},
 		storeTests, "TestCutOffHolderServesNoStaleRead",
 	},
 	{
 		"L2", "a follower votes while it backs the leader",
-		[]edit{{"internal/replica/follow.go", "r.backing.Bound(); bound {\n\t\tvoteWithheld.Hit()", "r.backing.Bound(); bound && false {\n\t\tvoteWithheld.Hit()"}},
+		[]edit{{"internal/ranges/replica/follow.go", "r.backing.Bound(); bound {\n\t\tvoteWithheld.Hit()", "r.backing.Bound(); bound && false {\n\t\tvoteWithheld.Hit()"}},
 		storeTests, "TestBackerWithholdsItsVote",
 	},
 	{
 		"L7", "a handoff does not check its target",
-		[]edit{{"internal/holder/reshape.go", "if !h.ready(to) {", "if false {"}},
+		[]edit{{"internal/ranges/holder/reshape.go", "if !h.ready(to) {", "if false {"}},
 		storeTests, "TestNoHandoffToLaggingReplica",
 	},
 	{
 		"L10", "a leader whose handoff failed sends no release",
-		[]edit{{"internal/replica/follow.go", "		r.release()\n", ""}},
+		[]edit{{"internal/ranges/replica/follow.go", "		r.release()\n", ""}},
 		storeTests, "TestFailedHandoffEndsTheTerm/release_only",
 	},
 	{
 		"L10", "a follower stays bound to a leader that asks for votes",
-		[]edit{{"internal/replica/follow.go", "r.backing.Released(lease.ID{Holder: sender.Holder, Term: m.Term - 1})", "_ = sender"}},
+		[]edit{{"internal/ranges/replica/follow.go", "r.backing.Released(lease.ID{Holder: sender.Holder, Term: m.Term - 1})", "_ = sender"}},
 		storeTests, "TestFailedHandoffEndsTheTerm/campaign_only",
 	},
 	{
 		"T1", "a client's timestamp may run ahead of the clock",
-		[]edit{{"internal/holder/holder.go", "if ts > h.mark.Present(now) {", "if false {"}},
+		[]edit{{"internal/ranges/holder/holder.go", "if ts > h.mark.Present(now) {", "if false {"}},
 		storeTests, "TestUncoveredTimesAreRefused",
 	},
 	{
 		"R1", "the log is cut ahead of the engine's flush",
-		[]edit{{"internal/store/maintain.go", "err := s.cfg.Engine.Flush()", "var err error"}},
+		[]edit{{"internal/ranges/store/maintain.go", "err := s.cfg.Engine.Flush()", "var err error"}},
 		storeTests, "TestAcknowledgedWritesSurviveACrashOfAllStores",
 	},
 }

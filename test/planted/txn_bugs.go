@@ -3,67 +3,67 @@ package main
 var txnBugs = []bug{
 	{
 		"X1", "a commit does not validate its reads",
-		[]edit{{"internal/holder/evaluate.go", "t.ReadTimestamp < e.written {", "t.ReadTimestamp == 0 {"}},
+		[]edit{{"internal/ranges/holder/evaluate.go", "t.ReadTimestamp < e.written {", "t.ReadTimestamp == 0 {"}},
 		storeTests, "TestChangedReadsConflict",
 	},
 	{
 		"X1", "a part does not lock what it read",
-		[]edit{{"internal/txn/table.go", "readsAny(in.Part.Reads, p.Writes) ||", ""}},
+		[]edit{{"internal/ranges/txn/table.go", "readsAny(in.Part.Reads, p.Writes) ||", ""}},
 		storeTests, "TestPartProtectsItsReads",
 	},
 	{
 		"X2", "an abandoned attempt is dropped without being barred",
-		[]edit{{"internal/holder/commit.go", "err == nil && req.Attempt != nil {", "false {"}},
+		[]edit{{"internal/ranges/holder/commit.go", "err == nil && req.Attempt != nil {", "false {"}},
 		storeTests, "TestAbandonedPartFollowsItsAnchor",
 	},
 	{
 		"X4", "a call that was reported as refused can still commit",
-		[]edit{{"internal/holder/commit.go", "h.callOutcome(state, req.Id, req.Began)", "h.txnOutcome(req.Id)"}},
+		[]edit{{"internal/ranges/holder/commit.go", "h.callOutcome(state, req.Id, req.Began)", "h.txnOutcome(req.Id)"}},
 		storeTests, "TestBarredCallLeavesItsOwnIDUsable",
 	},
 	{
 		"X2", "an inherited part is given its whole time again",
-		[]edit{{"internal/holder/part.go", "in.Due-time.Duration(max(h.env.Clock.Now(), part.Vote)-part.Vote)", "in.Due"}},
+		[]edit{{"internal/ranges/holder/part.go", "in.Due-time.Duration(max(h.env.Clock.Now(), part.Vote)-part.Vote)", "in.Due"}},
 		storeTests, "TestInheritedPartIsSettledByItsAge",
 	},
 	{
 		"X3", "a new holder does not load the prepared parts",
-		[]edit{{"internal/holder/holder.go", "return h, h.loadParts(m.State.Range.Span())", "return h, nil"}},
+		[]edit{{"internal/ranges/holder/holder.go", "return h, h.loadParts(m.State.Range.Span())", "return h, nil"}},
 		storeTests, "TestAbandonedPartFollowsItsAnchor",
 	},
 	{
 		"X4", "a resent commit is evaluated again",
-		[]edit{{"internal/holder/commit.go", "req, unseen); earlier != nil", "req, unseen); false"}},
+		[]edit{{"internal/ranges/holder/commit.go", "req, unseen); earlier != nil", "req, unseen); false"}},
 		storeTests, "TestResentCommitAppliesOnce",
 	},
 	{
 		"X4", "a split does not pass on which transactions may have outcomes",
-		[]edit{{"internal/holder/pipeline.go", "c.Right.Born = c.State.Born", "_ = c"}},
+		[]edit{{"internal/ranges/holder/pipeline.go", "c.Right.Born = c.State.Born", "_ = c"}},
 		storeTests, "TestResentCommitAppliesOnce",
 	},
 	{
 		"X4", "a delayed prepare is committed a second time",
-		[]edit{{"internal/holder/part.go", "if req.Timestamp >= in.Part.Vote {", "if req.Timestamp != 0 {"}},
+		[]edit{{"internal/ranges/holder/part.go", "if req.Timestamp >= in.Part.Vote {", "if req.Timestamp != 0 {"}},
 		storeTests, "TestDelayedPrepareAppliesNothing",
 	},
 	{
 		"X4", "a retry whose outcome has expired is evaluated again",
-		[]edit{{"internal/holder/commit.go", "id.Born < h.env.Horizon.Load()", "false"}},
+		[]edit{{"internal/ranges/holder/commit.go", "id.Born < h.env.Horizon.Load()", "false"}},
 		storeTests, "TestRetryTooOldToBeRecognisedIsRefused",
 	},
 	{
 		"X2", "an attempt's outcome is removed before its parts are resolved",
-		[]edit{{"internal/holder/expire.go", "range outcome.Parts {", "range outcome.Parts[:0] {"}},
+		[]edit{{"internal/ranges/holder/expire.go", "range outcome.Parts {", "range outcome.Parts[:0] {"}},
 		storeTests, "TestAttemptsOutcomeOutlastsItsParts",
 	},
 	{
 		"X5", "a condition that failed on an unapplied write is reported at once",
-		[]edit{{"internal/holder/evaluate.go", "if len(e.unapplied) == 0 {", "if true {"}},
+		[]edit{{"internal/ranges/holder/evaluate.go", "if len(e.unapplied) == 0 {", "if true {"}},
 		storeTests, "TestFailureFromLostWriteIsNotReported",
 	},
 	{
 		"X5", "a read at a fixed timestamp passes a write in flight",
-		[]edit{{"internal/holder/read.go", "h.intents.Writer(r.span.Start, r.span.End, r.at)", "h.intents.Writer(r.span.Start, r.span.End, 0)"}},
+		[]edit{{"internal/ranges/holder/read.go", "h.intents.Writer(r.span.Start, r.span.End, r.at)", "h.intents.Writer(r.span.Start, r.span.End, 0)"}},
 		storeTests, "TestReadsAndWritesInFlight",
 	},
 }

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/dev"
-	"github.com/tallowmere/waybill/internal/pace"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/programs/dev"
 )
 
 // patience bounds each wait for the cluster.

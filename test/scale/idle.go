@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/dev"
-	"github.com/tallowmere/waybill/internal/pace"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/programs/dev"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallowmere/waybill/internal/dev"
-	"github.com/tallowmere/waybill/internal/pace"
-	"github.com/tallowmere/waybill/internal/workload"
-	"github.com/tallowmere/waybill/internal/workload/ledger"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/programs/dev"
+	"github.com/tallowmere/waybill/internal/programs/workload"
+	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 )
 
 const (

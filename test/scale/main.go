@@ -18,7 +18,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tallowmere/waybill/internal/cli"
+	"github.com/tallowmere/waybill/internal/programs/cli"
 )
 
 // options describe a run.

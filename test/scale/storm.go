@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tallowmere/waybill/internal/dev"
-	"github.com/tallowmere/waybill/internal/pace"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/programs/dev"
 )
 
 // frozenTime outlasts all support between stores, so that every lease is lost at once.

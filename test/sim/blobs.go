@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallowmere/waybill/internal/blob"
-	"github.com/tallowmere/waybill/internal/blob/blobtest"
-	"github.com/tallowmere/waybill/internal/pace"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
 // beforeBlob delays each request and reply of the blob server, and loses some while it is failing.

@@ -3,13 +3,13 @@ package sim
 import (
 	"time"
 
-	"github.com/tallowmere/waybill/internal/backup"
-	"github.com/tallowmere/waybill/internal/importer/extsort"
-	"github.com/tallowmere/waybill/internal/ingest"
-	"github.com/tallowmere/waybill/internal/pack"
-	"github.com/tallowmere/waybill/internal/restore"
-	"github.com/tallowmere/waybill/internal/server"
-	"github.com/tallowmere/waybill/internal/transport"
+	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/cluster/transport"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
+	"github.com/tallowmere/waybill/internal/jobs/importer/extsort"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/jobs/restore"
+	"github.com/tallowmere/waybill/internal/node/server"
 )
 
 // tinySettings has the cluster collect, split and merge by itself in some runs.

@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/tallowmere/waybill/internal/blob"
-	"github.com/tallowmere/waybill/internal/crashfs"
-	"github.com/tallowmere/waybill/internal/server"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/base/crashfs"
+	"github.com/tallowmere/waybill/internal/node/server"
 )
 
 const storeDir = "/store"

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tallowmere/waybill/internal/inlet"
-	"github.com/tallowmere/waybill/internal/pace"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 // address names a machine.
@@ -28,7 +28,7 @@ type network struct {
 	latency time.Duration
 
 	mu        sync.Mutex
-	listeners map[address]*inlet.Listener
+	listeners map[address]*rpc.Listener
 	conns     []*conn
 	// Faults overlap, so each path counts those that block it and sums their delays.
 	blocks map[path]int
@@ -38,7 +38,7 @@ type network struct {
 func newNetwork(d dice) *network {
 	return &network{
 		dice: d, latency: between(d, 50*time.Microsecond, 5*time.Millisecond),
-		listeners: map[address]*inlet.Listener{}, blocks: map[path]int{}, delays: map[path]time.Duration{},
+		listeners: map[address]*rpc.Listener{}, blocks: map[path]int{}, delays: map[path]time.Duration{},
 	}
 }
 
@@ -46,14 +46,14 @@ func newNetwork(d dice) *network {
 type socket struct {
 	network  *network
 	address  address
-	listener *inlet.Listener
+	listener *rpc.Listener
 	closed   bool
 }
 
 func (n *network) open(a address) *socket {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.listeners[a] = inlet.New(a)
+	n.listeners[a] = rpc.NewListener(a)
 	return &socket{network: n, address: a, listener: n.listeners[a]}
 }
 
@@ -91,7 +91,7 @@ func (s *socket) dial(ctx context.Context, to string) (net.Conn, error) {
 }
 
 // connect returns nothing at all if the handshake is lost.
-func (s *socket) connect(to address) (*conn, *inlet.Listener, error) {
+func (s *socket) connect(to address) (*conn, *rpc.Listener, error) {
 	n, out, back := s.network, path{s.address, to}, path{to, s.address}
 	n.mu.Lock()
 	defer n.mu.Unlock()

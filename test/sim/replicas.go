@@ -11,13 +11,13 @@ import (
 	"sync"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/command"
-	"github.com/tallowmere/waybill/internal/datadir"
-	"github.com/tallowmere/waybill/internal/keys"
-	"github.com/tallowmere/waybill/internal/mvcc"
-	"github.com/tallowmere/waybill/internal/raftlog"
-	"github.com/tallowmere/waybill/internal/replica"
-	"github.com/tallowmere/waybill/internal/span"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/replica"
+	"github.com/tallowmere/waybill/internal/storage/datadir"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 // stored is a replica as found on a stopped node's disk.

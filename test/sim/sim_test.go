@@ -23,7 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallowmere/waybill/internal/probe"
+	"github.com/tallowmere/waybill/internal/base/probe"
 )
 
 var (

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/blob/blobtest"
-	"github.com/tallowmere/waybill/internal/crashfs"
-	"github.com/tallowmere/waybill/internal/server"
+	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/base/crashfs"
+	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/test/load"
 )
 

@@ -19,7 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallowmere/waybill/internal/server"
+	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/test/faults/proxy"
 )
 

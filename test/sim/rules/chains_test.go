@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"github.com/tallowmere/waybill/api/chainpb"
-	"github.com/tallowmere/waybill/internal/chain"
-	"github.com/tallowmere/waybill/internal/hlc"
-	"github.com/tallowmere/waybill/internal/keys"
-	"github.com/tallowmere/waybill/internal/span"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 // P7, P8, B5 to B8: for any key and time, a plan takes just the links that hold the key's true history,

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/command"
-	"github.com/tallowmere/waybill/internal/hlc"
-	"github.com/tallowmere/waybill/internal/keys"
-	"github.com/tallowmere/waybill/internal/liveness"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
 )
 
 // P3 and L1 to L10: no write lands beneath a read, whatever any clock does. P5: reads are fresh too, as

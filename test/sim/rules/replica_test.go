@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/command"
-	"github.com/tallowmere/waybill/internal/hlc"
-	"github.com/tallowmere/waybill/internal/keys"
-	"github.com/tallowmere/waybill/internal/lease"
-	"github.com/tallowmere/waybill/internal/liveness"
-	"github.com/tallowmere/waybill/internal/readtrack"
-	"github.com/tallowmere/waybill/internal/txn"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
 
 type entry struct {
@@ -51,7 +50,7 @@ type leader struct {
 	// serving is set from the lease record until a handoff.
 	serving, served bool
 	start           hlc.Timestamp
-	mark            readtrack.Mark
+	mark            lease.Mark
 	intents         txn.Table
 	sequence        uint64
 }
@@ -241,7 +240,7 @@ func (s *store) leaseRecord(e entry, accepted, own bool) {
 	}
 	switch {
 	case own && accepted:
-		s.lead.serving, s.lead.served, s.lead.start, s.lead.mark = true, true, p.Floor, readtrack.From(p.Floor)
+		s.lead.serving, s.lead.served, s.lead.start, s.lead.mark = true, true, p.Floor, lease.MarkFrom(p.Floor)
 		s.note(map[bool]string{true: "lease after release", false: "lease after failover"}[e.command.Acquire.PriorTerm == 0], s.id, p.Floor)
 	case own:
 		prior := lease.ID{Holder: p.Holder, Term: p.LeaseTerm}

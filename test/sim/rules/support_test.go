@@ -3,8 +3,8 @@ package rules
 import (
 	"time"
 
-	"github.com/tallowmere/waybill/internal/hlc"
-	"github.com/tallowmere/waybill/internal/liveness"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
 )
 
 // support is a store's dealings with one peer, or with itself, as rules L2 to L4 describe them. The

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/command"
-	"github.com/tallowmere/waybill/internal/hlc"
-	"github.com/tallowmere/waybill/internal/readtrack"
-	"github.com/tallowmere/waybill/internal/txn"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
 
 // P2, P3, X1, X3, X5: transactions over three ranges, whose clocks are far apart, all finish, and give
@@ -27,7 +27,7 @@ type shard struct {
 	*run
 	number   int
 	skew     time.Duration
-	mark     readtrack.Mark
+	mark     lease.Mark
 	intents  txn.Table
 	versions map[string][]*wire.Row
 	// logEnd is when the last proposal will apply.

@@ -1,0 +1,202 @@
+// Package archive reads and writes what lies under one backup URL. It needs no cluster.
+//
+// Package chain makes the decisions and package pack knows the objects; this package does their I/O
+// and holds the one merge behind restores and queries. Only a server's own word that a file is absent
+// counts as absence: any other failure fails the call.
+package archive
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/probe"
+)
+
+var (
+	probeLostReply = probe.New("manifest_reply_lost")
+	probeLostRace  = probe.New("manifest_race_lost")
+)
+
+const (
+	// parallelReads bounds the requests that one call has in flight.
+	parallelReads = 16
+	// attempts bounds how often a write whose fate is unknown, or a read that an expiry overtook, is made.
+	attempts = 3
+)
+
+// Load reads the manifests under a URL. Damage is recorded in the catalog, and is no error here.
+func Load(ctx context.Context, store blob.Store) (chain.Catalog, error) {
+	s, err := readShelf(ctx, store)
+	return s.catalog, err
+}
+
+// shelf is what a URL holds besides objects.
+type shelf struct {
+	catalog chain.Catalog
+	// files is the manifests, bases and head markers, by name.
+	files   map[string][]byte
+	expired []uint32
+	// unusable says what is wrong with the merged links that are left out.
+	unusable []error
+}
+
+func readShelf(ctx context.Context, store blob.Store) (shelf, error) {
+	files, err := readAll(ctx, store, chain.HeadsPrefix, chain.LinksPrefix, chain.MergedPrefix)
+	if err != nil {
+		return shelf{}, err
+	}
+	// An expiry's base or marker precedes its deletions, so reading it last explains any of those that were seen.
+	if err := readBases(ctx, store, files); err != nil {
+		return shelf{}, err
+	}
+	s := shelf{files: files}
+	for object, err := range store.List(ctx, chain.ExpiredPrefix) {
+		if err != nil {
+			return shelf{}, fmt.Errorf("listing the backup: %w", err)
+		}
+		if number, ok := chain.NumberIn(object.Name, chain.ExpiredPrefix); ok {
+			s.expired = append(s.expired, number)
+		}
+	}
+	found := map[chain.ID]chain.Files{}
+	for name := range files {
+		if id, ok := chain.ParseName(name); ok && !slices.Contains(s.expired, id.Chain) {
+			found[id] = chain.Files{Manifest: files[id.ManifestName()], Head: files[id.HeadName()], Base: files[id.BaseName()]}
+		}
+	}
+	s.catalog = chain.Assemble(found)
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		number, ok := chain.NumberIn(name, chain.MergedPrefix)
+		if c := s.catalog.Find(number); ok && c != nil && files[name] != nil {
+			if err := c.AddMerged(name, files[name]); err != nil {
+				s.unusable = append(s.unusable, err)
+			}
+		}
+	}
+	return s, nil
+}
+
+// readBases adds the bases to files. One that is gone by the time it is read has given way to another.
+func readBases(ctx context.Context, store blob.Store, files map[string][]byte) error {
+	for attempt := 1; ; attempt++ {
+		bases, err := readAll(ctx, store, chain.BasesPrefix)
+		if err != nil {
+			return err
+		}
+		gone := slices.ContainsFunc(slices.Collect(maps.Values(bases)), func(file []byte) bool { return file == nil })
+		if !gone || attempt == attempts {
+			maps.Copy(files, bases)
+			return nil
+		}
+	}
+}
+
+// readAll reads the files under some prefixes. One that is gone by the time it is read is nil.
+func readAll(ctx context.Context, store blob.Store, prefixes ...string) (map[string][]byte, error) {
+	var names []string
+	for _, prefix := range prefixes {
+		for object, err := range store.List(ctx, prefix) {
+			if err != nil {
+				return nil, fmt.Errorf("listing the backup: %w", err)
+			}
+			names = append(names, object.Name)
+		}
+	}
+	var mu sync.Mutex
+	files := make(map[string][]byte, len(names))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelReads)
+	for _, name := range names {
+		group.Go(func() error {
+			file, err := get(ctx, store, name)
+			mu.Lock()
+			defer mu.Unlock()
+			files[name] = file
+			return err
+		})
+	}
+	return files, group.Wait()
+}
+
+// get returns a file, or nil if it is surely absent.
+func get(ctx context.Context, store blob.Store, name string) ([]byte, error) {
+	file, err := store.Get(ctx, name)
+	switch {
+	case api.HasCode(err, api.Code_NOT_FOUND):
+		return nil, nil
+	case err != nil:
+		return nil, fmt.Errorf("reading %s: %w", name, err)
+	case file == nil:
+		return []byte{}, nil
+	}
+	return file, nil
+}
+
+// create stores a file unless its name is taken, and returns what the name then holds. A failed write
+// may still have taken effect, so it is settled by reading back.
+func create(ctx context.Context, store blob.Store, name string, file []byte) (stored []byte, err error) {
+	for range attempts {
+		if err = store.PutIfAbsent(ctx, name, file); err == nil {
+			return file, nil
+		}
+		if !api.HasCode(err, api.Code_ALREADY_EXISTS) && !api.HasCode(err, api.Code_UNAVAILABLE) {
+			return nil, fmt.Errorf("storing %s: %w", name, err)
+		}
+		if stored, _ = get(ctx, store, name); stored != nil {
+			if bytes.Equal(stored, file) {
+				probeLostReply.Hit()
+			}
+			return stored, nil
+		}
+	}
+	return nil, api.Errorf(api.Code_UNAVAILABLE, "%s may or may not be stored: %v", name, err)
+}
+
+// Publish makes a link part of its chain (B3). All its objects must be stored. If another manifest
+// has taken the place, it fails with ALREADY_EXISTS and changes nothing.
+func Publish(ctx context.Context, store blob.Store, m *chainpb.Manifest) (chain.Link, error) {
+	file := chain.Seal(m)
+	link := chain.Link{Manifest: m, Hash: chain.Hash(file)}
+	if err := chain.Check(m); err != nil {
+		return link, api.Errorf(api.Code_INTERNAL, "the new manifest %v", err)
+	}
+	stored, err := create(ctx, store, link.ID().ManifestName(), file)
+	if err != nil {
+		return link, err
+	}
+	if !bytes.Equal(stored, file) {
+		probeLostRace.Hit()
+		return link, api.Errorf(api.Code_ALREADY_EXISTS, "another backup published %v first", link.ID())
+	}
+	return link, Mark(ctx, store, link)
+}
+
+// Mark stores a published link's head marker, without which the loss of its manifest could go unseen.
+func Mark(ctx context.Context, store blob.Store, link chain.Link) error {
+	_, err := create(ctx, store, link.ID().HeadName(), chain.Seal(&chainpb.Head{Manifest: link.Hash}))
+	return err
+}
+
+// PublishCopy publishes a merged link or a base, all of whose objects must be stored, from a copy of its
+// manifest. It returns the file that then has the name, which is a rival's if that came first, or nil if
+// the copy is gone.
+func PublishCopy(ctx context.Context, store blob.Store, name, from string) ([]byte, error) {
+	file, err := get(ctx, store, from)
+	if file == nil {
+		return nil, err
+	}
+	if _, _, err := chain.Unwrap(file); err != nil {
+		return nil, fmt.Errorf("the file %s %w", from, err)
+	}
+	return create(ctx, store, name, file)
+}

@@ -1,0 +1,94 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+)
+
+// A server that looks for the name and then writes lets several racers win in most rounds.
+const raceRounds, racers = 3, 8
+
+// Claim makes a URL the cluster's own, unless it is another's. It refuses a server without an atomic
+// put-if-absent, on which racing backups could replace each other's manifests.
+func Claim(ctx context.Context, store blob.Store, cluster string) error {
+	file, err := get(ctx, store, chain.OwnerName)
+	if err == nil && file == nil {
+		if err := raceWrites(ctx, store); err != nil {
+			return err
+		}
+		file, err = create(ctx, store, chain.OwnerName, chain.Seal(&chainpb.Owner{Cluster: cluster}))
+	}
+	if err != nil {
+		return err
+	}
+	if err := checkOwner(file, cluster); err != nil {
+		return err
+	}
+	won, err := tryCreate(ctx, store, chain.OwnerName, file)
+	if won {
+		return errNotAtomic()
+	}
+	return err
+}
+
+// CanClaim is the quick part of Claim. It refuses a URL that is another cluster's.
+func CanClaim(ctx context.Context, store blob.Store, cluster string) error {
+	file, err := get(ctx, store, chain.OwnerName)
+	if file == nil {
+		return err
+	}
+	return checkOwner(file, cluster)
+}
+
+func checkOwner(file []byte, cluster string) error {
+	var owner chainpb.Owner
+	if err := chain.Unseal(file, &owner); err != nil {
+		return fmt.Errorf("the backup's file %q %w", chain.OwnerName, err)
+	}
+	return chain.CheckOwner(owner.Cluster, cluster)
+}
+
+func raceWrites(ctx context.Context, store blob.Store) error {
+	for range raceRounds {
+		name := fmt.Sprintf("%s%016x", chain.ProbesPrefix, rand.Uint64())
+		var winners atomic.Int32
+		var group errgroup.Group
+		for i := range racers {
+			group.Go(func() error {
+				won, err := tryCreate(ctx, store, name, []byte{byte(i)})
+				if won {
+					winners.Add(1)
+				}
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		_ = store.Delete(ctx, name) // Credentials that cannot delete are enough for backups.
+		if winners.Load() > 1 {
+			return errNotAtomic()
+		}
+	}
+	return nil
+}
+
+func tryCreate(ctx context.Context, store blob.Store, name string, file []byte) (won bool, err error) {
+	if err = store.PutIfAbsent(ctx, name, file); err == nil || api.HasCode(err, api.Code_ALREADY_EXISTS) {
+		return err == nil, nil
+	}
+	return false, fmt.Errorf("trying a conditional write: %w", err)
+}
+
+func errNotAtomic() error {
+	return api.Errorf(api.Code_REFUSED, "this server ignores conditional writes (If-None-Match), or lets several of them win, so it cannot keep a chain safe: use another")
+}

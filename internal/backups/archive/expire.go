@@ -1,0 +1,214 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+// Expiry deletes the chains and the links that no kept time needs, and the objects that no link will ever
+// refer to (B9). It takes no lock, and can be stopped and run again at any point.
+type Expiry struct {
+	// Before is the oldest time to keep.
+	Before, Now hlc.Timestamp
+	// Without Apply, nothing is changed.
+	Apply bool
+	// Settled reports whether all that a job will ever refer to shows in kept, the chains that stay.
+	// gone is the numbers of the others.
+	Settled func(job uint64, kept chain.Catalog, gone []uint32) (bool, error)
+	// Check reads back all that a chain's links hold. Nothing is given up unless what takes its place passes.
+	Check func(chain.Chain) error
+	// Rebase stores a base at one of a chain's links, and publishes it if check passes.
+	Rebase func(c *chain.Chain, link uint32, check func(base *chainpb.Manifest) error) error
+
+	// checked holds the jobs that wrote the first links of the chains that have passed.
+	checked map[uint64]bool
+}
+
+func (x Expiry) check(c chain.Chain) error {
+	if !x.Apply || x.checked[c.Links[0].Job] {
+		return nil
+	}
+	if err := x.Check(c); err != nil {
+		return fmt.Errorf("older times are kept, because chain %d could not be read back: %w", c.Number, err)
+	}
+	x.checked[c.Links[0].Job] = true
+	return nil
+}
+
+// Expired is what an Expiry did, or would do.
+type Expired struct {
+	Swept
+	// Chains go whole. InUse would go, whole or in part, but for a running job.
+	Chains, InUse []uint32
+	// Base replaces a chain's early links. Its manifest is nil if there is none.
+	Base chain.Link
+	// Kept is the chains that stay.
+	Kept chain.Catalog
+}
+
+// Run expires the backup in a store. A base takes space, so whatever can go without one goes first.
+func (x Expiry) Run(ctx context.Context, store blob.Store) (*Expired, error) {
+	result := &Expired{}
+	x.checked = map[uint64]bool{}
+	place, err := x.pass(ctx, store, result)
+	if err != nil || place == nil {
+		return result, err
+	}
+	if x.Apply {
+		c := result.Kept.Find(place.Chain)
+		if err := x.Rebase(c, place.Link, func(base *chainpb.Manifest) error { return x.check(c.Rebased(base)) }); err != nil {
+			return nil, err
+		}
+		if _, err := x.pass(ctx, store, result); err != nil {
+			return nil, err
+		}
+	}
+	if c := result.Kept.Find(place.Chain); c != nil && len(c.Links) > 0 && c.Links[0].ID() == *place {
+		result.Base = c.Links[0]
+	}
+	return result, nil
+}
+
+// pass adds to result what can go now, and returns the place for a base, if one would let more go.
+// A preview counts that too.
+func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*chain.ID, error) {
+	// A backup adds its link and then unpins, so in this order one of the two is seen.
+	inUse, _, err := readPins(ctx, store, x.Now)
+	if err != nil {
+		return nil, err
+	}
+	s, err := readShelf(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	if len(s.catalog) == 0 && len(s.expired) == 0 {
+		if owner, err := get(ctx, store, chain.OwnerName); owner == nil {
+			return nil, cmp.Or(err, chain.NoBackup())
+		}
+	}
+	marked, spared, err := x.mark(ctx, store, s.catalog, inUse)
+	if err != nil {
+		return nil, err
+	}
+	var place *chain.ID
+	if id, ok := s.catalog.Without(slices.Concat(marked, spared)).Trimmable(x.Before); ok && inUse.holds(id.Chain, id.Link) {
+		spared = append(spared, id.Chain)
+	} else if ok {
+		place = &id
+	}
+	if place != nil && !x.Apply {
+		c := s.catalog.Find(place.Chain)
+		base, _ := c.DraftBase(place.Link)
+		*c = c.Rebased(base)
+	}
+	result.Chains, result.InUse, result.Kept = append(result.Chains, marked...), spared, s.catalog.Without(marked)
+	return place, x.remove(ctx, store, s.catalog, slices.Concat(s.expired, marked), result)
+}
+
+// mark gives up the chains that are old enough and not in use. From then on no reader sees them.
+func (x Expiry) mark(ctx context.Context, store blob.Store, catalog chain.Catalog, inUse pins) (marked, spared []uint32, err error) {
+	old := catalog.Expirable(x.Before)
+	kept := catalog.Without(old)
+	for _, number := range old {
+		if inUse.holdsAny(number) {
+			spared = append(spared, number)
+			continue
+		}
+		next := slices.IndexFunc(kept, func(c chain.Chain) bool { return c.Number > number && len(c.Links) > 0 })
+		if err := x.check(kept[next]); err != nil {
+			return nil, nil, err
+		}
+		if marked = append(marked, number); x.Apply {
+			if _, err := create(ctx, store, chain.ExpiredName(number), chain.Seal(&chainpb.Expired{Jobs: catalog.Find(number).Jobs})); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	return marked, spared, nil
+}
+
+// remove deletes the files of expired chains, and those that bases have replaced.
+func (x Expiry) remove(ctx context.Context, store blob.Store, catalog chain.Catalog, expired []uint32, result *Expired) error {
+	// A job that pinned its chain while that was being marked or rebased keeps the files, for a later expiry.
+	inUse, lapsed, err := readPins(ctx, store, x.Now)
+	if err != nil {
+		return err
+	}
+	gone := slices.DeleteFunc(expired, inUse.holdsAny)
+	var rebased chain.Catalog
+	var replaced []string
+	kept := catalog.Without(gone)
+	for i, c := range kept {
+		switch {
+		case len(c.Links) == 0 || !c.Links[0].IsBase():
+		case !inUse.holds(c.Number, c.Links[0].Link):
+			if len(c.Replaced) > 0 {
+				if err := x.check(c); err != nil {
+					return err
+				}
+			}
+			rebased, replaced, kept[i].Replaced = append(rebased, c), append(replaced, c.Replaced...), nil
+		case !slices.Contains(result.InUse, c.Number):
+			result.InUse = append(result.InUse, c.Number)
+		}
+	}
+	settled, err := jobsOf(ctx, store, catalog, gone)
+	if err != nil {
+		return err
+	}
+	// Objects go first, since only a replaced manifest says which of them were its own.
+	writers := kept.Writers()
+	slices.Sort(replaced)
+	err = result.remove(ctx, store, chain.ObjectsPrefix, x.Apply, func(name string) (_ bool, err error) {
+		job, ok := chain.JobOf(name)
+		if !ok || madeBy(writers, name) {
+			return false, nil
+		} else if madeBy(replaced, name) {
+			return true, nil
+		}
+		if _, known := settled[job]; !known {
+			settled[job], err = x.Settled(job, kept, gone)
+		}
+		return settled[job], err
+	})
+	for _, prefix := range []string{chain.HeadsPrefix, chain.LinksPrefix, chain.MergedPrefix, chain.BasesPrefix, chain.PinsPrefix} {
+		if err != nil {
+			return err
+		}
+		err = result.remove(ctx, store, prefix, x.Apply, func(name string) (bool, error) {
+			number, ok := chain.NumberIn(name, prefix)
+			if !ok || prefix == chain.PinsPrefix {
+				return lapsed[name], nil
+			}
+			c := rebased.Find(number)
+			return slices.Contains(gone, number) || c != nil && c.Replaces(name), nil
+		})
+	}
+	return err
+}
+
+// jobsOf returns the jobs that wrote chains which have expired, or are about to.
+func jobsOf(ctx context.Context, store blob.Store, catalog chain.Catalog, numbers []uint32) (map[uint64]bool, error) {
+	jobs := map[uint64]bool{}
+	for _, number := range numbers {
+		file, err := get(ctx, store, chain.ExpiredName(number))
+		if err != nil {
+			return nil, err
+		}
+		var marker chainpb.Expired
+		if c := catalog.Find(number); chain.Unseal(file, &marker) != nil && c != nil {
+			marker.Jobs = c.Jobs
+		}
+		for _, job := range marker.Jobs {
+			jobs[job] = true
+		}
+	}
+	return jobs, nil
+}

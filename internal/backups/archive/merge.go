@@ -1,0 +1,191 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+const (
+	// readAheadBytes is what one merge has fetched and not yet used, however many links it reads.
+	readAheadBytes = 32 << 20
+	// maxBatchBytes keeps a short chain from waiting long for its first rows.
+	maxBatchBytes = 2 << 20
+)
+
+var probeFellBack = probe.New("merged_link_damaged")
+
+// State yields, in key order, the rows that are live at the plan's time. Their timestamps say when
+// they appeared, and they carry no import's mark. A row is valid until the next. It ends after an error.
+func State(ctx context.Context, src pack.Source, plan *chainpb.Plan) iter.Seq2[rows.Entry, error] {
+	return func(yield func(rows.Entry, error) bool) {
+		var decided []byte
+		err := OrOriginals(plan, func(plan *chainpb.Plan) error {
+			if decided != nil {
+				plan = chain.Clip(plan, span.Span{Start: span.Next(decided), End: keys.Users.End})
+			}
+			return merge(ctx, src, plan, func(e *rows.Entry, appeared hlc.Timestamp) bool {
+				if appeared > plan.AsOf || bytes.Equal(e.Key, decided) {
+					return true
+				}
+				decided = append(decided[:0], e.Key...)
+				return e.Deleted || yield(rows.Entry{Key: e.Key, Value: e.Value, Timestamp: appeared}, nil)
+			})
+		})
+		if err != nil {
+			yield(rows.Entry{}, err)
+		}
+	}
+}
+
+// OrOriginals calls read with a plan and, if that meets damage, with the plan that uses no merged link.
+func OrOriginals(plan *chainpb.Plan, read func(*chainpb.Plan) error) error {
+	err := read(plan)
+	if len(plan.Originals) > 0 && api.HasCode(err, api.Code_DAMAGED) {
+		probeFellBack.Hit()
+		return read(chain.Unmerged(plan))
+	}
+	return err
+}
+
+// Compact gives w the versions of a plan that can still count at its time or later: each key's deciding
+// version, and any above it whose import may yet commit. A deciding deletion is needed only to hide the
+// links below the plan's, so it is dropped at the bottom of the chain.
+func Compact(ctx context.Context, src pack.Source, plan *chainpb.Plan, bottom bool, w *pack.Writer) error {
+	var decided []byte
+	var failure error
+	err := merge(ctx, src, plan, func(e *rows.Entry, appeared hlc.Timestamp) bool {
+		if bytes.Equal(e.Key, decided) {
+			return true
+		}
+		if appeared <= plan.AsOf {
+			if decided = append(decided[:0], e.Key...); e.Deleted && bottom {
+				return true
+			}
+		}
+		failure = w.Add(ctx, *e)
+		return failure == nil
+	})
+	return cmp.Or(err, failure)
+}
+
+// ReadAll reads and checks every version of a plan.
+func ReadAll(ctx context.Context, src pack.Source, plan *chainpb.Plan) error {
+	return merge(ctx, src, plan, func(*rows.Entry, hlc.Timestamp) bool { return true })
+}
+
+// visible yields the versions that had appeared by the plan's time, in key order and newest first.
+func visible(ctx context.Context, src pack.Source, plan *chainpb.Plan) iter.Seq2[rows.Entry, error] {
+	return func(yield func(rows.Entry, error) bool) {
+		err := merge(ctx, src, plan, func(e *rows.Entry, appeared hlc.Timestamp) bool {
+			return appeared > plan.AsOf || yield(rows.Entry{Key: e.Key, Value: e.Value, Timestamp: appeared, Deleted: e.Deleted}, nil)
+		})
+		if err != nil {
+			yield(rows.Entry{}, err)
+		}
+	}
+}
+
+// merge visits the versions of all of a plan's layers at once, in key order and newest first, until
+// visit returns false. There are no partial merges in which a deletion could be lost.
+func merge(ctx context.Context, src pack.Source, plan *chainpb.Plan, visit func(e *rows.Entry, appeared hlc.Timestamp) bool) error {
+	readers := openReaders(ctx, src, plan.Layers)
+	defer func() {
+		for _, r := range readers {
+			r.Close()
+		}
+	}()
+	firsts := make([][]byte, len(readers))
+	for i, r := range readers {
+		if r.Next() {
+			firsts[i] = r.Entry.Key
+		} else if r.Err() != nil {
+			return r.Err()
+		}
+	}
+	// Layers cover separate times and the newest comes first, which is how the tournament breaks ties.
+	ledger, order := chain.Ledger(plan.Ledger), newTournament(firsts, sharedBytes(plan.Layers))
+	for i, more := order.winner(); more; i, more = order.winner() {
+		r := readers[i]
+		appeared, err := ledger.VisibleFrom(r.Entry)
+		if err != nil || !visit(&r.Entry, appeared) {
+			return err
+		}
+		switch {
+		case r.Next():
+			order.replace(r.Entry.Key)
+		case r.Err() != nil:
+			return r.Err()
+		default:
+			order.replace(nil)
+		}
+	}
+	return nil
+}
+
+// sharedBytes returns the length of a prefix that all the layers' keys have.
+func sharedBytes(layers []*chainpb.Layer) int {
+	var prefix []byte
+	first := true
+	for _, layer := range layers {
+		if len(layer.Root) == 0 || len(layer.Spans) == 0 {
+			continue
+		}
+		stored := span.Span{Start: layer.Root[0].Start, End: layer.Root[len(layer.Root)-1].End}
+		bounds := stored.Intersect(span.Span{Start: layer.Spans[0].Start, End: layer.Spans[len(layer.Spans)-1].End})
+		if first {
+			prefix, first = bounds.Start, false
+		}
+		for !bytes.HasPrefix(bounds.Start, prefix) || !bytes.HasPrefix(bounds.End, prefix) {
+			prefix = prefix[:len(prefix)-1]
+		}
+	}
+	return len(prefix)
+}
+
+// openReaders gives out half of the read-ahead evenly, and half by weight.
+func openReaders(ctx context.Context, src pack.Source, layers []*chainpb.Layer) []*pack.Reader {
+	src = limitedSource{src, semaphore.NewWeighted(parallelReads)}
+	total := float64(max(Weight(layers), 1))
+	readers := make([]*pack.Reader, len(layers))
+	for i, layer := range layers {
+		share := (1/float64(len(layers)) + float64(chainpb.Weight(layer.Root))/total) / 2
+		readers[i] = pack.NewReader(ctx, src, layer.Root, chainpb.Set(layer.Spans), min(int(share*readAheadBytes/2), maxBatchBytes))
+	}
+	return readers
+}
+
+// Weight returns the uncompressed size of the links that layers come from.
+func Weight(layers []*chainpb.Layer) (weight uint64) {
+	for _, layer := range layers {
+		weight += chainpb.Weight(layer.Root)
+	}
+	return weight
+}
+
+// limitedSource keeps a long chain from opening a connection for each link.
+type limitedSource struct {
+	pack.Source
+	slots *semaphore.Weighted
+}
+
+func (s limitedSource) GetRange(ctx context.Context, name string, off, n int64) ([]byte, error) {
+	if err := s.slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.slots.Release(1)
+	return s.Source.GetRange(ctx, name, off, n)
+}

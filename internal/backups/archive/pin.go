@@ -1,0 +1,111 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/pace"
+)
+
+const (
+	// pinFor is how long a pin outlasts a cluster that has died.
+	pinFor      = time.Hour
+	renewEvery  = pinFor / 12
+	unpinWithin = 2 * time.Second
+)
+
+func pinName(job uint64) string { return fmt.Sprint(chain.PinsPrefix, job) }
+
+// Pin keeps a chain from expiring while a job uses it, and fails with NOT_COVERED if it is too late.
+// It also keeps whatever a base at from or later would replace, and fails with ALREADY_EXISTS if there
+// is one. The pin lies with the backup, because the job may run in another cluster than the expiry does.
+//
+// It is renewed until stop is called, which must be done even after an error. It then stays, for the
+// job's next owner, until it lapses or [Unpin] is called.
+func Pin(ctx context.Context, store blob.Store, job uint64, from chain.ID, now hlc.Timestamp) (stop func(), err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	began := time.Now()
+	write := func() error {
+		return store.Put(ctx, pinName(job), chain.Seal(&chainpb.Pin{Chain: from.Chain, Link: from.Link, Until: hlc.Add(now, time.Since(began)+pinFor)}))
+	}
+	var renewing sync.WaitGroup
+	renewing.Go(func() {
+		for pace.Sleep(ctx, renewEvery) {
+			_ = write() // There are many more tries before the pin lapses.
+		}
+	})
+	stop = func() {
+		cancel()
+		renewing.Wait()
+	}
+	if err := write(); err != nil {
+		return stop, fmt.Errorf("storing %s: %w", pinName(job), err)
+	}
+	return stop, checkKept(ctx, store, from)
+}
+
+// checkKept follows a pin. An expiry writes its base or marker and then looks for pins, so one of the two
+// sees the other.
+func checkKept(ctx context.Context, store blob.Store, from chain.ID) error {
+	for object, err := range store.List(ctx, chain.BasesPrefix) {
+		if err != nil {
+			return err
+		}
+		if id, ok := chain.ParseName(object.Name); ok && id.Chain == from.Chain && id.Link >= from.Link {
+			return api.Errorf(api.Code_ALREADY_EXISTS, "an expiry has just replaced %v and those before it", id)
+		}
+	}
+	marker, err := get(ctx, store, chain.ExpiredName(from.Chain))
+	if marker != nil {
+		err = api.Errorf(api.Code_NOT_COVERED, "chain %d of this backup has expired, as the file %s says", from.Chain, chain.ExpiredName(from.Chain))
+	}
+	return err
+}
+
+// Unpin removes a job's pin, if the server allows. Otherwise the pin lapses.
+func Unpin(ctx context.Context, store blob.Store, job uint64) {
+	ctx, cancel := context.WithTimeout(ctx, unpinWithin)
+	defer cancel()
+	_ = store.Delete(ctx, pinName(job))
+}
+
+// pins is what running jobs have passed to [Pin].
+type pins []chain.ID
+
+// holds reports whether a job needs any of a chain up to a link.
+func (p pins) holds(number, through uint32) bool {
+	return slices.ContainsFunc(p, func(from chain.ID) bool { return from.Chain == number && from.Link <= through })
+}
+
+func (p pins) holdsAny(number uint32) bool { return p.holds(number, math.MaxUint32) }
+
+// readPins also returns the names of the pins that have lapsed.
+func readPins(ctx context.Context, store blob.Store, now hlc.Timestamp) (inUse pins, lapsed map[string]bool, err error) {
+	files, err := readAll(ctx, store, chain.PinsPrefix)
+	if err != nil {
+		return nil, nil, err
+	}
+	lapsed = map[string]bool{}
+	for name, file := range files {
+		var pin chainpb.Pin
+		switch err := chain.Unseal(file, &pin); {
+		case file == nil:
+		case err != nil:
+			return nil, nil, fmt.Errorf("the file %s %w; delete it once that job has finished", name, err)
+		case pin.Until < now:
+			lapsed[name] = true
+		default:
+			inUse = append(inUse, chain.ID{Chain: pin.Chain, Link: pin.Link})
+		}
+	}
+	return inUse, lapsed, nil
+}

@@ -1,0 +1,147 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+const verifyUnitBytes = 64 << 20
+
+// Report says how much Verify read.
+type Report struct {
+	Links           int
+	Versions, Bytes uint64
+}
+
+// Verify reads back every byte that the backup under a URL refers to. It fails with DAMAGED, naming
+// each damaged link and file, or with whatever kept it from reading.
+func Verify(ctx context.Context, store blob.Store) (Report, error) {
+	s, err := readShelf(ctx, store)
+	if err != nil {
+		return Report{}, err
+	}
+	owner, err := get(ctx, store, chain.OwnerName)
+	if err != nil {
+		return Report{}, err
+	}
+	if len(s.catalog) == 0 {
+		return Report{}, chain.NoBackup()
+	}
+	var report Report
+	var trees []tree
+	failures := slices.Concat(s.catalog.Damage(), s.unusable, []error{verifyMarker(chain.OwnerName, owner, &chainpb.Owner{})})
+	for _, c := range s.catalog {
+		for _, l := range c.Links {
+			report.Links, report.Bytes = report.Links+1, report.Bytes+l.Bytes
+			failures = append(failures, verifyMarker(l.ID().HeadName(), s.files[l.ID().HeadName()], &chainpb.Head{}))
+			trees = append(trees, tree{l.ID().String(), l.Root, []chain.Link{l}})
+		}
+		for _, m := range c.Merged {
+			report.Bytes += m.Bytes
+			trees = append(trees, tree{chain.MergedName(m), m.Root, c.In(chain.Run{First: m.First, Last: m.Last})})
+		}
+	}
+	versions, damage := make([]uint64, len(trees)), make([]error, len(trees))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelReads)
+	readers := semaphore.NewWeighted(parallelReads)
+	for i, t := range trees {
+		group.Go(func() (err error) {
+			if versions[i], err = t.verify(ctx, store, readers); err == nil {
+				return nil
+			}
+			if damage[i] = fmt.Errorf("%s: %w", t.name, err); api.HasCode(err, api.Code_DAMAGED) {
+				return nil
+			}
+			return damage[i]
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return Report{}, err
+	}
+	for _, n := range versions {
+		report.Versions += n
+	}
+	if err := errors.Join(append(failures, damage...)...); err != nil {
+		return report, api.Errorf(api.AsError(err).Code, "%s", strings.ReplaceAll(err.Error(), "\n", "; "))
+	}
+	return report, nil
+}
+
+// verifyMarker accepts an absent marker: a backup that was interrupted may not have written it.
+func verifyMarker(name string, file []byte, m chain.Message) error {
+	if file == nil {
+		return nil
+	}
+	if err := chain.Unseal(file, m); err != nil {
+		return fmt.Errorf("the file %s %w", name, err)
+	}
+	return nil
+}
+
+// tree is the blocks of a link, or of the merged link that stands in for several.
+type tree struct {
+	name  string
+	root  []*chainpb.Ref
+	links []chain.Link
+}
+
+// verify reads a large tree in parts, each of which takes one of readers.
+func (t tree) verify(ctx context.Context, src pack.Source, readers *semaphore.Weighted) (uint64, error) {
+	scope := t.links[len(t.links)-1].Scope
+	plan := &chainpb.Plan{Spans: scope, Layers: []*chainpb.Layer{{Spans: scope, Root: t.root}}}
+	units, err := Units(ctx, src, plan, verifyUnitBytes)
+	if err != nil {
+		return 0, err
+	}
+	var introduced span.Set
+	for _, l := range t.links {
+		introduced = chain.Union(introduced, chainpb.Set(l.Introduced))
+	}
+	var total atomic.Uint64
+	group, ctx := errgroup.WithContext(ctx)
+	for _, unit := range units {
+		if err = readers.Acquire(ctx, 1); err != nil {
+			break
+		}
+		group.Go(func() error {
+			defer readers.Release(1)
+			versions, err := t.verifyPart(ctx, src, chainpb.Set(chain.Clip(plan, unit.Span).Spans), introduced)
+			total.Add(versions)
+			return err
+		})
+	}
+	err = cmp.Or(group.Wait(), err)
+	return total.Load(), err
+}
+
+func (t tree) verifyPart(ctx context.Context, src pack.Source, part, introduced span.Set) (versions uint64, err error) {
+	first, last := t.links[0], t.links[len(t.links)-1]
+	r := pack.NewReader(ctx, src, t.root, part, maxBatchBytes)
+	defer r.Close()
+	for ; r.Next(); versions++ {
+		e := r.Entry
+		if _, err := chain.Ledger(last.Ledger).VisibleFrom(e); err != nil {
+			return versions, err
+		}
+		if e.Timestamp > last.End || e.Timestamp <= first.Start && !chain.Holds(introduced, e.Key) {
+			return versions, api.Errorf(api.Code_DAMAGED, "it holds a version from %d, outside its own times", e.Timestamp)
+		}
+	}
+	return versions, r.Err()
+}

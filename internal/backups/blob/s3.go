@@ -1,0 +1,214 @@
+package blob
+
+import (
+	"bytes"
+	"context"
+	"crypto/x509"
+	"errors"
+	"io"
+	"iter"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/pace"
+)
+
+const (
+	// patience is how long a call starts new attempts, enough to ride out a server's restart.
+	patience   = 5 * time.Second
+	firstPause = 20 * time.Millisecond
+	lastPause  = time.Second
+)
+
+// Open is the [Opener] for S3 and the servers compatible with it. It sends nothing yet.
+func Open(ctx context.Context, url string) (Store, error) { return OpenWith(nil)(ctx, url) }
+
+func open(url string, transportTo func(endpoint string) http.RoundTripper) (Store, error) {
+	loc, err := ParseURL(url)
+	if err != nil {
+		return nil, err
+	}
+	if len(loc.Stripes) > 0 || loc.Encrypt {
+		return nil, badURL("only a backup can have several endpoints or be encrypted")
+	}
+	host, options := connection(loc, transportTo(loc.Endpoint))
+	client, err := minio.NewCore(host, options)
+	if err != nil {
+		return nil, badURL(err.Error())
+	}
+	return &s3Store{client: client, loc: loc}, nil
+}
+
+type s3Store struct {
+	client *minio.Core
+	loc    Location
+}
+
+func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
+	return s.put(ctx, name, data, minio.PutObjectOptions{})
+}
+
+func (s *s3Store) PutIfAbsent(ctx context.Context, name string, data []byte) error {
+	var options minio.PutObjectOptions
+	options.SetMatchETagExcept("*")
+	return s.put(ctx, name, data, options)
+}
+
+func (s *s3Store) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
+	// The library sends no checksum by itself.
+	options.UserMetadata = map[string]string{minio.ChecksumCRC32C.Key(): minio.ChecksumCRC32C.ChecksumBytes(data).Encoded()}
+	return s.onObject(ctx, name, func(key string) error {
+		_, err := s.client.PutObject(ctx, s.loc.Bucket, key, bytes.NewReader(data), int64(len(data)), "", "", options)
+		return err
+	})
+}
+
+func (s *s3Store) Get(ctx context.Context, name string) ([]byte, error) {
+	return s.get(ctx, name, minio.GetObjectOptions{})
+}
+
+func (s *s3Store) GetRange(ctx context.Context, name string, off, n int64) ([]byte, error) {
+	if err := CheckRange(off, n); err != nil {
+		return nil, err
+	}
+	var options minio.GetObjectOptions
+	if err := options.SetRange(off, off+n-1); err != nil {
+		return nil, err
+	}
+	data, err := s.get(ctx, name, options)
+	if err == nil && int64(len(data)) != n {
+		return nil, api.Errorf(api.Code_DAMAGED, "%s gave %d of the %d bytes at offset %d", s.describe(name), len(data), n, off)
+	}
+	return data, err
+}
+
+func (s *s3Store) get(ctx context.Context, name string, options minio.GetObjectOptions) (data []byte, err error) {
+	err = s.onObject(ctx, name, func(key string) error {
+		body, info, _, err := s.client.GetObject(ctx, s.loc.Bucket, key, options)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		// The announced size is only a hint, so that a wrong one cannot exhaust memory.
+		buffer := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), 256<<20)+bytes.MinRead))
+		_, err = io.Copy(buffer, body)
+		data = buffer.Bytes()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+func (s *s3Store) Delete(ctx context.Context, name string) error {
+	err := s.onObject(ctx, name, func(key string) error {
+		return s.client.RemoveObject(ctx, s.loc.Bucket, key, minio.RemoveObjectOptions{})
+	})
+	if api.HasCode(err, api.Code_NOT_FOUND) {
+		return nil
+	}
+	return err
+}
+
+func (s *s3Store) List(ctx context.Context, prefix string) iter.Seq2[Object, error] {
+	return func(yield func(Object, error) bool) {
+		options := minio.ListObjectsOptions{Prefix: s.loc.Key(prefix), Recursive: true}
+		err := s.retry(ctx, prefix, func() error {
+			for info := range s.client.ListObjectsIter(ctx, s.loc.Bucket, options) {
+				if info.Err != nil {
+					return info.Err
+				}
+				options.StartAfter = info.Key
+				if !yield(Object{Name: strings.TrimPrefix(info.Key, s.loc.Key("")), Size: info.Size, Version: info.ETag}, nil) {
+					return nil
+				}
+			}
+			// The library ends a cancelled listing as if it were complete.
+			return ctx.Err()
+		})
+		if err != nil {
+			yield(Object{}, err)
+		}
+	}
+}
+
+func (s *s3Store) onObject(ctx context.Context, name string, attempt func(key string) error) error {
+	if err := CheckName(name); err != nil {
+		return err
+	}
+	return s.retry(ctx, name, func() error { return attempt(s.loc.Key(name)) })
+}
+
+// retry stands in for the library's retries, which do not cover a reply that breaks off.
+func (s *s3Store) retry(ctx context.Context, name string, attempt func() error) error {
+	var firstFailure time.Time
+	for pause := firstPause; ; pause = min(2*pause, lastPause) {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if firstFailure.IsZero() {
+			firstFailure = time.Now()
+		}
+		failure := s.classify(name, err)
+		if failure.Code != api.Code_UNAVAILABLE || time.Since(firstFailure) > patience {
+			return failure
+		}
+		if !pace.Sleep(ctx, pause) {
+			return failure
+		}
+	}
+}
+
+func (s *s3Store) classify(name string, err error) *api.Error {
+	object := s.describe(name)
+	reply, _ := errors.AsType[minio.ErrorResponse](err)
+	switch status := reply.StatusCode; {
+	case reply.Code == minio.NoSuchKey:
+		return api.Errorf(api.Code_NOT_FOUND, "%s does not exist", object)
+	case reply.Code == minio.NoSuchBucket:
+		return api.Errorf(api.Code_INVALID, "the bucket of %s does not exist; create it, or correct the URL", object)
+	case status == http.StatusPreconditionFailed:
+		return api.Errorf(api.Code_ALREADY_EXISTS, "%s already exists", object)
+	case status == http.StatusRequestedRangeNotSatisfiable:
+		return api.Errorf(api.Code_DAMAGED, "%s is shorter than expected", object)
+	case status == http.StatusUnauthorized, status == http.StatusForbidden:
+		return api.Errorf(api.Code_PERMISSION_DENIED, "no access to %s (%v); check the credentials of this process", object, err)
+	case errors.As(err, new(x509.UnknownAuthorityError)), errors.As(err, new(x509.HostnameError)):
+		return api.Errorf(api.Code_PERMISSION_DENIED, "the server of %s is not trusted (%v); pass the cluster's --certs-dir "+
+			"for 'waybill blob serve', or name another server's authority in SSL_CERT_FILE", object, errors.Unwrap(err))
+	case status == http.StatusInsufficientStorage:
+		return api.Errorf(api.Code_DISK_FULL, "the blob server has no room for %s", object)
+	case isFinal(reply):
+		return api.Errorf(api.Code_REFUSED, "the blob server refused %s: %v", object, err)
+	default:
+		return api.Errorf(api.Code_UNAVAILABLE, "cannot reach %s: %v", object, err)
+	}
+}
+
+// passingCodes come with a status that otherwise blames the request.
+var passingCodes = []string{"RequestTimeout", "IncompleteBody", "ExpiredToken", "BadDigest", "XAmzContentChecksumMismatch"}
+
+// isFinal reports whether asking again would get the same refusal.
+func isFinal(reply minio.ErrorResponse) bool {
+	switch reply.StatusCode {
+	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests:
+		return false
+	case http.StatusNotImplemented:
+		return true
+	default:
+		return reply.StatusCode >= 300 && reply.StatusCode < 500 && !slices.Contains(passingCodes, reply.Code)
+	}
+}
+
+func (s *s3Store) describe(name string) string {
+	object := s.loc
+	object.Path = s.loc.Key(name)
+	return object.String()
+}

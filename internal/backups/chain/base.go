@@ -1,0 +1,97 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+// Trimmable returns the place for a base that keeps every time from before on, in the oldest sound chain
+// in which it would replace two links or more.
+func (c Catalog) Trimmable(before hlc.Timestamp) (ID, bool) {
+	for _, chain := range c {
+		if chain.Damage != nil {
+			continue
+		}
+		for _, l := range slices.Backward(chain.Links[1:]) {
+			if l.End <= before {
+				return l.ID(), true
+			}
+		}
+	}
+	return ID{}, false
+}
+
+// DraftBase returns the manifest of the base at a link, without its blocks, and the plan that gives those.
+func (c Chain) DraftBase(number uint32) (*chainpb.Manifest, *chainpb.Plan) {
+	l := c.link(number)
+	return &chainpb.Manifest{
+		Cluster: l.Cluster, Chain: c.Number, Link: number, Start: l.End, End: l.End, Scope: l.Scope, Introduced: l.Scope,
+		Ledger: l.Ledger, Replaces: l.Hash, FullEnd: c.fullEnd(),
+	}, c.plan(Run{0, number}, l.End, chainpb.Set(l.Scope))
+}
+
+// Everything returns a plan that reads all versions in the chain's own links.
+func (c Chain) Everything() *chainpb.Plan {
+	last := c.Last()
+	p := &chainpb.Plan{AsOf: last.End, Spans: last.Scope, Ledger: last.Ledger}
+	for _, l := range slices.Backward(c.Links) {
+		p.Layers = append(p.Layers, &chainpb.Layer{Start: l.Start, Spans: l.Scope, Root: l.Root})
+	}
+	return p
+}
+
+// Rebased returns the chain as it will be once it has a base.
+func (c Chain) Rebased(base *chainpb.Manifest) Chain {
+	next, number := c, base.Link
+	next.Links = append([]Link{{base, base.Replaces}}, c.In(Run{number + 1, c.Last().Link})...)
+	next.Merged, next.Replaced = nil, slices.Clone(c.Replaced)
+	for _, l := range c.In(Run{0, number}) {
+		next.Replaced = append(next.Replaced, l.Writers...)
+	}
+	for _, m := range c.Merged {
+		if next.replacesRun(Run{m.First, m.Last}) {
+			next.Replaced = append(next.Replaced, m.Writers...)
+		} else {
+			next.Merged = append(next.Merged, m)
+		}
+	}
+	return next
+}
+
+// NextBase returns the first place at which a base would replace some of the chain's links.
+func (c Chain) NextBase() ID {
+	if first := c.Links[0]; first.IsBase() {
+		return ID{c.Number, first.Link + 1}
+	}
+	return ID{c.Number, 0}
+}
+
+// Replaces reports whether the chain's base makes a file unneeded. The head marker of the base's own
+// place stays, so that the loss of a base that no link follows is seen.
+func (c Chain) Replaces(name string) bool {
+	if len(c.Links) == 0 || !c.Links[0].IsBase() {
+		return false
+	}
+	if id, ok := ParseName(name); ok {
+		base := c.Links[0].ID()
+		return id.Chain == c.Number && id.Link < base.Link || name == base.ManifestName()
+	}
+	var m chainpb.Merged
+	_, err := fmt.Sscanf(name, MergedPrefix+"%d-%d-%d", &m.Chain, &m.First, &m.Last)
+	return err == nil && name == MergedName(&m) && m.Chain == c.Number && c.replacesRun(Run{m.First, m.Last})
+}
+
+// replacesRun spares a merged link of the whole chain that ends later, since that rests on no other.
+func (c Chain) replacesRun(run Run) bool {
+	base := c.Links[0]
+	return base.IsBase() && (run.Last <= base.Link || 0 < run.First && run.First <= base.Link)
+}
+
+// Settles reports whether a merged link or base that arrived under a name would make no difference.
+func (c Chain) Settles(name string) bool {
+	return c.Replaces(name) || len(c.Links) > 0 && c.Links[0].Name() == name ||
+		slices.ContainsFunc(c.Merged, func(m *chainpb.Merged) bool { return MergedName(m) == name })
+}

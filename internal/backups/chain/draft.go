@@ -1,0 +1,70 @@
+package chain
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// Draft returns the place, parent, start and scope of the next link, and as Introduced the keys that
+// are new to the chain. It is a full link if asked for or if there is no chain.
+//
+// A chain's scope never shrinks: want is added to it. Nil wants that scope or, for a full link, all
+// users' keys. A full link starts where the newest trusted link ends (B8); the caller raises that to
+// the oldest time that the cluster still has.
+func (c Catalog) Draft(cluster string, want span.Set, full bool) (*chainpb.Manifest, error) {
+	m := &chainpb.Manifest{Cluster: cluster, Chain: 1}
+	for _, l := range c.Links() {
+		if err := CheckOwner(l.Cluster, cluster); err != nil {
+			return nil, err
+		}
+		m.Start = l.End
+	}
+	if full || len(c) == 0 {
+		if len(c) > 0 {
+			m.Chain = c[len(c)-1].Number + 1
+		}
+		if want == nil {
+			want = span.Set{keys.Users}
+		}
+		m.Scope, m.Introduced = chainpb.Spans(want), chainpb.Spans(want)
+		return m, nil
+	}
+	newest := c[len(c)-1]
+	if newest.Damage != nil {
+		return nil, fmt.Errorf("%w: put it back, or start a new chain with --full", newest.Damage)
+	}
+	parent := newest.Last()
+	held := chainpb.Set(parent.Scope)
+	m.Chain, m.Link, m.Parent = parent.Chain, parent.Link+1, parent.Hash
+	m.Scope, m.Introduced = chainpb.Spans(Union(held, want)), chainpb.Spans(Minus(want, held))
+	return m, nil
+}
+
+// Stale reports whether the newest chain cannot be continued, or has a full backup that ended by a time.
+func (c Catalog) Stale(by hlc.Timestamp) bool {
+	return len(c) > 0 && (c[len(c)-1].Damage != nil || c[len(c)-1].fullEnd() <= by)
+}
+
+func (c Chain) fullEnd() hlc.Timestamp { return cmp.Or(c.Links[0].FullEnd, c.Links[0].End) }
+
+// Scope returns the keys of the newest trusted link, or nil if there is none.
+func (c Catalog) Scope() span.Set {
+	if links := c.Links(); len(links) > 0 {
+		return chainpb.Set(links[len(links)-1].Scope)
+	}
+	return nil
+}
+
+// CheckOwner refuses to let a cluster write among another's backups.
+func CheckOwner(owner, cluster string) error {
+	if owner != cluster {
+		return api.Errorf(api.Code_REFUSED, "this URL holds the backups of cluster %s, and this is cluster %s: use another path", owner, cluster)
+	}
+	return nil
+}

@@ -1,0 +1,39 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/rows"
+)
+
+// Ledger is a manifest's copy of the import ledger, in order of import.
+type Ledger []*chainpb.Outcome
+
+// NewLedger returns the ledger that gives each import's commit timestamp, zero for one without.
+func NewLedger(committed map[uint64]hlc.Timestamp) Ledger {
+	ledger := make(Ledger, 0, len(committed))
+	for id, at := range committed {
+		ledger = append(ledger, &chainpb.Outcome{Import: id, Committed: at})
+	}
+	slices.SortFunc(ledger, compareOutcomes)
+	return ledger
+}
+
+func compareOutcomes(a, b *chainpb.Outcome) int { return cmp.Compare(a.Import, b.Import) }
+
+// VisibleFrom returns when a version appeared: its own timestamp or, for an import's row, that of the
+// import's commit. The rows of an import that has not committed never appear, and get hlc.Max.
+// This is the guard against aborted rows that holds even in the middle of their import (B7).
+func (l Ledger) VisibleFrom(e rows.Entry) (hlc.Timestamp, error) {
+	if e.Import == 0 {
+		return e.Timestamp, nil
+	}
+	i, known := slices.BinarySearchFunc(l, e.Import, func(o *chainpb.Outcome, id uint64) int { return cmp.Compare(o.Import, id) })
+	if !known {
+		return 0, damaged("the backup holds rows of import %d, which its import ledger does not list", e.Import)
+	}
+	return cmp.Or(l[i].Committed, hlc.Max), nil
+}

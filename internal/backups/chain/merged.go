@@ -1,0 +1,129 @@
+package chain
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+const (
+	// tierLinks is how many links of one tier make one of the next.
+	tierLinks = 8
+	// layerCost is what one more layer costs a restore, counted as bytes.
+	layerCost = 256 << 10
+)
+
+// Run is consecutive links of a chain, both ends included.
+type Run struct{ First, Last uint32 }
+
+// Len returns the number of links.
+func (r Run) Len() int { return int(r.Last-r.First) + 1 }
+
+// MergedName returns the name of a merged link's manifest.
+func MergedName(m *chainpb.Merged) string {
+	return fmt.Sprintf("%s%06d-%06d-%06d.manifest", MergedPrefix, m.Chain, m.First, m.Last)
+}
+
+// AddMerged lets plans use the merged link in a file, or says why they must not. It passes over one
+// that reaches beyond the trusted links, or that the base has replaced.
+func (c *Chain) AddMerged(name string, file []byte) error {
+	m := &chainpb.Merged{}
+	err := Unseal(file, m)
+	switch {
+	case err != nil:
+	case MergedName(m) != name || m.Chain != c.Number || m.First >= m.Last:
+		err = damaged("is not the one that was published there")
+	case len(c.Links) == 0 || m.Last > c.Last().Link:
+		c.Jobs = append(c.Jobs, m.Job)
+	case c.Replaces(name):
+		c.Jobs, c.Replaced = append(c.Jobs, m.Job), append(c.Replaced, m.Writers...)
+	case !bytes.Equal(m.Link, c.link(m.Last).Hash):
+		err = damaged("comes from another chain")
+	default:
+		c.Merged, c.Jobs = append(c.Merged, m), append(c.Jobs, m.Job)
+	}
+	if err != nil && !c.Replaces(name) {
+		return fmt.Errorf("the merged link %s %w; no restore needs it, so it may be deleted", name, err)
+	}
+	return nil
+}
+
+// step is a link, or a merged link, on the way to a state.
+type step struct {
+	Run
+	root []*chainpb.Ref
+}
+
+// route returns the cheapest way to read a run of links, newest step first. A merged link has lost the
+// times before its end, so it serves only from then on (B8).
+func (c Chain) route(run Run, asOf hlc.Timestamp) (steps []step) {
+	run = c.held(run)
+	// best[i] is the last step of the cheapest way through link First+i, and cost[i+1] is that way's cost.
+	best, cost := make([]step, run.Len()), make([]uint64, run.Len()+1)
+	costVia := func(s step) uint64 { return cost[s.First-run.First] + chainpb.Weight(s.root) + layerCost }
+	for i, l := range c.In(run) {
+		best[i] = step{Run{l.Link, l.Link}, l.Root}
+		for _, m := range c.Merged {
+			s := step{c.held(Run{m.First, m.Last}), m.Root}
+			if m.Last == l.Link && s.First >= run.First && l.End <= asOf && costVia(s) < costVia(best[i]) {
+				best[i] = s
+			}
+		}
+		cost[i+1] = costVia(best[i])
+	}
+	for i := len(best) - 1; i >= 0; i -= best[i].Len() {
+		steps = append(steps, best[i])
+	}
+	return steps
+}
+
+// Reads returns how many links, merged or not, a restore of the chain's end reads at most.
+func (c Chain) Reads() int { return len(c.route(Run{0, c.Last().Link}, c.Last().End)) }
+
+// Compactions returns the runs to merge next, or none once the chain is compact. They may be merged at
+// the same time, and later ones are made from them.
+//
+// The incrementals are merged in tiers, which shorten the way to every time. Then the way to the end is
+// shortened: to one step if the increments weigh half as much as what they lie on, and otherwise by
+// merging the links that fill no tier yet.
+func (c Chain) Compactions() (runs []Run) {
+	last := c.Last().Link
+	for size := uint32(tierLinks); size <= last && len(runs) == 0; size *= tierLinks {
+		for first := uint32(1); first+size-1 <= last; first += size {
+			runs = c.addIfMissing(runs, Run{first, first + size - 1})
+		}
+	}
+	if len(runs) > 0 {
+		return runs
+	}
+	steps := c.route(Run{0, last}, c.Last().End)
+	above, bottom := steps[:len(steps)-1], steps[len(steps)-1]
+	var increments uint64
+	for _, s := range above {
+		increments += chainpb.Weight(s.root)
+	}
+	if len(above) > 0 && 2*increments >= chainpb.Weight(bottom.root) {
+		return c.addIfMissing(nil, Run{0, last})
+	}
+	loose := slices.IndexFunc(steps, func(s step) bool { return s.Len() > 1 || s.First == bottom.First })
+	if loose < 2 {
+		return nil
+	}
+	return c.addIfMissing(nil, Run{steps[loose-1].First, last})
+}
+
+func (c Chain) addIfMissing(runs []Run, run Run) []Run {
+	if c.replacesRun(run) || slices.ContainsFunc(c.Merged, func(m *chainpb.Merged) bool { return m.First == run.First && m.Last == run.Last }) {
+		return runs
+	}
+	return append(runs, run)
+}
+
+// DraftMerged returns the place of a run's merged link, and the plan that gives its content.
+func (c Chain) DraftMerged(run Run) (*chainpb.Merged, *chainpb.Plan) {
+	last := c.link(run.Last)
+	return &chainpb.Merged{Chain: c.Number, First: run.First, Last: run.Last, Link: last.Hash}, c.plan(run, last.End, chainpb.Set(last.Scope))
+}

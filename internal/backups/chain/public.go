@@ -1,0 +1,39 @@
+package chain
+
+import (
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// Wanted returns the keys that a caller named, or nil if it named none.
+func Wanted(s *api.BackupSpan) (span.Set, error) {
+	if s == nil {
+		return nil, nil
+	}
+	tagged := keys.UserSpan(s.From, s.To)
+	if tagged.Empty() {
+		return nil, api.Errorf(api.Code_INVALID, "there are no keys from %q to %q: the end is excluded, and must lie after the start", s.From, s.To)
+	}
+	if size := max(len(s.From), len(s.To)); size > api.MaxKeyBytes+1 {
+		return nil, api.Errorf(api.Code_INVALID, "a bound of the span has %d bytes, and keys have at most %d", size, api.MaxKeyBytes)
+	}
+	return span.Set{tagged}, nil
+}
+
+// Public returns the link as users see it. pathOf gives a name's path in the bucket.
+func (l Link) Public(pathOf func(name string) string) *api.BackupLink {
+	return &api.BackupLink{
+		Chain: l.Chain, Link: l.Link, Start: l.Start, End: l.End, Bytes: l.Bytes,
+		Scope: bare(l.Scope), Introduced: bare(l.Introduced), Manifest: pathOf(l.Name()), Base: l.IsBase(),
+	}
+}
+
+func bare(spans []*chainpb.Span) []*api.BackupSpan {
+	var public []*api.BackupSpan
+	for _, s := range chainpb.Set(spans) {
+		public = append(public, &api.BackupSpan{From: keys.Bare(s.Start), To: keys.Bare(s.End)})
+	}
+	return public
+}

@@ -1,0 +1,104 @@
+// Package pack writes and reads the objects that hold a link's versions.
+//
+// An object is blocks laid end to end, and nothing else. A block holds versions, in key order and
+// newest first within a key, or an index of other blocks. The blocks of a link form a tree whose top
+// is in the manifest. Each reference gives its block's key bounds, place and hash, so a reader fetches
+// only the blocks that it needs, never holds more than one path of the tree, and uses no byte before
+// the manifest has vouched for it.
+//
+// A key's versions may run on across blocks and objects.
+package pack
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"strings"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/base/rows"
+)
+
+// What a reader accepts, whatever a file claims.
+const (
+	maxBlockBytes = 16 << 20
+	maxLevel      = 64
+)
+
+// Compare orders versions as a link stores them.
+func Compare(a, b rows.Entry) int {
+	if c := bytes.Compare(a.Key, b.Key); c != 0 {
+		return c
+	}
+	return cmp.Compare(b.Timestamp, a.Timestamp)
+}
+
+// check reports whether stored is the block that ref names.
+func check(ref *chainpb.Ref, stored []byte) error {
+	if sum := sha256.Sum256(stored); !bytes.Equal(sum[:], ref.Sha256) {
+		return damaged(ref, "fails its checksum")
+	}
+	return nil
+}
+
+// expand returns the content of a block that has been checked. It may overwrite stored and spare.
+func expand(ref *chainpb.Ref, stored, spare []byte) ([]byte, error) {
+	if len(ref.Key) > 0 {
+		var err error
+		if stored, err = decrypt(ref.Key, stored); err != nil {
+			return nil, damaged(ref, "cannot be decrypted")
+		}
+	}
+	switch ref.Codec {
+	case chainpb.Ref_NONE:
+		return stored, nil
+	case chainpb.Ref_SNAPPY:
+		if n, err := s2.DecodedLen(stored); err != nil || n > maxBlockBytes {
+			return nil, damaged(ref, "has an impossible size")
+		}
+		content, err := s2.Decode(spare[:cap(spare)], stored)
+		if err != nil {
+			return nil, damaged(ref, "cannot be decompressed")
+		}
+		return content, nil
+	default:
+		return nil, api.Errorf(api.Code_REFUSED, "%s uses codec %d, which this program does not know: use a newer one", ref.Object, ref.Codec)
+	}
+}
+
+// decodeIndex returns the references in an index block, which must lie below it and within its bounds.
+func decodeIndex(ref *chainpb.Ref, stored []byte) ([]*chainpb.Ref, error) {
+	content, err := expand(ref, stored, nil)
+	if err != nil {
+		return nil, err
+	}
+	var index chainpb.Index
+	if err := index.UnmarshalVT(content); err != nil || ref.Level > maxLevel {
+		return nil, damaged(ref, "is a malformed index")
+	}
+	for _, child := range index.Refs {
+		if child.Level >= ref.Level || !ref.Span().Covers(child.Span()) {
+			return nil, damaged(ref, "indexes a block outside its bounds")
+		}
+	}
+	return index.Refs, nil
+}
+
+func damaged(ref *chainpb.Ref, problem string) error {
+	return api.Errorf(api.Code_DAMAGED, "the block at byte %d of %s %s", ref.Offset, ref.Object, problem)
+}
+
+const objectSuffix = ".pack"
+
+func objectName(prefix string, n int) string { return fmt.Sprintf("%s%d%s", prefix, n, objectSuffix) }
+
+// WriterOf returns the prefix of the Writer that made an object, or false if name is not such an object's.
+// The prefix must not end in a digit.
+func WriterOf(name string) (prefix string, ok bool) {
+	numbered, ok := strings.CutSuffix(name, objectSuffix)
+	return strings.TrimRight(numbered, "0123456789"), ok
+}

@@ -1,0 +1,190 @@
+package pack
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// Limits shape what a Writer writes, and never what a reader gets from it. Zero means the default.
+type Limits struct {
+	// BlockBytes is the uncompressed size at which a block ends. The default is 64 KiB.
+	BlockBytes int
+	// ObjectBytes is the most that an object takes, unless one block is larger. The default is 4 MiB.
+	ObjectBytes int
+	// IndexRefs is the most references in an index block, at least 2. The default is 256.
+	IndexRefs int
+}
+
+func (l Limits) withDefaults() Limits {
+	return Limits{cmp.Or(l.BlockBytes, 64<<10), cmp.Or(l.ObjectBytes, 4<<20), max(cmp.Or(l.IndexRefs, 256), 2)}
+}
+
+// maxEntryBytes bounds one version with its lengths, timestamp and mark.
+const maxEntryBytes = api.MaxKeyBytes + api.MaxValueBytes + 64
+
+// BufferBytes returns the most that a Writer holds: an object, and a block before and after compression.
+func (l Limits) BufferBytes() int {
+	l = l.withDefaults()
+	return l.ObjectBytes + 2*(l.BlockBytes+maxEntryBytes)
+}
+
+// Writer packs runs of versions into objects. Many runs share an object, and a run may fill many.
+// Nothing that it returns is stored until Close succeeds. After an error it must be dropped.
+type Writer struct {
+	store  blob.Store
+	prefix string
+	limits Limits
+
+	block       []byte
+	first, last rows.Entry // of the block; last stays until the run ends, to check the order
+	run         []*chainpb.Ref
+	leaves      int // how many of the newest refs in run name blocks of versions
+
+	compressed []byte
+	object     []byte
+	objects    int
+	name       string
+	stored     uint64
+}
+
+// NewWriter returns a writer whose objects' names start with prefix, which no other writer may have.
+func NewWriter(store blob.Store, prefix string, limits Limits) *Writer {
+	return &Writer{store: store, prefix: prefix, limits: limits.withDefaults(), name: objectName(prefix, 0)}
+}
+
+// Add appends a version to the run. It keeps nothing of e.
+func (w *Writer) Add(ctx context.Context, e rows.Entry) error {
+	if len(w.last.Key) > 0 && Compare(w.last, e) >= 0 {
+		return api.Errorf(api.Code_INTERNAL, "the version of %q at %d was exported out of order", keys.Bare(e.Key), e.Timestamp)
+	}
+	if len(w.block) == 0 {
+		w.first.Key = slices.Clone(e.Key)
+	}
+	w.last.Key, w.last.Timestamp = append(w.last.Key[:0], e.Key...), e.Timestamp
+	if w.block = rows.Append(w.block, e); len(w.block) < w.limits.BlockBytes {
+		return nil
+	}
+	return w.endBlock(ctx)
+}
+
+func (w *Writer) endBlock(ctx context.Context) error {
+	if len(w.block) == 0 {
+		return nil
+	}
+	ref := &chainpb.Ref{Start: w.first.Key, End: span.Next(w.last.Key), Weight: uint64(len(w.block))}
+	if err := w.place(ctx, ref, w.block); err != nil {
+		return err
+	}
+	w.block, w.run = w.block[:0], append(w.run, ref)
+	if w.leaves++; w.leaves < w.limits.IndexRefs {
+		return nil
+	}
+	from := len(w.run) - w.leaves
+	index, err := w.index(ctx, w.run[from:])
+	w.run, w.leaves = append(w.run[:from], index), 0
+	return err
+}
+
+// runRefs is how many references a run may have before they go into an index. A small run, the usual
+// case in an incremental, then costs a reader no round trip of its own.
+const runRefs = 8
+
+// EndRun returns a few references that hold the run, in key order, and starts the next run.
+func (w *Writer) EndRun(ctx context.Context) ([]*chainpb.Ref, error) {
+	run, err := w.Cut(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return w.Fold(ctx, run, runRefs)
+}
+
+// Cut is EndRun for a caller that will Fold the references itself.
+func (w *Writer) Cut(ctx context.Context) ([]*chainpb.Ref, error) {
+	err := w.endBlock(ctx)
+	run := w.run
+	w.run, w.leaves, w.last.Key = nil, 0, w.last.Key[:0]
+	return run, err
+}
+
+// Fold puts refs, which are in key order, beneath index blocks until no more than limit are on top.
+func (w *Writer) Fold(ctx context.Context, refs []*chainpb.Ref, limit int) ([]*chainpb.Ref, error) {
+	for len(refs) > min(limit, w.limits.IndexRefs) {
+		var above []*chainpb.Ref
+		for children := range slices.Chunk(refs, w.limits.IndexRefs) {
+			index, err := w.index(ctx, children)
+			if err != nil {
+				return nil, err
+			}
+			above = append(above, index)
+		}
+		refs = above
+	}
+	return refs, nil
+}
+
+func (w *Writer) index(ctx context.Context, children []*chainpb.Ref) (*chainpb.Ref, error) {
+	ref := &chainpb.Ref{Start: children[0].Start, End: children[len(children)-1].End, Weight: chainpb.Weight(children)}
+	for _, child := range children {
+		ref.Level = max(ref.Level, child.Level+1)
+	}
+	content, err := (&chainpb.Index{Refs: children}).MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	return ref, w.place(ctx, ref, content)
+}
+
+// place appends a block to the object, and notes in ref where it is.
+func (w *Writer) place(ctx context.Context, ref *chainpb.Ref, content []byte) error {
+	if w.compressed = s2.EncodeSnappy(w.compressed[:cap(w.compressed)], content); len(w.compressed) < len(content) {
+		content, ref.Codec = w.compressed, chainpb.Ref_SNAPPY
+	}
+	if _, secret := w.store.(Confidential); secret {
+		ref.Key, w.compressed = encrypt(w.compressed[:0], content)
+		content = w.compressed
+	}
+	if len(w.object)+len(content) > w.limits.ObjectBytes {
+		if err := w.endObject(ctx); err != nil {
+			return err
+		}
+	}
+	// One step to the full size leaves less garbage than growing by halves.
+	if need := len(w.object) + len(content); need > cap(w.object) && need > w.limits.ObjectBytes/16 {
+		w.object = append(make([]byte, 0, max(need, w.limits.ObjectBytes)), w.object...)
+	}
+	sum := sha256.Sum256(content)
+	ref.Object, ref.Offset, ref.Size, ref.Sha256 = w.name, uint64(len(w.object)), uint32(len(content)), sum[:]
+	w.object = append(w.object, content...)
+	return nil
+}
+
+func (w *Writer) endObject(ctx context.Context) error {
+	if len(w.object) == 0 {
+		return nil
+	}
+	if err := w.store.Put(ctx, w.name, w.object); err != nil {
+		return fmt.Errorf("storing %s: %w", w.name, err)
+	}
+	w.stored += uint64(len(w.object))
+	w.objects++
+	w.object, w.name = w.object[:0], objectName(w.prefix, w.objects)
+	return nil
+}
+
+// Close stores the last object, after the last EndRun or Fold, and returns the size of all of them.
+func (w *Writer) Close(ctx context.Context) (uint64, error) {
+	err := w.endObject(ctx)
+	return w.stored, err
+}

@@ -1,0 +1,72 @@
+// Package keys lays out the cluster's key space. The first byte of every key is a tag that keeps
+// users' keys apart from the system's. No range crosses a tag.
+package keys
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+const (
+	directoryTag = iota + 1
+	systemTag
+	txnTag
+	userTag
+)
+
+// The four parts of the key space. A new cluster has one range for each, numbered in this order.
+var (
+	// Directory holds the ranges' descriptors. It is range 1 and never splits.
+	Directory = span.Prefix([]byte{directoryTag})
+	// Systems holds the cluster's own tables, such as members and jobs.
+	Systems = span.Prefix([]byte{systemTag})
+	// Txns anchors the outcomes of transactions that callers named themselves.
+	Txns = span.Prefix([]byte{txnTag})
+	// Users holds users' keys.
+	Users = span.Prefix([]byte{userTag})
+)
+
+// All is the whole key space.
+var All = span.Span{Start: Directory.Start, End: Users.End}
+
+// The counters of range IDs and of node numbers, each a decimal number.
+var (
+	RangeCounter = System("counter", []byte("range"))
+	NodeCounter  = System("node_counter", []byte("last"))
+)
+
+// FirstFreeRangeID is the lowest ID that a split may use.
+const FirstFreeRangeID = 5
+
+// User returns the tagged form of a user's key.
+func User(key []byte) []byte { return AppendUser(make([]byte, 0, len(key)+1), key) }
+
+// AppendUser appends what User returns.
+func AppendUser(dst, key []byte) []byte { return append(append(dst, userTag), key...) }
+
+// UserSpan returns the tagged form of a user's span, in which an empty end is unbounded.
+func UserSpan(from, to []byte) span.Span {
+	if len(to) == 0 {
+		return span.Span{Start: User(from), End: Users.End}
+	}
+	return span.Span{Start: User(from), End: User(to)}
+}
+
+// Bare returns a key or a span's bound as users see it. Both ends of Users come out empty.
+func Bare(key []byte) []byte { return key[1:] }
+
+// System returns the key of a row in one of the cluster's own tables.
+func System(table string, row []byte) []byte {
+	return slices.Clip(append(append(append([]byte{systemTag}, table...), '/'), row...))
+}
+
+// Table returns the span of one of the cluster's own tables.
+func Table(table string) span.Span { return span.Prefix(System(table, nil)) }
+
+// Txn returns the anchor for a caller's own transaction ID. Hashing spreads them over ranges.
+func Txn(name string) []byte {
+	sum := sha256.Sum256([]byte(name))
+	return append([]byte{txnTag}, sum[:]...)
+}

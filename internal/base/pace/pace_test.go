@@ -1,0 +1,31 @@
+package pace_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/base/pace"
+)
+
+func TestPacerHoldsOnlyAfterACrowd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = time.Millisecond
+		p := pace.New(limit)
+		held := func(length int) time.Duration {
+			began := time.Now()
+			for i := range length {
+				p.Added(i + 1)
+			}
+			require.True(t, p.Wait(nil))
+			p.Taken(length)
+			return time.Since(began)
+		}
+		require.Zero(t, held(1)+held(1), "a lone caller")
+		require.Zero(t, held(20)+held(20), "the same callers came back")
+		require.Equal(t, limit, held(3), "fewer came back")
+		require.Zero(t, held(1))
+	})
+}

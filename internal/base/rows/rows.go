@@ -1,0 +1,113 @@
+// Package rows packs many versions into one byte slice, for imports and exports.
+//
+// A block is a sequence of entries. Each is four unsigned varints (the key's length; the value's
+// length times two, plus one for a deletion; the timestamp; the import), then the key and the value.
+package rows
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+// Entry is one version of a key.
+type Entry struct {
+	Key, Value []byte
+	Timestamp  hlc.Timestamp
+	// Import is the job that ingested the version, or zero for a transaction's write.
+	Import  uint64
+	Deleted bool
+}
+
+// Dormant reports whether e is an import's row that does not show even if the import commits. An import
+// deletes nothing, so such a row has Deleted set, and keeps its value.
+func (e Entry) Dormant() bool { return e.Import != 0 && e.Deleted }
+
+// Origin says where in its import's input a row came from, or is zero. Only a block that is to be ingested
+// has origins. Its request names the import, so they travel in that field.
+func (e Entry) Origin() uint64 { return e.Import }
+
+// WithOrigin returns e as a block that is to be ingested holds it.
+func (e Entry) WithOrigin(origin uint64) Entry {
+	e.Import = origin
+	return e
+}
+
+// Append adds e to a block.
+func Append(block []byte, e Entry) []byte {
+	size := uint64(len(e.Value)) << 1
+	if e.Deleted {
+		size |= 1
+	}
+	block = binary.AppendUvarint(block, uint64(len(e.Key)))
+	block = binary.AppendUvarint(block, size)
+	block = binary.AppendUvarint(block, e.Timestamp)
+	block = binary.AppendUvarint(block, e.Import)
+	return append(append(block, e.Key...), e.Value...)
+}
+
+var errMalformed = api.Errorf(api.Code_DAMAGED, "a block of rows is malformed")
+
+// Cut returns a block's first entry, which points into the block, and the entries after it.
+func Cut(block []byte) (first Entry, rest []byte, err error) {
+	var head [4]uint64
+	for i := range head {
+		if len(block) > 0 && block[0] < 0x80 {
+			head[i], block = uint64(block[0]), block[1:]
+			continue
+		}
+		value, n := longUvarint(block)
+		if n <= 0 {
+			return Entry{}, nil, errMalformed
+		}
+		head[i], block = value, block[n:]
+	}
+	keyEnd, valueSize := head[0], head[1]>>1
+	if keyEnd > uint64(len(block)) || valueSize > uint64(len(block))-keyEnd {
+		return Entry{}, nil, errMalformed
+	}
+	end := keyEnd + valueSize
+	return Entry{
+		Key: block[:keyEnd:keyEnd], Value: block[keyEnd:end:end],
+		Timestamp: head[2], Import: head[3], Deleted: head[1]&1 != 0,
+	}, block[end:], nil
+}
+
+// longUvarint is binary.Uvarint, but quick for the nine bytes that timestamps and imports' IDs take.
+func longUvarint(b []byte) (uint64, int) {
+	const more = 0x8080808080808080
+	if len(b) < 9 || b[8] >= 0x80 || binary.LittleEndian.Uint64(b)&more != more {
+		return binary.Uvarint(b)
+	}
+	x := binary.LittleEndian.Uint64(b)
+	x = x&0x007f007f007f007f | x&0x7f007f007f007f00>>1
+	x = x&0x00003fff00003fff | x&0x3fff00003fff0000>>2
+	return x&0x0fffffff | x&0x0fffffff00000000>>4 | uint64(b[8])<<56, 9
+}
+
+// Head returns a block's entries up to the one at which they reach size bytes, and the key of the next, if any.
+func Head(block []byte, size int) (head, next []byte, err error) {
+	for rest := block; len(rest) > 0; {
+		e, after, err := Cut(rest)
+		if taken := len(block) - len(rest); err != nil || taken >= size {
+			return block[:taken], e.Key, err
+		}
+		rest = after
+	}
+	return block, nil, nil
+}
+
+// All yields a block's entries. It ends after yielding an error.
+func All(block []byte) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for len(block) > 0 {
+			e, rest, err := Cut(block)
+			if !yield(e, err) {
+				return
+			}
+			block = rest
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package apijson_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/client/apijson"
+)
+
+func TestOutput(t *testing.T) {
+	notCovered := &api.Error{Code: api.Code_NOT_COVERED, Message: "too old", Windows: []*api.Window{{Start: 5, End: 9}}}
+	for want, object := range map[string]apijson.Object{
+		`{"key":"a<b","value":""}`:                          apijson.Row([]byte("a<b"), nil),
+		`{"key_base64":"/w==","value":"é\n"}`:               apijson.Row([]byte{0xff}, []byte("é\n")),
+		`{"timestamp":"9007199254740993","deleted":true}`:   apijson.Version(1<<53+1, nil, true),
+		`{"timestamp":"7","value_base64":"gA=="}`:           apijson.Version(7, []byte{0x80}, false),
+		`{"from":"","to":""}`:                               apijson.Span(nil, nil),
+		`{"state":"aborted"}`:                               apijson.Outcome("aborted", 0),
+		`{"error":{"code":"conflict","message":"put: no"}}`: apijson.Error(fmt.Errorf("put: %w", api.Errorf(api.Code_CONFLICT, "no"))),
+
+		`{"error":{"code":"not_covered","message":"too old","windows":[{"start":"5","end":"9"}]}}`: apijson.Error(notCovered),
+	} {
+		var out strings.Builder
+		require.NoError(t, apijson.Write(&out, object))
+		require.Equal(t, want+"\n", out.String())
+	}
+}
+
+// No time may come out as zero, which would read the present in its place.
+func TestParseTime(t *testing.T) {
+	now := time.Unix(1000, 0)
+	for text, want := range map[string]hlc.Timestamp{
+		"1799109366000000001":            1799109366000000001,
+		"1970-01-01T01:00:02.5+01:00":    2_500_000_000,
+		"-5m":                            700_000_000_000,
+		"-0s":                            1000_000_000_000,
+		"0":                              1,
+		"1970-01-01T00:00:00Z":           1,
+		"0001-01-01T00:00:00Z":           1,
+		"-1000h":                         1,
+		"9999-01-01T00:00:00Z":           hlc.Max,
+		"999999999999999999999999999999": hlc.Max,
+	} {
+		got, err := apijson.ParseTime(text, now)
+		require.NoError(t, err, text)
+		require.Equal(t, want, got, text)
+	}
+	for _, text := range []string{"", "5m", "-5", "latest", "2027-01-05", "1.5", "999999999999999999999999x"} {
+		_, err := apijson.ParseTime(text, now)
+		require.True(t, api.HasCode(err, api.Code_INVALID), "%q gave %v", text, err)
+	}
+}
+
+const fullTxn = `{"id":"x","if":[{"key":"a","value":""},{"key_base64":"/w==","absent":true}],
+	"then":[{"put":{"key":"a","value_base64":"gA=="}},{"delete":{"key":"b"}},{"add":{"key":"n","delta":"-9007199254740993"}}],
+	"get":[{"key":"g"}],"read_timestamp":"12","reads":[{"key":"r"},{"prefix":"p/"},{"from":"f","to":""}]}`
+
+func TestReadTxn(t *testing.T) {
+	req, err := apijson.ReadTxn(strings.NewReader("\uFEFF" + fullTxn + "\n"))
+	require.NoError(t, err)
+	require.Equal(t, &api.TxnRequest{
+		Id:         "x",
+		Conditions: []*api.TxnRequest_Condition{{Key: []byte("a"), Value: []byte{}}, {Key: []byte{0xff}, Absent: true}},
+		Writes: []*api.TxnRequest_Write{
+			{Key: []byte("a"), Value: []byte{0x80}},
+			{Kind: api.TxnRequest_Write_DELETE, Key: []byte("b")},
+			{Kind: api.TxnRequest_Write_ADD, Key: []byte("n"), Delta: -(1<<53 + 1)},
+		},
+		Gets:          [][]byte{[]byte("g")},
+		ReadTimestamp: 12,
+		ReadKeys:      [][]byte{[]byte("r")},
+		ReadSpans:     []*api.KeySpan{{From: []byte("p/"), To: []byte("p0")}, {From: []byte("f"), To: []byte{}}},
+	}, req)
+}
+
+func TestReadTxnRefusesWhatItWouldHaveToGuess(t *testing.T) {
+	for text, cause := range map[string]string{
+		``:                         "JSON object",
+		`null`:                     "JSON object",
+		`{"then":[`:                "not valid",
+		`{"iff":[]}`:               `unknown field "iff"`,
+		`{} {}`:                    "more after",
+		"{\"id\":\"\xff\"}":        "UTF-8",
+		`{"if":[{"key":"a"}]}`:     "either",
+		`{"then":[{}]}`:            "exactly one",
+		`{"then":[{"delete":{}}]}`: `"key" is missing`,
+		`{"read_timestamp":12}`:    `"read_timestamp" cannot be a JSON number`,
+
+		`{"if":[{"key":"a","value":"v"}],"if":[]}`:                           "twice",
+		`{"then":[{"put":{"key":"a","value":"\ud800"}}]}`:                    "surrogate",
+		`{"if":[{"key":"a","value":"v","absent":true}]}`:                     "either",
+		`{"then":[{"put":{"key":"a"}}]}`:                                     `no "value"`,
+		`{"then":[{"put":{"key":"a","value":5}}]}`:                           `"value" cannot be a JSON number`,
+		`{"then":[{"put":{"key":"a","value":"v","value_base64":"dg=="}}]}`:   "not both",
+		`{"then":[{"put":{"key":"a","value_base64":"!"}}]}`:                  "base64",
+		`{"then":[{"put":{"key":"a","value":"v"},"delete":{"key":"b"}}]}`:    "exactly one",
+		`{"then":[{"add":{"key":"a","delta":1.5}}]}`:                         "64-bit integer",
+		`{"read_timestamp":"1","reads":[{"key":"a","prefix":"a"}]}`:          "not both",
+		`{"read_timestamp":"1","reads":[{"prefix":"a","from":"a","to":""}]}`: "not both",
+	} {
+		_, err := apijson.ReadTxn(strings.NewReader(text))
+		require.ErrorContains(t, err, cause, text)
+		require.True(t, api.HasCode(err, api.Code_INVALID), text)
+	}
+}
+
+func TestEscapesThatAreText(t *testing.T) {
+	req, err := apijson.ReadGet(strings.NewReader(`{"key":"\ud83d\ude9a \\ud800 \ufffd"}`))
+	require.NoError(t, err)
+	require.Equal(t, "🚚 \\ud800 \uFFFD", string(req.Key))
+}
+
+func FuzzReadTxn(f *testing.F) {
+	f.Add(fullTxn)
+	f.Fuzz(func(t *testing.T, text string) {
+		req, err := apijson.ReadTxn(strings.NewReader(text))
+		if err != nil {
+			require.True(t, api.HasCode(err, api.Code_INVALID), err)
+			return
+		}
+		require.NotContains(t, req.Writes, (*api.TxnRequest_Write)(nil))
+	})
+}

@@ -1,0 +1,91 @@
+package apijson
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+// maxRequestBytes leaves room for the largest transaction with every byte escaped.
+const maxRequestBytes = 8 * api.MaxTxnBytes
+
+func invalid(format string, args ...any) error { return api.Errorf(api.Code_INVALID, format, args...) }
+
+// decode reads exactly one JSON object. It refuses what package json would change or drop without a
+// word, since that could be a condition or part of a key: misspelt and repeated fields, and strings
+// that are not text.
+func decode(r io.Reader, into any) error {
+	text, err := io.ReadAll(io.LimitReader(r, maxRequestBytes+1))
+	size := len(text)
+	text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\uFEFF")))
+	switch {
+	case err != nil:
+		return invalid("reading the request: %v", err)
+	case size > maxRequestBytes:
+		return invalid("the request is over the limit of %d bytes of JSON; a transaction holds at most 16 MiB", maxRequestBytes)
+	case !utf8.Valid(text):
+		return invalid("the request is not UTF-8; put other bytes in key_base64 or value_base64")
+	case !bytes.HasPrefix(text, []byte("{")):
+		return invalid("the request must be a JSON object")
+	case hasLoneSurrogate(text):
+		return invalid("the request has half of a surrogate pair; put what is not text in key_base64 or value_base64")
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	err = decoder.Decode(into)
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return invalid("the request's field %q cannot be a JSON %s", wrong.Field[strings.LastIndexByte(wrong.Field, '.')+1:], wrong.Value)
+	}
+	if err != nil {
+		return invalid("the request is not valid: %s", strings.TrimPrefix(err.Error(), "json: "))
+	}
+	if decoder.InputOffset() != int64(len(text)) {
+		return invalid("the request has more after its one JSON object")
+	}
+	tokens := json.NewDecoder(bytes.NewReader(text))
+	tokens.UseNumber()
+	return checkFieldsOnce(tokens)
+}
+
+var (
+	surrogate = regexp.MustCompile(`\\u[dD][89a-fA-F]`)
+	// wholeEscape matches the escapes that could be mistaken for half of a surrogate pair.
+	wholeEscape = regexp.MustCompile(`\\\\|\\u[dD][89abAB]..\\u[dD][c-fC-F]..`)
+)
+
+func hasLoneSurrogate(text []byte) bool {
+	return surrogate.Match(text) && surrogate.Match(wholeEscape.ReplaceAll(text, nil))
+}
+
+// checkFieldsOnce walks one value, which is known to be valid, and refuses a field given twice.
+func checkFieldsOnce(tokens *json.Decoder) error {
+	open, err := tokens.Token()
+	if _, nested := open.(json.Delim); !nested {
+		return err
+	}
+	seen := map[string]bool{}
+	for tokens.More() {
+		if open == json.Delim('{') {
+			token, err := tokens.Token()
+			if err != nil {
+				return err
+			}
+			name, _ := token.(string)
+			if name = strings.ToLower(name); seen[name] {
+				return invalid("the request has the field %q twice in one object", name)
+			}
+			seen[name] = true
+		}
+		if err := checkFieldsOnce(tokens); err != nil {
+			return err
+		}
+	}
+	_, err = tokens.Token()
+	return err
+}

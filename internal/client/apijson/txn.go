@@ -1,0 +1,140 @@
+package apijson
+
+import (
+	"encoding/json"
+	"io"
+	"strconv"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+type rowFields struct {
+	keyFields
+	Value       *string `json:"value"`
+	ValueBase64 []byte  `json:"value_base64"`
+}
+
+type condition struct {
+	rowFields
+	Absent bool `json:"absent"`
+}
+
+type write struct {
+	Put    *rowFields `json:"put"`
+	Delete *keyFields `json:"delete"`
+	Add    *struct {
+		keyFields
+		Delta json.Number `json:"delta"`
+	} `json:"add"`
+}
+
+// read is a key or a span.
+type read struct {
+	keyFields
+	spanFields
+}
+
+// ReadTxn reads a one-shot transaction: {"id", "if", "then", "get", "read_timestamp", "reads"}.
+func ReadTxn(r io.Reader) (*api.TxnRequest, error) {
+	var in struct {
+		ID            string      `json:"id"`
+		If            []condition `json:"if"`
+		Then          []write     `json:"then"`
+		Get           []keyFields `json:"get"`
+		ReadTimestamp *string     `json:"read_timestamp"`
+		Reads         []read      `json:"reads"`
+	}
+	p := parser{decode(r, &in)}
+	req := &api.TxnRequest{Id: in.ID, ReadTimestamp: p.time(in.ReadTimestamp)}
+	for _, c := range in.If {
+		req.Conditions = append(req.Conditions, p.condition(c))
+	}
+	for _, w := range in.Then {
+		req.Writes = append(req.Writes, p.write(w))
+	}
+	for _, key := range in.Get {
+		req.Gets = append(req.Gets, p.key(key))
+	}
+	for _, read := range in.Reads {
+		key, s := p.bytes("key", read.Key, read.KeyBase64), p.span(read.spanFields)
+		switch {
+		case key == nil:
+			req.ReadSpans = append(req.ReadSpans, s)
+		case s.From != nil || s.To != nil:
+			p.fail(`each of "reads" is a key or a span, not both`)
+		default:
+			req.ReadKeys = append(req.ReadKeys, key)
+		}
+	}
+	return req, p.err
+}
+
+func (p *parser) condition(c condition) *api.TxnRequest_Condition {
+	key, value := p.key(c.keyFields), p.bytes("value", c.Value, c.ValueBase64)
+	if c.Absent == (value != nil) {
+		p.fail(`the condition on key %.64q needs either a "value" or "absent":true`, key)
+	}
+	return &api.TxnRequest_Condition{Key: key, Value: value, Absent: c.Absent}
+}
+
+func (p *parser) write(w write) *api.TxnRequest_Write {
+	var found []*api.TxnRequest_Write
+	if w.Put != nil {
+		key, value := p.key(w.Put.keyFields), p.bytes("value", w.Put.Value, w.Put.ValueBase64)
+		if value == nil {
+			p.fail(`the put of key %.64q has no "value"`, key)
+		}
+		found = append(found, &api.TxnRequest_Write{Key: key, Value: value})
+	}
+	if w.Delete != nil {
+		found = append(found, &api.TxnRequest_Write{Kind: api.TxnRequest_Write_DELETE, Key: p.key(*w.Delete)})
+	}
+	if w.Add != nil {
+		key := p.key(w.Add.keyFields)
+		delta, err := strconv.ParseInt(w.Add.Delta.String(), 10, 64)
+		if err != nil {
+			p.fail(`the add to key %.64q needs a "delta" that is a 64-bit integer`, key)
+		}
+		found = append(found, &api.TxnRequest_Write{Kind: api.TxnRequest_Write_ADD, Key: key, Delta: delta})
+	}
+	if len(found) != 1 {
+		p.fail(`each of "then" needs exactly one of "put", "delete" and "add"`)
+		return nil
+	}
+	return found[0]
+}
+
+// Found is the answer for a key that was asked for by name.
+func Found(row *api.KeyValue) Object {
+	if row.Absent {
+		return Object{}.Bytes("key", row.Key).With("absent", true)
+	}
+	return Row(row.Key, row.Value).Time("timestamp", row.Timestamp)
+}
+
+// TxnResult is the answer to a transaction.
+func TxnResult(resp *api.TxnResponse) Object {
+	out := Object{}.With("id", resp.Id).Time("timestamp", resp.Timestamp)
+	var gets, counters []Object
+	for _, row := range resp.Gets {
+		gets = append(gets, Found(row))
+	}
+	for _, row := range resp.Counters {
+		counters = append(counters, Row(row.Key, row.Value))
+	}
+	if gets != nil {
+		out = out.With("gets", gets)
+	}
+	if counters != nil {
+		out = out.With("counters", counters)
+	}
+	return out
+}
+
+// Outcome is a transaction's state, with its timestamp if it committed.
+func Outcome(state string, committed uint64) Object {
+	if committed == 0 {
+		return Object{}.With("state", state)
+	}
+	return Object{}.With("state", state).Time("timestamp", committed)
+}

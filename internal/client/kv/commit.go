@@ -1,0 +1,54 @@
+package kv
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+// UnknownOutcome is the error of a transaction that may or may not have committed.
+type UnknownOutcome struct {
+	id    string
+	cause error
+}
+
+// TxnID returns the ID under which the outcome can be asked for.
+func (e *UnknownOutcome) TxnID() string { return e.id }
+
+func (e *UnknownOutcome) Error() string {
+	return fmt.Sprintf("%v; ask for the status of transaction %s", e.cause, e.id)
+}
+
+func (e *UnknownOutcome) Unwrap() error { return e.cause }
+
+// Put sets one key's value.
+func (db *DB) Put(ctx context.Context, key, value []byte) (hlc.Timestamp, error) {
+	return db.Update(ctx, func(tx *Tx) error { return tx.Put(key, value) })
+}
+
+// Delete removes one key, whether or not it exists.
+func (db *DB) Delete(ctx context.Context, key []byte) (hlc.Timestamp, error) {
+	return db.Update(ctx, func(tx *Tx) error { return tx.Delete(key) })
+}
+
+// commit sends a transaction. ownID is the caller's name for it, if it has one.
+func (db *DB) commit(ctx context.Context, ownID string, c *wire.Commit, urgent bool) (*wire.Response, error) {
+	if err := checkTxnBytes(c.Txn.Bytes()); err != nil {
+		return nil, err
+	}
+	resp, err := db.router.SendCommit(ctx, c, urgent)
+	if api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
+		return nil, &UnknownOutcome{id: shownID(ownID, c.Id), cause: err}
+	}
+	return resp, err
+}
+
+func shownID(ownID string, id *wire.TxnID) string {
+	if ownID != "" {
+		return ownID
+	}
+	return formatID(id)
+}

@@ -1,0 +1,167 @@
+package kv
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/probe"
+)
+
+// readWindow bounds the reads that GetMany has in flight.
+const readWindow = 512
+
+var getManyReread = probe.New("get_many_read_again")
+
+// Get returns a key's value as of at, or at present if that is zero. An absent key is NOT_FOUND.
+func (db *DB) Get(ctx context.Context, key []byte, at hlc.Timestamp) (*wire.Row, error) {
+	row, _, err := db.Read(ctx, key, at)
+	if err != nil {
+		return nil, err
+	}
+	return live(row)
+}
+
+// Read is like Get, but returns an absent key as a deleted row, and also the read's timestamp.
+func (db *DB) Read(ctx context.Context, key []byte, at hlc.Timestamp) (*wire.Row, hlc.Timestamp, error) {
+	found, err := db.Find(ctx, key, at)
+	if err != nil {
+		return nil, 0, err
+	}
+	return &wire.Row{Key: key, Value: found.Value, Timestamp: found.Timestamp, Deleted: found.Deleted}, found.ReadAt, nil
+}
+
+// Find is Read without a message to allocate.
+func (db *DB) Find(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Found, error) {
+	if err := checkKey(key); err != nil {
+		return wire.Found{}, err
+	}
+	return db.router.Get(ctx, key, at)
+}
+
+func getRequest(key []byte, at, uncertainUntil hlc.Timestamp, lockOwner uint64) *wire.Request {
+	both := &struct { // one allocation
+		req wire.Request
+		get wire.Get
+	}{}
+	both.get.Timestamp, both.get.UncertainUntil, both.get.LockOwner = at, uncertainUntil, lockOwner
+	both.req.Key, both.req.Get = key, &both.get
+	return &both.req
+}
+
+func rowOf(key []byte, resp *wire.Response) *wire.Row {
+	if len(resp.Rows) == 0 {
+		return &wire.Row{Key: key, Deleted: true}
+	}
+	resp.Rows[0].Key = key
+	return resp.Rows[0]
+}
+
+func live(row *wire.Row) (*wire.Row, error) {
+	if row.Deleted {
+		return nil, NotFound(row.Key)
+	}
+	return row, nil
+}
+
+// NotFound returns the error for an absent key.
+func NotFound(key []byte) error {
+	return api.Errorf(api.Code_NOT_FOUND, "key %.256q not found", keys.Bare(key))
+}
+
+// GetMany reads keys in one snapshot, and returns a row for each: a deleted one if it is absent.
+func (db *DB) GetMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([]*wire.Row, error) {
+	for _, key := range wanted {
+		if err := checkKey(key); err != nil {
+			return nil, err
+		}
+	}
+	rows, responses, err := db.readAll(ctx, wanted, at)
+	if err != nil || at != 0 {
+		return rows, err
+	}
+
+	// Each row holds from its own timestamp up to its read's. So at the newest row's timestamp, all
+	// are right but those that were read below it. A key with no version is known to be absent only as far
+	// back as its range's history goes, since its deletion may have been collected.
+	for i, row := range rows {
+		at = max(at, row.Timestamp, responses[i].Oldest)
+	}
+	var behind []int
+	var again [][]byte
+	for i := range rows {
+		if responses[i].Timestamp < at {
+			getManyReread.Hit()
+			behind, again = append(behind, i), append(again, wanted[i])
+		}
+	}
+	reread, _, err := db.readAll(ctx, again, at)
+	for i, row := range reread {
+		rows[behind[i]] = row
+	}
+	return rows, ifAhead(err, at)
+}
+
+// readAll is Read for each of several keys.
+func (db *DB) readAll(ctx context.Context, wanted [][]byte, at hlc.Timestamp) (rows []*wire.Row, all []*wire.Response, err error) {
+	rows, all = make([]*wire.Row, 0, len(wanted)), make([]*wire.Response, 0, len(wanted))
+	for window := range slices.Chunk(wanted, readWindow) {
+		reads := make([]*wire.Request, len(window))
+		for i, key := range window {
+			reads[i] = getRequest(key, at, 0, 0)
+		}
+		responses, err := db.doReads(ctx, reads)
+		if err != nil {
+			return nil, nil, err
+		}
+		for i, resp := range responses {
+			rows, all = append(rows, rowOf(window[i], resp)), append(all, resp)
+		}
+	}
+	return rows, all, nil
+}
+
+func (db *DB) doReads(ctx context.Context, reads []*wire.Request) ([]*wire.Response, error) {
+	responses := db.router.TryReads(ctx, reads)
+	var left []int
+	for i, resp := range responses {
+		if resp == nil {
+			left = append(left, i)
+		}
+	}
+	return responses, inParallel(ctx, len(left), fanOut, func(ctx context.Context, i int) (err error) {
+		responses[left[i]], err = db.router.Do(ctx, reads[left[i]])
+		return err
+	})
+}
+
+// History yields a key's kept versions up to at, deletions included, newest first.
+func (db *DB) History(ctx context.Context, key []byte, at hlc.Timestamp) iter.Seq2[*wire.Row, error] {
+	return func(yield func(*wire.Row, error) bool) {
+		if err := checkKey(key); err != nil {
+			yield(nil, err)
+			return
+		}
+		for next := (&wire.History{Timestamp: at}); next != nil; {
+			resp, err := db.page(ctx, &wire.Request{Key: key, History: next})
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, row := range resp.Rows {
+				row.Key = key
+				if !yield(row, nil) {
+					return
+				}
+			}
+			next = nil
+			if resp.ResumeBelow != 0 {
+				next = &wire.History{Timestamp: resp.Timestamp, Below: resp.ResumeBelow}
+			}
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package kv
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/probe"
+)
+
+var resultsRecovered = probe.New("txn_results_recovered")
+
+// Exec commits a one-shot transaction on users' keys, in one round trip.
+func (db *DB) Exec(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
+	txn, err := taggedTxn(req)
+	if err != nil {
+		return nil, err
+	}
+	for tries := 1; ; tries++ {
+		c, err := db.identify(req.Id, txn)
+		if err != nil {
+			return nil, err
+		}
+		resp, err := db.commit(ctx, req.Id, c, false)
+		if err == nil {
+			return db.results(ctx, shownID(req.Id, c.Id), txn, resp)
+		}
+		// Stale reads stay stale, and a caller's own ID stays aborted.
+		final := api.HasCode(err, api.Code_CONFLICT) && len(txn.Reads) > 0 || api.HasCode(err, api.Code_ABORTED) && req.Id != ""
+		if final || !mayRunAgain(err) {
+			return nil, err
+		}
+		if err := backOff(ctx, tries, err); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// identify puts a transaction under the caller's own ID or, without one, a new ID.
+func (db *DB) identify(name string, txn *wire.Txn) (*wire.Commit, error) {
+	anchor := firstKey(txn)
+	if anchor == nil {
+		return nil, api.Errorf(api.Code_INVALID, "the transaction is empty: it needs a write, a condition or a read")
+	}
+	if name == "" {
+		return &wire.Commit{Id: db.newID(anchor), Txn: txn}, nil
+	}
+	id, err := ownID(name)
+	if err != nil {
+		return nil, err
+	}
+	content, err := txn.MarshalVT()
+	digest := sha256.Sum256(content)
+	return &wire.Commit{Id: id, Txn: txn, Digest: digest[:]}, err
+}
+
+func firstKey(txn *wire.Txn) []byte {
+	switch {
+	case len(txn.Writes) > 0:
+		return txn.Writes[0].Key
+	case len(txn.Conditions) > 0:
+		return txn.Conditions[0].Key
+	case len(txn.Gets) > 0:
+		return txn.Gets[0]
+	case len(txn.Reads) > 0:
+		// A span's bound may be too short or too long for a key.
+		if start := txn.Reads[0].Start; checkKey(start) == nil {
+			return start
+		}
+		return keys.User([]byte{0})
+	}
+	return nil
+}
+
+// results returns what a committed transaction got and counted.
+func (db *DB) results(ctx context.Context, id string, txn *wire.Txn, resp *wire.Response) (*api.TxnResponse, error) {
+	named := slices.Clone(txn.Gets)
+	for _, w := range txn.Writes {
+		if w.Kind == wire.Write_ADD {
+			named = append(named, w.Key)
+		}
+	}
+	rows := resp.Rows
+	if len(rows) != len(named) {
+		var err error
+		if rows, err = db.recoverRows(ctx, named, len(txn.Gets), resp.Timestamp); err != nil {
+			// Any other code would tell the caller that nothing was applied.
+			return nil, &UnknownOutcome{id: id, cause: api.Errorf(api.Code_OUTCOME_UNKNOWN,
+				"the transaction committed at %d, but its results could not be read back: %v", resp.Timestamp, err)}
+		}
+	}
+	public := make([]*api.KeyValue, len(rows))
+	for i, row := range rows {
+		row.Key = named[i]
+		if i >= len(txn.Gets) {
+			row.Timestamp = resp.Timestamp
+		}
+		public[i] = PublicRow(row)
+	}
+	n := len(txn.Gets)
+	return &api.TxnResponse{Id: id, Timestamp: resp.Timestamp, Gets: public[:n:n], Counters: public[n:]}, nil
+}
+
+// recoverRows reads the results of a commit whose reply was lost, and whose ID was generated, from
+// history: the gets just below its timestamp, and the counters at it.
+func (db *DB) recoverRows(ctx context.Context, named [][]byte, gets int, committed hlc.Timestamp) ([]*wire.Row, error) {
+	resultsRecovered.Hit()
+	before, err := db.GetMany(ctx, named[:gets], committed-1)
+	if err != nil {
+		return nil, err
+	}
+	after, err := db.GetMany(ctx, named[gets:], committed)
+	return append(before, after...), err
+}

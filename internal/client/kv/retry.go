@@ -1,0 +1,115 @@
+package kv
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+const (
+	firstBackoff = 500 * time.Microsecond
+	maxBackoff   = 250 * time.Millisecond
+	// settleAfter is how many snapshots in a row may be lost before the next one relies on clocks.
+	settleAfter = 4
+)
+
+var (
+	ranAgain        = probe.New("txn_ran_again")
+	snapshotSettled = probe.New("txn_snapshot_settled")
+)
+
+// Update runs fn in a transaction and commits it, unless fn fails. After a conflict it runs fn again,
+// until ctx ends. It never does so while an earlier run might still commit.
+func (db *DB) Update(ctx context.Context, fn func(*Tx) error) (hlc.Timestamp, error) {
+	return db.run(ctx, false, fn)
+}
+
+// View is Update for a function that only reads. However busy the keys, it needs only a few runs.
+func (db *DB) View(ctx context.Context, fn func(*Tx) error) (hlc.Timestamp, error) {
+	return db.run(ctx, true, fn)
+}
+
+func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.Timestamp, error) {
+	var (
+		wanted span.Set // what the runs that lost their snapshot tried to read
+		lost   int
+	)
+	for tries := 1; ; tries++ {
+		tx := db.Begin(ctx)
+		tx.readOnly = readOnly
+		if lost > 0 {
+			if err := tx.freshen(wanted, lost >= settleAfter); err != nil {
+				return 0, err
+			}
+		}
+		at, again, err := tx.attempt(fn)
+		if !again {
+			return at, err
+		}
+		ranAgain.Hit()
+		if s := &tx.snapshot; s.lost != nil {
+			wanted, lost = s.set(append(wanted, s.lost.Span())...), lost+1
+		} else {
+			wanted, lost = nil, 0
+		}
+		if err := backOff(ctx, tries, err); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// attempt runs fn and ends the transaction. It reports whether a failure calls for another run.
+func (tx *Tx) attempt(fn func(*Tx) error) (at hlc.Timestamp, again bool, err error) {
+	defer tx.Rollback()
+	err = fn(tx)
+	if tx.snapshot.lost != nil {
+		// Whatever fn made of the conflict, it did not get to read what it needed.
+		return 0, true, tx.err
+	}
+	if err != nil {
+		return 0, false, err
+	}
+	at, err = tx.Commit()
+	return at, mayRunAgain(err), err
+}
+
+// mayRunAgain reports whether a commit has failed for good, and a new transaction could succeed.
+func mayRunAgain(err error) bool {
+	return api.HasCode(err, api.Code_CONFLICT) || api.HasCode(err, api.Code_ABORTED)
+}
+
+// freshen starts the snapshot at a timestamp that is fresh for wanted, so that reading those keys
+// cannot lose it. With settle it is fresh for all keys: for those in other ranges than wanted's, as
+// long as clocks agree.
+func (tx *Tx) freshen(wanted span.Set, settle bool) error {
+	at, err := tx.db.observe(tx.ctx, wanted...)
+	if err != nil {
+		return err
+	}
+	if settle {
+		snapshotSettled.Hit()
+		now, err := tx.db.router.Now(tx.ctx)
+		if err != nil {
+			return err
+		}
+		at, wanted = max(at, now), span.Set{keys.All}
+	}
+	tx.snapshot.at, tx.snapshot.fresh = at, wanted
+	return nil
+}
+
+// backOff waits for a random time that grows with tries. If ctx ends first it returns cause.
+func backOff(ctx context.Context, tries int, cause error) error {
+	if pace.Sleep(ctx, rand.N(min(firstBackoff<<min(tries-1, 16), maxBackoff))) {
+		return nil
+	}
+	return fmt.Errorf("%w; gave up after %d tries: %w", cause, tries, ctx.Err())
+}

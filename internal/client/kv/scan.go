@@ -1,0 +1,183 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+	"math"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// ScanOptions shape a scan. The zero value reads all of the span at present, in key order.
+type ScanOptions struct {
+	// At is the snapshot's timestamp. A transaction's scans ignore it.
+	At hlc.Timestamp
+	// Limit, unless zero, is the most rows to return.
+	Limit   int
+	Reverse bool
+}
+
+// Page is some of a scan's rows, perhaps none, and the timestamp of its snapshot.
+type Page struct {
+	Rows []*wire.Row
+	At   hlc.Timestamp
+}
+
+// Scan yields a span's live rows from one snapshot. An error ends it.
+func (db *DB) Scan(ctx context.Context, s span.Span, o ScanOptions) iter.Seq2[*wire.Row, error] {
+	return func(yield func(*wire.Row, error) bool) {
+		for page, err := range db.Pages(ctx, s, o) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, row := range page.Rows {
+				if !yield(row, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Pages is Scan a page at a time. It yields at least once.
+func (db *DB) Pages(ctx context.Context, s span.Span, o ScanOptions) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
+		c, err := newCursor(s, o)
+		if err != nil {
+			yield(Page{}, err)
+			return
+		}
+		if c.done() {
+			_, at, err := db.Read(ctx, span.Next(s.Start[:1]), o.At) // No rows, but the time must be covered.
+			yield(Page{At: at}, err)
+			return
+		}
+		db.yieldPages(ctx, c, o.At, yield)
+	}
+}
+
+// yieldPages fetches each page while the caller works through the one before.
+func (db *DB) yieldPages(ctx context.Context, c cursor, at hlc.Timestamp, yield func(Page, error) bool) {
+	present := at == 0
+	resp, err := db.snapshotPage(ctx, &c, at)
+	for more := true; more; {
+		if present {
+			err = ifAhead(err, at)
+		}
+		if err != nil {
+			yield(Page{}, err)
+			return
+		}
+		at = cmp.Or(at, resp.Timestamp)
+		c.pass(resp)
+		c.left -= len(resp.Rows)
+		page := Page{Rows: resp.Rows, At: at}
+		if c.done() {
+			yield(page, nil)
+			return
+		}
+		resp, err = db.pageDuring(ctx, c.request(at, 0), func() bool { more = yield(page, nil); return more })
+	}
+}
+
+// pageDuring fetches a page while work runs, and gives it up if that returns false.
+func (db *DB) pageDuring(ctx context.Context, req *wire.Request, work func() bool) (*wire.Response, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var resp *wire.Response
+	var fetch errgroup.Group
+	fetch.Go(func() (err error) {
+		resp, err = db.page(ctx, req)
+		return err
+	})
+	if !work() {
+		cancel()
+	}
+	err := fetch.Wait()
+	return resp, err
+}
+
+// snapshotPage reads the cursor's next page. If at is zero it picks a timestamp that is fresh for
+// the whole of the scan, since rows that have been yielded cannot be taken back.
+func (db *DB) snapshotPage(ctx context.Context, c *cursor, at hlc.Timestamp) (*wire.Response, error) {
+	resp, err := db.page(ctx, c.request(at, 0))
+	if err != nil || at != 0 || len(resp.Resume) == 0 || len(resp.Rows) >= c.left || c.upTo(resp.Bound).Equal(c.rest) {
+		return resp, err
+	}
+	if at, err = db.observe(ctx, c.rest); err != nil {
+		return nil, err
+	}
+	return db.page(ctx, c.request(max(at, resp.Timestamp), 0))
+}
+
+func (db *DB) page(ctx context.Context, req *wire.Request) (*wire.Response, error) {
+	ctx, cancel := db.pageContext(ctx)
+	defer cancel()
+	return db.router.Do(ctx, req)
+}
+
+// cursor is a scan's position. It is a key and no more, so ranges may split and move under it (R5).
+type cursor struct {
+	rest    span.Span
+	left    int // rows still wanted
+	reverse bool
+}
+
+func newCursor(s span.Span, o ScanOptions) (cursor, error) {
+	c := cursor{rest: s, left: o.Limit, reverse: o.Reverse}
+	if o.Limit < 0 {
+		return c, api.Errorf(api.Code_INVALID, "a scan's limit of %d is negative", o.Limit)
+	}
+	if o.Limit == 0 {
+		c.left = math.MaxInt
+	}
+	return c, checkSpan(s)
+}
+
+func (c *cursor) done() bool { return c.left <= 0 || c.rest.Empty() }
+
+func (c *cursor) request(at, uncertainUntil hlc.Timestamp) *wire.Request {
+	scan := &wire.Scan{Timestamp: at, UncertainUntil: uncertainUntil, Reverse: c.reverse}
+	if c.left < math.MaxInt32 {
+		scan.Limit = uint32(c.left)
+	}
+	return &wire.Request{Key: c.rest.Start, End: c.rest.End, Scan: scan}
+}
+
+// upTo returns the part of the rest that the scan covers before it gets to bound.
+func (c *cursor) upTo(bound []byte) span.Span {
+	if c.reverse {
+		return c.rest.Intersect(span.Span{Start: bound, End: c.rest.End})
+	}
+	return c.rest.Intersect(span.Span{Start: c.rest.Start, End: bound})
+}
+
+// pass moves past a page, and returns the keys that it covered.
+func (c *cursor) pass(resp *wire.Response) span.Span {
+	covered := c.rest
+	switch {
+	case len(resp.Resume) == 0:
+		c.rest.Start = c.rest.End
+	case c.reverse:
+		covered.Start, c.rest.End = resp.Resume, resp.Resume
+	default:
+		covered.End, c.rest.Start = resp.Resume, resp.Resume
+	}
+	return covered
+}
+
+// compare orders keys as the scan meets them.
+func (c *cursor) compare(a, b []byte) int {
+	if c.reverse {
+		return bytes.Compare(b, a)
+	}
+	return bytes.Compare(a, b)
+}

@@ -1,0 +1,132 @@
+package kv
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+var (
+	refreshed     = probe.New("txn_reads_refreshed")
+	refreshFailed = probe.New("txn_refresh_failed")
+)
+
+// snapshot is what a transaction has read. All of it held at one timestamp, at every moment.
+type snapshot struct {
+	at    hlc.Timestamp
+	reads []*wire.Span
+	// fresh is the keys in which at is known to be at or above every commit that was acknowledged
+	// before the transaction began. Elsewhere any newer version is uncertain, however much newer.
+	fresh span.Set
+	// lost is the read that could not join the others, if a refresh failed.
+	lost *wire.Span
+}
+
+func (s *snapshot) isFresh(read *wire.Span) bool {
+	return len(s.fresh) > 0 && len(s.fresh.Gaps(read.Span())) == 0
+}
+
+// fewReads is the most reads that are cheaper to check twice than to merge.
+const fewReads = 4
+
+// compactReads returns the reads, with overlaps and a scan's pages merged if there are many.
+func (s *snapshot) compactReads() []*wire.Span {
+	if len(s.reads) <= fewReads {
+		return s.reads
+	}
+	set := s.set()
+	reads := make([]*wire.Span, len(set))
+	for i, read := range set {
+		reads[i] = wire.NewSpan(read)
+		if read.IsKey() {
+			reads[i].End = nil
+		}
+	}
+	return reads
+}
+
+// set returns the keys read, together with more.
+func (s *snapshot) set(more ...span.Span) span.Set {
+	spans := slices.Grow(more, len(s.reads))
+	for _, read := range s.reads {
+		spans = append(spans, read.Span())
+	}
+	return span.NewSet(spans...)
+}
+
+// read makes a read of wanted that holds at the snapshot's timestamp, raising that if freshness
+// demands it. If the holder picked a timestamp for a scan, bound is how far that makes the snapshot
+// fresh. The caller adds what the response covers to the reads.
+func (tx *Tx) read(wanted *wire.Span, fresh bool, build func(at, uncertainUntil hlc.Timestamp) *wire.Request) (
+	resp *wire.Response, bound []byte, err error,
+) {
+	s, router := &tx.snapshot, tx.db.router
+	if s.at != 0 {
+		uncertainUntil := hlc.Max
+		if fresh {
+			uncertainUntil = 0
+		}
+		if resp, err = router.Do(tx.ctx, build(s.at, uncertainUntil)); err != nil || !resp.Uncertain {
+			return resp, nil, tx.uncovered(wanted, err)
+		}
+	}
+	// Moving just above the uncertain version could chase a hot key for ever. A read of the present
+	// is certain at once.
+	if resp, err = router.Do(tx.ctx, build(0, 0)); err != nil {
+		return nil, nil, err
+	}
+	bound = resp.Bound
+	if resp.Timestamp < s.at {
+		resp, err = router.Do(tx.ctx, build(s.at, 0))
+		return resp, bound, tx.uncovered(wanted, err)
+	}
+	if err = tx.uncovered(wanted, tx.moveUp(resp.Timestamp)); api.HasCode(err, api.Code_CONFLICT) {
+		refreshFailed.Hit()
+		tx.err, s.lost = err, wanted
+	}
+	return resp, bound, err
+}
+
+// uncovered makes a conflict of a snapshot that has passed out of the kept history, or that came from a
+// clock far ahead. The caller named no time, and a new transaction may succeed.
+func (tx *Tx) uncovered(wanted *wire.Span, err error) error {
+	if !api.HasCode(err, api.Code_NOT_COVERED) {
+		return err
+	}
+	tx.err, tx.snapshot.lost = api.Errorf(api.Code_CONFLICT, "the transaction's snapshot cannot be read: %v", err), wanted
+	return tx.err
+}
+
+// moveUp raises the snapshot's timestamp, unless what was read has changed in between.
+func (tx *Tx) moveUp(to hlc.Timestamp) error {
+	s := &tx.snapshot
+	if len(s.reads) > 0 && to > s.at {
+		reads, refresh := s.compactReads(), &wire.Refresh{From: s.at, To: to}
+		err := inParallel(tx.ctx, len(reads), fanOut, func(ctx context.Context, i int) error {
+			return tx.db.refresh(ctx, reads[i], refresh)
+		})
+		if err != nil {
+			return err
+		}
+		refreshed.Hit()
+	}
+	s.at = to
+	return nil
+}
+
+func (db *DB) refresh(ctx context.Context, read *wire.Span, refresh *wire.Refresh) error {
+	if len(read.End) == 0 {
+		_, err := db.router.Do(ctx, &wire.Request{Key: read.Start, Refresh: refresh})
+		return err
+	}
+	pieces, err := cut(read.Span(), db.router.CachedRanges(ctx, read.Span()), noLimit)
+	if err == nil {
+		_, err = db.ask(ctx, pieces, func(span.Span) *wire.Request { return &wire.Request{Refresh: refresh} })
+	}
+	return err
+}

@@ -1,0 +1,173 @@
+package kv
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+// unlockTimeout bounds the wait to give back locks, which would also end by themselves.
+const unlockTimeout = time.Second
+
+// Tx is a serializable transaction. Its writes stay in the client until Commit, and its reads see
+// them on top of one snapshot. It is not safe for concurrent use.
+type Tx struct {
+	db       *DB
+	ctx      context.Context
+	readOnly bool
+
+	snapshot snapshot
+	writes   writeSet
+	id       *wire.TxnID
+
+	lockOwner uint64
+	locked    [][]byte
+	// urgent is set once others are known to queue for one of the transaction's locks.
+	urgent bool
+
+	// err fails every further call. It is set by a conflict, by a refused write, since the others
+	// must not commit without it, and by the transaction's end.
+	err error
+
+	// Room for a typical transaction, so that its lists need no allocation.
+	readRoom   [2]*wire.Span
+	writeRoom  [4]*wire.Write
+	lockedRoom [2][]byte
+}
+
+var errEnded = api.Errorf(api.Code_INVALID, "the transaction has ended")
+
+// Begin starts a transaction, all of whose calls run under ctx. It sends nothing.
+func (db *DB) Begin(ctx context.Context) *Tx {
+	tx := &Tx{db: db, ctx: ctx}
+	tx.snapshot.reads, tx.writes.list, tx.locked = tx.readRoom[:0], tx.writeRoom[:0], tx.lockedRoom[:0]
+	return tx
+}
+
+// Get returns a key's value. An absent key is NOT_FOUND, and counts as read all the same.
+func (tx *Tx) Get(key []byte) (*wire.Row, error) { return tx.get(key, false) }
+
+// GetForUpdate is Get for a key that is about to be written. It first queues for the key's lock at
+// the holder, so that transactions on a hot key take turns instead of conflicting.
+func (tx *Tx) GetForUpdate(key []byte) (*wire.Row, error) { return tx.get(key, !tx.readOnly) }
+
+func (tx *Tx) get(key []byte, lock bool) (*wire.Row, error) {
+	if tx.err != nil {
+		return nil, tx.err
+	}
+	if err := checkKey(key); err != nil {
+		return nil, err
+	}
+	if i := tx.writes.find(key); i >= 0 {
+		return live(writtenRow(tx.writes.list[i]))
+	}
+	var owner uint64
+	if lock {
+		if tx.lockOwner == 0 {
+			tx.lockOwner = nonce()
+		}
+		owner, tx.locked = tx.lockOwner, append(tx.locked, key)
+	}
+	read := &wire.Span{Start: key}
+	// A lock is no use on a stale value, so a locking read is never certain.
+	resp, _, err := tx.read(read, !lock && tx.snapshot.isFresh(read), func(at, uncertainUntil hlc.Timestamp) *wire.Request {
+		req := getRequest(key, at, uncertainUntil, owner)
+		req.Urgent = tx.urgent
+		return req
+	})
+	if err != nil {
+		if lock && api.HasCode(err, api.Code_OVERLOADED) {
+			// An unlock would add to the load, for a lock that was hardly taken and would end by itself.
+			tx.locked = tx.locked[:len(tx.locked)-1]
+		}
+		return nil, err
+	}
+	tx.snapshot.reads, tx.urgent = append(tx.snapshot.reads, read), tx.urgent || resp.Contended
+	return live(rowOf(key, resp))
+}
+
+// Put sets a key's value.
+func (tx *Tx) Put(key, value []byte) error { return tx.write(&wire.Write{Key: key, Value: value}) }
+
+// Delete removes a key, whether or not it exists.
+func (tx *Tx) Delete(key []byte) error {
+	return tx.write(&wire.Write{Key: key, Kind: wire.Write_DELETE})
+}
+
+func (tx *Tx) write(w *wire.Write) error {
+	switch {
+	case tx.err != nil:
+	case tx.readOnly:
+		tx.err = api.Errorf(api.Code_INVALID, "the transaction is read-only; use Update to write")
+	default:
+		tx.err = tx.writes.set(w)
+	}
+	return tx.err
+}
+
+// ReadTimestamp returns the timestamp at which all reads so far hold, or zero before the first.
+// A later read may raise it.
+func (tx *Tx) ReadTimestamp() hlc.Timestamp { return tx.snapshot.at }
+
+// ID returns the transaction's ID for [DB.Status]. It has none, and this is empty, until it writes.
+func (tx *Tx) ID() string {
+	if len(tx.writes.list) == 0 {
+		return ""
+	}
+	return formatID(tx.txnID())
+}
+
+func (tx *Tx) txnID() *wire.TxnID {
+	if tx.id == nil {
+		tx.id = tx.db.newID(tx.writes.list[0].Key)
+	}
+	return tx.id
+}
+
+// Commit ends the transaction and returns its timestamp. One that wrote nothing commits at its read
+// timestamp, and sends no more than its unlocks.
+func (tx *Tx) Commit() (hlc.Timestamp, error) {
+	defer tx.Rollback()
+	if tx.err != nil {
+		return 0, tx.err
+	}
+	if len(tx.writes.list) == 0 {
+		return tx.snapshot.at, nil
+	}
+	reads := tx.snapshot.compactReads()
+	if len(reads) < len(tx.snapshot.reads) {
+		// A commit gives back the locks that its reads name, and these may have been merged into spans.
+		for _, key := range tx.locked {
+			reads = append(reads, &wire.Span{Start: key})
+		}
+	}
+	resp, err := tx.db.commit(tx.ctx, "", &wire.Commit{Id: tx.txnID(), Txn: &wire.Txn{
+		ReadTimestamp: tx.snapshot.at,
+		Reads:         reads,
+		Writes:        tx.writes.list,
+		LockOwner:     tx.lockOwner,
+	}}, tx.urgent)
+	if err != nil {
+		return 0, tx.uncovered(nil, err)
+	}
+	tx.locked = nil
+	return resp.Timestamp, nil
+}
+
+// Rollback ends the transaction without applying it. After Commit it does nothing.
+func (tx *Tx) Rollback() {
+	locked := tx.locked
+	tx.err, tx.locked = errEnded, nil
+	if len(locked) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(tx.ctx, unlockTimeout)
+	defer cancel()
+	_ = inParallel(ctx, len(locked), fanOut, func(ctx context.Context, i int) error {
+		_, err := tx.db.router.Do(ctx, &wire.Request{Key: locked[i], Urgent: tx.urgent, Unlock: &wire.Unlock{LockOwner: tx.lockOwner}})
+		return err
+	})
+}

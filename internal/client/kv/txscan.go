@@ -1,0 +1,104 @@
+package kv
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// Scan yields a span's live rows, with the writes that the transaction made before the loop began.
+// If it stops early, by its limit or by a break, only the keys that it passed count as read.
+func (tx *Tx) Scan(s span.Span, o ScanOptions) iter.Seq2[*wire.Row, error] {
+	return func(yield func(*wire.Row, error) bool) {
+		c, err := newCursor(s, o)
+		if tx.err != nil {
+			err = tx.err
+		}
+		scan := txScan{tx: tx, cursor: c, written: tx.writes.ahead(&c)}
+		for err == nil && !scan.done() {
+			err = scan.next(yield)
+		}
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+type txScan struct {
+	cursor
+	tx *Tx
+	// written is the transaction's own writes that lie ahead.
+	written []*wire.Row
+	// fresh is how far the last holder that picked a timestamp vouched for it.
+	fresh span.Span
+}
+
+// next reads and yields one page.
+func (s *txScan) next(yield func(*wire.Row, error) bool) error {
+	resp, err := s.fetch()
+	if err != nil {
+		return err
+	}
+	covered := s.pass(resp)
+	// The loop's body may read, and so move the snapshot up. Rows that are fetched but not yet
+	// yielded must be checked then too, so the whole page counts as read until the scan stops.
+	read := wire.NewSpan(covered)
+	s.tx.snapshot.reads = append(s.tx.snapshot.reads, read)
+	for _, row := range s.overlay(resp.Rows, covered) {
+		if s.tx.err != nil {
+			return s.tx.err
+		}
+		key := bytes.Clone(row.Key) // The caller may change the row.
+		if s.left--; !yield(row, nil) {
+			s.left = 0
+		}
+		if s.left > 0 {
+			continue
+		}
+		if s.reverse {
+			read.Start = key
+		} else {
+			read.End = span.Next(key)
+		}
+		break
+	}
+	return nil
+}
+
+func (s *txScan) fetch() (*wire.Response, error) {
+	for s.tx.err == nil {
+		wanted := wire.NewSpan(s.rest)
+		vouched := s.fresh.Overlaps(s.rest)
+		resp, bound, err := s.tx.read(wanted, vouched || s.tx.snapshot.isFresh(wanted), s.request)
+		if err != nil {
+			return nil, err
+		}
+		if bound != nil {
+			s.fresh, vouched = s.upTo(bound), true
+		}
+		if ahead := s.cursor; !vouched || s.fresh.Covers(ahead.pass(resp)) {
+			return resp, nil
+		}
+		s.fresh = span.Span{} // The range has grown past what its holder vouched for.
+	}
+	return nil, s.tx.err
+}
+
+// overlay returns the live rows of a page once the transaction's own writes are laid over it.
+func (s *txScan) overlay(stored []*wire.Row, covered span.Span) []*wire.Row {
+	n := 0
+	for n < len(s.written) && covered.Contains(s.written[n].Key) {
+		n++
+	}
+	if n == 0 {
+		return stored
+	}
+	rows := slices.Concat(s.written[:n], stored)
+	s.written = s.written[n:]
+	slices.SortStableFunc(rows, func(a, b *wire.Row) int { return s.compare(a.Key, b.Key) })
+	rows = slices.CompactFunc(rows, func(a, b *wire.Row) bool { return bytes.Equal(a.Key, b.Key) })
+	return slices.DeleteFunc(rows, (*wire.Row).GetDeleted)
+}

@@ -1,0 +1,273 @@
+package route
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+)
+
+var (
+	probeForwarded  = probe.New("request_forwarded")
+	probeOverloaded = probe.New("request_met_overload")
+	probeShed       = probe.New("request_failed_for_overload")
+)
+
+// Do sends a request to its range's holder, again and again if need be. It neither changes nor keeps
+// req. If the response carries an error, Do returns both. For a whole transaction, use Commit.
+func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Response, error) {
+	resp, _, err := r.Send(ctx, req)
+	return resp, err
+}
+
+// Send is Do that also reports doubt: whether a copy of the request went unanswered, and so may have
+// taken effect, or may yet, whatever the last copy's answer says.
+func (r *Router) Send(ctx context.Context, req *wire.Request) (resp *wire.Response, doubt bool, err error) {
+	c := call{router: r, req: req, result: &result{}}
+	if resp, err = c.run(ctx); err != nil {
+		return nil, c.doubt, err
+	}
+	return resp, c.doubt, resp.Err()
+}
+
+// Relay passes on a request for a router that cannot reach the holder. It makes one round of the
+// range's replicas and leaves any waiting to that router.
+func (r *Router) Relay(ctx context.Context, req *wire.Request) *wire.Response {
+	c := call{router: r, req: req, result: &result{}, relay: true}
+	var resp *wire.Response
+	if c.route, c.cause = r.lookupOne(ctx, c.key(), req.Reverse()); c.route != nil {
+		resp = c.goRound(ctx)
+	}
+	switch {
+	case c.doubt && (resp == nil || resp.Error != nil || resp.Yielded || resp.CrossesRanges):
+		// Only the sender can resolve the doubt, so it must hear of it.
+		return wire.Failure(api.Errorf(api.Code_OUTCOME_UNKNOWN, "a forwarded request went unanswered"))
+	case resp != nil:
+		return resp
+	case c.route != nil:
+		return &wire.Response{Redirect: true, Routes: []*wire.Route{c.route}}
+	default:
+		return wire.Failure(c.cause)
+	}
+}
+
+// call is one request on its way to a holder.
+type call struct {
+	course
+	router *Router
+	req    *wire.Request
+	result *result // holds the last response from another node
+	relay  bool
+
+	doubt    bool
+	strayed  bool  // a store of the route has said that it has no such range
+	refused  bool  // the last round ended with OVERLOADED
+	crowded  bool  // because of one key's queue, and not of the node
+	cause    error // why the request has not been served yet
+	silences int   // how often it has stopped waiting for a node
+	// While the call is a range's scout: that range, the holder that it last had, and since when.
+	scouting      uint64
+	missed        wire.StoreID
+	scoutingSince time.Duration
+}
+
+func (c *call) key() []byte {
+	if c.req.Reverse() {
+		return c.req.End
+	}
+	return c.req.Key
+}
+
+func (c *call) run(ctx context.Context) (resp *wire.Response, err error) {
+	r := c.router
+	if c.route, err = r.Locate(ctx, c.key(), c.req.Reverse()); err != nil {
+		return nil, err
+	}
+	defer c.stopScouting()
+	for {
+		if resp := c.goRound(ctx); resp != nil {
+			return resp, nil
+		}
+		if c.refused && c.crowded && r.overload.crowd.Load() >= maxCrowd {
+			return nil, c.cause
+		}
+		if c.sheds() {
+			probeShed.Hit()
+			return nil, errShed
+		}
+		if r.ended(ctx) != nil || !c.pause(ctx) {
+			return nil, c.failure(ctx)
+		}
+		if cached := r.cache.find(c.key(), c.req.Reverse()); cached != nil {
+			c.hear(cached)
+		}
+	}
+}
+
+// goRound returns nil if no store served the request in this round.
+func (c *call) goRound(ctx context.Context) *wire.Response {
+	r := c.router
+	c.first, c.refused = int(rand.Uint32()>>16), false
+	for r.ended(ctx) == nil {
+		h, ok := c.next(r.reachable)
+		if !ok {
+			break
+		}
+		if c.scouting != 0 && !h.forward && h.store == c.route.Holder && h.store != c.missed {
+			c.stopScouting()
+		}
+		resp := c.take(ctx, h)
+		switch {
+		case resp == nil:
+			c.failed(h)
+		case resp.Redirect:
+			c.follow(h, resp.Routes)
+		case resp.Error.GetCode() == api.Code_OVERLOADED:
+			probeOverloaded.Hit()
+			c.cause, c.informant, c.refused, c.crowded = resp.Error, h.store, true, resp.Contended
+			return nil
+		default:
+			c.served(h, resp)
+			return resp
+		}
+	}
+	return nil
+}
+
+// take makes one hop, and returns nil if that brought no answer.
+func (c *call) take(ctx context.Context, h hop) *wire.Response {
+	r := c.router
+	if h.forward {
+		if c.relay {
+			return nil
+		}
+		if h.store == 0 || r.isSelf(h.store) {
+			l, err := r.anyLink(c.round)
+			if err != nil {
+				return nil
+			}
+			h.store = l.store
+		}
+		probeForwarded.Hit()
+	}
+	got := c.exchange(ctx, h)
+	if got.silent {
+		c.silences++
+	}
+	if got.resp == nil {
+		c.doubt = c.doubt || got.sent
+		if c.cause == nil || ctx.Err() == nil {
+			c.cause = got.err
+		}
+		return nil
+	}
+	if e := got.resp.Error; e != nil {
+		c.doubt = c.doubt || e.Code == api.Code_OUTCOME_UNKNOWN || e.Code == api.Code_INTERNAL
+		if e.Code == api.Code_OUTCOME_UNKNOWN || e.Code == api.Code_UNAVAILABLE {
+			c.cause = e
+			return nil
+		}
+	}
+	return got.resp
+}
+
+func (c *call) follow(h hop, routes []*wire.Route) {
+	c.router.Learn(routes...)
+	var heard *wire.Route
+	for _, route := range routes {
+		if holds(route.Range, c.key(), c.req.Reverse()) {
+			heard = route
+		}
+	}
+	c.strayed = c.strayed || heard == nil && !h.forward
+	c.redirected(h, heard)
+	c.cause = nil
+}
+
+func (c *call) served(h hop, resp *wire.Response) {
+	if !h.forward && h.store != c.route.Holder && resp.Error == nil {
+		c.router.Learn(&wire.Route{Range: c.route.Range, Holder: h.store, Term: c.route.Term})
+	}
+	c.router.Learn(resp.Routes...)
+	// The node that passed it on knew better. Without a lookup, every later call would go the same way round.
+	if h.forward && c.strayed {
+		c.router.refresh(c.key(), c.req.Reverse(), wire.LookupRequest_DIRECTORY)
+	}
+}
+
+// pause waits between rounds, and returns false if ctx has ended.
+func (c *call) pause(ctx context.Context) bool {
+	r := c.router
+	if c.scouting == 0 && !c.hasHolder(r.reachable) {
+		if found := r.scouts.join(c.route.Range.Id); found != nil {
+			c.endRound()
+			return awaitScout(ctx, found)
+		}
+		c.scouting, c.missed, c.scoutingSince = c.route.Range.Id, c.route.Holder, r.mono()
+	}
+	if c.scouting != 0 {
+		c.noteFault()
+	}
+	if source, lookUp := c.endRound(); lookUp {
+		r.refresh(c.key(), c.req.Reverse(), source)
+	}
+	if c.refused {
+		return c.giveWay(ctx)
+	}
+	return Backoff(ctx, c.round)
+}
+
+func (c *call) stopScouting() {
+	if c.scouting != 0 {
+		c.router.scouts.leave(c.scouting)
+		c.scouting = 0
+	}
+}
+
+func (c *call) failure(ctx context.Context) error {
+	cause := c.cause
+	if cause == nil {
+		cause = c.router.whyUnserved(c.route)
+	}
+	if c.doubt && c.req.Commit != nil {
+		return outcomeUnknown(cause)
+	}
+	if c.router.node == nil && api.HasCode(cause, api.Code_OVERLOADED) {
+		return api.Errorf(api.Code_OVERLOADED, "%v (%v)", cause, c.router.ended(ctx))
+	}
+	return api.Errorf(api.Code_UNAVAILABLE, "range %d is unavailable: %v (%v)", c.route.Range.Id, cause, c.router.ended(ctx))
+}
+
+func (r *Router) whyUnserved(route *wire.Route) error {
+	if route.Holder != 0 && !r.reachable(route.Holder) {
+		return r.link(route.Holder).fault()
+	}
+	return api.Errorf(api.Code_UNAVAILABLE, "no replica served the request; check that most of the range's nodes are up")
+}
+
+// ended returns why a call cannot go on, or nil.
+func (r *Router) ended(ctx context.Context) error {
+	if r.Closed() {
+		return errClosed
+	}
+	return ctx.Err()
+}
+
+// exchange sends one copy of a request and waits for its answer.
+func (c *call) exchange(ctx context.Context, h hop) reply {
+	r := c.router
+	if r.isSelf(h.store) {
+		return r.exchangeLocally(ctx, c.req, c.silences)
+	}
+	s, err := r.link(h.store).await(ctx)
+	switch {
+	case err != nil:
+		return reply{err: err}
+	case r.overload.shedding.Load():
+		return r.exchangeAtGates(ctx, s, c.req, h.forward, c.silences, c.result)
+	}
+	return r.exchangeOn(ctx, s, c.req, h.forward, c.silences, c.result)
+}

@@ -1,0 +1,87 @@
+package route
+
+import (
+	"context"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+)
+
+var probeSettled = probe.New("commit_settled_after_doubt")
+
+// Commit applies a transaction at most once, however often it has to be sent (P4). Any error but
+// OUTCOME_UNKNOWN means that this call applied nothing and never will. If the answer that counted was
+// lost, the response is marked as repeated and has no rows.
+func (r *Router) Commit(ctx context.Context, commit *wire.Commit) (*wire.Response, error) {
+	return r.SendCommit(ctx, commit, false)
+}
+
+// SendCommit is Commit for a transaction that is urgent if others queue for its locks.
+func (r *Router) SendCommit(ctx context.Context, commit *wire.Commit, urgent bool) (*wire.Response, error) {
+	if commit.Id == nil {
+		return nil, api.Errorf(api.Code_INVALID, "the commit has no transaction ID")
+	}
+	if commit.Id.Born == 0 {
+		commit.Began = r.Time()
+	}
+	req := &wire.Request{Key: commit.Id.Anchor, Commit: commit, Urgent: urgent}
+	resp, doubt, err := r.Send(ctx, req)
+	switch {
+	case err == nil || !doubt || api.HasCode(err, api.Code_OUTCOME_UNKNOWN):
+		return resp, err
+	case commit.Id.Born != 0:
+		return r.bar(ctx, commit.Id, resp, err)
+	case isOutcome(err):
+		return resp, err
+	default:
+		return r.barCall(ctx, req, resp, err)
+	}
+}
+
+// bar makes a refusal final, since an earlier copy of the commit could still succeed.
+func (r *Router) bar(ctx context.Context, id *wire.TxnID, refused *wire.Response, refusal error) (*wire.Response, error) {
+	probeSettled.Hit()
+	resp, err := r.Do(ctx, &wire.Request{Key: id.Anchor, Settle: &wire.Settle{Id: id, Bar: true}})
+	switch {
+	case err == nil:
+		return &wire.Response{Timestamp: resp.Timestamp, Repeated: true}, nil
+	case api.HasCode(err, api.Code_ABORTED), api.HasCode(err, api.Code_CONDITION_FAILED):
+		return refused, refusal
+	default:
+		return nil, outcomeUnknown(err)
+	}
+}
+
+// barCall is bar for a caller's own ID, which must stay usable, so only this call's copies are barred.
+func (r *Router) barCall(ctx context.Context, req *wire.Request, refused *wire.Response, refusal error) (*wire.Response, error) {
+	probeSettled.Hit()
+	_, err := r.Do(ctx, &wire.Request{Key: req.Key, Settle: &wire.Settle{Id: req.Commit.Id, Bar: true, Began: req.Commit.Began}})
+	if api.HasCode(err, api.Code_ABORTED) {
+		return refused, refusal
+	}
+	if err == nil || api.HasCode(err, api.Code_CONDITION_FAILED) {
+		// The ID has an outcome, but only a commit can tell whether it is for the same content.
+		var resp *wire.Response
+		if resp, err = r.Do(ctx, req); err == nil || isOutcome(err) {
+			return resp, err
+		}
+	}
+	return nil, outcomeUnknown(err)
+}
+
+// isOutcome reports whether every copy of a commit under a caller's own ID gets the same refusal.
+func isOutcome(err error) bool {
+	switch api.AsError(err).Code {
+	case api.Code_CONDITION_FAILED, api.Code_ID_REUSED, api.Code_ABORTED:
+		return true
+	}
+	return false
+}
+
+func outcomeUnknown(cause error) error {
+	if api.HasCode(cause, api.Code_OUTCOME_UNKNOWN) {
+		return cause
+	}
+	return api.Errorf(api.Code_OUTCOME_UNKNOWN, "the transaction may or may not have committed: %v", cause)
+}

@@ -1,0 +1,230 @@
+package route
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+)
+
+const (
+	// Calls wait this long for a link's first connection, and never for a later one.
+	firstConnectWait = silentTicks * tickEvery
+	connectTimeout   = 3 * time.Second
+	// enoughLinks is how many nodes that answer a router needs before it stops trying others at random.
+	enoughLinks    = 32
+	reconnectEvery = 50 * time.Millisecond
+)
+
+// link is a router's way to one store. It connects again for as long as calls ask for it.
+type link struct {
+	router      *Router
+	store       wire.StoreID
+	session     atomic.Pointer[session] // nil while there is none
+	lastErr     atomic.Pointer[api.Error]
+	refused     atomic.Bool // lastErr is the node's refusal, as of another version's stream
+	clockOffset atomic.Int64
+	wanted      chan struct{}
+	tried       chan struct{} // closed when the first connection is made, fails or is overdue
+	markTried   func()
+}
+
+// link returns the store's link, which starts to connect if it is new.
+func (r *Router) link(store wire.StoreID) *link {
+	if l := (*r.links.Load())[store]; l != nil {
+		return l
+	}
+	r.linksMu.Lock()
+	defer r.linksMu.Unlock()
+	if l := (*r.links.Load())[store]; l != nil {
+		return l
+	}
+	l := &link{router: r, store: store, wanted: make(chan struct{}, 1), tried: make(chan struct{})}
+	l.markTried = sync.OnceFunc(func() { close(l.tried) })
+	links := maps.Clone(*r.links.Load())
+	links[store] = l
+	r.links.Store(&links)
+	if !r.tasks.Go(l.run) {
+		l.markTried()
+	}
+	return l
+}
+
+// reachable reports whether the store answers, or has not been tried yet.
+func (r *Router) reachable(store wire.StoreID) bool {
+	if r.isSelf(store) {
+		return true
+	}
+	l := r.link(store)
+	if l.up() != nil {
+		return true
+	}
+	select {
+	case <-l.tried:
+		pace.Signal(l.wanted)
+		return l.up() != nil
+	default:
+		return true
+	}
+}
+
+// anyLink returns a link to some other node that answers. A caller that was let down passes a turn
+// above zero, and the router then connects to more nodes.
+func (r *Router) anyLink(turn int) (*link, error) {
+	var up []*link
+	for _, l := range *r.links.Load() {
+		if l.up() != nil && !r.isSelf(l.store) {
+			up = append(up, l)
+		}
+	}
+	err := api.Errorf(api.Code_UNAVAILABLE, "no node answers")
+	if stores := r.Stores(); len(stores) > 0 && (turn > 0 && len(up) < enoughLinks || len(up) == 0) {
+		if store := stores[rand.IntN(len(stores))]; !r.reachable(store) {
+			err.Message += ": " + r.link(store).fault().Error()
+		}
+	}
+	if len(up) == 0 {
+		return nil, err
+	}
+	slices.SortFunc(up, func(a, b *link) int { return cmp.Compare(a.store, b.store) })
+	return up[(r.started.Nanosecond()/1000+turn)%len(up)], nil
+}
+
+// up returns the session if the node answers on it, or else nil.
+func (l *link) up() *session {
+	if s := l.session.Load(); s != nil && !s.silent.Load() {
+		return s
+	}
+	return nil
+}
+
+// await is up, except that it waits for a new link's first connection.
+func (l *link) await(ctx context.Context) (*session, error) {
+	if s := l.up(); s != nil {
+		return s, nil
+	}
+	select {
+	case <-l.tried:
+	case <-ctx.Done():
+	}
+	if s := l.up(); s != nil && ctx.Err() == nil {
+		return s, nil
+	}
+	pace.Signal(l.wanted)
+	return nil, l.fault()
+}
+
+// fault says why the link is not up.
+func (l *link) fault() error {
+	if err := l.lastErr.Load(); err != nil && l.session.Load() == nil {
+		return err
+	}
+	return l.errorf("does not answer")
+}
+
+func (l *link) errorf(format string, args ...any) *api.Error {
+	return api.Errorf(api.Code_UNAVAILABLE, "node %d %s", wire.NodeOf(l.store), fmt.Sprintf(format, args...))
+}
+
+// hear takes in the news that comes with responses.
+func (l *link) hear(in *wire.ResponseBatch) {
+	l.clockOffset.Store(l.router.offsetOf(in.Clock))
+	if len(in.Moves) > 0 {
+		l.router.cache.move(in.Moves)
+	}
+}
+
+func (l *link) run(ctx context.Context) {
+	defer l.markTried()
+	defer time.AfterFunc(firstConnectWait, l.markTried).Stop()
+	for turn := 0; ; turn++ {
+		cause := l.connect(ctx, turn)
+		l.refused.Store(api.HasCode(cause, api.Code_REFUSED))
+		err := l.errorf("cannot be reached: %v", cause)
+		l.lastErr.Store(err)
+		if s := l.session.Swap(nil); s != nil {
+			s.end(err)
+			turn = -1
+		}
+		l.markTried()
+		if !pace.Sleep(ctx, reconnectEvery) {
+			return
+		}
+		select {
+		case <-l.wanted:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// connect makes a session, and returns when its stream has ended.
+func (l *link) connect(ctx context.Context, turn int) error {
+	addr, ok := l.router.address(l.store, turn)
+	if !ok {
+		return errors.New("its address is not known")
+	}
+	conn, err := rpc.Dial(addr, l.router.rpc)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	overdue := time.AfterFunc(connectTimeout, cancel)
+	began := time.Now()
+	stream, err := l.greet(ctx, addr)
+	if !overdue.Stop() {
+		return fmt.Errorf("%s did not answer within %v", addr, connectTimeout)
+	}
+	if err != nil {
+		return err
+	}
+	s := newSession(l, conn, stream, time.Since(began))
+	sender.Go(s.send)
+	l.session.Store(s)
+	l.markTried()
+	return s.receive()
+}
+
+// greet opens a stream and checks who is at its other end.
+func (l *link) greet(ctx context.Context, addr string) (*rpc.Stream, error) {
+	kind := rpc.ClientRequests
+	if l.router.node != nil {
+		kind = rpc.NodeRequests
+	}
+	stream, err := rpc.OpenStream(ctx, addr, kind, l.router.rpc)
+	if err != nil {
+		return nil, err
+	}
+	first := &wire.ResponseBatch{}
+	if err := stream.Recv(first); err != nil {
+		return nil, err
+	}
+	if first.Cluster != l.router.cluster || first.Store != l.store {
+		return nil, errors.New("its address now belongs to another store")
+	}
+	l.hear(first)
+	return stream, nil
+}
+
+func (r *Router) address(store wire.StoreID, turn int) (string, bool) {
+	if r.node != nil {
+		return r.node.Members.Address(store)
+	}
+	return r.roster.address(store, turn)
+}

@@ -1,0 +1,74 @@
+package route
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/internal/base/pace"
+)
+
+const (
+	// A round waits to grow until narrowHold after the last, or wideHold if that went to wideRound nodes or
+	// more. Each of those gets a packet, however few calls it carries.
+	narrowHold = 2 * time.Millisecond
+	wideHold   = 4 * time.Millisecond
+	wideRound  = 8
+)
+
+// rounds tells a router's sessions when to send what they have queued.
+//
+// They all send together, since only the router as a whole can tell that it is busy: among a hundred
+// nodes none ever has a crowd of its own, and callers that come straight back go to other nodes than before.
+type rounds struct {
+	pacer  *pace.Pacer
+	queued atomic.Int64 // calls since the last round
+	wide   atomic.Bool
+
+	mu  sync.Mutex
+	due []*session
+}
+
+// add counts a call that s has queued, and that is its first since it last sent if first is set.
+func (r *rounds) add(s *session, first bool) {
+	if first {
+		r.mu.Lock()
+		r.due = append(r.due, s)
+		r.mu.Unlock()
+	}
+	r.pacer.Added(int(r.queued.Add(1)))
+}
+
+func (r *rounds) run(ctx context.Context) {
+	var due []*session
+	for last := 0; r.pacer.Wait(ctx.Done()); {
+		// A node with time to spare answers so quickly that the pacer alone would never see a crowd.
+		if s := r.first(); last < pace.Crowd && s != nil && s.unanswered() >= pace.Crowd {
+			r.pacer.Hold(s.answered)
+		}
+		r.pacer.Taken(int(r.queued.Load()))
+		last = int(r.queued.Swap(0))
+		r.mu.Lock()
+		due, r.due = r.due, due[:0]
+		r.mu.Unlock()
+		hold, wide := narrowHold, len(due) >= wideRound
+		if r.wide.Store(wide); wide {
+			hold = wideHold
+		}
+		for _, s := range due {
+			s.flush()
+		}
+		r.pacer.Share(len(due), hold)
+		clear(due)
+	}
+}
+
+func (r *rounds) first() *session {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.due) == 0 {
+		return nil
+	}
+	return r.due[0]
+}

@@ -1,0 +1,146 @@
+// Package route takes requests to the holders of ranges. Go clients and nodes use the same Router.
+//
+// A Router keeps one stream to each node that it talks to, and all its callers share those streams'
+// packets, which leave in rounds. It finds holders through a cache that lookups fill, and that redirects and the nodes'
+// news of lease moves correct. The cache is only a hint (R5): a wrong entry costs a round trip.
+//
+// Every request is safe to send again, so a call goes on through lease moves, splits and dead or
+// silent nodes until it is served or its context ends. It then fails with UNAVAILABLE, or with
+// OUTCOME_UNKNOWN if it is a commit that may have reached a holder. A client's call that was being
+// refused for overload fails with OVERLOADED instead, and at once if the client has had a backlog for seconds.
+package route
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+)
+
+// Router sends requests to the holders of their ranges. It is safe for concurrent use.
+type Router struct {
+	cluster string
+	rpc     rpc.Options
+	node    *NodeConfig // nil in a client
+	roster  *roster     // nil in a node
+	local   atomic.Pointer[Local]
+
+	cache       *cache
+	scouts      scouts
+	misses      chan struct{} // one slot for each lookup that calls wait for
+	refreshes   chan struct{} // one slot for each lookup in the background
+	refreshTurn atomic.Uint32 // sends each of those to another node
+	waiters     sync.Pool
+	rounds      rounds
+	overload    overload
+
+	started     time.Time
+	clockOffset atomic.Int64 // the cluster's time when the router started
+	manyRanges  atomic.Bool  // too many for Now to ask each
+
+	links   atomic.Pointer[map[wire.StoreID]*link] // replaced, never changed
+	linksMu sync.Mutex
+	used    chan struct{} // a link has taken a call
+
+	tasks *Tasks
+}
+
+// Members is a node's view of the cluster.
+type Members interface {
+	// Stores lists the stores that are members now, this one included.
+	Stores() []wire.StoreID
+	Address(wire.StoreID) (string, bool)
+	// DirectoryRange returns the newest known descriptor of the directory's range, or nil.
+	DirectoryRange() *wire.Descriptor
+}
+
+// NodeConfig describes the node that a router runs in.
+type NodeConfig struct {
+	// Cluster is the cluster's ID. A router talks to no node of another cluster.
+	Cluster string
+	Self    wire.StoreID
+	Clock   *hlc.Clock
+	Members Members
+	RPC     rpc.Options
+}
+
+// Local is the node that a router runs in, which it reaches without the network.
+type Local interface {
+	// Submit does not wait, even for the disk. It calls done once, and may keep req.
+	Submit(req *wire.Request, done func(*wire.Response))
+	Lookup(context.Context, *wire.LookupRequest) []*wire.Route
+	// Settled waits out the bound on clock offsets.
+	Settled(context.Context) (hlc.Timestamp, error)
+	NewRangeID(context.Context) (uint64, error)
+	// Publish returns once the directory has the descriptors, or newer ones.
+	Publish(context.Context, ...*wire.Descriptor) error
+}
+
+var (
+	errClosed   = api.Errorf(api.Code_UNAVAILABLE, "the client or node is shutting down")
+	errStarting = api.Errorf(api.Code_UNAVAILABLE, "this node is still starting")
+)
+
+func newRouter(options rpc.Options, node *NodeConfig) *Router {
+	r := &Router{
+		node:      node,
+		rpc:       options,
+		cache:     newCache(),
+		misses:    make(chan struct{}, maxLookups),
+		refreshes: make(chan struct{}, maxLookups),
+		used:      make(chan struct{}, 1),
+		started:   time.Now(),
+		rounds:    rounds{pacer: pace.New(narrowHold)},
+		overload:  overload{sinceFault: faultTicks, sinceShed: relapseTicks},
+		tasks:     NewTasks(),
+	}
+	r.waiters.New = newWaiter
+	r.links.Store(&map[wire.StoreID]*link{})
+	r.tasks.Go(r.watchLinks)
+	r.tasks.Go(r.rounds.run)
+	return r
+}
+
+// NewNode returns a node's router. Its calls wait until Attach.
+func NewNode(config NodeConfig) *Router {
+	r := newRouter(config.RPC, &config)
+	r.cluster = config.Cluster
+	return r
+}
+
+// Attach gives a node's router its own node.
+func (r *Router) Attach(local Local) { r.local.Store(&local) }
+
+// Node returns what NewNode was given, or nil in a client.
+func (r *Router) Node() *NodeConfig { return r.node }
+
+// Close fails the calls in progress and ends the router's goroutines.
+func (r *Router) Close() { r.tasks.Close() }
+
+// Closed reports whether Close has been called.
+func (r *Router) Closed() bool { return r.tasks.ctx.Err() != nil }
+
+// Stores lists the cluster's stores. A client's list may be some seconds old.
+func (r *Router) Stores() []wire.StoreID {
+	if r.node != nil {
+		return r.node.Members.Stores()
+	}
+	return r.roster.stores()
+}
+
+func (r *Router) mono() time.Duration { return time.Since(r.started) }
+
+func (r *Router) isSelf(store wire.StoreID) bool { return r.node != nil && store == r.node.Self }
+
+func (r *Router) attached() (Local, error) {
+	if local := r.local.Load(); local != nil {
+		return *local, nil
+	}
+	return nil, errStarting
+}

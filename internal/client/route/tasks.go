@@ -1,0 +1,54 @@
+package route
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/internal/base/pace"
+)
+
+// Tasks is a set of goroutines that end together. Unlike a bare sync.WaitGroup, it lets Go race
+// with Close.
+type Tasks struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	mu      sync.RWMutex
+	running sync.WaitGroup
+}
+
+// NewTasks returns an empty set.
+func NewTasks() *Tasks {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Tasks{ctx: ctx, cancel: cancel}
+}
+
+// Context ends at Close.
+func (t *Tasks) Context() context.Context { return t.ctx }
+
+// Go starts a task, whose context ends at Close. After Close it does nothing and returns false.
+func (t *Tasks) Go(task func(context.Context)) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.running.Go(func() { task(t.ctx) })
+	return true
+}
+
+// Close ends the tasks and waits for them.
+func (t *Tasks) Close() {
+	t.mu.Lock()
+	t.cancel()
+	t.mu.Unlock()
+	t.running.Wait()
+}
+
+// Backoff pauses after a number of failures in a row: for about a millisecond after the first, and
+// never for over a tenth of a second. It returns false if ctx has ended.
+func Backoff(ctx context.Context, failures int) bool {
+	longest := min(time.Millisecond<<min(max(failures-1, 0), 7), 100*time.Millisecond)
+	return pace.Sleep(ctx, longest/2+rand.N(longest/2))
+}

@@ -1,0 +1,112 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+const (
+	// Now asks every range unless there are more than maxObserved, and starts to wait out the clocks
+	// as well if that takes longer than observeAlone.
+	maxObserved     = 4096
+	observeParallel = 128
+	observeAlone    = 50 * time.Millisecond
+)
+
+var errManyRanges = errors.New("too many ranges to ask each")
+
+// Time estimates the cluster's time without asking anyone, whatever this machine's clock says.
+func (r *Router) Time() hlc.Timestamp {
+	if r.node != nil {
+		return r.node.Clock.Now()
+	}
+	return hlc.Timestamp(r.clockOffset.Load() + int64(time.Since(r.started)))
+}
+
+func (r *Router) offsetOf(clock hlc.Timestamp) int64 {
+	return int64(clock) - int64(time.Since(r.started))
+}
+
+// Now returns a timestamp at or above every commit to users' keys that was acknowledged before the
+// call (T2), and at which every range can be read.
+func (r *Router) Now(ctx context.Context) (hlc.Timestamp, error) {
+	if r.manyRanges.Load() {
+		return r.settled(ctx)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	observed := make(chan hlc.Timestamp, 1) // gets zero on failure
+	started := r.tasks.Go(func(context.Context) {
+		now := r.observe(ctx)
+		observed <- now
+		if now != 0 {
+			cancel()
+		}
+	})
+	if !started {
+		return 0, errClosed
+	}
+	select {
+	case now := <-observed:
+		if now != 0 {
+			return now, nil
+		}
+		return r.settled(ctx)
+	case <-time.After(observeAlone):
+	}
+	now, err := r.settled(ctx)
+	if err == nil {
+		return now, nil
+	}
+	cancel()
+	if now = <-observed; now != 0 {
+		return now, nil
+	}
+	return 0, err
+}
+
+// observe asks every range that can decide a user's transaction. It returns zero if it fails.
+func (r *Router) observe(ctx context.Context) hlc.Timestamp {
+	var count int
+	lowest, highest := hlc.Max, hlc.Timestamp(0)
+	t := tour{router: r, turn: make(chan struct{}, 1)}
+	t.build = func(span.Span) *wire.Request { return &wire.Request{Observe: &wire.Observe{}} }
+	t.got = func(_ span.Span, resp *wire.Response) error {
+		lowest, highest = min(lowest, resp.Timestamp), max(highest, resp.Timestamp)
+		if count++; count > maxObserved {
+			r.manyRanges.Store(true)
+			return errManyRanges
+		}
+		return nil
+	}
+	if t.spread(ctx, span.Span{Start: keys.Txns.Start, End: keys.Users.End}, observeParallel, r.CachedRanges) != nil {
+		return 0
+	}
+	// A holder refuses reads that are too far ahead of its clock, so let the slowest one catch up.
+	if lag := time.Duration(highest-lowest) - hlc.MaxOffset/2; lag > 0 && !pace.Sleep(ctx, min(lag, hlc.MaxOffset)) {
+		return 0
+	}
+	return highest
+}
+
+// settled has a node wait out the bound on clock offsets.
+func (r *Router) settled(ctx context.Context) (hlc.Timestamp, error) {
+	return retry(ctx, r, func(turn int) (now hlc.Timestamp, err error) {
+		if local, err := r.attached(); err == nil && turn%2 == 0 {
+			return local.Settled(ctx)
+		}
+		err = r.askAny(ctx, turn, func(ctx context.Context, client wire.RoutingClient) error {
+			resp, err := client.Now(ctx, &wire.NowRequest{})
+			now = resp.GetTimestamp()
+			return err
+		})
+		return now, err
+	})
+}

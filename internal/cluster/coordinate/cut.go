@@ -1,0 +1,139 @@
+package coordinate
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// part is what a transaction reads and writes in one range.
+type part struct {
+	key    []byte // its first key
+	bounds span.Span
+	txn    *wire.Txn
+	// places says where each of the rows that the part returns goes among the transaction's.
+	places []int
+
+	// How its Prepare or Commit ended.
+	resp  *wire.Response
+	doubt bool
+	err   error
+}
+
+// cutting is a transaction cut at the bounds of ranges.
+type cutting struct {
+	anchor *part // may be empty
+	others []*part
+	rows   int
+}
+
+// cutter builds a cutting. Once locate has failed, its work is thrown away.
+type cutter struct {
+	cutting
+	whole  *wire.Txn
+	locate func(key []byte) (*wire.Descriptor, error)
+	// byKey holds the parts in key order. Routes may change during the cut, so each part keeps the bounds
+	// that it was made with: a holder knows a part by its first key, which no other part may share.
+	byKey []*part
+	err   error
+}
+
+func cut(anchor []byte, txn *wire.Txn, locate func(key []byte) (*wire.Descriptor, error)) (cutting, error) {
+	c := cutter{whole: txn, locate: locate}
+	c.partOf(anchor)
+	for _, read := range txn.Reads {
+		c.addRead(read)
+	}
+	for _, condition := range txn.Conditions {
+		p := c.partOf(condition.Key)
+		p.txn.Conditions = append(p.txn.Conditions, condition)
+	}
+	for _, key := range txn.Gets {
+		p := c.partOf(key)
+		p.txn.Gets = append(p.txn.Gets, key)
+		c.expectRow(p)
+	}
+	for _, write := range txn.Writes {
+		p := c.partOf(write.Key)
+		p.txn.Writes = append(p.txn.Writes, write)
+		if write.Kind == wire.Write_ADD {
+			c.expectRow(p)
+		}
+	}
+	return c.cutting, c.err
+}
+
+func (c *cutter) addRead(read *wire.Span) {
+	if len(read.End) == 0 {
+		p := c.partOf(read.Start)
+		p.txn.Reads = append(p.txn.Reads, read)
+		return
+	}
+	for rest := read.Span(); !rest.Empty() && c.err == nil; {
+		p := c.partOf(rest.Start)
+		p.txn.Reads = append(p.txn.Reads, wire.NewSpan(rest.Intersect(p.bounds)))
+		rest.Start = p.bounds.End
+	}
+}
+
+// partOf returns the part that key belongs in.
+func (c *cutter) partOf(key []byte) *part {
+	i := sort.Search(len(c.byKey), func(i int) bool { return bytes.Compare(key, c.byKey[i].bounds.End) < 0 })
+	if c.err == nil && (i == len(c.byKey) || !c.byKey[i].bounds.Contains(key)) {
+		c.err = c.insertPart(i, key)
+	}
+	if c.err != nil {
+		return &part{txn: &wire.Txn{}}
+	}
+	p := c.byKey[i]
+	if bytes.Compare(key, p.key) < 0 {
+		p.key = key
+	}
+	return p
+}
+
+// insertPart makes the i-th part, for those keys of key's range that no other part has.
+func (c *cutter) insertPart(i int, key []byte) error {
+	desc, err := c.locate(key)
+	if err != nil {
+		return err
+	}
+	free := desc.Span()
+	if i > 0 {
+		free.Start = c.byKey[i-1].bounds.End
+	}
+	if i < len(c.byKey) {
+		free.End = c.byKey[i].bounds.Start
+	}
+	p := &part{key: key, bounds: desc.Span().Intersect(free), txn: &wire.Txn{ReadTimestamp: c.whole.ReadTimestamp, LockOwner: c.whole.LockOwner}}
+	c.byKey = slices.Insert(c.byKey, i, p)
+	if c.anchor == nil {
+		c.anchor = p
+	} else {
+		c.others = append(c.others, p)
+	}
+	return nil
+}
+
+func (c *cutter) expectRow(p *part) {
+	p.places = append(p.places, c.rows)
+	c.rows++
+}
+
+// merge puts the parts' rows in the transaction's order: its gets, then its counters.
+func (c cutting) merge() ([]*wire.Row, error) {
+	rows := make([]*wire.Row, c.rows)
+	for _, p := range append([]*part{c.anchor}, c.others...) {
+		if len(p.resp.Rows) != len(p.places) {
+			return nil, api.Errorf(api.Code_INTERNAL, "a part returned %d rows, not %d", len(p.resp.Rows), len(p.places))
+		}
+		for i, place := range p.places {
+			rows[place] = p.resp.Rows[i]
+		}
+	}
+	return rows, nil
+}

@@ -1,0 +1,94 @@
+package enrol
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/cluster/transport"
+)
+
+var probeNextLife = probe.New("enrol_granted_next_life")
+
+// Granter answers Join on a node that runs a store, once that node is itself registered.
+type Granter struct {
+	DB      *kv.DB
+	Members *member.Table
+	Dial    Dial
+}
+
+// Join gives a store ID to the node that asks.
+func (g Granter) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinResponse, error) {
+	if err := g.check(ctx, req); err != nil {
+		return nil, err
+	}
+	var store wire.StoreID
+	_, err := g.DB.Update(ctx, func(tx *kv.Tx) (err error) {
+		store, err = g.grant(ctx, registry{tx}, req)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The record ends the previous life everywhere. It stays silent until the node speaks for itself.
+	g.Members.Merge(&wire.Gossip{Members: []*wire.Member{{Store: store, Address: req.Address, AgeMs: math.MaxUint32}}})
+	return &wire.JoinResponse{Store: store, Table: g.Members.Since(0)}, nil
+}
+
+func (g Granter) check(ctx context.Context, req *wire.JoinRequest) error {
+	if err := transport.CheckVersion(req.WireVersion); err != nil {
+		return err
+	}
+	if cluster := g.Members.Cluster(); req.Cluster != 0 && req.Cluster != cluster {
+		return api.Errorf(api.Code_REFUSED, "the disk belongs to cluster %016x, and this is cluster %016x: check --store and --join",
+			req.Cluster, cluster)
+	}
+	// Without this, a wrong --advertise would end the life of the node that really is there.
+	there, err := g.Dial.identify(ctx, req.Address)
+	if err != nil {
+		return api.Errorf(api.Code_UNAVAILABLE, "the cluster cannot reach the node at %s: check --advertise: %v", req.Address, err)
+	}
+	if there.Nonce != req.Nonce {
+		return api.Errorf(api.Code_REFUSED, "another node answers at %s: check --advertise", req.Address)
+	}
+	return nil
+}
+
+func (g Granter) grant(ctx context.Context, r registry, req *wire.JoinRequest) (store wire.StoreID, err error) {
+	known, err := r.recognise(req)
+	switch {
+	case err != nil:
+	case known == nil:
+		store, err = r.newNode()
+	case known.Nonce == req.Nonce:
+		return known.Store, nil
+	default:
+		if store, err = nextLife(known, req); err == nil {
+			err = g.checkGone(ctx, known, req.Address)
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	if known != nil {
+		probeNextLife.Hit()
+	}
+	return store, r.write(known, &wire.Registration{Store: store, Address: req.Address, Nonce: req.Nonce})
+}
+
+// checkGone refuses to end a life that is running elsewhere, because it moved or its disk was copied.
+func (g Granter) checkGone(ctx context.Context, known *wire.Registration, asker string) error {
+	gossiped, _ := g.Members.Address(known.Store)
+	elsewhere := slices.DeleteFunc([]string{known.Address, gossiped}, func(a string) bool { return a == "" || a == asker })
+	for _, s := range g.Dial.Survey(ctx, elsewhere) {
+		if s.GetCluster() == g.Members.Cluster() && s.GetStore() == known.Store {
+			return api.Errorf(api.Code_REFUSED, "node %d is still running at %s", wire.NodeOf(known.Store), s.Address)
+		}
+	}
+	return nil
+}

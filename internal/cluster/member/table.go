@@ -1,0 +1,282 @@
+// Package member keeps each node's view of who is in the cluster, of its policy, and of where the
+// directory range is. Everything in it is a hint that arrives by gossip: no safety rule rests on it.
+//
+// A node alone writes its own record, and raises its version as a sign of life. Of two records of
+// one node, that of the later life wins, and then the higher version. Table holds the records and
+// does no I/O; Gossip exchanges them with a few peers and keeps them on disk.
+package member
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+)
+
+var probeOutbid = probe.New("member_outbid_own_older_record")
+
+// never is the age of a record that was read from disk.
+const never = math.MaxUint32 * time.Millisecond
+
+// Table is one node's view of the members. It is safe for concurrent use. The messages that it
+// returns are shared and must not be changed.
+type Table struct {
+	cluster    uint64
+	self       wire.StoreID
+	session    uint64
+	superseded chan struct{}
+
+	mu                sync.RWMutex
+	nodes             map[uint32]*entry
+	directory         *wire.Descriptor
+	directorySequence uint64
+	policy            *wire.Policy
+	policySequence    uint64
+	sequence          uint64 // counts changes, so that a peer can ask for those it lacks
+	changed           chan struct{}
+}
+
+type entry struct {
+	record   *wire.Member
+	heard    time.Time
+	sequence uint64
+}
+
+// NewTable returns a table that holds only this node's own record.
+func NewTable(cluster uint64, self *wire.Member) *Table {
+	t := &Table{
+		cluster:    cluster,
+		self:       self.Store,
+		session:    rand.Uint64() | 1,
+		superseded: make(chan struct{}),
+		nodes:      map[uint32]*entry{},
+		changed:    make(chan struct{}),
+	}
+	t.put(self, 0)
+	return t
+}
+
+// Cluster returns the cluster's ID.
+func (t *Table) Cluster() uint64 { return t.cluster }
+
+// Self returns this node's store.
+func (t *Table) Self() wire.StoreID { return t.self }
+
+// Members returns the latest life of every node that has not been removed, this one included, in order
+// of node number.
+func (t *Table) Members() []*wire.Member {
+	policy := t.Policy()
+	return slices.DeleteFunc(t.Everyone(), func(m *wire.Member) bool { return removed(policy, m.Store) })
+}
+
+// Everyone is Members with the nodes that have been removed.
+func (t *Table) Everyone() []*wire.Member {
+	t.mu.RLock()
+	members := make([]*wire.Member, 0, len(t.nodes))
+	for _, e := range t.nodes {
+		members = append(members, e.record)
+	}
+	t.mu.RUnlock()
+	slices.SortFunc(members, func(a, b *wire.Member) int {
+		return cmp.Compare(wire.NodeOf(a.Store), wire.NodeOf(b.Store))
+	})
+	return members
+}
+
+// Stores returns the stores of Members.
+func (t *Table) Stores() []wire.StoreID {
+	var stores []wire.StoreID
+	for _, m := range t.Members() {
+		stores = append(stores, m.Store)
+	}
+	return stores
+}
+
+// Node returns the latest life of the node with the given number, or nil.
+func (t *Table) Node(number uint32) *wire.Member {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if e := t.nodes[number]; e != nil {
+		return e.record
+	}
+	return nil
+}
+
+// Address returns where a store listens, unless it is unknown, superseded or removed.
+func (t *Table) Address(store wire.StoreID) (string, bool) {
+	if m := t.Node(wire.NodeOf(store)); m != nil && m.Store == store && !t.Removed(store) {
+		return m.Address, true
+	}
+	return "", false
+}
+
+// Superseded reports whether the store's node has taken a later life. Such a store never returns.
+func (t *Table) Superseded(store wire.StoreID) bool {
+	return wire.LifeOf(t.Node(wire.NodeOf(store)).GetStore()) > wire.LifeOf(store)
+}
+
+// Retired is closed once gossip shows that this node's own store is superseded.
+func (t *Table) Retired() <-chan struct{} { return t.superseded }
+
+// Live reports whether the store gave a sign of life lately: within 3 s in a cluster of three, 6 s
+// at 120 nodes and 16 s at 1,000.
+func (t *Table) Live(store wire.StoreID) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	e := t.nodes[wire.NodeOf(store)]
+	return e != nil && e.record.Store == store && t.live(e)
+}
+
+func (t *Table) live(e *entry) bool {
+	hops := time.Duration(bits.Len(uint(len(t.nodes))))
+	return e.record.Store == t.self || time.Since(e.heard) < time.Second+2*t.beatPeriod()+hops*round
+}
+
+// beatPeriod grows with the cluster, which caps the records that a node takes in at 200 a second.
+func (t *Table) beatPeriod() time.Duration {
+	return max(round, time.Duration(len(t.nodes))*5*time.Millisecond)
+}
+
+// DirectoryRange returns the newest known descriptor of the directory range, or nil.
+func (t *Table) DirectoryRange() *wire.Descriptor {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.directory
+}
+
+// SetDirectoryRange spreads a descriptor of the directory range, unless one as new is known.
+func (t *Table) SetDirectoryRange(d *wire.Descriptor) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.setDirectory(d)
+}
+
+func (t *Table) setDirectory(d *wire.Descriptor) {
+	if d == nil || (t.directory != nil && d.Generation <= t.directory.Generation) {
+		return
+	}
+	t.sequence++
+	t.directory, t.directorySequence = d, t.sequence
+	t.announce()
+}
+
+// Update edits a copy of this node's own record. A change of state spreads at once, and new counts
+// with the next sign of life. edit must not call the table.
+func (t *Table) Update(edit func(*wire.Member)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	own := t.nodes[wire.NodeOf(t.self)]
+	next := own.record.CloneVT()
+	edit(next)
+	if differs(own.record, next) {
+		next.Version++
+		t.put(next, 0)
+	} else {
+		own.record = next
+	}
+}
+
+// Changed returns a channel that is closed at the next change of any member's life, address, zone
+// or state, of the policy or the directory range, and when a silent member is heard again.
+func (t *Table) Changed() <-chan struct{} {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.changed
+}
+
+func (t *Table) announce() {
+	close(t.changed)
+	t.changed = make(chan struct{})
+}
+
+// differs reports whether two records of a node differ in more than their load.
+func differs(a, b *wire.Member) bool {
+	return a.Store != b.Store || a.Address != b.Address || a.Zone != b.Zone || a.State != b.State || a.DiskFull != b.DiskFull
+}
+
+func (t *Table) put(m *wire.Member, age time.Duration) {
+	t.sequence++
+	old, e := t.nodes[wire.NodeOf(m.Store)], &entry{m, time.Now().Add(-age), t.sequence}
+	t.nodes[wire.NodeOf(m.Store)] = e
+	if old == nil || differs(old.record, m) || (!t.live(old) && t.live(e)) {
+		t.announce()
+	}
+}
+
+// beat gives a sign of life, and returns when the next is due.
+func (t *Table) beat() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.outbid(t.nodes[wire.NodeOf(t.self)].record.Version)
+	return t.beatPeriod()
+}
+
+// outbid reissues this node's record above the given version.
+func (t *Table) outbid(version uint64) {
+	next := t.nodes[wire.NodeOf(t.self)].record.CloneVT()
+	next.Version = version + 1
+	t.put(next, 0)
+}
+
+// Merge takes in whatever is newer in another node's records, which it keeps.
+func (t *Table) Merge(news *wire.Gossip) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.setDirectory(news.Directory)
+	t.setPolicy(news.Policy)
+	for _, m := range news.Members {
+		known := t.nodes[wire.NodeOf(m.Store)]
+		switch {
+		case known != nil && !newer(m, known.record):
+		case m.Store == t.self:
+			// This record dates from before a restart.
+			probeOutbid.Hit()
+			t.outbid(m.Version)
+			t.announce()
+		case wire.NodeOf(m.Store) == wire.NodeOf(t.self):
+			t.retire()
+		default:
+			t.put(m, time.Duration(m.AgeMs)*time.Millisecond)
+		}
+	}
+}
+
+func newer(a, b *wire.Member) bool {
+	return cmp.Or(cmp.Compare(wire.LifeOf(a.Store), wire.LifeOf(b.Store)), cmp.Compare(a.Version, b.Version)) > 0
+}
+
+func (t *Table) retire() {
+	select {
+	case <-t.superseded:
+	default:
+		close(t.superseded)
+	}
+}
+
+// Since returns a copy of what changed after a place in the table's sequence. Zero gives all of it.
+func (t *Table) Since(sequence uint64) *wire.Gossip {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	news := &wire.Gossip{Cluster: t.cluster, Session: t.session, Sequence: t.sequence}
+	if t.directorySequence > sequence {
+		news.Directory = t.directory
+	}
+	if t.policySequence > sequence {
+		news.Policy = t.policy
+	}
+	now := time.Now()
+	for _, e := range t.nodes {
+		if e.sequence > sequence {
+			m := e.record.CloneVT()
+			m.AgeMs = uint32(min(now.Sub(e.heard), never).Milliseconds())
+			news.Members = append(news.Members, m)
+		}
+	}
+	return news
+}

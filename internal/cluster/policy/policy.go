@@ -1,0 +1,51 @@
+// Package policy keeps what operators have decided for the whole cluster: its settings, and which
+// nodes are to drain or leave.
+//
+// The policy is one row of a system table, changed by transactions. Gossip carries a copy to every
+// node, and the highest revision wins, so nodes follow it without asking anyone.
+package policy
+
+import (
+	"context"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/systable"
+)
+
+const version = 1
+
+// Key returns the key of the policy's row.
+func Key() []byte { return keys.System("policy", []byte("current")) }
+
+// Read returns the stored policy, which is never nil.
+func Read(ctx context.Context, db *kv.DB) (*wire.Policy, error) {
+	return decode(db.Get(ctx, Key(), 0))
+}
+
+// ReadIn is Read within a transaction.
+func ReadIn(tx *kv.Tx) (*wire.Policy, error) { return decode(tx.GetForUpdate(Key())) }
+
+func decode(row *wire.Row, err error) (*wire.Policy, error) {
+	p, err := systable.Decode[wire.Policy](row, err, version)
+	if p == nil && err == nil {
+		p = &wire.Policy{Version: version}
+	}
+	return p, err
+}
+
+// Update edits the stored policy, and returns the result. edit may run more than once.
+func Update(ctx context.Context, db *kv.DB, edit func(*wire.Policy) error) (p *wire.Policy, err error) {
+	_, err = db.Update(ctx, func(tx *kv.Tx) (err error) {
+		if p, err = ReadIn(tx); err != nil {
+			return err
+		}
+		if err := edit(p); err != nil {
+			return err
+		}
+		p.Revision++
+		return systable.Put(tx, Key(), p)
+	})
+	return p, err
+}

@@ -1,0 +1,121 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+)
+
+var (
+	probeOtherLife   = probe.New("transport_stream_for_another_life")
+	probeSuperseded  = probe.New("transport_sender_superseded")
+	probeNotAdmitted = probe.New("transport_batch_not_admitted")
+)
+
+const (
+	admitGrace = 500 * time.Millisecond
+	admitPoll  = 2 * time.Millisecond
+	// A sender closes its own idle stream sooner than this.
+	receivePatience = 3 * idlePeriod
+)
+
+// CheckVersion refuses a node that speaks another wire version.
+func CheckVersion(version uint32) error {
+	if version != WireVersion {
+		return api.Errorf(api.Code_REFUSED, "wire version %d is not supported: this node speaks version %d", version, WireVersion)
+	}
+	return nil
+}
+
+// accept checks a stream's hello, and returns the sender.
+func (t *Transport) accept(stream *rpc.Stream) (*sender, error) {
+	first := &wire.PeerBatch{}
+	if err := stream.Recv(first); err != nil {
+		return nil, err
+	}
+	hello, cfg := first.Hello, &t.cfg
+	if err := CheckVersion(hello.GetWireVersion()); err != nil {
+		return nil, err
+	}
+	if hello.Cluster != cfg.Cluster {
+		return nil, api.Errorf(api.Code_REFUSED, "this node belongs to cluster %016x, not %016x", cfg.Cluster, hello.Cluster)
+	}
+	if hello.To != cfg.Self {
+		probeOtherLife.Hit()
+		return nil, api.Errorf(api.Code_REFUSED, "this is life %d of node %d, not life %d of node %d",
+			wire.LifeOf(cfg.Self), wire.NodeOf(cfg.Self), wire.LifeOf(hello.To), wire.NodeOf(hello.To))
+	}
+	from := &sender{t: t, stream: stream, id: hello.From}
+	return from, from.acknowledge()
+}
+
+// acknowledge answers a hello or a ping, and fails if the sender must stop.
+func (s *sender) acknowledge() error {
+	superseded := s.t.cfg.Members.Superseded(s.id)
+	if err := s.stream.Send(&wire.Ack{Superseded: superseded}); err != nil || !superseded {
+		return err
+	}
+	probeSuperseded.Hit()
+	return api.Errorf(api.Code_REFUSED, "life %d of node %d has been superseded", wire.LifeOf(s.id), wire.NodeOf(s.id))
+}
+
+// sender is the other end of one stream.
+type sender struct {
+	t      *Transport
+	stream *rpc.Stream
+	id     wire.StoreID
+	waited time.Duration
+}
+
+// admit notes a batch's stamp, and reports whether its sender may take part in ranges.
+//
+// A store's first range messages race, on another connection, with the heartbeat that completes its
+// check. So each stream may wait a little for that, rather than lose them.
+func (s *sender) admit(b *wire.PeerBatch) bool {
+	s.t.cfg.Clock.Observe(b.Clock)
+	for !s.t.liveness.Admit(s.id, b.Incarnation, b.Position) {
+		if len(b.Heartbeats) > 0 || s.waited >= admitGrace || s.stream.Context().Err() != nil {
+			return false
+		}
+		time.Sleep(admitPoll)
+		s.waited += admitPoll
+	}
+	return true
+}
+
+// receiveMessages delivers a peer's batches.
+func (t *Transport) receiveMessages(stream *rpc.Stream) error {
+	from, err := t.accept(stream)
+	for err == nil {
+		err = from.deliverNext()
+	}
+	return err
+}
+
+func (s *sender) deliverNext() error {
+	b := &wire.PeerBatch{}
+	if err := s.stream.Recv(b); err != nil {
+		return err
+	}
+	if b.Ping {
+		if err := s.acknowledge(); err != nil {
+			return err
+		}
+	}
+	for _, h := range b.Heartbeats {
+		if s.t.liveness.Receive(s.id, h); h.Answer != nil {
+			s.t.link(s.id).heartbeats.proven.Store(new(time.Now()))
+		}
+	}
+	switch admitted := s.admit(b); {
+	case len(b.Messages) == 0:
+	case admitted:
+		s.t.store.Deliver(s.id, b.Messages)
+	default:
+		probeNotAdmitted.Hit()
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+// Package transport carries range messages, heartbeats and snapshots between stores.
+//
+// A store has two lanes to each peer, each a stream on its own connection: one for the messages of all
+// ranges and one for heartbeats, which therefore never wait behind bulk. A lane sends whatever has
+// queued as one batch. Sending never blocks. A message may be lost, or delayed by a few seconds. A
+// range's messages arrive in order except around a reconnection, and may pass another range's large ones.
+//
+// A stream is addressed to one life of one node in one cluster, and any other listener refuses it.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"log/slog"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+)
+
+// WireVersion rises with each change that nodes of the last version could not follow.
+const WireVersion = 1
+
+// Members finds other stores.
+type Members interface {
+	Address(wire.StoreID) (string, bool)
+	Superseded(wire.StoreID) bool
+}
+
+// Liveness takes heartbeats, and decides whose range messages count.
+type Liveness interface {
+	Incarnation() uint64
+	Admit(from wire.StoreID, incarnation, position uint64) bool
+	Receive(from wire.StoreID, h *wire.Heartbeat)
+}
+
+// Store takes range messages and snapshots.
+type Store interface {
+	Deliver(from wire.StoreID, messages []*wire.RangeMessage)
+	ReceiveSnapshot(ctx context.Context, from wire.StoreID, h *wire.SnapshotHeader, body io.Reader) error
+}
+
+// Limits bound memory and bandwidth. A zero field takes its default.
+type Limits struct {
+	// QueueBytes bounds the range messages that wait for one peer, and apart from them the large
+	// ones. The default is 32 MiB.
+	QueueBytes int
+	// BatchBytes is the size at which a batch is full. The default is 1 MiB.
+	BatchBytes int
+	// ChunkBytes is the size of a snapshot's pieces. The default is 256 KiB.
+	ChunkBytes int
+	// Snapshots bounds the snapshots being sent to one peer. The default is 4. Twice as many may be sent in
+	// all, and apart from them received, so that a peer that falls silent cannot keep every turn.
+	Snapshots int
+	// SnapshotBytesPerSecond paces all outgoing snapshots together. The default is 128 MiB. They get
+	// a quarter of it while the node is busy.
+	SnapshotBytesPerSecond int
+}
+
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		QueueBytes:             cmp.Or(l.QueueBytes, 32<<20),
+		BatchBytes:             cmp.Or(l.BatchBytes, 1<<20),
+		ChunkBytes:             cmp.Or(l.ChunkBytes, 256<<10),
+		Snapshots:              cmp.Or(l.Snapshots, 4),
+		SnapshotBytesPerSecond: cmp.Or(l.SnapshotBytesPerSecond, 128<<20),
+	}
+}
+
+// Config is what a transport needs.
+type Config struct {
+	Cluster uint64
+	Self    wire.StoreID
+	Members Members
+	Clock   *hlc.Clock
+	// Position returns the synced position of the store's log.
+	Position func() uint64
+	RPC      rpc.Options
+	// Superseded is called, perhaps more than once, when a peer knows a later life of this node.
+	Superseded func()
+	Limits     Limits
+	Logger     *slog.Logger
+}
+
+// Transport is one store's end of all its streams. It is safe for concurrent use.
+type Transport struct {
+	cfg    Config
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	// started is closed once liveness, store and busy are set.
+	started  chan struct{}
+	liveness Liveness
+	store    Store
+	busy     func() bool
+
+	links sync.Map   // wire.StoreID to *link
+	mu    sync.Mutex // orders the start of a link's goroutines before Close
+	wg    sync.WaitGroup
+
+	sending, receiving chan struct{} // a token for each snapshot under way
+	arrivals           arrivals
+	pace               *rate.Limiter
+}
+
+// link is the lanes to one peer.
+type link struct {
+	ranges, heartbeats *lane
+	snapshots          chan struct{} // a token for each snapshot that has a connection
+}
+
+// New returns a transport that only queues until it is started, since liveness and the store need it
+// before they exist.
+func New(cfg Config) *Transport {
+	cfg.Limits = cfg.Limits.withDefaults()
+	t := &Transport{
+		cfg:       cfg,
+		started:   make(chan struct{}),
+		arrivals:  arrivals{all: map[*chunkReader]bool{}},
+		sending:   make(chan struct{}, 2*cfg.Limits.Snapshots),
+		receiving: make(chan struct{}, 2*cfg.Limits.Snapshots),
+		pace:      rate.NewLimiter(rate.Limit(cfg.Limits.SnapshotBytesPerSecond), cfg.Limits.ChunkBytes),
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	return t
+}
+
+// Start begins sending, and registers the receiving end on a server that is not yet serving. busy
+// reports whether clients' requests are having to wait.
+func (t *Transport) Start(server *rpc.Server, liveness Liveness, store Store, busy func() bool) {
+	t.liveness, t.store, t.busy = liveness, store, busy
+	server.Handle(rpc.PeerMessages, receivePatience, t.receiveMessages)
+	server.Handle(rpc.PeerSnapshot, snapshotPatience, t.receiveSnapshot)
+	close(t.started)
+}
+
+// Close ends all outgoing streams. Incoming ones end with their server.
+func (t *Transport) Close() {
+	t.mu.Lock()
+	t.cancel()
+	t.mu.Unlock()
+	t.wg.Wait()
+}
+
+// Send queues messages, which must not be changed afterwards. They leave at once, together.
+func (t *Transport) Send(to wire.StoreID, messages ...*wire.RangeMessage) {
+	t.link(to).ranges.queue.addMessages(messages)
+}
+
+// SendHeartbeat queues a heartbeat, which must not be changed afterwards.
+func (t *Transport) SendHeartbeat(to wire.StoreID, h *wire.Heartbeat) {
+	t.link(to).heartbeats.queue.addHeartbeat(h)
+}
+
+func (t *Transport) link(to wire.StoreID) *link {
+	if l, ok := t.links.Load(to); ok {
+		return l.(*link)
+	}
+	l := &link{ranges: t.newLane(to, rangePatience), heartbeats: t.newLane(to, heartbeatPatience)}
+	l.snapshots = make(chan struct{}, t.cfg.Limits.Snapshots)
+	// Only the idle lane can tell a dead path from a busy one quickly.
+	l.heartbeats.dependent = l.ranges
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if first, raced := t.links.LoadOrStore(to, l); raced {
+		return first.(*link)
+	}
+	if t.ctx.Err() == nil {
+		t.wg.Go(l.ranges.run)
+		t.wg.Go(l.heartbeats.run)
+	}
+	return l
+}
+
+// stamp says who sends a batch, and how far its disk had got (R4).
+func (t *Transport) stamp(b *wire.PeerBatch) *wire.PeerBatch {
+	b.Incarnation, b.Position, b.Clock = t.liveness.Incarnation(), t.cfg.Position(), t.cfg.Clock.Now()
+	return b
+}

@@ -1,0 +1,139 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/jobs/dispatch"
+)
+
+const (
+	// maxSpansPerCall bounds the work that is lost with a node.
+	maxSpansPerCall = 128
+	// fullCallsPerExport lets a node's exports of a full backup finish at about the same time.
+	fullCallsPerExport = 4
+	// observeAtOnce is how many ranges are asked for their oldest time together.
+	observeAtOnce = 256
+)
+
+// attempt is one owner's work on the link that a draft describes.
+type attempt struct {
+	*run
+	link     *chainpb.Manifest
+	progress *progress
+}
+
+// write stores what earlier owners left undone of the link's objects, and returns its manifest.
+func (r *run) write(ctx context.Context) (*chainpb.Manifest, error) {
+	a := &attempt{r, r.saved.Draft.CloneVT(), newProgress(r.store, r.saved.Prefix, r.Limits.saveEvery())}
+	if err := a.progress.recover(ctx); err != nil {
+		return nil, err
+	}
+	if err := a.export(ctx); err != nil {
+		return nil, err
+	}
+	// Only now does the ledger list every import that the exports met, and every commit at or below the
+	// link's end: such a commit may be recorded after that end, but the exports waited for it (B1).
+	outcomes, err := a.Protocol.Outcomes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	a.link.Ledger = chain.NewLedger(outcomes)
+	return a.link, complete(ctx, a.link, a.progress.calls, a.store, uniqueName(r.saved.Prefix+"index-"), a.Limits.Pack)
+}
+
+// chooseTimes sets a draft's end, and raises a full link's start to the oldest time that every range has.
+func (r *run) chooseTimes(ctx context.Context, draft *chainpb.Manifest) error {
+	router := r.DB.Router()
+	if draft.Link == 0 {
+		for _, s := range chainpb.Set(draft.Scope) {
+			err := router.Each(ctx, s, observeAtOnce, func(s span.Span) *wire.Request {
+				return &wire.Request{Key: s.Start, End: s.End, Observe: &wire.Observe{}}
+			}, func(_ span.Span, resp *wire.Response) error {
+				draft.Start = max(draft.Start, resp.Oldest)
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	now, err := router.Now(ctx)
+	draft.End = max(now, draft.Start+1)
+	return err
+}
+
+func (a *attempt) export(ctx context.Context) error {
+	byHolder, total, err := a.pieces(ctx)
+	if err != nil {
+		return err
+	}
+	done := a.progress.receipts
+	total += done
+	a.handle.Report("exporting", done, total, "ranges")
+	perNode := a.Limits.exports()
+	calls := perNode
+	if a.link.Link == 0 {
+		calls *= fullCallsPerExport
+	}
+	var tasks []dispatch.Task
+	for _, holder := range slices.Sorted(maps.Keys(byHolder)) {
+		pieces := byHolder[holder]
+		for spans := range slices.Chunk(pieces, min((len(pieces)+calls-1)/calls, maxSpansPerCall)) {
+			tasks = append(tasks, dispatch.Task{Near: holder, Do: func(ctx context.Context, conn grpc.ClientConnInterface) error {
+				return a.call(ctx, conn, spans, a.Limits.inlineBytes()/len(tasks), total)
+			}})
+		}
+	}
+	return dispatch.Run(ctx, a.DB.Router(), dispatch.Limits{PerNode: perNode, Patience: a.Limits.Patience}, tasks)
+}
+
+// pieces cuts what is left of the scope at the ranges' bounds, and where keys that are new to the chain
+// meet older ones. Routes are hints: a wrong one only sends an export's pages over the network.
+func (a *attempt) pieces(ctx context.Context) (byHolder map[wire.StoreID][]*wire.ExportSpan, count uint64, err error) {
+	added := chainpb.Set(a.link.Introduced)
+	parts := chain.Minus(slices.Concat(added, chain.Minus(chainpb.Set(a.link.Scope), added)), a.progress.recovered)
+	slices.SortFunc(parts, func(a, b span.Span) int { return bytes.Compare(a.Start, b.Start) })
+	byHolder = map[wire.StoreID][]*wire.ExportSpan{}
+	for _, part := range parts {
+		introduce := chain.Overlaps(added, part)
+		for route, err := range a.DB.Router().Ranges(ctx, part) {
+			if err != nil {
+				return nil, 0, err
+			}
+			piece := part.Intersect(span.Span{Start: part.Start, End: route.Range.End})
+			if piece.Empty() {
+				continue
+			}
+			byHolder[route.Holder] = append(byHolder[route.Holder],
+				&wire.ExportSpan{Span: &chainpb.Span{Start: piece.Start, End: piece.End}, Introduce: introduce})
+			part.Start, count = piece.End, count+1
+		}
+	}
+	return byHolder, count, nil
+}
+
+// call has one node export some spans. Each call has its own names, because a node that was given up
+// on may still be writing.
+func (a *attempt) call(ctx context.Context, conn grpc.ClientConnInterface, spans []*wire.ExportSpan, inlineBytes int, total uint64) error {
+	resp, err := wire.NewBackupWorkerClient(conn).ExportSpans(ctx, &wire.ExportSpansRequest{
+		Url: a.req.Url, Prefix: uniqueName(a.saved.Prefix), Start: a.link.Start, End: a.link.End, Spans: spans, InlineBytes: uint32(inlineBytes),
+	})
+	if err != nil {
+		return err
+	}
+	a.handle.Report("exporting", a.progress.add(ctx, resp), total, "ranges")
+	return nil
+}
+
+func uniqueName(prefix string) string { return fmt.Sprintf("%s%012x-", prefix, rand.Uint64N(1<<48)) }

@@ -1,0 +1,120 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/jobs/job"
+)
+
+const (
+	compactionKind = "compaction"
+	// runsAtOnce is how many merged links are written together, since a small one has work for few nodes.
+	runsAtOnce = 4
+)
+
+// StartCompaction implements api.BackupsServer.
+func (s *Service) StartCompaction(ctx context.Context, req *api.StartCompactionRequest) (*api.Job, error) {
+	return s.submit(ctx, compactionKind, "of ", req)
+}
+
+// compactor is the job.Runner for compactions. Each merged link is published by itself, so a new owner
+// goes on with those that are still missing.
+type compactor struct{ Config }
+
+func (c compactor) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
+	var req api.StartCompactionRequest
+	if err := req.UnmarshalVT(h.Spec()); err != nil {
+		return nil, err
+	}
+	m, err := c.openMerger(ctx, h, req.Url)
+	if err != nil {
+		return nil, err
+	}
+	if err := m.settle(ctx); err != nil {
+		return nil, err
+	}
+	target, err := m.compact(ctx)
+	if api.HasCode(err, api.Code_ALREADY_EXISTS) {
+		target, err = m.compact(ctx) // The chain got a base just as it was read.
+	}
+	if err != nil {
+		return nil, err
+	}
+	result := &api.CompactionResult{Chain: target.Number, Reads: uint32(target.Reads())}
+	for _, merged := range target.Merged {
+		if merged.Job == h.ID() {
+			result.Merged, result.Bytes = result.Merged+1, result.Bytes+merged.Bytes
+		}
+	}
+	m.tidyUp(ctx)
+	return result.MarshalVT()
+}
+
+func (c compactor) Undo(ctx context.Context, h *job.Handle) error {
+	var req api.StartCompactionRequest
+	if req.UnmarshalVT(h.Spec()) == nil {
+		c.undoMerger(ctx, h, req.Url)
+	}
+	return nil
+}
+
+// compact adds merged links to the chain that was the newest when the job began, and returns it.
+func (m *merger) compact(ctx context.Context) (*chain.Chain, error) {
+	catalog, err := archive.Load(ctx, m.store)
+	if err != nil {
+		return nil, err
+	}
+	number := m.saved.Chain
+	if number == 0 && len(catalog) > 0 {
+		number = catalog[len(catalog)-1].Number
+	}
+	target := catalog.Find(number)
+	switch {
+	case target == nil:
+		return nil, chain.NoBackup()
+	case target.Damage != nil:
+		return nil, target.Damage
+	}
+	if err := chain.CheckOwner(target.Last().Cluster, m.Cluster); err != nil {
+		return nil, err
+	}
+	return target, m.pinned(ctx, target, func() (err error) {
+		for runs := target.Compactions(); len(runs) > 0 && err == nil; runs = target.Compactions() {
+			err = m.mergeAll(ctx, target, runs)
+		}
+		return err
+	})
+}
+
+// mergeAll publishes a merged link for each run, and adds them to target.
+func (m *merger) mergeAll(ctx context.Context, target *chain.Chain, runs []chain.Run) error {
+	names, files := make([]string, len(runs)), make([][]byte, len(runs))
+	phase := fmt.Sprintf("merging %d links at a time", runs[0].Len())
+	var done atomic.Uint64
+	m.handle.Report(phase, 0, uint64(len(runs)), "runs")
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runsAtOnce)
+	for i, run := range runs {
+		group.Go(func() error {
+			merged, plan := target.DraftMerged(run)
+			err := m.write(ctx, merged, plan, func(int) {})
+			if names[i] = chain.MergedName(merged); err == nil {
+				files[i], err = m.publish(ctx, names[i], merged)
+			}
+			m.handle.Report(phase, done.Add(1), uint64(len(runs)), "runs")
+			return err
+		})
+	}
+	err := group.Wait()
+	for i := 0; i < len(runs) && err == nil; i++ {
+		err = target.AddMerged(names[i], files[i])
+	}
+	return err
+}

@@ -1,0 +1,162 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/jobs/job"
+)
+
+const (
+	protectionTable   = "chain"
+	protectionVersion = 1
+	// MaxHold is how long history is kept for a chain, and how long a running backup keeps what it began with.
+	MaxHold = 7 * 24 * time.Hour
+)
+
+// Holds is the history that backups need, and that garbage collection must spare (B8).
+type Holds []hold
+
+// hold asks for the state of scope at from, and every version since.
+type hold struct {
+	scope span.Set
+	from  hlc.Timestamp
+}
+
+// LoadHolds returns what the chains and the running backups need now.
+func LoadHolds(ctx context.Context, db *kv.DB) (Holds, error) {
+	// A job protects its chain before it finishes, so in this order a hold that passes between them is seen.
+	running, err := job.Active(ctx, db, kind)
+	if err != nil {
+		return nil, err
+	}
+	chains, err := Protections(ctx, db)
+	if err != nil {
+		return nil, err
+	}
+	now, err := systable.Now(ctx, db)
+	if err != nil {
+		return nil, err
+	}
+	return newHolds(running, chains, now)
+}
+
+func newHolds(running []*wire.JobRecord, chains map[string]*wire.Protection, now hlc.Timestamp) (holds Holds, err error) {
+	limit := now - min(now, uint64(MaxHold))
+	for _, p := range chains {
+		holds = append(holds, hold{chainpb.Set(p.Scope), max(p.End, limit)})
+	}
+	// A full backup starts at the oldest time there is, so a limit that moved on meanwhile would fail it.
+	for _, record := range running {
+		var saved wire.BackupCheckpoint
+		if err := saved.UnmarshalVT(record.Checkpoint); err != nil {
+			return nil, err
+		}
+		if saved.Draft != nil && record.Job.Created >= limit {
+			holds = append(holds, hold{chainpb.Set(saved.Draft.Scope), saved.Draft.Start})
+		}
+	}
+	return holds, nil
+}
+
+// Limit returns how far the oldest readable time of s may rise, which is wanted at most.
+func (holds Holds) Limit(s span.Span, wanted hlc.Timestamp) hlc.Timestamp {
+	for _, h := range holds {
+		if chain.Overlaps(h.scope, s) {
+			wanted = min(wanted, h.from)
+		}
+	}
+	return wanted
+}
+
+// ReleaseBackup implements api.BackupsServer.
+func (s *Service) ReleaseBackup(ctx context.Context, req *api.ReleaseBackupRequest) (*api.ReleaseBackupResponse, error) {
+	released, err := s.deleteRow(ctx, protectionTable, req.Url)
+	return &api.ReleaseBackupResponse{Released: released}, err
+}
+
+// rowKey returns the key of a URL's row in a system table.
+func rowKey(table string, location blob.Location) []byte {
+	return keys.System(table, []byte(location.Servers()[0].String()))
+}
+
+// deleteRow removes a URL's row from a system table, and reports whether it was there.
+func (s *Service) deleteRow(ctx context.Context, table, url string) (found bool, err error) {
+	location, err := blob.ParseURL(url)
+	if err != nil {
+		return false, err
+	}
+	_, err = s.cfg.DB.Update(ctx, func(tx *kv.Tx) error {
+		_, err := tx.Get(rowKey(table, location))
+		if found = err == nil; found {
+			return tx.Delete(rowKey(table, location))
+		} else if api.HasCode(err, api.Code_NOT_FOUND) {
+			return nil
+		}
+		return err
+	})
+	return found, err
+}
+
+// Protections returns, by URL, the history that each chain's next link will need (B8): every version
+// in its scope after its end, and the state at that end.
+func Protections(ctx context.Context, db *kv.DB) (map[string]*wire.Protection, error) {
+	table, all := keys.Table(protectionTable), map[string]*wire.Protection{}
+	for row, err := range db.Scan(ctx, table, kv.ScanOptions{}) {
+		p, err := systable.Decode[wire.Protection](row, err, protectionVersion)
+		if err != nil {
+			return nil, err
+		}
+		all[string(row.Key[len(table.Start):])] = p
+	}
+	return all, nil
+}
+
+// protect moves a URL's protection up to a link that has been published.
+func protect(ctx context.Context, db *kv.DB, location blob.Location, link *chainpb.Manifest) error {
+	key := rowKey(protectionTable, location)
+	_, err := db.Update(ctx, func(tx *kv.Tx) error {
+		row, err := tx.Get(key)
+		old, err := systable.Decode[wire.Protection](row, err, protectionVersion)
+		if err != nil || old != nil && !supersedes(link, old) {
+			return err
+		}
+		return systable.Put(tx, key, &wire.Protection{Version: protectionVersion, Chain: link.Chain, Scope: link.Scope, End: link.End})
+	})
+	return err
+}
+
+// protectInCase keeps what the next link would need if a failed job's link were there after all, and
+// gives up nothing that it needs if not.
+func protectInCase(ctx context.Context, db *kv.DB, location blob.Location, draft *chainpb.Manifest) error {
+	key := rowKey(protectionTable, location)
+	_, err := db.Update(ctx, func(tx *kv.Tx) error {
+		row, err := tx.Get(key)
+		p, err := systable.Decode[wire.Protection](row, err, protectionVersion)
+		if err != nil {
+			return err
+		}
+		if p == nil {
+			p = &wire.Protection{Version: protectionVersion, Chain: draft.Chain, End: draft.End}
+		}
+		p.Scope = chainpb.Spans(chain.Union(chainpb.Set(p.Scope), chainpb.Set(draft.Scope)))
+		return systable.Put(tx, key, p)
+	})
+	return err
+}
+
+// supersedes reports whether the next link will continue from link. An older chain's link that finishes
+// late says nothing of what the newer chain needs, but a later full link does: the URL was emptied.
+func supersedes(link *chainpb.Manifest, old *wire.Protection) bool {
+	return link.Chain > old.Chain || link.End > old.End && (link.Chain == old.Chain || link.Link == 0)
+}

@@ -1,0 +1,275 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/jobs/job"
+)
+
+const (
+	// maxDrafts is how often a job starts, if other backups take its link's place or history goes meanwhile.
+	maxDrafts = 8
+	// tidyWithin bounds what a failed job spends on a blob server that may be the cause of its failure.
+	tidyWithin = 5 * time.Second
+)
+
+var probeHistoryWent = probe.New("backup_overtaken_by_collection")
+
+// runner is the job.Runner for backups.
+type runner struct{ Config }
+
+// run is one owner's work on a backup.
+type run struct {
+	Config
+	handle   *job.Handle
+	req      *api.StartBackupRequest
+	saved    *wire.BackupCheckpoint
+	location blob.Location
+	store    blob.Store
+}
+
+func (r runner) open(ctx context.Context, h *job.Handle) (*run, error) {
+	run := &run{Config: r.Config, handle: h, req: &api.StartBackupRequest{}, saved: &wire.BackupCheckpoint{}}
+	err := errors.Join(run.req.UnmarshalVT(h.Spec()), run.saved.UnmarshalVT(h.Checkpoint()))
+	if err != nil {
+		return nil, err
+	}
+	if run.location, err = blob.ParseURL(run.req.Url); err != nil {
+		return nil, err
+	}
+	run.store, err = r.Blobs(ctx, run.req.Url)
+	return run, err
+}
+
+func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
+	run, err := r.open(ctx, h)
+	if err != nil {
+		return nil, err
+	}
+	if err := archive.CanClaim(ctx, run.store, r.Cluster); err != nil {
+		return nil, err
+	}
+	link, err := run.claimAndAddLink(ctx)
+	if api.HasCode(err, api.Code_NOT_COVERED) && run.saved.Draft.GetLink() > 0 {
+		err = fmt.Errorf("the cluster no longer has the history since the chain's last link, which it keeps for seven days at most "+
+			"and not after `backup release`, so start a new chain with --full: %w", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := protect(ctx, r.DB, run.location, link.Manifest); err != nil {
+		return nil, err
+	}
+	r.tidy(ctx, run.store, h.ID(), keep(link.Writers))
+	return link.Public(run.location.Key).MarshalVT()
+}
+
+// claimAndAddLink tests the server beside the exports, since only the manifest depends on that.
+func (r *run) claimAndAddLink(ctx context.Context) (link chain.Link, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	claimed := make(chan struct{})
+	group.Go(func() error {
+		err := archive.Claim(ctx, r.store, r.Cluster)
+		if err == nil {
+			close(claimed)
+		}
+		return err
+	})
+	group.Go(func() (err error) {
+		link, err = r.addLink(ctx, claimed)
+		for drafts := 1; drafts < maxDrafts && r.startsOver(err); drafts++ {
+			link, err = r.addLink(ctx, claimed)
+		}
+		return err
+	})
+	err = group.Wait()
+	return link, err
+}
+
+// startsOver reports whether a new draft may cure err, and if so gives up the old one.
+func (r *run) startsOver(err error) bool {
+	switch {
+	case r.saved.Draft == nil:
+		return false
+	case api.HasCode(err, api.Code_ALREADY_EXISTS):
+	case api.HasCode(err, api.Code_NOT_COVERED) && r.saved.Draft.Link == 0:
+		probeHistoryWent.Hit() // a collection that began before the hold was saved
+	case api.HasCode(err, api.Code_NOT_COVERED) && r.req.FullEvery > 0:
+		r.Logger.Warn("history since the last backup is gone, so a new chain starts after a gap", "url", r.req.Url, "error", err)
+		r.saved.Renew = true
+	default:
+		return false
+	}
+	r.saved.Draft.End = 0
+	return true
+}
+
+// addLink fails with ALREADY_EXISTS if another backup extends the chain first.
+func (r *run) addLink(ctx context.Context, claimed <-chan struct{}) (chain.Link, error) {
+	r.handle.Report("reading the chain", 0, 0, "")
+	catalog, err := archive.Load(ctx, r.store)
+	if err != nil {
+		return chain.Link{}, err
+	}
+	if link, ok := catalog.ByJob(r.handle.ID()); ok {
+		return link, archive.Mark(ctx, r.store, link)
+	}
+	now, err := systable.Now(ctx, r.DB)
+	if err != nil {
+		return chain.Link{}, err
+	}
+	if err := r.draft(ctx, catalog, now); err != nil {
+		return chain.Link{}, err
+	}
+	stopRenewing, err := archive.Pin(ctx, r.store, r.handle.ID(), chain.ID{Chain: r.saved.Draft.Chain, Link: r.saved.Draft.Link}, now)
+	defer stopRenewing()
+	if err != nil {
+		return chain.Link{}, err
+	}
+	manifest, err := r.write(ctx)
+	if api.HasCode(err, api.Code_NOT_COVERED) {
+		err = cmp.Or(r.overtaken(ctx, now), err)
+	}
+	if err != nil {
+		return chain.Link{}, err
+	}
+	select {
+	case <-claimed:
+	case <-ctx.Done():
+		return chain.Link{}, ctx.Err()
+	}
+	r.saved.Publishing = true
+	if err := r.save(ctx); err != nil {
+		return chain.Link{}, err
+	}
+	link, err := archive.Publish(ctx, r.store, manifest)
+	if api.HasCode(err, api.Code_UNAVAILABLE) {
+		err = api.Errorf(api.Code_OUTCOME_UNKNOWN, "%v: `waybill backup list` shows whether %v exists", err, link.ID())
+	}
+	return link, err
+}
+
+// overtaken fails with ALREADY_EXISTS if the draft no longer is the next link. The backup that came first
+// has then given up the history that the draft needed.
+func (r *run) overtaken(ctx context.Context, now hlc.Timestamp) error {
+	catalog, err := archive.Load(ctx, r.store)
+	if err != nil {
+		return err
+	}
+	next, err := r.nextDraft(catalog, now)
+	if err != nil || resumes(r.saved.Draft, next) {
+		return err
+	}
+	return api.Errorf(api.Code_ALREADY_EXISTS, "another backup extended the chain first")
+}
+
+// draft saves what the next link will be, unless an earlier owner's draft is still that.
+func (r *run) draft(ctx context.Context, catalog chain.Catalog, now hlc.Timestamp) error {
+	draft, err := r.nextDraft(catalog, now)
+	if err != nil || resumes(r.saved.Draft, draft) {
+		return err
+	}
+	draft.Job = r.handle.ID()
+	r.saved.Draft, r.saved.Prefix = draft, uniqueName(chain.DataPrefix(draft.Job))
+	// A full link holds history before it asks how much there is (B8).
+	if draft.Link == 0 {
+		if err := r.save(ctx); err != nil {
+			return err
+		}
+	}
+	if err := r.chooseTimes(ctx, draft); err != nil {
+		return err
+	}
+	return r.save(ctx)
+}
+
+// nextDraft keeps to a place for which a manifest may be on its way, until some manifest has taken it.
+// Publishing elsewhere would end with deleting the objects that the late one refers to (B9).
+func (r *run) nextDraft(catalog chain.Catalog, now hlc.Timestamp) (*chainpb.Manifest, error) {
+	if sent := r.saved.Draft; r.saved.Publishing && !catalog.Has(chain.ID{Chain: sent.Chain, Link: sent.Link}) {
+		if c := catalog.Find(sent.Chain); c != nil && c.Damage != nil {
+			return nil, c.Damage
+		}
+		return sent.CloneVT(), nil
+	}
+	want, err := chain.Wanted(r.req.Span)
+	if err != nil {
+		return nil, err
+	}
+	if every := uint64(r.req.FullEvery); every > 0 && !r.req.Full {
+		r.saved.Renew = r.saved.Renew || catalog.Stale(now-min(now, every))
+	}
+	if scope := catalog.Scope(); r.saved.Renew && scope != nil {
+		want = chain.Union(scope, want)
+	}
+	return catalog.Draft(r.Cluster, want, r.req.Full || r.saved.Renew)
+}
+
+func resumes(saved, next *chainpb.Manifest) bool {
+	return saved.GetEnd() != 0 && saved.Chain == next.Chain && saved.Link == next.Link && bytes.Equal(saved.Parent, next.Parent)
+}
+
+func (r *run) save(ctx context.Context) error {
+	encoded, err := r.saved.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return r.handle.Save(ctx, encoded)
+}
+
+// Undo removes the job's objects, unless a manifest does or may yet refer to them.
+func (r runner) Undo(lasting context.Context, h *job.Handle) error {
+	ctx, cancel := context.WithTimeout(lasting, tidyWithin)
+	defer cancel()
+	run, err := r.open(ctx, h)
+	switch {
+	case err != nil:
+		r.Logger.Warn("cannot look for a failed backup's objects", "job", strconv.FormatUint(h.ID(), 10), "error", err)
+	case run.saved.Draft == nil:
+	case !run.saved.Publishing:
+		r.tidy(ctx, run.store, h.ID(), keep(nil))
+	case published(ctx, run.store, h.ID()):
+		return job.ErrTookEffect
+	default:
+		archive.Unpin(ctx, run.store, h.ID())
+		return protectInCase(lasting, r.DB, run.location, run.saved.Draft)
+	}
+	return nil
+}
+
+// published reports whether the job's link is known to be there. Waiting for a server that is down would
+// gain nothing: a link that appears after its job has failed is as good as any other.
+func published(ctx context.Context, store blob.Store, id uint64) bool {
+	catalog, err := archive.Load(ctx, store)
+	_, found := catalog.ByJob(id)
+	return err == nil && found
+}
+
+// tidy deletes a job's pin and objects, except those of some writers. What it cannot delete costs only space.
+func (c Config) tidy(ctx context.Context, store blob.Store, id uint64, writers func() ([]string, error)) {
+	archive.Unpin(ctx, store, id)
+	if err := archive.Sweep(ctx, store, id, writers); err != nil {
+		c.Logger.Warn("unused backup objects remain until `waybill backup expire`", "job", strconv.FormatUint(id, 10), "error", err)
+	}
+}
+
+func keep(writers []string) func() ([]string, error) {
+	return func() ([]string, error) { return writers, nil }
+}

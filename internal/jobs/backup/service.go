@@ -1,0 +1,144 @@
+// Package backup is the job that adds a link to a chain, and the upkeep of chains: their hold on
+// history, schedules, compaction and expiry.
+//
+// The node that owns the job picks the link's times and hands its scope out in pieces, each to the node
+// that holds it. Those nodes page through the ranges' exports, write objects straight to blob storage,
+// and answer with receipts. Once the receipts tile the scope, the owner writes the manifest, and only
+// that makes the link exist. An attempt that stops earlier leaves nothing that a reader would look at.
+// The link's times are in the job's checkpoint and the receipts among its objects, so a new owner exports
+// only the rest.
+package backup
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/jobs/job"
+)
+
+const kind = "backup"
+
+// Limits bound a node's exports. A zero field means its default.
+type Limits struct {
+	// BufferBytes is what all of the node's exports may hold together. The default is 64 MiB.
+	BufferBytes int
+	// PageBytes and PageScanned end a page of an export. The defaults are 256 KiB and 4,096.
+	PageBytes, PageScanned int
+	// InlineBytes is how much of a link the job's owner may gather and store itself. It comes out of
+	// BufferBytes. The default is 6 MiB.
+	InlineBytes int
+	Pack        pack.Limits
+	// Patience is how long a failing piece is tried on other nodes before the job fails.
+	Patience time.Duration
+	// SaveEvery spaces out the files from which a new owner goes on. The default is a second.
+	SaveEvery time.Duration
+}
+
+func (l Limits) saveEvery() time.Duration { return cmp.Or(l.SaveEvery, time.Second) }
+
+func (l Limits) inlineBytes() int { return cmp.Or(l.InlineBytes, 6<<20) }
+
+func (l Limits) pageBytes() int { return cmp.Or(l.PageBytes, 256<<10) }
+
+func (l Limits) pageScanned() int { return cmp.Or(l.PageScanned, 4096) }
+
+// exports returns how many exports fit the budget. Each holds a writer, a page, and the next page, which
+// is copied once on its way. A page may overrun by a value. An export waits for the blob server with those,
+// and no more.
+func (l Limits) exports() int {
+	each := l.Pack.BufferBytes() + 3*(l.pageBytes()+api.MaxValueBytes)
+	return max((cmp.Or(l.BufferBytes, 64<<20)-l.inlineBytes())/each, 1)
+}
+
+// Config is what a Service needs.
+type Config struct {
+	// Cluster is the cluster's ID as users see it.
+	Cluster  string
+	DB       *kv.DB
+	Jobs     *job.Manager
+	Protocol *ingest.Protocol
+	// Blobs opens backup URLs: see archive.Opener.
+	Blobs  blob.Opener
+	Limits Limits
+	// Idle is how long the node has served no client. While it serves some, exports and merges read Rate
+	// bytes a second for each core.
+	Idle   func() time.Duration
+	Rate   func() uint64
+	Logger *slog.Logger
+}
+
+// Service is one node's api.BackupsServer and wire.BackupWorkerServer.
+type Service struct {
+	api.UnimplementedBackupsServer
+	wire.UnimplementedBackupWorkerServer
+
+	cfg Config
+	// slots bounds the node's exports, and merges its compactions.
+	slots, merges *semaphore.Weighted
+	pacer         *pace.Throttle
+}
+
+// New returns the service, and registers its runners with cfg.Jobs.
+func New(cfg Config) *Service {
+	s := &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.exports())), merges: semaphore.NewWeighted(mergesPerNode)}
+	s.pacer = pace.NewThrottle(cfg.Idle, cfg.Rate)
+	cfg.Jobs.Register(kind, runner{cfg})
+	cfg.Jobs.Register(compactionKind, compactor{cfg})
+	cfg.Jobs.Register(expiryKind, expirer{cfg})
+	return s
+}
+
+// StartBackup implements api.BackupsServer.
+func (s *Service) StartBackup(ctx context.Context, req *api.StartBackupRequest) (*api.Job, error) {
+	if _, err := chain.Wanted(req.Span); err != nil {
+		return nil, err
+	}
+	if req.FullEvery < 0 {
+		return nil, api.Errorf(api.Code_INVALID, "the time between full backups cannot be negative")
+	}
+	return s.submit(ctx, kind, "to ", req)
+}
+
+// request starts one of this package's jobs, and is its spec.
+type request interface {
+	GetJob() uint64
+	GetUrl() string
+	MarshalVT() ([]byte, error)
+}
+
+func (s *Service) submit(ctx context.Context, kind, preposition string, req request) (*api.Job, error) {
+	location, err := blob.ParseURL(req.GetUrl())
+	if err != nil {
+		return nil, err
+	}
+	spec, err := req.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	return s.cfg.Jobs.Submit(ctx, job.Request{ID: req.GetJob(), Kind: kind, Description: preposition + location.String(), Spec: spec})
+}
+
+// ExportSpans implements wire.BackupWorkerServer.
+func (s *Service) ExportSpans(ctx context.Context, req *wire.ExportSpansRequest) (*wire.ExportSpansResponse, error) {
+	if err := s.slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.slots.Release(1)
+	store, err := s.cfg.Blobs(ctx, req.Url)
+	if err != nil {
+		return nil, err
+	}
+	return exportSpans(ctx, pacedRanges{s.cfg.DB.Router(), s.pacer}, store, s.cfg.Limits, req)
+}

@@ -1,0 +1,180 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/jobs/importer/extsort"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
+)
+
+// pilesAtOnce is how many piles a part reads at the same time.
+const pilesAtOnce = 8
+
+// part is one node's work on one span of an import.
+type part struct {
+	*Service
+	*wire.IngestPartRequest
+	// inputs is how many the import has.
+	inputs uint64
+
+	mu     sync.Mutex // held while rows are added
+	sorter *extsort.Sorter
+}
+
+// clashError is a row that fails the import. Only the job knows the names of the files.
+type clashError struct{ *wire.IngestPartResponse_Clash }
+
+func (e clashError) Error() string { return fmt.Sprintf("key %q clashes", e.Key) }
+
+// lostError says that a pile is out of reach, so that its inputs may have to be read again.
+type lostError struct{ cause string }
+
+func (e lostError) Error() string { return e.cause }
+
+// IngestPart implements wire.ImportWorkerServer.
+func (s *Service) IngestPart(ctx context.Context, req *wire.IngestPartRequest) (*wire.IngestPartResponse, error) {
+	if err := s.parts.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.parts.Release(1)
+	p := &part{Service: s, IngestPartRequest: req, sorter: s.scratch.NewSorter(ctx)}
+	defer p.sorter.Close()
+	for _, source := range req.Sources {
+		p.inputs += uint64(len(source.Inputs))
+	}
+	work := p.ingest
+	if req.Rules.GetDryRun() {
+		work = p.preview
+	}
+	result, err := new(api.ImportResult), p.gather(ctx)
+	if err == nil {
+		err = work(ctx, result)
+	}
+	if lost, ok := errors.AsType[lostError](err); ok && ctx.Err() == nil {
+		return &wire.IngestPartResponse{Lost: lost.cause}, nil
+	}
+	if clash, ok := errors.AsType[clashError](err); ok {
+		return &wire.IngestPartResponse{Clash: clash.IngestPartResponse_Clash}, nil
+	}
+	return &wire.IngestPartResponse{Result: result}, err
+}
+
+func (p *part) gather(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(pilesAtOnce)
+	// Parts that start together must not all begin with the same node.
+	for _, i := range rand.Perm(len(p.Sources)) {
+		group.Go(func() error { return p.gatherFrom(ctx, p.Sources[i]) })
+	}
+	return group.Wait()
+}
+
+func (p *part) gatherFrom(ctx context.Context, source *wire.IngestPartRequest_Source) error {
+	// An input that was sorted twice is in two piles.
+	wanted := make([]bool, p.inputs)
+	for _, input := range source.Inputs {
+		wanted[input] = true
+	}
+	var sortErr error
+	err := p.fetch(ctx, source, func(message *wire.PileFrames) error {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for _, packed := range message.Frames {
+			if sortErr = p.sorter.AddFrame(packed, func(order uint64) bool { return wanted[inputOf(order)] }); sortErr != nil {
+				break
+			}
+		}
+		return sortErr
+	})
+	if err != nil && sortErr == nil {
+		return lostError{fmt.Sprintf("node %d: %v", wire.NodeOf(source.Store), err)}
+	}
+	return sortErr
+}
+
+func (p *part) fetch(ctx context.Context, source *wire.IngestPartRequest_Source, take func(*wire.PileFrames) error) error {
+	req := &wire.ReadPileRequest{Job: p.Job, Pile: source.Pile, Span: p.Span}
+	if source.Store == p.self() {
+		return p.readPile(req, take)
+	}
+	conn, err := p.cfg.DB.Router().Conn(ctx, source.Store)
+	if err != nil {
+		return err
+	}
+	stream, err := wire.NewImportWorkerClient(conn).ReadPile(ctx, req)
+	if err != nil {
+		return err
+	}
+	return each(stream.Recv, take)
+}
+
+// each passes on a stream's messages until it ends.
+func each[T any](receive func() (T, error), take func(T) error) error {
+	for {
+		message, err := receive()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			err = take(message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (p *part) ingest(ctx context.Context, result *api.ImportResult) error {
+	w := p.cfg.Protocol.NewWriter(ctx, p.Job, nil)
+	err := p.distinct(result, func(row *extsort.Row) error {
+		if p.Rules.OnExisting != api.ImportSpec_EXISTING_FAIL {
+			return w.Add(row.Key, row.Value)
+		}
+		return w.AddFrom(p.origin(row), row.Key, row.Value)
+	})
+	counts, closeErr := w.Close()
+	result.Rows, result.Skipped, err = counts.Written, counts.Skipped, cmp.Or(err, closeErr)
+	if exists, ok := errors.AsType[*ingest.ExistsError](err); ok {
+		return clashError{&wire.IngestPartResponse_Clash{Key: exists.Key, Origin: exists.Origin}}
+	}
+	return err
+}
+
+func (p *part) origin(row *extsort.Row) uint64 { return originOf(row.Order, p.inputs) }
+
+// distinct calls take in key order with the one row of each key that counts, and counts the others.
+func (p *part) distinct(result *api.ImportResult, take func(*extsort.Row) error) error {
+	var kept extsort.Row
+	err := p.sorter.Sorted(func(row *extsort.Row) error {
+		if bytes.Equal(row.Key, kept.Key) {
+			result.Duplicates++
+			switch p.Rules.OnDuplicate {
+			case api.ImportSpec_DUPLICATE_FIRST:
+				return nil
+			case api.ImportSpec_DUPLICATE_FAIL:
+				return clashError{&wire.IngestPartResponse_Clash{Key: kept.Key, Origin: p.origin(row), Repeats: p.origin(&kept)}}
+			}
+		} else if kept.Key != nil {
+			if err := take(&kept); err != nil {
+				return err
+			}
+		}
+		kept = extsort.Row{Key: append(kept.Key[:0], row.Key...), Value: append(kept.Value[:0], row.Value...), Order: row.Order}
+		return nil
+	})
+	if err == nil && kept.Key != nil {
+		err = take(&kept)
+	}
+	return err
+}

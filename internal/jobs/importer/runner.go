@@ -1,0 +1,209 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/jobs/job"
+)
+
+const (
+	checkpointVersion = 2
+	// holdLimit is how long an import may stay undecided.
+	holdLimit = 24 * time.Hour
+	// An import fails once it has lost sorted rows so many times with no part done in between.
+	maxSetbacks  = 10
+	setbackPause = 250 * time.Millisecond
+)
+
+var probeSetback = probe.New("import_lost_sorted_rows")
+
+// runner is the job.Runner of imports.
+type runner struct{ *Service }
+
+// task is one node's work on one import.
+type task struct {
+	*Service
+	job  *job.Handle
+	spec *api.ImportSpec
+	// saved is the job's checkpoint, and what is still to be saved in it.
+	saved *wire.ImportCheckpoint
+	// sorters are the stores that may have a pile.
+	sorters map[wire.StoreID]bool
+}
+
+func (r runner) Undo(ctx context.Context, h *job.Handle) error {
+	// The checkpoint is saved before the import begins, and the save is fenced.
+	if h.Checkpoint() == nil {
+		return nil
+	}
+	return r.cfg.Protocol.Undo(ctx, h)
+}
+
+func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
+	t, err := r.resume(h)
+	if err != nil {
+		return nil, err
+	}
+	result := t.saved.Ingested
+	if result == nil {
+		if result, err = t.load(ctx); err != nil {
+			return nil, err
+		}
+	}
+	var hold error
+	switch {
+	case t.spec.DryRun:
+	case t.spec.Hold && !h.Released():
+		hold = job.Hold(holdLimit)
+	default:
+		if result, err = t.commit(ctx, result); err != nil {
+			return nil, err
+		}
+	}
+	packed, err := result.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	return packed, hold
+}
+
+func (r runner) resume(h *job.Handle) (*task, error) {
+	t := &task{
+		Service: r.Service, job: h, spec: new(api.ImportSpec),
+		saved: &wire.ImportCheckpoint{SoFar: new(api.ImportResult)}, sorters: map[wire.StoreID]bool{},
+	}
+	if h.Inherited() {
+		for _, store := range r.cfg.DB.Router().Stores() {
+			t.sorters[store] = true
+		}
+	}
+	err := t.spec.UnmarshalVT(h.Spec())
+	if err == nil && h.Checkpoint() != nil {
+		t.saved, err = systable.Unmarshal[wire.ImportCheckpoint](h.Checkpoint(), checkpointVersion)
+	}
+	return t, err
+}
+
+// save stores a checkpoint, unless this is a dry run, which has nothing to undo.
+func (t *task) save(ctx context.Context, checkpoint *wire.ImportCheckpoint) error {
+	checkpoint.Version = checkpointVersion
+	packed, err := checkpoint.MarshalVT()
+	if err != nil || t.spec.DryRun {
+		return err
+	}
+	return t.job.Save(ctx, packed)
+}
+
+// commit returns the final result, given the one that ingestion foresaw.
+func (t *task) commit(ctx context.Context, ingested *api.ImportResult) (_ *api.ImportResult, err error) {
+	t.job.Report(api.PhaseCommitting, 0, 0, "")
+	var committed ingest.Committed
+	if t.saved.Empty {
+		committed.At, err = t.cfg.DB.Router().Now(ctx)
+	} else {
+		committed, err = t.cfg.Protocol.Commit(ctx, t.job.ID())
+	}
+	if exists, ok := errors.AsType[*ingest.ExistsError](err); ok {
+		return nil, explain(t.spec, &wire.IngestPartResponse_Clash{Key: exists.Key, Origin: exists.Origin})
+	}
+	return &api.ImportResult{
+		Rows: ingested.Rows + ingested.Skipped - committed.Skipped, Skipped: committed.Skipped,
+		Duplicates: ingested.Duplicates, Timestamp: committed.At,
+	}, err
+}
+
+// load has all input sorted and then ingested, and whatever is lost on the way sorted again.
+func (t *task) load(ctx context.Context) (*api.ImportResult, error) {
+	for setbacks := 0; ; {
+		before := accounted(t.saved.SoFar)
+		err := t.attempt(ctx)
+		lost, ok := errors.AsType[lostError](err)
+		if !ok {
+			return t.saved.Ingested, err
+		}
+		probeSetback.Hit()
+		if setbacks++; accounted(t.saved.SoFar) > before {
+			setbacks = 0
+		}
+		if setbacks == maxSetbacks {
+			return nil, api.Errorf(api.Code_UNAVAILABLE,
+				"nodes keep losing their share of the sorted input (%v); run the import again once `waybill status` is healthy", lost)
+		}
+		if !pace.Sleep(ctx, time.Duration(setbacks)*setbackPause) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (t *task) attempt(ctx context.Context) error {
+	have, err := t.survey(ctx)
+	if err == nil && !have.complete() {
+		if err = t.sortMissing(ctx, have); err == nil {
+			have, err = t.survey(ctx)
+		}
+	}
+	switch {
+	case err != nil:
+		return err
+	case !have.complete():
+		return lostError{"a node went away after it had sorted a file"}
+	case t.saved.Checksums != nil && !slices.Equal(t.saved.Checksums, have.checksums()):
+		return api.Errorf(api.Code_REFUSED, "an input changed while the import ran; run it again")
+	}
+	if have.rows > 0 {
+		if err := t.ingest(ctx, have); err != nil {
+			return err
+		}
+	}
+	t.saved = &wire.ImportCheckpoint{Ingested: t.saved.SoFar, Empty: have.rows == 0}
+	return t.save(ctx, t.saved)
+}
+
+func onExisting(rule api.ImportSpec_OnExisting) (_ wire.ImportStep_OnExisting, known bool) {
+	step, known := map[api.ImportSpec_OnExisting]wire.ImportStep_OnExisting{
+		api.ImportSpec_EXISTING_FAIL:    wire.ImportStep_FAIL,
+		api.ImportSpec_EXISTING_SKIP:    wire.ImportStep_SKIP,
+		api.ImportSpec_EXISTING_REPLACE: wire.ImportStep_REPLACE,
+	}[rule]
+	return step, known
+}
+
+func (t *task) ingest(ctx context.Context, have *stock) error {
+	if err := t.begin(ctx, have); err != nil {
+		return err
+	}
+	if err := t.ingestParts(ctx, have); err != nil {
+		return err
+	}
+	if sum := t.saved.SoFar; accounted(sum) != have.rows {
+		return api.Errorf(api.Code_INTERNAL, "%d rows were read, but %d were written, %d skipped and %d duplicates",
+			have.rows, sum.Rows, sum.Skipped, sum.Duplicates)
+	}
+	return nil
+}
+
+// begin settles which version of the input counts, and readies the ranges for it, unless they have taken some.
+func (t *task) begin(ctx context.Context, have *stock) error {
+	t.saved.Checksums = have.checksums()
+	if t.spec.DryRun || len(t.saved.Done) > 0 {
+		return nil
+	}
+	t.job.Report(api.PhaseIngesting, 0, have.rows, "rows")
+	if err := t.save(ctx, t.saved); err != nil {
+		return err
+	}
+	if err := t.cfg.Protocol.Presplit(ctx, have.samples); err != nil {
+		return err
+	}
+	rule, _ := onExisting(t.spec.OnExisting)
+	return t.cfg.Protocol.Begin(ctx, t.job.ID(), have.span, rule)
+}

@@ -1,0 +1,197 @@
+// Package importer is the import job and its service.
+//
+// A job first has all of its input sorted: each blob by any node, and the caller's stream by its own. Only
+// then does it touch a range, so input that does not parse changes nothing. It cuts the keys into parts, and
+// for each some node gathers the rows from all who sorted, settles duplicates, and ingests through package ingest.
+//
+// If a node is lost, only the blobs that it had sorted are read again, and only unfinished parts are ingested.
+// A job whose streamed input is lost fails.
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/jobs/importer/extsort"
+	"github.com/tallowmere/waybill/internal/jobs/importer/source"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/jobs/job"
+)
+
+// sortsAtOnce and partsAtOnce bound the memory that a node gives to imports. Further ones wait.
+const sortsAtOnce = 4
+
+func partsAtOnce() int { return min(max(runtime.GOMAXPROCS(0)/2, 2), 6) }
+
+// blobsAtOnce is how many files one import has each node read. One keeps about four cores busy.
+func blobsAtOnce() int { return min(max(runtime.GOMAXPROCS(0)/4, 1), sortsAtOnce-1) }
+
+// Config is what a Service needs.
+type Config struct {
+	DB       *kv.DB
+	Jobs     *job.Manager
+	Protocol *ingest.Protocol
+	// Dir, in FS, is for sorts' scratch files alone. New empties it.
+	FS    vfs.FS
+	Dir   string
+	Blobs blob.Opener
+	Sort  extsort.Limits
+	// DiskFull reports whether the node's disk is too full to take more.
+	DiskFull func() bool
+	// IdleLimit is how long a stream may be silent. Zero means a minute.
+	IdleLimit time.Duration
+}
+
+// Service is a node's api.ImportsServer and wire.ImportWorkerServer.
+type Service struct {
+	api.UnimplementedImportsServer
+	wire.UnimplementedImportWorkerServer
+	cfg          Config
+	scratch      *extsort.Scratch
+	piles        piles
+	sorts, parts *semaphore.Weighted
+	// uploads maps a job's ID to its *upload, until the job takes it.
+	uploads sync.Map
+}
+
+// upload hands a caller's stream to its job.
+type upload struct {
+	stream api.Imports_RunImportServer
+	// done gets the outcome of reading the stream.
+	done chan error
+}
+
+// New returns the service, and registers the runner of its jobs.
+func New(cfg Config) *Service {
+	cfg.IdleLimit = cmp.Or(cfg.IdleLimit, time.Minute)
+	scratch := extsort.NewScratch(cfg.FS, cfg.Dir, cfg.Sort)
+	s := &Service{
+		cfg: cfg, scratch: scratch, piles: piles{scratch: scratch, byJob: map[uint64]*pile{}},
+		sorts: semaphore.NewWeighted(sortsAtOnce), parts: semaphore.NewWeighted(int64(partsAtOnce())),
+	}
+	cfg.Jobs.Register(api.KindImport, runner{s})
+	return s
+}
+
+func (s *Service) self() wire.StoreID { return s.cfg.DB.Router().Node().Self }
+
+// RunImport implements api.ImportsServer.
+func (s *Service) RunImport(stream api.Imports_RunImportServer) error {
+	ctx := stream.Context()
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	id, spec := first.Start.GetJob(), first.Start.GetSpec()
+	if err := checkSpec(spec); err != nil {
+		return err
+	}
+	if !streamed(spec) {
+		return s.submit(stream, id, spec)
+	}
+	up := &upload{stream, make(chan error, 1)}
+	if err := s.offer(ctx, id, up); err != nil {
+		return err
+	}
+	defer s.uploads.CompareAndDelete(id, up)
+	if err := s.submit(stream, id, spec); err != nil {
+		return err
+	}
+	select {
+	case err := <-up.done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// offer leaves a stream for its job to take, provided that the job is new.
+func (s *Service) offer(ctx context.Context, id uint64, up *upload) error {
+	_, err := s.cfg.Jobs.Get(ctx, id)
+	if api.HasCode(err, api.Code_NOT_FOUND) {
+		if _, taken := s.uploads.LoadOrStore(id, up); !taken {
+			return nil
+		}
+	} else if err != nil {
+		return err
+	}
+	return api.Errorf(api.Code_ID_REUSED, "job %d exists, and a job's rows can be streamed only once; pick a new ID", id)
+}
+
+func (s *Service) submit(stream api.Imports_RunImportServer, id uint64, spec *api.ImportSpec) error {
+	packed, err := spec.MarshalVT()
+	if err != nil {
+		return err
+	}
+	started, err := s.cfg.Jobs.Submit(stream.Context(), job.Request{ID: id, Kind: api.KindImport, Description: describe(spec), Spec: packed})
+	if err != nil {
+		return err
+	}
+	return stream.Send(started)
+}
+
+// CommitImport implements api.ImportsServer.
+func (s *Service) CommitImport(ctx context.Context, req *api.CommitImportRequest) (*api.Job, error) {
+	found, err := s.cfg.Jobs.Get(ctx, req.Job)
+	if err != nil {
+		return nil, err
+	}
+	if err := found.CheckKind(api.KindImport); err != nil {
+		return nil, err
+	}
+	return s.cfg.Jobs.Release(ctx, req.Job)
+}
+
+func streamed(spec *api.ImportSpec) bool {
+	return slices.ContainsFunc(spec.Inputs, (*api.ImportSpec_Input).GetStreamed)
+}
+
+func checkSpec(spec *api.ImportSpec) error {
+	if n := len(spec.GetInputs()); n == 0 || n > maxInputs {
+		return api.Errorf(api.Code_INVALID, "an import starts with its spec, which names 1 to %d inputs, not %d", maxInputs, n)
+	}
+	_, knownExisting := onExisting(spec.OnExisting)
+	if _, known := api.ImportSpec_OnDuplicate_name[int32(spec.OnDuplicate)]; !known || !knownExisting {
+		return api.Errorf(api.Code_INVALID, "the rule for existing or duplicate keys is unknown")
+	}
+	for _, in := range spec.Inputs {
+		if in.Streamed {
+			continue
+		}
+		// This also keeps a URL with credentials out of the job's record.
+		if _, err := blob.ParseURL(in.Name); err != nil {
+			return err
+		}
+	}
+	_, err := source.NewFormat(spec.Format)
+	return err
+}
+
+func describe(spec *api.ImportSpec) string {
+	const shown = 3
+	var names []string
+	for _, in := range spec.Inputs[:min(len(spec.Inputs), shown)] {
+		names = append(names, in.Name)
+	}
+	text := strings.Join(names, ", ")
+	if more := len(spec.Inputs) - shown; more > 0 {
+		text += fmt.Sprintf(" and %d more", more)
+	}
+	if spec.DryRun {
+		text += " (dry run)"
+	}
+	return text
+}

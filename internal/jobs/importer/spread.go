@@ -1,0 +1,144 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/jobs/dispatch"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/jobs/job"
+)
+
+const saveEvery = time.Second
+
+// ingestParts has the nodes ingest the keys that are not done yet. Progress is kept as keys, so it holds
+// however a later attempt cuts its parts.
+func (t *task) ingestParts(ctx context.Context, have *stock) error {
+	parts, err := t.cutParts(ctx, have)
+	if err != nil {
+		return err
+	}
+	p := &progress{task: t, total: have.rows, saver: job.NewSaver(saveEvery)}
+	for _, s := range t.saved.Done {
+		p.done = append(p.done, s.Span())
+	}
+	p.report()
+	rules := &api.ImportSpec{OnExisting: t.spec.OnExisting, OnDuplicate: t.spec.OnDuplicate, DryRun: t.spec.DryRun}
+	var tasks []dispatch.Task
+	for _, part := range parts {
+		for _, gap := range p.done.Gaps(part) {
+			req := &wire.IngestPartRequest{Job: t.job.ID(), Span: wire.NewSpan(gap), Sources: have.sources, Rules: rules}
+			tasks = append(tasks, dispatch.Task{Do: func(ctx context.Context, conn grpc.ClientConnInterface) error {
+				return p.ingest(ctx, conn, req)
+			}})
+		}
+	}
+	return t.spread(ctx, partsAtOnce(), tasks)
+}
+
+// cutParts tiles the import's span with parts that keep all nodes busy, and that each fit in a sorter's memory.
+func (t *task) cutParts(ctx context.Context, have *stock) ([]span.Span, error) {
+	router := t.cfg.DB.Router()
+	var ends [][]byte
+	for r, err := range router.Ranges(ctx, have.span) {
+		if err != nil {
+			return nil, err
+		}
+		ends = append(ends, r.Range.End)
+	}
+	var total uint64
+	for _, sample := range have.samples {
+		total += sample.Bytes
+	}
+	room, slots := uint64(t.scratch.RunBytes), uint64(max(len(router.Stores()), 1)*partsAtOnce())
+	return cut(have.span, ends, have.samples, min(max(total/(2*slots), room/8), room*3/4)), nil
+}
+
+// cut returns parts of at most about size bytes. Where it can, it ends them with a range, which then takes its
+// rows in fewer pieces.
+func cut(rest span.Span, rangeEnds [][]byte, samples []ingest.Sample, size uint64) (parts []span.Span) {
+	var filled uint64
+	for _, sample := range samples {
+		var end []byte
+		if filled >= size {
+			end = sample.Key
+		}
+		for ; len(rangeEnds) > 0 && bytes.Compare(rangeEnds[0], sample.Key) <= 0; rangeEnds = rangeEnds[1:] {
+			if filled >= size/2 {
+				end = rangeEnds[0]
+			}
+		}
+		if rest.Contains(end) && !bytes.Equal(end, rest.Start) {
+			parts, rest.Start, filled = append(parts, span.Span{Start: rest.Start, End: end}), end, 0
+		}
+		filled += sample.Bytes
+	}
+	return append(parts, rest)
+}
+
+// progress adds finished parts to a task's checkpoint.
+type progress struct {
+	*task
+	total uint64
+	saver *job.Saver
+
+	mu   sync.Mutex
+	done span.Set
+}
+
+func (p *progress) report() {
+	phase := api.PhaseIngesting
+	if p.spec.DryRun {
+		phase = "checking"
+	}
+	p.job.Report(phase, accounted(p.saved.SoFar), p.total, "rows")
+}
+
+// accounted returns how many rows of the input a result stands for.
+func accounted(r *api.ImportResult) uint64 { return r.GetRows() + r.GetSkipped() + r.GetDuplicates() }
+
+func (p *progress) ingest(ctx context.Context, conn grpc.ClientConnInterface, req *wire.IngestPartRequest) error {
+	resp, err := wire.NewImportWorkerClient(conn).IngestPart(ctx, req)
+	if resp.GetLost() != "" {
+		// The pile may be out of that node's reach alone.
+		resp, err = p.IngestPart(ctx, req)
+	}
+	switch {
+	case err != nil:
+		return err
+	case resp.Lost != "":
+		return lostError{resp.Lost}
+	case resp.Clash != nil:
+		return explain(p.spec, resp.Clash)
+	}
+	p.finish(req.Span.Span(), resp.Result)
+	p.saver.IfDue(func() error { return p.save(ctx, p.checkpoint()) })
+	return nil
+}
+
+// finish counts a part.
+func (p *progress) finish(part span.Span, result *api.ImportResult) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	sum := p.saved.SoFar
+	sum.Rows, sum.Skipped, sum.Duplicates = sum.Rows+result.GetRows(), sum.Skipped+result.GetSkipped(), sum.Duplicates+result.GetDuplicates()
+	p.done, p.saved.Done = span.NewSet(append(slices.Clone(p.done), part)...), nil
+	for _, s := range p.done {
+		p.saved.Done = append(p.saved.Done, wire.NewSpan(s))
+	}
+	p.report()
+}
+
+func (p *progress) checkpoint() *wire.ImportCheckpoint {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.saved.CloneVT()
+}

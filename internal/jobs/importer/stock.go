@@ -1,0 +1,188 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/jobs/dispatch"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
+)
+
+// stock is what the nodes have sorted of an import's input.
+type stock struct {
+	// inputs, by index, are nil where no node has them.
+	inputs  []*wire.Pile_Input
+	sources []*wire.IngestPartRequest_Source
+	// samples are in key order.
+	samples []ingest.Sample
+	rows    uint64
+	// span is the tightest one around the rows.
+	span span.Span
+}
+
+// add takes from a pile the inputs that no earlier one had.
+func (s *stock) add(store wire.StoreID, pile *wire.Pile) {
+	source := &wire.IngestPartRequest_Source{Store: store, Pile: pile.Id}
+	for _, input := range pile.Inputs {
+		if s.inputs[input.Index] != nil {
+			continue
+		}
+		s.inputs[input.Index], source.Inputs = input, append(source.Inputs, input.Index)
+		if input.Rows == 0 {
+			continue
+		}
+		if s.rows == 0 || bytes.Compare(input.Span.Start, s.span.Start) < 0 {
+			s.span.Start = input.Span.Start
+		}
+		if bytes.Compare(input.Span.End, s.span.End) > 0 {
+			s.span.End = input.Span.End
+		}
+		s.rows += input.Rows
+	}
+	if len(source.Inputs) == 0 {
+		return
+	}
+	s.sources = append(s.sources, source)
+	for _, sample := range pile.Samples {
+		s.samples = append(s.samples, ingest.Sample{Key: sample.Key, Bytes: sample.Bytes})
+	}
+}
+
+func (s *stock) complete() bool { return !slices.Contains(s.inputs, nil) }
+
+func (s *stock) checksums() (sums []uint32) {
+	for _, input := range s.inputs {
+		sums = append(sums, input.Checksum)
+	}
+	return sums
+}
+
+// survey asks the nodes that may have piles what is in them. One that does not answer has nothing.
+func (t *task) survey(ctx context.Context) (*stock, error) {
+	stores := slices.Sorted(maps.Keys(t.sorters))
+	found := make([]*wire.Pile, len(stores))
+	var group errgroup.Group
+	for i, store := range stores {
+		group.Go(func() (err error) {
+			found[i], err = t.surveyOne(ctx, store, &wire.SurveyPileRequest{Job: t.job.ID(), Piles: uint32(len(stores))})
+			if api.HasCode(err, api.Code_NOT_FOUND) || api.HasCode(err, api.Code_UNAVAILABLE) || api.HasCode(err, api.Code_DAMAGED) {
+				return ctx.Err()
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	s := &stock{inputs: make([]*wire.Pile_Input, len(t.spec.Inputs))}
+	for i, pile := range found {
+		if pile == nil {
+			delete(t.sorters, stores[i])
+		} else {
+			s.add(stores[i], pile)
+		}
+	}
+	slices.SortFunc(s.samples, func(a, b ingest.Sample) int { return bytes.Compare(a.Key, b.Key) })
+	return s, nil
+}
+
+func (t *task) surveyOne(ctx context.Context, store wire.StoreID, req *wire.SurveyPileRequest) (*wire.Pile, error) {
+	if store == t.self() {
+		return t.SurveyPile(ctx, req)
+	}
+	conn, err := t.cfg.DB.Router().Conn(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	return wire.NewImportWorkerClient(conn).SurveyPile(ctx, req)
+}
+
+// sortMissing has the inputs that are not in stock sorted: streamed ones here, and blobs on any node.
+func (t *task) sortMissing(ctx context.Context, have *stock) error {
+	var rows atomic.Uint64
+	progress := func(more uint64) { t.job.Report(api.PhaseReading, have.rows+rows.Add(more), 0, "rows") }
+	var mu sync.Mutex // guards t.sorters
+	var tasks []dispatch.Task
+	streams := map[uint32]*wire.Pile_Input{}
+	for i, in := range t.spec.Inputs {
+		if have.inputs[i] != nil {
+			continue
+		}
+		if in.Streamed {
+			streams[uint32(i)], t.sorters[t.self()] = &wire.Pile_Input{Index: uint32(i)}, true
+			continue
+		}
+		req := &wire.SortBlobRequest{Job: t.job.ID(), Input: uint32(i), Url: in.Name, Format: t.spec.Format}
+		tasks = append(tasks, dispatch.Task{Do: func(ctx context.Context, conn grpc.ClientConnInterface) error {
+			store, err := sortBlob(ctx, conn, req, progress)
+			if mu.Lock(); err == nil {
+				t.sorters[store] = true
+			}
+			mu.Unlock()
+			return err
+		}})
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	if len(streams) > 0 {
+		group.Go(func() error { return t.sortUpload(ctx, streams, progress) })
+	}
+	if len(tasks) > 0 {
+		group.Go(func() error { return t.spread(ctx, blobsAtOnce(), tasks) })
+	}
+	return group.Wait()
+}
+
+// sortBlob returns the store that sorted the blob. If that fails, it takes back the progress that it told of.
+func sortBlob(ctx context.Context, conn grpc.ClientConnInterface, req *wire.SortBlobRequest, progress func(uint64)) (store wire.StoreID, err error) {
+	stream, err := wire.NewImportWorkerClient(conn).SortBlob(ctx, req)
+	if err != nil {
+		return 0, err
+	}
+	var rows uint64
+	err = each(stream.Recv, func(told *wire.SortProgress) error {
+		store, rows = told.Store, rows+told.Rows
+		progress(told.Rows)
+		return nil
+	})
+	if err != nil {
+		progress(-rows)
+	}
+	return store, err
+}
+
+// spread has the nodes do some tasks. A single one is best done here, since this node is known to be up.
+func (t *task) spread(ctx context.Context, perNode int, tasks []dispatch.Task) error {
+	if len(tasks) == 1 {
+		tasks[0].Near = t.self()
+	}
+	return dispatch.Run(ctx, t.cfg.DB.Router(), dispatch.Limits{PerNode: perNode}, interleave(tasks))
+}
+
+// lanes bounds the stretches of finished parts that a checkpoint must list.
+const lanes = 256
+
+// interleave cuts a list into lanes, and takes from each in turn. Neighbouring ranges often share their stores,
+// so parts in key order would keep a few stores busy at a time.
+func interleave[T any](list []T) (mixed []T) {
+	length := (len(list) + lanes - 1) / lanes
+	order := rand.Perm(lanes)
+	for step := range length {
+		for _, lane := range order {
+			if i := lane*length + step; i < len(list) {
+				mixed = append(mixed, list[i])
+			}
+		}
+	}
+	return mixed
+}

@@ -1,0 +1,26 @@
+package ingest
+
+import (
+	"context"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// Step and Decide let a test act as a coordinator that stops partway.
+
+func (p *Protocol) Step(ctx context.Context, s span.Span, step *wire.ImportStep) (hlc.Timestamp, error) {
+	sum, err := p.everywhere(ctx, s, step)
+	return sum.vote, err
+}
+
+func (p *Protocol) Hidden(ctx context.Context, id uint64, s span.Span) (uint64, error) {
+	sum, err := p.everywhere(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_COUNT})
+	return sum.skipped, err
+}
+
+func (p *Protocol) Decide(ctx context.Context, id uint64, outcome wire.ImportEntry_Outcome, at hlc.Timestamp) error {
+	_, err := p.ledger.decide(ctx, id, outcome, at)
+	return err
+}

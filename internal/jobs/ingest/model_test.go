@@ -1,0 +1,266 @@
+package ingest_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+)
+
+const modelKeys = 12
+
+// world runs a random history under a prefix of a real cluster, and keeps what users were promised.
+type world struct {
+	ctx      context.Context
+	kv       *kv.DB
+	db       *waybill.DB
+	blobs    *blobtest.Memory
+	protocol *ingest.Protocol
+	prefix   string
+
+	undecided []*modelImport
+	// moments are all changes of state, oldest first.
+	moments []moment
+}
+
+type modelImport struct {
+	id     uint64
+	rule   wire.ImportStep_OnExisting
+	span   span.Span
+	rows   map[string]bool
+	closed bool
+}
+
+type moment struct {
+	at   hlc.Timestamp
+	rows map[string]string
+}
+
+func (w *world) key(i int) []byte { return keys.User(fmt.Appendf(nil, "%s%02d", w.prefix, i)) }
+
+func (w *world) url() string { return "s3://test/" + w.prefix }
+
+func (w *world) state() map[string]string { return maps.Clone(w.moments[len(w.moments)-1].rows) }
+
+func (w *world) record(t *rapid.T, at hlc.Timestamp, rows map[string]string) {
+	require.Greater(t, at, w.moments[len(w.moments)-1].at)
+	w.moments = append(w.moments, moment{at, rows})
+}
+
+func (w *world) drawKeys(t *rapid.T, within span.Span, most int) (drawn []string) {
+	for _, i := range rapid.SliceOfNDistinct(rapid.IntRange(0, modelKeys-1), 1, most, rapid.ID).Draw(t, "keys") {
+		if within.Contains(w.key(i)) {
+			drawn = append(drawn, string(w.key(i)))
+		}
+	}
+	slices.Sort(drawn)
+	return drawn
+}
+
+func (w *world) transact(t *rapid.T) {
+	rows, written := w.state(), w.drawKeys(t, keys.Users, 3)
+	for _, key := range written {
+		if rows[key] = fmt.Sprint("put ", len(w.moments)); rapid.Bool().Draw(t, "delete") {
+			delete(rows, key)
+		}
+	}
+	at, err := w.kv.Update(w.ctx, func(tx *kv.Tx) (err error) {
+		for _, key := range written {
+			if value, live := rows[key]; live {
+				err = errors.Join(err, tx.Put([]byte(key), []byte(value)))
+			} else {
+				err = errors.Join(err, tx.Delete([]byte(key)))
+			}
+		}
+		return err
+	})
+	require.NoError(t, err)
+	w.record(t, at, rows)
+}
+
+func (w *world) begin(t *rapid.T) {
+	if len(w.undecided) == 3 {
+		return
+	}
+	imp := &modelImport{
+		id: api.NewJobID(), rows: map[string]bool{},
+		rule: rapid.SampledFrom([]wire.ImportStep_OnExisting{wire.ImportStep_SKIP, wire.ImportStep_REPLACE, wire.ImportStep_FAIL}).Draw(t, "rule"),
+		span: span.Span{Start: w.key(rapid.IntRange(0, 5).Draw(t, "from")), End: w.key(modelKeys - rapid.IntRange(0, 5).Draw(t, "to"))},
+	}
+	require.NoError(t, w.protocol.Begin(w.ctx, imp.id, imp.span, imp.rule))
+	w.undecided = append(w.undecided, imp)
+	w.ingest(t, imp)
+}
+
+// withImport returns an action on any undecided import.
+func (w *world) withImport(act func(*rapid.T, *modelImport)) func(*rapid.T) {
+	return func(t *rapid.T) {
+		if len(w.undecided) > 0 {
+			act(t, w.undecided[rapid.IntRange(0, len(w.undecided)-1).Draw(t, "import")])
+		}
+	}
+}
+
+// failed checks a step's error, which must be nil unless the rule fails the import. It then aborts it.
+func (w *world) failed(t *rapid.T, imp *modelImport, err error) bool {
+	if err == nil {
+		return false
+	}
+	exists, ok := errors.AsType[*ingest.ExistsError](err)
+	require.True(t, ok && imp.rule == wire.ImportStep_FAIL && imp.rows[string(exists.Key)], err)
+	require.Contains(t, w.state(), string(exists.Key))
+	w.abort(t, imp)
+	return true
+}
+
+// ingest may send a row again.
+func (w *world) ingest(t *rapid.T, imp *modelImport) {
+	if imp.closed {
+		return
+	}
+	writer := w.protocol.NewWriter(w.ctx, imp.id, nil)
+	for _, key := range w.drawKeys(t, imp.span, 6) {
+		imp.rows[key] = true
+		if writer.Add([]byte(key), fmt.Append(nil, "the row of import ", imp.id)) != nil {
+			break
+		}
+	}
+	_, err := writer.Close()
+	w.failed(t, imp, err)
+}
+
+// reconcile is a commit whose coordinator stops after the first pass.
+func (w *world) reconcile(t *rapid.T, imp *modelImport) {
+	imp.closed = true
+	_, err := w.protocol.Step(w.ctx, imp.span, &wire.ImportStep{Import: imp.id, Step: wire.ImportStep_RECONCILE})
+	w.failed(t, imp, err)
+}
+
+func (w *world) commit(t *rapid.T, imp *modelImport) {
+	committed, err := w.protocol.Commit(w.ctx, imp.id)
+	if w.failed(t, imp, err) {
+		return
+	}
+	rows, skipped := w.state(), uint64(0)
+	for key := range imp.rows {
+		if _, live := rows[key]; live && imp.rule != wire.ImportStep_REPLACE {
+			require.Equal(t, wire.ImportStep_SKIP, imp.rule, "%q exists", key)
+			skipped++
+		} else {
+			rows[key] = fmt.Sprint("the row of import ", imp.id)
+		}
+	}
+	require.Equal(t, skipped, committed.Skipped)
+	w.record(t, committed.At, rows)
+	w.decided(t, imp)
+}
+
+func (w *world) abort(t *rapid.T, imp *modelImport) {
+	require.NoError(t, w.protocol.Abort(w.ctx, imp.id))
+	w.decided(t, imp)
+}
+
+func (w *world) decided(t *rapid.T, imp *modelImport) {
+	hidden, err := w.protocol.Hidden(w.ctx, imp.id, imp.span)
+	require.NoError(t, err)
+	require.Zero(t, hidden)
+	w.undecided = slices.DeleteFunc(w.undecided, func(other *modelImport) bool { return other == imp })
+}
+
+func (w *world) reshape(t *rapid.T) {
+	key := w.key(rapid.IntRange(1, modelKeys-1).Draw(t, "at"))
+	if len(w.undecided) > 0 || rapid.Bool().Draw(t, "split") {
+		require.NoError(t, w.kv.Router().Split(w.ctx, key, true))
+	} else {
+		require.NoError(t, w.db.Merge(w.ctx, keys.Bare(key)))
+		require.NoError(t, w.kv.Router().Split(w.ctx, w.key(modelKeys), true))
+	}
+}
+
+func (w *world) backUp(t *rapid.T) {
+	scope := waybill.Prefix(w.prefix)
+	_, err := w.db.Backup(w.ctx, w.url(), waybill.BackupOptions{Span: &scope})
+	require.NoError(t, err)
+}
+
+// check compares the cluster and the chain with the record, on both sides of every change.
+func (w *world) check(t *rapid.T) {
+	store, err := w.blobs.Open(w.ctx, w.url())
+	require.NoError(t, err)
+	catalog, err := archive.Load(w.ctx, store)
+	require.NoError(t, err)
+	for i := 1; i < len(w.moments); i++ {
+		for _, m := range []moment{{w.moments[i].at - 1, w.moments[i-1].rows}, w.moments[i]} {
+			live, restored := map[string]string{}, map[string]string{}
+			for row, err := range w.kv.Scan(w.ctx, span.Span{Start: w.key(0), End: w.key(modelKeys)}, kv.ScanOptions{At: m.at, Reverse: i%2 == 0}) {
+				require.NoError(t, err)
+				live[string(row.Key)] = string(row.Value)
+			}
+			require.Equal(t, m.rows, live, "the cluster at change %d", i)
+			plan, err := catalog.Plan(m.at, nil)
+			require.NoError(t, err)
+			for e, err := range archive.State(w.ctx, store, plan) {
+				require.NoError(t, err)
+				restored[string(e.Key)] = string(e.Value)
+			}
+			require.Equal(t, m.rows, restored, "the chain at change %d", i)
+		}
+	}
+	_, err = archive.Verify(w.ctx, store)
+	require.NoError(t, err)
+}
+
+// P6, P7, I4, B4: transactions and overlapping imports of every rule, among splits, merges and backups,
+// leave the same states in the cluster and in the chain as they would have one after the other.
+func TestImportsAmongTransactionsMatchAModel(t *testing.T) {
+	t.Parallel()
+	blobs := blobtest.NewMemory()
+	c := servertest.Start(t, 1, func(cfg *server.Config) {
+		cfg.Blobs, cfg.Limits.Backup = blobs.Open, backup.Limits{PageBytes: 100, PageScanned: 30}
+	})
+	db, err := waybill.Open(t.Context(), c.Endpoints())
+	require.NoError(t, err)
+	defer db.Close()
+	runs := 0
+	rapid.Check(t, func(t *rapid.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), servertest.Patience)
+		defer cancel()
+		runs++
+		w := &world{
+			ctx: ctx, kv: c.KV(0), db: db, blobs: blobs, protocol: ingest.New(c.KV(0), ingest.Limits{BlockBytes: 100}),
+			prefix: fmt.Sprintf("%06d/", runs), moments: []moment{{rows: map[string]string{}}},
+		}
+		for _, bound := range []int{0, modelKeys} {
+			require.NoError(t, w.kv.Router().Split(ctx, w.key(bound), true))
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"transact": w.transact, "transact more": w.transact, "begin": w.begin, "reshape": w.reshape, "back up": w.backUp,
+			"ingest": w.withImport(w.ingest), "reconcile": w.withImport(w.reconcile),
+			"commit": w.withImport(w.commit), "abort": w.withImport(w.abort),
+		})
+		w.backUp(t)
+		w.check(t)
+		for len(w.undecided) > 0 {
+			w.abort(t, w.undecided[0])
+		}
+	})
+}

@@ -1,0 +1,226 @@
+// Package ingest adds many rows to a span as one transaction. Imports and restores both use it.
+//
+// Begin names the span, Writers add hidden rows that are marked with the import's ID, and Commit or
+// Abort decides. Transactions and other imports go on in the span throughout. The decision is one
+// compare-and-set in the import ledger. Whoever finds an import decided drives the ranges to that
+// outcome, so any node may repeat any step at any time, and no two can disagree.
+//
+// All keys and spans carry their key-space tag.
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/internal/jobs/job"
+)
+
+// ErrCommitted is Abort's answer for an import that has committed.
+var ErrCommitted = errors.New("the import has committed")
+
+var (
+	probeLostDecision = probe.New("import_decision_lost_race")
+	probePromiseLate  = probe.New("import_promise_timed_out")
+	probeQueued       = probe.New("import_commit_waited_for_rival")
+)
+
+// turnPoll is how often a commit looks whether its rival has been decided.
+const turnPoll = 100 * time.Millisecond
+
+// Limits bounds a node's ingestion. A zero field means its default.
+type Limits struct {
+	// BlockBytes is the size at which a block of rows is sent.
+	BlockBytes int
+	// InFlightBytes bounds the blocks that all Writers together have under way.
+	InFlightBytes int
+	// GentleParts bounds the requests that they have under way among live rows. Each has a 32nd of a block.
+	GentleParts int
+	// MinSplitBytes and MaxSplitBytes bound how much Presplit leaves for one range.
+	MinSplitBytes, MaxSplitBytes uint64
+	// PromiseWithin is how long requests may wait for a commit that some range does not answer.
+	PromiseWithin time.Duration
+}
+
+// Protocol runs imports' steps from one node. It is safe for concurrent use.
+type Protocol struct {
+	// Scatter, if it is set before use, moves the ranges at some keys to stores all over the cluster.
+	Scatter func(ctx context.Context, starts [][]byte)
+	// Throttle, if it is set before use, paces whatever no request waits for.
+	Throttle *pace.Throttle
+
+	ledger           ledger
+	router           *route.Router
+	limits           Limits
+	inFlight, gentle *semaphore.Weighted
+	lastAnswer       atomic.Pointer[answer]
+}
+
+// New returns the protocol over a node's view of the cluster.
+func New(db *kv.DB, limits Limits) *Protocol {
+	limits.BlockBytes = cmp.Or(limits.BlockBytes, 4<<20)
+	limits.InFlightBytes = cmp.Or(limits.InFlightBytes, 16*limits.BlockBytes)
+	limits.GentleParts = cmp.Or(limits.GentleParts, 4)
+	limits.MinSplitBytes = cmp.Or(limits.MinSplitBytes, 8<<20)
+	limits.MaxSplitBytes = cmp.Or(limits.MaxSplitBytes, 256<<20)
+	limits.PromiseWithin = cmp.Or(limits.PromiseWithin, 15*time.Second)
+	return &Protocol{
+		ledger: ledger{db}, router: db.Router(), limits: limits,
+		inFlight: semaphore.NewWeighted(int64(limits.InFlightBytes)), gentle: semaphore.NewWeighted(int64(limits.GentleParts)),
+	}
+}
+
+// Begin starts an import with a rule for the keys that have live rows when it commits. Under the rule
+// RESERVE it fails with an ExistsError if the span has any. After any failure, call Abort.
+func (p *Protocol) Begin(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting) error {
+	// The ledger comes first, so that Abort knows of every range that the import may have reached.
+	if err := p.ledger.open(ctx, id, s, rule); err != nil {
+		return err
+	}
+	_, err := p.gradually(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule})
+	return err
+}
+
+// Committed is the outcome of an import that committed.
+type Committed struct {
+	At hlc.Timestamp
+	// Skipped counts the rows that did not appear, because their keys had live rows just before At.
+	Skipped uint64
+}
+
+// Commit shows all of the import's rows at one timestamp (I2). Call it only once every Writer has
+// closed without error. It fails with ABORTED if the import was aborted, and with an ExistsError if its
+// rule says so. After any failure requests may be waiting, so call Abort or Commit again.
+func (p *Protocol) Commit(ctx context.Context, id uint64) (Committed, error) {
+	entry, err := p.takeTurn(ctx, id)
+	if err != nil {
+		return Committed{}, err
+	}
+	if entry.Outcome == wire.ImportEntry_UNDECIDED {
+		at, err := p.promise(ctx, entry)
+		if err != nil {
+			return Committed{}, err
+		}
+		if entry, err = p.ledger.decide(ctx, id, wire.ImportEntry_COMMITTED, at); err != nil {
+			return Committed{}, err
+		}
+	}
+	if entry, err = p.finish(ctx, entry); err != nil {
+		return Committed{}, err
+	}
+	if entry.Outcome == wire.ImportEntry_ABORTED {
+		return Committed{}, errAborted(id)
+	}
+	return Committed{At: entry.Timestamp, Skipped: entry.Skipped}, nil
+}
+
+// takeTurn waits until the import is decided, or no other that overlaps it is committing.
+func (p *Protocol) takeTurn(ctx context.Context, id uint64) (*wire.ImportEntry, error) {
+	for {
+		entry, err := p.ledger.lock(ctx, id)
+		if err != nil || entry.Committing || entry.Outcome != wire.ImportEntry_UNDECIDED {
+			return entry, err
+		}
+		probeQueued.Hit()
+		if !pace.Sleep(ctx, turnPoll) {
+			return nil, api.AsError(ctx.Err())
+		}
+	}
+}
+
+// Abort makes sure that none of the import's rows ever shows, and returns once they are physically
+// gone (I1). It also bars an import that has not begun.
+func (p *Protocol) Abort(ctx context.Context, id uint64) error {
+	entry, err := p.ledger.decide(ctx, id, wire.ImportEntry_ABORTED, 0)
+	if err != nil {
+		return err
+	}
+	if _, err := p.finish(ctx, entry); err != nil {
+		return err
+	}
+	if entry.Outcome == wire.ImportEntry_COMMITTED {
+		return ErrCommitted
+	}
+	return nil
+}
+
+// Undo is Abort as a job.Runner needs it.
+func (p *Protocol) Undo(ctx context.Context, h *job.Handle) error {
+	err := p.Abort(ctx, h.ID())
+	if errors.Is(err, ErrCommitted) {
+		return job.ErrTookEffect
+	}
+	return err
+}
+
+// promise returns the highest vote of the span's ranges.
+func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Timestamp, error) {
+	id, s := entry.Id, spanOf(entry)
+	if !entry.Promising {
+		// This does most of the work while nothing is held. It also waits out any range that is down, since a
+		// promise cannot be taken back.
+		if _, err := p.gradually(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_RECONCILE}); err != nil {
+			return 0, err
+		}
+		// If it was aborted meanwhile, the caller's decision finds that out.
+		if entry, err := p.ledger.whileUndecided(ctx, id, func(e *wire.ImportEntry) { e.Promising = true }); err != nil || !entry.Promising {
+			return 0, err
+		}
+	}
+	limited, cancel := context.WithTimeout(ctx, p.limits.PromiseWithin)
+	defer cancel()
+	sum, err := p.everywhere(limited, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_PROMISE})
+	if err != nil && limited.Err() != nil && ctx.Err() == nil {
+		probePromiseLate.Hit()
+		return 0, api.Errorf(api.Code_UNAVAILABLE,
+			"a range did not answer within %s of the commit's start, while requests to the others waited; run the job again once `waybill status` is healthy: %v",
+			p.limits.PromiseWithin, err)
+	}
+	return sum.vote, err
+}
+
+// finish takes every range to a decided entry's outcome, and returns the entry as it then stands.
+func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire.ImportEntry, err error) {
+	id, s := entry.Id, spanOf(entry)
+	switch fence := (&wire.ImportStep{Import: id, Step: wire.ImportStep_FENCE}); {
+	case entry.Outcome == wire.ImportEntry_COMMITTED:
+		if err = p.announce(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_COMMIT, Timestamp: entry.Timestamp}); err == nil {
+			entry, err = p.count(ctx, entry)
+		}
+	case entry.Promising || entry.OnExisting == wire.ImportStep_RESERVE:
+		err = p.announce(ctx, s, fence)
+	default:
+		_, err = p.gradually(ctx, s, fence)
+	}
+	if err == nil && (entry.Outcome == wire.ImportEntry_ABORTED || entry.Skipped > 0) {
+		_, err = p.gradually(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_CLEAR})
+	}
+	return entry, err
+}
+
+// count records how many rows a committed import skipped. Clearing starts only after that, so the first
+// count to be recorded is whole.
+func (p *Protocol) count(ctx context.Context, entry *wire.ImportEntry) (*wire.ImportEntry, error) {
+	if entry.OnExisting != wire.ImportStep_SKIP || entry.Counted {
+		return entry, nil
+	}
+	sum, err := p.gradually(ctx, spanOf(entry), &wire.ImportStep{Import: entry.Id, Step: wire.ImportStep_COUNT})
+	if err != nil {
+		return nil, err
+	}
+	return p.ledger.update(ctx, entry.Id,
+		func(e *wire.ImportEntry) bool { return !e.Counted },
+		func(e *wire.ImportEntry) { e.Counted, e.Skipped = true, sum.skipped })
+}

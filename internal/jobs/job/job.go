@@ -1,0 +1,129 @@
+// Package job runs work that must outlive the call, and the node, that started it.
+//
+// Each job has a record in a system table. One further row, the roster, lists the unfinished jobs
+// with their owners' claims, so that finding abandoned work is one point read however many jobs have
+// finished. An owner renews its claims every second, and another node adopts a job whose claim has
+// lapsed. Every change to a record checks the claim in the same transaction, which fences the old
+// owner. Time decides only when a job is adopted, and it is that of the roster's holder, which one node's
+// wrong clock cannot move.
+//
+// The old owner may go on running for a while, so whatever a [Runner] does outside its record must be
+// safe to repeat, and safe to do late.
+package job
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+)
+
+// Runner does the work of one kind of job.
+type Runner interface {
+	// Run does the work, or goes on with it from the handle's checkpoint. It returns the kind's
+	// result message. An error fails the job, unless it comes from [Hold].
+	Run(ctx context.Context, h *Handle) (result []byte, err error)
+	// Undo removes what a failed or cancelled job left behind. It is called until it returns nil or
+	// ErrTookEffect.
+	Undo(ctx context.Context, h *Handle) error
+}
+
+// ErrTookEffect is how Undo says that it is too late. The job can then no longer be cancelled, and
+// Run is called until it succeeds.
+var ErrTookEffect = errors.New("the job has taken effect")
+
+type holdError struct{ limit time.Duration }
+
+func (holdError) Error() string { return "the job waits for a decision" }
+
+// Hold is returned by Run, with a result, to leave the job waiting with no owner. Run is called again
+// after [Manager.Release]. A job that is still held after limit fails.
+func Hold(limit time.Duration) error { return holdError{limit} }
+
+// Request describes a new job.
+type Request struct {
+	// ID comes from api.NewJobID.
+	ID   uint64
+	Kind string
+	// Description is shown to users.
+	Description string
+	// Spec is for the runner. It must hold no secret.
+	Spec []byte
+}
+
+// Handle is a runner's access to its job, for as long as this node owns it.
+type Handle struct {
+	table     table
+	id, token uint64
+	inherited bool
+	interrupt chan struct{}
+	disown    context.CancelFunc
+	record    atomic.Pointer[wire.JobRecord]
+	progress  atomic.Pointer[api.Progress]
+}
+
+// ID returns the job's ID.
+func (h *Handle) ID() uint64 { return h.id }
+
+// Spec returns what the job was submitted with.
+func (h *Handle) Spec() []byte { return h.record.Load().Spec }
+
+// Inherited reports whether the job had an earlier owner.
+func (h *Handle) Inherited() bool { return h.inherited }
+
+// Released reports whether the job was told not to hold.
+func (h *Handle) Released() bool { return h.record.Load().Released }
+
+// Checkpoint returns what was last saved, by any owner, or nil.
+func (h *Handle) Checkpoint() []byte { return h.record.Load().Checkpoint }
+
+// Save durably replaces the checkpoint. It fails if another node has adopted the job.
+func (h *Handle) Save(ctx context.Context, checkpoint []byte) error {
+	return h.persist(ctx, func() (*wire.JobRecord, error) { return h.table.save(ctx, h.id, h.token, checkpoint) })
+}
+
+// Report notes how far the job has come. Users see it within a second. It is safe for concurrent use.
+func (h *Handle) Report(phase string, done, total uint64, unit string) {
+	h.progress.Store(&api.Progress{Phase: phase, Done: done, Total: total, Unit: unit})
+}
+
+var errDisowned = errors.New("another node has adopted the job")
+
+// change edits the job if this handle still owns it. The edit must be safe to apply twice.
+func (h *Handle) change(ctx context.Context, edit func(*state)) error {
+	return h.persist(ctx, func() (*wire.JobRecord, error) {
+		s, err := h.table.change(ctx, h.id, func(s *state) error {
+			if s.claim.GetToken() != h.token {
+				return errDisowned
+			}
+			edit(s)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		return s.record, nil
+	})
+}
+
+// persist keeps trying a write of the record through any failure but the loss of the job.
+func (h *Handle) persist(ctx context.Context, write func() (*wire.JobRecord, error)) error {
+	for {
+		record, err := write()
+		switch {
+		case err == nil:
+			h.record.Store(record)
+			return nil
+		case errors.Is(err, errDisowned):
+			probeFenced.Hit()
+			h.disown()
+			return err
+		case api.HasCode(err, api.Code_INVALID) || !pace.Sleep(ctx, retryEvery):
+			return err
+		}
+	}
+}

@@ -1,0 +1,224 @@
+package job
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/systable"
+)
+
+const (
+	renewEvery = time.Second
+	retryEvery = 250 * time.Millisecond
+	// looksPerSecond is how often the whole cluster, whatever its size, reads the roster.
+	looksPerSecond = 4
+)
+
+var (
+	probeAdopted    = probe.New("job_adopted")
+	probeFenced     = probe.New("job_owner_fenced")
+	probeTookEffect = probe.New("job_undo_too_late")
+)
+
+// Config is what a Manager needs.
+type Config struct {
+	DB *kv.DB
+	// Node is this node's number.
+	Node   uint32
+	Logger *slog.Logger
+}
+
+// Manager runs one node's share of the cluster's jobs, and is its api.JobsServer.
+type Manager struct {
+	api.UnimplementedJobsServer
+	table   table
+	node    uint32
+	log     *slog.Logger
+	runners map[string]Runner
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu    sync.Mutex
+	owned map[uint64]*Handle // by token
+}
+
+// New returns a manager with no runners.
+func New(cfg Config) *Manager {
+	ctx, stop := context.WithCancel(context.Background())
+	return &Manager{
+		table: table{cfg.DB}, node: cfg.Node, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+		runners: map[string]Runner{}, ctx: ctx, stop: stop, owned: map[uint64]*Handle{},
+	}
+}
+
+// Register names the runner for a kind of job. Call it before Start.
+func (m *Manager) Register(kind string, r Runner) { m.runners[kind] = r }
+
+// Start begins to renew this node's claims and to adopt abandoned jobs.
+func (m *Manager) Start() {
+	m.repeat(func() time.Duration { return renewEvery }, m.renew)
+	m.repeat(m.nextLook, m.adoptLapsed)
+}
+
+// Close stops this node's jobs where they are, for other nodes to adopt.
+func (m *Manager) Close() {
+	m.mu.Lock()
+	m.stop()
+	m.mu.Unlock()
+	m.running.Wait()
+}
+
+// Submit creates a job and runs it on this node. Repeating a request returns the same job.
+func (m *Manager) Submit(ctx context.Context, req Request) (*api.Job, error) {
+	if req.ID == 0 || m.runners[req.Kind] == nil {
+		return nil, api.Errorf(api.Code_INVALID, "a job needs an ID other than zero and a known kind, not %d and %q", req.ID, req.Kind)
+	}
+	return m.claim(ctx, req.ID, func(s *state, by owner) error { return s.submit(req, by) })
+}
+
+// Release lets a job go on if it is held, and keeps it from being held later.
+func (m *Manager) Release(ctx context.Context, id uint64) (*api.Job, error) {
+	return m.claim(ctx, id, existing(id, (*state).release))
+}
+
+// Cancel asks a job to stop and be undone. It changes nothing for one that has taken effect.
+func (m *Manager) Cancel(ctx context.Context, id uint64) (*api.Job, error) {
+	return m.claim(ctx, id, existing(id, (*state).cancel))
+}
+
+func existing(id uint64, edit func(*state, owner)) func(*state, owner) error {
+	return func(s *state, by owner) error {
+		if s.record == nil {
+			return errNoJob(id)
+		}
+		edit(s, by)
+		return nil
+	}
+}
+
+// claim edits a job, and runs it if the edit made this node its owner. A claim whose commit is not
+// confirmed is never renewed, so it lapses.
+func (m *Manager) claim(ctx context.Context, id uint64, edit func(*state, owner) error) (*api.Job, error) {
+	me := owner{node: m.node, token: rand.Uint64() | 1}
+	s, err := m.table.change(ctx, id, func(s *state) error { return edit(s, me) })
+	if err != nil {
+		return nil, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if s.claim.GetToken() == me.token {
+		m.launch(s)
+	} else if h := m.owned[s.claim.GetToken()]; h != nil {
+		h.heed(s.claim)
+	}
+	return s.view(), nil
+}
+
+// launch runs a job that this node has just claimed. The caller holds m.mu.
+func (m *Manager) launch(s *state) {
+	runner := m.runners[s.claim.Kind]
+	if runner == nil || m.ctx.Err() != nil {
+		return
+	}
+	ctx, disown := context.WithCancel(m.ctx)
+	h := &Handle{table: m.table, id: s.claim.Job, token: s.claim.Token, interrupt: make(chan struct{}, 1), disown: disown}
+	h.inherited = s.record.Job.Created != s.now
+	h.record.Store(s.record)
+	h.progress.Store(s.claim.Progress)
+	m.owned[h.token] = h
+	t := turn{h, runner, m.log.With("job", strconv.FormatUint(h.id, 10), "kind", s.claim.Kind)}
+	m.running.Go(func() {
+		t.drive(ctx)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		delete(m.owned, h.token)
+	})
+}
+
+func (m *Manager) repeat(gap func() time.Duration, step func(context.Context) error) {
+	m.running.Go(func() {
+		for pace.Sleep(m.ctx, gap()) {
+			ctx, cancel := context.WithTimeout(m.ctx, claimFor)
+			if err := step(ctx); err != nil {
+				m.log.Debug("the job roster is out of reach", "error", err)
+			}
+			cancel()
+		}
+	})
+}
+
+// renew extends all of this node's claims in one transaction, and publishes the jobs' progress.
+func (m *Manager) renew(ctx context.Context) error {
+	m.mu.Lock()
+	handles := slices.Collect(maps.Values(m.owned))
+	m.mu.Unlock()
+	if len(handles) == 0 {
+		return nil
+	}
+	roster, err := m.table.changeRoster(ctx, func(tx *kv.Tx, roster *wire.JobRoster) error {
+		for _, h := range handles {
+			if c := claimOf(roster, h.id); c.GetToken() == h.token {
+				c.Due, c.Progress = hlc.Add(tx.ReadTimestamp(), claimFor), h.progress.Load()
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, h := range handles {
+		h.heed(claimOf(roster, h.id))
+	}
+	return nil
+}
+
+// nextLook spaces this node's reads of the roster. It is random so that the nodes' reads spread out.
+func (m *Manager) nextLook() time.Duration {
+	mean := time.Second * time.Duration(max(len(m.table.db.Router().Stores()), 1)) / looksPerSecond
+	return mean/2 + rand.N(mean)
+}
+
+func (m *Manager) adoptLapsed(ctx context.Context) error {
+	var roster *wire.JobRoster
+	now, err := m.table.db.View(ctx, func(tx *kv.Tx) error {
+		row, err := tx.Get(rosterKey())
+		roster, err = systable.Decode[wire.JobRoster](row, err, formatVersion)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, c := range roster.GetClaims() {
+		m.mu.Lock()
+		mine := m.owned[c.Token] != nil
+		m.mu.Unlock()
+		if mine || m.runners[c.Kind] == nil || now < c.Due {
+			continue
+		}
+		if _, err := m.claim(ctx, c.Job, existing(c.Job, adoptCounted)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func adoptCounted(s *state, by owner) {
+	s.adopt(by)
+	if s.claim.GetToken() == by.token {
+		probeAdopted.Hit()
+	}
+}

@@ -1,0 +1,95 @@
+package job
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+var (
+	first, second = owner{node: 1, token: 11}, owner{node: 2, token: 22}
+	request       = Request{ID: 7, Kind: "test", Spec: []byte("spec")}
+)
+
+func submitted(t *testing.T) *state {
+	s := &state{now: 1000}
+	require.NoError(t, s.submit(request, first))
+	return s
+}
+
+func TestSubmittingAgainChangesNothing(t *testing.T) {
+	s := submitted(t)
+	require.NoError(t, s.submit(request, second))
+	require.Equal(t, first.token, s.claim.Token)
+
+	s.succeed([]byte("result"))
+	require.NoError(t, s.submit(request, second))
+	require.Nil(t, s.claim)
+
+	other := request
+	other.Spec = []byte("other")
+	require.True(t, api.HasCode(s.submit(other, second), api.Code_ID_REUSED))
+}
+
+func TestOnlyALapsedClaimIsAdopted(t *testing.T) {
+	s := submitted(t)
+	s.now = hlc.Add(s.now, claimFor-1)
+	s.adopt(second)
+	require.Equal(t, first.token, s.claim.Token)
+	s.now++
+	s.adopt(second)
+	require.Equal(t, second.token, s.claim.Token)
+	require.Nil(t, s.record.Job.Error)
+}
+
+func TestHoldEndsInFailureAfterItsLimit(t *testing.T) {
+	s := submitted(t)
+	s.hold(nil, time.Hour)
+	require.Zero(t, s.claim.Token)
+	s.now = hlc.Add(s.now, time.Hour-1)
+	s.adopt(second)
+	require.Equal(t, api.Job_HELD, s.view().State)
+	s.now++
+	s.adopt(second)
+	require.ErrorContains(t, s.view().Error, "held for too long")
+	s.undone()
+	require.Equal(t, api.Job_FAILED, s.view().State)
+}
+
+func TestDecisionThatOvertakesTheHoldIsNotLost(t *testing.T) {
+	for _, decide := range []func(*state, owner){(*state).release, (*state).cancel} {
+		s := submitted(t)
+		decide(s, second)
+		s.hold(nil, time.Hour)
+		require.Equal(t, api.Job_RUNNING, s.view().State)
+		require.Equal(t, first.token, s.claim.Token)
+	}
+}
+
+// In another system, a cancel that arrived after an import's success reverted live writes.
+func TestCancelAfterSuccessChangesNothing(t *testing.T) {
+	for _, end := range []func(*state){func(s *state) { s.succeed(nil) }, (*state).tookEffect} {
+		s := submitted(t)
+		end(s)
+		before := s.record.CloneVT()
+		s.cancel(second)
+		require.Equal(t, before.String(), s.record.String())
+		require.False(t, s.claim.GetInterrupt())
+	}
+}
+
+func TestFirstCauseOfFailureStands(t *testing.T) {
+	s := submitted(t)
+	s.fail(api.Errorf(api.Code_DAMAGED, "key \xff"))
+	s.fail(errors.New("later"))
+	s.cancel(second)
+	s.undone()
+	require.Equal(t, api.Job_FAILED, s.view().State)
+	require.Equal(t, api.Code_DAMAGED, s.view().Error.Code)
+	require.Equal(t, "key \uFFFD", s.view().Error.Message)
+}

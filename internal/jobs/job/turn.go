@@ -1,0 +1,96 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+)
+
+// turn is one node's time as a job's owner.
+type turn struct {
+	*Handle
+	runner Runner
+	log    *slog.Logger
+}
+
+// heed acts on the job's claim as it now stands in the roster.
+func (h *Handle) heed(c *wire.JobRoster_Claim) {
+	if c.GetToken() != h.token {
+		h.disown()
+	} else if c.Interrupt {
+		select {
+		case h.interrupt <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// drive takes the job on until it is finished, held or no longer this node's.
+func (t turn) drive(ctx context.Context) {
+	defer t.disown()
+	t.log.Info("job running")
+	for ctx.Err() == nil {
+		step := t.run
+		if t.record.Load().Job.Error != nil {
+			step = t.undo
+		}
+		if err := step(ctx); err != nil && ctx.Err() == nil {
+			t.log.Warn("job cannot finish yet", "error", err)
+			pace.Sleep(ctx, renewEvery)
+		}
+		if job := t.record.Load().Job; job.State != api.Job_RUNNING {
+			t.log.Info("job "+job.State.Name(), "error", job.Error.GetMessage())
+			return
+		}
+	}
+}
+
+// run calls the runner and records what came of it. An error means that it must be called again.
+func (t turn) run(ctx context.Context) error {
+	result, err := t.runUntilInterrupted(ctx)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if err == nil {
+		return t.change(ctx, func(s *state) { s.succeed(result) })
+	}
+	if hold, ok := errors.AsType[holdError](err); ok {
+		return t.change(ctx, func(s *state) { s.hold(result, hold.limit) })
+	}
+	if t.record.Load().Irrevocable {
+		return err
+	}
+	return t.change(ctx, func(s *state) { s.fail(err) })
+}
+
+func (t turn) runUntilInterrupted(ctx context.Context) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if !t.record.Load().Irrevocable {
+		go func() {
+			select {
+			case <-t.interrupt:
+				cancel()
+			case <-ctx.Done():
+			}
+		}()
+	}
+	return t.runner.Run(ctx, t.Handle)
+}
+
+func (t turn) undo(ctx context.Context) error {
+	t.Report("undoing", 0, 0, "")
+	switch err := t.runner.Undo(ctx, t.Handle); {
+	case err == nil:
+		return t.change(ctx, (*state).undone)
+	case errors.Is(err, ErrTookEffect):
+		probeTookEffect.Hit()
+		return t.change(ctx, (*state).tookEffect)
+	default:
+		return err
+	}
+}

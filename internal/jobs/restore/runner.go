@@ -1,0 +1,203 @@
+package restore
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/jobs/job"
+)
+
+var probeResumed = probe.New("restore_resumed")
+
+// runner is the job.Runner for restores.
+type runner struct{ Config }
+
+// run is one owner's work on a restore.
+type run struct {
+	Config
+	handle *job.Handle
+	req    *api.StartRestoreRequest
+	saved  *wire.RestoreCheckpoint
+}
+
+func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
+	run := &run{Config: r.Config, handle: h, req: &api.StartRestoreRequest{}, saved: &wire.RestoreCheckpoint{}}
+	if err := run.req.UnmarshalVT(h.Spec()); err != nil {
+		return nil, err
+	}
+	if err := run.saved.UnmarshalVT(h.Checkpoint()); err != nil {
+		return nil, err
+	}
+	if !run.ingested() {
+		if err := run.ingest(ctx); err != nil {
+			return nil, err
+		}
+	}
+	r.unpin(ctx, h)
+	sum := decodeSum(run.saved.Sum)
+	result := &api.RestoreResult{AsOf: run.saved.AsOf, Rows: sum.Rows, Fingerprint: sum.String()}
+	if !run.req.DryRun {
+		h.Report(api.PhaseCommitting, 0, 0, "")
+		committed, err := r.Protocol.Commit(ctx, h.ID())
+		if err != nil {
+			return nil, err
+		}
+		result.Timestamp = committed.At
+	}
+	return result.MarshalVT()
+}
+
+func (r runner) Undo(ctx context.Context, h *job.Handle) error {
+	err := r.Protocol.Undo(ctx, h)
+	if err == nil && h.Checkpoint() != nil {
+		r.unpin(ctx, h)
+	}
+	return err
+}
+
+func (r runner) unpin(ctx context.Context, h *job.Handle) {
+	var req api.StartRestoreRequest
+	if req.UnmarshalVT(h.Spec()) != nil {
+		return
+	}
+	if store, err := r.Blobs(ctx, req.Url); err == nil {
+		archive.Unpin(ctx, store, h.ID())
+	}
+}
+
+func (r *run) planned() bool { return r.saved.Plan != nil }
+
+func (r *run) ingested() bool {
+	return r.planned() && len(chain.Minus(chainpb.Set(r.saved.Spans), chainpb.Set(r.saved.Done))) == 0
+}
+
+func (r *run) ingest(ctx context.Context) error {
+	r.handle.Report("planning", 0, 0, "")
+	store, err := r.Blobs(ctx, r.req.Url)
+	if err != nil {
+		return err
+	}
+	plan, stopRenewing, err := r.pinnedPlan(ctx, store)
+	if api.HasCode(err, api.Code_ALREADY_EXISTS) {
+		plan, stopRenewing, err = r.pinnedPlan(ctx, store) // The chain got a base just as it was read.
+	}
+	if err != nil {
+		return err
+	}
+	defer stopRenewing()
+	sections, err := archive.Sections(ctx, store, plan, r.unitBytes(plan, archive.Weight(plan.Layers)))
+	if err != nil {
+		return err
+	}
+	if err := r.reserve(ctx, sections); err != nil {
+		return err
+	}
+	if err := r.mergeAll(ctx, store, plan, sections); err != nil {
+		return err
+	}
+	if !r.ingested() {
+		return api.Errorf(api.Code_INTERNAL, "the restore's units left keys out")
+	}
+	return r.save(ctx, r.saved)
+}
+
+// pinnedPlan returns a plan whose links no expiry deletes.
+func (r *run) pinnedPlan(ctx context.Context, store blob.Store) (plan *chainpb.Plan, stopRenewing func(), err error) {
+	catalog, err := archive.Load(ctx, store)
+	if err != nil {
+		return nil, nil, err
+	}
+	if plan, err = r.plan(ctx, catalog); err != nil {
+		return nil, nil, err
+	}
+	now, err := systable.Now(ctx, r.DB)
+	if err != nil {
+		return nil, nil, err
+	}
+	// A restore may have no right to write here. It then runs unpinned, and fails if its links expire.
+	stopRenewing, err = archive.Pin(ctx, store, r.handle.ID(), catalog.Find(plan.Chain).NextBase(), now)
+	if api.HasCode(err, api.Code_NOT_COVERED) || api.HasCode(err, api.Code_ALREADY_EXISTS) {
+		stopRenewing()
+		return nil, nil, err
+	}
+	return plan, stopRenewing, nil
+}
+
+// plan returns a plan for the same state to every owner of the job, whatever was added to the chain meanwhile.
+func (r *run) plan(ctx context.Context, catalog chain.Catalog) (*chainpb.Plan, error) {
+	asOf := r.req.AsOf
+	want, err := chain.Wanted(r.req.Span)
+	if err != nil {
+		return nil, err
+	}
+	if r.planned() {
+		probeResumed.Hit()
+		asOf, want = r.saved.AsOf, chainpb.Set(r.saved.Spans)
+	}
+	plan, err := catalog.Plan(asOf, want)
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case !r.planned():
+		r.saved = &wire.RestoreCheckpoint{AsOf: plan.AsOf, Spans: plan.Spans, Plan: plan.Link}
+		return plan, r.save(ctx, r.saved)
+	case !bytes.Equal(plan.Link, r.saved.Plan):
+		return nil, api.Errorf(api.Code_REFUSED, "the backup's links changed during the restore: run it again")
+	}
+	return plan, nil
+}
+
+func (r *run) save(ctx context.Context, checkpoint *wire.RestoreCheckpoint) error {
+	encoded, err := checkpoint.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return r.handle.Save(ctx, encoded)
+}
+
+// reserve claims the key space that the rows will land in, and splits it to take them.
+func (r *run) reserve(ctx context.Context, sections []archive.Unit) error {
+	into := target(chain.Hull(chainpb.Set(r.saved.Spans)), r.req.IntoPrefix)
+	// Begin is the check that counts. This one keeps a restore that will be refused from splitting anything.
+	for row, err := range r.DB.Scan(ctx, into, kv.ScanOptions{Limit: 1}) {
+		if err != nil {
+			return err
+		}
+		return api.Errorf(api.Code_ALREADY_EXISTS,
+			"a restore needs key space with no live rows, and among %s there is %q: restore a narrower span, or use --into-prefix",
+			chain.Describe(span.Set{into}), keys.Bare(row.Key))
+	}
+	if r.req.DryRun {
+		return nil
+	}
+	if err := r.presplit(ctx, sections); err != nil {
+		return err
+	}
+	return r.Protocol.Begin(ctx, r.handle.ID(), into, wire.ImportStep_RESERVE)
+}
+
+func (r *run) presplit(ctx context.Context, units []archive.Unit) error {
+	if r.req.DryRun || len(units) < 2 {
+		return nil
+	}
+	var samples []ingest.Sample
+	for _, unit := range units {
+		if start := target(unit.Span, r.req.IntoPrefix).Start; len(keys.Bare(start)) <= api.MaxKeyBytes {
+			samples = append(samples, ingest.Sample{Key: start, Bytes: unit.Weight})
+		}
+	}
+	return r.Protocol.Presplit(ctx, samples)
+}

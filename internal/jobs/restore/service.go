@@ -1,0 +1,85 @@
+// Package restore is the job that brings a chain's state at one time into the cluster.
+//
+// A restore is an import whose source is a chain, so its rows are hidden until all are in, and are
+// cleared if it fails. The node that owns the job plans it and cuts the plan into units. All nodes take
+// units, each of which is one merge over every link that counts there, straight into the ranges.
+// Finished units are checkpointed, so a new owner does only the rest.
+package restore
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/jobs/job"
+)
+
+const kind = "restore"
+
+// Limits bound a node's restores. A zero field means its default.
+type Limits struct {
+	// Merges is how many units the node merges at once. The default is 4.
+	Merges int
+	// UnitBytes is how much of the chain a unit reads. By default it follows the restore's size.
+	UnitBytes uint64
+	// SaveEvery spaces out checkpoints. The default is a second.
+	SaveEvery time.Duration
+	// Patience is how long a failing unit is tried on other nodes before the job fails.
+	Patience time.Duration
+}
+
+// Config is what a Service needs.
+type Config struct {
+	DB       *kv.DB
+	Jobs     *job.Manager
+	Protocol *ingest.Protocol
+	Blobs    blob.Opener
+	Limits   Limits
+}
+
+// Service is one node's api.RestoresServer and wire.RestoreWorkerServer.
+type Service struct {
+	api.UnimplementedRestoresServer
+	wire.UnimplementedRestoreWorkerServer
+
+	cfg   Config
+	slots *semaphore.Weighted
+}
+
+// New returns the service, and registers its runner with cfg.Jobs.
+func New(cfg Config) *Service {
+	cfg.Limits.Merges = cmp.Or(cfg.Limits.Merges, 4)
+	cfg.Limits.SaveEvery = cmp.Or(cfg.Limits.SaveEvery, time.Second)
+	cfg.Jobs.Register(kind, runner{cfg})
+	return &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.Merges))}
+}
+
+// StartRestore implements api.RestoresServer.
+func (s *Service) StartRestore(ctx context.Context, req *api.StartRestoreRequest) (*api.Job, error) {
+	location, err := blob.ParseURL(req.Url)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := chain.Wanted(req.Span); err != nil {
+		return nil, err
+	}
+	if req.AsOf == 0 {
+		return nil, api.Errorf(api.Code_INVALID, "a restore needs a time to restore, or latest")
+	}
+	if len(req.IntoPrefix) >= api.MaxKeyBytes {
+		return nil, api.Errorf(api.Code_INVALID, "the prefix has %d bytes, and keys have at most %d", len(req.IntoPrefix), api.MaxKeyBytes)
+	}
+	spec, err := req.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	return s.cfg.Jobs.Submit(ctx, job.Request{ID: req.Job, Kind: kind, Description: "from " + location.String(), Spec: spec})
+}

@@ -1,0 +1,138 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/jobs/dispatch"
+	"github.com/tallowmere/waybill/internal/jobs/job"
+)
+
+// sectionsAtOnce lets one section be cut, and another end, while a third keeps the nodes busy.
+const sectionsAtOnce = 3
+
+// unitBytes returns the size of unit that keeps all nodes busy with total bytes of a plan.
+func (r *run) unitBytes(plan *chainpb.Plan, total uint64) uint64 {
+	return cmp.Or(r.Limits.UnitBytes, archive.UnitBytes(plan, total, len(r.DB.Router().Stores())*r.Limits.Merges))
+}
+
+// mergeAll has the nodes merge whatever is not done yet. Progress is kept as keys, so it holds however
+// a later owner cuts its units.
+func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan, sections []archive.Unit) error {
+	began := time.Now()
+	p := &progress{run: r, total: archive.Total(sections), saver: job.NewSaver(r.Limits.SaveEvery)}
+	done, unitBytes := chainpb.Set(r.saved.Done), r.unitBytes(plan, p.total)
+	p.report(0)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(sectionsAtOnce)
+	for _, section := range sections {
+		group.Go(func() error {
+			part := chain.Clip(plan, section.Span)
+			if len(chain.Minus(chainpb.Set(part.Spans), done)) == 0 {
+				p.report(section.Weight)
+				return nil
+			}
+			units, err := archive.Units(ctx, store, part, unitBytes)
+			if err != nil {
+				return err
+			}
+			if err := r.presplit(ctx, units); err != nil {
+				return err
+			}
+			tasks, err := p.tasks(ctx, part, units, done)
+			if err != nil {
+				return err
+			}
+			return dispatch.Run(ctx, r.DB.Router(), dispatch.Limits{PerNode: r.Limits.Merges, Patience: r.Limits.Patience, Began: began}, tasks)
+		})
+	}
+	return group.Wait()
+}
+
+// tasks returns the merges for the parts of units that are not done. A merge on the node that holds its
+// range saves sending the rows once more, but no node gets more than its share that way.
+func (p *progress) tasks(ctx context.Context, plan *chainpb.Plan, units []archive.Unit, done span.Set) (tasks []dispatch.Task, err error) {
+	router, near := p.DB.Router(), map[wire.StoreID]int{}
+	share := len(units)/max(len(router.Stores()), 1) + 1
+	for _, unit := range units {
+		gaps := done.Gaps(unit.Span)
+		if len(gaps) == 0 {
+			p.report(unit.Weight)
+		}
+		for _, gap := range gaps {
+			part := archive.Unit{Span: gap, Weight: unit.Weight / uint64(len(gaps))}
+			task := dispatch.Task{Do: func(ctx context.Context, conn grpc.ClientConnInterface) error {
+				return p.merge(ctx, conn, plan, part)
+			}}
+			if !p.req.DryRun {
+				route, err := router.Locate(ctx, target(gap, p.req.IntoPrefix).Start, false)
+				if err != nil {
+					return nil, err
+				}
+				if near[route.Holder]++; near[route.Holder] <= share {
+					task.Near = route.Holder
+				}
+			}
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks, nil
+}
+
+// progress adds finished units to a run's checkpoint.
+type progress struct {
+	*run
+	total  uint64
+	saver  *job.Saver
+	merged atomic.Uint64
+
+	mu sync.Mutex
+}
+
+// report counts further bytes as done. A block that straddles two sections counts in both.
+func (p *progress) report(bytes uint64) {
+	p.handle.Report("restoring", min(p.merged.Add(bytes), p.total), p.total, "bytes")
+}
+
+func (p *progress) merge(ctx context.Context, conn grpc.ClientConnInterface, plan *chainpb.Plan, unit archive.Unit) error {
+	req := &wire.RestoreUnitRequest{Url: p.req.Url, Plan: chain.Clip(plan, unit.Span), IntoPrefix: p.req.IntoPrefix}
+	if !p.req.DryRun {
+		req.Import = p.handle.ID()
+	}
+	sum, err := wire.NewRestoreWorkerClient(conn).RestoreUnit(ctx, req)
+	if err != nil {
+		return err
+	}
+	p.finish(unit, sum)
+	p.saver.IfDue(func() error { return p.save(ctx, p.checkpoint()) })
+	return nil
+}
+
+// finish counts a unit.
+func (p *progress) finish(unit archive.Unit, unitSum *wire.RestoreSum) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	sum := decodeSum(p.saved.Sum)
+	sum.Merge(decodeSum(unitSum))
+	p.saved.Sum = encodeSum(sum)
+	p.saved.Done = chainpb.Spans(chain.Union(chainpb.Set(p.saved.Done), span.Set{unit.Span}))
+	p.report(unit.Weight)
+}
+
+func (p *progress) checkpoint() *wire.RestoreCheckpoint {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.saved.CloneVT()
+}

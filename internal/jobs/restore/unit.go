@@ -1,0 +1,74 @@
+package restore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/base/fingerprint"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// RestoreUnit implements wire.RestoreWorkerServer.
+func (s *Service) RestoreUnit(ctx context.Context, req *wire.RestoreUnitRequest) (*wire.RestoreSum, error) {
+	if err := s.slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.slots.Release(1)
+	store, err := s.cfg.Blobs(ctx, req.Url)
+	if err != nil {
+		return nil, err
+	}
+	if req.Import == 0 {
+		return copyRows(ctx, store, req, func(_, _ []byte) error { return nil })
+	}
+	w := s.cfg.Protocol.NewWriter(ctx, req.Import, nil)
+	sum, err := copyRows(ctx, store, req, w.Add)
+	_, closeErr := w.Close()
+	return sum, cmp.Or(err, closeErr)
+}
+
+// copyRows gives add each row of a unit under its new key, and returns their fingerprint.
+func copyRows(ctx context.Context, store blob.Store, req *wire.RestoreUnitRequest, add func(key, value []byte) error) (*wire.RestoreSum, error) {
+	var sum fingerprint.Sum
+	key := keys.User(req.IntoPrefix)
+	prefixEnd := len(key)
+	for e, err := range archive.State(ctx, store, req.Plan) {
+		if err != nil {
+			return nil, err
+		}
+		if key = append(key[:prefixEnd], keys.Bare(e.Key)...); len(keys.Bare(key)) > api.MaxKeyBytes {
+			return nil, api.Errorf(api.Code_INVALID, "with the prefix, the key %.60q has %d bytes, and the limit is %d: use a shorter prefix",
+				keys.Bare(e.Key), len(keys.Bare(key)), api.MaxKeyBytes)
+		}
+		sum.Add(keys.Bare(key), e.Value)
+		if err := add(key, e.Value); err != nil {
+			return nil, err
+		}
+	}
+	return encodeSum(sum), nil
+}
+
+func encodeSum(s fingerprint.Sum) *wire.RestoreSum {
+	return &wire.RestoreSum{Rows: s.Rows, High: s.High, Low: s.Low}
+}
+
+func decodeSum(s *wire.RestoreSum) fingerprint.Sum {
+	return fingerprint.Sum{Rows: s.GetRows(), High: s.GetHigh(), Low: s.GetLow()}
+}
+
+// target returns where the keys of s land with a prefix before them.
+func target(s span.Span, prefix []byte) span.Span {
+	all := span.Prefix(keys.User(prefix))
+	moved := span.Span{Start: slices.Concat(all.Start, keys.Bare(s.Start)), End: slices.Concat(all.Start, keys.Bare(s.End))}
+	if bytes.Equal(s.End, keys.Users.End) {
+		moved.End = all.End
+	}
+	return moved
+}

@@ -1,0 +1,178 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/network/auth"
+)
+
+// lingerTime is how long a stream whose handler has failed waits for the other end to hear why.
+const lingerTime = time.Second
+
+// Server serves gRPC and streams on the same listeners, with the same TLS.
+type Server struct {
+	*grpc.Server
+	services map[Kind]streamService
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	mu      sync.Mutex // orders the start of a stream before Stop
+	streams sync.WaitGroup
+}
+
+type streamService struct {
+	serve    func(*Stream) error
+	patience time.Duration
+}
+
+// NewServer returns a server with no services.
+func NewServer(o Options, extra ...grpc.ServerOption) *Server {
+	s := &Server{services: map[Kind]streamService{}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.Server = grpc.NewServer(append([]grpc.ServerOption{
+		grpc.Creds(sorter{o.credentials(), s}),
+		grpc.ForceServerCodecV2(codec{}),
+		grpc.StaticStreamWindowSize(streamWindow),
+		grpc.StaticConnWindowSize(connWindow),
+		grpc.ReadBufferSize(bufferBytes),
+		grpc.WriteBufferSize(bufferBytes),
+		grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.MaxSendMsgSize(MaxMessageBytes),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveEvery, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.WaitForHandlers(true),
+		grpc.UnaryInterceptor(classifyHandler),
+		grpc.StreamInterceptor(classifyStreamHandler),
+	}, extra...)...)
+	return s
+}
+
+// Handle serves a kind of stream, and must be called before Serve. gRPC's interceptors do not see these.
+// A stream ends when serve returns, whose error goes to the other end, or when no frame has been
+// received from it for between one and two times patience.
+func (s *Server) Handle(kind Kind, patience time.Duration, serve func(*Stream) error) {
+	s.services[kind] = streamService{serve: serve, patience: patience}
+}
+
+// Stop closes all connections, and waits for the handlers to return.
+func (s *Server) Stop() {
+	s.mu.Lock()
+	s.cancel()
+	s.mu.Unlock()
+	s.Server.Stop()
+	s.streams.Wait()
+}
+
+// sorter takes streams away from gRPC, just after the handshake that both share.
+type sorter struct {
+	credentials.TransportCredentials
+	server *Server
+}
+
+func (c sorter) Clone() credentials.TransportCredentials {
+	return sorter{c.TransportCredentials.Clone(), c.server}
+}
+
+func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	s := c.server
+	defer context.AfterFunc(s.ctx, func() { _ = raw.Close() })()
+	conn, info, err := c.TransportCredentials.ServerHandshake(raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	preface := make([]byte, prefaceBytes)
+	if _, err := io.ReadFull(conn, preface); err != nil {
+		return nil, nil, err
+	}
+	rest, isStream := bytes.CutPrefix(preface, []byte(streamMagic))
+	if !isStream {
+		return &rewound{Conn: conn, unread: preface}, info, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.ctx.Err(); err != nil {
+		return nil, nil, err
+	}
+	ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: info})
+	s.streams.Go(func() { s.serveStream(newStream(ctx, conn, raw), rest[0], Kind(rest[1])) })
+	return nil, nil, credentials.ErrConnDispatched
+}
+
+// rewound is a connection whose first bytes are read a second time.
+type rewound struct {
+	net.Conn
+	unread []byte
+}
+
+func (c *rewound) Read(p []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+func (s *Server) serveStream(stream *Stream, version byte, kind Kind) {
+	defer stream.Close()
+	service, known := s.services[kind]
+	denied := auth.RoleOf(stream.ctx).Require(kind.role())
+	switch {
+	case denied != nil:
+		stream.refuse(denied)
+	case version != streamVersion:
+		stream.refuse(api.Errorf(api.Code_REFUSED, "stream version %d is not supported: this node speaks version %d", version, streamVersion))
+	case !known:
+		stream.refuse(api.Errorf(api.Code_UNAVAILABLE, "the node is not serving: it is starting, or the cluster needs `waybill init`"))
+	default:
+		s.streams.Go(func() { stream.closeWhenSilent(service.patience) })
+		if err := service.serve(stream); err != nil {
+			stream.refuse(err)
+		}
+	}
+}
+
+// role returns who may open a kind of stream.
+func (k Kind) role() auth.Role {
+	if k == ClientRequests {
+		return auth.Read
+	}
+	return auth.Node
+}
+
+// Role returns that of the caller who opened the stream.
+func (s *Stream) Role() auth.Role { return auth.RoleOf(s.ctx) }
+
+func (s *Stream) closeWhenSilent(patience time.Duration) {
+	for {
+		select {
+		case <-time.After(patience):
+			if !s.heard.Swap(false) {
+				s.Close()
+			}
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// refuse tells the other end why the stream ends. It reads on meanwhile, since closing a socket that has
+// unread bytes resets it, which could lose the reason.
+func (s *Stream) refuse(reason error) {
+	defer time.AfterFunc(lingerTime, s.Close).Stop()
+	var writer sync.WaitGroup
+	writer.Go(func() { _ = s.write(frameOf(api.AsError(reason)), failureBit) })
+	_, _ = io.Copy(io.Discard, s.in)
+	writer.Wait()
+}

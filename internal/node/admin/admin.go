@@ -1,0 +1,74 @@
+// Package admin serves the operator's view of the cluster, and changes leases, range bounds and the
+// policy on request. It keeps no state: each answer comes from the nodes and leaseholders that it
+// concerns, so any node gives the same one.
+package admin
+
+import (
+	"context"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/cluster/policy"
+	"github.com/tallowmere/waybill/internal/placement/splitmerge"
+)
+
+// Config is what the service needs from its node.
+type Config struct {
+	DB *kv.DB
+	// Defaults are the settings that apply where the policy has none.
+	Defaults policy.Values
+	Members  *member.Table
+	// Measure returns this node's own record with its present load.
+	Measure func() *wire.Member
+	// Places returns where new ranges should go.
+	Places func() splitmerge.Places
+	// Held returns the ranges that this node serves.
+	Held func() []*wire.Descriptor
+	// Unfinished returns the cluster's jobs that are running or held.
+	Unfinished func(context.Context) ([]*api.Job, error)
+	// Chains returns how far each backup chain reaches, by URL.
+	Chains func(context.Context) (map[string]*wire.Protection, error)
+}
+
+// Service serves api.Admin.
+type Service struct {
+	api.UnimplementedAdminServer
+	cfg    Config
+	router *route.Router
+}
+
+// New returns a node's service.
+func New(cfg Config) *Service { return &Service{cfg: cfg, router: cfg.DB.Router()} }
+
+// userKey checks and tags a key that an operator named.
+func userKey(key []byte) ([]byte, error) {
+	if len(key) == 0 || len(key) > api.MaxKeyBytes {
+		return nil, api.Errorf(api.Code_INVALID, "a key must have 1 to %d bytes, and this one has %d", api.MaxKeyBytes, len(key))
+	}
+	return keys.User(key), nil
+}
+
+// voters returns the stores whose replicas count, leaving out those on their way in.
+func voters(d *wire.Descriptor) []wire.StoreID {
+	var stores []wire.StoreID
+	for _, r := range d.Replicas {
+		if r.Role == wire.Replica_VOTER || r.Role == wire.Replica_OUTGOING {
+			stores = append(stores, r.Store)
+		}
+	}
+	return stores
+}
+
+// LiveVoters counts a range's voters that are live, and all of them.
+func LiveVoters(d *wire.Descriptor, live map[wire.StoreID]bool) (working, all int) {
+	for _, store := range voters(d) {
+		if all++; live[store] {
+			working++
+		}
+	}
+	return working, all
+}

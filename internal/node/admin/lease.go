@@ -1,0 +1,129 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/placement/balance"
+)
+
+// transferTries bounds the tries of a transfer that meets other changes to its range.
+const transferTries = 40
+
+// TransferLease implements api.Admin.
+func (s *Service) TransferLease(ctx context.Context, req *api.TransferLeaseRequest) (*api.TransferLeaseResponse, error) {
+	key, err := userKey(req.Key)
+	if err != nil {
+		return nil, err
+	}
+	if req.Node == 0 {
+		return &api.TransferLeaseResponse{}, s.moveLease(ctx, key)
+	}
+	target, err := s.member(ctx, req.Node)
+	switch {
+	case err != nil:
+		return nil, err
+	case s.draining(ctx, target):
+		return nil, api.Errorf(api.Code_REFUSED, "node %d is draining, and takes no leases", req.Node)
+	case !s.answers(ctx, target.Store):
+		return nil, api.Errorf(api.Code_REFUSED, "node %d is not live", req.Node)
+	}
+	for range transferTries {
+		if err = s.transfer(ctx, key, target); !api.HasCode(err, api.Code_REFUSED) || !pace.Sleep(ctx, pollTime) {
+			break
+		}
+	}
+	return &api.TransferLeaseResponse{}, err
+}
+
+// moveLease gives a lease to any active voter other than its holder.
+func (s *Service) moveLease(ctx context.Context, key []byte) error {
+	r, err := s.describe(ctx, key)
+	if err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(voters(r.Range), func(v wire.StoreID) bool { return v == r.Holder })
+	if slices.ContainsFunc(others, s.active) {
+		others = slices.DeleteFunc(others, func(v wire.StoreID) bool { return !s.active(v) })
+	} else {
+		// Gossip may not know yet that they have started, or no longer drain.
+		others = slices.DeleteFunc(others, func(v wire.StoreID) bool {
+			m, err := s.member(ctx, wire.NodeOf(v))
+			return err != nil || m.Store != v || s.draining(ctx, m) || !s.answers(ctx, v)
+		})
+	}
+	if len(others) == 0 {
+		return api.Errorf(api.Code_REFUSED, "no other node with a replica of range %d is live and takes leases", r.Range.Id)
+	}
+	_, err = s.router.Do(ctx, &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: others[rand.IntN(len(others))]}})
+	return err
+}
+
+// draining asks the node itself before it says yes, since gossip may lag behind an undrain.
+func (s *Service) draining(ctx context.Context, m *wire.Member) bool {
+	if !member.Draining(s.cfg.Members.Policy(), m) {
+		return false
+	}
+	own := s.ask(ctx, m.Store)
+	return own == nil || own.Draining
+}
+
+func (s *Service) transfer(ctx context.Context, key []byte, target *wire.Member) error {
+	lend := &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: target.Store}}
+	_, refusal := s.router.Do(ctx, lend)
+	if !api.HasCode(refusal, api.Code_REFUSED) {
+		return refusal
+	}
+	r, err := s.describe(ctx, key)
+	if err != nil || slices.Contains(voters(r.Range), target.Store) {
+		return cmp.Or(err, refusal)
+	}
+	change := &wire.ChangeReplicas{Add: target.Store, Remove: s.displaced(r, target), Generation: r.Range.Generation}
+	if _, err = s.router.Do(ctx, &wire.Request{Key: key, ChangeReplicas: change}); err == nil {
+		_, err = s.router.Do(ctx, lend)
+	}
+	return err
+}
+
+// displaced picks the replica that makes way for one on target: the target's own earlier life, a
+// silent one, one in the target's zone, or that of the fullest node. It is zero if there is room.
+func (s *Service) displaced(r *wire.Route, target *wire.Member) wire.StoreID {
+	stores := voters(r.Range)
+	if i := slices.IndexFunc(stores, func(v wire.StoreID) bool { return wire.NodeOf(v) == wire.NodeOf(target.Store) }); i >= 0 {
+		return stores[i]
+	}
+	if len(stores) < balance.Replicas {
+		return 0
+	}
+	rank := func(store wire.StoreID) uint64 {
+		m := s.cfg.Members.Node(wire.NodeOf(store))
+		switch {
+		case !s.cfg.Members.Live(store):
+			return 2 << 32
+		case m.Zone == target.Zone:
+			return 1<<32 + uint64(m.Replicas)
+		default:
+			return uint64(m.Replicas)
+		}
+	}
+	others := slices.DeleteFunc(stores, func(v wire.StoreID) bool { return v == r.Holder })
+	return slices.MaxFunc(others, func(a, b wire.StoreID) int { return cmp.Compare(rank(a), rank(b)) })
+}
+
+// Drain marks this node as draining, at which upkeep hands its leases to others. It returns when no
+// lease that is left has anywhere to go, or when ctx ends.
+func (s *Service) Drain(ctx context.Context) {
+	s.cfg.Members.Update(func(m *wire.Member) { m.State = wire.Member_DRAINING })
+	movable := func(d *wire.Descriptor) bool { return slices.ContainsFunc(voters(d), s.active) }
+	for slices.ContainsFunc(s.cfg.Held(), movable) {
+		if !pace.Sleep(ctx, pollTime) {
+			return
+		}
+	}
+}

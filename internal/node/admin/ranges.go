@@ -1,0 +1,185 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+const (
+	// describeTimeout outlasts a failover, so that only a range that stays away is unavailable.
+	describeTimeout = 4 * time.Second
+	// forlornTimeout is for a range most of whose nodes are silent.
+	forlornTimeout = time.Second
+	// A survey asks rangesAtOnce ranges at a time, and goes on asking up to rangesAhead past one that is slow.
+	rangesAtOnce = 2048
+	rangesAhead  = 32 << 10
+)
+
+// describe asks the holder of key's range for its route.
+func (s *Service) describe(ctx context.Context, key []byte) (*wire.Route, error) {
+	resp, err := s.router.Do(ctx, &wire.Request{Key: key, Describe: &wire.Describe{}})
+	if err != nil {
+		return nil, err
+	}
+	if len(resp.Routes) == 0 {
+		return nil, api.Errorf(api.Code_INTERNAL, "the holder of %q described no range", keys.Bare(key))
+	}
+	return resp.Routes[0], nil
+}
+
+// describeOr is describe within a bounded time. Failing that, it gives the hint without a holder.
+func (s *Service) describeOr(ctx context.Context, key []byte, hint *wire.Descriptor) *wire.Route {
+	timeout := describeTimeout
+	if _, lost := awayOf(hint, s.cfg.Members.Live); lost {
+		timeout = forlornTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if r, err := s.describe(ctx, key); err == nil {
+		return r
+	}
+	return &wire.Route{Range: hint}
+}
+
+// inquiry is a question to the range that the directory lists. done is closed once route is set.
+type inquiry struct {
+	hint  *wire.Descriptor
+	route *wire.Route
+	done  chan struct{}
+}
+
+// survey visits the ranges that overlap a span, in key order. An unavailable one has no holder.
+func (s *Service) survey(ctx context.Context, in span.Span, visit func(*wire.Route) error) error {
+	// A span within one range needs no more of the directory than any request does.
+	locating, cancel := context.WithTimeout(ctx, forlornTimeout)
+	known, _ := s.router.Locate(locating, in.Start, false)
+	if cancel(); known != nil && !in.Empty() && known.Range.Span().Covers(in) {
+		if r := s.describeOr(ctx, in.Start, known.Range); r.Holder != 0 && r.Range.Span().Covers(in) {
+			return visit(r)
+		}
+	}
+	return s.surveySome(ctx, in, func(*wire.Descriptor) bool { return true }, visit)
+}
+
+// surveySome is survey, but asks only the ranges whose rows in the directory matter. The others are
+// visited as those rows have them, with no holder.
+func (s *Service) surveySome(ctx context.Context, in span.Span, matters func(*wire.Descriptor) bool, visit func(*wire.Route) error) error {
+	rest, inquiries := in, make(chan *inquiry, rangesAhead)
+	ctx, cancel := context.WithCancel(ctx)
+	var asking errgroup.Group
+	asking.Go(func() error { return s.inquire(ctx, in, matters, inquiries) })
+	defer func() {
+		cancel()
+		_ = asking.Wait()
+	}()
+	for q := range inquiries {
+		<-q.done
+		// A hint may have split since, or have been covered by the range before it.
+		for r := q.route; !rest.Empty() && bytes.Compare(rest.Start, q.hint.End) < 0; rest.Start = r.Range.End {
+			if !r.Range.Span().Contains(rest.Start) {
+				r = s.describeOr(ctx, rest.Start, q.hint)
+			}
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if err := visit(r); err != nil {
+				return err
+			}
+		}
+	}
+	return asking.Wait()
+}
+
+// inquire asks each range that the directory lists in a span and that matters, and closes inquiries once all have answered.
+func (s *Service) inquire(ctx context.Context, rest span.Span, matters func(*wire.Descriptor) bool, inquiries chan<- *inquiry) error {
+	defer close(inquiries)
+	var asked errgroup.Group
+	asked.SetLimit(rangesAtOnce)
+	defer func() { _ = asked.Wait() }()
+	for !rest.Empty() {
+		hints, err := s.hints(ctx, rest)
+		if err != nil {
+			return err
+		}
+		for _, hint := range hints {
+			q, key := &inquiry{hint: hint, done: make(chan struct{})}, rest.Start
+			if matters(hint) {
+				asked.Go(func() error {
+					defer close(q.done)
+					q.route = s.describeOr(ctx, key, hint)
+					return nil
+				})
+			} else {
+				q.route = &wire.Route{Range: hint}
+				close(q.done)
+			}
+			select {
+			case inquiries <- q:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			rest.Start = hint.End
+		}
+	}
+	return nil
+}
+
+// hints returns what the directory says of the first ranges in a span: at least one.
+func (s *Service) hints(ctx context.Context, in span.Span) (hints []*wire.Descriptor, err error) {
+	lookup, cancel := context.WithTimeout(ctx, 2*describeTimeout)
+	defer cancel()
+	for r, failure := range s.router.Ranges(lookup, in) {
+		if err = failure; err != nil || len(hints) == rangesAtOnce {
+			break
+		}
+		hints = append(hints, r.Range)
+	}
+	if len(hints) == 0 {
+		return nil, api.Errorf(api.Code_UNAVAILABLE, "the range at %q cannot be found: %v", keys.Bare(in.Start), err)
+	}
+	return hints, nil
+}
+
+// ListRanges implements api.Admin.
+func (s *Service) ListRanges(req *api.ListRangesRequest, stream grpc.ServerStreamingServer[api.Range]) error {
+	return s.survey(stream.Context(), keys.UserSpan(req.From, req.To), func(r *wire.Route) error {
+		if req.OnlyUnavailable && r.Holder != 0 {
+			return nil
+		}
+		out := &api.Range{Id: r.Range.Id, From: keys.Bare(r.Range.Start), To: keys.Bare(r.Range.End), Leaseholder: wire.NodeOf(r.Holder)}
+		for _, store := range voters(r.Range) {
+			out.Replicas = append(out.Replicas, wire.NodeOf(store))
+		}
+		slices.Sort(out.Replicas)
+		if r.Holder == 0 {
+			out.Problem = whyUnavailable(r.Range, s.cfg.Members.Live)
+		}
+		return stream.Send(out)
+	})
+}
+
+// AwaitReplicas returns once every range is served and has settled on that many voters.
+func (s *Service) AwaitReplicas(ctx context.Context, want int) error {
+	for {
+		err := s.survey(ctx, keys.All, func(r *wire.Route) error {
+			if have := len(voters(r.Range)); r.Holder == 0 || have < want || have != len(r.Range.Replicas) {
+				return api.Errorf(api.Code_UNAVAILABLE, "range %d has %d of %d replicas", r.Range.Id, have, want)
+			}
+			return nil
+		})
+		if err == nil || !pace.Sleep(ctx, pollTime) {
+			return err
+		}
+	}
+}

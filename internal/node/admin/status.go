@@ -1,0 +1,214 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/cluster/policy"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
+	"github.com/tallowmere/waybill/internal/placement/balance"
+)
+
+// maxExamples bounds the ranges or nodes that are named for one problem.
+const maxExamples = 3
+
+// findings is what Status learned, before it is put into words.
+type findings struct {
+	nodes     []*api.Node
+	ranges    []*wire.Route
+	rangesErr error
+	jobs      []*api.Job
+	chains    map[string]*wire.Protection
+	tablesErr error
+	now       hlc.Timestamp
+	settings  policy.Values
+}
+
+// Status implements api.Admin.
+func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	f := findings{now: s.router.Time(), settings: s.cfg.Defaults.With(s.cfg.Members.Policy())}
+	var wg sync.WaitGroup
+	wg.Go(func() { f.nodes = s.nodes(ctx) })
+	wg.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+		defer cancel()
+		if f.jobs, f.tablesErr = s.cfg.Unfinished(ctx); f.tablesErr == nil {
+			f.chains, f.tablesErr = s.cfg.Chains(ctx)
+		}
+	})
+	f.rangesErr = s.survey(ctx, keys.All, func(r *wire.Route) error {
+		f.ranges = append(f.ranges, r)
+		return nil
+	})
+	wg.Wait()
+	status := f.judge()
+	status.Cluster = ClusterName(s.cfg.Members.Cluster())
+	return status, ctx.Err()
+}
+
+// ClusterName returns a cluster's ID as users see it.
+func ClusterName(id uint64) string { return fmt.Sprintf("%016x", id) }
+
+// report collects sentences.
+type report struct{ *api.StatusResponse }
+
+func (r report) problem(format string, args ...any) {
+	r.Problems = append(r.Problems, fmt.Sprintf(format, args...))
+}
+
+func (r report) note(format string, args ...any) {
+	r.Notes = append(r.Notes, fmt.Sprintf(format, args...))
+}
+
+func (f findings) judge() *api.StatusResponse {
+	r := report{&api.StatusResponse{Nodes: f.nodes, Ranges: uint32(len(f.ranges))}}
+	f.judgeSilence(r)
+	f.judgeNodes(r)
+	f.judgeRanges(r)
+	f.judgeJobs(r)
+	return r.StatusResponse
+}
+
+func (f findings) judgeSilence(r report) {
+	silent := slices.DeleteFunc(slices.Clone(f.nodes), func(n *api.Node) bool { return n.Live })
+	for _, n := range silent[:min(len(silent), maxExamples)] {
+		r.problem("Node %d at %s does not answer. Start it again, with an empty store if its disk is lost, "+
+			"or remove it with 'waybill node decommission %[1]d'.", n.Id, n.Address)
+	}
+	if len(silent) > maxExamples {
+		r.problem("In all, %d of %d nodes do not answer: see 'waybill node list'. So many point to the network or to overload.", len(silent), len(f.nodes))
+	}
+}
+
+func (f findings) judgeNodes(r report) {
+	for _, n := range f.nodes {
+		if !n.Live {
+			continue
+		}
+		if n.DiskFull {
+			r.problem("Node %d's disk is %d%% full, so it refuses writes and imports. Free some space.",
+				n.Id, 100*n.DiskUsedBytes/max(n.DiskTotalBytes, 1))
+		}
+		if n.ClockBad {
+			r.problem("Node %d's clock is too far from the others', so it does not serve. Bring it within %v.", n.Id, hlc.MaxOffset)
+		}
+		if n.Decommissioning {
+			r.note("Node %d is being decommissioned, and has %s left. 'waybill node decommission %[1]d' finishes that.", n.Id, count(int(n.Replicas), "replica"))
+		} else if n.Draining {
+			r.note("Node %d is draining, and holds %s. 'waybill node undrain %[1]d' ends that.", n.Id, count(int(n.Leases), "lease"))
+		}
+	}
+	if len(f.nodes) < balance.Replicas {
+		r.note("With %s, the cluster cannot survive the loss of one. It takes %d.", count(len(f.nodes), "node"), balance.Replicas)
+	}
+}
+
+func (f findings) judgeRanges(r report) {
+	live := map[wire.StoreID]bool{}
+	for _, n := range f.nodes {
+		live[wire.NewStoreID(n.Id, n.Life)] = n.Live
+	}
+	want := min(balance.Replicas, len(f.nodes))
+	var unavailable, short []*wire.Descriptor
+	for _, route := range f.ranges {
+		working, _ := LiveVoters(route.Range, live)
+		if route.Holder == 0 {
+			unavailable = append(unavailable, route.Range)
+		} else if working < want {
+			short = append(short, route.Range)
+		}
+	}
+	r.UnavailableRanges, r.UnderReplicatedRanges = uint32(len(unavailable)), uint32(len(short))
+	if len(unavailable) > 0 {
+		r.problem("No node serves %s: %s. A range needs a majority of its replicas; see 'waybill range list --unavailable', "+
+			"and if their disks are gone for good, 'waybill recover --help'.",
+			count(len(unavailable), "range"), examples(unavailable))
+	}
+	if len(short) > 0 {
+		r.problem("Fewer than %d live nodes hold %s: %s.", want, count(len(short), "range"), examples(short))
+	}
+	if f.rangesErr != nil {
+		r.problem("Not all ranges could be checked: %v.", f.rangesErr)
+	}
+}
+
+func (f findings) judgeJobs(r report) {
+	if f.tablesErr != nil {
+		r.problem("The cluster's own tables cannot be read, so its imports and backups are unknown.")
+	} else if len(f.chains) == 0 {
+		r.note("There is no backup.")
+	}
+	for _, url := range slices.Sorted(maps.Keys(f.chains)) {
+		age := max(hlc.Time(f.now).Sub(hlc.Time(f.chains[url].End)), 0)
+		if kept := max(f.settings.History, backup.MaxHold); age > kept {
+			r.problem("The backup at %s is %v old, and history is kept for %v at most, so its chain may not continue. "+
+				"Run 'waybill backup create --full', or 'waybill backup release' if it is no longer wanted.", url, age.Round(time.Second), kept)
+		} else {
+			r.note("The backup at %s is %v old.", url, age.Round(time.Second))
+		}
+	}
+	for _, j := range f.jobs {
+		if j.State == api.Job_HELD {
+			r.note("Import %d is undecided. Run 'waybill import commit %[1]d' or 'waybill import abort %[1]d'.", j.Id)
+		} else {
+			r.note("Job %d (%s) is running.", j.Id, j.Kind)
+		}
+	}
+}
+
+// awayOf returns the nodes of a range's silent voters, and whether the others are no majority.
+func awayOf(d *wire.Descriptor, live func(wire.StoreID) bool) (away []uint32, lost bool) {
+	stores := voters(d)
+	for _, store := range stores {
+		if !live(store) {
+			away = append(away, wire.NodeOf(store))
+		}
+	}
+	slices.Sort(away)
+	return away, 2*len(away) >= len(stores)
+}
+
+// whyUnavailable says why no node serves a range.
+func whyUnavailable(d *wire.Descriptor, live func(wire.StoreID) bool) string {
+	away, lost := awayOf(d, live)
+	if !lost {
+		return "most of its nodes are live, but none answers for it: check their load, clocks, disks and network"
+	}
+	var names []string
+	for _, node := range away {
+		names = append(names, fmt.Sprint("node ", node))
+	}
+	replicas := len(voters(d))
+	return fmt.Sprintf("it needs %d of its %s, and has lost touch with %s", replicas/2+1, count(replicas, "replica"), strings.Join(names, " and "))
+}
+
+func count(n int, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}
+
+func examples(ranges []*wire.Descriptor) string {
+	var names []string
+	users := slices.DeleteFunc(slices.Clone(ranges), func(d *wire.Descriptor) bool { return !keys.Users.Contains(d.Start) })
+	if own := len(ranges) - len(users); own > 0 {
+		names = append(names, fmt.Sprintf("%d of the cluster's own", own))
+	}
+	for _, d := range users[:min(len(users), maxExamples)] {
+		names = append(names, fmt.Sprintf("range %d from %q", d.Id, keys.Bare(d.Start)))
+	}
+	if len(users) > maxExamples {
+		names = append(names, "and others")
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,117 @@
+// Package console serves the pages that show a cluster to its operators.
+//
+// The pages only read, and take nothing from a request but a span of keys. They are rendered here, with
+// inline SVG, and hold no script, so their policy forbids scripts and outside assets altogether. Each
+// page shows what it could learn when parts of the cluster do not answer.
+package console
+
+import (
+	"bytes"
+	"context"
+	"embed"
+	"html/template"
+	"net/http"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/node/monitor"
+)
+
+const (
+	securityPolicy = "default-src 'none'; style-src 'self'; img-src 'self'; form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
+	// readTimeout bounds what one page reads from the cluster's tables.
+	readTimeout = 4 * time.Second
+)
+
+//go:embed pages
+var files embed.FS
+
+// Config is where the console gets its facts.
+type Config struct {
+	Cluster string
+	Node    uint32
+	Now     func() hlc.Timestamp
+	Status  func(context.Context) (*api.StatusResponse, error)
+	// Traffic and Leases also return the nodes that did not answer.
+	Traffic func(context.Context) ([]monitor.Moment, []uint32)
+	Leases  func(context.Context, span.Span) ([]*wire.RangeLoad, []uint32)
+	// Unfinished returns the jobs that are running or held, and Recent the newest of all, newest first.
+	Unfinished func(context.Context) ([]*api.Job, error)
+	Recent     func(ctx context.Context, limit int) ([]*api.Job, error)
+	// Backups returns the URLs that the cluster backs up to. Catalog is called with no others.
+	Backups func(context.Context) ([]string, error)
+	Catalog func(ctx context.Context, url string) (chain.Catalog, error)
+}
+
+// Console is an http.Handler for the root of a site.
+type Console struct {
+	http.Handler
+	cfg      Config
+	status   *cache[*api.StatusResponse]
+	catalogs *cache[chain.Catalog]
+}
+
+// New returns a console, which does nothing until it is asked for a page.
+func New(cfg Config) *Console {
+	c := &Console{
+		cfg:      cfg,
+		status:   newCache(func(ctx context.Context, _ string) (*api.StatusResponse, error) { return cfg.Status(ctx) }),
+		catalogs: newCache(cfg.Catalog),
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET /{$}", c.page("Overview", "overview.html", true, c.overview))
+	mux.Handle("GET /ranges", c.page("Ranges", "ranges.html", false, c.ranges))
+	mux.Handle("GET /jobs", c.page("Jobs", "jobs.html", true, c.jobs))
+	mux.Handle("GET /backups", c.page("Backups", "backups.html", false, c.backups))
+	for _, asset := range []string{"style.css", "icon.svg"} {
+		mux.HandleFunc("GET /"+asset, func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, files, "pages/"+asset) })
+	}
+	c.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", securityPolicy)
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Referrer-Policy", "no-referrer")
+		w.Header().Set("Cache-Control", "no-store")
+		mux.ServeHTTP(w, r)
+	})
+	return c
+}
+
+// Close ends the reads that the console has under way.
+func (c *Console) Close() {
+	c.status.close()
+	c.catalogs.close()
+}
+
+// frame is what the layout shows around a page.
+type frame struct {
+	Title, Cluster string
+	Node           uint32
+	Now            hlc.Timestamp
+	// Live pages reload by themselves unless paused.
+	Live, Paused bool
+	Page         any
+}
+
+func (c *Console) page(title, file string, live bool, build func(*http.Request) any) http.HandlerFunc {
+	// Parsing waits for a request, since most nodes are never asked for a page.
+	return func(w http.ResponseWriter, r *http.Request) {
+		var out bytes.Buffer
+		t, err := template.New("layout.html").Funcs(formats()).ParseFS(files, "pages/layout.html", "pages/"+file)
+		if err == nil {
+			err = t.Execute(&out, frame{
+				Title: title, Cluster: c.cfg.Cluster, Node: c.cfg.Node, Now: c.cfg.Now(),
+				Live: live, Paused: r.URL.Query().Has("paused"), Page: build(r),
+			})
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		_, _ = out.WriteTo(w) // It fails only if the browser has gone.
+	}
+}

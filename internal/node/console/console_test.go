@@ -1,0 +1,167 @@
+package console
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"html"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/node/monitor"
+)
+
+const hour = hlc.Timestamp(time.Hour)
+
+// broken describes a cluster of which nothing can be read.
+func broken() Config {
+	away := errors.New("no majority")
+	return Config{
+		Now:        func() hlc.Timestamp { return 10 * hour },
+		Status:     func(context.Context) (*api.StatusResponse, error) { return nil, away },
+		Traffic:    func(context.Context) ([]monitor.Moment, []uint32) { return nil, []uint32{2, 3} },
+		Unfinished: func(context.Context) ([]*api.Job, error) { return nil, away },
+		Recent:     func(context.Context, int) ([]*api.Job, error) { return nil, away },
+		Backups:    func(context.Context) ([]string, error) { return nil, away },
+		Leases: func(_ context.Context, s span.Span) ([]*wire.RangeLoad, []uint32) {
+			return []*wire.RangeLoad{{Start: s.Start, End: s.End}}, []uint32{2, 3}
+		},
+	}
+}
+
+func open(t *testing.T, cfg Config) func(path string) string {
+	c := New(cfg)
+	t.Cleanup(c.Close)
+	return func(path string) string {
+		w := httptest.NewRecorder()
+		c.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+		require.Equal(t, http.StatusOK, w.Code, w.Body.String())
+		require.Contains(t, w.Header().Get("Content-Security-Policy"), "default-src 'none'")
+		require.NotRegexp(t, `NaN|Inf|ZgotmplZ`, w.Body.String())
+		return w.Body.String()
+	}
+}
+
+func TestPagesSayWhatCannotBeRead(t *testing.T) {
+	get := open(t, broken())
+	for _, path := range []string{"/", "/jobs", "/backups"} {
+		require.Contains(t, get(path), "no majority")
+	}
+	require.Contains(t, get("/"), "No answer from node 2, 3")
+	require.Contains(t, get("/ranges"), "had no leaseholder")
+	require.Contains(t, get("/ranges?from=z&to=a"), "There are no such keys")
+	require.Contains(t, get("/"), `http-equiv="refresh"`)
+	require.NotContains(t, get("/?paused"), `http-equiv="refresh"`)
+}
+
+func TestASlowCheckHoldsUpNoPageAndRunsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var checks atomic.Int32
+		cfg := broken()
+		cfg.Status = func(ctx context.Context) (*api.StatusResponse, error) {
+			checks.Add(1)
+			select {
+			case <-time.After(10 * time.Second):
+			case <-ctx.Done():
+			}
+			return &api.StatusResponse{}, nil
+		}
+		get := open(t, cfg)
+		require.Contains(t, get("/"), "Checking")
+		require.Contains(t, get("/"), "Checking")
+		time.Sleep(10 * time.Second)
+		require.Contains(t, get("/"), "Healthy")
+		require.EqualValues(t, 1, checks.Load())
+		time.Sleep(maxRest)
+		require.Contains(t, get("/"), "checked 35s ago")
+		require.EqualValues(t, 2, checks.Load())
+	})
+}
+
+func TestTwoClicksFindTheHotRangeAmong60000(t *testing.T) {
+	const count, hot = 60_000, 41_234
+	bound := func(i int) []byte { return keys.User(fmt.Appendf(nil, "k&\xff/%05d", i)) }
+	var all []*wire.RangeLoad
+	for i := range count {
+		all = append(all, &wire.RangeLoad{Id: uint64(i + 1), Start: bound(i), End: bound(i + 1), Holder: uint32(i%100 + 1)})
+	}
+	all[hot].RequestsPerS = 900
+	cfg := broken()
+	cfg.Leases = func(_ context.Context, s span.Span) ([]*wire.RangeLoad, []uint32) {
+		return slices.DeleteFunc(slices.Clone(all), func(r *wire.RangeLoad) bool {
+			return bytes.Compare(r.End, s.Start) <= 0 || bytes.Compare(r.Start, s.End) >= 0
+		}), nil
+	}
+	get, busy := open(t, cfg), regexp.MustCompile(`<a href="([^"]*)"[^>]*><title>[^<]*: 900 requests`)
+	page := get("/ranges")
+	require.Contains(t, page, "60,000")
+	require.Less(t, len(page), 1<<20)
+	require.Regexp(t, fmt.Sprintf(`(?s)The busiest.*?</tr>\s*<tr>\s*<td>%d<`, hot+1), page)
+	for range 2 {
+		page = get(html.UnescapeString(busy.FindStringSubmatch(page)[1]))
+	}
+	require.Equal(t, 5, strings.Count(page, `class="column"`))
+	require.Contains(t, page, html.EscapeString(`"k&\xff/41234"`))
+}
+
+func TestTimeline(t *testing.T) {
+	some, all := chainpb.Spans(span.Set{keys.UserSpan([]byte("a"), []byte("b"))}), chainpb.Spans(span.Set{keys.Users})
+	ch := chain.Chain{Number: 1, Links: []chain.Link{
+		{Manifest: &chainpb.Manifest{Start: 0, End: 2 * hour, Scope: some, Introduced: some}},
+		{Manifest: &chainpb.Manifest{Link: 1, Start: 2 * hour, End: 5 * hour, Scope: all, Introduced: all}},
+		{Manifest: &chainpb.Manifest{Link: 2, Start: 5 * hour, End: 8 * hour, Scope: all, Ledger: chain.Ledger{{Import: 1}, {Import: 2, Committed: 7 * hour}}}},
+	}}
+	jobs := []*api.Job{
+		{Id: 4, Kind: "backup", Created: 8 * hour},
+		{Id: 3, Kind: "import", State: api.Job_HELD, Created: 9 * hour},
+		{Id: 1, Kind: "import", State: api.Job_CANCELLED, Created: 3 * hour, Finished: 4 * hour},
+	}
+	var got []string
+	for _, row := range newTimeline(ch, jobs, 10*hour, true).Rows {
+		for _, m := range row.Marks {
+			got = append(got, fmt.Sprintf("%s %.0f+%.0f", m.Class, (m.X-axisLeft+markerWidth)/100, m.Width/100))
+		}
+	}
+	require.Equal(t, []string{
+		"partial 0+2", "window 2+6", "uncovered 8+2", "full 0+2", "link 2+3", "link 5+3",
+		"introduced 0+0", "introduced 2+0", "cancelled 3+1", "held 9+1", "committed 7+0",
+	}, got)
+
+	cfg := broken()
+	cfg.Backups = func(context.Context) ([]string, error) { return []string{"s3://b/p"}, nil }
+	cfg.Catalog = func(context.Context, string) (chain.Catalog, error) {
+		return chain.Catalog{ch, {Number: 2, Damage: errors.New("link 0 is missing")}}, nil
+	}
+	get := open(t, cfg)
+	require.Contains(t, get("/backups"), "Damaged: link 0 is missing")
+	require.Contains(t, get("/backups"), "from <b>1970-01-01T02:00:00.000Z</b> to <b>1970-01-01T08:00:00.000Z</b>")
+}
+
+func TestJobsShowProgress(t *testing.T) {
+	running := &api.Job{Id: 7, Kind: "import", Progress: &api.Progress{Phase: "ingesting", Done: 1000, Total: 4000, Unit: "rows"}}
+	failed := &api.Job{Id: 8, State: api.Job_FAILED, Error: &api.Error{Message: "<b>line 3</b>"}}
+	cfg := broken()
+	cfg.Unfinished = func(context.Context) ([]*api.Job, error) { return []*api.Job{running}, nil }
+	cfg.Recent = func(context.Context, int) ([]*api.Job, error) { return []*api.Job{failed, running}, nil }
+	page := open(t, cfg)("/jobs")
+	require.Equal(t, 1, strings.Count(page, `value="25"`))
+	require.Contains(t, page, "1,000 of 4,000 rows")
+	require.Contains(t, page, "&lt;b&gt;line 3")
+}

@@ -1,0 +1,107 @@
+package console
+
+import (
+	"fmt"
+	"html/template"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+)
+
+const (
+	shownKeyBytes  = 64
+	shownSpanCount = 3
+)
+
+// formats are the templates' functions. All return plain strings, which the templates escape.
+func formats() template.FuncMap {
+	return template.FuncMap{
+		"bytes": humanize.IBytes, "time": showTime, "rate": showRate, "load": func(l float32) string { return showRate(float64(l)) },
+		"latency": showLatency, "age": showAge,
+		"earliest": showEarliest, "latest": showLatest, "from": showFrom, "to": showTo, "spans": showSpans, "nodes": showNodes, "count": showCount,
+		"percent": func(part, whole uint64) uint64 { return min(100*part/max(whole, 1), 100) },
+		"px":      func(x float64) string { return strconv.FormatFloat(x, 'f', 1, 64) },
+	}
+}
+
+func showCount(n any) (string, error) {
+	i, err := strconv.ParseInt(fmt.Sprint(n), 10, 64)
+	return humanize.Comma(i), err
+}
+
+func showTime(t hlc.Timestamp) string { return hlc.Time(t).Format(time.DateTime) }
+
+// showEarliest and showLatest round a window's ends inward, so that --as-of takes them as they are.
+func showEarliest(t hlc.Timestamp) string { return showLatest(hlc.Add(t, time.Millisecond-1)) }
+
+func showLatest(t hlc.Timestamp) string { return hlc.Time(t).Format("2006-01-02T15:04:05.000Z") }
+
+func showAge(d time.Duration) string {
+	if d < 10*time.Second {
+		return fmt.Sprintf("%.1fs", max(d, 0).Seconds())
+	}
+	return d.Round(time.Second).String()
+}
+
+func showRate(perSecond float64) string {
+	if perSecond < 10 {
+		return humanize.FtoaWithDigits(perSecond, 1)
+	}
+	return humanize.Comma(int64(math.Round(perSecond)))
+}
+
+func showLatency(d time.Duration) string {
+	if d == 0 {
+		return "–"
+	}
+	return showMillis(millis(d)) + " ms"
+}
+
+func millis(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
+
+func showMillis(ms float64) string {
+	if ms >= 100 {
+		return showRate(ms)
+	}
+	return strconv.FormatFloat(ms, 'g', 2, 64)
+}
+
+// showKey gives a tagged key as text. Whatever would not show, or would reorder the text, is escaped.
+func showKey(key []byte) string {
+	bare, more := keys.Bare(key), ""
+	if len(bare) > shownKeyBytes {
+		bare, more = bare[:shownKeyBytes], "…"
+	}
+	return strconv.Quote(string(bare)) + more
+}
+
+func showFrom(key []byte) string { return showBound(key, "start") }
+
+func showTo(key []byte) string { return showBound(key, "end") }
+
+func showBound(key []byte, unbounded string) string {
+	if len(keys.Bare(key)) == 0 {
+		return unbounded
+	}
+	return showKey(key)
+}
+
+func showSpans(spans []*chainpb.Span) string {
+	set := chainpb.Set(spans)
+	if len(set) > shownSpanCount {
+		return fmt.Sprintf("%s, and %d more spans", chain.Describe(set[:shownSpanCount]), len(set)-shownSpanCount)
+	}
+	return chain.Describe(set)
+}
+
+func showNodes(nodes []uint32) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(nodes), "[]"), " ", ", ")
+}

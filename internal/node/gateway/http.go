@@ -1,0 +1,164 @@
+package gateway
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/apijson"
+	"github.com/tallowmere/waybill/internal/client/kv"
+)
+
+// Handler returns the handler of the paths under /v1/.
+func Handler(db *kv.DB) http.Handler {
+	s := newService(db)
+	mux := http.NewServeMux()
+	mux.Handle("/v1/get", post(s.httpGet))
+	mux.Handle("/v1/scan", post(s.httpScan))
+	mux.Handle("/v1/txn", post(s.httpTxn))
+	mux.Handle("/v1/txn/status", post(s.httpTxnStatus))
+	mux.Handle("/v1/now", post(s.httpNow))
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		// Not not_found, which a client would take for an absent key.
+		reply(w, http.StatusBadRequest, apijson.Error(api.Errorf(api.Code_INVALID,
+			"there is no %.80q; use /v1/get, /v1/scan, /v1/txn, /v1/txn/status or /v1/now", r.URL.Path)))
+	})
+	return mux
+}
+
+// post serves a call whose handler writes nothing if it fails.
+func post(handle func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+	origins := http.NewCrossOriginProtection()
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			w.Header().Set("Allow", http.MethodPost)
+			reply(w, http.StatusMethodNotAllowed, apijson.Error(api.Errorf(api.Code_INVALID, "send the request as JSON by POST")))
+			return
+		}
+		err := checkOrigin(origins, r)
+		if err == nil {
+			err = handle(w, r)
+		}
+		if err != nil {
+			reply(w, httpStatus(err), apijson.Error(err))
+		}
+	}
+}
+
+func reply(w http.ResponseWriter, status int, body apijson.Object) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.WriteHeader(status)
+	_ = apijson.Write(w, body) // It fails only if the client has gone.
+}
+
+func httpStatus(err error) int {
+	switch api.AsError(err).Code {
+	case api.Code_INVALID, api.Code_NOT_COVERED:
+		return http.StatusBadRequest
+	case api.Code_PERMISSION_DENIED:
+		return http.StatusForbidden
+	case api.Code_NOT_FOUND:
+		return http.StatusNotFound
+	case api.Code_CONDITION_FAILED:
+		return http.StatusPreconditionFailed
+	case api.Code_CONFLICT, api.Code_ABORTED, api.Code_ID_REUSED, api.Code_SPAN_BUSY, api.Code_ALREADY_EXISTS, api.Code_REFUSED:
+		return http.StatusConflict
+	case api.Code_TOO_OLD:
+		return http.StatusGone
+	case api.Code_OVERLOADED:
+		return http.StatusTooManyRequests
+	case api.Code_UNAVAILABLE:
+		return http.StatusServiceUnavailable
+	case api.Code_OUTCOME_UNKNOWN:
+		return http.StatusGatewayTimeout
+	case api.Code_DISK_FULL:
+		return http.StatusInsufficientStorage
+	default:
+		return http.StatusInternalServerError
+	}
+}
+
+func (s *service) httpGet(w http.ResponseWriter, r *http.Request) error {
+	req, err := apijson.ReadGet(r.Body)
+	if err != nil {
+		return err
+	}
+	resp, err := s.Get(r.Context(), req)
+	if err != nil {
+		return err
+	}
+	status, body := http.StatusOK, apijson.Found(resp.Row)
+	if resp.Row.Absent {
+		status, body = http.StatusNotFound, apijson.Error(kv.NotFound(keys.User(req.Key)))
+	}
+	reply(w, status, body.Time("read_timestamp", resp.ReadTimestamp))
+	return nil
+}
+
+// httpScan streams a row a line. The last line is {"done":true} or, since the status has been sent
+// by then, an error.
+func (s *service) httpScan(w http.ResponseWriter, r *http.Request) error {
+	req, err := apijson.ReadScan(r.Body)
+	if err != nil {
+		return err
+	}
+	started := false
+	err = s.scan(r.Context(), req, func(resp *api.ScanResponse) error {
+		if !started {
+			started = true
+			w.Header().Set("Content-Type", "application/x-ndjson")
+			w.Header().Set("X-Content-Type-Options", "nosniff")
+			w.Header().Set("Waybill-Read-Timestamp", strconv.FormatUint(resp.ReadTimestamp, 10))
+		}
+		for _, row := range resp.Rows {
+			if err := apijson.Write(w, apijson.Row(row.Key, row.Value)); err != nil {
+				return err
+			}
+		}
+		return http.NewResponseController(w).Flush()
+	})
+	if !started {
+		return err
+	}
+	last := apijson.Object{}.With("done", true)
+	if err != nil {
+		last = apijson.Error(err)
+	}
+	_ = apijson.Write(w, last)
+	return nil
+}
+
+func (s *service) httpTxn(w http.ResponseWriter, r *http.Request) error {
+	req, err := apijson.ReadTxn(r.Body)
+	if err != nil {
+		return err
+	}
+	resp, err := s.Txn(r.Context(), req)
+	if err == nil {
+		reply(w, http.StatusOK, apijson.TxnResult(resp))
+	}
+	return err
+}
+
+func (s *service) httpTxnStatus(w http.ResponseWriter, r *http.Request) error {
+	req, err := apijson.ReadTxnStatus(r.Body)
+	if err != nil {
+		return err
+	}
+	resp, err := s.TxnStatus(r.Context(), req)
+	if err == nil {
+		reply(w, http.StatusOK, apijson.Outcome(strings.ToLower(resp.State.String()), resp.Timestamp))
+	}
+	return err
+}
+
+func (s *service) httpNow(w http.ResponseWriter, r *http.Request) error {
+	resp, err := s.Now(r.Context(), &api.NowRequest{})
+	if err == nil {
+		reply(w, http.StatusOK, apijson.Object{}.Time("timestamp", resp.Timestamp))
+	}
+	return err
+}

@@ -1,0 +1,68 @@
+package kvservice
+
+import (
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/network/auth"
+)
+
+var errNodesOnly = api.Errorf(api.Code_PERMISSION_DENIED, "clients may only read and write users' keys")
+
+// checkForClient is check, and also refuses what only nodes may do.
+func checkForClient(req *wire.Request) error {
+	if err := check(req); err != nil {
+		return err
+	}
+	if !allowedForClients(req) {
+		return errNodesOnly
+	}
+	return nil
+}
+
+// checkForReader is checkForClient, and also refuses what could change or hold up a transaction.
+func checkForReader(req *wire.Request) error {
+	if req.Commit != nil || req.Settle != nil || req.Unlock != nil || req.Get.GetLockOwner() != 0 {
+		return auth.Read.Require(auth.Write)
+	}
+	return checkForClient(req)
+}
+
+func allowedForClients(req *wire.Request) bool {
+	anchors := span.Span{Start: keys.Txns.Start, End: keys.Users.End}
+	switch {
+	case req.Get != nil, req.Scan != nil, req.Refresh != nil, req.Unlock != nil, req.History != nil:
+		return within(keys.Users, req.Key, req.End)
+	case req.Commit != nil:
+		c := req.Commit
+		coordinated := c.Attempt != nil || c.MinTimestamp != 0 || len(c.Parts) > 0 || len(c.Results) > 0 || c.ConditionFailed
+		return !coordinated && anchors.Contains(req.Key) && onUsersKeys(c.Txn)
+	case req.Settle != nil:
+		return req.Settle.Attempt == nil && anchors.Contains(req.Key)
+	default:
+		return req.Observe != nil && within(anchors, req.Key, req.End)
+	}
+}
+
+// within reports whether a span or, if its end is empty, the key at its start lies in bounds.
+func within(bounds span.Span, start, end []byte) bool {
+	return bounds.Contains(start) && (len(end) == 0 || bounds.Covers(span.Span{Start: start, End: end}))
+}
+
+func onUsersKeys(txn *wire.Txn) bool {
+	ok := true
+	for _, read := range txn.Reads {
+		ok = ok && within(keys.Users, read.Start, read.End)
+	}
+	for _, condition := range txn.Conditions {
+		ok = ok && keys.Users.Contains(condition.Key)
+	}
+	for _, key := range txn.Gets {
+		ok = ok && keys.Users.Contains(key)
+	}
+	for _, write := range txn.Writes {
+		ok = ok && keys.Users.Contains(write.Key)
+	}
+	return ok
+}

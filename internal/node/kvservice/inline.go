@@ -1,0 +1,86 @@
+package kvservice
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/internal/base/probe"
+)
+
+const (
+	// A stream's reader serves a job of up to inlineRequests itself.
+	inlineRequests = 16
+	// After one that took over inlineTime, it leaves them to the workers for inlinePause, since the disk
+	// can take several reads at once.
+	inlineTime  = 500 * time.Microsecond
+	inlinePause = 20 * time.Millisecond
+)
+
+var probeRelieved = probe.New("stream_reader_relieved")
+
+// desks are where streams' readers serve small jobs themselves.
+//
+// Passing a job to a worker and its responses to the sender takes two wake-ups, which cost more than a dozen
+// requests. But a job may wait for the disk, so a reader that stays too long is replaced by a new one. One
+// timer looks over all desks: setting one for each job would wake a thread too.
+type desks struct {
+	jobs    []atomic.Pointer[job]
+	watched atomic.Bool
+}
+
+// take returns nil if no desk is free.
+func (d *desks) take(j *job) *atomic.Pointer[job] {
+	for i := range d.jobs {
+		if desk := &d.jobs[i]; desk.Load() == nil && desk.CompareAndSwap(nil, j) {
+			d.watch(j.stream.server)
+			return desk
+		}
+	}
+	return nil
+}
+
+func (d *desks) watch(s *Server) {
+	if !d.watched.Load() && !d.watched.Swap(true) {
+		time.AfterFunc(helpAfter, func() { d.relieve(s) })
+	}
+}
+
+func (d *desks) relieve(s *Server) {
+	d.watched.Store(false)
+	for i := range d.jobs {
+		switch j := d.jobs[i].Load(); {
+		case j == nil || !j.reading.Load():
+		case s.mono()-j.arrived < helpAfter:
+			d.watch(s)
+		case j.reading.Swap(false):
+			probeRelieved.Hit()
+			j.stream.inlineFrom.Store(int64(s.mono() + inlinePause))
+			j.stream.out.release()
+			j.stream.startReader()
+			j.help()
+		}
+	}
+}
+
+// serveInline serves a job on the stream's reader, if that is a good idea. It reports whether it did,
+// and whether this goroutine is still the reader.
+func (st *stream) serveInline(j *job) (served, reading bool) {
+	s := st.server
+	busy := len(s.jobs) > 0 || st.conn.Buffered() || j.arrived < time.Duration(st.inlineFrom.Load())
+	if len(j.requests) > inlineRequests || busy && !j.requests[0].Urgent {
+		return false, true
+	}
+	j.reading.Store(true)
+	desk := s.desks.take(j)
+	if desk == nil {
+		j.reading.Store(false)
+		return false, true
+	}
+	j.run()
+	reading = j.reading.Swap(false)
+	desk.Store(nil)
+	if now := s.mono(); now-j.arrived > inlineTime {
+		st.inlineFrom.Store(int64(now + inlinePause))
+	}
+	return true, reading
+}

@@ -1,0 +1,186 @@
+package kvservice
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+)
+
+const (
+	// A frame takes no more responses once it has this many bytes.
+	frameBytes = 256 << 10
+	// Late responses, such as commits', wait for company until busyHold after a crowd was sent, or until
+	// steadyHold after a steady batch came.
+	busyHold   = 2 * time.Millisecond
+	steadyHold = 5 * time.Millisecond
+	// A stream is congested once its unsent responses take this share of the node's limit on them.
+	streamShare = 32
+)
+
+// outbox holds a stream's responses, encoded, until they have been written.
+type outbox struct {
+	wake chan struct{} // has the sender write
+	// bytes counts what is not yet written, and total does so for all of the node's streams.
+	bytes atomic.Int64
+	total *budget
+	// owed counts the requests that have no response yet.
+	owed atomic.Int64
+
+	mu     sync.Mutex
+	frames []*rpc.Frame
+	count  int
+	// corks counts those who will have the responses sent soon, so that each need not wake the sender.
+	corks  int
+	closed bool
+	// crowd is how many were last sent together. Others wait to be as many, for as long as the timer runs.
+	crowd        int
+	steady, held bool
+	until        time.Time
+	timer        *time.Timer
+}
+
+func (o *outbox) init(total *budget) {
+	o.total, o.wake = total, make(chan struct{}, 1)
+	o.timer = time.AfterFunc(time.Hour, o.hurry)
+	o.timer.Stop()
+}
+
+func (o *outbox) hurry() { pace.Signal(o.wake) }
+
+// congested reports whether the stream should make no more responses for now. One whose router keeps up
+// is not held back by those that do not.
+func (o *outbox) congested() bool {
+	bytes := o.bytes.Load()
+	return bytes > o.total.limit/streamShare || bytes > frameBytes && o.total.used.Load() > o.total.limit
+}
+
+// add never waits for the network, since it may run on one of the store's loops. Many reads that were
+// waiting may be answered at once, far past congestion, and their rows are then exchanged for refusals.
+func (o *outbox) add(resp *wire.Response, read bool) {
+	size := resp.SizeVT()
+	last := o.owed.Add(-1) == 0
+	o.mu.Lock()
+	if o.closed {
+		o.mu.Unlock()
+		return
+	}
+	if read && size > bytesPerUnit && o.bytes.Load() > o.total.limit/2 {
+		probeOverflow.Hit()
+		resp = &wire.Response{Id: resp.Id, Error: errOverloaded}
+		size = resp.SizeVT()
+	}
+	f := o.open()
+	before := len(f.Bytes)
+	f.Bytes = wire.AppendResponseHeader(f.Bytes, size)
+	f.Append(resp, size)
+	o.grow(len(f.Bytes) - before)
+	o.count++
+	now := resp.Contended || len(f.Bytes) >= frameBytes || o.corks == 0 && !o.hold(last)
+	o.mu.Unlock()
+	if now {
+		o.hurry()
+	}
+}
+
+// hold reports whether late responses may wait, and then sees that they do not for long. Unless the router
+// is steady, its callers may all be waiting for the last one that it is owed.
+func (o *outbox) hold(last bool) bool {
+	if !o.steady && (last || o.crowd < pace.Crowd || o.count >= o.crowd) {
+		return false
+	}
+	if !o.held {
+		left := time.Until(o.until)
+		if left <= 0 {
+			return false
+		}
+		o.held = true
+		o.timer.Reset(left)
+	}
+	return true
+}
+
+// expect is told of each batch that comes in, and corks the outbox.
+func (o *outbox) expect(requests int, steady bool) {
+	o.owed.Add(int64(requests))
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.corks++
+	if o.steady = steady; steady {
+		o.until = time.Now().Add(steadyHold)
+	}
+}
+
+// addFound takes over a frame with count answers, while the outbox is corked.
+func (o *outbox) addFound(found *rpc.Frame, count int) {
+	defer found.Release()
+	o.owed.Add(-int64(count))
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.closed && count > 0 {
+		f := o.open()
+		f.Bytes = append(f.Bytes, found.Payload()...)
+		o.grow(found.Size())
+		o.count += count
+	}
+}
+
+// open returns the frame that takes the next response.
+func (o *outbox) open() *rpc.Frame {
+	if n := len(o.frames); n == 0 || len(o.frames[n-1].Bytes) >= frameBytes {
+		o.frames = append(o.frames, rpc.NewFrame())
+	}
+	return o.frames[len(o.frames)-1]
+}
+
+func (o *outbox) grow(bytes int) {
+	o.bytes.Add(int64(bytes))
+	o.total.used.Add(int64(bytes))
+}
+
+func (o *outbox) cork() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.corks++
+}
+
+// uncork reports whether responses wait. The caller must then have them sent, even if other corks remain.
+func (o *outbox) uncork() (waiting bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.corks--
+	return o.count > 0
+}
+
+// release is uncork that leaves the responses to the sender.
+func (o *outbox) release() {
+	if o.uncork() {
+		o.hurry()
+	}
+}
+
+// take returns the frames in place of spare. They count until the sender has shrunk the outbox by them.
+func (o *outbox) take(spare []*rpc.Frame) []*rpc.Frame {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	taken := o.frames
+	if o.held {
+		o.timer.Stop()
+	}
+	if !o.steady && o.count > 0 {
+		o.crowd, o.until = o.count, time.Now().Add(busyHold)
+	}
+	o.frames, o.count, o.held = spare[:0], 0, false
+	return taken
+}
+
+// close drops what is unsent, and all later responses. The sender must have ended.
+func (o *outbox) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closed, o.frames = true, nil
+	o.total.give(o.bytes.Swap(0))
+}

@@ -1,0 +1,352 @@
+package kvservice_test
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+// workers is how many a server has.
+func workers() int { return min(max(32, 4*runtime.GOMAXPROCS(0)), 128) }
+
+// hang makes a store's Submit block, as on a disk that does not answer.
+func (c *cluster) hang(store wire.StoreID) (release func()) {
+	released := make(chan struct{})
+	c.intercept(store, func(_ *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+		<-released
+		done(serve())
+	})
+	return func() { close(released) }
+}
+
+// throttle makes a store serve one request at a time, at a cost for each.
+func (c *cluster) throttle(store wire.StoreID, cost time.Duration) {
+	core := make(chan struct{}, 1)
+	c.intercept(store, func(_ *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+		core <- struct{}{}
+		time.Sleep(cost)
+		<-core
+		done(serve())
+	})
+}
+
+// ask sends one request on a stream, and returns its response.
+func (c *cluster) ask(stream rawStream, req *wire.Request) *wire.Response {
+	require.NoError(c.t, stream.Send(&wire.RequestBatch{Requests: []*wire.Request{req}}))
+	in, err := stream.Recv()
+	require.NoError(c.t, err)
+	return in.Responses[0]
+}
+
+func TestRequestsPastTheBoundAreRefusedAtOnceAndRetried(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		release := make(chan struct{})
+		c.intercept(1, func(_ *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+			go func() { <-release; done(serve()) }()
+		})
+		r := c.open(1)
+		var calls sync.WaitGroup
+		for range maxInFlight + 50 {
+			calls.Go(func() {
+				_, err := r.Do(c.t.Context(), get("a"))
+				assert.NoError(c.t, err)
+			})
+			time.Sleep(1100 * time.Microsecond)
+		}
+		_, err := r.Commit(c.within(time.Second), increment("a", 1))
+		requireCode(c.t, api.Code_OVERLOADED, err)
+		require.Equal(c.t, maxInFlight, c.takeRequests())
+		close(release)
+		calls.Wait()
+	})
+}
+
+func TestTwiceTheLoadKeepsGoodputAndBoundsWaitingCalls(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const cost, perSecond = 250 * time.Microsecond, 4000
+		c.throttle(1, cost)
+		r := c.open(1)
+		c.mustGet(r, "a")
+		var calls sync.WaitGroup
+		var waiting, served, timely, refusedAtOnce, failed atomic.Int64
+		offer := func(rate int, d time.Duration) {
+			timely.Store(0)
+			refusedAtOnce.Store(0)
+			failed.Store(0)
+			for range d / time.Millisecond {
+				for range rate / 1000 {
+					calls.Go(func() {
+						began := time.Now()
+						waiting.Add(1)
+						_, err := r.Do(c.t.Context(), get("a"))
+						waiting.Add(-1)
+						if err == nil {
+							served.Add(1)
+						}
+						switch took := time.Since(began); {
+						case err == nil && took <= 10*time.Millisecond:
+							timely.Add(1)
+						case api.HasCode(err, api.Code_OVERLOADED) && took == 0:
+							refusedAtOnce.Add(1)
+						case err != nil:
+							failed.Add(1)
+						}
+					})
+				}
+				time.Sleep(time.Millisecond)
+			}
+		}
+		offer(2*perSecond, 4*time.Second)
+		assert.Greater(c.t, served.Load(), int64(4*perSecond*8/10))
+		assert.Less(c.t, waiting.Load(), int64(maxInFlight))
+		offer(2*perSecond, time.Second)
+		assert.Greater(c.t, timely.Load(), int64(perSecond*8/10))
+		assert.Greater(c.t, timely.Load()+refusedAtOnce.Load(), int64(2*perSecond*95/100))
+
+		offer(perSecond/4, 3*time.Second)
+		offer(100*perSecond, 5*time.Millisecond)
+		calls.Wait()
+		assert.Zero(c.t, refusedAtOnce.Load()+failed.Load(), "a burst is absorbed again")
+	})
+}
+
+func TestOneKeysFullQueueFailsNoOtherCalls(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		r := c.open(1)
+		c.mustGet(r, "a")
+		c.intercept(1, func(req *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+			if req.Get.GetLockOwner() != 0 {
+				done(&wire.Response{Error: api.Errorf(api.Code_OVERLOADED, "the queue is full"), Contended: true})
+			} else {
+				time.AfterFunc(30*time.Millisecond, func() { done(serve()) })
+			}
+		})
+		ctx, cancel := context.WithCancel(c.t.Context())
+		var locking, reading sync.WaitGroup
+		var waiting atomic.Int64
+		for range 5000 {
+			waiting.Add(1)
+			locking.Go(func() {
+				_, err := r.Do(ctx, &wire.Request{Key: key("hot"), Get: &wire.Get{LockOwner: 1}})
+				assert.True(c.t, api.HasCode(err, api.Code_OVERLOADED), err)
+				waiting.Add(-1)
+			})
+			time.Sleep(100 * time.Microsecond)
+		}
+		time.Sleep(3 * time.Second)
+		assert.InDelta(c.t, 2048, waiting.Load(), 100)
+		for range 1000 {
+			reading.Go(func() { c.mustGet(r, "a") })
+			time.Sleep(10 * time.Microsecond)
+		}
+		reading.Wait()
+		cancel()
+		locking.Wait()
+	})
+}
+
+func TestReaderWhoseJobHangsIsRelieved(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		r, release := c.open(1), make(chan struct{})
+		c.mustGet(r, "a")
+		c.intercept(1, func(req *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+			if string(req.Key) == string(key("slow")) {
+				<-release
+			}
+			done(serve())
+		})
+		var slow sync.WaitGroup
+		slow.Go(func() { c.mustGet(r, "slow") })
+		synctest.Wait()
+		require.Less(c.t, c.mustGet(r, "a"), 5*time.Millisecond)
+		close(release)
+		slow.Wait()
+	})
+}
+
+func TestCallsThatPileUpInAFailoverAreNotFailed(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		r := c.open(2)
+		c.mustGet(r, "a")
+		c.throttle(3, 100*time.Microsecond)
+		c.nodes[1].kill()
+		time.AfterFunc(200*time.Millisecond, func() { c.place(key("a"), 3) })
+		var calls sync.WaitGroup
+		for range 5000 {
+			calls.Go(func() {
+				_, err := r.Do(c.t.Context(), get("a"))
+				assert.NoError(c.t, err)
+			})
+		}
+		calls.Wait()
+	})
+}
+
+func TestStandingQueueRefusesNewWorkButNotWhatHasBegun(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		c.intercept(1, func(req *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+			if string(req.Key) == string(key("slow")) {
+				time.Sleep(time.Second)
+			}
+			done(serve())
+		})
+		slow, stream := &wire.RequestBatch{}, c.stream()
+		for range 24 {
+			slow.Requests = append(slow.Requests, get("slow"))
+		}
+		require.NoError(c.t, c.stream().Send(slow))
+		for range 3 {
+			time.Sleep(40 * time.Millisecond)
+			require.Nil(c.t, c.ask(stream, get("a")).Error, "so far it is a burst")
+		}
+		time.Sleep(40 * time.Millisecond)
+		requireCode(c.t, api.Code_OVERLOADED, c.ask(stream, get("a")).Err())
+		require.Nil(c.t, c.ask(stream, commitWith(func(c *wire.Commit) { c.Txn.ReadTimestamp = 1 })).Error)
+		time.Sleep(time.Second)
+		require.Nil(c.t, c.ask(stream, get("a")).Error)
+	})
+}
+
+// occupy gives each of node 1's workers a request that hangs, and queues one more.
+func (c *cluster) occupy() (release func()) {
+	release = c.hang(1)
+	for range workers() + 1 {
+		c.nodes[1].server.Submit(get("a"), func(*wire.Response) {})
+		synctest.Wait()
+	}
+	return release
+}
+
+func TestNodeWhoseWorkersAllHangSendsRequestsAway(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		r := c.open(1)
+		c.mustGet(r, "a")
+		defer c.occupy()()
+		time.Sleep(time.Second)
+		c.place(key("a"), 3)
+		require.Less(c.t, c.mustGet(r, "a"), 100*time.Millisecond)
+	})
+}
+
+func TestWorkWhoseCallerHasGivenUpIsDropped(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		timedOut, closed := c.open(1), c.open(1)
+		c.mustGet(timedOut, "a")
+		c.mustGet(closed, "a")
+		release := c.occupy()
+		_, err := timedOut.Commit(c.within(50*time.Millisecond), increment("b", 1))
+		requireCode(c.t, api.Code_OUTCOME_UNKNOWN, err)
+		time.AfterFunc(50*time.Millisecond, closed.Close)
+		_, err = closed.Commit(c.t.Context(), increment("b", 2))
+		requireCode(c.t, api.Code_OUTCOME_UNKNOWN, err)
+		synctest.Wait()
+		release()
+		time.Sleep(time.Second)
+		require.Empty(c.t, c.value("b"))
+	})
+}
+
+func TestRouterThatStopsReadingHoldsUpOnlyItself(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const asked = 200
+		value := make([]byte, api.MaxValueBytes)
+		c.intercept(1, func(_ *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
+			done(&wire.Response{Rows: []*wire.Row{{Value: value}}})
+		})
+		stream, batch := c.stream(), &wire.RequestBatch{}
+		for range asked {
+			batch.Requests = append(batch.Requests, get("a"))
+		}
+		require.NoError(c.t, stream.Send(batch))
+		time.Sleep(time.Second)
+		require.Less(c.t, c.takeRequests(), 8, "no responses pile up")
+		require.Zero(c.t, c.mustGet(c.open(1), "a"))
+
+		for answered := 0; answered < asked; {
+			in, err := stream.Recv()
+			require.NoError(c.t, err)
+			for _, resp := range in.Responses {
+				require.Len(c.t, resp.Rows, 1)
+				answered++
+			}
+		}
+	})
+}
+
+func TestReadsAnsweredAllAtOnceCannotOutgrowTheBound(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const asked = 100
+		value := make([]byte, api.MaxValueBytes)
+		c.intercept(1, func(_ *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
+			time.AfterFunc(time.Second, func() { done(&wire.Response{Rows: []*wire.Row{{Value: value}}}) })
+		})
+		stream, batch := c.stream(), &wire.RequestBatch{}
+		for range asked {
+			batch.Requests = append(batch.Requests, get("a"))
+		}
+		require.NoError(c.t, stream.Send(batch))
+		time.Sleep(2 * time.Second)
+		refused := 0
+		for answered := 0; answered < asked; {
+			in, err := stream.Recv()
+			require.NoError(c.t, err)
+			for _, resp := range in.Responses {
+				if answered++; api.HasCode(resp.Err(), api.Code_OVERLOADED) {
+					refused++
+				}
+			}
+		}
+		require.Greater(c.t, refused, asked/3)
+	})
+}
+
+func TestBulkGivesWayToClientsButGoesOn(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const pageTime = 10 * time.Millisecond
+		exporters := max(4, runtime.GOMAXPROCS(0))
+		var pages atomic.Int64
+		c.intercept(1, func(req *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
+			if time.Sleep(pageTime); req.Export != nil {
+				pages.Add(1)
+			}
+			done(&wire.Response{})
+		})
+		ctx, cancel := context.WithCancel(c.t.Context())
+		var calls sync.WaitGroup
+		repeat := func(callers int, do func()) {
+			for range callers {
+				calls.Go(func() {
+					for ctx.Err() == nil {
+						do()
+					}
+				})
+			}
+		}
+		export := &wire.Request{Key: key("a"), End: key("b"), Export: &wire.Export{End: 1}}
+		repeat(exporters, func() { _, _ = c.nodes[2].router.Do(ctx, export) })
+		time.Sleep(time.Second)
+		assert.Greater(c.t, pages.Load(), int64(75*exporters), "an idle node holds nothing back")
+
+		r := c.open(1)
+		repeat(2*workers(), func() { _, _ = c.nodes[1].router.Do(ctx, get("a")) })
+		repeat(1, func() { _, _ = r.Do(ctx, get("a")) })
+		time.Sleep(time.Second)
+		pages.Store(0)
+		time.Sleep(time.Second)
+		assert.Less(c.t, pages.Load(), int64(50*exporters))
+		assert.Greater(c.t, pages.Load(), int64(15*exporters), "none waits much longer than 50 ms")
+		cancel()
+		calls.Wait()
+		time.Sleep(time.Second)
+	})
+}

@@ -1,0 +1,47 @@
+package kvservice
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+)
+
+// streamPatience ends the streams of routers that are gone or have stopped reading. Others ping sooner.
+const streamPatience = 30 * time.Second
+
+// Register adds the request streams and the routing service to a server that is not yet serving.
+func (s *Server) Register(server *rpc.Server) {
+	server.Handle(rpc.ClientRequests, streamPatience, func(conn *rpc.Stream) error { return s.serveStream(conn, true) })
+	server.Handle(rpc.NodeRequests, streamPatience, func(conn *rpc.Stream) error { return s.serveStream(conn, false) })
+	wire.RegisterRoutingServer(server, routingService{server: s})
+}
+
+type routingService struct {
+	wire.UnimplementedRoutingServer
+	server *Server
+}
+
+func (r routingService) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.LookupResponse, error) {
+	if err := checkBound(req.Key); err != nil {
+		return nil, err
+	}
+	return &wire.LookupResponse{Routes: r.server.Lookup(ctx, req)}, nil
+}
+
+func (r routingService) Now(ctx context.Context, _ *wire.NowRequest) (*wire.NowResponse, error) {
+	now, err := r.server.Settled(ctx)
+	return &wire.NowResponse{Timestamp: now}, err
+}
+
+func (r routingService) Nodes(context.Context, *wire.NodesRequest) (*wire.NodesResponse, error) {
+	s := r.server
+	list := &wire.NodesResponse{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Now()}
+	for _, store := range s.node.Members.Stores() {
+		if address, ok := s.node.Members.Address(store); ok {
+			list.Nodes = append(list.Nodes, &wire.NodesResponse_Node{Store: store, Address: address})
+		}
+	}
+	return list, nil
+}

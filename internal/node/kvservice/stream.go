@@ -1,0 +1,289 @@
+package kvservice
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/network/auth"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+)
+
+var (
+	probeDeferred = probe.New("request_deferred_for_a_slow_reader")
+	probeOverflow = probe.New("response_dropped_for_a_slow_reader")
+)
+
+// stream is the node's end of one router's request stream.
+type stream struct {
+	server     *Server
+	conn       *rpc.Stream
+	fromClient bool
+	budget     *budget
+	check      func(*wire.Request) error
+	out        outbox
+	pinged     atomic.Bool
+	sent       chan struct{} // what was in the outbox has been written
+	inlineFrom atomic.Int64  // when the reader may serve a job again
+
+	// writing has a token while the sender or the reader writes, and guards what they write with. Simulated
+	// time would stand still while a mutex was waited for.
+	writing chan struct{}
+	frames  []*rpc.Frame
+	news    wire.ResponseBatch
+	moveSeq uint64
+
+	// deferred holds the reads that met congestion. They have given back their budget, so a router that
+	// has stopped reading holds up only itself: its stream is not read until they have started again.
+	deferredMu sync.Mutex
+	deferred   []*wire.Request
+}
+
+func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
+	defer context.AfterFunc(s.tasks.Context(), conn.Close)()
+	st := &stream{server: s, conn: conn, fromClient: fromClient, budget: &s.nodes, check: check, sent: make(chan struct{}, 1), writing: make(chan struct{}, 1)}
+	if fromClient {
+		st.budget, st.check = &s.clients, checkForClient
+	}
+	if conn.Role() < auth.Write {
+		st.check = checkForReader
+	}
+	st.out.init(&s.unsent)
+	_, st.moveSeq = s.store.MovesSince(0)
+	if conn.Send(&wire.ResponseBatch{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Now()}) != nil {
+		return nil
+	}
+	st.startReader()
+	st.send()
+	st.writing <- struct{}{} // for good
+	st.out.close()
+	return nil
+}
+
+func (st *stream) startReader() { st.server.tasks.Go(func(context.Context) { st.receive() }) }
+
+// receive reads the stream until it ends, or until another goroutine has taken over.
+func (st *stream) receive() {
+	var gets [][]byte
+	for in := new(wire.RequestBatch); st.awaitRoom(); {
+		*in = wire.RequestBatch{Gets: gets[:0]}
+		frame, err := st.conn.RecvFrame()
+		if err != nil || in.Split(frame) != nil {
+			st.conn.Close()
+			return
+		}
+		if gets = in.Gets; !st.takeBatch(in) {
+			return
+		}
+		clear(gets)
+	}
+}
+
+// takeBatch reports whether its goroutine is still the stream's reader.
+func (st *stream) takeBatch(in *wire.RequestBatch) (reading bool) {
+	st.out.expect(len(in.Gets)+len(in.Requests)+len(in.Forwarded), in.Steady)
+	if in.Ping {
+		st.pinged.Store(true)
+	}
+	for _, req := range in.Forwarded {
+		st.relay(req)
+	}
+	if j := st.admit(st.peek(in.Gets, in.Requests)); j != nil {
+		if served, reading := st.serveInline(j); !reading {
+			return false
+		} else if !served {
+			j.start()
+		}
+	}
+	if st.out.uncork() || in.Ping {
+		st.flush()
+	}
+	return true
+}
+
+// awaitRoom returns false if the stream ends first.
+func (st *stream) awaitRoom() bool {
+	for st.out.congested() || st.deferring() {
+		select {
+		case <-st.sent:
+		case <-st.conn.Context().Done():
+			return false
+		}
+	}
+	return true
+}
+
+// admit makes a job of a batch, less what the node has no room for, which it refuses at once. It returns nil
+// if nothing is left.
+func (st *stream) admit(requests []*wire.Request) *job {
+	if len(requests) == 0 {
+		return nil
+	}
+	s, now := st.server, st.server.mono()
+	if !st.fromClient {
+		requests = slices.DeleteFunc(requests, st.startedAsBulk)
+	} else if shed := (shedding{all: s.unstarted.Standing(now), writes: s.commits.Standing(now)}); shed.all || shed.writes {
+		requests = slices.DeleteFunc(requests, func(req *wire.Request) bool { return shed.refuses(req) && st.refuse(req) })
+	}
+	if len(requests) == 0 {
+		return nil
+	}
+	if !st.budget.take(totalUnits(requests)) {
+		st.refuseAll(requests)
+		return nil
+	}
+	return newJob(st, requests, now)
+}
+
+func (st *stream) refuseAll(requests []*wire.Request) {
+	for _, req := range requests {
+		st.refuse(req)
+	}
+}
+
+func (st *stream) startedAsBulk(req *wire.Request) bool {
+	if !req.Bulk() {
+		return false
+	}
+	id, read := req.Id, req.Export != nil
+	st.server.Submit(req, func(resp *wire.Response) { st.respond(id, read, resp) })
+	return true
+}
+
+func (st *stream) refuse(req *wire.Request) (refused bool) {
+	st.respond(req.Id, false, st.server.refusal())
+	return true
+}
+
+// serve runs on a worker or at a desk, with the request's share of the budget.
+func (st *stream) serve(req *wire.Request, waited time.Duration) {
+	id, cost, read := req.Id, units(req), isRead(req)
+	if st.conn.Context().Err() != nil {
+		probeAbandoned.Hit()
+		st.budget.give(cost)
+		return
+	}
+	if read && st.out.congested() {
+		st.budget.give(cost)
+		st.putOff(req)
+		return
+	}
+	done := func(resp *wire.Response) {
+		st.budget.give(cost)
+		// A hot key's next turn waits for the vote.
+		resp.Contended = resp.Contended || req.Urgent && req.Prepare != nil
+		st.respond(id, read, resp)
+	}
+	if err := st.check(req); err != nil {
+		done(wire.Failure(err))
+		return
+	}
+	st.server.submit(req, waited, done)
+}
+
+// isRead reports whether the request returns rows, and leaves nothing behind that its router must hear of.
+func isRead(req *wire.Request) bool { return req.Get != nil || req.Scan != nil || req.History != nil }
+
+func (st *stream) putOff(req *wire.Request) {
+	probeDeferred.Hit()
+	st.deferredMu.Lock()
+	st.deferred = append(st.deferred, req)
+	st.deferredMu.Unlock()
+	st.out.hurry() // in case the sender has just caught up
+}
+
+func (st *stream) deferring() bool {
+	st.deferredMu.Lock()
+	defer st.deferredMu.Unlock()
+	return len(st.deferred) > 0
+}
+
+func (st *stream) resume() {
+	st.deferredMu.Lock()
+	requests := st.deferred
+	st.deferred = nil
+	st.deferredMu.Unlock()
+	if j := st.admit(requests); j != nil {
+		j.start()
+	}
+}
+
+// relay passes on a request whose holder the stream's router cannot reach.
+func (st *stream) relay(req *wire.Request) {
+	if err := st.check(req); err != nil {
+		st.respond(req.Id, false, wire.Failure(err))
+		return
+	}
+	cost := units(req)
+	if !st.budget.take(cost) {
+		st.refuse(req)
+		return
+	}
+	done := func(resp *wire.Response) {
+		st.budget.give(cost)
+		st.respond(req.Id, isRead(req), resp)
+	}
+	if !st.server.tasks.Go(func(context.Context) { done(st.server.router.Relay(st.conn.Context(), req)) }) {
+		done(wire.Failure(errNotServing))
+	}
+}
+
+// respond queues a response. That to a read may be exchanged for a refusal, since it can be made again.
+func (st *stream) respond(id uint64, read bool, resp *wire.Response) {
+	resp.Id = id
+	st.out.add(resp, read)
+}
+
+// send writes the responses that the reader has not.
+func (st *stream) send() {
+	for {
+		select {
+		case <-st.out.wake:
+		case <-st.conn.Context().Done():
+			return
+		}
+		st.writing <- struct{}{}
+		st.write()
+	}
+}
+
+// flush has the responses written at once, by the caller unless the sender is at work. Only the reader may
+// call it, since it waits for a router that does not read.
+func (st *stream) flush() {
+	select {
+	case st.writing <- struct{}{}:
+		st.write()
+	default:
+		st.out.hurry()
+	}
+}
+
+// write empties the outbox, and gives back the token. An error ends the stream.
+func (st *stream) write() {
+	defer func() { <-st.writing }()
+	s := st.server
+	st.frames = st.out.take(st.frames)
+	defer clear(st.frames)
+	if st.pinged.Swap(false) && len(st.frames) == 0 {
+		st.frames = append(st.frames, rpc.NewFrame())
+	}
+	for _, f := range st.frames {
+		size, news := f.Size(), &st.news
+		news.Clock = s.node.Clock.Now()
+		news.Moves, st.moveSeq = s.store.MovesSince(st.moveSeq)
+		f.Append(news, news.SizeVT())
+		if st.conn.SendFrame(f) != nil {
+			return
+		}
+		st.out.grow(-size)
+	}
+	if !st.out.congested() {
+		st.resume()
+	}
+	pace.Signal(st.sent)
+}

@@ -1,0 +1,112 @@
+package monitor
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+const (
+	answerTimeout = 2 * time.Second
+	nodesAtOnce   = 128
+)
+
+// gather asks every live node, and returns the answers and the numbers of the nodes that gave none.
+func gather[Q, A any](ctx context.Context, s *Service, req *Q, local func(context.Context, *Q) (*A, error),
+	remote func(wire.MonitorClient, context.Context, *Q, ...grpc.CallOption) (*A, error),
+) (answers []*A, silent []uint32) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	stores := s.cfg.Members.Stores()
+	got := make([]*A, len(stores))
+	var g errgroup.Group
+	g.SetLimit(nodesAtOnce)
+	for i, store := range stores {
+		g.Go(func() (err error) {
+			if store == s.cfg.Members.Self() {
+				got[i], err = local(ctx, req)
+			} else if conn, failure := s.cfg.Router.Conn(ctx, store); failure == nil && s.cfg.Members.Live(store) {
+				got[i], err = remote(wire.NewMonitorClient(conn), ctx, req)
+			}
+			return err
+		})
+	}
+	_ = g.Wait() // A node that failed is reported as silent.
+	for i, answer := range got {
+		if answer == nil {
+			silent = append(silent, wire.NodeOf(stores[i]))
+		} else {
+			answers = append(answers, answer)
+		}
+	}
+	slices.Sort(silent)
+	return answers, silent
+}
+
+// Flow is one class of requests over one period.
+type Flow struct {
+	PerSecond float64
+	Latency   Histogram
+}
+
+func (f *Flow) add(h Histogram, lengthMs uint32) {
+	f.PerSecond += 1000 * float64(h.Count()) / float64(max(lengthMs, 1))
+	f.Latency = f.Latency.Plus(h)
+}
+
+// Moment is the whole cluster's traffic over one period.
+type Moment struct{ Reads, Writes Flow }
+
+// ClusterTraffic returns the last periods, newest first, and the nodes that are missing from them.
+func (s *Service) ClusterTraffic(ctx context.Context) (moments []Moment, silent []uint32) {
+	answers, silent := gather(ctx, s, &wire.TrafficRequest{}, s.Traffic, wire.MonitorClient.Traffic)
+	for _, answer := range answers {
+		for age, p := range answer.Periods {
+			if age == len(moments) {
+				moments = append(moments, Moment{})
+			}
+			moments[age].Reads.add(p.Reads, p.LengthMs)
+			moments[age].Writes.add(p.Writes, p.LengthMs)
+		}
+	}
+	return moments, silent
+}
+
+// ClusterLeases returns the ranges that overlap a span, in key order, and the nodes that did not answer.
+// Each run of keys that no node claimed is one entry, with no ID and no holder.
+func (s *Service) ClusterLeases(ctx context.Context, within span.Span) (ranges []*wire.RangeLoad, silent []uint32) {
+	answers, silent := gather(ctx, s, &wire.LeasesRequest{Start: within.Start, End: within.End}, s.Leases, wire.MonitorClient.Leases)
+	for _, answer := range answers {
+		ranges = append(ranges, answer.Ranges...)
+	}
+	return tile(ranges, within), silent
+}
+
+// tile puts claims in order. Nodes answer at different moments, so a range whose lease or bounds were
+// changing may be claimed twice, or not at all.
+func tile(claims []*wire.RangeLoad, rest span.Span) (tiles []*wire.RangeLoad) {
+	slices.SortFunc(claims, func(a, b *wire.RangeLoad) int {
+		return cmp.Or(bytes.Compare(a.Start, b.Start), cmp.Compare(b.Generation, a.Generation))
+	})
+	for i, r := range claims {
+		if bytes.Compare(r.End, rest.Start) <= 0 || i > 0 && bytes.Equal(r.Start, claims[i-1].Start) {
+			continue
+		}
+		if bytes.Compare(r.Start, rest.Start) > 0 {
+			tiles = append(tiles, &wire.RangeLoad{Start: rest.Start, End: r.Start})
+		}
+		tiles, rest.Start = append(tiles, r), r.End
+	}
+	if !rest.Empty() {
+		tiles = append(tiles, &wire.RangeLoad{Start: rest.Start, End: rest.End})
+	}
+	return tiles
+}

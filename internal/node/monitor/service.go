@@ -1,0 +1,101 @@
+package monitor
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/ranges/store"
+)
+
+const (
+	// Period is the step of the traffic history.
+	Period = 2 * time.Second
+	// keptPeriods make ten minutes.
+	keptPeriods = 300
+)
+
+// Config is what the service needs from its node.
+type Config struct {
+	Meter   *Meter
+	Router  *route.Router
+	Members *member.Table
+	Ranges  func() []store.RangeInfo
+	// Usage returns a replica's requests a second, and its size.
+	Usage func(store.RangeInfo) (load float64, bytes uint64)
+}
+
+// Service serves wire.Monitor.
+type Service struct {
+	wire.UnimplementedMonitorServer
+	cfg Config
+
+	// read is the meter at the end of the last period. Only Run touches it.
+	read [kinds]Histogram
+
+	mu      sync.Mutex
+	periods []*wire.TrafficPeriod // newest first
+}
+
+// New returns a node's service.
+func New(cfg Config) *Service { return &Service{cfg: cfg} }
+
+// Run reads the meter at each period, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	last := time.Now()
+	pace.Every(ctx, Period, func() {
+		now := time.Now()
+		s.endPeriod(max(now.Sub(last), time.Millisecond))
+		last = now
+	})
+}
+
+func (s *Service) endPeriod(length time.Duration) {
+	var gained [kinds]Histogram
+	for k := range kinds {
+		now := s.cfg.Meter.histogram(k)
+		gained[k], s.read[k] = now.since(s.read[k]), now
+		s.cfg.Meter.adapt(k, float64(gained[k].Count())/length.Seconds())
+	}
+	period := &wire.TrafficPeriod{
+		LengthMs: uint32(length.Milliseconds()), Reads: gained[kindGet].Plus(gained[kindScan]), Writes: gained[kindCommit],
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.periods = slices.Insert(s.periods[:min(len(s.periods), keptPeriods-1)], 0, period)
+}
+
+// Traffic implements wire.Monitor.
+func (s *Service) Traffic(context.Context, *wire.TrafficRequest) (*wire.TrafficResponse, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &wire.TrafficResponse{Periods: slices.Clone(s.periods)}, nil
+}
+
+// Leases implements wire.Monitor.
+func (s *Service) Leases(_ context.Context, req *wire.LeasesRequest) (*wire.LeasesResponse, error) {
+	resp, within := &wire.LeasesResponse{}, span.Span{Start: req.Start, End: req.End}
+	for _, r := range s.cfg.Ranges() {
+		d := r.Route.Range
+		if !r.Held || !d.Span().Overlaps(within) {
+			continue
+		}
+		load, bytes := s.cfg.Usage(r)
+		out := &wire.RangeLoad{
+			Id: d.Id, Start: d.Start, End: d.End, Generation: d.Generation,
+			Holder: wire.NodeOf(s.cfg.Members.Self()), RequestsPerS: float32(load), Bytes: bytes,
+		}
+		for _, replica := range d.Replicas {
+			out.Replicas = append(out.Replicas, wire.NodeOf(replica.Store))
+		}
+		slices.Sort(out.Replicas)
+		resp.Ranges = append(resp.Ranges, out)
+	}
+	return resp, nil
+}

@@ -1,0 +1,122 @@
+// Package rescue brings back ranges that have lost most of their replicas for good, from what is left.
+//
+// It works on stopped stores. Each surviving store is surveyed, and the surveys together decide one
+// [Plan], which each store then carries out for itself. The best surviving replica of a lost range
+// applies its whole log and becomes the only one. Whatever only the lost replicas had is gone, so the
+// promises of a running cluster do not hold across a rescue.
+package rescue
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/replica"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
+)
+
+const surveyVersion = 1
+
+// Survey is what one store holds. Its JSON travels between machines.
+type Survey struct {
+	Version int
+	Cluster uint64 `json:",string"`
+	Store   wire.StoreID
+	// Members are all the stores that it knows of, and Removed those of decommissioned nodes.
+	Members, Removed []wire.StoreID
+	Replicas         []*Replica
+}
+
+// Replica is one replica as it would be after applying its whole log.
+type Replica struct {
+	Store wire.StoreID
+	// Parent, if not zero, is the range in whose log lies the split that makes this one.
+	Parent uint64
+	// Descriptors are the applied one and each later one in the log.
+	Descriptors []*wire.Descriptor
+	Term, Index uint64
+	// Written is at or above its last write.
+	Written hlc.Timestamp `json:",string"`
+	// Imports are those whose outcome it does not know.
+	Imports []uint64
+}
+
+// Range returns the replica's last descriptor.
+func (r *Replica) Range() *wire.Descriptor { return r.Descriptors[len(r.Descriptors)-1] }
+
+// Take surveys the store in a stopped node's directory, and changes none of its data.
+func Take(disk vfs.FS, dir string) (_ *Survey, err error) {
+	store, err := server.OpenStopped(disk, dir)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	return take(disk, store)
+}
+
+func take(disk vfs.FS, store *server.Stopped) (*Survey, error) {
+	s := &Survey{Version: surveyVersion, Cluster: store.Identity.Cluster, Store: store.Identity.Store}
+	known, err := member.Load(disk, store.Members)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range known.Members {
+		if s.Members = append(s.Members, m.Store); known.Policy.OrderFor(wire.NodeOf(m.Store)).GetKind() == wire.Order_REMOVED {
+			s.Removed = append(s.Removed, m.Store)
+		}
+	}
+	ids, err := replica.Stored(store.Engine)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
+		m, err := replica.Load(store.Engine.Local, id)
+		if err == nil {
+			err = s.add(store, m, 0)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	// The member table is saved only now and then.
+	for _, r := range s.Replicas {
+		for _, peer := range r.Range().Replicas {
+			s.Members = append(s.Members, peer.Store)
+		}
+	}
+	s.Members = slices.Compact(slices.Sorted(slices.Values(s.Members)))
+	return s, nil
+}
+
+// add notes a replica, and after it those that its log would split off.
+func (s *Survey) add(store *server.Stopped, m command.Machine, parent uint64) error {
+	r := &Replica{Store: s.Store, Parent: parent, Descriptors: []*wire.Descriptor{m.State.Range}}
+	s.Replicas = append(s.Replicas, r)
+	err := replica.Replay(store.Log.Group(groupOf(store, m)), &m, func(c *command.Command) error {
+		if d := m.State.Range; d.Generation != r.Range().Generation {
+			r.Descriptors = append(r.Descriptors, d)
+		}
+		if c.Right == nil {
+			return nil
+		}
+		return s.add(store, command.NewMachine(c.Right, c.Timestamp), r.Range().Id)
+	})
+	r.Term, r.Index, r.Written = m.Progress.Term, m.Progress.Index, m.Progress.Written
+	for _, imp := range m.State.Imports {
+		if imp.Undecided() {
+			r.Imports = append(r.Imports, imp.Id)
+		}
+	}
+	return err
+}
+
+func groupOf(store *server.Stopped, m command.Machine) raftlog.GroupID {
+	d := m.State.Range
+	return raftlog.GroupID{Range: d.Id, Serial: d.ReplicaOn(store.Identity.Store).GetSerial()}
+}

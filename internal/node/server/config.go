@@ -1,0 +1,144 @@
+package server
+
+import (
+	"cmp"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/cluster/policy"
+	"github.com/tallowmere/waybill/internal/cluster/transport"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
+	"github.com/tallowmere/waybill/internal/jobs/importer/extsort"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/jobs/restore"
+	"github.com/tallowmere/waybill/internal/network/auth"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+)
+
+// DefaultCacheBytes lets several nodes share a laptop.
+const DefaultCacheBytes = 256 << 20
+
+// Config describes a node. Only Dir and Listener are required.
+type Config struct {
+	// FS is the disk, by default the operating system's.
+	FS  vfs.FS
+	Dir string
+	// Listener takes clients and other nodes, and HTTP the monitoring pages and the JSON API. The
+	// node closes both, even if it fails to start.
+	Listener, HTTP net.Listener
+	// Advertise is where others reach Listener, by default its own address.
+	Advertise string
+	// Join names nodes through which to find the cluster. It may include this one.
+	Join []string
+	Zone string
+	// Certs, if set, turns on TLS and roles on both listeners.
+	Certs *auth.Certs
+	// Insecure allows listeners beyond loopback without them.
+	Insecure bool
+
+	// Dial, Wall and Blobs default to TCP, the system's clock and S3.
+	Dial  rpc.Dialer
+	Wall  func() time.Time
+	Blobs blob.Opener
+	// BackupKeys defaults to the file that the environment names.
+	BackupKeys archive.Keys
+	// Fatal is told of a failed write to the store, and must stop the node. The default panics.
+	Fatal  func(error)
+	Logger *slog.Logger
+	Limits Limits
+}
+
+// Limits sizes the node's parts. A zero field takes the default of the part that it goes to.
+type Limits struct {
+	// CacheBytes, MemTableBytes and BulkBytes go to the engine.
+	CacheBytes, MemTableBytes int64
+	BulkBytes                 int
+	// SegmentBytes, LogKeepBytes and LogCacheBytes go to the Raft log.
+	SegmentBytes, LogKeepBytes, LogCacheBytes int64
+	// PageBytes and PageScanned bound the work of one scan, export or clear.
+	PageBytes, PageScanned int
+	// SplitBytes and DeadAfter replace the defaults of the settings range_size and dead_after.
+	SplitBytes uint64
+	DeadAfter  time.Duration
+	// MaxInFlight bounds the clients' requests that the node works on at once.
+	MaxInFlight int
+
+	Transport transport.Limits
+	Ingest    ingest.Limits
+	Sort      extsort.Limits
+	Backup    backup.Limits
+	Restore   restore.Limits
+}
+
+func (l Limits) settings() policy.Values {
+	v := policy.Defaults()
+	v.RangeSize, v.DeadAfter = cmp.Or(l.SplitBytes, v.RangeSize), cmp.Or(l.DeadAfter, v.DeadAfter)
+	return v
+}
+
+func (c *Config) setDefaults() {
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.Advertise == "" {
+		c.Advertise = c.Listener.Addr().String()
+	}
+	if c.Wall == nil {
+		c.Wall = time.Now
+	}
+	if c.Blobs == nil {
+		c.Blobs = blob.OpenWith(c.Certs)
+	}
+	if c.BackupKeys == nil {
+		c.BackupKeys = archive.KeyFile
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.Limits.CacheBytes == 0 {
+		c.Limits.CacheBytes = DefaultCacheBytes
+	}
+}
+
+func (c *Config) check() error {
+	for _, l := range []net.Listener{c.Listener, c.HTTP} {
+		if l == nil || c.Insecure || c.Certs != nil {
+			continue
+		}
+		if address, ok := l.Addr().(*net.TCPAddr); ok && !address.IP.IsLoopback() {
+			return api.Errorf(api.Code_REFUSED, "%s is not a loopback address, and whoever reaches it could read and "+
+				"change all data: pass --certs-dir, listen on 127.0.0.1, or pass --insecure on a network that you trust", address)
+		}
+	}
+	if host, _, err := net.SplitHostPort(c.Advertise); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return api.Errorf(api.Code_INVALID, "other nodes cannot connect to %s: pass --advertise HOST:PORT", c.Advertise)
+	}
+	return nil
+}
+
+// rpcOptions says how to connect to other nodes.
+func (c *Config) rpcOptions() rpc.Options {
+	if c.Certs == nil {
+		return rpc.Options{Dial: c.Dial}
+	}
+	return rpc.Options{Dial: c.Dial, TLS: c.Certs.Client()}
+}
+
+func (c *Config) listenerTLS() *tls.Config {
+	if c.Certs == nil {
+		return nil
+	}
+	return c.Certs.Server()
+}
+
+func (c *Config) dial(address string) (*grpc.ClientConn, error) {
+	return rpc.Dial(address, c.rpcOptions())
+}

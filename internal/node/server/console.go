@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
+	"github.com/tallowmere/waybill/internal/node/admin"
+	"github.com/tallowmere/waybill/internal/node/console"
+	"github.com/tallowmere/waybill/internal/node/monitor"
+	"github.com/tallowmere/waybill/internal/placement/maintenance"
+)
+
+// startConsole starts the node's record of its traffic, which any node's console may ask for, and its own console.
+func (l *life) startConsole(keeper *maintenance.Keeper) {
+	watcher := monitor.New(monitor.Config{
+		Meter: &l.meter, Router: l.db.Router(), Members: l.members, Ranges: l.store.Ranges, Usage: keeper.Usage,
+	})
+	wire.RegisterMonitorServer(l.server, watcher)
+	l.background(watcher.Run)
+
+	pages := console.New(console.Config{
+		Cluster: admin.ClusterName(l.identity.Cluster), Node: wire.NodeOf(l.identity.Store), Now: l.db.Router().Time,
+		Traffic: watcher.ClusterTraffic, Leases: watcher.ClusterLeases, Unfinished: l.jobs.Unfinished, Recent: l.jobs.Recent,
+		Status: func(ctx context.Context) (*api.StatusResponse, error) {
+			return l.admin.Status(ctx, &api.StatusRequest{})
+		},
+		Backups: func(ctx context.Context) ([]string, error) {
+			chains, err := backup.Protections(ctx, l.db)
+			return slices.Sorted(maps.Keys(chains)), err
+		},
+		Catalog: func(ctx context.Context, url string) (chain.Catalog, error) {
+			blobs, err := l.cfg.Blobs(ctx, url)
+			if err != nil {
+				return nil, err
+			}
+			return archive.Load(ctx, blobs)
+		},
+	})
+	l.console = pages
+	l.onClose(pages.Close)
+}
+
+func (n *Node) serveConsole(w http.ResponseWriter, r *http.Request) {
+	switch s := n.standing.Load(); {
+	case r.TLS == nil && !n.ownsName(r.Host):
+		http.Error(w, "without TLS, open the console by IP address, as localhost, or by the name in --advertise", http.StatusForbidden)
+	case s.life == nil:
+		w.Header().Set("Refresh", "5")
+		http.Error(w, s.whyNotServing().Error(), http.StatusServiceUnavailable)
+	default:
+		s.life.console.ServeHTTP(w, r)
+	}
+}
+
+// ownsName reports whether no outside site can have the host's name. One that points its own name at a
+// node could otherwise have its visitors' browsers read the console for it.
+func (n *Node) ownsName(hostPort string) bool {
+	hostOf := func(address string) string { return strings.ToLower((&url.URL{Host: address}).Hostname()) }
+	host := hostOf(hostPort)
+	_, notIP := netip.ParseAddr(host)
+	return notIP == nil || host == "localhost" || host == hostOf(n.cfg.Advertise)
+}

@@ -1,0 +1,82 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tallowmere/waybill/internal/client/apijson"
+	"github.com/tallowmere/waybill/internal/network/auth"
+)
+
+// httpRoutes lists everything that the HTTP listener serves. Nothing is mounted anywhere else.
+func (n *Node) httpRoutes() map[string]http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(metrics{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return map[string]http.Handler{
+		"GET /ready":               guard(auth.Nobody, n.serveReady),
+		"GET /metrics":             guard(auth.Read, promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP),
+		"/v1/get":                  guard(auth.Read, n.serveAPI),
+		"/v1/scan":                 guard(auth.Read, n.serveAPI),
+		"/v1/now":                  guard(auth.Read, n.serveAPI),
+		"/v1/":                     guard(auth.Write, n.serveAPI),
+		"/":                        guard(auth.Read, n.serveConsole),
+		"GET /debug/pprof/":        guard(auth.Admin, pprof.Index),
+		"GET /debug/pprof/profile": guard(auth.Admin, pprof.Profile),
+		"GET /debug/pprof/trace":   guard(auth.Admin, pprof.Trace),
+	}
+}
+
+// serveHTTP serves the node's HTTP listener, if it has one, until the node is closed.
+func (n *Node) serveHTTP() {
+	if n.cfg.HTTP == nil {
+		return
+	}
+	mux := http.NewServeMux()
+	for pattern, handler := range n.httpRoutes() {
+		mux.Handle(pattern, handler)
+	}
+	server := &http.Server{
+		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		ErrorLog:    slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
+		BaseContext: func(net.Listener) context.Context { return n.ctx },
+	}
+	listener := n.cfg.HTTP
+	if config := n.cfg.listenerTLS(); config != nil {
+		listener = tls.NewListener(listener, config)
+	}
+	n.wg.Go(func() {
+		if err := server.Serve(listener); n.ctx.Err() == nil {
+			n.cfg.Logger.Error("the HTTP listener failed", "error", err)
+		}
+		server.Close()
+	})
+}
+
+func (n *Node) serveReady(w http.ResponseWriter, _ *http.Request) {
+	if err := n.Ready(); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ready")
+}
+
+func (n *Node) serveAPI(w http.ResponseWriter, r *http.Request) {
+	s := n.standing.Load()
+	if s.life != nil {
+		s.life.api.ServeHTTP(w, r)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(http.StatusServiceUnavailable)
+	_ = apijson.Write(w, apijson.Error(s.whyNotServing()))
+}

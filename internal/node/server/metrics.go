@@ -1,0 +1,150 @@
+package server
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
+	"github.com/tallowmere/waybill/internal/node/admin"
+	"github.com/tallowmere/waybill/internal/placement/balance"
+)
+
+const (
+	// tablesTimeout keeps a scrape short when the cluster's own tables are unavailable.
+	tablesTimeout = 2 * time.Second
+	// Failed jobs are counted over failedWindow, among the newest searchedJobs.
+	failedWindow = time.Hour
+	searchedJobs = 100
+)
+
+// metrics reads the node at each scrape, so that serving a request costs only the meter.
+type metrics struct{ n *Node }
+
+// Describe names nothing, since which metrics there are depends on whether a store is running.
+func (metrics) Describe(chan<- *prometheus.Desc) {}
+
+func (m metrics) Collect(out chan<- prometheus.Metric) {
+	s := scrape(out)
+	s.gauge("ready", "1 if the node should be sent clients.", oneIf(m.n.Ready() == nil))
+	s.emit(prometheus.CounterValue, "cpu_seconds_total", "CPU time of the node's process.", admin.CPUSeconds())
+	for name, hits := range probe.Counts() {
+		s.emit(prometheus.CounterValue, "probe_hits_total", "How often each rare branch has run.", float64(hits), "probe", name)
+	}
+	l := m.n.current()
+	if l == nil {
+		return
+	}
+	l.meter.Collect(out)
+	s.node(l)
+	s.ranges(l)
+	ctx, cancel := context.WithTimeout(m.n.ctx, tablesTimeout)
+	defer cancel()
+	s.gauge("tables_readable", "1 if the backups and jobs could be read.", oneIf(s.backups(ctx, l) == nil && s.jobs(ctx, l) == nil))
+}
+
+type scrape chan<- prometheus.Metric
+
+// emit takes labels as names and values by turns.
+func (s scrape) emit(kind prometheus.ValueType, name, help string, value float64, labels ...string) {
+	fixed := prometheus.Labels{}
+	for i := 0; i < len(labels); i += 2 {
+		fixed[labels[i]] = labels[i+1]
+	}
+	// A backup's URL need not be UTF-8, as a label must.
+	if metric, err := prometheus.NewConstMetric(prometheus.NewDesc("waybill_"+name, help, nil, fixed), kind, value); err == nil {
+		s <- metric
+	}
+}
+
+func (s scrape) gauge(name, help string, value float64, labels ...string) {
+	s.emit(prometheus.GaugeValue, name, help, value, labels...)
+}
+
+func (s scrape) node(l *life) {
+	own := l.measure()
+	s.gauge("node_info", "Names the node.", 1,
+		"cluster_id", admin.ClusterName(l.identity.Cluster), "node", strconv.Itoa(int(wire.NodeOf(own.Store))), "zone", own.Zone)
+	s.gauge("replicas", "Replicas on this node.", float64(own.Replicas))
+	s.gauge("leases", "Ranges that this node serves.", float64(own.Leases))
+	s.gauge("requests_per_second", "Reads and commits that those ranges serve, averaged over a few seconds.", float64(own.RequestsPerS))
+	s.gauge("data_bytes", "What this node's replicas take on disk, by estimate.", float64(own.Bytes))
+	buffers := l.storage.engine.Metrics().MemTable
+	s.gauge("write_buffer_bytes", "Memory in the engine's write buffers, which is not given back.", float64(buffers.Size+buffers.ZombieSize))
+	s.gauge("disk_used_bytes", "Used space on the store's file system.", float64(own.DiskUsedBytes))
+	s.gauge("disk_total_bytes", "Used and available space on it.", float64(own.DiskTotalBytes))
+	s.gauge("disk_full", "1 if writes are refused for lack of space.", oneIf(own.DiskFull))
+	s.gauge("clock_ok", "1 if the clock agrees with most peers'.", oneIf(!own.ClockBad))
+	var furthest time.Duration
+	for _, offset := range l.liveness.Offsets() {
+		furthest = max(furthest, offset.Abs())
+	}
+	s.gauge("clock_offset_seconds", "The distance to the furthest peer's clock, by estimate.", furthest.Seconds())
+}
+
+// ranges judges the replicas here by gossip alone, so that it works when nothing can be read.
+func (s scrape) ranges(l *life) {
+	stores, live := l.members.Stores(), map[wire.StoreID]bool{}
+	for _, store := range stores {
+		if l.members.Live(store) {
+			live[store] = true
+		}
+	}
+	s.gauge("nodes", "Members of the cluster.", float64(len(stores)))
+	s.gauge("nodes_live", "Members that were heard from lately.", float64(len(live)))
+	var unavailable, short float64
+	for _, r := range l.store.Ranges() {
+		working, voters := admin.LiveVoters(r.Route.Range, live)
+		unavailable += oneIf(!r.Held && voters > 0 && 2*working <= voters)
+		short += oneIf(r.Held && working < min(balance.Replicas, len(stores)))
+	}
+	s.gauge("ranges_unavailable", "Replicas on this node whose range has no live majority.", unavailable)
+	s.gauge("ranges_under_replicated", "Ranges served here that have too few replicas on live nodes.", short)
+}
+
+func (s scrape) backups(ctx context.Context, l *life) error {
+	chains, err := backup.Protections(ctx, l.db)
+	for url, chain := range chains {
+		age := max(hlc.Time(l.db.Router().Time()).Sub(hlc.Time(chain.End)), 0)
+		s.gauge("backup_age_seconds", "Time since the last moment that the backup can restore.", age.Seconds(), "url", url)
+	}
+	return err
+}
+
+func (s scrape) jobs(ctx context.Context, l *life) error {
+	jobs, err := l.jobs.Unfinished(ctx)
+	if err != nil {
+		return err
+	}
+	recent, err := l.jobs.Recent(ctx, searchedJobs)
+	if err != nil {
+		return err
+	}
+	since := hlc.Add(l.db.Router().Time(), -failedWindow)
+	for _, j := range recent {
+		if j.State == api.Job_FAILED && j.Finished >= since {
+			jobs = append(jobs, j)
+		}
+	}
+	counts := map[[2]string]float64{}
+	for _, j := range jobs {
+		counts[[2]string{j.Kind, j.State.Name()}]++
+	}
+	for labels, count := range counts {
+		s.gauge("jobs", "The cluster's jobs that are running or held, or failed in the last hour.", count, "kind", labels[0], "state", labels[1])
+	}
+	return nil
+}
+
+func oneIf(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

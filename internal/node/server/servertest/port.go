@@ -1,0 +1,46 @@
+package servertest
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallowmere/waybill/internal/network/rpc"
+)
+
+// port keeps a node's address across its restarts, so that no other test can take it meanwhile.
+// While the node is down, connections are closed as they arrive.
+type port struct {
+	listener net.Listener
+	current  atomic.Pointer[rpc.Listener]
+	wg       sync.WaitGroup
+}
+
+func newPort(listener net.Listener) *port {
+	p := &port{listener: listener}
+	p.open().Close()
+	p.wg.Go(p.accept)
+	return p
+}
+
+func (p *port) open() net.Listener {
+	t := rpc.NewListener(p.listener.Addr())
+	p.current.Store(t)
+	return t
+}
+
+func (p *port) accept() {
+	for {
+		conn, err := p.listener.Accept()
+		if err != nil {
+			return
+		}
+		p.current.Load().Hand(conn)
+	}
+}
+
+func (p *port) close() {
+	p.listener.Close()
+	p.current.Load().Close()
+	p.wg.Wait()
+}

@@ -1,0 +1,100 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/cluster/enrol"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/node/admin"
+)
+
+const (
+	// handshakeTimeout also bounds how long a silent connection can delay the node's stop.
+	handshakeTimeout = 3 * time.Second
+	// replyTime is kept back from a call's deadline, so that the caller learns why it passed.
+	replyTime = 250 * time.Millisecond
+)
+
+// setup serves the calls that a node answers with or without a store.
+type setup struct {
+	api.UnimplementedSetupServer
+	wire.UnimplementedEnrolmentServer
+	n *Node
+}
+
+// newServer returns a server that has setup alone.
+func (n *Node) newServer(options ...grpc.ServerOption) *rpc.Server {
+	options = append(grpcGuards(), options...)
+	server := rpc.NewServer(rpc.Options{TLS: n.cfg.listenerTLS()}, append(options, grpc.ConnectionTimeout(handshakeTimeout))...)
+	api.RegisterSetupServer(server, setup{n: n})
+	wire.RegisterEnrolmentServer(server, setup{n: n})
+	n.registerStandardServices(server.Server)
+	return server
+}
+
+// initRequest passes a call to Init to the node's own loop, which must answer it.
+type initRequest struct {
+	ctx   context.Context
+	reply chan initReply
+}
+
+type initReply struct {
+	life     *life
+	replicas int
+	err      error
+}
+
+// Init implements api.Setup.
+func (s setup) Init(ctx context.Context, _ *api.InitRequest) (*api.InitResponse, error) {
+	call := initRequest{ctx, make(chan initReply, 1)}
+	select {
+	case s.n.inits <- call:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	founded := <-call.reply
+	if founded.err != nil {
+		return nil, founded.err
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-replyTime))
+		defer cancel()
+	}
+	name := admin.ClusterName(founded.life.identity.Cluster)
+	if err := founded.life.admin.AwaitReplicas(ctx, founded.replicas); err != nil {
+		return nil, api.Errorf(api.Code_OUTCOME_UNKNOWN, "cluster %s was founded, but its ranges do not have %d replicas yet "+
+			"(nodes so far: %d): start the other nodes of the join list, and watch 'waybill status'",
+			name, founded.replicas, len(founded.life.members.Members()))
+	}
+	return &api.InitResponse{Cluster: name}, nil
+}
+
+// Identify implements wire.Enrolment.
+func (s setup) Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
+	now := s.n.standing.Load()
+	answer := &wire.IdentifyResponse{Cluster: now.identity.GetCluster(), Nonce: now.nonce, Founding: now.founding}
+	if now.life != nil {
+		answer.Store = now.identity.Store
+	}
+	return answer, nil
+}
+
+// Join implements wire.Enrolment.
+func (s setup) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinResponse, error) {
+	l := s.n.current()
+	if l == nil {
+		return nil, s.n.standing.Load().whyNotServing()
+	}
+	select {
+	case <-l.registered:
+		return enrol.Granter{DB: l.db, Members: l.members, Dial: s.n.cfg.dial}.Join(ctx, req)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,58 @@
+package server
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/ranges/store"
+	"github.com/tallowmere/waybill/internal/storage/datadir"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
+)
+
+// Stopped is the store of a node that is not running, locked so that it cannot start.
+type Stopped struct {
+	Identity *wire.Identity
+	Engine   *mvcc.Engine
+	Log      *raftlog.Log
+	// Members is the path of the member table.
+	Members string
+
+	dir *datadir.Dir
+}
+
+// OpenStopped opens the store in a node's directory.
+func OpenStopped(disk vfs.FS, dir string) (_ *Stopped, err error) {
+	if _, err := disk.Stat(disk.PathJoin(dir, "LOCK")); err != nil {
+		return nil, api.Errorf(api.Code_INVALID, "%s is not a node's store: %v", dir, err)
+	}
+	n := &Node{cfg: Config{FS: disk, Limits: Limits{CacheBytes: DefaultCacheBytes}}}
+	if n.dir, err = datadir.Open(disk, dir); err != nil {
+		return nil, err
+	}
+	identity, err := n.dir.Identity()
+	if err == nil && (identity == nil || identity.Retired) {
+		err = api.Errorf(api.Code_REFUSED, "%s holds no data of a cluster, so its node counts as lost", dir)
+	}
+	var s storage
+	if err == nil {
+		s, err = n.openStorage(identity, slog.New(slog.DiscardHandler))
+	}
+	if err != nil {
+		return nil, errors.Join(err, n.dir.Close())
+	}
+	stopped := &Stopped{Identity: identity, Engine: s.engine, Log: s.raft, Members: n.dir.Store().Members, dir: n.dir}
+	if err := store.CheckFormat(s.engine); err != nil {
+		return nil, errors.Join(err, stopped.Close())
+	}
+	return stopped, nil
+}
+
+// Close makes all changes durable, and releases the directory.
+func (s *Stopped) Close() error {
+	return errors.Join(storage{s.Engine, s.Log}.close(), s.dir.Close())
+}

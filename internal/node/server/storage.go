@@ -1,0 +1,110 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"syscall"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/cluster/enrol"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/store"
+	"github.com/tallowmere/waybill/internal/storage/datadir"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
+)
+
+// ownerName names the mark that a store's engine and log each carry. Either would start afresh in an
+// empty directory, and only the mark tells that from a store that has done nothing yet.
+const ownerName = "~owner"
+
+func ownerMark(id *wire.Identity) []byte { return fmt.Appendf(nil, "%016x/%d", id.Cluster, id.Store) }
+
+// storage is the two halves of a store.
+type storage struct {
+	engine *mvcc.Engine
+	raft   *raftlog.Log
+}
+
+func (s storage) close() error { return errors.Join(s.raft.Close(), s.engine.Close()) }
+
+func (n *Node) openHalves(paths datadir.Paths, log *slog.Logger) (storage, error) {
+	limits := n.cfg.Limits
+	engine, err := mvcc.Open(mvcc.Options{
+		FS: n.cfg.FS, Dir: paths.Engine, Logger: log,
+		CacheBytes: limits.CacheBytes, MemTableBytes: limits.MemTableBytes, BulkBytes: limits.BulkBytes,
+	})
+	if err != nil {
+		return storage{}, err
+	}
+	raft, err := raftlog.Open(raftlog.Options{
+		FS: n.cfg.FS, Dir: paths.Log, Logger: log, Fatal: n.cfg.Fatal, AnnexBytes: command.TableBytes,
+		SegmentBytes: limits.SegmentBytes, KeepBytes: limits.LogKeepBytes, CacheBytes: limits.LogCacheBytes,
+	})
+	if err != nil {
+		return storage{}, errors.Join(err, engine.Close())
+	}
+	return storage{engine, raft}, nil
+}
+
+// openStorage opens the current store. It fails with DAMAGED unless both halves are that store's.
+func (n *Node) openStorage(id *wire.Identity, log *slog.Logger) (storage, error) {
+	paths := n.dir.Store()
+	for _, half := range []string{paths.Engine, paths.Log} {
+		if !n.dir.Exists(half) {
+			return storage{}, api.Errorf(api.Code_DAMAGED, "%s is missing", half)
+		}
+	}
+	s, err := n.openHalves(paths, log)
+	if err != nil {
+		return storage{}, err
+	}
+	mark, err := s.engine.Local([]byte(ownerName))
+	if want := ownerMark(id); err == nil && (!bytes.Equal(mark, want) || !bytes.Equal(s.raft.Note(ownerName), want)) {
+		err = api.Errorf(api.Code_DAMAGED, "the engine or the log in %s is empty, or another store's", paths.Root)
+	}
+	if err != nil {
+		return storage{}, errors.Join(err, s.close())
+	}
+	return s, nil
+}
+
+// createStore durably writes a new store's files.
+func (n *Node) createStore(paths datadir.Paths, id *wire.Identity, table *wire.Gossip) (err error) {
+	if err := member.Save(n.cfg.FS, paths.Members, table); err != nil {
+		return err
+	}
+	s, err := n.openHalves(paths, n.cfg.Logger)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		// All that matters is synced by then. A full disk only costs the log the mark of a clean stop.
+		if closing := s.close(); !errors.Is(closing, syscall.ENOSPC) {
+			err = errors.Join(err, closing)
+		}
+	}()
+	if id.Store == enrol.Founder {
+		if err := store.Bootstrap(s.engine, id.Store, n.clock.Now()); err != nil {
+			return err
+		}
+	}
+	batch := s.engine.NewBatch()
+	defer batch.Close()
+	batch.SetLocal(mvcc.Local{Name: []byte(ownerName), Value: ownerMark(id)})
+	if err := errors.Join(batch.Commit(), s.engine.Flush()); err != nil {
+		return err
+	}
+	synced := make(chan struct{})
+	s.raft.SetNote(ownerName, ownerMark(id), func() { close(synced) })
+	select {
+	case <-synced:
+		return nil
+	case <-n.ctx.Done():
+		return n.ctx.Err()
+	}
+}

@@ -1,0 +1,59 @@
+package maintenance
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/placement/balance"
+	"github.com/tallowmere/waybill/internal/placement/splitmerge"
+)
+
+// silence has the time at which each silent store was first seen to be so.
+type silence struct {
+	mu    sync.Mutex
+	since map[wire.StoreID]time.Time
+}
+
+// Places returns where new ranges should go.
+func (k *Keeper) Places() splitmerge.Places {
+	cluster, _ := k.cluster()
+	return cluster
+}
+
+// cluster returns the member table as the planner sees it, and how many stores are live.
+func (k *Keeper) cluster() (_ *balance.Cluster, live int) {
+	policy, settings := k.Members.Policy(), k.settings()
+	k.silence.mu.Lock()
+	defer k.silence.mu.Unlock()
+	var stores []balance.Store
+	silent := map[wire.StoreID]time.Time{}
+	for _, m := range k.Members.Everyone() {
+		order := policy.OrderFor(wire.NodeOf(m.Store))
+		s := balance.Store{
+			ID: m.Store, Zone: m.Zone, Live: k.Members.Live(m.Store), Full: m.DiskFull, Draining: member.Draining(policy, m) || m.ClockBad,
+			Leaving: order.GetKind() >= wire.Order_DECOMMISSION, VacantAfter: order.GetLastNode(),
+			Replicas: int(m.Replicas), Leases: int(m.Leases), Load: float64(m.RequestsPerS), Bytes: float64(m.Bytes),
+			Writes: float64(m.WritesPerS),
+		}
+		switch since, known := k.silence.since[s.ID]; {
+		case order.GetKind() == wire.Order_REMOVED:
+			s.Live, s.Gone = false, true
+		case s.Live:
+			live++
+		case k.Store.Heard(s.ID):
+			// Gossip is the first thing to fail when nodes are short of CPU.
+		case known:
+			silent[s.ID], s.Gone = since, s.Leaving || time.Since(since) >= settings.DeadAfter
+		default:
+			silent[s.ID] = time.Now()
+		}
+		stores = append(stores, s)
+	}
+	// A node that hears nobody is the one that is cut off, and learns nothing of who is dead.
+	if k.silence.since = silent; live <= 1 {
+		k.silence.since = nil
+	}
+	return balance.NewCluster(stores, balance.Limits{SplitLoad: float64(settings.SplitLoad), RangeSize: float64(settings.RangeSize)}), live
+}

@@ -1,0 +1,191 @@
+// Package maintenance keeps a node's ranges replicated, balanced, of a workable size and free of old versions.
+// It measures them, and carries out what package balance decides, with the same requests that an
+// operator could send.
+//
+// It keeps nothing on disk. A range finishes or undoes a change whose asker went away, and the next
+// round plans afresh from what it sees.
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/cluster/policy"
+	"github.com/tallowmere/waybill/internal/ranges/store"
+)
+
+// Members is the gossiped member table.
+type Members interface {
+	Self() wire.StoreID
+	// Everyone lists the latest store of every node that ever joined, in order of node number.
+	Everyone() []*wire.Member
+	Live(wire.StoreID) bool
+	// Update edits this node's own record.
+	Update(func(*wire.Member))
+	Policy() *wire.Policy
+	SetPolicy(*wire.Policy)
+	// Changed returns a channel that is closed at the next change.
+	Changed() <-chan struct{}
+}
+
+// Store is this node's replicas.
+type Store interface {
+	Ranges() []store.RangeInfo
+	// Stirred reports whether any replica has done anything since the last call.
+	Stirred() bool
+	// Lost sums the time by which the store has been late for its replicas.
+	Lost() time.Duration
+	// Heard reports whether another store has answered a heartbeat lately.
+	Heard(wire.StoreID) bool
+	Lookup(key []byte, reverse bool) *wire.Route
+	Sample(key []byte, oneIn uint64, keys chan<- []byte) (stop func())
+}
+
+// Router sends requests to ranges' holders.
+type Router interface {
+	Do(context.Context, *wire.Request) (*wire.Response, error)
+	Cut(ctx context.Context, key []byte, pinned bool) error
+	Conn(context.Context, wire.StoreID) (grpc.ClientConnInterface, error)
+	Time() hlc.Timestamp
+}
+
+// Engine measures this store's data, as far as that is flushed.
+type Engine interface {
+	Size(span.Span) (uint64, error)
+	SplitKey(span.Span) ([]byte, error)
+	Flush() error
+}
+
+// Holds is the history that backups need.
+type Holds interface {
+	// Limit returns how far the oldest readable time of a span may rise, which is wanted at most.
+	Limit(s span.Span, wanted hlc.Timestamp) hlc.Timestamp
+}
+
+// Config is what upkeep works with.
+type Config struct {
+	Members Members
+	Store   Store
+	Router  Router
+	Engine  Engine
+	Logger  *slog.Logger
+	// Defaults are the settings that apply where the policy has none.
+	Defaults policy.Values
+	// ReadPolicy and ReadHolds read the cluster's own tables.
+	ReadPolicy func(context.Context) (*wire.Policy, error)
+	ReadHolds  func(context.Context) (Holds, error)
+}
+
+const (
+	// period is how often a node looks at its ranges, and idlePeriod how often while they do nothing.
+	period     = time.Second
+	idlePeriod = 5 * period
+	// policyPeriod is how often the holder of the policy's row reads it.
+	policyPeriod = 5 * time.Second
+	// stepTimeout bounds a split, a page of a collection, or a read of the cluster's tables.
+	stepTimeout = 30 * time.Second
+)
+
+// Keeper does one node's upkeep. It serves wire.Upkeep.
+type Keeper struct {
+	wire.UnimplementedUpkeepServer
+	Config
+	meter   meter
+	silence silence
+}
+
+// New returns a keeper that does nothing until it runs.
+func New(c Config) *Keeper {
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	return &Keeper{Config: c}
+}
+
+// Run works until ctx ends, and returns once all that it started has stopped.
+func (k *Keeper) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	measured := make(chan struct{}, 1)
+	due := []chan struct{}{measured}
+	loops.Go(func() { newMover(k).run(ctx, measured) })
+	// The chores are apart, since each may wait for a range that is away.
+	for _, chore := range []func(context.Context){k.splitLarge, k.splitBusy, k.mergeQuiet, (&collector{Keeper: k}).round} {
+		signal := make(chan struct{}, 1)
+		due = append(due, signal)
+		loops.Go(func() { upon(ctx, signal, chore) })
+	}
+	loops.Go(func() { pace.Every(ctx, policyPeriod, func() { k.spreadPolicy(ctx) }) })
+	k.keepMeasuring(ctx, due)
+	loops.Wait()
+}
+
+// keepMeasuring measures the replicas, and then says that the chores are due. A walk over all replicas
+// is most of what an idle node does, so it is rare unless one has stirred.
+func (k *Keeper) keepMeasuring(ctx context.Context, due []chan struct{}) {
+	k.measure(ctx)
+	stirred, measured := time.Now(), time.Now()
+	pace.Every(ctx, period, func() {
+		if k.Store.Stirred() {
+			stirred = time.Now()
+		}
+		if time.Since(stirred) > idlePeriod && time.Since(measured) < idlePeriod-period/2 {
+			return
+		}
+		measured = time.Now()
+		k.measure(ctx)
+		for _, signal := range due {
+			pace.Signal(signal)
+		}
+	})
+}
+
+func upon(ctx context.Context, signal <-chan struct{}, chore func(context.Context)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-signal:
+			chore(ctx)
+		}
+	}
+}
+
+func (k *Keeper) settings() policy.Values { return k.Defaults.With(k.Members.Policy()) }
+
+// spreadPolicy makes up for a node that changed the policy and died before it told another.
+func (k *Keeper) spreadPolicy(ctx context.Context) {
+	if k.Store.Lookup(policy.Key(), false).GetHolder() != k.Members.Self() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	if p, err := k.ReadPolicy(ctx); err == nil {
+		k.Members.SetPolicy(p)
+	}
+}
+
+func (k *Keeper) ask(ctx context.Context, timeout time.Duration, req *wire.Request) (*wire.Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return k.Router.Do(ctx, req)
+}
+
+// stillHeld reports whether a range that was measured a moment ago is held here with the same bounds.
+func (k *Keeper) stillHeld(d *wire.Descriptor) bool {
+	now := k.Store.Lookup(d.Start, false)
+	return now.GetHolder() == k.Members.Self() && now.Range.Span().Equal(d.Span())
+}
+
+// failed logs a chore's error, unless the node is stopping.
+func (k *Keeper) failed(ctx context.Context, chore string, d *wire.Descriptor, err error) {
+	if err != nil && ctx.Err() == nil {
+		k.Logger.Warn("a range could not be "+chore+"; it will be tried again", "range", d.Id, "error", err)
+	}
+}

@@ -1,0 +1,210 @@
+package maintenance
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/ranges/store"
+)
+
+const (
+	// sizedPerPeriod bounds what measuring costs a node, however many replicas it has.
+	sizedPerPeriod = 64
+	// A size is taken again after resizeChanged if the range was written to, and in any case after
+	// resizeIdle, since flushes and compactions change it too.
+	resizeChanged = 2 * time.Second
+	resizeIdle    = 5 * time.Minute
+	// Unflushed rows have no size. They could hide a range smaller than flushedBelow, so the engine is
+	// then flushed at every flushPeriod.
+	flushedBelow = 64 << 20
+	flushPeriod  = 3 * time.Second
+	// loadTime is about how far back a load is averaged.
+	loadTime = 3 * time.Second
+	// quietShare is the part of the load at which a range splits, as a divisor, below which it is quiet.
+	quietShare = 8
+)
+
+// usage is what is known of one replica, as of the last period.
+type usage struct {
+	store.RangeInfo
+	// load is the requests a second, averaged over the latest readings. busy counts the latest readings
+	// in a row that call for a split.
+	load           float64
+	readings, busy int
+	// writes is the entries a second that the replica applies, averaged likewise.
+	writes float64
+	// shaped is when the replica arrived or last split, and quiet when it last had any load to speak of.
+	shaped, quiet time.Time
+	// mergeRest is the time before which no merge is tried again.
+	mergeRest time.Time
+
+	bytes        uint64
+	sized        time.Time
+	sizedApplied uint64
+}
+
+func (u *usage) desc() *wire.Descriptor { return u.Route.Range }
+
+// meter holds the usage of every replica.
+type meter struct {
+	mu    sync.Mutex
+	byID  map[uint64]*usage
+	taken time.Time
+	// splitLoad is the load at which a range splits.
+	splitLoad float64
+
+	// Only measure touches these.
+	flushed        time.Time
+	flushedApplied uint64
+}
+
+// of returns a replica's usage, or none if it has changed too much since that was taken.
+func (m *meter) of(now store.RangeInfo) usage {
+	u := m.get(now.Route.Range.Id)
+	if u.Route == nil || !u.desc().Span().Equal(now.Route.Range.Span()) {
+		return usage{}
+	}
+	if !now.Held {
+		u.load = 0
+	}
+	return u
+}
+
+func (m *meter) get(id uint64) (u usage) {
+	m.edit(id, func(known *usage) { u = *known })
+	return u
+}
+
+func (m *meter) edit(id uint64, edit func(*usage)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if u := m.byID[id]; u != nil {
+		edit(u)
+	}
+}
+
+// pick returns copies of the usages that want accepts, in no order.
+func (m *meter) pick(want func(*usage) bool) (picked []usage) {
+	for u := range m.all() {
+		if want(u) {
+			picked = append(picked, *u)
+		}
+	}
+	return picked
+}
+
+// all holds the lock while it yields.
+func (m *meter) all() iter.Seq[*usage] {
+	return func(yield func(*usage) bool) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		for _, u := range m.byID {
+			if !yield(u) {
+				return
+			}
+		}
+	}
+}
+
+// take notes the replicas' present counts, and returns the requests a second since the last time.
+func (m *meter) take(infos []store.RangeInfo, splitLoad float64) (load float64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now, next := time.Now(), make(map[uint64]*usage, len(infos))
+	elapsed := now.Sub(m.taken)
+	for _, info := range infos {
+		d := info.Route.Range
+		u, requests := m.byID[d.Id], info.Requests
+		if u != nil && u.Requests <= requests {
+			requests -= u.Requests
+		}
+		rate := float64(requests) / elapsed.Seconds()
+		load += rate
+		switch {
+		case u == nil || !d.Span().Covers(u.desc().Span()):
+			u = &usage{shaped: now, quiet: now}
+		case !u.desc().Span().Covers(d.Span()):
+			u.sized = time.Time{}
+		}
+		if u.Held && info.Held {
+			u.read(now, elapsed, rate, splitLoad)
+		} else {
+			u.load, u.readings, u.busy = 0, 0, 0
+		}
+		if u.Route != nil && u.Applied <= info.Applied {
+			u.writes += (float64(info.Applied-u.Applied)/elapsed.Seconds() - u.writes) * min(elapsed.Seconds()/loadTime.Seconds(), 1)
+		}
+		u.RangeInfo, next[d.Id] = info, u
+	}
+	m.byID, m.taken, m.splitLoad = next, now, splitLoad
+	return load
+}
+
+func (u *usage) read(now time.Time, elapsed time.Duration, load, splitLoad float64) {
+	u.readings++
+	u.load += (load - u.load) * min(max(1/float64(u.readings), elapsed.Seconds()/loadTime.Seconds()), 1)
+	if u.busy++; load <= splitLoad {
+		u.busy = 0
+	}
+	if u.load > splitLoad/quietShare {
+		u.quiet = now
+	}
+}
+
+// measure takes the replicas' loads and some of their sizes, and gives gossip the sums.
+func (k *Keeper) measure(ctx context.Context) {
+	cluster, _ := k.cluster()
+	latest := k.meter.take(k.Store.Ranges(), cluster.SplitLoad())
+	k.flushForSizes()
+	k.takeSizes(ctx)
+	var load, writes float64
+	var bytes uint64
+	var replicas, leases uint32
+	for u := range k.meter.all() {
+		writes += u.writes
+		if load, bytes, replicas = load+u.load, bytes+u.bytes, replicas+1; u.Held {
+			leases++
+		}
+	}
+	k.Members.Update(func(m *wire.Member) {
+		// A range that has just split or arrived has no load yet, and must not make the node look idle.
+		m.Replicas, m.Leases, m.RequestsPerS, m.Bytes = replicas, leases, uint32(max(load, latest)), bytes
+		m.WritesPerS = uint32(writes)
+	})
+}
+
+func (k *Keeper) flushForSizes() {
+	m := &k.meter
+	if k.settings().RangeSize >= flushedBelow || time.Since(m.flushed) < flushPeriod {
+		return
+	}
+	var applied uint64
+	for u := range m.all() {
+		applied += u.Applied
+	}
+	if applied == m.flushedApplied || k.Engine.Flush() != nil {
+		return
+	}
+	m.flushed, m.flushedApplied = time.Now(), applied
+	for u := range m.all() {
+		u.sizedApplied = 0
+	}
+}
+
+func (k *Keeper) takeSizes(ctx context.Context) {
+	now := time.Now()
+	due := k.meter.pick(func(u *usage) bool {
+		age := now.Sub(u.sized)
+		return age >= resizeIdle || age >= resizeChanged && u.Applied != u.sizedApplied
+	})
+	slices.SortFunc(due, func(a, b usage) int { return a.sized.Compare(b.sized) })
+	for _, u := range due[:min(len(due), sizedPerPeriod)] {
+		bytes, err := k.Engine.Size(u.desc().Span())
+		k.failed(ctx, "measured", u.desc(), err)
+		k.meter.edit(u.desc().Id, func(known *usage) { known.bytes, known.sized, known.sizedApplied = bytes, now, u.Applied })
+	}
+}

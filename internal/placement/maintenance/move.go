@@ -1,0 +1,185 @@
+package maintenance
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/placement/balance"
+)
+
+const (
+	// busyPeriod is how soon a round follows the end of a move, and retryPeriod how soon it follows
+	// one in which a range lacked replicas that it could have had.
+	busyPeriod  = 20 * time.Millisecond
+	retryPeriod = 100 * time.Millisecond
+
+	// restShare is how much longer than a round took the mover rests after it, since it reads every replica.
+	restShare = 25
+
+	// placedRest is how long a lease stays where an operator put it.
+	placedRest = time.Minute
+
+	// youngTime is how long a replica counts as young after it split or arrived.
+	youngTime = 4 * time.Second
+
+	// A store is strained while it loses more than this part of its time, as a divisor, and for strainTime after.
+	strainShare = 5
+	strainTime  = time.Second
+
+	leaseMoveTimeout = 5 * time.Second
+	// replicaMoveTimeout has to allow for a paced snapshot that waits behind others.
+	replicaMoveTimeout = 15 * time.Minute
+)
+
+// mover runs the planner and its moves. Only its own goroutine touches it.
+type mover struct {
+	*Keeper
+	planner *balance.Planner
+	started time.Time
+	running map[uint64]runningMove
+	ended   chan endedMove
+	// lost is what the store had lost when it was last looked at, which is when it was found to be strained or not.
+	lost     time.Duration
+	looked   time.Time
+	strained bool
+}
+
+type runningMove struct {
+	balance.Move
+	cancel context.CancelFunc
+}
+
+type endedMove struct {
+	balance.Move
+	err error
+}
+
+func newMover(k *Keeper) *mover {
+	return &mover{
+		Keeper:  k,
+		planner: balance.NewPlanner(k.Members.Self(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		started: time.Now(),
+		looked:  time.Now(),
+		running: map[uint64]runningMove{},
+		ended:   make(chan endedMove),
+	}
+}
+
+func (m *mover) run(ctx context.Context, measured <-chan struct{}) {
+	for ctx.Err() == nil {
+		changed := m.Members.Changed()
+		began := time.Now()
+		pause := m.round(ctx)
+		m.wait(ctx, min(max(busyPeriod, restShare*time.Since(began)), period), pause, changed, measured)
+	}
+	for len(m.running) > 0 {
+		m.end(<-m.ended)
+	}
+}
+
+// wait takes in the moves that end until the next round is due. News brings that forward.
+func (m *mover) wait(ctx context.Context, least, pause time.Duration, changed, measured <-chan struct{}) {
+	soon := time.Now().Add(least)
+	due := time.NewTimer(pause)
+	defer due.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-due.C:
+			return
+		case <-changed:
+			changed = nil
+		case <-measured:
+		case ended := <-m.ended:
+			m.end(ended)
+		}
+		due.Reset(time.Until(soon))
+	}
+}
+
+// round starts the moves that are called for, and returns when the next round is due at the latest.
+func (m *mover) round(ctx context.Context) time.Duration {
+	cluster, live := m.cluster()
+	next := 2 * idlePeriod
+	infos := m.Store.Ranges()
+	ranges := make([]balance.Range, len(infos))
+	for i, info := range infos {
+		u := m.meter.of(info)
+		ranges[i] = balance.Range{
+			Descriptor: info.Route.Range, Held: info.Held, Unheld: info.Route.Holder == 0, Placed: time.Since(info.Placed) < placedRest,
+			Load: u.load, Writes: u.writes, Bytes: float64(u.bytes), Fresh: u.readings == 0, Young: u.Route == nil || time.Since(u.shaped) < youngTime,
+		}
+		if info.Held && len(info.Route.Range.Replicas) < min(live, balance.Replicas) {
+			next = retryPeriod
+		}
+	}
+	for _, move := range m.running {
+		next = min(next, period)
+		if move.Add != 0 && !m.Members.Live(move.Add) {
+			move.cancel()
+		}
+	}
+	for _, move := range m.planner.Plan(time.Since(m.started), cluster, ranges, m.isStrained()) {
+		m.start(ctx, move)
+	}
+	return next
+}
+
+func (m *mover) isStrained() bool {
+	if elapsed := time.Since(m.looked); elapsed >= strainTime {
+		lost := m.Store.Lost()
+		m.strained, m.lost, m.looked = lost-m.lost > elapsed/strainShare, lost, time.Now()
+	}
+	return m.strained
+}
+
+func (m *mover) start(ctx context.Context, move balance.Move) {
+	ctx, cancel := context.WithCancel(ctx)
+	m.running[move.Range.Id] = runningMove{move, cancel}
+	go func() {
+		defer cancel()
+		m.ended <- endedMove{move, m.carryOut(ctx, move)}
+	}()
+}
+
+func (m *mover) carryOut(ctx context.Context, move balance.Move) error {
+	if err := m.lend(ctx, move.Range, move.Via); err != nil {
+		return err
+	}
+	if move.ChangesReplicas() {
+		change := &wire.ChangeReplicas{Add: move.Add, Remove: move.Remove, Generation: move.Range.Generation}
+		if _, err := m.ask(ctx, replicaMoveTimeout, &wire.Request{Key: move.Range.Start, ChangeReplicas: change}); err != nil {
+			return err
+		}
+	}
+	return m.lend(ctx, move.Range, move.LeaseTo)
+}
+
+// lend moves a range's lease to a store, if one is named.
+func (m *mover) lend(ctx context.Context, d *wire.Descriptor, to wire.StoreID) (err error) {
+	if to != 0 {
+		_, err = m.ask(ctx, leaseMoveTimeout, &wire.Request{Key: d.Start, TransferLease: &wire.TransferLease{Store: to, Automatic: true}})
+	}
+	return err
+}
+
+func (m *mover) end(move endedMove) {
+	delete(m.running, move.Range.Id)
+	m.planner.Done(time.Since(m.started), move.Move, move.err == nil)
+	// Moves are many, and failures usual: any other change of the range refuses them.
+	m.Logger.LogAttrs(context.Background(), slog.LevelDebug, "move ended",
+		slog.Uint64("range", move.Range.Id), slog.String("why", move.Why), slog.Any("error", move.err),
+		node("lease_to", move.LeaseTo), node("add", move.Add), node("remove", move.Remove))
+}
+
+// node is a log attribute that is left out if there is no store.
+func node(name string, store wire.StoreID) slog.Attr {
+	if store == 0 {
+		return slog.Attr{}
+	}
+	return slog.Uint64(name, uint64(wire.NodeOf(store)))
+}

@@ -1,0 +1,99 @@
+// Package splitmerge makes the changes to ranges that take many requests: merges, and splits in bulk.
+// The ranges check each step, so a caller that stops halfway, or works from old news, does no harm.
+package splitmerge
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/placement/balance"
+)
+
+const (
+	// maxRefusals bounds the steps that may fail because a range changed meanwhile, and maxSteps all of them.
+	maxRefusals = 20
+	maxSteps    = 400
+	retryPause  = 50 * time.Millisecond
+)
+
+// Router sends requests to ranges' holders.
+type Router interface {
+	Do(context.Context, *wire.Request) (*wire.Response, error)
+	Cut(ctx context.Context, key []byte, pinned bool) error
+}
+
+// pursue sends the requests that next returns until it is done. A nil request means to look again later.
+func pursue(ctx context.Context, router Router, next func() (req *wire.Request, done bool, err error)) error {
+	refusals := 0
+	for range maxSteps {
+		req, done, err := next()
+		if done || err != nil {
+			return err
+		}
+		if req != nil {
+			if _, err = router.Do(ctx, req); err == nil {
+				continue
+			}
+			if refusals++; refusals == maxRefusals || !api.HasCode(err, api.Code_REFUSED) {
+				return err
+			}
+		}
+		pace.Sleep(ctx, retryPause)
+	}
+	return api.Errorf(api.Code_REFUSED, "the ranges keep changing their replicas; try again once they have settled")
+}
+
+func describe(ctx context.Context, router Router, key []byte) (*wire.Route, error) {
+	resp, err := router.Do(ctx, &wire.Request{Key: key, Describe: &wire.Describe{}})
+	if err != nil {
+		return nil, err
+	}
+	return resp.Routes[0], nil
+}
+
+// towards returns the next request that brings a range's replicas to the stores, or nil if it must wait.
+func towards(r *wire.Route, stores []wire.StoreID) (req *wire.Request, arrived bool) {
+	d := r.Range
+	// A change that met a lease move may have left its learner, which would stay for seconds unless it is used.
+	if slices.ContainsFunc(d.Replicas, func(r *wire.Replica) bool {
+		return r.Role != wire.Replica_VOTER && (r.Role != wire.Replica_LEARNER || !slices.Contains(stores, r.Store))
+	}) {
+		return nil, false
+	}
+	var shared, absent, learner wire.StoreID
+	for _, store := range slices.Backward(stores) {
+		switch replica := d.ReplicaOn(store); {
+		case replica == nil:
+			absent = store
+		case replica.Role == wire.Replica_LEARNER:
+			learner = store
+		default:
+			shared = store
+		}
+	}
+	change := &wire.ChangeReplicas{Add: cmp.Or(learner, absent), Generation: d.Generation}
+	for _, replica := range d.Replicas {
+		if !slices.Contains(stores, replica.Store) && replica.Store != r.Holder {
+			change.Remove = replica.Store
+		}
+	}
+	switch {
+	case shared != 0 && !slices.Contains(stores, r.Holder):
+		// A holder cannot be removed.
+		return lend(d, shared), false
+	case change.Add == 0 && change.Remove == 0:
+		return nil, true
+	case change.Add == 0 && len(d.Replicas) <= balance.Replicas:
+		return nil, false // There are too few stores, and the range must keep its replicas.
+	}
+	return &wire.Request{Key: d.Start, ChangeReplicas: change}, false
+}
+
+func lend(d *wire.Descriptor, to wire.StoreID) *wire.Request {
+	return &wire.Request{Key: d.Start, TransferLease: &wire.TransferLease{Store: to, Automatic: true}}
+}

@@ -1,0 +1,203 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/client/apijson"
+)
+
+// upkeepCommands are the subcommands of backup that look after chains.
+func upkeepCommands(a *app) []*cobra.Command {
+	schedule := &cobra.Command{Use: "schedule", Short: "Have the cluster make backups by itself"}
+	schedule.AddCommand(scheduleSetCommand(a), scheduleListCommand(a), scheduleRemoveCommand(a))
+	return []*cobra.Command{schedule, backupCompactCommand(a), backupExpireCommand(a), backupReleaseCommand(a)}
+}
+
+func scheduleSetCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "set URL",
+		Short: "Make or replace a URL's schedule",
+		Long: `Back up to a URL now and then regularly. A new chain, with the old one's scope, starts when the
+full backup is old enough or its chain cannot be continued. A failed backup is tried again within a minute.`,
+		Example: "  waybill backup schedule set s3://backups/ledger --every 1h --full-every 168h",
+		Args:    cobra.ExactArgs(1),
+	}
+	keys, every, fullEvery := addOptionalSpanFlags(cmd), time.Hour, 168*time.Hour
+	cmd.Flags().Var((*positiveDuration)(&every), "every", "the time between backups")
+	cmd.Flags().Var((*positiveDuration)(&fullEvery), "full-every", "the time between full backups")
+	cmd.RunE = a.request(changing(func(ctx context.Context, db *waybill.DB, args []string) error {
+		s, err := db.SetBackupSchedule(ctx, waybill.BackupSchedule{URL: args[0], Every: every, FullEvery: fullEvery, Span: keys()})
+		if err != nil {
+			return err
+		}
+		return a.print(scheduleObject(s), "backing up to %s every %v, in full every %v, starting now", s.URL, s.Every, s.FullEvery)
+	}))
+	return cmd
+}
+
+func scheduleListCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List the schedules, each with its latest backup",
+		Example: "  waybill backup schedule list",
+		Args:    cobra.NoArgs,
+		RunE: a.request(func(ctx context.Context, db *waybill.DB, _ []string) error {
+			schedules, err := db.BackupSchedules(ctx)
+			if err != nil {
+				return err
+			}
+			table := a.table("URL", "EVERY", "FULL EVERY", "NEXT", "LAST")
+			for _, s := range schedules {
+				last := "none"
+				if s.Last != nil {
+					if last = fmt.Sprintf("job %s %s", s.Last.ID, s.Last.State); s.Last.Err != nil {
+						last += ": " + s.Last.Err.Error()
+					}
+				}
+				if err := table.row(scheduleObject(s), s.URL, s.Every, s.FullEvery, s.Next.Time().Format(time.RFC3339), last); err != nil {
+					return err
+				}
+			}
+			return table.flush()
+		}),
+	}
+}
+
+func scheduleObject(s waybill.BackupSchedule) apijson.Object {
+	o := apijson.Object{}.With("url", s.URL).With("every", s.Every.String()).With("full_every", s.FullEvery.String()).With("next", s.Next)
+	if s.Span != nil {
+		o = o.With("span", apijson.Span(s.Span.From, s.Span.To))
+	}
+	if s.Last != nil {
+		o = o.With("last", jobObject(*s.Last))
+	}
+	return o
+}
+
+func scheduleRemoveCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "remove URL",
+		Short:   "End a URL's schedule",
+		Long:    `End a URL's schedule. Its backups stay, and so does their hold on history until "backup release".`,
+		Example: "  waybill backup schedule remove s3://backups/ledger",
+		Args:    cobra.ExactArgs(1),
+		RunE: a.request(changing(func(ctx context.Context, db *waybill.DB, args []string) error {
+			removed, err := db.RemoveBackupSchedule(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			return a.print(apijson.Object{}.With("removed", removed), "%s", either(removed, "removed the schedule", "this URL has no schedule"))
+		})),
+	}
+}
+
+func backupReleaseCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "release URL",
+		Short: "End a chain's hold on the cluster's history",
+		Long: `Let the cluster collect the history that it keeps for the chain's next link. The backup stays.
+Once that history is gone, only a full backup can follow. A new link, scheduled or not, renews the hold.`,
+		Example: "  waybill backup release s3://backups/ledger",
+		Args:    cobra.ExactArgs(1),
+		RunE: a.request(changing(func(ctx context.Context, db *waybill.DB, args []string) error {
+			released, err := db.ReleaseBackup(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			return a.print(apijson.Object{}.With("released", released), "%s",
+				either(released, "released the chain's hold on history", "no history is held for this URL; `waybill status` lists the chains"))
+		})),
+	}
+}
+
+func backupCompactCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "compact URL",
+		Short:   "Add merged links, so that restores read less",
+		Long:    "Add merged links to the newest chain. Nothing is removed, so every time stays restorable.",
+		Example: "  waybill backup compact s3://backups/ledger",
+		Args:    cobra.ExactArgs(1),
+	}
+	detach := addDetachFlag(cmd)
+	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, args []string) error {
+		id, err := db.StartCompaction(ctx, args[0])
+		if err != nil || *detach {
+			return a.printDetached(id, err)
+		}
+		watch, done := a.jobProgress()
+		c, err := db.WaitCompaction(ctx, id, watch)
+		if done(); err != nil {
+			return err
+		}
+		return a.print(apijson.Object{}.With("job", id).With("chain", c.Chain).With("merged", c.Merged).With("bytes", c.Bytes).With("reads", c.Reads),
+			"merged links added to chain %d: %d (%d bytes); links that a restore of its end reads: %d", c.Chain, c.Merged, c.Bytes, c.Reads)
+	})
+	return cmd
+}
+
+func backupExpireCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "expire URL --before T",
+		Short: "Delete what only older times need",
+		Long: `Delete the chains that end before T, and the objects that failed backups left. In the chain that holds
+T, the links that end by T are merged into one and then deleted, which writes about as much as a full
+backup. Every time from T on stays restorable, and whatever a running job uses stays too.
+Without --yes, only show what would go.`,
+		Example: "  waybill backup expire s3://backups/ledger --before -720h --yes",
+		Args:    cobra.ExactArgs(1),
+	}
+	before := addTimeFlag(cmd, "before", "the oldest time to keep")
+	_ = cmd.MarkFlagRequired("before")
+	yes := cmd.Flags().Bool("yes", false, "delete, and do not only preview")
+	detach := addDetachFlag(cmd)
+	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, args []string) error {
+		id, err := db.StartExpiry(ctx, args[0], waybill.ExpireOptions{Before: before.at, Apply: *yes})
+		if err != nil || *detach {
+			return a.printDetached(id, err)
+		}
+		watch, done := a.jobProgress()
+		x, err := db.WaitExpiry(ctx, id, watch)
+		if done(); err != nil {
+			return err
+		}
+		return a.printExpired(x, *yes)
+	})
+	return cmd
+}
+
+func (a *app) printExpired(x waybill.Expired, applied bool) error {
+	lines := []string{fmt.Sprintf("%s %d files (%d bytes); chains: %s",
+		either(applied, "deleted", "would delete"), x.Objects, x.Bytes, either(len(x.Chains) > 0, fmt.Sprint(x.Chains), "none"))}
+	var base any
+	if l := x.Base; l != nil {
+		base = linkObject(*l)
+		lines = append(lines, fmt.Sprintf("%s the links of chain %d up to %d into one%s",
+			either(applied, "merged", "would merge"), l.Chain, l.Link, either(applied, fmt.Sprintf(" (%d bytes)", l.Bytes), "")))
+	}
+	if len(x.InUse) > 0 {
+		lines = append(lines, fmt.Sprintf("chains kept for running jobs: %v", x.InUse))
+	}
+	windows := []apijson.Object{}
+	for _, w := range x.Windows {
+		windows = append(windows, apijson.Window(uint64(w.Start), uint64(w.End)))
+		lines = append(lines, fmt.Sprintf("still restorable: %s to %s", showTime(w.Start), showTime(w.End)))
+	}
+	if !applied && x.Objects > 0 {
+		lines = append(lines, "nothing was deleted: add --yes to do so")
+	}
+	return a.print(apijson.Object{}.With("applied", applied).With("chains", append([]uint32{}, x.Chains...)).With("in_use", append([]uint32{}, x.InUse...)).
+		With("base", base).With("objects", x.Objects).With("bytes", x.Bytes).With("windows", windows), "%s", strings.Join(lines, "\n"))
+}
+
+func either(condition bool, then, otherwise string) string {
+	if condition {
+		return then
+	}
+	return otherwise
+}

@@ -1,0 +1,149 @@
+package cli_test
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/network/auth"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+)
+
+// secured is a cluster with TLS, and a directory of certificates for each role.
+type secured struct {
+	shell
+	cluster *servertest.Cluster
+	http    string
+	dirs    map[string]string
+}
+
+func startSecured(t *testing.T) *secured {
+	s := &secured{shell: silentShell(t), dirs: map[string]string{"admin": t.TempDir()}}
+	s.ok("cert", "create", "--certs-dir", s.dirs["admin"])
+	for _, role := range []string{"read", "write", "node"} {
+		s.dirs[role] = t.TempDir()
+		s.ok("cert", "create", "--certs-dir", s.dirs["admin"], "--role", role, "--out", s.dirs[role])
+		require.NoFileExists(t, filepath.Join(s.dirs[role], "ca.key"))
+	}
+	s.cluster = servertest.Start(t, 3, func(cfg *server.Config) {
+		var err error
+		cfg.Certs, err = auth.Load(s.dirs["node"], auth.NodeName)
+		require.NoError(t, err)
+		cfg.HTTP, err = net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		s.http = cfg.HTTP.Addr().String()
+	})
+	s.endpoints = strings.Join(s.cluster.Endpoints(), ",")
+	return s
+}
+
+func (s *secured) as(role string, args ...string) []string {
+	return append(args, "--certs-dir", s.dirs[role])
+}
+
+func TestRolesOnTheCommandLine(t *testing.T) {
+	s := startSecured(t)
+	s.ok(s.as("admin", "range", "split", "m")...)
+	s.ok(s.as("write", "put", "k", "v", "--id", "first")...)
+	require.Equal(t, "v", s.fields(s.as("read", "get", "k")...)["value"])
+	s.ok(s.as("read", "scan")...)
+	s.ok(s.as("read", "status")...)
+	s.ok(s.as("node", "status")...)
+
+	s.fails(1, "permission_denied", s.as("read", "put", "k", "other")...)
+	s.fails(1, "permission_denied", s.as("write", "range", "split", "c")...)
+	s.fails(1, "permission_denied", s.as("write", "settings", "set", "history", "1h")...)
+	require.Contains(t, s.fails(1, "unavailable", "get", "k", "--timeout", "2s"), "--certs-dir")
+
+	s.dirs["stranger"] = t.TempDir()
+	s.ok(s.as("stranger", "cert", "create")...)
+	require.Contains(t, s.fails(1, "unavailable", s.as("stranger", "get", "k", "--timeout", "2s")...), "unknown authority")
+	s.fails(1, "invalid", "get", "k", "--certs-dir", t.TempDir())
+	s.fails(1, "invalid", s.as("read", "cert", "create", "--role", "admin")...)
+	s.fails(2, "invalid", s.as("admin", "cert", "create", "--role", "root")...)
+}
+
+func TestAdministratorCannotActAsANode(t *testing.T) {
+	s := startSecured(t)
+	config, err := waybill.LoadCerts(s.dirs["admin"])
+	require.NoError(t, err)
+	address, options := s.cluster.Endpoints()[0], rpc.Options{TLS: config}
+	for _, kind := range []rpc.Kind{rpc.NodeRequests, rpc.PeerMessages, rpc.PeerSnapshot} {
+		stream, err := rpc.OpenStream(t.Context(), address, kind, options)
+		require.NoError(t, err)
+		_, err = stream.RecvFrame()
+		require.True(t, api.HasCode(err, api.Code_PERMISSION_DENIED), err)
+		stream.Close()
+	}
+	conn, err := rpc.Dial(address, options)
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = wire.NewEnrolmentClient(conn).Join(t.Context(), &wire.JoinRequest{})
+	require.True(t, api.HasCode(err, api.Code_PERMISSION_DENIED), err)
+}
+
+// status makes a request as a program that checks the host's name would.
+func (s *secured) status(role, method, path, body string) int {
+	bundle, err := os.ReadFile(filepath.Join(s.dirs["admin"], "ca.crt"))
+	require.NoError(s.t, err)
+	config := &tls.Config{RootCAs: x509.NewCertPool()}
+	config.RootCAs.AppendCertsFromPEM(bundle)
+	if dir := s.dirs[role]; dir != "" {
+		own, err := tls.LoadX509KeyPair(filepath.Join(dir, "client.crt"), filepath.Join(dir, "client.key"))
+		require.NoError(s.t, err)
+		config.Certificates = []tls.Certificate{own}
+	}
+	req, err := http.NewRequestWithContext(s.t.Context(), method, "https://"+s.http+path, strings.NewReader(body))
+	require.NoError(s.t, err)
+	req.Header.Set("Content-Type", "application/json")
+	response, err := (&http.Transport{TLSClientConfig: config, DisableKeepAlives: true}).RoundTrip(req)
+	require.NoError(s.t, err)
+	require.NoError(s.t, response.Body.Close())
+	return response.StatusCode
+}
+
+func TestRolesOverHTTP(t *testing.T) {
+	s := startSecured(t)
+	roles := []string{"none", "read", "write", "admin"}
+	for _, route := range []struct {
+		least              int
+		method, path, body string
+	}{
+		{0, "GET", "/ready", ""},
+		{2, "POST", "/v1/txn", `{"then":[{"put":{"key":"k","value":"v"}}]}`},
+		{1, "POST", "/v1/get", `{"key":"k"}`},
+		{1, "GET", "/metrics", ""},
+		{1, "GET", "/jobs", ""},
+		{3, "GET", "/debug/pprof/", ""},
+	} {
+		for i, role := range roles {
+			want := http.StatusOK
+			if i < route.least {
+				want = http.StatusForbidden
+			}
+			require.Equal(t, want, s.status(role, route.method, route.path, route.body), "%s as %s", route.path, role)
+		}
+	}
+}
+
+func TestAuthorityIsReplacedWithoutARestart(t *testing.T) {
+	s := startSecured(t)
+	s.ok(s.as("write", "put", "k", "v")...)
+	s.dirs["next"] = t.TempDir()
+	s.ok(s.as("next", "cert", "create")...)
+	s.ok(s.as("next", "cert", "create", "--role", "node", "--out", s.dirs["node"])...)
+	require.Equal(t, "v", s.fields(s.as("next", "get", "k")...)["value"])
+	s.fails(1, "unavailable", s.as("write", "get", "k", "--timeout", "500ms")...)
+}

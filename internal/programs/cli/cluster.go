@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+func clusterCommands(a *app) []*cobra.Command {
+	node := &cobra.Command{Use: "node", Short: "Show, drain and remove nodes"}
+	node.AddCommand(nodeListCommand(a), drainCommand(a), undrainCommand(a), decommissionCommand(a))
+	return []*cobra.Command{initCommand(a), statusCommand(a), node, settingsCommand(a)}
+}
+
+func initCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "init",
+		Short: "Found a cluster on nodes that have just been started",
+		Long: `Found a cluster on the first endpoint that answers. The nodes that list it in --join then join.
+Returns once every range has three replicas, or one for each node in that node's join list.
+Refused if that node, or any node in its join list that answers, already has a cluster.
+If the list names other nodes, it first waits for one of them to answer.`,
+		Example: "  waybill init --endpoints 127.0.0.1:7400",
+		Args:    cobra.NoArgs,
+		RunE: a.local(func(ctx context.Context, _ []string) error {
+			endpoints, err := a.endpoints()
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(ctx, a.requestTimeout())
+			defer cancel()
+			options, err := a.clientOptions()
+			if err != nil {
+				return err
+			}
+			cluster, err := waybill.Init(ctx, endpoints, options...)
+			if err != nil {
+				return err
+			}
+			return a.print(map[string]string{"cluster": cluster}, "initialised cluster %s", cluster)
+		}),
+	}
+}
+
+func statusCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "status",
+		Short:   "Check every node and range, and exit 1 if anything is wrong",
+		Example: "  waybill status\n  until waybill status; do sleep 1; done",
+		Args:    cobra.NoArgs,
+		RunE: a.request(func(ctx context.Context, db *waybill.DB, _ []string) error {
+			status, err := db.Status(ctx)
+			if err != nil {
+				return err
+			}
+			if err := a.print(status, "%s", showStatus(status)); err != nil || status.Healthy {
+				return err
+			}
+			return api.Errorf(api.Code_UNAVAILABLE, "the cluster is not healthy")
+		}),
+	}
+}
+
+func showStatus(s waybill.Status) string {
+	verdict, live, skewed, fullest := "healthy", 0, 0, uint64(0)
+	if !s.Healthy {
+		verdict = "not healthy"
+	}
+	for _, n := range s.Nodes {
+		if fullest = max(fullest, diskPercent(n)); n.Live {
+			live++
+		}
+		if n.Live && n.ClockBad {
+			skewed++
+		}
+	}
+	var b strings.Builder
+	fmt.Fprintf(&b, "Cluster %s is %s.\n", s.Cluster, verdict)
+	fmt.Fprintf(&b, "  nodes:   %d of %d live\n", live, len(s.Nodes))
+	fmt.Fprintf(&b, "  ranges:  %d, with %d unavailable and %d short of replicas\n", s.Ranges, s.UnavailableRanges, s.UnderReplicatedRanges)
+	fmt.Fprintf(&b, "  clocks:  %d of %d within %v of the others\n", live-skewed, live, hlc.MaxOffset)
+	fmt.Fprintf(&b, "  disks:   the fullest is at %d%%", fullest)
+	for _, problem := range s.Problems {
+		b.WriteString("\nProblem: " + problem)
+	}
+	for _, note := range s.Notes {
+		b.WriteString("\nNote: " + note)
+	}
+	return b.String()
+}
+
+func diskPercent(n waybill.Node) uint64 { return 100 * n.DiskUsedBytes / max(n.DiskTotalBytes, 1) }
+
+func nodeState(n waybill.Node) string {
+	switch {
+	case !n.Live:
+		return "away"
+	case n.Decommissioning:
+		return "decommissioning"
+	case n.Draining:
+		return "draining"
+	}
+	return "live"
+}
+
+func nodeListCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List the nodes, with their replicas and leases",
+		Example: "  waybill node list --json",
+		Args:    cobra.NoArgs,
+		RunE: a.request(func(ctx context.Context, db *waybill.DB, _ []string) error {
+			nodes, err := db.Nodes(ctx)
+			if err != nil {
+				return err
+			}
+			t := a.table("ID", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEASES", "DATA", "REQUESTS/S", "DISK", "CPU")
+			for _, n := range nodes {
+				disk, cpu := fmt.Sprintf("%d%%", diskPercent(n)), fmt.Sprintf("%.1fs", n.CPUSeconds)
+				if err := t.row(n, n.ID, n.Address, n.Zone, nodeState(n), n.Replicas, n.Leases, humanize.IBytes(n.Bytes), n.RequestsPerS, disk, cpu); err != nil {
+					return err
+				}
+			}
+			return t.flush()
+		}),
+	}
+}

@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/client/apijson"
+)
+
+// spanFlags is a command's SPAN: --prefix, or --from and --to.
+type spanFlags struct{ prefix, from, to string }
+
+// addSpanFlags gives cmd a SPAN. A contradictory one is refused before the command runs.
+func addSpanFlags(cmd *cobra.Command) *spanFlags {
+	f := &spanFlags{}
+	f.addStart(cmd)
+	cmd.Flags().StringVar(&f.to, "to", "", "only keys before `K`")
+	cmd.PreRunE = func(*cobra.Command, []string) error { return f.check() }
+	return f
+}
+
+func (f *spanFlags) addStart(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.prefix, "prefix", "", "only keys that start with `P`")
+	cmd.Flags().StringVar(&f.from, "from", "", "only keys from `K` on")
+}
+
+func (f *spanFlags) check() error {
+	if f.prefix != "" && f.from+f.to != "" {
+		return usagef("give --prefix, or --from and --to, not both")
+	}
+	if f.to != "" && f.from > f.to {
+		return usagef("--from %q lies after --to %q", f.from, f.to)
+	}
+	return nil
+}
+
+// span returns the chosen keys; by default, all.
+func (f *spanFlags) span() waybill.Span {
+	if f.prefix != "" {
+		return waybill.Prefix(f.prefix)
+	}
+	return waybill.Between(f.from, f.to)
+}
+
+// timeFlag is a time T: a decimal timestamp, RFC 3339, or a negative duration.
+type timeFlag struct {
+	// at is zero if the flag was not given, or was "latest".
+	at          waybill.Timestamp
+	given       bool
+	allowLatest bool
+}
+
+// addTimeFlag gives cmd a flag that takes a time.
+func addTimeFlag(cmd *cobra.Command, name, usage string) *timeFlag {
+	f := &timeFlag{}
+	cmd.Flags().Var(f, name, usage+": a timestamp, an RFC 3339 time, or a duration such as -5m")
+	return f
+}
+
+// orLatest lets the flag also take the word "latest".
+func (f *timeFlag) orLatest() *timeFlag {
+	f.allowLatest = true
+	return f
+}
+
+func (f *timeFlag) Set(text string) error {
+	f.given, f.at = true, 0
+	if f.allowLatest && text == "latest" {
+		return nil
+	}
+	at, err := apijson.ParseTime(text, time.Now())
+	f.at = waybill.Timestamp(at)
+	return err
+}
+
+func (f *timeFlag) Type() string { return "T" }
+
+func (f *timeFlag) String() string {
+	if f.at == 0 {
+		return ""
+	}
+	return f.at.String()
+}
+
+type positiveDuration time.Duration
+
+func (d *positiveDuration) Set(text string) error {
+	parsed, err := time.ParseDuration(text)
+	if err != nil || parsed <= 0 {
+		return errors.New("want a positive duration such as 500ms, 10s or 2m")
+	}
+	*d = positiveDuration(parsed)
+	return nil
+}
+
+func (d *positiveDuration) Type() string { return "DURATION" }
+
+func (d *positiveDuration) String() string {
+	if *d == 0 {
+		return ""
+	}
+	return time.Duration(*d).String()
+}

@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/client/apijson"
+	"github.com/tallowmere/waybill/internal/jobs/importer/source"
+)
+
+func importCommands(a *app) []*cobra.Command {
+	group := &cobra.Command{Use: "import", Short: "Load files of rows as one transaction"}
+	group.AddCommand(importRunCommand(a), &cobra.Command{
+		Use: "commit JOB", Short: "Commit a held import", Args: oneJob,
+		Example: "  waybill import commit 7546055405369590866",
+		RunE: a.job(withJob(func(ctx context.Context, db *waybill.DB, id waybill.JobID) error {
+			if _, err := db.CommitImport(ctx, id); err != nil {
+				return err
+			}
+			result, err := db.WaitImport(ctx, id, nil)
+			if err != nil {
+				return jobFailure(err)
+			}
+			return afterChange(a.printImport(result, waybill.ImportOptions{}))
+		})),
+	}, &cobra.Command{
+		Use: "abort JOB", Short: "Abort a running or held import, and wait until its rows are cleared", Args: oneJob,
+		Example: "  waybill import abort 7546055405369590866",
+		RunE: a.job(withJob(func(ctx context.Context, db *waybill.DB, id waybill.JobID) error {
+			if err := db.AbortImport(ctx, id); err != nil {
+				return err
+			}
+			return a.print(apijson.Object{}, "import %s aborted, and its rows cleared", id)
+		})),
+	})
+	return []*cobra.Command{group}
+}
+
+func importRunCommand(a *app) *cobra.Command {
+	var opts waybill.ImportOptions
+	cmd := &cobra.Command{
+		Use:   "run FILE...",
+		Short: "Import CSV or JSON Lines files, plain or gzip, local or at s3:// URLs",
+		Long: `Import CSV or JSON Lines files, plain or gzip, local or at s3:// URLs. The name - is standard input.
+
+Records have the fields key and value (or key_base64 and value_base64), in any order of keys.
+All rows appear at one timestamp, or none does. Reads, writes and other imports go on meanwhile,
+and --on-existing goes by the rows that are live when the import commits.`,
+		Example: `  waybill import run rows.csv more.jsonl.gz
+  waybill import run events.csv --key 'shipment/{id}/{seq}' --on-existing skip
+  waybill import run s3://drop/night.csv.gz --hold`,
+		Args: cobra.MinimumNArgs(1),
+		PreRunE: func(*cobra.Command, []string) error {
+			if opts.Delimiter == `\t` || opts.Delimiter == "tab" {
+				opts.Delimiter = "\t"
+			}
+			_, err := source.NewFormat(&api.ImportFormat{Syntax: opts.Format, KeyTemplate: opts.KeyTemplate, Delimiter: opts.Delimiter, Encoding: opts.Encoding})
+			return err
+		},
+		RunE: a.job(func(ctx context.Context, db *waybill.DB, files []string) error {
+			if i := slices.Index(files, "-"); i >= 0 {
+				files[i] = "/dev/stdin"
+			}
+			watch, done := a.jobProgress()
+			opts.Watch = watch
+			result, err := db.ImportFiles(ctx, files, opts)
+			done()
+			if err != nil {
+				return jobFailure(err)
+			}
+			return afterChange(a.printImport(result, opts))
+		}),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&opts.KeyTemplate, "key", "", "make keys from a `TEMPLATE` such as 'shipment/{id}', with each record as a JSON object for its value")
+	flags.Var(choice[waybill.OnExisting]{&opts.OnExisting, []string{
+		waybill.FailExisting: "fail", waybill.SkipExisting: "skip", waybill.ReplaceExisting: "replace",
+	}}, "on-existing", "what to do about a key that has a live row")
+	flags.Var(choice[waybill.OnDuplicate]{&opts.OnDuplicate, []string{
+		waybill.FailDuplicate: "fail", waybill.KeepFirst: "first", waybill.KeepLast: "last",
+	}}, "on-duplicate", "what to do about a key that the files hold more than once")
+	flags.BoolVar(&opts.Hold, "hold", false, "ingest the rows but leave the import undecided, for a day at most")
+	flags.BoolVar(&opts.DryRun, "dry-run", false, "check the files and count their rows, and change nothing")
+	flags.BoolVar(&opts.Detach, "detach", false, "print the job's ID and return once the cluster has all the input")
+	flags.StringVar(&opts.Format, "format", "", "`csv|jsonl` (default by each file's name, or else its start)")
+	flags.StringVar(&opts.Delimiter, "delimiter", "", "the `CHARACTER` between CSV fields (default the header's: comma, semicolon, tab or bar)")
+	flags.StringVar(&opts.Encoding, "encoding", "", "the files' encoding, by a `NAME` such as windows-1252 (default UTF-8, or UTF-16 by its byte-order mark)")
+	return cmd
+}
+
+func (a *app) printImport(r waybill.ImportResult, opts waybill.ImportOptions) error {
+	object := apijson.Object{}.With("job", r.Job)
+	if opts.Detach {
+		return a.print(object, "%s", r.Job)
+	}
+	object = object.With("rows", r.Rows).With("skipped", r.Skipped).With("duplicates", r.Duplicates)
+	rows := fmt.Sprintf("%d rows", r.Rows)
+	if r.Skipped+r.Duplicates > 0 {
+		rows += fmt.Sprintf(" (leaving out %d existing and %d duplicate)", r.Skipped, r.Duplicates)
+	}
+	switch {
+	case r.Timestamp != 0:
+		return a.print(object.With("timestamp", r.Timestamp), "import %s committed %s at %s", r.Job, rows, showTime(r.Timestamp))
+	case opts.DryRun:
+		return a.print(object, "dry run: would import %s", rows)
+	default:
+		return a.print(object, "import %[1]s holds %[2]s, hidden until you run one of:\n"+
+			"  waybill import commit %[1]s\n  waybill import abort %[1]s", r.Job, rows)
+	}
+}
+
+// choice is a flag that takes one of some names, and sets that name's index.
+type choice[T ~int] struct {
+	value *T
+	names []string
+}
+
+func (c choice[T]) Set(text string) error {
+	i := slices.Index(c.names, text)
+	if i < 0 {
+		return fmt.Errorf("want one of %s", strings.Join(c.names, ", "))
+	}
+	*c.value = T(i)
+	return nil
+}
+
+func (c choice[T]) String() string { return c.names[*c.value] }
+func (c choice[T]) Type() string   { return strings.Join(c.names, "|") }

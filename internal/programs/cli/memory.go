@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/tallowmere/waybill/internal/base/pace"
+)
+
+const (
+	// A node's heap is usually small beside its caches, so collecting less often costs little memory and
+	// saves much CPU. But a build without cgo has Pebble's cache on the heap, and could not afford five of it.
+	mostGCPercent  = 400
+	leastGCPercent = 25
+	mostGarbage    = 1 << 30
+
+	trimPeriod = 5 * time.Second
+	// A process is idle while it allocates less than idleBytes in a period, and is trimmed once it
+	// keeps spareBytes more than it needs.
+	idleBytes  = 8 << 20
+	spareBytes = 48 << 20
+)
+
+// paceCollector bounds the garbage between collections, until ctx ends.
+func paceCollector(ctx context.Context) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for percent := 0; ctx.Err() == nil; pace.Sleep(ctx, pace.Coarse(time.Second)) {
+		metrics.Read(live)
+		// A change stops the world for a moment.
+		if wanted := gcPercentFor(live[0].Value.Uint64()); wanted != percent {
+			percent = wanted
+			debug.SetGCPercent(percent)
+		}
+	}
+}
+
+func gcPercentFor(live uint64) int {
+	return max(int(min(100*mostGarbage/max(live, 1), mostGCPercent)), leastGCPercent)
+}
+
+// trimWhenIdle gives memory back to the system while the node has nothing to do. The runtime would
+// keep several times the live heap for as long as it pleased.
+func trimWhenIdle(ctx context.Context) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	read := func() (allocated, kept uint64) {
+		metrics.Read(samples)
+		return samples[0].Value.Uint64(), samples[1].Value.Uint64() - samples[2].Value.Uint64()
+	}
+	var before, needed uint64
+	pace.Every(ctx, trimPeriod, func() {
+		allocated, kept := read()
+		if allocated-before >= idleBytes {
+			needed = 0
+		} else if kept > needed+spareBytes {
+			runtime.GC() // pooled buffers outlast one collection
+			debug.FreeOSMemory()
+			_, needed = read()
+		}
+		before = allocated
+	})
+}

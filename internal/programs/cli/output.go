@@ -1,0 +1,160 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/client/apijson"
+)
+
+const (
+	exitDone = iota
+	exitFailed
+	exitUsage
+	exitNotMet
+	exitUnknown
+)
+
+// print writes one result: object under --json, and otherwise the formatted line.
+func (a *app) print(object any, format string, args ...any) error {
+	if a.json {
+		return apijson.Write(a.stdout, object)
+	}
+	_, err := fmt.Fprintf(a.stdout, format+"\n", args...)
+	return err
+}
+
+// logf writes a notice to standard error.
+func (a *app) logf(format string, args ...any) {
+	if a.json {
+		_ = apijson.Write(a.stderr, map[string]string{"message": fmt.Sprintf(format, args...)})
+		return
+	}
+	fmt.Fprintf(a.stderr, format+"\n", args...)
+}
+
+// logger returns a server's log, which goes to standard error.
+func (a *app) logger(level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: func(_ []string, attr slog.Attr) slog.Attr {
+		// Pebble's errors would otherwise be printed with their stacks.
+		if err, ok := attr.Value.Any().(error); ok {
+			attr.Value = slog.StringValue(err.Error())
+		}
+		return attr
+	}}
+	if a.json {
+		return slog.New(slog.NewJSONHandler(a.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(a.stderr, options))
+}
+
+// table prints a list: one object a line under --json, and otherwise aligned columns.
+type table struct {
+	app     *app
+	columns *tabwriter.Writer
+}
+
+// table starts a list under the given headings. It appears in full once flushed.
+func (a *app) table(headings ...string) *table {
+	t := &table{app: a, columns: tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)}
+	if !a.json {
+		fmt.Fprintln(t.columns, strings.Join(headings, "\t"))
+	}
+	return t
+}
+
+func (t *table) row(object any, cells ...any) error {
+	if t.app.json {
+		return apijson.Write(t.app.stdout, object)
+	}
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		texts[i] = fmt.Sprint(cell)
+	}
+	_, err := fmt.Fprintln(t.columns, strings.Join(texts, "\t"))
+	return err
+}
+
+func (t *table) flush() error { return t.columns.Flush() }
+
+// usageError is a command line that makes no sense.
+type usageError struct{ error }
+
+// usagef returns an error that exits with the code for wrong usage.
+func usagef(format string, args ...any) error {
+	return usageError{api.Errorf(api.Code_INVALID, format, args...)}
+}
+
+func (e usageError) Unwrap() error { return e.error }
+
+// failure gives an error of any code the exit status of a plain failure.
+type failure struct{ error }
+
+func (e failure) Unwrap() error { return e.error }
+
+// afterChange takes the error from printing what a command has done. Exit code 1 would say that it did nothing.
+func afterChange(err error) error {
+	if err == nil {
+		return nil
+	}
+	return api.Errorf(api.Code_OUTCOME_UNKNOWN, "the command succeeded, but its result could not be printed: %v", err)
+}
+
+func exitCode(err error) int {
+	switch {
+	case errors.As(err, new(usageError)):
+		return exitUsage
+	case errors.As(err, new(failure)):
+		return exitFailed
+	}
+	switch api.AsError(err).Code {
+	case api.Code_NOT_FOUND, api.Code_CONDITION_FAILED:
+		return exitNotMet
+	case api.Code_OUTCOME_UNKNOWN:
+		return exitUnknown
+	default:
+		return exitFailed
+	}
+}
+
+// fail reports err on standard error and returns its exit code.
+func (a *app) fail(cmd *cobra.Command, err error) int {
+	code := exitCode(err)
+	if a.json {
+		_ = apijson.Write(a.stderr, apijson.Error(err))
+		return code
+	}
+	e := api.AsError(err)
+	if e.Code == api.Code_INTERNAL || code == exitUsage {
+		fmt.Fprintf(a.stderr, "waybill: %s\n", e.Message)
+	} else {
+		fmt.Fprintf(a.stderr, "waybill: %s: %s\n", e.Code.Name(), e.Message)
+	}
+	for _, w := range e.Windows {
+		fmt.Fprintf(a.stderr, "  covered: %s to %s\n", showTime(waybill.Timestamp(w.Start)), showTime(waybill.Timestamp(w.End)))
+	}
+	if code == exitUsage {
+		fmt.Fprintf(a.stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+	}
+	return code
+}
+
+// showTime gives a timestamp for people to read, in a form that they can also pass back.
+func showTime(t waybill.Timestamp) string {
+	return fmt.Sprintf("%s (%s)", t, t.Time().Format("2006-01-02T15:04:05.000Z"))
+}
+
+func asksForJSON(args []string) bool {
+	if end := slices.Index(args, "--"); end >= 0 {
+		args = args[:end]
+	}
+	return slices.Contains(args, "--json") || slices.Contains(args, "--json=true")
+}

@@ -1,0 +1,34 @@
+package cli_test
+
+import (
+	"io"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tallowmere/waybill/internal/programs/cli"
+)
+
+type fullDisk struct{}
+
+func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
+
+// Exit code 1 says that nothing was applied.
+func TestChangeThatCannotBePrintedIsNotReportedAsFailed(t *testing.T) {
+	s := clusterShell(t)
+	url, _ := backupBucket(t)
+	before := s.fields("put", "a", "1")["timestamp"]
+	held := s.jobFields(0, "import", "run", s.importFile("key,value\nb,1\n"), "--hold")["job"].(string)
+	for _, args := range [][]string{
+		{"put", "a", "2"},
+		{"import", "commit", held},
+		{"import", "run", s.importFile("key,value\nc,1\n")},
+		{"backup", "create", url},
+		{"restore", url, "--as-of", "latest", "--into-prefix", "old/"},
+		{"revert", "--prefix", "a", "--to", before},
+		{"backup", "create", url, "--detach"},
+	} {
+		assert.Equal(t, 4, cli.Run(t.Context(), append(args, "--endpoints", s.endpoints), nil, fullDisk{}, io.Discard), args)
+	}
+}

@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/apijson"
+	"github.com/tallowmere/waybill/internal/node/rescue"
+)
+
+func recoverCommands(a *app) []*cobra.Command {
+	group := &cobra.Command{
+		Use:   "recover",
+		Short: "Go on from the surviving replicas, after most were lost for good",
+		Long: `Go on from the surviving replicas of ranges that have lost their majority for good.
+
+This is a last resort: a write that only the lost nodes had is gone, even if it was acknowledged.
+If a lost node's disk can be started again, do that instead. Otherwise stop every surviving node,
+survey each, apply all the surveys to each, and start them again.`,
+	}
+	group.AddCommand(surveyCommand(a), recoverApplyCommand(a))
+	return []*cobra.Command{group}
+}
+
+func surveyCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "survey --store D",
+		Short:   "Describe a stopped node's replicas, as JSON for 'recover apply'",
+		Example: "  waybill recover survey --store ./n1 > n1.survey",
+		Args:    cobra.NoArgs,
+	}
+	store := cmd.Flags().String("store", "", "the node's directory `D`")
+	cobra.CheckErr(cmd.MarkFlagRequired("store"))
+	cmd.RunE = func(*cobra.Command, []string) error {
+		survey, err := rescue.Take(vfs.Default, *store)
+		if err != nil {
+			return err
+		}
+		return apijson.Write(a.stdout, survey)
+	}
+	return cmd
+}
+
+func recoverApplyCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "apply SURVEY... --store D --lost N,...",
+		Short: "Make a stopped node's store serve without the lost nodes",
+		Long: `List the ranges that cannot serve without the lost nodes, and what each will go on from.
+With --yes, do this store's share. Give every surviving node the same surveys, before starting any.`,
+		Example: "  waybill recover apply *.survey --store ./n1 --lost 2,3 --yes",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	store := cmd.Flags().String("store", "", "the node's directory `D`")
+	lost := cmd.Flags().UintSlice("lost", nil, "the numbers `N,...` of the nodes whose data is gone for good")
+	yes := cmd.Flags().Bool("yes", false, "change the store, and do not only preview")
+	cobra.CheckErr(cmd.MarkFlagRequired("store"))
+	cobra.CheckErr(cmd.MarkFlagRequired("lost"))
+	cmd.RunE = a.local(func(ctx context.Context, files []string) error {
+		plan, err := readPlan(files, *lost)
+		if err == nil && *yes {
+			err = plan.Apply(ctx, vfs.Default, *store)
+		}
+		if err != nil {
+			return err
+		}
+		defer a.logf("%s", either(*yes, "this store is done; start the nodes once all survivors are", "nothing was changed: add --yes to do so"))
+		return a.printPlan(plan)
+	})
+	return cmd
+}
+
+func readPlan(files []string, lost []uint) (*rescue.Plan, error) {
+	surveys := make([]*rescue.Survey, len(files))
+	for i, file := range files {
+		surveys[i] = &rescue.Survey{}
+		text, err := os.ReadFile(file)
+		if err == nil {
+			err = json.Unmarshal(text, surveys[i])
+		}
+		if err != nil {
+			return nil, api.Errorf(api.Code_INVALID, "%s is not the output of 'waybill recover survey': %v", file, err)
+		}
+	}
+	nodes := make([]uint32, len(lost))
+	for i, n := range lost {
+		nodes[i] = uint32(n)
+	}
+	return rescue.NewPlan(surveys, nodes)
+}
+
+func (a *app) printPlan(plan *rescue.Plan) error {
+	t := a.table("RANGE", "FROM", "TO", "NODE", "KEEPS")
+	for _, c := range plan.Changes {
+		object, from, to := apijson.Object{}.With("id", c.ID), "(system)", ""
+		if keys.Users.Covers(c.Span) {
+			start, end := keys.Bare(c.Span.Start), keys.Bare(c.Span.End)
+			object, from, to = append(object, apijson.Span(start, end)...), strconv.Quote(string(start)), strconv.Quote(string(end))
+		}
+		object, keeps := object.With("node", wire.NodeOf(c.Store)).With("empty", c.From == nil), "nothing: restore these keys from a backup"
+		if c.From != nil {
+			imports := []waybill.JobID{}
+			for _, id := range c.From.Imports {
+				imports = append(imports, waybill.JobID(id))
+			}
+			object = object.Time("last_write", c.From.Written).With("undecided_imports", imports)
+			keeps = "writes up to " + showTime(waybill.Timestamp(c.From.Written)) + either(len(imports) > 0, fmt.Sprint(", and the undecided imports ", imports), "")
+		}
+		if err := t.row(object, c.ID, from, to, wire.NodeOf(c.Store), keeps); err != nil {
+			return err
+		}
+	}
+	return t.flush()
+}

@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/client/apijson"
+)
+
+func restoreCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore URL --as-of T|latest",
+		Short: "Restore a backup's state at one time",
+		Long: `Restore the state at one time, without its history, into key space with no live rows.
+All rows appear at once, or none does. Without a span, the chain's whole scope is restored.`,
+		Example: `  waybill restore s3://backups/ledger --as-of latest
+  waybill restore s3://backups/ledger --as-of 2027-01-05T09:30:00Z --prefix shipment/ --into-prefix audit/`,
+		Args: cobra.ExactArgs(1),
+	}
+	keys, asOf := addOptionalSpanFlags(cmd), addArchiveTimeFlag(cmd, "as-of", "the time to restore, or latest")
+	_ = cmd.MarkFlagRequired("as-of")
+	intoPrefix := cmd.Flags().String("into-prefix", "", "put `P` before each key")
+	dryRun := cmd.Flags().Bool("dry-run", false, "read and check everything, and write nothing")
+	detach := addDetachFlag(cmd)
+	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, args []string) error {
+		id, err := db.StartRestore(ctx, args[0], waybill.RestoreOptions{AsOf: asOf(), Span: keys(), IntoPrefix: []byte(*intoPrefix), DryRun: *dryRun})
+		if err != nil || *detach {
+			return a.printDetached(id, err)
+		}
+		watch, done := a.jobProgress()
+		r, err := db.WaitRestore(ctx, id, watch)
+		if done(); err != nil {
+			return err
+		}
+		verb := "restored"
+		if *dryRun {
+			verb = "would restore"
+		}
+		return afterChange(a.print(apijson.Object{}.With("job", id).Time("as_of", uint64(r.AsOf)).With("rows", r.Rows).With("fingerprint", r.Sum),
+			"%s %d rows as of %s; fingerprint %s", verb, r.Rows, showTime(r.AsOf), r.Sum))
+	})
+	return cmd
+}

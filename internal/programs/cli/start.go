@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/network/auth"
+	"github.com/tallowmere/waybill/internal/node/server"
+)
+
+const (
+	// drainTimeout bounds how long a stopping node hands its leases off.
+	drainTimeout = 5 * time.Second
+	// A flush and a compaction would hold both threads of a two-core machine, and Go takes 10 ms to notice
+	// a request behind them. The kernel is quicker.
+	leastThreads = 4
+)
+
+// startFlags describes one node.
+type startFlags struct {
+	store, listen, http, advertise, zone, cache string
+	join                                        []string
+	insecure                                    bool
+	level                                       slog.Level
+}
+
+func startCommands(a *app) []*cobra.Command {
+	f := &startFlags{}
+	cmd := &cobra.Command{
+		Use:   "start --store D --listen A --join A,B,C",
+		Short: "Run one node",
+		Long: `Run one node until it is interrupted, and then hand its leases to other nodes.
+A node with an empty store waits for 'waybill init', or joins the cluster that --join leads to.`,
+		Example: "  waybill start --store ./n1 --listen 127.0.0.1:7400 --join 127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context(), a) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.store, "store", "", "the directory `D` for the node's data")
+	flags.StringVar(&f.listen, "listen", defaultEndpoint, "the address `A` for clients and other nodes")
+	flags.StringSliceVar(&f.join, "join", nil, "a few of the cluster's nodes, as `A,B,C`; may include this one")
+	flags.StringVar(&f.advertise, "advertise", "", "the address `A` at which others reach this node (default --listen)")
+	flags.StringVar(&f.zone, "zone", "", "the failure zone `Z`; a range's replicas go to different zones")
+	flags.StringVar(&f.http, "http", "", "the address `A` for the console, /ready, /metrics and the JSON API (default none)")
+	flags.StringVar(&f.cache, "cache", humanize.IBytes(server.DefaultCacheBytes), "the `SIZE` of the data caches")
+	flags.BoolVar(&f.insecure, "insecure", false, "listen beyond loopback without TLS or authentication")
+	flags.TextVar(&f.level, "log-level", slog.LevelInfo, "the least level to log: `debug|info|warn|error`")
+	cobra.CheckErr(cmd.MarkFlagRequired("store"))
+	return []*cobra.Command{cmd}
+}
+
+func (f *startFlags) run(ctx context.Context, a *app) error {
+	cfg, err := f.config(a)
+	if err != nil {
+		return err
+	}
+	if os.Getenv("GOMAXPROCS") == "" && runtime.NumCPU() < leastThreads {
+		runtime.GOMAXPROCS(leastThreads)
+	}
+	if os.Getenv("GOGC") == "" {
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		go paceCollector(ctx)
+		go trimWhenIdle(ctx)
+	}
+	node, err := server.Start(cfg)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-node.Done():
+	case <-ctx.Done():
+		cfg.Logger.Info("handing leases off before stopping")
+		draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+		defer cancel()
+		node.Drain(draining)
+	}
+	return node.Close()
+}
+
+func (f *startFlags) config(a *app) (cfg server.Config, err error) {
+	cache, err := humanize.ParseBytes(f.cache)
+	if err != nil || cache < 1<<20 || cache > 1<<50 {
+		return cfg, usagef("--cache %q is not a size from 1MiB up, such as 512MiB or 8GiB", f.cache)
+	}
+	if f.store == "" {
+		return cfg, usagef("--store names no directory")
+	}
+	if err := f.checkAddresses(); err != nil {
+		return cfg, err
+	}
+	cfg = server.Config{
+		Dir: f.store, Advertise: f.advertise, Join: f.join, Zone: f.zone, Insecure: f.insecure,
+		Logger: a.logger(f.level), Limits: server.Limits{CacheBytes: int64(cache)},
+	}
+	cfg.Fatal = func(err error) {
+		cfg.Logger.Error("the store cannot be written, so the node stops; free space or mend the disk, and start it again", "error", err)
+		os.Exit(exitFailed)
+	}
+	if a.certsDir != "" {
+		if cfg.Certs, err = auth.Load(a.certsDir, auth.NodeName); err != nil {
+			return cfg, err
+		}
+	}
+	if cfg.Listener, err = listenOn("--listen", f.listen); err != nil {
+		return cfg, err
+	}
+	if cfg.Advertise == "" {
+		cfg.Advertise = defaultAdvertise(f.listen, cfg.Listener.Addr(), f.join)
+	}
+	if f.http != "" {
+		if cfg.HTTP, err = listenOn("--http", f.http); err != nil {
+			cfg.Listener.Close()
+		}
+	}
+	return cfg, err
+}
+
+func (f *startFlags) checkAddresses() error {
+	addresses := []string{f.listen}
+	for i := range f.join {
+		f.join[i] = strings.TrimSpace(f.join[i])
+	}
+	for _, optional := range []string{f.advertise, f.http} {
+		if optional != "" {
+			addresses = append(addresses, optional)
+		}
+	}
+	for _, address := range append(addresses, f.join...) {
+		if !isHostPort(address) {
+			return usagef("the address %q is not HOST:PORT", address)
+		}
+	}
+	return nil
+}
+
+// listenOn waits a moment for an address in use, since a node that was just killed may still hold it.
+func listenOn(flag, address string) (net.Listener, error) {
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		listener, err := net.Listen("tcp", address)
+		if err == nil {
+			return listener, nil
+		}
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Since(began) > 2*time.Second {
+			return nil, api.Errorf(api.Code_REFUSED, "cannot use %s %s: %v", flag, address, err)
+		}
+	}
+}

@@ -1,0 +1,103 @@
+// Package driver connects the ledger's traffic to a Waybill cluster.
+package driver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"iter"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
+)
+
+// New returns the store in which each request is one call to the public client.
+func New(db *waybill.DB) ledger.Store { return driver{db} }
+
+type driver struct{ db *waybill.DB }
+
+func (d driver) Load(ctx context.Context, rows []ledger.Row) error {
+	_, err := d.db.Update(ctx, func(tx *waybill.Tx) error {
+		for _, row := range rows {
+			if err := tx.Put(row.Key, row.Value); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+func (d driver) Get(ctx context.Context, key []byte) (ledger.Row, error) {
+	row, err := d.db.GetRow(ctx, key)
+	if errors.Is(err, waybill.ErrNotFound) {
+		return ledger.Row{}, nil
+	}
+	return ledgerRow(row), err
+}
+
+func (d driver) Last(ctx context.Context, prefix []byte, n int, rows []ledger.Row) ([]ledger.Row, error) {
+	for row, err := range d.db.Scan(ctx, waybill.Prefix(prefix), waybill.Reverse(), waybill.Limit(n)) {
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, ledgerRow(row))
+	}
+	return rows, nil
+}
+
+func (d driver) Update(ctx context.Context, body func(ledger.Txn) error) (uint64, error) {
+	var last *waybill.Tx
+	timestamp, err := d.db.Update(ctx, func(tx *waybill.Tx) error {
+		last = tx
+		return body(txn{tx})
+	})
+	if errors.Is(err, waybill.ErrOutcomeUnknown) {
+		return 0, &ledger.Unknown{Settle: d.settler(last.ID())}
+	}
+	return uint64(timestamp), err
+}
+
+func (d driver) settler(id string) func(context.Context) (bool, uint64, error) {
+	return func(ctx context.Context) (bool, uint64, error) {
+		outcome, err := d.db.TxnStatus(ctx, id)
+		return outcome.Timestamp != 0, uint64(outcome.Timestamp), err
+	}
+}
+
+func (d driver) Scan(ctx context.Context, from, to []byte, visit func(ledger.Row)) error {
+	return Scanner(d.db, "")(ctx, from, to, visit)
+}
+
+// Scannable is a cluster, now or as of some time.
+type Scannable interface {
+	Scan(context.Context, waybill.Span, ...waybill.ScanOption) iter.Seq2[waybill.Row, error]
+}
+
+// Scanner reads the rows that have prefix before their keys, as if they had not.
+func Scanner(source Scannable, prefix string) ledger.Scanner {
+	return func(ctx context.Context, from, to []byte, visit func(ledger.Row)) error {
+		for row, err := range source.Scan(ctx, waybill.Between(prefix+string(from), prefix+string(to))) {
+			if err != nil {
+				return err
+			}
+			row.Key = bytes.TrimPrefix(row.Key, []byte(prefix))
+			visit(ledgerRow(row))
+		}
+		return nil
+	}
+}
+
+func ledgerRow(row waybill.Row) ledger.Row {
+	return ledger.Row{Key: row.Key, Value: row.Value, Timestamp: uint64(row.Timestamp)}
+}
+
+type txn struct{ *waybill.Tx }
+
+func (t txn) GetForUpdate(key []byte) ([]byte, error) {
+	value, err := t.Tx.GetForUpdate(key)
+	if errors.Is(err, waybill.ErrNotFound) {
+		return nil, nil
+	}
+	return value, err
+}

@@ -1,0 +1,40 @@
+package workload
+
+import (
+	"encoding/json"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
+)
+
+func TestNodeCPUAddsUpAcrossARestart(t *testing.T) {
+	cpu := nodeCPU{last: map[int]float64{}}
+	for _, seconds := range []float64{10, 12, 1, 3} {
+		cpu.observe(1, seconds)
+		cpu.observe(2, 5)
+	}
+	require.InDelta(t, 12+3+5, cpu.total, 1e-9)
+}
+
+func TestOnlyAFaultlessRunHasFigures(t *testing.T) {
+	r := &run{ledger: ledger.New(nil, ledger.Config{Prefix: "run/", Shipments: 6, Ranges: 6})}
+	r.report.Figures = &Figures{}
+	fields := func(err error) (fields map[string]any) {
+		text, err := json.Marshal(r.conclude(err))
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal(text, &fields))
+		return fields
+	}
+	for _, name := range []string{"violations", "row_ops_per_s", "row_ops_per_core_s", "read_p99_ms", "txn_p99_ms", "lease_moves", "restores_checked"} {
+		require.Contains(t, fields(nil), name)
+	}
+	require.NotContains(t, fields(errors.New("a backup failed")), "row_ops_per_s")
+
+	r.ledger.Violatef("a stale read")
+	require.NotContains(t, fields(nil), "row_ops_per_core_s")
+	require.EqualValues(t, 1, fields(nil)["violations"])
+	require.Contains(t, r.conclude(nil).String(), "a stale read")
+}

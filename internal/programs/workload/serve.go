@@ -1,0 +1,123 @@
+package workload
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
+	"github.com/tallowmere/waybill/internal/programs/workload/team"
+)
+
+const (
+	warmUp    = time.Second
+	trialTime = 3 * time.Second
+)
+
+// serve is the part of the run with traffic. Client 0 alone moves leases.
+func (r *run) serve(ctx context.Context) (err error) {
+	if err := r.team.Wait(ctx); err != nil {
+		return err
+	}
+	r.ledger.RestartHotSet()
+	r.moves = &mover{db: r.db, ledger: r.ledger}
+	if r.LeaseMoves > 0 && r.team.Index == 0 {
+		defer background(ctx, func(ctx context.Context) { r.moves.run(ctx, r.LeaseMoves) })()
+	}
+	if r.Rate == 0 {
+		return r.serveHighest(ctx)
+	}
+	if _, err := r.sendFor(ctx, r.Rate, min(warmUp, r.Duration)); err != nil {
+		return err
+	}
+	for _, rate := range append([]float64{r.Rate}, r.Then...) {
+		if r.report.Figures != nil {
+			r.report.Earlier = append(r.report.Earlier, *r.report.Figures)
+		}
+		if verdict, err := r.measure(ctx, rate); err != nil || verdict == ledger.Swamped {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) serveHighest(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	highest := ledger.HighestRate(ctx, func(rate float64) ledger.Verdict {
+		result, err := r.sendFor(ctx, rate, min(trialTime, r.Duration))
+		if err != nil {
+			fail(err)
+			return ledger.Swamped
+		}
+		r.Logf("trial at %.0f requests/s: p99 %v for reads, %v for transactions", rate, result.Calm.Read(99), result.Calm.Txn(99))
+		return result.Calm.Verdict()
+	})
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	for rate := range ledger.SlowerRates(highest) {
+		if verdict, err := r.measure(ctx, rate); err != nil || verdict == ledger.Within || !r.Quiet {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) sendFor(ctx context.Context, rate float64, duration time.Duration) (ledger.Result, error) {
+	return r.send(ctx, r.ledger.Prepare(rate), func(*ledger.Traffic) error { return pace.Wait(ctx, duration) })
+}
+
+// send has all clients send traffic until each has done some work, and merges their results.
+func (r *run) send(ctx context.Context, traffic *ledger.Traffic, meanwhile func(*ledger.Traffic) error) (ledger.Result, error) {
+	if err := r.team.Wait(ctx); err != nil {
+		return ledger.Result{}, err
+	}
+	err := meanwhile(traffic.Start(ctx))
+	if err == nil {
+		err = r.team.Wait(ctx)
+	}
+	mine := traffic.Stop()
+	if err != nil {
+		return mine, err
+	}
+	all, err := team.Gather(ctx, r.team, mine)
+	return ledger.Merge(all...), err
+}
+
+// measure runs the timed traffic and its events.
+func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict, err error) {
+	r.Logf("sending %.0f requests/s for %v", rate, r.Duration)
+	traffic := r.ledger.Prepare(rate)
+	if err := r.team.Wait(ctx); err != nil {
+		return 0, err
+	}
+	if r.cpu, err = startCPUMeter(ctx, r.db, r.cluster, r.team); err != nil {
+		return 0, err
+	}
+	defer background(ctx, r.cpu.keepSampling)()
+	var started time.Time
+	var moves moveCounts
+	result, err := r.send(ctx, traffic, func(traffic *ledger.Traffic) error {
+		started, moves = time.Now(), r.moves.since(moveCounts{})
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return pace.Wait(ctx, r.Duration) })
+		if !r.Quiet {
+			group.Go(func() error { return r.events(ctx, traffic) })
+		}
+		err := group.Wait()
+		moves = r.moves.since(moves)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	cpu, err := r.cpu.total(ctx)
+	r.report.LeaseMoves, r.report.LeaseMovesFailed, r.report.LeaseMovesRefused = moves.done, moves.failed, moves.refused
+	r.report.measured(rate, started, result, cpu)
+	r.Logf("%.0f requests/s on %.1f cores of nodes, %.0f lease moves/s: %v", r.report.RequestsPerSecond,
+		cpu.nodes/r.report.Seconds, r.report.LeaseMovesPerSecond, r.report.Service)
+	return result.Calm.Verdict(), err
+}

@@ -1,0 +1,264 @@
+package command
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// NewIngest returns the command's part that stores a block of an import's rows in s.
+func NewIngest(id uint64, s span.Span, block []byte) *Ingest {
+	return &Ingest{Import: id, Span: wire.NewSpan(s), Packed: s2.Encode(nil, block)}
+}
+
+// Block returns the rows to store.
+func (in *Ingest) Block() ([]byte, error) { return s2.Decode(nil, in.Packed) }
+
+// TableBytes returns the size of the table that ends an encoded command, or zero.
+func TableBytes(data []byte) int {
+	const tableField, smallestTable = 100, 512
+	for len(data) > smallestTable {
+		field, kind, n := protowire.ConsumeTag(data)
+		if n < 0 {
+			break
+		}
+		if data = data[n:]; field == tableField {
+			table, n := protowire.ConsumeBytes(data)
+			if n != len(data) {
+				break
+			}
+			return len(table)
+		}
+		if n = protowire.ConsumeFieldValue(field, kind, data); n < 0 {
+			break
+		}
+		data = data[n:]
+	}
+	return 0
+}
+
+// undecided returns the imports that have no outcome yet. A range remembers every import that has committed in
+// it, so requests must not walk them all: the undecided ones come first, and the others by ID.
+func (s *State) undecided() []*Import {
+	for i, imp := range s.Imports {
+		if !imp.Undecided() {
+			return s.Imports[:i]
+		}
+	}
+	return s.Imports
+}
+
+func (s *State) sortImports() {
+	rank := func(imp *Import) uint64 {
+		if imp.Undecided() {
+			return 0
+		}
+		return imp.Id
+	}
+	slices.SortStableFunc(s.Imports, func(a, b *Import) int { return cmp.Compare(rank(a), rank(b)) })
+}
+
+// Import returns what the range knows of an import, or nil.
+func (s *State) Import(id uint64) *Import {
+	undecided := s.undecided()
+	for _, imp := range undecided {
+		if imp.Id == id {
+			return imp
+		}
+	}
+	decided := s.Imports[len(undecided):]
+	if i, found := slices.BinarySearchFunc(decided, id, func(imp *Import, id uint64) int { return cmp.Compare(imp.Id, id) }); found {
+		return decided[i]
+	}
+	return nil
+}
+
+// HasPromised reports whether any request may have to wait for an import's outcome.
+func (s *State) HasPromised() bool { return slices.ContainsFunc(s.undecided(), (*Import).Promised) }
+
+// WithImport returns a copy of the state in which change was made to an import, new or known.
+func (s *State) WithImport(id uint64, change func(*Import)) *State {
+	next := s.CloneVT()
+	imp := next.Import(id)
+	if imp == nil {
+		imp = &Import{Id: id}
+		next.Imports = append(next.Imports, imp)
+	}
+	change(imp)
+	next.sortImports()
+	return next
+}
+
+// Committed returns the timestamp from which an import's rows are visible, or zero (I3).
+func (s *State) Committed(id uint64) hlc.Timestamp {
+	if imp := s.Import(id); imp != nil && imp.Phase == Import_COMMITTED {
+		return imp.Timestamp
+	}
+	return 0
+}
+
+// Undecided returns an import with no outcome yet that covers a key of [start, end) and matches, or nil.
+// An empty end means the one key at start.
+func (s *State) Undecided(start, end []byte, match func(*Import) bool) *Import {
+	for _, imp := range s.undecided() {
+		if match(imp) && imp.overlaps(start, end) {
+			return imp
+		}
+	}
+	return nil
+}
+
+// Awaits reports whether a request for [start, end) at ts must wait for an import's outcome, should it
+// touch one of its rows (I2).
+func (s *State) Awaits(start, end []byte, ts hlc.Timestamp) bool {
+	for _, imp := range s.undecided() {
+		if imp.Phase == Import_PROMISED && imp.Timestamp <= ts && imp.overlaps(start, end) {
+			return true
+		}
+	}
+	return false
+}
+
+// StoredAbove returns a timestamp above which every version is stored that has appeared since ts. That is
+// ts itself, unless an import has committed since.
+func (s *State) StoredAbove(ts hlc.Timestamp) hlc.Timestamp {
+	above := ts
+	for _, imp := range s.Imports {
+		if imp.Learnt > ts {
+			above = min(above, imp.Opened-1)
+		}
+	}
+	return above
+}
+
+// Occupant returns the undecided import that is about to store its rows at ts, or nil.
+func (s *State) Occupant(ts hlc.Timestamp) *Import {
+	for _, imp := range s.undecided() {
+		if imp.Timestamp == ts && !imp.Promised() {
+			return imp
+		}
+	}
+	return nil
+}
+
+// ClearedSince cuts a leading piece off within, such that either all of its keys or none had their
+// history physically changed after ts, and says which (B5).
+func (s *State) ClearedSince(ts hlc.Timestamp, within span.Span) (piece span.Span, cleared bool) {
+	var stamped []span.Span
+	for _, imp := range s.Imports {
+		if imp.Cleared > ts {
+			stamped = append(stamped, setOf(imp.Stamped)...)
+		}
+	}
+	gaps := span.NewSet(stamped...).Gaps(within)
+	switch {
+	case len(gaps) == 0:
+		return within, true
+	case bytes.Equal(gaps[0].Start, within.Start):
+		return gaps[0], false
+	default:
+		return span.Span{Start: within.Start, End: gaps[0].Start}, true
+	}
+}
+
+// Undecided reports whether the range has yet to learn the import's outcome.
+func (imp *Import) Undecided() bool {
+	return imp.Phase != Import_COMMITTED && imp.Phase != Import_FENCED
+}
+
+// Promised reports whether requests wait for the import's outcome.
+func (imp *Import) Promised() bool { return imp.Phase == Import_PROMISED }
+
+// Reserves reports whether the import keeps all other writers out of its spans while it is undecided.
+func (imp *Import) Reserves() bool { return imp.OnExisting == wire.ImportStep_RESERVE }
+
+// Enter starts a phase at ts.
+func (imp *Import) Enter(phase Import_Phase, ts hlc.Timestamp) {
+	imp.Phase, imp.Timestamp = phase, ts
+	switch phase {
+	case Import_OPEN:
+		imp.Opened = ts
+	case Import_CLOSED:
+		imp.Closed = ts
+	default:
+	}
+}
+
+// Covered returns the keys of this range among which the import may have rows. The import may be nil.
+func (imp *Import) Covered() span.Set { return setOf(imp.GetSpans()) }
+
+// Cover adds to the import's keys.
+func (imp *Import) Cover(s span.Span) { imp.Spans = spansOf(append(imp.Covered(), clone(s))) }
+
+// Uncover notes that none of the import's rows is left in s.
+func (imp *Import) Uncover(s span.Span) {
+	var left []span.Span
+	for _, covered := range imp.Covered() {
+		left = append(left, span.Set{clone(s)}.Gaps(covered)...)
+	}
+	imp.Spans = spansOf(left)
+}
+
+// Stamp makes the first link that ends at or after ts introduce s again (B5).
+func (imp *Import) Stamp(s span.Span, ts hlc.Timestamp) {
+	imp.Stamped, imp.Cleared = spansOf(append(setOf(imp.Stamped), clone(s))), ts
+}
+
+func clone(s span.Span) span.Span {
+	return span.Span{Start: bytes.Clone(s.Start), End: bytes.Clone(s.End)}
+}
+
+func setOf(spans []*wire.Span) (set span.Set) {
+	for _, s := range spans {
+		set = append(set, s.Span())
+	}
+	return set
+}
+
+func spansOf(parts []span.Span) (spans []*wire.Span) {
+	for _, s := range span.NewSet(parts...) {
+		spans = append(spans, wire.NewSpan(s))
+	}
+	return spans
+}
+
+func clipSpans(spans []*wire.Span, bounds span.Span) []*wire.Span {
+	set := setOf(spans)
+	for i := range set {
+		set[i] = set[i].Intersect(bounds)
+	}
+	return spansOf(set)
+}
+
+// absorb joins what a neighbour knew of the import, which has the same outcome there.
+func (imp *Import) absorb(theirs *Import) {
+	imp.Spans = spansOf(append(imp.Covered(), theirs.Covered()...))
+	imp.Stamped = spansOf(append(setOf(imp.Stamped), setOf(theirs.Stamped)...))
+	imp.Timestamp, imp.Cleared = max(imp.Timestamp, theirs.Timestamp), max(imp.Cleared, theirs.Cleared)
+	imp.Opened, imp.Learnt = min(imp.Opened, theirs.Opened), max(imp.Learnt, theirs.Learnt)
+}
+
+func (imp *Import) overlaps(start, end []byte) bool {
+	return slices.ContainsFunc(imp.Spans, func(s *wire.Span) bool {
+		if len(end) == 0 {
+			return s.Span().Contains(start)
+		}
+		return s.Span().Overlaps(span.Span{Start: start, End: end})
+	})
+}
+
+// clipImports keeps what concerns the range's own keys. A fence concerns all of them, since the
+// import may not have begun there yet (I1).
+func (s *State) clipImports() {
+	s.Imports = slices.DeleteFunc(s.Imports, func(imp *Import) bool {
+		imp.Spans, imp.Stamped = clipSpans(imp.Spans, s.Range.Span()), clipSpans(imp.Stamped, s.Range.Span())
+		return len(imp.Spans) == 0 && imp.Phase != Import_FENCED
+	})
+}

@@ -1,0 +1,47 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
+)
+
+// storage shows Raft a group's part of the shared log.
+type storage struct {
+	*raftlog.Group
+	machine *command.Machine
+}
+
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	state := s.State()
+	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, confState(s.machine.State.Range), nil
+}
+
+func (s storage) FirstIndex() (uint64, error) { return s.Base().Index + 1, nil }
+func (s storage) LastIndex() (uint64, error)  { return s.Group.LastIndex(), nil }
+
+// Snapshot only names a position. The copy that is really sent is at or after it.
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	p := s.machine.Progress
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(p.Index), Term: new(p.Term)}}, nil
+}
+
+// quiet drops Raft's commentary, of which a thousand ranges make too much. Raft's errors are about
+// messages that it ignores; a broken invariant still stops the process.
+type quiet struct{}
+
+func (quiet) Debug(...any)                   {}
+func (quiet) Debugf(string, ...any)          {}
+func (quiet) Info(...any)                    {}
+func (quiet) Infof(string, ...any)           {}
+func (quiet) Warning(...any)                 {}
+func (quiet) Warningf(string, ...any)        {}
+func (quiet) Error(...any)                   {}
+func (quiet) Errorf(string, ...any)          {}
+func (quiet) Fatal(v ...any)                 { panic(fmt.Sprint(v...)) }
+func (quiet) Fatalf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }
+func (quiet) Panic(v ...any)                 { panic(fmt.Sprint(v...)) }
+func (quiet) Panicf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }

@@ -1,0 +1,83 @@
+package holder
+
+import (
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+)
+
+// Call is a request and what its earlier tries have found out.
+type Call struct {
+	Request *wire.Request
+	// Done is given the response, once. It must not block.
+	Done func(*wire.Response)
+
+	// arrival is the range's mark when a current read first got this far.
+	arrival hlc.Timestamp
+	// timestamp is the one that a current read has settled on.
+	timestamp hlc.Timestamp
+	// merged is the range's latest merge when those two were chosen.
+	merged uint64
+	// begun says that a replica change or merge has passed its first checks.
+	begun bool
+	// awaiting is a state with a promised import that covers the call's keys, if the last try stopped at
+	// one. In the state beside, those keys were found to have none of its rows.
+	awaiting, beside *command.State
+}
+
+// Wait says when to try a call again. The zero Wait means that the call was, or will be, answered.
+type Wait struct {
+	// On, if not nil, ends the wait early.
+	On  <-chan struct{}
+	For time.Duration
+	// Unserved means that the range has no holder here, so another store may know better.
+	Unserved bool
+}
+
+// longestWait is short enough for a waiter to keep its place in a lock's queue.
+const longestWait = 40 * time.Millisecond
+
+var (
+	answered = Wait{}
+	// soon suits conditions that nothing announces.
+	soon = Wait{For: 2 * time.Millisecond}
+	// again is for a call that was overtaken by a change, and must start over.
+	again = Wait{For: time.Nanosecond}
+)
+
+// Until returns a wait for a channel to close.
+func Until(closed <-chan struct{}) Wait { return Wait{On: closed, For: longestWait} }
+
+// Pending reports whether the call must be tried again.
+func (w Wait) Pending() bool { return w.For != 0 }
+
+func (c *Call) answer(response *wire.Response) Wait {
+	c.Done(response)
+	return answered
+}
+
+func (c *Call) fail(err error) Wait { return c.answer(wire.Failure(err)) }
+
+// verdict is the result of a step that runs under the holder's lock, where no call may be answered.
+// The zero verdict lets the request go on.
+type verdict struct {
+	wait     Wait
+	response *wire.Response
+	// proposed means that the call will be answered when its command applies.
+	proposed bool
+}
+
+func waitFor(w Wait) verdict                  { return verdict{wait: w} }
+func respond(response *wire.Response) verdict { return verdict{response: response} }
+func refuse(err error) verdict                { return respond(wire.Failure(err)) }
+
+func (v verdict) stops() bool { return v.wait.Pending() || v.response != nil || v.proposed }
+
+func (c *Call) conclude(v verdict) Wait {
+	if v.response != nil {
+		return c.answer(v.response)
+	}
+	return v.wait
+}

@@ -1,0 +1,207 @@
+package holder
+
+import (
+	"bytes"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
+)
+
+var (
+	commitRepeated = probe.New("commit_repeated")
+	commitBarred   = probe.New("commit_met_bar")
+)
+
+var (
+	errBarred    = api.Errorf(api.Code_ABORTED, "the transaction was given up before it committed")
+	errTooOld    = api.Errorf(api.Code_TOO_OLD, "the transaction is too old for its outcome to be known")
+	errElsewhere = api.Errorf(api.Code_CONDITION_FAILED, "a condition of the transaction is not met")
+)
+
+// commit decides a transaction, in one log entry that also stores its outcome (X4).
+func (h *Holder) commit(c *Call) Wait {
+	plan, err := txn.NewPlan(c.Request.Commit.Txn)
+	if err != nil {
+		return c.fail(err)
+	}
+	h.evaluating.Lock()
+	v := h.decide(c, plan)
+	h.evaluating.Unlock()
+	return c.conclude(v)
+}
+
+func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
+	req := c.Request.Commit
+	var e evaluation
+	var unseen bool
+	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) (v verdict) {
+		if in := h.intents.Deciding(req.Id); in != nil {
+			return waitFor(Until(in.Gone()))
+		}
+		if v = h.adopt(req.MinTimestamp); v.stops() {
+			return v
+		}
+		unseen = h.births.Unseen(req.Id) && req.Id.Born >= h.env.Horizon.Load()
+		e, v = h.enter(c, plan, req.Attempt, now)
+		return v
+	}); v.stops() {
+		return v
+	}
+	if earlier := h.earlierAnswer(e.state, req, unseen); earlier != nil {
+		return h.leave(c, e, func(*Call, hlc.Timestamp) verdict { return respond(earlier) })
+	}
+	results, err := h.run(e)
+	if req.ConditionFailed {
+		err = errElsewhere
+	}
+	return h.leave(c, e, func(c *Call, now hlc.Timestamp) verdict {
+		ts := max(h.mark.Next(now), req.MinTimestamp)
+		outcome := &command.Outcome{Timestamp: ts, Digest: req.Digest}
+		switch {
+		case err == nil:
+			outcome.Results = req.Results
+			cmd := &command.Command{Timestamp: ts, Writes: plan.Writes, Records: []*command.Record{command.OutcomeRecord(req.Id).With(outcome)}}
+			if req.Attempt != nil {
+				cmd.Records = append(cmd.Records, command.AttemptRecord(req.Id, req.Attempt).With(&command.Outcome{Timestamp: ts, Parts: req.Parts}))
+			}
+			return h.store(c, req.Id, cmd, &wire.Response{Timestamp: ts, Rows: results})
+		case req.Id.Born == 0 && api.HasCode(err, api.Code_CONDITION_FAILED):
+			// A caller's own ID keeps its first outcome, even this one.
+			outcome.Refusal = api.AsError(err)
+			return h.storeRefusal(c, req.Id, command.OutcomeRecord(req.Id), outcome)
+		default:
+			return h.report(c, e, err)
+		}
+	})
+}
+
+// store proposes a command that holds an outcome of a transaction, or of one attempt of it.
+func (h *Holder) store(c *Call, id *wire.TxnID, cmd *command.Command, response *wire.Response) verdict {
+	cmd.Fresh, cmd.Born = true, id.Born
+	h.births.Add(id)
+	in := &txn.Intent{Timestamp: cmd.Timestamp, Writes: cmd.Writes, Decides: id}
+	h.intents.Add(in)
+	return h.propose(&proposal{command: cmd, intent: in, call: c, response: response})
+}
+
+func (h *Holder) storeRefusal(c *Call, id *wire.TxnID, record *command.Record, outcome *command.Outcome) verdict {
+	cmd := &command.Command{Timestamp: outcome.Timestamp, Records: []*command.Record{record.With(outcome)}}
+	return h.store(c, id, cmd, wire.Failure(outcome.Refusal))
+}
+
+// earlierAnswer returns the response to a commit that must not be evaluated, or nil. If the transaction
+// is unseen, nothing is stored about it or its attempts, and the disk need not be asked.
+func (h *Holder) earlierAnswer(state *command.State, req *wire.Commit, unseen bool) *wire.Response {
+	if unseen && (req.Attempt == nil || req.Attempt.Born >= state.Horizon) {
+		return nil
+	}
+	outcome, err := h.callOutcome(state, req.Id, req.Began)
+	if outcome == nil && err == nil && req.Attempt != nil {
+		outcome, err = h.attemptOutcome(state, req.Id, req.Attempt)
+	}
+	switch {
+	case err != nil:
+		return wire.Failure(err)
+	case outcome == nil:
+		return nil
+	case len(outcome.Digest) > 0 && !bytes.Equal(outcome.Digest, req.Digest):
+		return wire.Failure(api.Errorf(api.Code_ID_REUSED, "this ID was already used for a transaction with other content"))
+	case outcome.Refusal != nil:
+		commitBarred.Hit()
+		return &wire.Response{Error: outcome.Refusal}
+	default:
+		commitRepeated.Hit()
+		return &wire.Response{Timestamp: outcome.Timestamp, Rows: outcome.Results, Repeated: true}
+	}
+}
+
+// txnOutcome returns how a transaction ended, or nil if it can still commit.
+func (h *Holder) txnOutcome(id *wire.TxnID) (*command.Outcome, error) {
+	outcome, err := h.readOutcome(command.OutcomeRecord(id))
+	// The horizon is raised before outcomes are dropped, so it is read after them.
+	if outcome == nil && err == nil && id.Born != 0 && id.Born < h.env.Horizon.Load() {
+		return nil, errTooOld
+	}
+	return outcome, err
+}
+
+// callOutcome is txnOutcome for the call that began at a time, if one is given. It may have been barred alone.
+func (h *Holder) callOutcome(state *command.State, id *wire.TxnID, began hlc.Timestamp) (*command.Outcome, error) {
+	outcome, err := h.txnOutcome(id)
+	switch {
+	case outcome != nil || err != nil || began == 0:
+		return outcome, err
+	case began < state.Horizon:
+		return nil, errTooOld
+	}
+	return h.readOutcome(command.CallRecord(id, began))
+}
+
+// attemptOutcome returns how an attempt ended, or nil if it can still commit. One that is forgotten has
+// no prepared part left but late copies, which are right to abort.
+func (h *Holder) attemptOutcome(state *command.State, id *wire.TxnID, attempt *wire.Attempt) (*command.Outcome, error) {
+	outcome, err := h.readOutcome(command.AttemptRecord(id, attempt))
+	if outcome == nil && err == nil && attempt.Born < state.Horizon {
+		return &command.Outcome{Refusal: errBarred}, nil
+	}
+	return outcome, err
+}
+
+func (h *Holder) readOutcome(name *command.Record) (*command.Outcome, error) {
+	value, err := h.env.Engine.Record(name.Kind, name.Key, name.Id)
+	if value == nil || err != nil {
+		return nil, err
+	}
+	outcome := &command.Outcome{}
+	return outcome, outcome.UnmarshalVT(value)
+}
+
+// settle reports an outcome, after making one if asked to (X2).
+func (h *Holder) settle(c *Call) Wait {
+	h.evaluating.Lock()
+	v := h.findOrBar(c)
+	h.evaluating.Unlock()
+	return c.conclude(v)
+}
+
+func (h *Holder) findOrBar(c *Call) verdict {
+	req := c.Request.Settle
+	var r reading
+	if v := h.admitted(c, func(c *Call, _ hlc.Timestamp) verdict {
+		if in := h.intents.Deciding(req.Id); in != nil {
+			return waitFor(Until(in.Gone()))
+		}
+		r = h.begin(c.Request, 0)
+		return verdict{}
+	}); v.stops() {
+		return v
+	}
+	record := command.OutcomeRecord(req.Id)
+	outcome, err := h.callOutcome(r.state, req.Id, req.Began)
+	if req.Began != 0 {
+		record = command.CallRecord(req.Id, req.Began)
+	}
+	if req.Attempt != nil {
+		record = command.AttemptRecord(req.Id, req.Attempt)
+		outcome, err = h.attemptOutcome(r.state, req.Id, req.Attempt)
+	}
+	return h.admitted(c, func(c *Call, now hlc.Timestamp) verdict {
+		switch {
+		case h.version.Load() != r.version:
+			return waitFor(again)
+		case err != nil:
+			return refuse(err)
+		case outcome == nil && !req.Bar:
+			return refuse(api.Errorf(api.Code_NOT_FOUND, "the transaction has not committed"))
+		case outcome == nil:
+			return h.storeRefusal(c, req.Id, record, &command.Outcome{Timestamp: h.mark.Next(now), Refusal: errBarred})
+		case outcome.Refusal != nil:
+			return refuse(outcome.Refusal)
+		}
+		return respond(&wire.Response{Timestamp: outcome.Timestamp})
+	})
+}

@@ -1,0 +1,136 @@
+package holder
+
+import (
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
+)
+
+var (
+	attemptYielded = probe.New("attempt_yielded")
+	usedUnapplied  = probe.New("commit_used_unapplied_write")
+)
+
+// evaluation is a commit or prepare between its admission and its proposal. The evaluating lock is
+// held throughout, so no new intent can appear.
+type evaluation struct {
+	plan    *txn.Plan
+	state   *command.State
+	version uint64
+	// written is at or above every version in the range.
+	written hlc.Timestamp
+	// unapplied holds the writes in flight that the plan's lookups must see.
+	unapplied map[string]*wire.Row
+}
+
+// enter makes a plan wait until nothing under way stands against it. It runs under mu.
+func (h *Holder) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, now hlc.Timestamp) (evaluation, verdict) {
+	if !plan.Within(h.state.Range.Span()) {
+		if t := plan.Txn; t.LockOwner != 0 {
+			for _, read := range t.Reads {
+				h.locks.Committing(read.Start, t.LockOwner, h.env.Mono())
+			}
+		}
+		v := h.describe()
+		v.response.CrossesRanges = true
+		return evaluation{}, v
+	}
+	if ts := plan.Txn.ReadTimestamp; len(plan.Txn.Reads) > 0 && ts >= h.state.Oldest {
+		if v := h.reach(c.Request, ts, now); v.stops() {
+			return evaluation{}, v
+		}
+		h.mark.Record(ts)
+	}
+	if h.planAwaits(c, plan) {
+		return evaluation{}, waitFor(soon)
+	}
+	if in := h.intents.Blocker(plan); in != nil {
+		if txn.Yields(attempt, in) {
+			attemptYielded.Hit()
+			return evaluation{}, respond(&wire.Response{Yielded: true})
+		}
+		return evaluation{}, waitFor(Until(in.Gone()))
+	}
+	return evaluation{
+		plan: plan, state: h.state, version: h.version.Load(), written: h.written, unapplied: h.intents.Unapplied(plan),
+	}, h.room()
+}
+
+// run validates the plan's reads and runs it against the present versions (X1).
+func (h *Holder) run(e evaluation) ([]*wire.Row, error) {
+	if err := h.writable(e); err != nil {
+		return nil, err
+	}
+	if t := e.plan.Txn; t.ReadTimestamp < e.written {
+		for _, read := range t.Reads {
+			if err := h.unchanged(e.state, read, t.ReadTimestamp, hlc.Max); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return e.plan.Run(func(key []byte) (*wire.Row, error) {
+		if row := e.unapplied[string(key)]; row != nil {
+			usedUnapplied.Hit()
+			return row, nil
+		}
+		v, err := h.env.Engine.Get(key, hlc.Max, e.state.Committed)
+		return &wire.Row{Key: key, Value: v.Value, Timestamp: v.Timestamp, Deleted: v.Deleted}, err
+	})
+}
+
+func (h *Holder) writable(e evaluation) error {
+	noRoom := h.checkDisks(e.state.Range)
+	for _, w := range e.plan.Writes {
+		if imp := e.state.Undecided(w.Key, nil, (*command.Import).Reserves); imp != nil {
+			return api.Errorf(api.Code_SPAN_BUSY, "key %q takes no writes until job %d, a restore, has ended", keys.Bare(w.Key), imp.Id)
+		}
+		if !w.Deleted && keys.Users.Contains(w.Key) && noRoom != nil {
+			return noRoom
+		}
+	}
+	return nil
+}
+
+// checkDisks fails if any replica's disk is nearly full, since a follower cannot refuse what it is sent.
+func (h *Holder) checkDisks(d *wire.Descriptor) error {
+	for _, r := range d.Replicas {
+		if h.env.DiskFull(r.Store) {
+			return api.Errorf(api.Code_DISK_FULL, "the disk of node %d is nearly full: free some space or add nodes", wire.NodeOf(r.Store))
+		}
+	}
+	return nil
+}
+
+// leave ends an evaluation with a step that runs only if the range is still as it was at the start,
+// and gives up the transaction's locks.
+func (h *Holder) leave(c *Call, e evaluation, last step) verdict {
+	v := h.admitted(c, func(c *Call, now hlc.Timestamp) verdict {
+		if h.version.Load() != e.version {
+			return waitFor(again)
+		}
+		if t := e.plan.Txn; t.LockOwner != 0 {
+			mono := h.env.Mono()
+			for _, read := range t.Reads {
+				h.locks.Release(read.Start, t.LockOwner, mono)
+			}
+		}
+		return last(c, now)
+	})
+	if v.wait.Unserved {
+		writeRaced.Hit()
+	}
+	return v
+}
+
+// report gives an evaluation's failure to its caller. If it may stem from a write that has not
+// applied, it first follows that write through the log (X5).
+func (h *Holder) report(c *Call, e evaluation, failure error) verdict {
+	if len(e.unapplied) == 0 {
+		return refuse(failure)
+	}
+	return h.confirm(c, wire.Failure(failure))
+}

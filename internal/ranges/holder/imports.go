@@ -1,0 +1,313 @@
+package holder
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
+)
+
+var (
+	stepFenced    = probe.New("import_step_met_fence")
+	importMadeWay = probe.New("import_made_way_for_part")
+)
+
+func (h *Holder) importStep(c *Call) Wait {
+	req := c.Request
+	if req.ImportStep.Import == 0 || len(req.End) == 0 {
+		return c.fail(api.Errorf(api.Code_INVALID, "an import step needs an import and a span"))
+	}
+	switch req.ImportStep.Step {
+	case wire.ImportStep_BEGIN:
+		return h.beginImport(c)
+	case wire.ImportStep_INGEST:
+		return h.ingest(c)
+	case wire.ImportStep_RECONCILE, wire.ImportStep_PROMISE:
+		return h.reconcile(c)
+	case wire.ImportStep_COMMIT:
+		return h.locked(c, h.commitImport)
+	case wire.ImportStep_FENCE:
+		return h.locked(c, h.fenceImport)
+	case wire.ImportStep_COUNT, wire.ImportStep_CLEAR:
+		return h.sweep(c)
+	default:
+		return c.fail(api.Errorf(api.Code_INVALID, "unknown import step %d", req.ImportStep.Step))
+	}
+}
+
+// outOfStep refuses a step that the import's phase in this range does not allow.
+func outOfStep(req *wire.ImportStep, imp *command.Import) verdict {
+	switch {
+	case imp == nil:
+		return refuse(api.Errorf(api.Code_REFUSED, "job %d cannot %s where it has not begun", req.Import, req.Step))
+	case imp.Phase == command.Import_FENCED:
+		stepFenced.Hit()
+		return refuse(api.Errorf(api.Code_ABORTED, "job %d was aborted", req.Import))
+	}
+	return refuse(api.Errorf(api.Code_REFUSED, "job %d cannot %s here, where it is %s", req.Import, req.Step, imp.Phase))
+}
+
+// stepDone answers a step that has nothing more to do in this range. A range that knows nothing of the import
+// says so through the log, since a holder that has been replaced unawares would know nothing either.
+func (h *Holder) stepDone(c *Call, ts hlc.Timestamp) verdict {
+	response := &wire.Response{Timestamp: ts, Resume: resume(c.Request, h.state.Range.Span(), nil)}
+	if h.state.Import(c.Request.ImportStep.Import) == nil {
+		return h.confirm(c, response)
+	}
+	return respond(response)
+}
+
+func (h *Holder) enterPhase(id uint64, phase command.Import_Phase, ts hlc.Timestamp) verdict {
+	return h.change(&command.Command{Timestamp: ts, State: h.state.WithImport(id, func(imp *command.Import) { imp.Enter(phase, ts) })})
+}
+
+// drained makes a step wait for the parts that were prepared before the import's phase began. After that,
+// nothing more is written at or below the phase's timestamp.
+func (h *Holder) drained(imp *command.Import) verdict {
+	if in := h.intents.Find(func(in *txn.Intent) bool { return in.Timestamp <= imp.Timestamp }); in != nil {
+		return waitFor(Until(in.Gone()))
+	}
+	return verdict{}
+}
+
+// makeWay gives an import another position, because a part has committed at the one that it has. No row
+// is there yet, since the import waits for that part.
+func (h *Holder) makeWay(imp *command.Import) verdict {
+	importMadeWay.Hit()
+	return h.enterPhase(imp.Id, imp.Phase, h.mark.Summary()+1)
+}
+
+// openImport adds s to the keys that the range knows an import to cover.
+func (h *Holder) openImport(step *wire.ImportStep, s span.Span, now hlc.Timestamp) verdict {
+	if other := h.state.Undecided(s.Start, s.End, func(other *command.Import) bool {
+		return other.Id != step.Import && (other.Reserves() || step.OnExisting == wire.ImportStep_RESERVE)
+	}); other != nil {
+		return refuse(api.Errorf(api.Code_SPAN_BUSY,
+			"job %d is loading keys from %q on, and a restore shares its keys with no other job: wait for that one, or cancel it", other.Id, keys.Bare(s.Start)))
+	}
+	ts := h.mark.Next(now)
+	return h.change(&command.Command{Timestamp: ts, State: h.state.WithImport(step.Import, func(imp *command.Import) {
+		if imp.Cover(s); imp.Opened == 0 {
+			imp.OnExisting = step.OnExisting
+			imp.Enter(command.Import_OPEN, ts)
+		}
+	})})
+}
+
+func (h *Holder) beginImport(c *Call) Wait {
+	req, step := c.Request, c.Request.ImportStep
+	var r reading
+	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) verdict {
+		r = h.begin(req, h.mark.Present(now))
+		imp := h.state.Import(step.Import)
+		open, covered := imp.GetPhase() == command.Import_OPEN, len(imp.Covered().Gaps(r.span)) == 0
+		switch {
+		case imp.GetPhase() == command.Import_FENCED || !open && !covered:
+			return outOfStep(step, imp)
+		case !covered:
+			return h.openImport(step, r.span, now)
+		case !open || !imp.Reserves():
+			return h.stepDone(c, 0)
+		}
+		// No new write gets into the span now. Once the prepared ones are in, its rows stand still.
+		if in := h.intents.Writer(r.span.Start, r.span.End, hlc.Max); in != nil {
+			return waitFor(Until(in.Gone()))
+		}
+		return verdict{}
+	}); v.stops() {
+		return c.conclude(v)
+	}
+	page, err := h.env.Engine.Scan(r.span, mvcc.ScanOptions{
+		At: hlc.Max, Limit: 1, MaxBytes: h.env.PageBytes, MaxScanned: h.env.PageScanned, Outcomes: r.state.Committed,
+	})
+	if len(page.Rows) > 0 {
+		return h.finish(c, r, exists(rows.Entry{Key: page.Rows[0].Key}), err)
+	}
+	return h.finish(c, r, &wire.Response{Resume: resume(req, r.span, page.Resume)}, err)
+}
+
+// exists answers a step that cannot go on because the key of one of the import's rows has a live row.
+func exists(row rows.Entry) *wire.Response {
+	return &wire.Response{Rows: []*wire.Row{{Key: row.Key}}, Origin: row.Origin()}
+}
+
+// ingest adds hidden rows. They all go to the import's one position, so a block that is sent again adds
+// nothing, and no write has to be held up.
+func (h *Holder) ingest(c *Call) Wait {
+	req, step := c.Request, c.Request.ImportStep
+	var r reading
+	ready := func(*Call, hlc.Timestamp) verdict {
+		imp := h.state.Import(step.Import)
+		if imp == nil || imp.Phase != command.Import_OPEN {
+			return outOfStep(step, imp)
+		}
+		if err := h.checkDisks(h.state.Range); err != nil {
+			return refuse(err)
+		}
+		r = h.begin(req, imp.Opened)
+		if v := h.drained(imp); v.stops() {
+			return v
+		}
+		return h.turn()
+	}
+	if v := h.admitted(c, ready); v.stops() {
+		return c.conclude(v)
+	}
+	checked := r
+	block, response, err := h.share(req, checked)
+	if err == nil {
+		block, response, err = h.applyRule(step.Import, checked.state, block, response)
+	}
+	if err != nil || len(block) == 0 {
+		return h.finish(c, checked, response, err)
+	}
+	cmd, err := h.pack(step.Import, checked, block)
+	if err != nil {
+		return c.fail(err)
+	}
+	return h.locked(c, func(c *Call, now hlc.Timestamp) verdict {
+		if v := ready(c, now); v.stops() {
+			return v
+		}
+		if r.version != checked.version {
+			return waitFor(again)
+		}
+		if response.AmongLive {
+			return h.proposeBulk(c, cmd, response)
+		}
+		// No transaction is likely to wait behind it, and nothing else is made from its rows until a later phase.
+		if v := h.room(); v.stops() {
+			return v
+		}
+		return h.propose(&proposal{command: cmd, call: c, response: response})
+	})
+}
+
+// pack makes a large block into a file, which replicas only have to write down.
+func (h *Holder) pack(id uint64, r reading, block []byte) (cmd *command.Command, err error) {
+	if len(block) < 2*h.env.Engine.SmallBytes() {
+		return &command.Command{Timestamp: r.at, Ingest: command.NewIngest(id, r.span, block)}, nil
+	}
+	cmd = &command.Command{Timestamp: r.at, Ingest: &command.Ingest{Import: id, Span: wire.NewSpan(r.span)}}
+	cmd.Table, err = h.env.Engine.Table(block, r.at, id)
+	return cmd, err
+}
+
+func (h *Holder) proposeBulk(c *Call, cmd *command.Command, response *wire.Response) verdict {
+	h.log.bulks++
+	h.log.exclusive = &proposal{command: cmd, call: c, response: response}
+	return h.propose(h.log.exclusive)
+}
+
+// share returns the rows of an INGEST step that this range takes now, and the response that says so. Among live
+// rows it takes only a few, so that transactions get their turns in between.
+func (h *Holder) share(req *wire.Request, r reading) (block []byte, _ *wire.Response, err error) {
+	if block, err = rowsIn(req.ImportStep.Block, r.span, r.state.Import(req.ImportStep.Import).Covered()); err != nil {
+		return nil, nil, err
+	}
+	const farEnough = 1000
+	var next []byte
+	live, err := h.env.Engine.Scan(r.span, mvcc.ScanOptions{At: hlc.Max, Limit: 1, MaxScanned: farEnough, Outcomes: r.state.Committed})
+	if len(live.Rows) > 0 {
+		block, next, err = rows.Head(block, h.env.Engine.SmallBytes())
+	}
+	return block, &wire.Response{AmongLive: len(live.Rows) > 0, Resume: resume(req, r.span, bytes.Clone(next))}, err
+}
+
+// applyRule returns a block as it is to be stored, and a response that also says what the import's rule made of it.
+// A row that is skipped lies dormant, in case its key is deleted before the commit.
+func (h *Holder) applyRule(id uint64, state *command.State, block []byte, response *wire.Response) ([]byte, *wire.Response, error) {
+	imp := state.Import(id)
+	if imp.OnExisting == wire.ImportStep_REPLACE || imp.Reserves() {
+		return block, response, nil
+	}
+	existing, err := h.env.Engine.Existing(block, state.Committed)
+	if err != nil || len(existing) == 0 {
+		return block, response, err
+	}
+	response.Skipped = uint64(len(existing))
+	marked := make([]byte, 0, len(block))
+	for e, err := range rows.All(block) {
+		if err != nil {
+			return nil, nil, err
+		}
+		_, e.Deleted = slices.BinarySearchFunc(existing, e.Key, bytes.Compare)
+		if e.Deleted && imp.OnExisting != wire.ImportStep_SKIP {
+			return nil, exists(e), nil
+		}
+		marked = rows.Append(marked, e)
+	}
+	return marked, response, nil
+}
+
+// rowsIn returns the run of a block's rows that lie in s. A bad block must be caught here, because
+// every replica would fail on it.
+func rowsIn(block []byte, s span.Span, covered span.Set) ([]byte, error) {
+	var last []byte
+	from, to := 0, 0
+	for rest := block; len(rest) > 0; {
+		e, after, err := rows.Cut(rest)
+		if err != nil {
+			return nil, err
+		}
+		if bytes.Compare(e.Key, last) <= 0 || e.Deleted || e.Timestamp != 0 {
+			return nil, api.Errorf(api.Code_INVALID, "imported rows must be values with no timestamp, in key order, each key once")
+		}
+		if bytes.Compare(e.Key, s.End) >= 0 {
+			break
+		}
+		last, rest, to = e.Key, after, len(block)-len(after)
+		if bytes.Compare(e.Key, s.Start) < 0 {
+			from = to
+			continue
+		}
+		for len(covered) > 0 && bytes.Compare(covered[0].End, e.Key) <= 0 {
+			covered = covered[1:]
+		}
+		if len(covered) == 0 || !covered[0].Contains(e.Key) {
+			return nil, api.Errorf(api.Code_REFUSED, "key %q lies outside the import's span", keys.Bare(e.Key))
+		}
+	}
+	return block[from:to], nil
+}
+
+func (h *Holder) commitImport(c *Call, now hlc.Timestamp) verdict {
+	step := c.Request.ImportStep
+	imp := h.state.Import(step.Import)
+	if imp == nil || imp.Phase == command.Import_COMMITTED {
+		return h.stepDone(c, step.Timestamp)
+	}
+	if imp.Phase != command.Import_PROMISED || step.Timestamp < imp.Timestamp {
+		return outOfStep(step, imp)
+	}
+	if v := h.adopt(step.Timestamp); v.stops() {
+		return v
+	}
+	learnt := max(h.mark.Next(now), step.Timestamp)
+	return h.change(&command.Command{Timestamp: learnt, State: h.state.WithImport(step.Import, func(imp *command.Import) {
+		imp.Enter(command.Import_COMMITTED, step.Timestamp)
+		imp.Learnt = learnt
+	})})
+}
+
+// fenceImport refuses the import from now on. Its rows can never be seen, so nothing waits for it (I1).
+func (h *Holder) fenceImport(c *Call, now hlc.Timestamp) verdict {
+	step := c.Request.ImportStep
+	switch imp := h.state.Import(step.Import); imp.GetPhase() {
+	case command.Import_FENCED:
+		return h.stepDone(c, 0)
+	case command.Import_COMMITTED:
+		return outOfStep(step, imp)
+	default:
+		return h.enterPhase(step.Import, command.Import_FENCED, h.mark.Next(now))
+	}
+}

@@ -1,0 +1,167 @@
+package holder
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
+)
+
+var (
+	partInherited = probe.New("part_inherited_with_lease")
+	partAbandoned = probe.New("part_abandoned")
+	partRepeated  = probe.New("part_prepared_after_commit")
+)
+
+// How long a part may stay before its holder asks the anchor for the outcome. A transaction that
+// keeps being cut short gets more time at each attempt.
+const (
+	leastPatience = 500 * time.Millisecond
+	mostPatience  = 10 * time.Second
+)
+
+func (h *Holder) addPart(part *command.Part) *txn.Intent {
+	struggled := time.Duration(max(part.Attempt.Born, part.Attempt.Priority) - part.Attempt.Priority)
+	in := &txn.Intent{
+		Timestamp: part.Vote, Writes: part.Writes, Part: part,
+		Due: h.env.Mono() + leastPatience + min(struggled, mostPatience),
+	}
+	h.intents.Add(in)
+	return in
+}
+
+func (h *Holder) loadParts(keys span.Span) error {
+	return h.env.Engine.Records(command.PartKind, keys, func(_, _, value []byte) error {
+		part := &command.Part{}
+		if err := part.UnmarshalVT(value); err != nil {
+			return err
+		}
+		partInherited.Hit()
+		in := h.addPart(part)
+		// The time under earlier holders counts. If the clocks mislead, an attempt is only made again.
+		in.Durable, in.Due = true, in.Due-time.Duration(max(h.env.Clock.Now(), part.Vote)-part.Vote)
+		return nil
+	})
+}
+
+func (h *Holder) abandonedParts(mono time.Duration) (errands []Errand) {
+	h.intents.Find(func(in *txn.Intent) bool {
+		if in.Durable && !in.Resolving && in.Due <= mono {
+			partAbandoned.Hit()
+			// An errand keeps trying by itself. Ten at once for each part would keep a slow anchor from ever answering.
+			age := time.Duration(max(h.env.Clock.Now(), in.Part.Vote) - in.Part.Vote)
+			in.Due = mono + min(max(age, leastPatience), mostPatience/2)
+			errands = append(errands, settlePart(in.Part))
+		}
+		return false
+	})
+	return errands
+}
+
+// settlePart has a part's anchor decide its attempt, and resolves it accordingly (X2).
+func settlePart(part *command.Part) Errand {
+	return func(ctx context.Context, ask Ask) {
+		ctx, cancel := context.WithTimeout(ctx, mostPatience/2)
+		defer cancel()
+		outcome, err := ask(ctx, &wire.Request{Key: part.Id.Anchor, Settle: &wire.Settle{Id: part.Id, Attempt: part.Attempt, Bar: true}})
+		if err == nil || api.HasCode(err, api.Code_ABORTED) {
+			_, _ = ask(ctx, &wire.Request{Key: part.Key, Resolve: &wire.Resolve{Attempt: part.Attempt.Nonce, Timestamp: outcome.GetTimestamp()}})
+		}
+	}
+}
+
+// prepare validates one range's part of a transaction, and replicates it as a lock on all that it
+// reads and writes (X1). Its writes stay outside the versioned data until it is resolved (X3).
+func (h *Holder) prepare(c *Call) Wait {
+	plan, err := txn.NewPlan(c.Request.Prepare.Txn)
+	if err != nil {
+		return c.fail(err)
+	}
+	h.evaluating.Lock()
+	v := h.vote(c, plan)
+	h.evaluating.Unlock()
+	return c.conclude(v)
+}
+
+func (h *Holder) vote(c *Call, plan *txn.Plan) verdict {
+	key, req := c.Request.Key, c.Request.Prepare
+	var e evaluation
+	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) (v verdict) {
+		if in := h.intents.Part(key, req.Attempt.Nonce); in != nil && !in.Holds(plan) {
+			return refuse(api.Errorf(api.Code_INTERNAL, "an attempt has two different parts under key %q", key))
+		} else if in != nil && in.Durable {
+			return respond(&wire.Response{Timestamp: in.Part.Vote, Rows: in.Part.Results})
+		} else if in != nil {
+			return waitFor(soon)
+		}
+		e, v = h.enter(c, plan, req.Attempt, now)
+		return v
+	}); v.stops() {
+		return v
+	}
+	results, err := h.run(e)
+	return h.leave(c, e, func(c *Call, now hlc.Timestamp) verdict {
+		if err != nil {
+			return h.report(c, e, err)
+		}
+		part := &command.Part{
+			Key: key, Id: req.Id, Attempt: req.Attempt, Vote: h.mark.Next(now),
+			Reads: plan.Reads, Writes: plan.Writes, Results: results,
+		}
+		record := command.PartRecord(part)
+		record.Value = command.Encode(part)
+		defer h.hurryFor(c.Request.Urgent)
+		return h.propose(&proposal{
+			command: &command.Command{Timestamp: part.Vote, Fresh: true, Records: []*command.Record{record}},
+			intent:  h.addPart(part), call: c, response: &wire.Response{Timestamp: part.Vote, Rows: results},
+		})
+	})
+}
+
+// resolve writes or drops a part. A commit may lie below the floor, since the part's locks kept every
+// read and write that it could disturb away. It raises the floor in turn, which protects the part's
+// reads up to the commit timestamp (X1).
+func (h *Holder) resolve(c *Call, _ hlc.Timestamp) verdict {
+	req := c.Request.Resolve
+	in := h.intents.Part(c.Request.Key, req.Attempt)
+	if in == nil {
+		// Above the ceiling, a successor that this holder does not know of may have the part (L4).
+		if v := h.adopt(req.Timestamp); v.stops() {
+			return v
+		}
+		return respond(&wire.Response{})
+	}
+	if in.Resolving {
+		return waitFor(Until(in.Gone()))
+	}
+	cmd := &command.Command{Records: []*command.Record{command.PartRecord(in.Part)}}
+	if req.Timestamp >= in.Part.Vote {
+		if v := h.adopt(req.Timestamp); v.stops() {
+			return v
+		}
+		if imp := h.state.Occupant(req.Timestamp); imp != nil {
+			return h.makeWay(imp)
+		}
+		cmd.Timestamp, cmd.Writes = req.Timestamp, in.Writes
+	} else if req.Timestamp != 0 {
+		// A commit is at or above every vote it counted, so this part came from a delayed copy of a
+		// prepare, after the real one was resolved.
+		partRepeated.Hit()
+	}
+	in.Resolving = true
+	defer h.hurryFor(c.Request.Urgent)
+	return h.propose(&proposal{command: cmd, intent: in, call: c, response: &wire.Response{}})
+}
+
+// hurryFor has a part replicated at once if its transaction holds up a queue in another range.
+func (h *Holder) hurryFor(urgent bool) {
+	if urgent {
+		h.wake(true)
+	}
+}

@@ -1,0 +1,210 @@
+package holder
+
+import (
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
+)
+
+var fateUnknown = probe.New("commit_fate_unknown")
+
+// A range takes no new write while this much is on its way through the log.
+const (
+	maxWaiting      = 1024
+	maxWaitingBytes = 32 << 20
+)
+
+// proposal is a command on its way through the log.
+type proposal struct {
+	command *command.Command
+	size    int
+	// intent is the one that the command adds to the range or, for a part, takes out.
+	intent *txn.Intent
+	// call, if set, gets response when the command applies.
+	call     *Call
+	response *wire.Response
+	end      chan struct{}
+}
+
+// ended returns a channel that is closed once the proposal has applied or is given up.
+func (p *proposal) ended() <-chan struct{} {
+	if p.end == nil {
+		p.end = make(chan struct{})
+	}
+	return p.end
+}
+
+// pipeline holds the proposals that have not applied yet, in log order.
+type pipeline struct {
+	sequence uint64
+	waiting  []*proposal
+	bytes    int
+	// taken is how many of them the replica has.
+	taken int
+	// exclusive changes the range's state or works in bulk. There is one such at a time, so each is
+	// made from the applied state.
+	exclusive *proposal
+	// bulks counts the proposals that worked in bulk.
+	bulks uint64
+	// pause is the exclusive proposal, if nothing may be served until it applies (L8).
+	pause *proposal
+}
+
+func (h *Holder) propose(p *proposal) verdict {
+	log := &h.log
+	log.sequence++
+	p.command.Sequence = log.sequence
+	p.size = p.command.SizeVT()
+	h.mark.Record(p.command.Timestamp)
+	h.written = max(h.written, p.command.Timestamp)
+	if p.command.AddsVersions() {
+		h.newest = max(h.newest, p.command.Timestamp)
+	}
+	log.waiting, log.bytes = append(log.waiting, p), log.bytes+p.size
+	// Other requests wait for a contended key's write, a pause and a handoff.
+	if urgent := h.locks.Contended() || log.pause != nil || h.stopped; urgent || len(log.waiting) == log.taken+1 {
+		h.wake(urgent)
+	}
+	if p.call == nil {
+		return waitFor(Until(p.ended()))
+	}
+	return verdict{proposed: true}
+}
+
+// confirm answers a call once all earlier commands have applied under this lease. Unlike the lease's own
+// checks, that proves the holder's state to be current even if its clocks have stood still.
+func (h *Holder) confirm(c *Call, response *wire.Response) verdict {
+	return h.propose(&proposal{command: &command.Command{}, call: c, response: response})
+}
+
+// room makes a write wait while the pipeline is full.
+func (h *Holder) room() verdict {
+	if len(h.log.waiting) >= maxWaiting || h.log.bytes >= maxWaitingBytes {
+		return waitFor(Until(h.log.waiting[0].ended()))
+	}
+	return verdict{}
+}
+
+// turn makes a request wait until it may propose something exclusive.
+func (h *Holder) turn() verdict {
+	if h.log.exclusive != nil {
+		return waitFor(Until(h.log.exclusive.ended()))
+	}
+	return verdict{}
+}
+
+// change stops serving, and proposes a new state with the floor raised to the read summary. The
+// request is tried again once that has applied, and should then find nothing left to do.
+func (h *Holder) change(c *command.Command) verdict {
+	if v := h.turn(); v.stops() {
+		return v
+	}
+	c.Timestamp = max(c.Timestamp, h.mark.Summary())
+	c.State.Born = max(c.State.Born, h.births.Latest())
+	if c.Right != nil {
+		c.Right.Born = c.State.Born
+	}
+	p := &proposal{command: c}
+	h.log.exclusive, h.log.pause = p, p
+	return h.propose(p)
+}
+
+// nextGeneration returns an edited copy of the state, with a new descriptor.
+func (h *Holder) nextGeneration(edit func(*command.State)) *command.State {
+	state := h.state.CloneVT()
+	state.Range.Generation++
+	edit(state)
+	return state
+}
+
+// Take returns the commands that were proposed since the last call.
+func (h *Holder) Take() []*command.Command {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var commands []*command.Command
+	for _, p := range h.log.waiting[h.log.taken:] {
+		commands = append(commands, p.command)
+	}
+	h.log.taken = len(h.log.waiting)
+	return commands
+}
+
+// Applied tells the holder that its next command's effects can now be read. If that command changed
+// the range's state, quorum gives the backers under the new descriptor.
+func (h *Holder) Applied(quorum func() lease.Quorum) (err error) {
+	h.mu.Lock()
+	log := &h.log
+	if len(log.waiting) == 0 {
+		h.mu.Unlock()
+		return nil
+	}
+	p := log.waiting[0]
+	log.waiting, log.taken, log.bytes = slices.Delete(log.waiting, 0, 1), log.taken-1, log.bytes-p.size
+	if p == log.exclusive {
+		log.exclusive, log.pause = nil, nil
+	}
+	switch in := p.intent; {
+	case in == nil:
+	case in.Part != nil && p.command.Fresh:
+		in.Durable = true
+	default:
+		h.intents.Remove(func(other *txn.Intent) bool { return other == in })
+	}
+	if state := p.command.State; state != nil {
+		if p.command.Absorb != 0 && !h.stopped {
+			// The range is paused, so nobody waits for this read of the disk.
+			if err = h.loadParts(span.Span{Start: h.state.Range.End, End: state.Range.End}); err != nil {
+				h.stop()
+			}
+		}
+		h.state, h.quorum, h.cover = state, quorum(), lease.Cover{}
+		h.births.AddAll(state.Born)
+		h.version.Add(1)
+		h.intents.Remove(func(in *txn.Intent) bool { return in.Part != nil && !in.Within(state.Range.Span()) })
+	}
+	if p.end != nil {
+		close(p.end)
+	}
+	h.mu.Unlock()
+	if p.call != nil {
+		p.call.Done(p.response)
+	}
+	return err
+}
+
+// Waiting reports whether any proposal's fate is still open.
+func (h *Holder) Waiting() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.log.waiting) > 0
+}
+
+// Abandon answers the calls whose commands a stopped holder has not seen apply. If lost is true they
+// are known never to apply.
+func (h *Holder) Abandon(lost bool, route *wire.Route) {
+	h.mu.Lock()
+	log := h.log
+	h.log = pipeline{}
+	for _, p := range log.waiting {
+		if p.end != nil {
+			close(p.end)
+		}
+	}
+	h.mu.Unlock()
+	for i, p := range log.waiting {
+		switch {
+		case p.call == nil:
+		case p.call.Request.Commit != nil && !lost && i < log.taken:
+			fateUnknown.Hit()
+			p.call.fail(api.Errorf(api.Code_OUTCOME_UNKNOWN, "range %d lost its holder during the commit", route.Range.Id))
+		default:
+			p.call.answer(&wire.Response{Redirect: true, Routes: []*wire.Route{route}})
+		}
+	}
+}

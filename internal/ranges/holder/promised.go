@@ -1,0 +1,90 @@
+package holder
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
+)
+
+var (
+	passedImport = probe.New("request_passed_promised_import")
+	metImport    = probe.New("request_waited_for_import")
+)
+
+// awaits reports whether a call that touches [start, end) at ts must stop for a promised import (I2). It
+// runs under mu, so it goes by the import's spans, and leaves it to passImport to look at the rows.
+func (h *Holder) awaits(c *Call, start, end []byte, ts hlc.Timestamp) bool {
+	if c.beside == h.state || !h.state.Awaits(start, end, ts) {
+		return false
+	}
+	c.awaiting = h.state
+	return true
+}
+
+// planAwaits is awaits for a transaction, which reads and writes at a timestamp that is yet to be chosen.
+func (h *Holder) planAwaits(c *Call, plan *txn.Plan) bool {
+	return h.state.HasPromised() &&
+		slices.ContainsFunc(touched(plan), func(s span.Span) bool { return h.awaits(c, s.Start, s.End, hlc.Max) })
+}
+
+func touched(plan *txn.Plan) []span.Span {
+	spans := make([]span.Span, 0, len(plan.Reads)+len(plan.Writes))
+	for _, read := range plan.Reads {
+		spans = append(spans, read.Span())
+	}
+	for _, w := range plan.Writes {
+		spans = append(spans, span.Key(w.Key))
+	}
+	return spans
+}
+
+// passImport lets a call that stopped for a promised import go on, if it touches none of the import's rows.
+// Which keys have rows is final before an import is promised, so the answer holds as long as the state does.
+func (h *Holder) passImport(c *Call, wait Wait) Wait {
+	state := c.awaiting
+	c.awaiting = nil
+	switch meets, err := h.meetsRow(c.Request, state); {
+	case err != nil:
+		return c.fail(err)
+	case !meets:
+		passedImport.Hit()
+		c.beside = state
+		return h.serve(c)
+	}
+	metImport.Hit()
+	// An attempt may have parts elsewhere, for which the import waits in turn.
+	if c.Request.Prepare != nil || c.Request.Commit.GetAttempt() != nil {
+		return c.answer(&wire.Response{Yielded: true})
+	}
+	return wait
+}
+
+func (h *Holder) meetsRow(req *wire.Request, state *command.State) (bool, error) {
+	spans := []span.Span{req.Span()}
+	if req.Commit != nil || req.Prepare != nil {
+		plan, err := txn.NewPlan(cmp.Or(req.Commit.GetTxn(), req.Prepare.GetTxn()))
+		if err != nil {
+			return false, err
+		}
+		spans = touched(plan)
+	}
+	for _, imp := range state.Imports {
+		if !imp.Promised() {
+			continue
+		}
+		for _, covered := range imp.Covered() {
+			for _, s := range spans {
+				if meets, err := h.env.Engine.MayHaveRow(s.Intersect(covered), undecided(imp), h.env.PageScanned); meets || err != nil {
+					return meets, err
+				}
+			}
+		}
+	}
+	return false, nil
+}

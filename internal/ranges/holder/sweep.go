@@ -1,0 +1,59 @@
+package holder
+
+import (
+	"slices"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
+)
+
+// sweep counts, or physically removes, one page of a decided import's rows that will never show (I1).
+func (h *Holder) sweep(c *Call) Wait {
+	req, step := c.Request, c.Request.ImportStep
+	var r reading
+	if v := h.admitted(c, func(*Call, hlc.Timestamp) verdict {
+		imp := h.state.Import(step.Import)
+		if imp != nil && imp.Undecided() {
+			return outOfStep(step, imp)
+		}
+		r = h.begin(req, 0)
+		covered := imp.Covered()
+		if i := slices.IndexFunc(covered, r.span.Overlaps); i >= 0 {
+			r.span = r.span.Intersect(covered[i])
+			return h.turn()
+		}
+		return h.stepDone(c, 0)
+	}); v.stops() {
+		return c.conclude(v)
+	}
+	left, err := h.env.Engine.Leftovers(r.span, step.Import, max(r.state.Import(step.Import).Opened, 1)-1, r.state.Committed, h.env.PageScanned)
+	page := span.Span{Start: r.span.Start, End: left.End}
+	response := &wire.Response{Skipped: left.Rows, AmongLive: left.Keys != nil, Resume: resume(req, page, nil)}
+	committed := r.state.Committed(step.Import) != 0
+	if err != nil || step.Step == wire.ImportStep_COUNT || committed && left.Rows == 0 {
+		return h.finish(c, r, response, err)
+	}
+	return h.locked(c, func(c *Call, now hlc.Timestamp) verdict {
+		if h.log.exclusive != nil || h.version.Load() != r.version {
+			return waitFor(again)
+		}
+		cmd := &command.Command{Timestamp: h.mark.Next(now), Fresh: true, Clear: &command.Clear{
+			Import: step.Import, Span: wire.NewSpan(page), Keys: left.Keys, Search: left.Rows > 0 && left.Keys == nil,
+		}}
+		if !committed {
+			cmd.State = h.state.WithImport(step.Import, func(imp *command.Import) {
+				if imp.Uncover(page); cheapToIntroduce(left) {
+					imp.Stamp(page, cmd.Timestamp)
+				}
+			})
+		}
+		return h.proposeBulk(c, cmd, response)
+	})
+}
+
+// cheapToIntroduce reports whether an aborted import's page should be copied to the chain again (B5). No link
+// holds the cleared rows, so that is a further guard, and may cost at most half of what was imported.
+func cheapToIntroduce(left mvcc.Leftovers) bool { return left.LiveBytes <= left.Bytes/2 }

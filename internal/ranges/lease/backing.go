@@ -1,0 +1,130 @@
+// Package lease decides who may serve a range, and up to which timestamp.
+//
+// Support is between pairs of stores (package liveness). A follower turns it into backing for one
+// range's leader, once a term, and from then on the lease lasts as long as the support does, with no
+// message for the range itself. Backing is the follower's side of this and Tenure the leader's.
+// Nothing here does I/O.
+package lease
+
+import (
+	"slices"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
+)
+
+// Peer is the support between this store and another, or itself.
+type Peer interface {
+	Grant() liveness.Grant
+	Supported() uint64
+	Ceilings() (ended, current hlc.Timestamp)
+}
+
+// Peers finds a Peer by its store.
+type Peers func(wire.StoreID) Peer
+
+// ID names a lease.
+type ID struct {
+	Holder wire.StoreID
+	Term   uint64
+}
+
+// Report bounds the reads that were served under a lease.
+type Report struct {
+	Lease   ID
+	Ceiling hlc.Timestamp
+	// Exact means that Ceiling is the holder's own read summary, which needs no majority.
+	Exact bool
+}
+
+type promise struct {
+	ID
+	epoch uint64
+}
+
+// Backing is what one replica has promised to its range's leaders. It lives in memory only: a
+// restart ends every epoch, and the store then sits out one support period (L3).
+type Backing struct {
+	peers   Peers
+	current promise
+	// first holds, for each store, the first term that was backed in its latest epoch.
+	first []promise
+	// over is the highest term whose lease is known to have ended.
+	over uint64
+	// summaries are the latest first. The log's last lease record need not be the last leader's.
+	summaries [3]Report
+}
+
+// NewBacking returns the state of a replica that has promised nothing.
+func NewBacking(peers Peers) Backing { return Backing{peers: peers} }
+
+// Bound returns the lease that the replica backs, if any. While it does, it must neither vote nor
+// campaign (L2).
+func (b *Backing) Bound() (ID, bool) {
+	p := b.current
+	return p.ID, p.Term > b.over && b.peers(p.Holder).Supported() == p.epoch
+}
+
+// Back promises to back a leader, and returns the support epoch that the promise lasts for. It
+// returns zero if the leader has no support, or while another store's lease is still backed: the
+// ceiling granted to that one could yet rise, so no report on it would be final.
+func (b *Backing) Back(leader ID) uint64 {
+	if bound, ok := b.Bound(); ok && (bound.Holder != leader.Holder || bound.Term > leader.Term) {
+		return 0
+	}
+	epoch := b.peers(leader.Holder).Supported()
+	if epoch == 0 || leader.Term <= b.over {
+		return 0
+	}
+	b.current = promise{leader, epoch}
+	i := slices.IndexFunc(b.first, func(p promise) bool { return p.Holder == leader.Holder })
+	if i < 0 {
+		b.first = append(b.first, b.current)
+	} else if b.first[i].epoch != epoch {
+		b.first[i] = b.current
+	}
+	return epoch
+}
+
+// Released notes that a store has stopped serving for good in a term and all before it (L10).
+func (b *Backing) Released(by ID) {
+	if b.current.Holder == by.Holder && b.current.Term <= by.Term {
+		b.over = max(b.over, by.Term)
+	}
+}
+
+// Superseded notes that all leases before term have ended, as a lease record of that term proves, or
+// an election for it that the last holder ordered.
+func (b *Backing) Superseded(term uint64) { b.over = max(b.over, term-1) }
+
+// Summarised notes the read summary of a lease that has ended. It is zero if the leader never served.
+func (b *Backing) Summarised(id ID, summary hlc.Timestamp) {
+	if id.Term > b.Summary().Lease.Term {
+		copy(b.summaries[1:], b.summaries[:])
+		b.summaries[0] = Report{Lease: id, Ceiling: summary, Exact: true}
+	}
+}
+
+// Summary returns the latest read summary that was noted.
+func (b *Backing) Summary() Report { return b.summaries[0] }
+
+// Report bounds the reads that this replica allowed under an earlier lease (L9). It is final only
+// after Back has accepted a later leader.
+func (b *Backing) Report(prior ID) Report {
+	for _, summary := range b.summaries {
+		if summary.Lease == prior {
+			return summary
+		}
+	}
+	peer := b.peers(prior.Holder)
+	// The epoch is read first: if it has ended by then, the ended ceiling covers all of it.
+	epoch := peer.Supported()
+	ended, current := peer.Ceilings()
+	for _, p := range b.first {
+		if p.Holder == prior.Holder && p.epoch == epoch && p.Term <= prior.Term {
+			return Report{Lease: prior, Ceiling: current}
+		}
+	}
+	return Report{Lease: prior, Ceiling: ended}
+}

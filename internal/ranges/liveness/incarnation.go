@@ -1,0 +1,95 @@
+package liveness
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+)
+
+// maxLineage is how many earlier incarnations a disk remembers.
+const maxLineage = 256
+
+var (
+	probeOldDisk     = probe.New("peer_showed_old_disk")
+	probeLongAbsence = probe.New("peer_lineage_had_moved_on")
+)
+
+// An incarnation is the disk's count of starts, followed by 32 random bits. They tell apart the
+// starts of a disk from those of its older copy.
+func newIncarnation(previous uint64, random uint32) uint64 {
+	return (starts(previous)+1)<<32 | uint64(random)
+}
+
+func starts(incarnation uint64) uint64 { return incarnation >> 32 }
+
+// A mark is the furthest that a peer's log is known to have reached, in its latest known incarnation.
+// Table.Admit raises the position without the machine's lock.
+type mark struct {
+	incarnation uint64
+	position    atomic.Uint64
+}
+
+func newMark(incarnation, position uint64) *mark {
+	k := &mark{incarnation: incarnation}
+	k.position.Store(position)
+	return k
+}
+
+// note raises the mark, and reports whether it is for that incarnation.
+func (k *mark) note(incarnation, position uint64) bool {
+	if k == nil || k.incarnation != incarnation {
+		return false
+	}
+	for {
+		if old := k.position.Load(); position <= old || k.position.CompareAndSwap(old, position) {
+			return true
+		}
+	}
+}
+
+// within reports whether a disk with this lineage holds everything up to the mark (R4).
+func (k *mark) within(lineage []*wire.LogMark) bool {
+	if k == nil {
+		return true
+	}
+	i := slices.IndexFunc(lineage, func(end *wire.LogMark) bool { return end.Incarnation == k.incarnation })
+	if i < 0 && len(lineage) > 0 && starts(k.incarnation) < starts(lineage[0].Incarnation) {
+		// The lineage no longer reaches back so far. Positions only grow, which leaves a weaker test.
+		probeLongAbsence.Hit()
+		i = 0
+	}
+	return i >= 0 && k.position.Load() <= lineage[i].Position
+}
+
+// meet checks the incarnation behind a request, and opens a session if it passes.
+//
+// A delayed request from an earlier incarnation fails too. That does no harm, because the answer
+// names the incarnation that it is for.
+func (m *machine) meet(now instant, p *peer, h *wire.Heartbeat) bool {
+	if !p.mark.note(h.Incarnation, h.Position) {
+		if h.Request.Lineage == nil {
+			return false
+		}
+		if !p.mark.within(h.Request.Lineage.Ends) {
+			probeOldDisk.Hit()
+			m.send(now, p, &wire.Heartbeat{Answer: &wire.SupportAnswer{Requester: h.Incarnation, Stale: true}})
+			return false
+		}
+		p.mark = newMark(h.Incarnation, h.Position)
+	}
+	m.endEpoch(p)
+	m.endSession(p)
+	p.session.open, m.dirty = true, true
+	return true
+}
+
+// becomeStale stops the store from asking, granting and admitting. Promises made run their course.
+func (m *machine) becomeStale(by *peer) {
+	m.stale, m.out.staleBy = true, by
+	m.endSession(m.self)
+	for _, p := range m.peers {
+		m.endSession(p)
+	}
+}

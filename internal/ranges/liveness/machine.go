@@ -1,0 +1,212 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+const (
+	// Tick is how often a store writes to its disk and then asks for support.
+	Tick = 250 * time.Millisecond
+	// Period is how long a supporter is bound by one request, counted from its arrival.
+	Period = 1800 * time.Millisecond
+	// usable is how long the requester relies on it, counted from its sending. The rest allows for
+	// monotonic clocks whose rates differ by up to 2%.
+	usable = Period - 40*time.Millisecond
+	// askGap spaces the requests that are prompted by a peer rather than by the tick.
+	askGap = 50 * time.Millisecond
+)
+
+// An instant is what the machine is told of the world with each input.
+type instant struct {
+	mono        time.Duration
+	wall, clock hlc.Timestamp
+	position    uint64 // synced
+}
+
+// output is what the machine asks of its driver.
+type output struct {
+	touched  []*peer // to be published
+	messages []envelope
+	notes    []note // to be written; the driver calls synced after the last
+	changed  bool
+	staleBy  *peer
+}
+
+type envelope struct {
+	to        wire.StoreID
+	heartbeat *wire.Heartbeat
+}
+
+// machine decides everything about support. Its inputs are advance, synced, want and receive.
+type machine struct {
+	incarnation uint64
+	lineage     *wire.Lineage
+	self        *peer
+	peers       []*peer // the others, in a fixed order
+	byID        map[wire.StoreID]*peer
+	lastEpoch   uint64
+	bound       bound
+
+	nextTick time.Duration
+	tickDue  bool          // a tick awaits its write
+	dirty    bool          // something awaits a write before the next tick
+	writing  *write        // the one write in flight
+	written  time.Duration // when the last finished write began
+	started  bool          // the incarnation is durable
+	// idle says that the log took nothing but this machine's note between the last two ticks, the later of
+	// which found it at position.
+	idle     bool
+	position uint64
+
+	settled, clockOK, stale bool
+
+	out output
+}
+
+// peer is all that the machine knows of one store.
+type peer struct {
+	id      wire.StoreID
+	mark    *mark // nil if never met
+	session session
+	support support
+	grant   Grant
+	granted bool // the grant had not run out when last looked at
+
+	wanted      bool
+	wantedUntil time.Duration // the peer wants this store until then
+	lastAsked   time.Duration
+	askDue      bool // ask after the next write
+}
+
+// A session is the dealings between this incarnation and the peer's in its mark.
+type session struct {
+	open     bool // the peer's incarnation has passed the check
+	stored   bool // and that is durable
+	answered bool // the peer has stored this store's incarnation
+
+	request    *wire.SupportRequest // the latest
+	receivedAt time.Duration
+	clock      clockSample
+	// owed is an answer that waits to share a packet with the next request.
+	owed *wire.SupportAnswer
+}
+
+func (p *peer) checked() bool { return p.session.stored && p.session.answered }
+
+func (p *peer) active(now instant) bool { return p.wanted || now.mono < p.wantedUntil }
+
+func (m *machine) peer(id wire.StoreID) *peer {
+	p := m.byID[id]
+	if p == nil {
+		p = &peer{id: id, lastAsked: -Period, support: support{ended: m.bound.atStart, ceiling: m.bound.atStart}}
+		m.byID[id] = p
+		m.peers = append(m.peers, p)
+	}
+	return p
+}
+
+// takeOutput returns what the inputs so far call for. It is valid until the next input.
+func (m *machine) takeOutput() output {
+	out := m.out
+	m.out = output{touched: out.touched[:0], messages: out.messages[:0]}
+	return out
+}
+
+// touch has p published, and wakes the store if the change is more than a renewal.
+func (m *machine) touch(p *peer, changed bool) {
+	if n := len(m.out.touched); n == 0 || m.out.touched[n-1] != p {
+		m.out.touched = append(m.out.touched, p)
+	}
+	m.out.changed = m.out.changed || changed
+}
+
+func (m *machine) send(now instant, p *peer, h *wire.Heartbeat) {
+	h.Incarnation, h.Position = m.incarnation, now.position
+	m.out.messages = append(m.out.messages, envelope{p.id, h})
+}
+
+// advance lets time pass. It must be called by the time that deadline returns.
+func (m *machine) advance(now instant) {
+	m.expire(now, m.self)
+	for _, p := range m.peers {
+		m.expire(now, p)
+	}
+	if !m.settled && now.mono >= Period {
+		m.settled, m.out.changed = true, true
+	}
+	m.judgeClock(now)
+	if now.mono >= m.nextTick {
+		m.nextTick, m.tickDue = now.mono+Tick, true
+		m.idle, m.position = m.writing == nil && now.position <= m.position+1, now.position
+		if m.idle {
+			m.nextTick = now.mono + untilSharedTick(now.wall)
+		}
+		for _, p := range m.peers {
+			if p.session.owed != nil && (m.writing != nil || !p.active(now)) {
+				m.send(now, p, &wire.Heartbeat{Answer: p.takeAnswer(now)})
+			}
+		}
+		m.flush(now)
+	}
+}
+
+// untilSharedTick has idle stores tick together, as far as their wall clocks agree, so that each wakes once
+// for all its peers' heartbeats. The wait is never much over a Tick, whatever the wall clock does.
+func untilSharedTick(wall hlc.Timestamp) time.Duration {
+	const early = Tick / 25
+	return Tick + early - time.Duration((wall+hlc.Timestamp(early))%hlc.Timestamp(Tick))
+}
+
+// deadline returns when advance next has work to do.
+func (m *machine) deadline(now instant) time.Duration {
+	next := m.nextTick
+	consider := func(applies bool, t time.Duration) {
+		if applies && t > now.mono {
+			next = min(next, t)
+		}
+	}
+	consider(!m.settled, Period)
+	consider(m.self.granted, m.self.grant.Until)
+	for _, p := range m.peers {
+		consider(p.granted, p.grant.Until)
+		consider(p.support.epoch != 0, p.support.until)
+	}
+	return next
+}
+
+// want replaces the set of stores that share ranges with this one.
+func (m *machine) want(now instant, ids []wire.StoreID) {
+	for _, id := range ids {
+		m.peer(id)
+	}
+	m.bound.accompanied = false
+	for _, p := range m.peers {
+		was := p.wanted
+		p.wanted = slices.Contains(ids, p.id)
+		m.bound.accompanied = m.bound.accompanied || p.wanted
+		if p.wanted && !was {
+			m.ask(now, p)
+		}
+	}
+	m.catchUpBound(now)
+	m.flush(now)
+}
+
+func (m *machine) receive(now instant, from wire.StoreID, h *wire.Heartbeat) {
+	p := m.peer(from)
+	if m.stale || p == m.self || h.Incarnation == 0 {
+		return
+	}
+	if h.Request != nil {
+		m.onRequest(now, p, h)
+	}
+	if h.Answer != nil && h.Answer.Requester == m.incarnation {
+		m.onAnswer(now, p, h)
+	}
+	p.mark.note(h.Incarnation, h.Position)
+	m.flush(now)
+}

@@ -1,0 +1,130 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+const (
+	// identityNote holds the incarnation and lineage, and is written once a start.
+	identityNote = "liveness/identity"
+	// promisesNote holds the bound and the peers' marks, and is written every tick.
+	promisesNote = "liveness/promises"
+	noteVersion  = 1
+)
+
+type note struct {
+	name  string
+	value []byte
+}
+
+// A write is a note on its way to the disk.
+type write struct {
+	began time.Duration
+	tick  bool
+	// meets holds the new sessions that the note records.
+	meets map[*peer]*mark
+}
+
+func readNote(read func(name string) []byte, name string) (*wire.LivenessNote, error) {
+	n, value := &wire.LivenessNote{}, read(name)
+	if value == nil {
+		return n, nil
+	}
+	if err := n.UnmarshalVT(value); err != nil {
+		return nil, api.Errorf(api.Code_DAMAGED, "the log's note %q is malformed: %v", name, err)
+	}
+	if n.Version != noteVersion {
+		return nil, api.Errorf(api.Code_REFUSED,
+			"the log's note %q has version %d, but this release reads version %d: run the release that wrote it", name, n.Version, noteVersion)
+	}
+	return n, nil
+}
+
+func (m *machine) writeNote(name string, n *wire.LivenessNote) {
+	n.Version = noteVersion
+	value, _ := n.MarshalVT() // cannot fail
+	m.out.notes = append(m.out.notes, note{name, value})
+}
+
+// newMachine begins the next incarnation of a disk that holds these notes and ends at position.
+// Its monotonic clock starts at zero.
+func newMachine(self wire.StoreID, read func(name string) []byte, position uint64, random uint32) (*machine, error) {
+	identity, err := readNote(read, identityNote)
+	if err != nil {
+		return nil, err
+	}
+	promises, err := readNote(read, promisesNote)
+	if err != nil {
+		return nil, err
+	}
+	m := &machine{
+		incarnation: newIncarnation(identity.Incarnation, random),
+		lineage:     &wire.Lineage{},
+		byID:        map[wire.StoreID]*peer{},
+		settled:     identity.Incarnation == 0,
+		clockOK:     true,
+		bound: bound{
+			atStart: promises.Bound, durable: promises.Bound, written: promises.Bound,
+			accompanied: promises.Accompanied, agreed: hlc.Add(promises.Bound, -slack),
+		},
+	}
+	if identity.Incarnation != 0 {
+		ends := append(identity.Lineage.GetEnds(), &wire.LogMark{Incarnation: identity.Incarnation, Position: position})
+		m.lineage.Ends = ends[max(len(ends)-maxLineage, 0):]
+	}
+	m.self, m.peers = m.peer(self), nil
+	// Epochs begin with the count of starts, so they keep rising across restarts.
+	m.lastEpoch = starts(m.incarnation) << 32
+	m.self.support.epoch = m.lastEpoch
+	m.self.session = session{stored: true, answered: true}
+	for _, k := range promises.Peers {
+		m.peer(k.Store).mark = newMark(k.Incarnation, k.Position)
+	}
+	m.writeNote(identityNote, &wire.LivenessNote{Incarnation: m.incarnation, Lineage: m.lineage})
+	return m, nil
+}
+
+// flush starts a write if one is called for and none is in flight.
+func (m *machine) flush(now instant) {
+	if m.writing != nil || m.stale || (!m.tickDue && !m.dirty) {
+		return
+	}
+	m.writing = &write{began: now.mono, tick: m.tickDue, meets: map[*peer]*mark{}}
+	m.tickDue, m.dirty = false, false
+	m.bound.written = max(m.bound.written, hlc.Add(m.agreedCeiling(now), slack))
+	n := &wire.LivenessNote{Bound: m.bound.written, Accompanied: m.bound.accompanied}
+	for _, p := range m.peers {
+		if p.mark != nil {
+			n.Peers = append(n.Peers, &wire.PeerMark{Store: p.id, Incarnation: p.mark.incarnation, Position: p.mark.position.Load()})
+		}
+		if p.session.open && !p.session.stored {
+			m.writing.meets[p] = p.mark
+		}
+	}
+	m.writeNote(promisesNote, n)
+}
+
+// synced tells the machine that the write in flight is durable.
+func (m *machine) synced(now instant) {
+	w := m.writing
+	m.writing = nil
+	if m.stale {
+		return
+	}
+	m.started, m.written, m.bound.durable = true, w.began, m.bound.written
+	m.supportSelf(now, w.began)
+	for _, p := range m.peers {
+		if p.askDue || (w.tick && p.active(now)) {
+			m.request(now, p)
+		}
+		if p.session.open && w.meets[p] == p.mark {
+			p.session.stored = true
+			m.answer(now, p)
+		}
+	}
+	m.flush(now)
+}

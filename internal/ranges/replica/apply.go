@@ -1,0 +1,248 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/consensus"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
+)
+
+var (
+	commandRejected = probe.New("command_rejected_at_apply")
+	proposalsLost   = probe.New("proposals_lost_to_new_term")
+)
+
+// saveEvery bounds the entries that a replica applies a second time after a restart.
+const saveEvery = 64
+
+// stagedEntry is an entry whose effects are on their way into the engine.
+type stagedEntry struct {
+	term     uint64
+	command  *command.Command
+	accepted bool
+	// before is the state that the command replaced, if it did.
+	before *command.State
+}
+
+// Stage adds the effects of committed entries to a batch that the loop shares among its replicas.
+// Once that is committed, Applied must be called.
+//
+// It stops after an entry that changes the lease or the state, so that Applied finds the range just as
+// that entry left it, and before a slow command.
+//
+// The applied index is not saved with every batch. Rows and records are written blindly, under fixed
+// keys, so applying their entries again after a restart does no harm. It is saved with every change of
+// state, and before any work off the loop, which is ordered after earlier batches only by that (R2).
+func (r *Replica) Stage(batch *mvcc.Batch) {
+	if r.busy || r.group == nil {
+		return
+	}
+	save := len(r.chores) > 0
+	for _, e := range r.committed {
+		c, err := consensus.Decode(e)
+		if err != nil {
+			r.env.Host.Fatal(fmt.Errorf("entry %d of range %d: %w", e.GetIndex(), r.id.Range, err))
+			break
+		}
+		if c.Slow() {
+			save = true
+			break
+		}
+		if r.expels(e, c) {
+			r.Remove()
+			save = true
+			break
+		}
+		if r.advance(e.GetIndex(), e.GetTerm(), c).accepted {
+			write(batch, c)
+		}
+		if c.GetState() != nil || c.GetAcquire() != nil {
+			save = true
+			break
+		}
+	}
+	if save || r.machine.Progress.Index >= r.saved+saveEvery {
+		r.Save(batch)
+	}
+}
+
+// Save adds the applied index to a batch unless the engine has it, and returns the index that the engine
+// will then have.
+func (r *Replica) Save(batch *mvcc.Batch) uint64 {
+	if index := r.machine.Progress.Index; index != r.saved && !r.busy && r.group != nil {
+		batch.SetLocal(progressLocal(r.machine))
+		r.saved = index
+	}
+	return r.saved
+}
+
+// expels reports whether an entry takes this replica out of its range. Such an entry is never applied,
+// so a stored descriptor always lists the store that holds it.
+func (r *Replica) expels(e *raftpb.Entry, c *command.Command) bool {
+	if c.GetState() == nil || c.State.Range.ReplicaOn(r.env.Store) != nil {
+		return false
+	}
+	trial := command.Machine{State: r.machine.State, Progress: r.machine.Progress.CloneVT()}
+	return trial.Apply(e.GetIndex(), e.GetTerm(), c)
+}
+
+func (r *Replica) advance(index, term uint64, c *command.Command) stagedEntry {
+	staged := stagedEntry{term: term, command: c, before: r.machine.State}
+	staged.accepted = r.machine.Apply(index, term, c)
+	r.staged = append(r.staged, staged)
+	return staged
+}
+
+func write(batch *mvcc.Batch, c *command.Command) {
+	for _, w := range c.Writes {
+		if w.Deleted {
+			batch.Delete(w.Key, c.Timestamp)
+		} else {
+			batch.Put(w.Key, c.Timestamp, w.Value)
+		}
+	}
+	for _, record := range c.Records {
+		if len(record.Value) == 0 {
+			batch.DeleteRecord(record.Kind, record.Key, record.Id)
+		} else {
+			batch.SetRecord(record.Kind, record.Key, record.Id, record.Value)
+		}
+	}
+	if c.State != nil {
+		batch.SetLocal(stateLocal(c.State))
+	}
+	if c.Right != nil {
+		for _, local := range Locals(command.NewMachine(c.Right, c.Timestamp)) {
+			batch.SetLocal(local)
+		}
+	}
+}
+
+// Applied acts on the staged entries, whose effects can now be read, and starts whatever bulk work is
+// next. It reports whether the replica should be polled again.
+func (r *Replica) Applied() bool {
+	if r.busy {
+		return false
+	}
+	n := len(r.staged)
+	if n > 0 {
+		r.group.Applied(r.committed[:n:n])
+		r.traffic.entries.Add(uint64(n))
+		r.committed = slices.Delete(r.committed, 0, n)
+		for _, staged := range r.staged {
+			r.announce(staged)
+		}
+		r.staged = slices.Delete(r.staged, 0, n)
+	}
+	switch {
+	case r.saved != r.machine.Progress.Index && r.group != nil:
+		return n > 0 || len(r.chores) > 0
+	case len(r.chores) > 0:
+		chore := r.chores[0]
+		r.chores = r.chores[1:]
+		chore()
+		return true
+	case n == 0 && len(r.committed) > 0 && r.group != nil:
+		r.startSlow()
+	}
+	return n > 0
+}
+
+func (r *Replica) announce(staged stagedEntry) {
+	c := staged.command
+	if r.holder != nil && staged.term > r.holderTerm {
+		if r.holder.Waiting() {
+			proposalsLost.Hit()
+		}
+		r.noteRole()
+		r.dropHolder(true)
+	}
+	own := r.holder != nil && staged.term == r.holderTerm
+	switch {
+	case c == nil:
+	case c.Acquire != nil:
+		if staged.accepted {
+			r.backing.Superseded(staged.term)
+		}
+		if r.lead != nil && r.lead.Term == staged.term && !own {
+			r.leaseRecord(c, staged.accepted, r.machine)
+		}
+	case !staged.accepted:
+		commandRejected.Hit()
+		if own && r.lead != nil {
+			r.stepDown()
+		}
+		if own {
+			r.dropHolder(true)
+		}
+	case c.State != nil && c.State.Range.Generation != staged.before.Range.Generation:
+		r.reshape(staged.before.Range, c, own)
+	case own:
+		r.holderApplied()
+	}
+}
+
+func (r *Replica) holderApplied() {
+	if err := r.holder.Applied(r.quorum); err != nil {
+		r.env.Host.Fatal(err)
+	}
+}
+
+// reshape acts on a new descriptor. The holder learns first, since it must not serve keys that have
+// left the range once they can be served, or removed, elsewhere.
+func (r *Replica) reshape(old *wire.Descriptor, c *command.Command, own bool) {
+	d := r.desc()
+	r.group.Reconfigure(old, d)
+	r.strangers = nil
+	if own {
+		r.holderApplied()
+	}
+	// The steps of a replica change would be three quarters of the directory's writes.
+	if own && (d.Settled() || !d.Span().Equal(old.Span())) {
+		r.env.Host.Publish(d)
+	}
+	r.publish()
+	var right *Replica
+	if c.Right != nil {
+		right = r.openRight(c, own)
+	}
+	r.env.Host.Reshaped(r, right)
+	r.backAgain()
+	for _, was := range old.Replicas {
+		if own && d.ReplicaOn(was.Store) == nil {
+			r.tell(was, &wire.RangeMessage{Kind: wire.RangeMessage_REMOVED})
+		}
+	}
+}
+
+// openRight makes the replica of a split's new range, whose first holder should be this range's.
+func (r *Replica) openRight(c *command.Command, own bool) *Replica {
+	right, err := Open(r.env, command.NewMachine(c.Right, c.Timestamp))
+	var buried bool
+	if err == nil {
+		buried, err = Buried(r.env.Engine, right.id)
+	}
+	if err != nil {
+		r.env.Host.Fatal(err)
+		return nil
+	}
+	now := r.env.Mono()
+	right.newborn = own
+	switch {
+	case buried:
+		right.Remove()
+	case own && right.mayVote():
+		right.campaign(now)
+	default:
+		right.election.due = now + 3*campaignGap
+		right.setHint(lease.ID{Holder: r.hint.Holder})
+	}
+	return right
+}

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/consensus"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
+)
+
+var (
+	copyInstalled  = probe.New("snapshot_replaced_replica")
+	copyOverSplit  = probe.New("snapshot_skipped_split")
+	copyOverMerge  = probe.New("snapshot_skipped_merge")
+	copyLeaderless = probe.New("snapshot_sent_by_candidate")
+)
+
+// copyPause separates tries at sending a copy. It also leaves a voter that is reported missing the
+// time to apply the split that creates it.
+const copyPause = 200 * time.Millisecond
+
+// copies says, by serial number, from when a copy may be sent to a replica.
+type copies map[uint32]time.Duration
+
+const copyUnderWay = Never
+
+// missing acts on a store's word that it does not have its replica. Even a candidate sends one then,
+// or a range whose replica skipped its split could lose its majority with a single node.
+func (r *Replica) missing(to *wire.Replica) {
+	if r.member(to.Serial) == nil {
+		return
+	}
+	if _, known := r.copies[to.Serial]; !known && to.Role != wire.Replica_LEARNER {
+		r.allowCopy(to.Serial, r.env.Mono()+copyPause)
+	}
+	r.sendCopy(to)
+}
+
+// strand acts on Raft's word that the log no longer reaches back to a follower.
+func (r *Replica) strand(serial uint32) {
+	if to := r.member(serial); to != nil && !r.sendCopy(to) && r.copies[serial] != copyUnderWay {
+		r.group.Copied(serial, 0, 0)
+	}
+}
+
+func (r *Replica) allowCopy(serial uint32, from time.Duration) {
+	if r.copies == nil {
+		r.copies = copies{}
+	}
+	r.copies[serial] = from
+}
+
+func (r *Replica) sendCopy(to *wire.Replica) (started bool) {
+	if r.env.Mono() < r.copies[to.Serial] {
+		return false
+	}
+	r.allowCopy(to.Serial, copyUnderWay)
+	var term uint64
+	if r.lead != nil {
+		term = r.lead.Term
+	} else {
+		copyLeaderless.Hit()
+	}
+	r.env.Host.Go(func(ctx context.Context) {
+		index, err := r.env.Host.SendCopy(ctx, r.id.Range, r.id.Serial, to, term)
+		r.env.Host.Post(r, func() {
+			r.copies[to.Serial] = r.env.Mono() + copyPause
+			if r.lead == nil {
+				return
+			}
+			if err != nil || r.lead.Term != term {
+				index = 0
+			}
+			r.group.Copied(to.Serial, term, index)
+			r.lead.claims = repeat{}
+			r.claim(r.env.Mono())
+		})
+	})
+	return true
+}
+
+// Install replaces the replica's data with a copy whose state is m, unless the replica has got that far
+// by itself. It then calls done. Any replica's applied state is committed, so no term needs checking.
+//
+// The floor, the lease and the imports are all in m, so a snapshot leaves a replica exactly as the
+// log would have (L6).
+func (r *Replica) Install(data *mvcc.Staged, m command.Machine, done func(error)) {
+	r.chores = append(r.chores, func() {
+		if r.removed {
+			done(api.Errorf(api.Code_REFUSED, "the replica of range %d was removed", r.id.Range))
+			return
+		}
+		if m.Progress.Index <= r.machine.Progress.Index {
+			done(nil)
+			return
+		}
+		old := r.desc().Span()
+		copyInstalled.Hit()
+		if !m.State.Range.Span().Covers(old) {
+			copyOverSplit.Hit()
+		}
+		r.suspend()
+		r.offload(func(ctx context.Context) error { return r.replaceData(ctx, data, m, old) }, func() { done(r.reopen(m)) })
+	})
+}
+
+// replaceData puts a copy in place of the replica's keys, and of any ranges that it has absorbed since.
+func (r *Replica) replaceData(ctx context.Context, data *mvcc.Staged, m command.Machine, old span.Span) error {
+	absorbed, graves, err := r.retireWithin(ctx, m.State.Range.Span())
+	if err != nil {
+		return err
+	}
+	replaced := []span.Span{old, m.State.Range.Span()}
+	for _, other := range absorbed {
+		copyOverMerge.Hit()
+		replaced = append(replaced, other.desc().Span())
+	}
+	return data.Apply(span.NewSet(replaced...)[0], append(Locals(m), graves...)...)
+}
+
+// suspend takes the replica out of its group, while its data is replaced or removed.
+func (r *Replica) suspend() {
+	r.resign()
+	r.dropHolder(false)
+	r.group, r.committed = nil, nil
+}
+
+func (r *Replica) reopen(m command.Machine) (err error) {
+	r.machine, r.strangers = m, nil
+	r.saved = m.Progress.Index
+	if r.group, err = consensus.Open(r.env.Log, r.id, &r.machine); err != nil {
+		r.env.Host.Fatal(err)
+		return err
+	}
+	r.backing.Superseded(max(m.Progress.LeaseTerm, 1))
+	r.publish()
+	r.env.Host.Reshaped(r, nil)
+	return nil
+}

@@ -1,0 +1,243 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/ranges/consensus"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
+)
+
+var (
+	voteWithheld = probe.New("vote_withheld_while_backing")
+	campaigned   = probe.New("campaign_without_handoff")
+)
+
+const (
+	// firstCampaign leaves time for the other followers' support to lapse too.
+	firstCampaign = 30 * time.Millisecond
+	// campaignGap separates the replicas' first campaigns, so that they seldom split the vote.
+	campaignGap = 120 * time.Millisecond
+	// electionTime is how long a replica that has given its vote leaves the candidate to use it.
+	electionTime = 3 * campaignGap
+	// longestBackoff should exceed the time that a slow disk takes over a vote.
+	longestBackoff = 3 * time.Second
+	// fateTime is how long a deposed holder's commits wait to learn whether they applied.
+	fateTime = 500 * time.Millisecond
+	// publishTime is how long a live holder may take to put a new range in the directory.
+	publishTime = 20 * time.Second
+)
+
+// election paces the campaigns of a replica that backs nobody.
+type election struct {
+	// due is when to campaign next, or zero if that has not been decided.
+	due     time.Duration
+	backoff time.Duration
+	// ledTerm is the last term that this replica led, and resigned is when that ended.
+	ledTerm  uint64
+	resigned time.Duration
+	// releases paces the release of that term.
+	releases repeat
+	// backed is the leader that was backed last.
+	backed *wire.Replica
+	// auditDue is when to doubt that the replica is still a member, or zero.
+	auditDue time.Duration
+}
+
+func (e *election) postpone(now, least time.Duration) {
+	e.backoff = max(min(e.backoff*3/2, longestBackoff), least)
+	e.due = now + e.backoff + rand.N(e.backoff/2)
+}
+
+// giveWay puts off a campaign that is planned, which would only depose the candidate.
+// Two candidates that split the vote give way to each other at the same moment, so the time must vary.
+func (e *election) giveWay(now, least time.Duration) {
+	if e.due != 0 {
+		e.due = max(e.due, now+least+rand.N(least/2))
+	}
+}
+
+// mayVote reports whether the store can stand by its votes in this range: it has outlived whatever it
+// promised before a restart (L3), and a majority has seen that its disk is not an old one (R4).
+func (r *Replica) mayVote() bool { return (r.newborn || r.env.Liveness.Settled()) && r.checked() }
+
+func (r *Replica) checked() bool {
+	return lease.Majority(r.desc(), func(store wire.StoreID) bool {
+		return store == r.env.Store || r.env.Liveness.Peer(store).Checked()
+	})
+}
+
+// admits decides whether Raft may see a message. This is where backing keeps a lease safe (L2).
+func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
+	switch consensus.PurposeOf(m) {
+	case consensus.Replication:
+		return true
+	case consensus.HandoffOrder:
+		r.unpublished = r.unpublished && r.env.Mono() < r.opened+publishTime
+		return r.joinHandoff(lease.ID{Holder: r.env.Store, Term: m.Term + 1})
+	case consensus.HandoffBallot:
+		return r.joinHandoff(sender)
+	}
+	r.noteRole()
+	if r.lead != nil {
+		// The sender may just have missed the claim.
+		r.lead.claims.due = 0
+		return !consensus.AsksForVote(m)
+	}
+	// A store that asks for votes leads no earlier term. It may have restarted, and forgotten to say so (L10).
+	if consensus.AsksForVote(m) {
+		r.backing.Released(lease.ID{Holder: sender.Holder, Term: m.Term - 1})
+	}
+	if id, bound := r.backing.Bound(); bound {
+		voteWithheld.Hit()
+		if leader := r.election.backed; leader.GetStore() == id.Holder && consensus.AsksForVote(m) {
+			r.tell(leader, &wire.RangeMessage{Kind: wire.RangeMessage_DOUBT, Term: id.Term})
+		}
+		return false
+	}
+	return r.mayVote() || !consensus.AsksForVote(m)
+}
+
+// joinHandoff takes part in an election that the last holder ordered. That holder has stopped, so no
+// promise stands in the way, not even one forgotten in a restart.
+func (r *Replica) joinHandoff(target lease.ID) bool {
+	r.backing.Superseded(target.Term)
+	if target.Term > r.hint.Term {
+		r.election.due = r.env.Mono() + handoffTime
+		r.setHint(target)
+	}
+	return r.checked()
+}
+
+// claimed answers a leader that asks for backing.
+func (r *Replica) claimed(leader *wire.Replica, m *wire.RangeMessage) {
+	if status := r.group.Status(); status.Term != m.Term || status.Leader != leader.Serial {
+		r.group.Follow(leader.Serial, m.Term)
+		r.noteRole()
+	}
+	r.back(leader, m.Term, lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm})
+}
+
+// back promises backing to the leader of a term, unless this replica has moved on to a later one, and
+// reports on an earlier lease if one is named.
+func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
+	if status := r.group.Status(); status.Term != term || status.Leader != leader.Serial {
+		return
+	}
+	id := lease.ID{Holder: leader.Store, Term: term}
+	epoch := r.backing.Back(id)
+	if epoch == 0 {
+		return
+	}
+	r.election.due, r.election.backoff, r.election.auditDue, r.election.backed = 0, 0, 0, leader
+	r.setHint(id)
+	answer := &wire.RangeMessage{Kind: wire.RangeMessage_BACKING, Term: term, Epoch: epoch, Generation: r.Route().Range.Generation}
+	if prior.Term == 0 {
+		r.tell(leader, answer)
+		return
+	}
+	// A report is final only if no crash can take this replica back to the earlier term, in which it might
+	// back the old holder again under a higher ceiling.
+	report := r.backing.Report(prior)
+	answer.PriorHolder, answer.PriorTerm, answer.Ceiling, answer.Exact = prior.Holder, prior.Term, report.Ceiling, report.Exact
+	answer.Range, answer.From, answer.To = r.id.Range, r.id.Serial, leader.Serial
+	r.reports = append(r.reports, answer)
+}
+
+// backAgain tells the leader that this replica has applied a new descriptor.
+func (r *Replica) backAgain() {
+	if id, bound := r.backing.Bound(); bound && r.lead == nil {
+		if leader := r.desc().ReplicaOn(id.Holder); leader != nil {
+			r.back(leader, id.Term, lease.ID{})
+		}
+	}
+}
+
+func (r *Replica) released(by *wire.Replica, m *wire.RangeMessage) {
+	r.backing.Released(lease.ID{Holder: by.Store, Term: m.Term})
+	r.backing.Summarised(lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm}, m.Ceiling)
+}
+
+// release frees the followers of the last term that this replica led, and passes on its read summary
+// so that the next holder need not wait out a ceiling (L10).
+func (r *Replica) release() {
+	summary := r.backing.Summary()
+	for _, to := range r.desc().Replicas {
+		if to.Store != r.env.Store {
+			r.tell(to, &wire.RangeMessage{
+				Kind: wire.RangeMessage_RELEASE, Term: r.election.ledTerm,
+				PriorHolder: summary.Lease.Holder, PriorTerm: summary.Lease.Term, Ceiling: summary.Ceiling,
+			})
+		}
+	}
+}
+
+func (r *Replica) followTick(now time.Duration) (due time.Duration) {
+	e := &r.election
+	// A replica that is cut off will learn nothing, and its callers had better ask the new holder.
+	if r.holder != nil && (now >= e.resigned+fateTime || !r.holder.Waiting() || !lease.Majority(r.desc(), r.inTouch)) {
+		r.dropHolder(false)
+	}
+	if due = Never; r.holder != nil {
+		due = now
+	}
+	if _, bound := r.backing.Bound(); bound {
+		return due
+	}
+	if e.due == 0 {
+		e.due = now + firstCampaign + time.Duration(r.rank())*campaignGap
+		r.setHint(lease.ID{})
+	}
+	if e.ledTerm != 0 {
+		if now >= e.releases.due {
+			e.releases.sent(now)
+			r.release()
+		}
+		due = min(due, e.releases.due)
+	}
+	r.auditIfLonely(now)
+	if due = min(due, e.auditDue); now < e.due {
+		return min(due, e.due)
+	}
+	r.setHint(lease.ID{})
+	if !r.mayVote() || !r.env.Liveness.ClockOK() || !lease.Majority(r.desc(), r.inTouch) {
+		// The store wakes all its replicas when any of these changes.
+		e.due, e.backoff = 0, 0
+		return due
+	}
+	r.campaign(now)
+	return now
+}
+
+func (r *Replica) campaign(now time.Duration) {
+	campaigned.Hit()
+	r.election.postpone(now, r.stretched(campaignGap))
+	r.group.Campaign()
+}
+
+// inTouch reports whether this store and another support each other.
+func (r *Replica) inTouch(store wire.StoreID) bool {
+	peer := r.peer(store)
+	return peer.Supported() != 0 && r.env.Mono() < peer.Grant().Until
+}
+
+// rank is this replica's place in the order of campaigns. The order differs from range to range, which
+// spreads a lost node's leases. A leader that gave up comes last, and nobody waits for it or for a silent store.
+func (r *Replica) rank() (rank int) {
+	replicas := r.desc().Replicas
+	if e := r.election; e.ledTerm != 0 && e.ledTerm+1 >= r.group.Status().Term {
+		return len(replicas)
+	}
+	for i := range replicas {
+		other := replicas[(uint64(i)+r.id.Range)%uint64(len(replicas))]
+		if other.Store == r.env.Store {
+			break
+		}
+		if other.Role != wire.Replica_LEARNER && other.Store != r.hint.Holder && r.env.Heard(other.Store) {
+			rank++
+		}
+	}
+	return rank
+}

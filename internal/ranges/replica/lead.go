@@ -1,0 +1,315 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/consensus"
+	"github.com/tallowmere/waybill/internal/ranges/holder"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
+)
+
+var (
+	leaseByHandoff  = probe.New("lease_after_release")
+	leaseByFailover = probe.New("lease_after_failover")
+	handoffFailed   = probe.New("handoff_failed")
+	steppedDown     = probe.New("leader_stepped_down")
+)
+
+// A leader that cannot serve steps down after these times (L10).
+const (
+	handoffTime = time.Second
+	startTime   = 3 * time.Second
+	lapseTime   = 300 * time.Millisecond
+)
+
+const (
+	// promptTime is how long followers are told of commits at once, after an entry that they act on.
+	promptTime = 100 * time.Millisecond
+	// quietTime is how long they otherwise wait for the next entry to tell them.
+	quietTime = time.Second
+)
+
+// leadership is the state of one term as leader.
+type leadership struct {
+	*lease.Tenure
+	// deadline is when to step down unless things get better, or zero.
+	deadline       time.Duration
+	handingOff     bool
+	claims, probes repeat
+	// promptUntil ends the promptTime, and proposed is when the holder last had a command.
+	promptUntil, proposed time.Duration
+	followers             map[uint32]*follower
+	// last is the last index of the log as of the previous tick.
+	last uint64
+	// served says that the term has had a holder.
+	served bool
+}
+
+type follower struct {
+	// generation is that of the descriptor it has applied, and match its log's end at the last tick.
+	generation, match uint64
+}
+
+func (l *leadership) follower(serial uint32) *follower {
+	if l.followers[serial] == nil {
+		l.followers[serial] = &follower{}
+	}
+	return l.followers[serial]
+}
+
+// noteRole catches up with a change of Raft's role.
+func (r *Replica) noteRole() {
+	status := r.group.Status()
+	if r.lead != nil && (!status.Leads || status.Term != r.lead.Term) {
+		r.resign()
+	}
+	if r.lead == nil && status.Leads {
+		r.elected(status.Term)
+	}
+}
+
+func (r *Replica) elected(term uint64) {
+	id, now := lease.ID{Holder: r.env.Store, Term: term}, r.env.Mono()
+	r.lead = &leadership{Tenure: lease.NewTenure(id, r.peer), deadline: now + r.stretched(startTime), promptUntil: now + promptTime, followers: map[uint32]*follower{}}
+	r.election = election{ledTerm: term}
+	r.lead.Backed(id.Holder, r.backing.Back(id))
+	r.setHint(id)
+	r.claim(now)
+	// After a handoff this record is all that it takes. Otherwise it fails, and by then all earlier
+	// entries have applied, so the lease to ask about is known.
+	r.group.Propose(&command.Command{Acquire: &command.Acquire{Holder: id.Holder}})
+}
+
+// resign ends this replica's lease, if it has one, for good.
+func (r *Replica) resign() {
+	lead := r.lead
+	if lead == nil {
+		return
+	}
+	if !lead.served {
+		// Its lease record may commit all the same, and the next leader would then wait out its ceilings.
+		r.backing.Summarised(lead.ID, 0)
+	} else if r.holderTerm == lead.Term {
+		r.backing.Summarised(lead.ID, r.holder.Stop())
+	}
+	r.backing.Released(lead.ID)
+	now := r.env.Mono()
+	r.lead, r.election = nil, election{ledTerm: lead.Term, resigned: now}
+	if r.hint.Holder == r.env.Store {
+		r.hint = lease.ID{}
+	} else {
+		r.election.due, r.election.releases.due = now+handoffTime, now+handoffTime
+	}
+	r.publish()
+}
+
+func (r *Replica) stepDown() {
+	steppedDown.Hit()
+	r.resign()
+	r.group.StepDown()
+}
+
+// dropHolder forgets a stopped holder. If lost is true, its open proposals will never apply.
+func (r *Replica) dropHolder(lost bool) {
+	if r.holder != nil {
+		r.holder.Abandon(lost, r.Route())
+		r.holder, r.holderTerm = nil, 0
+	}
+}
+
+// claim asks each follower for what is still wanted of it, and reports whether a live one was asked.
+func (r *Replica) claim(now time.Duration) (asked bool) {
+	lead, due := r.lead, now >= r.lead.claims.due
+	for _, to := range r.desc().Replicas {
+		prior := lead.Question(to.Store)
+		if to.Store == r.env.Store || !r.inTouch(to.Store) {
+			continue
+		}
+		if lead.Backs(to.Store, now) && prior.Term == 0 && lead.follower(to.Serial).generation >= r.desc().Generation {
+			continue
+		}
+		asked = true
+		if due {
+			r.tell(to, &wire.RangeMessage{Kind: wire.RangeMessage_CLAIM, Term: lead.Term, PriorHolder: prior.Holder, PriorTerm: prior.Term})
+		}
+	}
+	if !asked {
+		lead.claims.heeded(now)
+	} else if due {
+		lead.claims.sent(now)
+	}
+	// A follower that restarted, or lost a message, may have the whole log and not know it is committed.
+	if asked && due && r.Holder() != nil {
+		r.group.Probe()
+	}
+	return asked
+}
+
+func (r *Replica) backed(by *wire.Replica, m *wire.RangeMessage) {
+	lead := r.lead
+	if lead == nil || m.Term != lead.Term {
+		return
+	}
+	lead.follower(by.Serial).generation = m.Generation
+	news := lead.Backed(by.Store, m.Epoch)
+	lead.Reported(by.Store, lease.Report{Lease: lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm}, Ceiling: m.Ceiling, Exact: m.Exact})
+	r.acquireAboveReports()
+	if h := r.Holder(); h != nil {
+		if news {
+			h.SetQuorum(r.quorum())
+		}
+		r.tickHolder(h, r.env.Mono())
+	}
+}
+
+func (r *Replica) quorum() lease.Quorum {
+	if r.lead == nil {
+		return lease.Quorum{}
+	}
+	return r.lead.Quorum(r.desc())
+}
+
+// leaseRecord acts on a lease record of this replica's own term, which left the range in state m.
+func (r *Replica) leaseRecord(c *command.Command, accepted bool, m command.Machine) {
+	if !accepted {
+		prior := lease.ID{Holder: m.Progress.Holder, Term: m.Progress.LeaseTerm}
+		r.lead.Ask(prior)
+		r.lead.Reported(r.env.Store, r.backing.Report(prior))
+		r.lead.claims = repeat{}
+		r.acquireAboveReports()
+		r.claim(r.env.Mono())
+		return
+	}
+	h, err := holder.New(&r.env.Env, m, r.quorum(), r.wake)
+	if err != nil {
+		r.env.Host.Fatal(err)
+		return
+	}
+	r.holder, r.holderTerm, r.lead.deadline, r.lead.served = h, r.lead.Term, 0, true
+	if c.Acquire.PriorTerm == 0 {
+		leaseByHandoff.Hit()
+	} else {
+		leaseByFailover.Hit()
+	}
+	// The last holder may not have lived to publish its last change.
+	if c.Acquire.PriorTerm != 0 || r.unpublished {
+		r.unpublished = false
+		r.env.Host.Publish(r.desc())
+	}
+	r.tickHolder(h, r.env.Mono())
+	r.publish()
+}
+
+// acquireAboveReports proposes a lease record that raises the floor over the last holder's reads (L9).
+func (r *Replica) acquireAboveReports() {
+	if floor, prior, ok := r.lead.Floor(r.desc()); ok {
+		r.group.Propose(&command.Command{Timestamp: floor, Acquire: &command.Acquire{Holder: r.env.Store, PriorTerm: prior.Term}})
+	}
+}
+
+func (r *Replica) proposeQueued(now time.Duration) {
+	if r.lead == nil || r.holderTerm != r.lead.Term {
+		return
+	}
+	commands := r.holder.Take()
+	if len(commands) == 0 {
+		return
+	}
+	r.lead.proposed = now
+	if slices.ContainsFunc(commands, func(c *command.Command) bool { return c.State != nil || c.Slow() || c.ReleaseTo != 0 }) {
+		r.lead.promptUntil = now + promptTime
+	}
+	if !r.group.Propose(commands...) {
+		r.noteRole()
+		return
+	}
+	if to := commands[len(commands)-1].ReleaseTo; to != 0 {
+		r.lead.handingOff, r.lead.deadline = true, now+handoffTime
+		r.group.Transfer(r.desc().ReplicaOn(to).Serial)
+	}
+}
+
+func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
+	lead := r.lead
+	h := r.Holder()
+	if h != nil && !lead.handingOff {
+		if r.quorum().Cover().Allows(now, hlc.Add(r.env.Clock.Now(), time.Millisecond)) {
+			lead.deadline = 0
+		} else if lead.deadline == 0 {
+			lead.deadline = now + lapseTime
+		}
+	}
+	if lead.deadline != 0 && now >= lead.deadline || !r.env.Liveness.ClockOK() {
+		if lead.handingOff {
+			handoffFailed.Hit()
+		}
+		r.stepDown()
+		return now
+	}
+	if r.machine.State.FrozenFor != 0 {
+		r.auditIfLonely(now)
+	}
+	busy := r.claim(now)
+	if h != nil {
+		busy = r.tickHolder(h, now) || busy
+	}
+	switch busy = r.probe(now) || busy || lead.deadline != 0; {
+	case busy:
+		return now
+	case !r.group.OwesCommit():
+		return Never
+	case now < lead.proposed+quietTime:
+		return lead.proposed + quietTime
+	}
+	r.group.Probe()
+	return now
+}
+
+// probe sends heartbeats if a live follower is stuck, and reports whether one is behind at all.
+func (r *Replica) probe(now time.Duration) (behind bool) {
+	lead, stuck := r.lead, false
+	var lowest uint64 = 1<<64 - 1
+	last := r.group.Followers(func(f consensus.Follower) {
+		known := lead.follower(f.Serial)
+		if r.inTouch(r.member(f.Serial).Store) {
+			lowest = min(lowest, f.Match)
+			stuck = stuck || f.Match == known.match && f.Match < lead.last
+		}
+		known.match = f.Match
+	})
+	lead.last = last
+	if !stuck {
+		lead.probes.heeded(now)
+	} else if now >= lead.probes.due {
+		lead.probes.sent(now)
+		r.group.Probe()
+	}
+	return lowest < last
+}
+
+// tickHolder tells the holder how its followers are doing, and runs its errands.
+func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) bool {
+	d := r.desc()
+	followers := holder.Followers{Generation: d.Generation}
+	r.group.Followers(func(f consensus.Follower) {
+		store := r.member(f.Serial).Store
+		if !r.inTouch(store) {
+			return
+		}
+		followers.Live = append(followers.Live, store)
+		if f.Streaming && f.Match >= r.lead.last && r.lead.Backs(store, now) && r.lead.follower(f.Serial).generation >= d.Generation {
+			followers.Ready = append(followers.Ready, store)
+		}
+	})
+	errands, busy := h.Tick(followers)
+	for _, errand := range errands {
+		r.env.Host.Go(func(ctx context.Context) { errand(ctx, r.env.Host.Ask) })
+	}
+	return busy
+}

@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/ranges/consensus"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
+)
+
+// Letter is a message and the store that it is for.
+type Letter struct {
+	To      wire.StoreID
+	Message *wire.RangeMessage
+}
+
+// Round collects, over all replicas of a turn, what goes to the network and to the log together.
+type Round struct {
+	Mail   []Letter
+	Writes []raftlog.Write
+	// Receipts are to be delivered on the loop once Writes are durable.
+	Receipts []Receipt
+	buffer   []*wire.RangeMessage
+}
+
+// Receipt holds a replica's messages that wait for the log.
+type Receipt struct {
+	Replica *Replica
+	group   *consensus.Group
+	held    consensus.Held
+	reports []*wire.RangeMessage
+}
+
+// Deliver releases the messages.
+func (rc Receipt) Deliver() {
+	if r := rc.Replica; r.group == rc.group {
+		r.group.Stored(rc.held, r.send)
+		for _, m := range rc.reports {
+			r.send(m)
+		}
+	}
+}
+
+// Poll takes new proposals to Raft, and adds the replica's messages and writes to the round.
+func (r *Replica) Poll(round *Round, now time.Duration) {
+	if r.group != nil {
+		r.proposeQueued(now)
+		r.pollGroup(round, now)
+		if len(r.reports) > 0 {
+			round.Receipts = append(round.Receipts, Receipt{Replica: r, group: r.group, reports: r.reports})
+			r.reports = nil
+		}
+	}
+	round.Mail = append(round.Mail, r.mail...)
+	clear(r.mail)
+	r.mail = r.mail[:0]
+}
+
+// HasMail reports whether messages wait for a poll.
+func (r *Replica) HasMail() bool { return len(r.mail) > 0 }
+
+func (r *Replica) pollGroup(round *Round, now time.Duration) {
+	for {
+		out, ok := r.group.Poll(round.buffer[:0], r.lead == nil || now < r.lead.promptUntil)
+		if !ok {
+			return
+		}
+		// A holder must stop before any message shows that it has stepped down.
+		if out.RoleChanged {
+			r.noteRole()
+		}
+		for _, m := range out.Messages {
+			r.send(m)
+		}
+		clear(out.Messages)
+		round.buffer = out.Messages
+		if out.Write.Group != nil {
+			round.Writes = append(round.Writes, out.Write)
+		}
+		if len(out.Held) > 0 {
+			round.Receipts = append(round.Receipts, Receipt{Replica: r, group: r.group, held: out.Held})
+		}
+		r.committed = append(r.committed, out.Committed...)
+		for _, serial := range out.Stranded {
+			r.strand(serial)
+		}
+		if !out.RoleChanged {
+			return
+		}
+	}
+}
+
+func (r *Replica) member(serial uint32) *wire.Replica {
+	for _, m := range r.desc().Replicas {
+		if m.Serial == serial {
+			return m
+		}
+	}
+	return nil
+}
+
+func (r *Replica) send(m *wire.RangeMessage) {
+	if consensus.GrantsVote(m) {
+		r.election.giveWay(r.env.Mono(), r.stretched(electionTime))
+	}
+	m.Urgent = r.Urgent()
+	if to := r.member(m.To); to != nil {
+		r.mail = append(r.mail, Letter{to.Store, m})
+	} else if store, ok := r.strangers[m.To]; ok {
+		r.mail = append(r.mail, Letter{store, m})
+	}
+}
+
+func (r *Replica) tell(to *wire.Replica, m *wire.RangeMessage) {
+	m.Range, m.From, m.To = r.id.Range, r.id.Serial, to.Serial
+	r.mail = append(r.mail, Letter{to.Store, m})
+}
+
+// Receive takes a message from another store's replica.
+func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
+	if m.To > r.id.Serial || m.To == r.id.Serial && m.Kind == wire.RangeMessage_REMOVED {
+		r.Remove()
+	}
+	if r.group == nil || m.To != r.id.Serial {
+		return
+	}
+	from := r.member(m.From)
+	if from == nil {
+		from = &wire.Replica{Store: store, Serial: m.From}
+		if m.From < r.desc().NextSerial {
+			if m.Kind == wire.RangeMessage_RELEASE {
+				r.released(from, m)
+			} else if m.Kind != wire.RangeMessage_MISSING {
+				r.tell(from, &wire.RangeMessage{Kind: wire.RangeMessage_REMOVED})
+			}
+			return
+		}
+		if r.strangers == nil {
+			r.strangers = map[uint32]wire.StoreID{}
+		}
+		r.strangers[m.From] = store
+	}
+	switch m.Kind {
+	case wire.RangeMessage_RAFT:
+		if m.Urgent && r.lead == nil {
+			r.urgent.Store(true)
+		}
+		if r.admits(lease.ID{Holder: store, Term: m.Term}, m) {
+			r.group.Step(m)
+		}
+	case wire.RangeMessage_CLAIM:
+		r.claimed(from, m)
+	case wire.RangeMessage_BACKING:
+		r.backed(from, m)
+	case wire.RangeMessage_RELEASE:
+		r.released(from, m)
+	case wire.RangeMessage_MISSING:
+		r.missing(from)
+	}
+}

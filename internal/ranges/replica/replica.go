@@ -1,0 +1,251 @@
+// Package replica is one copy of one range. It composes a Raft group (package consensus), the
+// replicated state (command), the lease rules (lease) and, while it serves, a holder.
+//
+// A Replica belongs to one of its store's event loops, and apart from the methods that say otherwise
+// is used only there. It never blocks that loop: slow work runs elsewhere and posts its result back.
+// Requests do not pass through the loop; they find the holder through a published view.
+package replica
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/consensus"
+	"github.com/tallowmere/waybill/internal/ranges/holder"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
+)
+
+// Env is what all replicas of a store share.
+type Env struct {
+	holder.Env
+	Log      *raftlog.Log
+	Liveness *liveness.Table
+	Host     Host
+	// LonelyAudits limits how often replicas without a leader ask about themselves. When a cluster is in
+	// trouble that is all of them, and the questions would keep it there.
+	LonelyAudits *rate.Limiter
+}
+
+// Host is what a replica needs from its store. No method blocks but Ask and SendCopy.
+type Host interface {
+	// Post runs fn, if not nil, on the replica's loop, and then has the loop poll the replica.
+	Post(r *Replica, fn func())
+	// Go runs fn in the background, with a context that ends when the store closes.
+	Go(fn func(context.Context))
+	// Ask sends a request to whichever store serves it.
+	Ask(ctx context.Context, req *wire.Request) (*wire.Response, error)
+	// SendCopy sends a snapshot of the range, and returns the index as of which the receiver has it.
+	SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wire.Replica, leaderTerm uint64) (uint64, error)
+	// Lookup returns the route of the replica here that holds key or, if reverse, the keys just below it.
+	Lookup(key []byte, reverse bool) *wire.Route
+	// Overlapping returns the replicas here that have keys in s.
+	Overlapping(s span.Span) []*Replica
+	// Reshaped says that the replica's descriptor changed, and gives the other half if it split. Any
+	// replicas whose keys it now holds are gone.
+	Reshaped(r *Replica, right *Replica)
+	// Removed says that the replica's data is gone.
+	Removed(r *Replica)
+	// Publish asks for a descriptor to be put in the directory.
+	Publish(d *wire.Descriptor)
+	// Moved says where a lease went from here.
+	Moved(m *wire.Move)
+	// Fatal ends the node, after a failure that leaves its state in doubt.
+	Fatal(err error)
+}
+
+// Replica is one copy of one range.
+type Replica struct {
+	env *Env
+	id  raftlog.GroupID
+
+	// Schedule is the loop's to use.
+	Schedule struct {
+		Dirty, Awake bool
+		Due          time.Duration
+	}
+
+	view    atomic.Pointer[view]
+	traffic traffic
+	urgent  atomic.Bool
+
+	machine command.Machine
+	// group is nil while the replica's data is being replaced or removed.
+	group *consensus.Group
+	// strangers holds the stores of replicas that the descriptor here does not list yet.
+	strangers map[uint32]wire.StoreID
+
+	// mail leaves with the next poll.
+	mail []Letter
+
+	// committed holds the entries that are still to apply, and staged those in the loop's batch.
+	committed []*raftpb.Entry
+	staged    []stagedEntry
+	// saved is the applied index that the engine holds.
+	saved uint64
+	// busy says that bulk work is running, and chores holds more that must wait for it.
+	busy   bool
+	chores []func()
+	// removed says that the replica has no future, and retired that another one has taken its data.
+	removed, retired bool
+
+	backing lease.Backing
+	// reports wait until the term that they answer is durable.
+	reports  []*wire.RangeMessage
+	election election
+	// newborn says that the range began after the store did, so no promise can have been forgotten.
+	newborn bool
+	// lead is set while the replica is its group's leader.
+	lead *leadership
+	// holder may have stopped. It stays until the fate of its proposals is known.
+	holder     *holder.Holder
+	holderTerm uint64
+	// hint names the store that is thought to serve.
+	hint   lease.ID
+	copies copies
+	// unpublished says that the descriptor may have been missing from the directory when the replica was opened.
+	unpublished bool
+	opened      time.Duration
+	// audited is when the replica last made sure that it is still a member.
+	audited time.Duration
+}
+
+// view is what other goroutines see of a replica. It never changes once published.
+type view struct {
+	route   *wire.Route
+	holder  *holder.Holder
+	retired bool
+	// changed is closed when the next view is published.
+	changed chan struct{}
+}
+
+// Open returns the replica whose applied state is m. It may be called on any goroutine.
+func Open(env *Env, m command.Machine) (*Replica, error) {
+	d := m.State.Range
+	r := &Replica{env: env, machine: m, id: raftlog.GroupID{Range: d.Id, Serial: d.ReplicaOn(env.Store).Serial}}
+	r.backing = lease.NewBacking(r.peer)
+	r.opened, r.audited, r.unpublished = env.Mono(), env.Mono(), true
+	r.saved = m.Progress.Index
+	r.publish()
+	var err error
+	r.group, err = consensus.Open(env.Log, r.id, &r.machine)
+	return r, err
+}
+
+func (r *Replica) peer(store wire.StoreID) lease.Peer { return r.env.Liveness.Peer(store) }
+
+func (r *Replica) desc() *wire.Descriptor { return r.machine.State.Range }
+
+func (r *Replica) publish() {
+	next := &view{
+		route:   &wire.Route{Range: r.desc(), Holder: r.hint.Holder, Term: r.hint.Term},
+		retired: r.retired,
+		changed: make(chan struct{}),
+	}
+	if r.lead != nil && r.holderTerm == r.lead.Term {
+		next.holder = r.holder
+	}
+	if old := r.view.Swap(next); old != nil {
+		close(old.changed)
+	}
+}
+
+func (r *Replica) setHint(hint lease.ID) {
+	if hint == r.hint {
+		return
+	}
+	if hint.Holder != 0 && hint.Holder != r.env.Store && hint.Term == r.election.ledTerm+1 && r.election.ledTerm != 0 {
+		r.env.Host.Moved(&wire.Move{Range: r.id.Range, Holder: hint.Holder, Term: hint.Term})
+	}
+	r.hint = hint
+	r.publish()
+}
+
+// ID names the replica in the log. It may be called on any goroutine.
+func (r *Replica) ID() raftlog.GroupID { return r.id }
+
+// Route returns what the replica knows of its range. It may be called on any goroutine.
+func (r *Replica) Route() *wire.Route { return r.view.Load().route }
+
+// Holder returns the holder if the lease is here, or nil. It may be called on any goroutine.
+func (r *Replica) Holder() *holder.Holder { return r.view.Load().holder }
+
+// Urgent reports whether, since the last tick, transactions have queued for a key of the range. Each then
+// waits for the last one's replication, so no step of that should wait for a batch to fill. It may be
+// called on any goroutine.
+func (r *Replica) Urgent() bool { return r.urgent.Load() }
+
+// wake has the loop take the holder's proposals.
+func (r *Replica) wake(urgent bool) {
+	if urgent {
+		r.urgent.Store(true)
+	}
+	r.env.Host.Post(r, nil)
+}
+
+// Serve makes one try at a call. It may be called on any goroutine. A call that meets a handoff or an
+// election is held until the replica knows where to send it (L7).
+func (r *Replica) Serve(c *holder.Call) holder.Wait {
+	v := r.view.Load()
+	wait := holder.Until(nil)
+	if v.holder != nil {
+		if wait = v.holder.Serve(c); !wait.Pending() {
+			r.traffic.note(c.Request)
+		}
+		if !wait.Unserved {
+			return wait
+		}
+	} else if v.route.Holder != 0 && v.route.Holder != r.env.Store {
+		c.Done(&wire.Response{Redirect: true, Routes: []*wire.Route{v.route}})
+		return holder.Wait{}
+	}
+	if v.retired {
+		// The keys are about to be found under another replica.
+		wait.For = time.Millisecond
+	}
+	wait.On, wait.Unserved = v.changed, true
+	return wait
+}
+
+// Peek is [holder.Holder.Peek] if the lease is here. It may be called on any goroutine.
+func (r *Replica) Peek(p *holder.Peeker, key []byte) (v rows.Entry, at hlc.Timestamp, ok bool) {
+	if h := r.Holder(); h != nil {
+		if v, at, ok = h.Peek(p, key); ok {
+			r.traffic.count(key)
+		}
+	}
+	return v, at, ok
+}
+
+// Never is when a sleeping replica's next tick is due.
+const Never = time.Duration(math.MaxInt64)
+
+// Tick does what is due at the monotonic time now, and returns when it should next be called. It must
+// be called sooner if something is posted to the replica or support between stores changes.
+func (r *Replica) Tick(now time.Duration) (due time.Duration) {
+	r.urgent.Store(false)
+	switch {
+	case r.group == nil:
+		return Never
+	case r.lead != nil:
+		return r.leadTick(now)
+	}
+	return r.followTick(now)
+}
+
+// Close answers the calls that still wait for the replica. Its loop must have ended.
+func (r *Replica) Close() {
+	r.resign()
+	r.dropHolder(false)
+}

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
+)
+
+// horizon is the time before which this store may have forgotten transactions' outcomes, and so refuses
+// their retries (X4). It is the store's own, not replicated: a snapshot brings its sender's with it.
+type horizon struct {
+	at atomic.Uint64
+	mu sync.Mutex
+}
+
+var horizonName = []byte("horizon")
+
+func (h *horizon) load(engine *mvcc.Engine) error {
+	stored, err := engine.Local(horizonName)
+	if len(stored) == 8 {
+		h.at.Store(binary.BigEndian.Uint64(stored))
+	}
+	return err
+}
+
+func (h *horizon) raise(engine *mvcc.Engine, to hlc.Timestamp) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if to <= h.at.Load() {
+		return nil
+	}
+	h.at.Store(to)
+	return engine.DropRecords(command.FirstDatedKind, command.DatedKind(to), mvcc.Local{Name: horizonName, Value: binary.BigEndian.AppendUint64(nil, to)})
+}
+
+// expirySteps is how many times in OutcomeTime the horizon moves.
+const expirySteps = 6
+
+// expireOutcomes moves the horizon to the lowest reading of the clock over the last OutcomeTime, as a
+// monotonic clock measures that. So a wall clock that jumps ahead for a while forgets nothing early.
+func (s *Store) expireOutcomes() {
+	var readings []hlc.Timestamp
+	for pace.Sleep(s.ctx, s.cfg.OutcomeTime/expirySteps) {
+		if !s.cfg.Liveness.ClockOK() {
+			continue
+		}
+		if readings = append(readings, s.cfg.Clock.Now()); len(readings) <= expirySteps {
+			continue
+		}
+		to := min(slices.Min(readings), hlc.Add(s.cfg.Clock.Now(), -s.cfg.OutcomeTime))
+		readings = readings[1:]
+		if err := s.horizon.raise(s.cfg.Engine, to); err != nil {
+			s.fatal(err)
+			return
+		}
+		s.expireRecords(to)
+	}
+}
+
+func (s *Store) expireRecords(horizon hlc.Timestamp) {
+	for _, r := range s.index.all() {
+		h := r.Holder()
+		if h == nil || s.ctx.Err() != nil {
+			continue
+		}
+		if err := h.Expire(s.ctx, s.cfg.Cluster.Do, horizon); err != nil {
+			s.cfg.Logger.Debug("old outcomes stay for now", "range", r.ID().Range, "error", err)
+		}
+		time.Sleep(time.Millisecond)
+	}
+}

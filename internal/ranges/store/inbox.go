@@ -1,0 +1,103 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/ranges/replica"
+)
+
+var inboxFull = probe.New("raft_message_dropped_at_inbox")
+
+// maxInboxBytes bounds the entries that wait for a loop. Raft sends again what is dropped.
+const maxInboxBytes = 128 << 20
+
+// maxPassed is the most events that an urgent one passes. It must look at them all, and behind a long queue
+// that would take the CPU that the loop needs to catch up.
+const maxPassed = 4096
+
+// event is something for a loop to do: deliver a message or a receipt, or run a function. Its replica, if
+// any, is polled afterwards.
+type event struct {
+	replica *replica.Replica
+	from    wire.StoreID
+	weight  int
+	message *wire.RangeMessage
+	run     func()
+	receipt *replica.Receipt
+}
+
+func (e event) urgent() bool {
+	return e.replica != nil && (e.message.GetUrgent() || e.replica.Urgent())
+}
+
+// inbox holds a loop's events. Urgent ones pass those of other replicas, but each replica's stay in order.
+type inbox struct {
+	mu     sync.Mutex
+	urgent []event
+	// Of the ordinary events, the first taken are gone, and the next admitted need not wait for a beat.
+	ordinary        []event
+	taken, admitted int
+	bytes           int
+}
+
+// add reports which kinds of events it was given.
+func (in *inbox) add(events []event) (urgent, ordinary bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, e := range events {
+		if e.message != nil {
+			if in.bytes > maxInboxBytes {
+				inboxFull.Hit()
+				continue
+			}
+			e.weight = e.message.Weight()
+			in.bytes += e.weight
+		}
+		if e.urgent() && len(in.ordinary)-in.taken <= maxPassed {
+			in.hasten(e.replica)
+			urgent, in.urgent = true, append(in.urgent, e)
+		} else {
+			ordinary, in.ordinary = true, append(in.ordinary, e)
+		}
+	}
+	return urgent, ordinary
+}
+
+// hasten makes a replica's ordinary events urgent.
+func (in *inbox) hasten(r *replica.Replica) {
+	left := slices.DeleteFunc(in.ordinary[in.taken:], func(e event) bool {
+		if e.replica == r {
+			in.urgent = append(in.urgent, e)
+		}
+		return e.replica == r
+	})
+	in.ordinary, in.admitted = in.ordinary[:in.taken+len(left)], min(in.admitted, len(left))
+}
+
+// admit lets all ordinary events be taken, and returns their number.
+func (in *inbox) admit() int {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.ordinary, in.taken = slices.Delete(in.ordinary, 0, in.taken), 0
+	in.admitted = len(in.ordinary)
+	return in.admitted
+}
+
+// take fills buffer with all urgent events, and then up to limit admitted ones. It reports whether any were
+// urgent, and whether admitted ones are left.
+func (in *inbox) take(buffer []event, limit int) (events []event, urgent, more bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	taken := in.ordinary[in.taken:][:min(in.admitted, limit)]
+	events, urgent = append(append(buffer[:0], in.urgent...), taken...), len(in.urgent) > 0
+	clear(in.urgent)
+	clear(taken)
+	in.urgent, in.taken, in.admitted = in.urgent[:0], in.taken+len(taken), in.admitted-len(taken)
+	for i := range events {
+		in.bytes -= events[i].weight
+	}
+	return events, urgent, in.admitted > 0
+}

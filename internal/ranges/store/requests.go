@@ -1,0 +1,126 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/ranges/holder"
+)
+
+// How long a request is held before it is sent back to its router.
+const (
+	holdTime = time.Second
+	// unservedHoldTime is short, since this store may be the one that is cut off.
+	unservedHoldTime = 250 * time.Millisecond
+	// importHoldTime saves sending a large block again.
+	importHoldTime = 10 * time.Second
+)
+
+const longestPoll = 40 * time.Millisecond
+
+// Submit starts a request, which it does not modify. It may read the disk, but never waits. done is
+// called once with a response that it may keep and change, perhaps before Submit returns and perhaps on
+// an event loop, so it must not block.
+func (s *Store) Submit(req *wire.Request, done func(*wire.Response)) {
+	if !s.enter() {
+		done(&wire.Response{Redirect: true})
+		return
+	}
+	c := &holder.Call{Request: req, Done: done}
+	if wait := s.try(c); wait.Pending() {
+		go s.hold(c, wait)
+		return
+	}
+	s.leave()
+}
+
+var peekers = sync.Pool{New: func() any { return new(holder.Peeker) }}
+
+// Peek answers, in order, those current reads of the keys that need neither the disk nor a wait, and leaves
+// the others to Submit. The reads must have arrived before the call. A value lasts only while answer runs.
+func (s *Store) Peek(keys [][]byte, answer func(i int, v rows.Entry, at hlc.Timestamp)) {
+	if !s.enter() {
+		return
+	}
+	defer s.leave()
+	s.stir()
+	p := peekers.Get().(*holder.Peeker)
+	defer peekers.Put(p)
+	p.Begin(&s.env.Env)
+	for i, key := range keys {
+		if r := s.index.find(key, false); r != nil {
+			if v, at, ok := r.Peek(p, key); ok {
+				answer(i, v, at)
+			}
+		}
+	}
+}
+
+func routingKey(req *wire.Request) ([]byte, bool) {
+	if req.Reverse() {
+		return req.End, true
+	}
+	return req.Key, false
+}
+
+func (s *Store) try(c *holder.Call) holder.Wait {
+	r := s.index.find(routingKey(c.Request))
+	if r == nil || s.closed.Load() {
+		c.Done(&wire.Response{Redirect: true})
+		return holder.Wait{}
+	}
+	s.stir()
+	return r.Serve(c)
+}
+
+// hold tries a call again and again, until it is answered or its time is up. Waits are short, so it leaves
+// it to the next try to notice that the store has closed: thousands of selects on one channel contend.
+func (s *Store) hold(c *holder.Call, wait holder.Wait) {
+	defer s.leave()
+	began := time.Now()
+	timer := time.NewTimer(wait.For)
+	defer timer.Stop()
+	for ; wait.Pending(); wait = s.try(c) {
+		if time.Since(began) > holdLimit(c.Request, wait) {
+			s.sendBack(c, wait)
+			return
+		}
+		// A call that polls does so ever more rarely, or those that wait would take the CPU from what they wait for.
+		if wait.For >= time.Millisecond {
+			wait.For = max(wait.For, min(time.Since(began)/4, longestPoll))
+		}
+		timer.Reset(wait.For)
+		select {
+		case <-wait.On:
+		case <-timer.C:
+		}
+		// A prepare that outlived its coordinator's wait would lock its keys until it counts as abandoned.
+		if c.Request.Expired(time.Since(began)) {
+			s.sendBack(c, wait)
+			return
+		}
+	}
+}
+
+func holdLimit(req *wire.Request, wait holder.Wait) time.Duration {
+	switch {
+	case wait.Unserved:
+		return unservedHoldTime
+	case req.ImportStep != nil:
+		return importHoldTime
+	}
+	return holdTime
+}
+
+func (s *Store) sendBack(c *holder.Call, wait holder.Wait) {
+	response := &wire.Response{Redirect: true}
+	if route := s.Lookup(routingKey(c.Request)); route != nil && wait.Unserved {
+		response.Routes = []*wire.Route{{Range: route.Range}}
+	} else if route != nil {
+		response.Routes = []*wire.Route{route}
+	}
+	c.Done(response)
+}

@@ -1,0 +1,131 @@
+package store
+
+import (
+	"context"
+	"io"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/replica"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
+)
+
+var (
+	copyCreated = probe.New("snapshot_created_replica")
+	copyBlocked = probe.New("snapshot_met_overlapping_replica")
+)
+
+// SendCopy reads the range's state from the same pinned view as its rows, so the two agree whatever
+// happens to the replica meanwhile (R3). It pins nothing until the network gives it a turn.
+func (h host) SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wire.Replica, leaderTerm uint64) (index uint64, err error) {
+	err = h.cfg.Network.SendSnapshot(ctx, to.Store, func(begin func(*wire.SnapshotHeader) error, body io.Writer) error {
+		view, err := h.cfg.Engine.Pin()
+		if err != nil {
+			return err
+		}
+		defer view.Close()
+		m, err := replica.Load(view.Local, rangeID)
+		if err != nil {
+			return err
+		}
+		index = m.Progress.Index
+		err = begin(&wire.SnapshotHeader{
+			Range: m.State.Range, From: from, To: to.Serial, LeaderTerm: leaderTerm,
+			State: command.Encode(m.State), Progress: command.Encode(m.Progress), Horizon: h.horizon.at.Load(),
+		})
+		if err != nil {
+			return err
+		}
+		return view.WriteSnapshot(body, m.State.Range.Span())
+	})
+	if err != nil {
+		h.cfg.Logger.Debug("snapshot not taken", "range", rangeID, "node", wire.NodeOf(to.Store), "error", err)
+	}
+	return index, err
+}
+
+// ReceiveSnapshot creates or replaces a replica from a copy of its range. It succeeds once the replica
+// is durably at least as far as the copy.
+func (s *Store) ReceiveSnapshot(ctx context.Context, _ wire.StoreID, h *wire.SnapshotHeader, body io.Reader) error {
+	if !s.enter() {
+		return errClosed
+	}
+	defer s.leave()
+	m, err := replica.Decode(h.State, h.Progress)
+	if err != nil {
+		return err
+	}
+	id := raftlog.GroupID{Range: m.State.Range.Id, Serial: h.To}
+	if m.State.Range.ReplicaOn(s.cfg.ID).GetSerial() != h.To || h.To == 0 {
+		return api.Errorf(api.Code_REFUSED, "the copy of range %d does not list this replica", id.Range)
+	}
+	own := s.index.get(id.Range)
+	if own != nil && (own.ID() != id || h.LeaderTerm == 0) {
+		own = nil
+	}
+	release, obstacles := s.index.reserve(m.State.Range, own)
+	if release == nil {
+		for _, obstacle := range obstacles {
+			copyBlocked.Hit()
+			s.loopOf(obstacle).post(event{replica: obstacle, run: func() { obstacle.Obstructs(m.State.Range) }})
+		}
+		return api.Errorf(api.Code_REFUSED, "another replica here still holds keys of range %d", id.Range)
+	}
+	defer release()
+	if err := s.horizon.raise(s.cfg.Engine, h.Horizon); err != nil {
+		return err
+	}
+	if own != nil {
+		return s.replace(own, m, body)
+	}
+	return s.create(ctx, id, m, body)
+}
+
+var errClosed = api.Errorf(api.Code_UNAVAILABLE, "the store is closing")
+
+func (s *Store) replace(r *replica.Replica, m command.Machine, body io.Reader) error {
+	staged, err := s.cfg.Engine.Stage(body, m.State.Range.Span())
+	if err != nil {
+		return err
+	}
+	// Either outcome may rest on log writes that are not durable yet.
+	installed := make(chan error, 1)
+	s.loopOf(r).post(event{replica: r, run: func() {
+		r.Install(staged, m, func(err error) { s.cfg.Log.Append(nil, func() { installed <- err }) })
+	}})
+	select {
+	case err = <-installed:
+		staged.Discard()
+		return err
+	case <-s.ctx.Done():
+		// The files may be in use. The engine removes them when it next opens.
+		return errClosed
+	}
+}
+
+func (s *Store) create(ctx context.Context, id raftlog.GroupID, m command.Machine, body io.Reader) error {
+	d := m.State.Range
+	if buried, err := replica.Buried(s.cfg.Engine, id); err != nil {
+		return err
+	} else if buried {
+		return api.Errorf(api.Code_REFUSED, "this replica of range %d was removed", d.Id)
+	}
+	staged, err := s.cfg.Engine.Stage(body, d.Span())
+	if err != nil {
+		return err
+	}
+	defer staged.Discard()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if err = staged.Apply(d.Span(), replica.Locals(m)...); err == nil {
+		copyCreated.Hit()
+		err = s.loadReplica(d.Id)
+	}
+	if err != nil {
+		s.fatal(err)
+	}
+	return err
+}

@@ -1,0 +1,216 @@
+// Package store runs all the replicas of one node, over one engine and one log.
+//
+// A few event loops share the replicas among them, and take their turns together, to one beat. A turn
+// makes one write to the log, one to the engine and one packet to each peer, for all replicas that have
+// something to do. Requests run on their callers' goroutines, and get one of their own only if they must wait.
+package store
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/ranges/holder"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
+	"github.com/tallowmere/waybill/internal/ranges/replica"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
+)
+
+// Network carries messages to other stores.
+type Network interface {
+	// Send never blocks, and may drop messages. It keeps them, but not their slice.
+	Send(to wire.StoreID, messages ...*wire.RangeMessage)
+	// SendSnapshot returns once the other store's ReceiveSnapshot has.
+	SendSnapshot(ctx context.Context, to wire.StoreID, write wire.SnapshotSource) error
+}
+
+// Cluster sends a request to whichever store serves it.
+type Cluster interface {
+	Do(ctx context.Context, req *wire.Request) (*wire.Response, error)
+}
+
+// Config is what a store is made of. The caller closes the parts, after the store.
+type Config struct {
+	ID       wire.StoreID
+	Engine   *mvcc.Engine
+	Log      *raftlog.Log
+	Clock    *hlc.Clock
+	Liveness *liveness.Table
+	Network  Network
+	Cluster  Cluster
+	// DiskFull reports whether a store, this one or another, has no room for more rows.
+	DiskFull func(wire.StoreID) bool
+	Logger   *slog.Logger
+	// Fatal is told of a failure that leaves the store's state in doubt, after which the store does
+	// nothing more. It must not block. The default is to panic.
+	Fatal func(error)
+	// PageBytes and PageScanned bound the work of one scan, export or clear. Zero means the default.
+	PageBytes, PageScanned int
+	// OutcomeTime is how long the outcome of a transaction with a generated ID is kept at least. The
+	// default is an hour.
+	OutcomeTime time.Duration
+}
+
+// Store is a node's replicas. It is safe for concurrent use.
+type Store struct {
+	cfg     Config
+	env     replica.Env
+	loops   []*loop
+	beat    beat
+	index   index
+	early   earlyMessages
+	news    news
+	horizon horizon
+	// stirred is set by every request and turn of a loop.
+	stirred atomic.Bool
+	// lost sums the nanoseconds by which the loops' ticks were late.
+	lost atomic.Int64
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	// callers counts the calls from outside that may use the engine.
+	callers atomic.Int64
+	closed  atomic.Bool
+	tasks   sync.WaitGroup
+}
+
+// Open starts the replicas that the engine holds.
+func Open(cfg Config) (*Store, error) {
+	if err := CheckFormat(cfg.Engine); err != nil {
+		return nil, err
+	}
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	cfg.OutcomeTime = cmp.Or(cfg.OutcomeTime, time.Hour)
+	if cfg.DiskFull == nil {
+		cfg.DiskFull = func(wire.StoreID) bool { return false }
+	}
+	s := &Store{cfg: cfg}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.beat.due = make(chan struct{}, 1)
+	s.news.signal = make(chan struct{}, 1)
+	s.index.init(cfg.ID, cfg.Liveness.Want)
+	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, LonelyAudits: rate.NewLimiter(1, 8), Env: holder.Env{
+		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.Heard, DiskFull: cfg.DiskFull, Horizon: &s.horizon.at,
+		PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
+	}}
+	for range min(max(runtime.GOMAXPROCS(0)/4, 1), maxLoops) {
+		s.loops = append(s.loops, newLoop(s))
+	}
+	if err := s.load(); err != nil {
+		s.cancel()
+		return nil, err
+	}
+	for _, l := range s.loops {
+		s.tasks.Go(l.run)
+	}
+	s.tasks.Go(s.keepBeat)
+	s.tasks.Go(s.maintain)
+	return s, nil
+}
+
+// Close stops the store, and answers the calls that wait in it.
+func (s *Store) Close() {
+	s.closed.Store(true)
+	s.cancel()
+	for s.callers.Load() > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	s.tasks.Wait()
+	for _, r := range s.index.all() {
+		r.Close()
+	}
+}
+
+// enter reports whether the store is open, and if so keeps it open until leave is called.
+func (s *Store) enter() bool {
+	s.callers.Add(1)
+	if s.closed.Load() {
+		s.leave()
+		return false
+	}
+	return true
+}
+
+func (s *Store) leave() { s.callers.Add(-1) }
+
+// Heard reports whether a store has missed at most one heartbeat.
+func (s *Store) Heard(store wire.StoreID) bool {
+	live := s.cfg.Liveness
+	return live.Peer(store).Grant().Until > live.Mono()+liveness.Period-3*liveness.Tick
+}
+
+func (s *Store) fatal(err error) {
+	if s.ctx.Err() != nil {
+		return
+	}
+	s.closed.Store(true)
+	s.cancel()
+	if s.cfg.Fatal == nil {
+		panic(err)
+	}
+	s.cfg.Fatal(err)
+}
+
+// RangeInfo describes one replica.
+type RangeInfo struct {
+	Route *wire.Route
+	// Held says that the replica holds the lease.
+	Held bool
+	// Requests counts the reads and commits that it has served, and Applied its log's entries.
+	Requests, Applied uint64
+	// Placed is when an operator last asked for the lease to be here, if ever.
+	Placed time.Time
+	// History is known only where the range is held.
+	History holder.History
+}
+
+// Ranges describes the store's replicas, in key order.
+func (s *Store) Ranges() []RangeInfo {
+	replicas := s.index.all()
+	infos := make([]RangeInfo, 0, len(replicas))
+	for _, r := range replicas {
+		info := RangeInfo{Route: r.Route()}
+		info.Requests, info.Applied = r.Traffic()
+		if h := r.Holder(); h != nil {
+			info.Held, info.Placed, info.History = true, h.Placed(), h.History()
+		}
+		infos = append(infos, info)
+	}
+	return infos
+}
+
+// Stirred reports whether any replica has done anything since the last call.
+func (s *Store) Stirred() bool { return s.stirred.Swap(false) }
+
+// stir only reads while the flag is set, so that cores do not fight over it.
+func (s *Store) stir() {
+	if !s.stirred.Load() {
+		s.stirred.Store(true)
+	}
+}
+
+// Sample is [replica.Replica.Sample] for the replica here that holds key, if there is one.
+func (s *Store) Sample(key []byte, oneIn uint64, keys chan<- []byte) (stop func()) {
+	if r := s.index.find(key, false); r != nil {
+		return r.Sample(oneIn, keys)
+	}
+	return func() {}
+}
+
+// Lookup returns what a replica here knows of the range that holds key or, if reverse, the keys just
+// below it. It returns nil if there is none.
+func (s *Store) Lookup(key []byte, reverse bool) *wire.Route {
+	if r := s.index.find(key, reverse); r != nil {
+		return r.Route()
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+// Package storetest runs real stores in a testing/synctest bubble, on crashable disks and a network
+// that a test can cut or filter message by message. It has no router, directory or balancer, and
+// passes no clock readings between stores, so a test decides exactly what each store learns.
+package storetest
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/crashfs"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
+	"github.com/tallowmere/waybill/internal/ranges/store"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
+)
+
+// OutcomeTime is how long the stores keep transactions' outcomes.
+const OutcomeTime = 3 * time.Minute
+
+// Cluster is stores numbered from one.
+type Cluster struct {
+	T       *testing.T
+	nodes   []*node
+	rangeID atomic.Uint64
+	filter  atomic.Pointer[Filter]
+	delay   atomic.Int64
+	tasks   sync.WaitGroup
+}
+
+// node is what outlasts a crash.
+type node struct {
+	id      wire.StoreID
+	fs      *crashfs.FS
+	skew    atomic.Int64
+	cut     atomic.Bool
+	stalled atomic.Bool
+	lag     atomic.Int64
+	asks    atomic.Int64
+	running atomic.Pointer[process]
+}
+
+// process is one run of a node.
+type process struct {
+	engine *mvcc.Engine
+	log    *raftlog.Log
+	live   *liveness.Table
+	store  *store.Store
+	inbox  chan func()
+	done   chan struct{}
+}
+
+// Run calls test with n stores, of which the first three each have a replica of every range, and the
+// first holds all leases.
+func Run(t *testing.T, n int, test func(*Cluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Cluster{T: t}
+		c.rangeID.Store(keys.FirstFreeRangeID)
+		for id := range wire.StoreID(n) {
+			c.nodes = append(c.nodes, &node{id: id + 1, fs: crashfs.New()})
+		}
+		defer func() {
+			for _, n := range c.nodes {
+				c.Crash(n.id)
+			}
+			c.tasks.Wait()
+		}()
+		for _, n := range c.nodes {
+			c.start(n, n.id == 1)
+		}
+		for _, key := range [][]byte{keys.Directory.Start, keys.Systems.Start, keys.Txns.Start, keys.Users.Start} {
+			for id := wire.StoreID(2); int(id) <= min(n, 3); id++ {
+				c.changeReplicas(key, id, 0)
+			}
+		}
+		test(c)
+	})
+}
+
+func (c *Cluster) start(n *node, bootstrap bool) {
+	quiet := slog.New(slog.DiscardHandler)
+	clock := hlc.NewClock(func() time.Time { return time.Now().Add(time.Duration(n.skew.Load())) })
+	p := &process{inbox: make(chan func(), 4096), done: make(chan struct{})}
+	net := network{c, n, p}
+	var err error
+	p.engine, err = mvcc.Open(mvcc.Options{FS: n.fs, Dir: "engine", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, BulkBytes: 1 << 10, Logger: quiet})
+	require.NoError(c.T, err)
+	p.log, err = raftlog.Open(raftlog.Options{FS: errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.beforeLog)), Dir: "log", SegmentBytes: 16 << 10, KeepBytes: 64 << 10, AnnexBytes: command.TableBytes, Logger: quiet})
+	require.NoError(c.T, err)
+	if bootstrap {
+		require.NoError(c.T, store.Bootstrap(p.engine, n.id, clock.Now()))
+	}
+	p.live, err = liveness.Start(liveness.Config{
+		Self: n.id, Clock: clock, Disk: p.log, Send: net.heartbeat, Logger: quiet,
+		Stale: func() { c.T.Errorf("store %d was found stale", n.id) },
+	})
+	require.NoError(c.T, err)
+	p.store, err = store.Open(store.Config{
+		ID: n.id, Engine: p.engine, Log: p.log, Clock: clock, Liveness: p.live, Network: net, Cluster: net, Logger: quiet,
+		OutcomeTime: OutcomeTime,
+	})
+	require.NoError(c.T, err)
+	n.running.Store(p)
+	c.tasks.Go(func() {
+		for {
+			select {
+			case deliver := <-p.inbox:
+				deliver()
+			case <-p.done:
+				return
+			}
+		}
+	})
+}
+
+func (c *Cluster) node(id wire.StoreID) *node { return c.nodes[id-1] }
+
+// Store returns a running store.
+func (c *Cluster) Store(id wire.StoreID) *store.Store { return c.node(id).running.Load().store }
+
+// Engine returns a running store's engine.
+func (c *Cluster) Engine(id wire.StoreID) *mvcc.Engine { return c.node(id).running.Load().engine }
+
+// Crash stops a store as a loss of power would.
+func (c *Cluster) Crash(id wire.StoreID) {
+	n := c.node(id)
+	p := n.running.Swap(nil)
+	if p == nil {
+		return
+	}
+	n.fs = n.fs.CrashClone(vfs.CrashCloneCfg{})
+	close(p.done)
+	p.store.Close()
+	p.live.Close()
+	require.NoError(c.T, p.log.Close())
+	require.NoError(c.T, p.engine.Close())
+}
+
+// Restart starts a crashed store again.
+func (c *Cluster) Restart(id wire.StoreID) { c.start(c.node(id), false) }
+
+// Skew sets how far the wall clocks of the given stores are ahead of true time.
+func (c *Cluster) Skew(by time.Duration, ids ...wire.StoreID) {
+	for _, id := range ids {
+		c.node(id).skew.Store(int64(by))
+	}
+}
+
+// Cut parts a store from all others, or joins it again. Tests can still reach it.
+func (c *Cluster) Cut(id wire.StoreID, cut bool) { c.node(id).cut.Store(cut) }
+
+// Stall holds the syncs of a store's log, or lets them go on.
+func (c *Cluster) Stall(id wire.StoreID, stalled bool) { c.node(id).stalled.Store(stalled) }
+
+func (n *node) beforeLog(op errorfs.Op) error {
+	for op.Kind == errorfs.OpFileSyncData && n.stalled.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	return nil
+}

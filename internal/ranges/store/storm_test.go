@@ -1,0 +1,109 @@
+package store_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api/wire"
+	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
+)
+
+func splitInto(c *Cluster, ranges int) {
+	for i := range ranges {
+		c.Split(fmt.Sprintf("%04d", i))
+	}
+	time.Sleep(2 * time.Second)
+}
+
+func unheld(c *Cluster, stores ...wire.StoreID) int {
+	n := len(c.Store(stores[0]).Ranges())
+	for _, id := range stores {
+		for _, r := range c.Store(id).Ranges() {
+			if r.Held {
+				n--
+			}
+		}
+	}
+	return n
+}
+
+// Each message takes its sender so long that a round of them outlasts every timer of an election.
+func TestStarvedStoresElectWithoutAStorm(t *testing.T) {
+	const ranges, messageTime, mostMessages = 150, 20 * time.Millisecond, 80
+	Run(t, 3, func(c *Cluster) {
+		splitInto(c, ranges)
+		var messages atomic.Int64
+		c.SetFilter(func(_, _ wire.StoreID, _ *wire.RangeMessage) bool {
+			messages.Add(1)
+			time.Sleep(messageTime)
+			return true
+		})
+		defer c.SetFilter(nil)
+		c.Crash(1)
+		for unheld(c, 2, 3) > 0 {
+			require.Less(t, messages.Load(), int64(mostMessages*ranges), "%d ranges have no holder", unheld(c, 2, 3))
+			time.Sleep(time.Second)
+		}
+		t.Logf("%d messages a range", messages.Load()/ranges)
+	})
+}
+
+// The quick store sees no delay of its own, and must still wait longer for the slow one.
+func TestRangeElectsThoughItsOnlyOtherVoterTakesSecondsToAnswer(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Must(Put("m", "before"))
+		c.Lag(3, 6*time.Second)
+		c.Crash(1)
+		time.Sleep(3 * time.Minute)
+		require.Zero(t, unheld(c, 2, 3))
+	})
+}
+
+func TestLeadersAskASlowFollowerEverLessOften(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		id := c.Route("m").Range.Id
+		var messages atomic.Int64
+		c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool {
+			if to == 3 && m.Range == id {
+				messages.Add(1)
+			}
+			return to != 3
+		})
+		c.Crash(3)
+		c.Restart(3)
+		c.Must(Put("m", "v"))
+		time.Sleep(10 * time.Second)
+		messages.Store(0)
+		time.Sleep(20 * time.Second)
+		require.LessOrEqual(t, messages.Load(), int64(100), "at the first pace there would be 400 or more")
+
+		c.SetFilter(nil)
+		time.Sleep(3 * time.Second)
+		c.Crash(2)
+		c.Must(Put("m", "w"))
+	})
+}
+
+func TestCutOffStoreAuditsFewReplicasAtATimeAndAllInTheEnd(t *testing.T) {
+	const ranges = 60
+	Run(t, 4, func(c *Cluster) {
+		splitInto(c, ranges)
+		c.Cut(3, true)
+		before := c.Asks(3)
+		time.Sleep(30 * time.Second)
+		require.InDelta(t, 20, c.Asks(3)-before, 19)
+
+		// It never hears that its replicas were replaced.
+		for i := range ranges {
+			c.ChangeReplicas(fmt.Sprintf("%04d", i), 4, 3)
+		}
+		c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool { return m.Kind != wire.RangeMessage_REMOVED })
+		c.Cut(3, false)
+		time.Sleep(3 * time.Minute)
+		require.Len(t, c.Store(3).Ranges(), len(c.Store(1).Ranges())-ranges)
+	})
+}

@@ -1,0 +1,148 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/ranges/replica"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
+)
+
+const (
+	stepEvents = 32
+	// A round with this many messages is sent without waiting for more.
+	fullRound = 1024
+)
+
+// driver is a goroutine's means of running loops.
+type driver struct {
+	store  *Store
+	events []event
+	polled []*replica.Replica
+	round  replica.Round
+	// unsynced says that the log has writes that it has not been asked to sync.
+	unsynced bool
+	packet   []*wire.RangeMessage
+	batch    *mvcc.Batch
+}
+
+func newDriver(s *Store) *driver { return &driver{store: s, batch: s.cfg.Engine.NewBatch()} }
+
+func (d *driver) close() { d.batch.Close() }
+
+// drive handles the urgent and admitted events of loops that the caller has taken, and releases them.
+//
+// It works in short steps, so that an urgent event is never behind much else. What the steps leave for the
+// network and the log still goes out together, unless it is urgent.
+func (d *driver) drive(loops ...*loop) {
+	for more := true; more && d.store.ctx.Err() == nil; {
+		more = false
+		for _, l := range loops {
+			d.step(l, 0, false)
+		}
+		for i, l := range loops {
+			more = d.step(l, stepEvents, !more && i == len(loops)-1) || more
+		}
+	}
+	d.flush()
+	for _, l := range loops {
+		l.release()
+	}
+}
+
+// step handles a loop's urgent events and up to limit others, and brings their replicas to rest. It reports
+// whether the loop has more. The turn's last step need not keep anything back.
+func (d *driver) step(l *loop, limit int, last bool) (more bool) {
+	var urgent bool
+	d.events, urgent, more = l.inbox.take(d.events, limit)
+	l.handle(d.events)
+	clear(d.events)
+	for len(l.dirty) > 0 && d.store.ctx.Err() == nil {
+		d.polled, l.dirty = l.dirty, d.polled[:0]
+		d.poll()
+		if urgent || last && !more || len(d.round.Mail) >= fullRound {
+			d.flush()
+		}
+		if err := d.apply(); err != nil {
+			l.failed = true
+			d.store.fatal(err)
+		}
+		clear(d.polled)
+	}
+	return more
+}
+
+// poll adds the replicas' messages to the round. Their writes go into the log at once, since the replicas
+// look for them there.
+func (d *driver) poll() {
+	s, round := d.store, &d.round
+	s.stir()
+	now := s.env.Mono()
+	for _, r := range d.polled {
+		r.Schedule.Dirty = false
+		r.Poll(round, now)
+	}
+	if len(round.Writes) == 0 {
+		return
+	}
+	entries := 0
+	for i := range round.Writes {
+		entries += len(round.Writes[i].Entries)
+	}
+	s.beat.entries.Add(int64(entries))
+	s.cfg.Log.Add(round.Writes)
+	clear(round.Writes)
+	round.Writes, d.unsynced = round.Writes[:0], true
+}
+
+// flush sends the round's messages, and has the log sync its writes.
+func (d *driver) flush() {
+	s, round := d.store, &d.round
+	d.send(round.Mail)
+	if receipts := round.Receipts; len(receipts) > 0 {
+		s.cfg.Log.Append(nil, func() { s.postReceipts(receipts) })
+	} else if d.unsynced {
+		s.cfg.Log.Append(nil, nil)
+	}
+	round.Mail, round.Receipts, d.unsynced = round.Mail[:0], nil, false
+}
+
+// send gives the network each peer's mail at once, so that it makes one packet. It spoils the slice.
+func (d *driver) send(mail []replica.Letter) {
+	for len(mail) > 0 {
+		to := mail[0].To
+		mail = slices.DeleteFunc(mail, func(l replica.Letter) bool {
+			if l.To == to {
+				d.packet = append(d.packet, l.Message)
+			}
+			return l.To == to
+		})
+		d.store.cfg.Network.Send(to, d.packet...)
+		clear(d.packet)
+		d.packet = d.packet[:0]
+	}
+}
+
+func (s *Store) postReceipts(receipts []replica.Receipt) {
+	events := make([]event, len(receipts))
+	for i := range receipts {
+		events[i] = event{replica: receipts[i].Replica, receipt: &receipts[i]}
+	}
+	s.post(events)
+}
+
+// apply writes what the replicas have committed.
+func (d *driver) apply() error {
+	for _, r := range d.polled {
+		r.Stage(d.batch)
+	}
+	if err := d.batch.Commit(); err != nil {
+		return err
+	}
+	for _, r := range d.polled {
+		if r.Applied() || r.HasMail() {
+			d.store.loopOf(r).soil(r)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,152 @@
+// Package txn holds what a holder knows of transactions: what one of them does (Plan), which are
+// under way (Table), and who queues for which key (Locks). Nothing here does I/O or is safe for
+// concurrent use.
+//
+// Throughout, a span given as start and end with an empty end is the one key at start.
+package txn
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+)
+
+// Plan is a transaction, or one range's part of it, made ready to evaluate.
+type Plan struct {
+	Txn *wire.Txn
+	// Writes are in key order. Counters have no value before Run.
+	Writes []*command.Version
+	// Reads are the transaction's own, then the keys whose present values Run looks up.
+	Reads []*wire.Span
+}
+
+// NewPlan returns the plan for t, which it does not modify.
+func NewPlan(t *wire.Txn) (*Plan, error) {
+	if t == nil {
+		t = &wire.Txn{}
+	}
+	p := &Plan{Txn: t, Reads: slices.Clip(t.Reads), Writes: make([]*command.Version, len(t.Writes))}
+	for _, c := range t.Conditions {
+		p.Reads = append(p.Reads, &wire.Span{Start: c.Key})
+	}
+	for _, key := range t.Gets {
+		p.Reads = append(p.Reads, &wire.Span{Start: key})
+	}
+	versions := make([]command.Version, len(t.Writes))
+	for i, w := range t.Writes {
+		v := &versions[i]
+		v.Key, v.Value, v.Deleted = w.Key, w.Value, w.Kind == wire.Write_DELETE
+		p.Writes[i] = v
+		if w.Kind == wire.Write_ADD {
+			p.Reads = append(p.Reads, &wire.Span{Start: w.Key})
+		}
+	}
+	slices.SortFunc(p.Writes, func(a, b *command.Version) int { return bytes.Compare(a.Key, b.Key) })
+	for i := 1; i < len(p.Writes); i++ {
+		if key := p.Writes[i].Key; bytes.Equal(key, p.Writes[i-1].Key) {
+			return nil, api.Errorf(api.Code_INVALID, "the transaction writes key %q twice", keys.Bare(key))
+		}
+	}
+	return p, nil
+}
+
+// Lookups returns the keys whose present values Run needs.
+func (p *Plan) Lookups() []*wire.Span { return p.Reads[len(p.Txn.Reads):] }
+
+// Within reports whether all of the plan's keys lie in bounds.
+func (p *Plan) Within(bounds span.Span) bool { return within(bounds, p.Reads, p.Writes) }
+
+// Run checks the conditions and works out the counters, given each key's present version. It returns
+// a row for each get, then one for each counter.
+func (p *Plan) Run(present func(key []byte) (*wire.Row, error)) ([]*wire.Row, error) {
+	for _, c := range p.Txn.Conditions {
+		row, err := present(c.Key)
+		if err != nil {
+			return nil, err
+		}
+		if row.Deleted != c.Absent || !c.Absent && !bytes.Equal(row.Value, c.Value) {
+			return nil, api.Errorf(api.Code_CONDITION_FAILED, "the condition on key %q is not met", keys.Bare(c.Key))
+		}
+	}
+	var results []*wire.Row
+	for _, key := range p.Txn.Gets {
+		row, err := present(key)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, row)
+	}
+	for _, w := range p.Txn.Writes {
+		if w.Kind != wire.Write_ADD {
+			continue
+		}
+		row, err := present(w.Key)
+		if err != nil {
+			return nil, err
+		}
+		sum, err := add(row, w.Delta)
+		if err != nil {
+			return nil, err
+		}
+		find(p.Writes, w.Key, nil).Value = sum
+		results = append(results, &wire.Row{Key: w.Key, Value: sum})
+	}
+	return results, CheckResults(results)
+}
+
+// CheckResults refuses gets and counters that exceed the limit on a transaction's size.
+func CheckResults(results []*wire.Row) error {
+	size := 0
+	for _, row := range results {
+		size += len(row.Key) + len(row.Value)
+	}
+	if size > api.MaxTxnBytes {
+		return api.Errorf(api.Code_INVALID, "the transaction reads %d bytes, and the limit is 16 MiB", size)
+	}
+	return nil
+}
+
+func add(row *wire.Row, delta int64) ([]byte, error) {
+	var old int64
+	if !row.Deleted {
+		var err error
+		if old, err = strconv.ParseInt(string(row.Value), 10, 64); err != nil {
+			return nil, api.Errorf(api.Code_INVALID, "key %q does not hold a decimal 64-bit integer", keys.Bare(row.Key))
+		}
+	}
+	sum := old + delta
+	if (sum > old) != (delta > 0) {
+		return nil, api.Errorf(api.Code_INVALID, "adding %d to key %q overflows 64 bits", delta, keys.Bare(row.Key))
+	}
+	return strconv.AppendInt(nil, sum, 10), nil
+}
+
+// find returns the first of the sorted writes that lies in [start, end), or nil.
+func find(writes []*command.Version, start, end []byte) *command.Version {
+	i, exact := slices.BinarySearchFunc(writes, start, func(w *command.Version, key []byte) int {
+		return bytes.Compare(w.Key, key)
+	})
+	if exact || i < len(writes) && bytes.Compare(writes[i].Key, end) < 0 {
+		return writes[i]
+	}
+	return nil
+}
+
+func readsAny(reads []*wire.Span, writes []*command.Version) bool {
+	return slices.ContainsFunc(reads, func(s *wire.Span) bool { return find(writes, s.Start, s.End) != nil })
+}
+
+func within(bounds span.Span, reads []*wire.Span, writes []*command.Version) bool {
+	for _, s := range reads {
+		if !bounds.Contains(s.Start) || bytes.Compare(s.End, bounds.End) > 0 {
+			return false
+		}
+	}
+	return len(writes) == 0 || bounds.Contains(writes[0].Key) && bounds.Contains(writes[len(writes)-1].Key)
+}

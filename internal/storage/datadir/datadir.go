@@ -1,0 +1,149 @@
+// Package datadir lays out a node's directory, and replaces its store as one step.
+//
+//	LOCK             held while a process uses the directory
+//	data/identity    the cluster and store that the files belong to
+//	data/members     the member table
+//	data/engine/     versioned data
+//	data/log/        the Raft log
+//	data.new/        a store being made, which has never run
+//	aside-N/         an earlier data/, kept until an operator removes it
+//
+// Nothing that a store has run on is ever deleted here.
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/statefile"
+)
+
+const (
+	identityVersion = 1
+	dirMode         = 0o750
+)
+
+// Dir is a node's directory, locked.
+type Dir struct {
+	fs   vfs.FS
+	root string
+	lock io.Closer
+}
+
+// Paths names the parts of one store.
+type Paths struct{ Root, Identity, Members, Engine, Log string }
+
+// Open creates the directory if need be and locks it against other processes.
+func Open(disk vfs.FS, root string) (*Dir, error) {
+	if err := statefile.MakeDir(disk, root, dirMode); err != nil {
+		return nil, api.Errorf(api.Code_INVALID, "cannot use %s as the store directory: %v", root, err)
+	}
+	lock, err := disk.Lock(disk.PathJoin(root, "LOCK"))
+	if err != nil {
+		return nil, api.Errorf(api.Code_REFUSED, "cannot lock %s, so another node may be running on it: %v", root, err)
+	}
+	d := &Dir{fs: disk, root: root, lock: lock}
+	// A crash may have come between the two renames of Replace.
+	if made := d.paths("data.new"); !d.Exists(d.Store().Root) && d.Exists(made.Identity) {
+		if err := statefile.Rename(disk, made.Root, d.Store().Root); err != nil {
+			return nil, errors.Join(err, d.Close())
+		}
+	}
+	return d, nil
+}
+
+// Close releases the lock.
+func (d *Dir) Close() error { return d.lock.Close() }
+
+// Store returns the paths of the current store.
+func (d *Dir) Store() Paths { return d.paths("data") }
+
+func (d *Dir) paths(name string) Paths {
+	root := d.fs.PathJoin(d.root, name)
+	in := func(name string) string { return d.fs.PathJoin(root, name) }
+	return Paths{Root: root, Identity: in("identity"), Members: in("members"), Engine: in("engine"), Log: in("log")}
+}
+
+// Exists reports false only if the path is surely absent.
+func (d *Dir) Exists(path string) bool {
+	_, err := d.fs.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Identity says whose the current store is. It gives nil if there is no store, and DAMAGED if there
+// is one that does not say.
+func (d *Dir) Identity() (*wire.Identity, error) {
+	store := d.Store()
+	if !d.Exists(store.Root) {
+		return nil, nil
+	}
+	data, err := statefile.Read(d.fs, store.Identity, identityVersion)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, api.Errorf(api.Code_DAMAGED, "%s is missing", store.Identity)
+	} else if err != nil {
+		return nil, err
+	}
+	id := &wire.Identity{}
+	if err := id.UnmarshalVT(data); err != nil {
+		return nil, api.Errorf(api.Code_DAMAGED, "%s cannot be read: %v", store.Identity, err)
+	}
+	return id, nil
+}
+
+func (d *Dir) writeIdentity(store Paths, id *wire.Identity) error {
+	data, err := id.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return statefile.Write(d.fs, store.Identity, identityVersion, data)
+}
+
+// Retire durably marks the current store as one that must never run again.
+func (d *Dir) Retire(id *wire.Identity) error {
+	return d.writeIdentity(d.Store(), &wire.Identity{Cluster: id.Cluster, Store: id.Store, Retired: true})
+}
+
+// Replace makes a new store, which fill must write durably and close, and puts it in place of the
+// current one. It returns where that one went, if there was one. A crash leaves one or the other.
+func (d *Dir) Replace(id *wire.Identity, fill func(Paths) error) (aside string, err error) {
+	made, current := d.paths("data.new"), d.Store().Root
+	if err := d.fs.RemoveAll(made.Root); err != nil {
+		return "", err
+	}
+	if err := statefile.MakeDir(d.fs, made.Root, dirMode); err != nil {
+		return "", err
+	}
+	if err := fill(made); err != nil {
+		return "", err
+	}
+	if err := d.writeIdentity(made, id); err != nil {
+		return "", err
+	}
+	if d.Exists(current) {
+		if aside, err = d.unusedName(); err != nil {
+			return "", err
+		}
+		if err := statefile.Rename(d.fs, current, aside); err != nil {
+			return "", err
+		}
+	}
+	return aside, statefile.Rename(d.fs, made.Root, current)
+}
+
+func (d *Dir) unusedName() (string, error) {
+	names, err := d.fs.List(d.root)
+	last := 0
+	for _, name := range names {
+		var n int
+		if _, err := fmt.Sscanf(name, "aside-%d", &n); err == nil {
+			last = max(last, n)
+		}
+	}
+	return d.fs.PathJoin(d.root, fmt.Sprintf("aside-%d", last+1)), err
+}

@@ -1,0 +1,128 @@
+// Package mvcc keeps a store's data in Pebble.
+//
+// There are three key spaces. Versions are the rows, each under a key and a timestamp. Records are
+// a range's own bookkeeping, filed under one of its keys so that they follow splits and travel in
+// snapshots. Locals belong to the store and never leave it.
+//
+// # Visibility
+//
+// A version that an import ingested is marked with that import, and sits among its key's other
+// versions at a position that is no later than the import's commit. A read at T sees it only if the
+// import committed at C <= T and the row is not dormant, and then reports it at C. Otherwise the next
+// older version counts. So before an import commits, its rows must be moved above whatever has been
+// written over them (I4), which Contests finds.
+//
+// # Durability
+//
+// Pebble's own log is off, since the Raft log holds every write. A crash keeps some prefix of the
+// committed batches, at least those before the last Flush. The calls that take locals are atomic
+// with them, and never survive a crash that loses an earlier batch with one of the same locals. So
+// a range that writes its applied index as a local always finds the data of exactly that index (R2).
+// Only IngestTable may run ahead of it.
+//
+// # Concurrency
+//
+// An Engine is safe for concurrent use; a Batch, View or Staged is not. Each call reads one
+// consistent state, except of a span that Apply or Remove is replacing. The engine does not know
+// who owns a span, so check that after reading (R3). Results belong to the caller, but the slices
+// passed to a callback are valid only during that call.
+package mvcc
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// Options configures an Engine. Sizes left at zero take their defaults.
+type Options struct {
+	FS vfs.FS
+	// Dir is the engine's own directory. It is created if missing.
+	Dir string
+	// CacheBytes is shared by the caches of blocks and of newest versions. The default is 512 MiB.
+	CacheBytes int64
+	// MemTableBytes is how much is written between flushes. The default is 64 MiB.
+	MemTableBytes int64
+	// BulkBytes is the size from which an ingest, clear or collection is written as a file instead
+	// of a batch, and the size of a snapshot's frames. The default is 256 KiB.
+	BulkBytes int
+	Logger    *slog.Logger
+}
+
+func (o Options) withDefaults() Options {
+	o.CacheBytes = cmp.Or(o.CacheBytes, 512<<20)
+	o.MemTableBytes = max(cmp.Or(o.MemTableBytes, 64<<20), 32<<10)
+	o.BulkBytes = cmp.Or(o.BulkBytes, 256<<10)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	return o
+}
+
+// Engine is one store's data.
+type Engine struct {
+	opts   Options
+	tuning *pebble.Options
+	db     *pebble.DB
+	newest *newestCache
+
+	// scratchFiles numbers the files that are being built for ingestion.
+	scratchFiles atomic.Uint64
+	flushes      flushes
+
+	mu        sync.Mutex
+	replacing []*span.Span
+}
+
+// Open opens or creates the engine in o.Dir.
+func Open(o Options) (*Engine, error) {
+	o = o.withDefaults()
+	e := &Engine{opts: o}
+	e.flushes.failure.Store(newResult())
+	e.tuning = pebbleOptions(o, e.flushes.failed)
+	var err error
+	if e.db, err = pebble.Open(o.Dir, e.tuning); err != nil {
+		return nil, diskError("opening the store in "+o.Dir, err)
+	}
+	// Pebble's lock is held now, so the leftovers are not those of a running process.
+	if err := e.emptyScratch(); err != nil {
+		return nil, diskError("removing unfinished files in "+o.Dir, errors.Join(err, e.db.Close()))
+	}
+	if e.newest, err = newNewestCache(o.CacheBytes / newestShare); err != nil {
+		return nil, diskError("making the cache", errors.Join(err, e.db.Close()))
+	}
+	return e, nil
+}
+
+// Close flushes and closes the engine. All other calls must have returned, and all Views be closed.
+func (e *Engine) Close() error {
+	return errors.Join(e.Flush(), diskError("closing the store", e.db.Close()), e.newest.close())
+}
+
+// Metrics returns Pebble's measurements of the store.
+func (e *Engine) Metrics() *pebble.Metrics { return e.db.Metrics() }
+
+// diskError gives an error from Pebble or the file system its code. It returns nil for nil.
+func diskError(doing string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if _, coded := errors.AsType[*api.Error](err); coded {
+		return err
+	}
+	switch {
+	case pebble.IsCorruptionError(err):
+		return api.Errorf(api.Code_DAMAGED, "%s: %v; restart this node with an empty directory to rebuild it from its peers", doing, err)
+	case errors.Is(err, syscall.ENOSPC):
+		return api.Errorf(api.Code_DISK_FULL, "%s: %v; free some space on this node's disk", doing, err)
+	default:
+		return api.Errorf(api.Code_INTERNAL, "%s: %v", doing, err)
+	}
+}

@@ -1,0 +1,182 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// Undecided says where an import that has no outcome yet keeps its rows. It has at most one for each key.
+type Undecided struct {
+	Import uint64
+	// A row is at one of these positions, which are in falling order, or has only imports' rows above it.
+	Positions []hlc.Timestamp
+}
+
+// findRow moves from the held key's newest version to the import's row, and reports whether there is one.
+// It does not walk the versions in between, of which a busy key has many.
+func (c *cursor) findRow(u Undecided) bool {
+	for ; c.onHeld() && c.Import != 0; c.next() {
+		if c.Import == u.Import {
+			return true
+		}
+	}
+	for _, position := range u.Positions {
+		if c.descend(position); c.onHeld() && c.Import == u.Import {
+			return true
+		}
+	}
+	return false
+}
+
+// MayHaveRow reports whether the import has a row in s, dormant or not. It says yes if it is still not sure
+// after visiting maxScanned entries.
+func (e *Engine) MayHaveRow(s span.Span, u Undecided, maxScanned int) (bool, error) {
+	c := e.spanCursor(s)
+	for c.first(); c.valid; {
+		if c.hold(); c.findRow(u) {
+			return true, c.close()
+		}
+		if c.leaveHeld(); c.valid && c.moves >= maxScanned {
+			return true, c.close()
+		}
+	}
+	return false, c.close()
+}
+
+// Contest is an undecided import's row, and the version that reads see under its key.
+type Contest struct {
+	// Row has its position as its timestamp. Origin is what it was ingested with.
+	Row    rows.Entry
+	Origin uint64
+	// Shown is that version's position, or zero if there is none. Live says that it is no deletion.
+	Shown hlc.Timestamp
+	Live  bool
+}
+
+// ContestOptions says which contests to find, and how many of them.
+type ContestOptions struct {
+	Undecided
+	Outcomes Outcomes
+	// Keys that have no version stored above this may be left out.
+	StoredAbove hlc.Timestamp
+	// A page ends with the key at which it reaches MaxBytes of rows or MaxScanned stored entries visited.
+	// Zero means 1 MiB and 100,000.
+	MaxBytes, MaxScanned int
+}
+
+// Contests reads the first page of s. Resume is where the rest starts, or nil if nothing is left.
+func (e *Engine) Contests(s span.Span, o ContestOptions) (contests []Contest, resume []byte, err error) {
+	c := e.spanCursor(s)
+	room, maxScanned := cmp.Or(o.MaxBytes, defaultPageBytes), cmp.Or(o.MaxScanned, defaultPageScanned)
+	full := func() bool { return room <= 0 || c.moves >= maxScanned }
+	h := hint{c: c, span: s, above: o.StoredAbove, upTo: hlc.Max}
+	for c.first(); c.valid; {
+		c.hold()
+		changed := c.Timestamp > o.StoredAbove
+		if changed && c.findRow(o.Undecided) {
+			contest := c.contest(o.Outcomes)
+			contests, room = append(contests, contest), room-rowBytes(contest.Row.Key, contest.Row.Value)
+		}
+		if c.leaveHeld(); !changed && c.valid {
+			h.skip(full)
+		}
+		if c.valid && full() {
+			resume = bytes.Clone(c.Key)
+			break
+		}
+	}
+	h.close()
+	return contests, resume, c.close()
+}
+
+// contest describes the held key, whose hidden row the cursor is at.
+func (c *cursor) contest(outcomes Outcomes) Contest {
+	contest := Contest{Row: c.Entry}
+	contest.Row.Key, contest.Row.Value = bytes.Clone(c.Key), cloneValue(c.Value)
+	contest.Origin = originOf(c.it.Value()) // Fetching the value again may overwrite c.Value.
+	if c.seek(c.held, latest); c.findVisible(latest, outcomes) != 0 {
+		contest.Shown, contest.Live = c.Timestamp, !c.Deleted
+	}
+	return contest
+}
+
+// Leftovers describes a page of a span in which a decided import had rows.
+type Leftovers struct {
+	// End is where the page ends.
+	End []byte
+	// Rows and Bytes measure what ClearImport would remove.
+	Rows, Bytes uint64
+	// LiveBytes measures the rows that reads see. It is the largest number if a stretch of them was passed over.
+	LiveBytes uint64
+	// Keys is a block of those rows without their values, for Erase. It is nil if that would not be small.
+	Keys []byte
+}
+
+// Leftovers reads the first page of s, which has about maxScanned versions. Among live rows, it also ends
+// while erasing it is still a small change. The import's rows are stored above storedAbove, so where they are
+// far apart it need not read what lies between.
+func (e *Engine) Leftovers(s span.Span, importID uint64, storedAbove hlc.Timestamp, outcomes Outcomes, maxScanned int) (Leftovers, error) {
+	const farShare = 128
+	left, listing, passed, lastRow := Leftovers{End: s.End}, true, false, 0
+	c := e.spanCursor(s)
+	h := hint{c: c, span: s, above: storedAbove, upTo: hlc.Max, wanted: func(v rows.Entry) bool { return v.Import == importID }}
+	for c.first(); c.valid; {
+		shown := false
+		for c.hold(); c.onHeld(); c.next() {
+			size := uint64(rowBytes(c.Key, c.Value))
+			switch hidden := outcomes.hides(&c.Entry); {
+			case hidden && c.Import == importID:
+				lastRow = c.moves
+				if left.Rows, left.Bytes = left.Rows+1, left.Bytes+size; listing {
+					left.Keys = rows.Append(left.Keys, rows.Entry{Key: c.Key, Timestamp: c.Timestamp})
+				}
+			case !hidden && !shown:
+				if shown = true; !c.Deleted {
+					left.LiveBytes += size
+				}
+			}
+		}
+		listFull := len(left.Keys) >= e.SmallBytes()
+		if listFull && left.LiveBytes == 0 {
+			left.Keys, listing, listFull = nil, false, false
+		}
+		if c.valid && !listFull && left.LiveBytes > left.Bytes && c.moves-lastRow > maxScanned/farShare {
+			h.skip(func() bool { return c.moves >= maxScanned })
+			passed = true
+		}
+		if c.valid && (listFull || c.moves >= maxScanned) {
+			left.End = bytes.Clone(c.Key)
+			break
+		}
+	}
+	if h.close(); passed {
+		left.LiveBytes = math.MaxUint64
+	}
+	return left, c.close()
+}
+
+// Erase physically removes the hidden rows that a block names by key and position, atomically with the locals.
+func (e *Engine) Erase(block []byte, locals ...Local) error {
+	b := e.newBulk()
+	defer b.close()
+	var key []byte
+	for row, err := range rows.All(block) {
+		if err != nil {
+			return err
+		}
+		key = appendVersionKey(key[:0], row.Key, row.Timestamp)
+		b.write(pebble.InternalKeyKindDelete, key, nil)
+	}
+	return b.commit(locals)
+}
+
+// SmallBytes is the size up to which a block is ingested or erased as a batch. A larger one may take a file,
+// which must wait for a flush if the range is also taking writes, and holds those up meanwhile.
+func (e *Engine) SmallBytes() int { return max(e.opts.BulkBytes/2, 1) }

@@ -1,0 +1,214 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+	"slices"
+	"sync"
+
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// newestCache holds the newest version of keys that were read lately, if that version is live and
+// committed. Collection never removes such a version, so only writes have to tell the cache, which
+// they do after Pebble shows them and before they return.
+//
+// It is one block of memory outside the Go heap. A hit touches one line of an index and the entry itself:
+// on this path the processor's cache misses cost more than everything else together.
+type newestCache struct {
+	seed   maphash.Seed
+	shards []newestShard
+	memory []byte
+}
+
+// newestShard writes entries round and round a ring. One that is read shortly before it would be
+// overwritten is written again.
+type newestShard struct {
+	mu     sync.Mutex
+	writes ticket
+	// head counts the bytes ever written to the ring. A position on that count is valid for one round.
+	head uint64
+	// index is buckets of slots. A slot is a position, shifted above a few bits of its key's hash.
+	index, ring []byte
+	// voids are the latest spans that were forgotten. Entries from before floor may lie in earlier ones.
+	voids []void
+	floor uint64
+	// voided is the head of the last void.
+	voided uint64
+	_      [16]byte // keeps shards on cache lines of their own
+}
+
+// void spoils the entries of a span that were written before head.
+type void struct {
+	span *span.Span
+	head uint64
+}
+
+// ticket counts a shard's writes. What was read from Pebble may be cached only if none came since.
+type ticket uint64
+
+const (
+	slotBytes   = 8
+	bucketBytes = 8 * slotBytes
+	tagBits     = 12
+	// An entry's header is its timestamp, its import, and the lengths of its key and value.
+	entryHeader = 24
+	// indexShare is the part of a shard, as a divisor, that goes to its index.
+	indexShare = 16
+	maxVoids   = 64
+)
+
+func newNewestCache(size int64) (*newestCache, error) {
+	shards := int(min(max(size>>16, 1), 1024))
+	buckets := max(int(size)/shards/indexShare/bucketBytes, 1)
+	shardBytes := buckets * bucketBytes * indexShare
+	memory, err := mapMemory(shards * shardBytes)
+	if err != nil {
+		return nil, err
+	}
+	n := &newestCache{seed: maphash.MakeSeed(), shards: make([]newestShard, shards), memory: memory}
+	for i := range n.shards {
+		s, own := &n.shards[i], memory[i*shardBytes:][:shardBytes]
+		s.index, s.ring = own[:buckets*bucketBytes], own[buckets*bucketBytes:]
+		s.head = uint64(len(s.ring)) + 1 // so that an empty slot is too old
+	}
+	return n, nil
+}
+
+func (n *newestCache) close() error { return unmapMemory(n.memory) }
+
+func (n *newestCache) lock(key []byte) (*newestShard, uint64) {
+	hash := maphash.Bytes(n.seed, key)
+	s := &n.shards[(hash>>48)*uint64(len(n.shards))>>16]
+	s.mu.Lock()
+	return s, hash
+}
+
+func (s *newestShard) bucket(hash uint64) []byte {
+	i := uint64(uint32(hash>>tagBits)) * uint64(len(s.index)/bucketBytes) >> 32
+	return s.index[i*bucketBytes:][:bucketBytes]
+}
+
+// age returns how many bytes ago a slot's entry was written. It is gone once that exceeds the ring.
+func (s *newestShard) age(slot []byte) uint64 {
+	return s.head - binary.LittleEndian.Uint64(slot)>>tagBits
+}
+
+// find returns key's slot and its entry, which points into the ring, or a nil slot.
+func (s *newestShard) find(hash uint64, key []byte) (slot []byte, v rows.Entry) {
+	for slot = s.bucket(hash); len(slot) > 0; slot = slot[slotBytes:] {
+		packed := binary.LittleEndian.Uint64(slot)
+		if (packed^hash)<<(64-tagBits) != 0 || s.age(slot) > uint64(len(s.ring)) {
+			continue
+		}
+		entry := s.ring[packed>>tagBits%uint64(len(s.ring)):]
+		keyEnd := entryHeader + binary.LittleEndian.Uint32(entry[16:])
+		if bytes.Equal(entry[entryHeader:keyEnd], key) && !s.spoilt(packed>>tagBits, key) {
+			return slot, rows.Entry{
+				Key: key, Value: entry[keyEnd:][:binary.LittleEndian.Uint32(entry[20:])],
+				Timestamp: binary.LittleEndian.Uint64(entry), Import: binary.LittleEndian.Uint64(entry[8:]),
+			}
+		}
+	}
+	return nil, rows.Entry{}
+}
+
+func (s *newestShard) spoilt(position uint64, key []byte) bool {
+	return position < s.voided && (position < s.floor ||
+		slices.ContainsFunc(s.voids, func(v void) bool { return position < v.head && v.span.Contains(key) }))
+}
+
+// put writes an entry at the head. If slot is nil it takes the oldest one of its bucket.
+func (s *newestShard) put(slot []byte, hash uint64, v rows.Entry) {
+	size, capacity := uint64(entryHeader+len(v.Key)+len(v.Value)), uint64(len(s.ring))
+	if v.Deleted || size > capacity/8 {
+		return
+	}
+	if slot == nil {
+		slot = s.bucket(hash)
+		for other := slot; len(other) > 0; other = other[slotBytes:] {
+			if s.age(other) > s.age(slot) {
+				slot = other
+			}
+		}
+	}
+	if room := capacity - s.head%capacity; room < size {
+		s.head += room
+	}
+	binary.LittleEndian.PutUint64(slot, s.head<<tagBits|hash&(1<<tagBits-1))
+	s.write(slot, v)
+	s.head += size
+}
+
+func (s *newestShard) write(slot []byte, v rows.Entry) {
+	entry := s.ring[binary.LittleEndian.Uint64(slot)>>tagBits%uint64(len(s.ring)):]
+	binary.LittleEndian.PutUint64(entry, v.Timestamp)
+	binary.LittleEndian.PutUint64(entry[8:], v.Import)
+	binary.LittleEndian.PutUint32(entry[16:], uint32(len(v.Key)))
+	binary.LittleEndian.PutUint32(entry[20:], uint32(len(v.Value)))
+	copy(entry[entryHeader+copy(entry[entryHeader:], v.Key):], v.Value)
+}
+
+func (s *newestShard) forget(keys *span.Span) {
+	if len(s.voids) == maxVoids {
+		s.floor, s.voids = s.voids[0].head, slices.Delete(s.voids, 0, 1)
+	}
+	s.writes++
+	s.voids, s.voided = append(s.voids, void{keys, s.head}), s.head
+}
+
+// get returns key's newest version, with its value appended to buffer, or if that is not cached, a ticket for fill.
+func (n *newestCache) get(key, buffer []byte) (v rows.Entry, t ticket, ok bool) {
+	s, hash := n.lock(key)
+	defer s.mu.Unlock()
+	slot, v := s.find(hash, key)
+	if slot == nil {
+		return rows.Entry{}, s.writes, false
+	}
+	v.Value = append(buffer, v.Value...)
+	// Written again, an entry is neither about to be overwritten nor older than any void.
+	if age := s.age(slot); age > uint64(len(s.ring))*3/4 || age > s.head-s.voided {
+		s.put(slot, hash, v)
+	}
+	return v, 0, true
+}
+
+// fill offers a key's newest version, which was read after t was taken.
+func (n *newestCache) fill(v rows.Entry, t ticket) {
+	s, hash := n.lock(v.Key)
+	defer s.mu.Unlock()
+	if slot, _ := s.find(hash, v.Key); slot == nil && s.writes == t {
+		s.put(nil, hash, v)
+	}
+}
+
+// wrote brings the cache up to date with a new version. It caches no key that was not cached.
+func (n *newestCache) wrote(v rows.Entry) {
+	s, hash := n.lock(v.Key)
+	defer s.mu.Unlock()
+	s.writes++
+	slot, cached := s.find(hash, v.Key)
+	switch {
+	case slot == nil || v.Timestamp < cached.Timestamp:
+	case v.Import == 0 && !v.Deleted && len(v.Value) == len(cached.Value):
+		s.write(slot, v)
+	default:
+		clear(slot[:slotBytes])
+		if v.Import == 0 {
+			s.put(slot, hash, v)
+		}
+	}
+}
+
+// forget takes a span's keys out of the cache, and spares the others.
+func (n *newestCache) forget(keys span.Span) {
+	keys = span.Span{Start: bytes.Clone(keys.Start), End: bytes.Clone(keys.End)}
+	for i := range n.shards {
+		s := &n.shards[i]
+		s.mu.Lock()
+		s.forget(&keys)
+		s.mu.Unlock()
+	}
+}

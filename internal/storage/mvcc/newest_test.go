@@ -1,0 +1,65 @@
+package mvcc
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// A cache far too small for its keys goes round its ring and overfills its buckets. It may miss, but a hit
+// is always the newest version.
+func TestCacheOfNewestVersionsIsNeverStale(t *testing.T) {
+	cache, err := newNewestCache(8 << 10)
+	require.NoError(t, err)
+	defer cache.close()
+	random := rand.New(rand.NewPCG(1, 2))
+	newest, hits := map[string]rows.Entry{}, 0
+	for ts := uint64(1); ts < 200_000; ts++ {
+		key := fmt.Append(nil, random.IntN(1+random.IntN(300)))
+		want, written := newest[string(key)]
+		switch draw := random.IntN(1000); {
+		case draw < 2 || draw < 100 && ts/10_000%2 == 0:
+			// The key's row is replaced behind the cache's back, at times too often for it to keep track.
+			newest[string(key)] = rows.Entry{Key: key, Timestamp: ts, Value: fmt.Append(nil, ts)}
+			cache.forget(span.Key(key))
+		case draw < 300 || !written:
+			v := rows.Entry{Key: key, Timestamp: ts, Value: fmt.Appendf(nil, "%*d", 8+50*random.IntN(3), ts), Deleted: draw%10 == 0}
+			newest[string(key)] = v
+			cache.wrote(v)
+		default:
+			got, ticket, hit := cache.get(key, nil)
+			if !hit {
+				cache.fill(want, ticket)
+				continue
+			}
+			hits++
+			require.Equal(t, want, got)
+		}
+	}
+	require.Greater(t, hits, 10_000)
+}
+
+func TestReplacingASpanSparesTheRestOfTheCache(t *testing.T) {
+	cache, err := newNewestCache(64 << 10)
+	require.NoError(t, err)
+	defer cache.close()
+	cached := func(key string) bool {
+		_, ticket, hit := cache.get([]byte(key), nil)
+		cache.fill(rows.Entry{Key: []byte(key), Timestamp: 1}, ticket)
+		return hit
+	}
+	cached("a")
+	cached("idle")
+	cached("z")
+	for range 2 * maxVoids {
+		cache.forget(span.Prefix([]byte("z")))
+		require.True(t, cached("a"))
+		require.False(t, cached("z"))
+	}
+	require.False(t, cached("idle"), "too old to be checked against every span since")
+}

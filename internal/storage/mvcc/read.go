@@ -1,0 +1,126 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// latest is at or above every version.
+const latest hlc.Timestamp = math.MaxUint64
+
+// Get returns the version of key that a read at `at` sees, even a deletion. If there is none, the
+// entry is a deletion at timestamp zero. The entry's Key is key itself.
+func (e *Engine) Get(key []byte, at hlc.Timestamp, outcomes Outcomes) (rows.Entry, error) {
+	v, ticket, cached := e.newest.get(key, nil)
+	if cached {
+		if v.Timestamp = outcomes.visible(&v, at); v.Timestamp != 0 {
+			return v, nil
+		}
+	}
+	v = rows.Entry{Key: key, Deleted: true}
+	c := e.keyCursor()
+	if c.seek(key, latest) {
+		if !cached && outcomes.visible(&c.Entry, latest) != 0 {
+			e.newest.fill(c.Entry, ticket)
+		}
+		c.hold()
+		if v.Timestamp = c.findVisible(at, outcomes); v.Timestamp != 0 {
+			v.Value, v.Import, v.Deleted = cloneValue(c.Value), c.Import, c.Deleted
+		}
+	}
+	if err := c.close(); err != nil {
+		return rows.Entry{}, err
+	}
+	return v, nil
+}
+
+// Peek is Get if that needs no more than the cache of newest versions. The value is appended to buffer.
+func (e *Engine) Peek(key, buffer []byte, at hlc.Timestamp, outcomes Outcomes) (v rows.Entry, ok bool) {
+	if v, _, ok = e.newest.get(key, buffer); ok {
+		v.Timestamp = outcomes.visible(&v, at)
+	}
+	return v, v.Timestamp != 0
+}
+
+// cloneValue copies a row's value, giving nil for an empty one as a decoded message would.
+func cloneValue(value []byte) []byte { return append([]byte(nil), value...) }
+
+// Changed reports whether a read of s at `to` sees any version, even a deletion, above `from`.
+func (e *Engine) Changed(s span.Span, from, to hlc.Timestamp, outcomes Outcomes) (bool, error) {
+	if from >= to {
+		return false, nil
+	}
+	if s.IsKey() {
+		v, err := e.Get(s.Start, to, outcomes)
+		return v.Timestamp > from, err
+	}
+	// No time filter helps here: a row ingested before `from` may have been committed after it.
+	c := e.spanCursor(s)
+	for c.first(); c.valid; c.leaveHeld() {
+		c.hold()
+		if c.findVisible(to, outcomes) > from {
+			return true, c.close()
+		}
+	}
+	return false, c.close()
+}
+
+// History returns a page of the versions of key that were committed at or before `at`, newest
+// first. If resumeBelow is not zero, pass it as below to get the next page. A page ends once it has
+// reached maxBytes, where zero means the default.
+func (e *Engine) History(key []byte, at, below hlc.Timestamp, maxBytes int, outcomes Outcomes) (versions []*wire.Row, resumeBelow hlc.Timestamp, err error) {
+	room := cmp.Or(maxBytes, defaultPageBytes)
+	c := e.keyCursor()
+	// A below of zero wraps round to no limit.
+	for c.seek(key, min(at, below-1)); c.valid; c.next() {
+		ts := outcomes.visible(&c.Entry, at)
+		if ts == 0 {
+			continue
+		}
+		if room <= 0 && len(versions) > 0 {
+			resumeBelow = c.Timestamp + 1
+			break
+		}
+		versions = append(versions, &wire.Row{Key: key, Value: cloneValue(c.Value), Timestamp: ts, Deleted: c.Deleted})
+		room -= rowBytes(key, c.Value)
+	}
+	if err := c.close(); err != nil {
+		return nil, 0, err
+	}
+	return versions, resumeBelow, nil
+}
+
+// Existing returns the keys of a block, which is in key order, that have a live row now. They point
+// into the block. It seeks only where stored keys lie among the block's.
+func (e *Engine) Existing(block []byte, outcomes Outcomes) (keys [][]byte, err error) {
+	covered, err := blockSpan(block)
+	if err != nil {
+		return nil, err
+	}
+	c := e.spanCursor(covered)
+	c.first()
+	for row := range checkedRows(block) {
+		if c.valid && bytes.Compare(c.Key, row.Key) < 0 {
+			c.seek(row.Key, latest)
+		}
+		if !c.valid {
+			break
+		}
+		if bytes.Equal(c.Key, row.Key) {
+			c.hold()
+			if c.findVisible(latest, outcomes) != 0 && !c.Deleted {
+				keys = append(keys, row.Key)
+			}
+		}
+	}
+	if err := c.close(); err != nil {
+		return nil, err
+	}
+	return keys, nil
+}

@@ -1,0 +1,159 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+const (
+	defaultPageBytes   = 1 << 20
+	defaultPageScanned = 100_000
+	// A scan allocates for fewRows at first, and later for up to manyRows or manyBytes.
+	fewRows, manyRows, manyBytes = 8, 256, 32 << 10
+)
+
+// rowBytes is about what a row takes in a response.
+func rowBytes(key, value []byte) int { return len(key) + len(value) + 16 }
+
+// ScanOptions says what a Scan reads, and how much of it.
+type ScanOptions struct {
+	At hlc.Timestamp
+	// A version above At and at or below UncertainUntil makes the page uncertain.
+	UncertainUntil hlc.Timestamp
+	Reverse        bool
+	// A page ends with the key at which it reaches Limit rows, MaxBytes of rows or MaxScanned stored
+	// entries visited. Zero means no limit, 1 MiB and 100,000.
+	Limit, MaxBytes, MaxScanned int
+	Outcomes                    Outcomes
+}
+
+// ScanPage is the live rows of a part of a span. It may have none and still not be the last.
+type ScanPage struct {
+	Rows []*wire.Row
+	// Resume is where the rest of the span starts or, in reverse, ends. It is nil if nothing is left.
+	Resume []byte
+	// Uncertain, if not zero, is the highest uncertain version met. The page then holds nothing else,
+	// and must be read again at that timestamp.
+	Uncertain hlc.Timestamp
+}
+
+// Scan reads the first page of s or, in reverse, the last. A page always covers at least one key.
+func (e *Engine) Scan(s span.Span, o ScanOptions) (ScanPage, error) {
+	o.Limit = cmp.Or(o.Limit, math.MaxInt)
+	o.MaxBytes = cmp.Or(o.MaxBytes, defaultPageBytes)
+	o.MaxScanned = cmp.Or(o.MaxScanned, defaultPageScanned)
+	o.UncertainUntil = max(o.UncertainUntil, o.At)
+	sc := scanner{ScanOptions: o, c: e.spanCursor(s)}
+	if o.Reverse {
+		sc.backward()
+	} else {
+		sc.forward()
+	}
+	if err := sc.c.close(); err != nil {
+		return ScanPage{}, err
+	}
+	if sc.page.Uncertain != 0 {
+		return ScanPage{Uncertain: sc.page.Uncertain}, nil
+	}
+	return sc.page, nil
+}
+
+// scanner reads at UncertainUntil. If it sees nothing above At, a read at At sees the same.
+type scanner struct {
+	ScanOptions
+	c     *cursor
+	page  ScanPage
+	bytes int
+
+	spareRows  []wire.Row
+	spareBytes []byte
+}
+
+func (s *scanner) full() bool {
+	return len(s.page.Rows) >= s.Limit || s.bytes >= s.MaxBytes || s.c.moves >= s.MaxScanned
+}
+
+// add takes the held key's visible version, where a timestamp of zero stands for none.
+func (s *scanner) add(ts hlc.Timestamp, value []byte, deleted bool) {
+	switch {
+	case ts > s.At:
+		s.page.Uncertain = max(s.page.Uncertain, ts)
+		s.Limit-- // the row would count at the higher timestamp
+	case ts != 0 && !deleted:
+		row := s.newRow(s.c.held, value)
+		row.Timestamp = ts
+		s.page.Rows = append(s.page.Rows, row)
+		s.bytes += rowBytes(s.c.held, value)
+	}
+}
+
+// newRow copies a row. Rows share allocations, which grow with the page.
+func (s *scanner) newRow(key, value []byte) *wire.Row {
+	n, size := len(key), len(key)+len(value)
+	ahead := min(max(len(s.page.Rows), fewRows), manyRows, max(s.Limit-len(s.page.Rows), 1))
+	if len(s.spareRows) == 0 {
+		s.spareRows = make([]wire.Row, ahead)
+	}
+	if len(s.spareBytes) < size {
+		s.spareBytes = make([]byte, max(size, min(size*ahead, manyBytes)))
+	}
+	row, both := &s.spareRows[0], s.spareBytes[:size:size]
+	s.spareRows, s.spareBytes = s.spareRows[1:], s.spareBytes[size:]
+	copy(both[copy(both, key):], value)
+	row.Key, row.Value = both[:n:n], both[n:]
+	return row
+}
+
+func (s *scanner) forward() {
+	c := s.c
+	for c.first(); c.valid; {
+		c.hold()
+		ts := c.findVisible(s.UncertainUntil, s.Outcomes)
+		s.add(ts, c.Value, c.Deleted)
+		if c.leaveHeld(); c.valid && s.full() {
+			s.page.Resume = bytes.Clone(c.Key)
+			return
+		}
+	}
+}
+
+func (s *scanner) backward() {
+	c := s.c
+	var value []byte
+	for c.last(); c.valid; {
+		c.hold()
+		value = s.addFromOldest(value)
+		if c.valid && s.full() {
+			s.page.Resume = bytes.Clone(c.held)
+			return
+		}
+	}
+}
+
+// addFromOldest walks the held key from its oldest version, adds the last visible one, and leaves
+// the cursor at the key before. It returns its buffer for reuse.
+func (s *scanner) addFromOldest(value []byte) []byte {
+	c := s.c
+	var ts hlc.Timestamp
+	var deleted bool
+	for steps := 0; c.onHeld(); steps++ {
+		if steps == stepsBeforeSeek {
+			c.seek(c.held, s.UncertainUntil)
+			ts = c.findVisible(s.UncertainUntil, s.Outcomes)
+			s.add(ts, c.Value, c.Deleted)
+			c.seekBefore(c.held)
+			return value
+		}
+		if seen := s.Outcomes.visible(&c.Entry, s.UncertainUntil); seen != 0 {
+			ts, value, deleted = seen, append(value[:0], c.Value...), c.Deleted
+		}
+		c.prev()
+	}
+	s.add(ts, value, deleted)
+	return value
+}

@@ -1,0 +1,143 @@
+package raftlog
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/waybill/internal/base/probe"
+)
+
+var (
+	probeCarried  = probe.New("log_cut_carried_entries")
+	probeCutRaced = probe.New("log_cut_raced_a_write")
+)
+
+// NeedsCut reports whether Cut would drop a segment.
+func (l *Log) NeedsCut() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.surplus() > 0
+}
+
+// surplus counts the oldest segments without which the log still holds KeepBytes.
+func (l *Log) surplus() int {
+	n := 0
+	for n+1 < len(l.segments) && l.bytesFrom(l.segments[n+1].address) >= uint64(l.opts.KeepBytes) {
+		n++
+	}
+	return n
+}
+
+func (l *Log) bytesFrom(address uint64) uint64 {
+	return l.tail.last.end() - address + l.contents.annexBytesFrom(address)
+}
+
+// Cut drops the oldest segments beyond KeepBytes (R1). Of the entries in them, it forgets those at
+// or below their group's index in flushed, whose effects the caller must have made durable. It first
+// carries the others to the end of the log, with every group's state and every note.
+//
+// Cut waits for the disk, so it must not be called from a callback. Writes go on meanwhile.
+func (l *Log) Cut(flushed map[GroupID]uint64) error {
+	l.cutting <- struct{}{}
+	defer func() { <-l.cutting }()
+
+	l.mu.Lock()
+	n := l.surplus()
+	segments := slices.Clone(l.segments)
+	groups := slices.Collect(maps.Values(l.contents.groups))
+	l.mu.Unlock()
+	if n == 0 {
+		return nil
+	}
+	for _, g := range groups {
+		if err := l.carry(g, segments[n].address, flushed[g.id]); err != nil {
+			return err
+		}
+	}
+	select {
+	case <-l.unlist(n):
+	case <-l.stopped:
+		return errStopped()
+	}
+	return errors.Join(l.disk.removeSegments(segments[:n]), l.removeAnnexes(segments[n].address))
+}
+
+// A carrying says what a group needs so that the log below some address can go.
+type carrying struct {
+	base Position
+	// The entries after base, up to this index, must be written again.
+	through uint64
+	// That entry's address, which changes if the group's log is rewritten under the cut.
+	address uint64
+}
+
+func (x *index) plan(below, flushed uint64) carrying {
+	// Entries carried before lie after newer ones, so addresses are not in order.
+	n := len(x.refs)
+	for n > 0 && x.refs[n-1].address >= below {
+		n--
+	}
+	c := carrying{base: x.base, through: x.base.Index + uint64(n)}
+	if n > 0 {
+		c.base = x.position(min(max(flushed, x.base.Index), c.through))
+		c.address = x.refs[n-1].address
+	}
+	return c
+}
+
+// carry writes a group's state again, and those entries below an address that it still needs. It
+// reads them without the lock, and starts over if a write replaced any. New entries lie above that
+// address, so each round has fewer to carry.
+func (l *Log) carry(g *Group, below, flushed uint64) error {
+	for {
+		g.mu.Lock()
+		c := g.plan(below, flushed)
+		g.mu.Unlock()
+		entries, err := g.Entries(c.base.Index+1, c.through+1, math.MaxUint64)
+
+		l.mu.Lock()
+		unchanged := g.plan(below, flushed) == c
+		if unchanged && err == nil {
+			l.keep(g, c.base, entries)
+		}
+		l.mu.Unlock()
+		if unchanged {
+			return err
+		}
+		probeCutRaced.Hit()
+	}
+}
+
+func (l *Log) keep(g *Group, base Position, entries []*raftpb.Entry) {
+	if !g.stored || l.closed {
+		return
+	}
+	if len(entries) > 0 {
+		probeCarried.Hit()
+	}
+	l.add(&record{flags: flagKeep | flagState, group: g.id, base: base, state: g.state}, entries, true)
+}
+
+// unlist carries the notes forward and, once all that was carried is synced, has the writer take the
+// n oldest segments out of the log. The channel closes when that is durable.
+func (l *Log) unlist(n int) <-chan struct{} {
+	done := make(chan struct{})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return done
+	}
+	for _, name := range slices.Sorted(maps.Keys(l.contents.notes)) {
+		l.add(&record{flags: flagNote, name: []byte(name), value: l.contents.notes[name]}, nil, true)
+	}
+	l.waiters = append(l.waiters, waiter{position: l.tail.forced, step: func() error {
+		l.releaseSegments(n)
+		return l.disk.writeManifest(l.segments)
+	}})
+	l.await(func() { close(done) })
+	return done
+}

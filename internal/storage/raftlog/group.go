@@ -1,0 +1,195 @@
+package raftlog
+
+import (
+	"cmp"
+	"fmt"
+	"sort"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/probe"
+)
+
+var probeDiskRead = probe.New("log_entry_read_from_disk")
+
+// Group is one replica's view of the log. It shows writes as soon as they are appended.
+// Cut may raise its base at any time.
+type Group struct {
+	log *Log
+	id  GroupID
+
+	// Writers hold both Log.mu and mu, so readers need only one of them.
+	mu sync.Mutex
+	index
+}
+
+// State returns the last hard state written.
+func (g *Group) State() HardState {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.state
+}
+
+// Base returns the position just before the first entry.
+func (g *Group) Base() Position {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.base
+}
+
+// LastIndex returns the index of the last entry, or of the base if there are none.
+func (g *Group) LastIndex() uint64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.last()
+}
+
+// Term returns the term of an entry or of the base, without reading the disk.
+// It fails with raft.ErrCompacted or raft.ErrUnavailable.
+func (g *Group) Term(i uint64) (uint64, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch {
+	case i < g.base.Index:
+		return 0, raft.ErrCompacted
+	case i > g.last():
+		return 0, raft.ErrUnavailable
+	}
+	return g.position(i).Term, nil
+}
+
+func (x *index) position(i uint64) Position {
+	if i == x.base.Index {
+		return x.base
+	}
+	return Position{i, x.refs[i-x.first].term}
+}
+
+// admissible returns the entries of w that lie above the base. A gap is a bug in the caller, and
+// must not reach the disk.
+func (g *Group) admissible(w *Write) []*raftpb.Entry {
+	base, last, entries := g.base.Index, g.last(), w.Entries
+	if w.Reset != nil {
+		base, last = w.Reset.Index, w.Reset.Index
+	}
+	for len(entries) > 0 && entries[0].GetIndex() <= base {
+		entries = entries[1:]
+	}
+	for i, e := range entries {
+		if e.GetIndex() > last+1 || (i > 0 && e.GetIndex() != last+1) {
+			panic(fmt.Sprintf("range %d: entry %d appended after entry %d", g.id.Range, e.GetIndex(), last))
+		}
+		last = e.GetIndex()
+	}
+	return entries
+}
+
+// A fetch is an entry being read. It holds what the entry's pointer fields point to, so that a
+// whole batch takes one allocation.
+type fetch struct {
+	entry   raftpb.Entry
+	index   uint64
+	kind    raftpb.EntryType
+	ref     ref
+	payload []byte
+	segment *segment // held, if the payload is only on disk
+	annex   *annex
+	file    vfs.File // the annex, if it is only on disk
+}
+
+// load completes the entry, and releases what the fetch holds.
+func (f *fetch) load() (err error) {
+	switch {
+	case f.file != nil:
+		f.entry.Data, err = f.annex.read(f.file)
+	case f.segment != nil:
+		f.payload, err = f.segment.read(f.ref)
+		f.segment.release()
+	}
+	switch {
+	case err != nil:
+		return err
+	case f.annex != nil:
+		f.kind = raftpb.EntryType(f.annex.kind)
+	default:
+		if f.kind = raftpb.EntryType(f.payload[0]); len(f.payload) > 1 {
+			f.entry.Data = f.payload[1:]
+		}
+	}
+	f.entry.Index, f.entry.Term, f.entry.Type = &f.index, &f.ref.term, &f.kind
+	return nil
+}
+
+// Entries returns the entries in [lo, hi), stopping before they exceed maxBytes but not before the
+// first. Their data must not be modified. It fails with raft.ErrCompacted or raft.ErrUnavailable,
+// or with code DAMAGED.
+func (g *Group) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+	fetches, err := g.locate(lo, hi, maxBytes)
+	entries := make([]*raftpb.Entry, len(fetches))
+	for i := range fetches {
+		f := &fetches[i]
+		f.index, entries[i] = lo+uint64(i), &f.entry
+		err = cmp.Or(err, f.load())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return entries, nil
+}
+
+func (g *Group) locate(lo, hi, maxBytes uint64) ([]fetch, error) {
+	l := g.log
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case lo <= g.base.Index:
+		return nil, raft.ErrCompacted
+	case hi > g.last()+1:
+		return nil, raft.ErrUnavailable
+	case lo >= hi:
+		return nil, nil
+	case len(l.segments) == 0:
+		return nil, errStopped()
+	}
+	refs := l.limit(g.refs[lo-g.first:hi-g.first], maxBytes)
+	fetches := make([]fetch, len(refs))
+	for i, r := range refs {
+		f := &fetches[i]
+		if f.ref, f.annex = r, l.contents.annexes[r.address]; f.annex != nil {
+			if f.entry.Data = f.annex.data; f.entry.Data == nil {
+				probeAnnexRead.Hit()
+				var err error
+				if f.file, err = l.disk.openAnnex(f.annex); err != nil {
+					return fetches[:i], err
+				}
+			}
+		} else if f.payload = l.tail.payload(r); f.payload == nil {
+			probeDiskRead.Hit()
+			f.segment = l.segments[sort.Search(len(l.segments), func(i int) bool { return l.segments[i].address > r.address })-1]
+			f.segment.users.Add(1)
+		}
+	}
+	return fetches, nil
+}
+
+// entryOverhead is at least what Raft's encoding adds to a payload.
+const entryOverhead = 28
+
+func (l *Log) limit(refs []ref, maxBytes uint64) []ref {
+	var size uint64
+	for i, r := range refs {
+		if a := l.contents.annexes[r.address]; a != nil {
+			size += uint64(a.size)
+		}
+		if size += uint64(r.size) + entryOverhead; size > maxBytes && i > 0 {
+			return refs[:i]
+		}
+	}
+	return refs
+}
+
+func errStopped() error { return api.Errorf(api.Code_UNAVAILABLE, "the log has stopped") }
