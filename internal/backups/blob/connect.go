@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"net/http"
 	"net/url"
@@ -93,19 +92,6 @@ func credentialSources(loc Location, getenv func(string) string) []credentials.P
 		sources = append(sources, &credentials.IAM{Client: &http.Client{Timeout: 5 * time.Second}})
 	}
 	return sources
-}
-
-// s3Replies refuses a 404 that is not an S3 error document. The library would report it as an
-// absent object, although it may come from a proxy that has lost its server.
-type s3Replies struct{ http.RoundTripper }
-
-func (t s3Replies) RoundTrip(request *http.Request) (*http.Response, error) {
-	reply, err := t.RoundTripper.RoundTrip(request)
-	if err == nil && reply.StatusCode == http.StatusNotFound && !strings.Contains(reply.Header.Get("Content-Type"), "xml") {
-		reply.Body.Close()
-		return nil, errors.New("the endpoint does not answer like an S3 server")
-	}
-	return reply, err
 }
 
 func dial(ctx context.Context, network, address string) (net.Conn, error) {

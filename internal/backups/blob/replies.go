@@ -1,0 +1,69 @@
+package blob
+
+import (
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"io"
+	"net/http"
+)
+
+// peekedBytes is how much of a reply is looked at to tell who wrote it.
+const peekedBytes = 16 << 10
+
+var errNotS3 = errors.New("the endpoint does not answer like an S3 server")
+
+// s3Replies refuses replies that no S3 server would give, such as the pages of a proxy that has lost
+// its server. The library would take them for an absent object, an empty listing or a finished write.
+type s3Replies struct{ http.RoundTripper }
+
+func (t s3Replies) RoundTrip(request *http.Request) (*http.Response, error) {
+	reply, err := t.RoundTripper.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	var genuine func(body []byte) bool
+	switch succeeded := reply.StatusCode/100 == 2; {
+	case reply.StatusCode == http.StatusNotFound:
+		genuine = isErrorDocument
+	case succeeded && request.URL.Query().Has("list-type"):
+		genuine = isListing
+	case succeeded && (request.Method == http.MethodPut || request.Method == http.MethodDelete):
+		genuine = func(body []byte) bool { return len(bytes.TrimSpace(body)) == 0 }
+	default:
+		return reply, nil
+	}
+	start, err := io.ReadAll(io.LimitReader(reply.Body, peekedBytes))
+	if err == nil && !genuine(start) {
+		err = errNotS3
+	}
+	if err != nil {
+		reply.Body.Close()
+		return nil, err
+	}
+	reply.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(bytes.NewReader(start), reply.Body), reply.Body}
+	return reply, nil
+}
+
+func isErrorDocument(body []byte) bool {
+	var document struct {
+		XMLName xml.Name `xml:"Error"`
+		Code    string
+	}
+	return xml.Unmarshal(body, &document) == nil && document.Code != ""
+}
+
+func isListing(start []byte) bool {
+	for decoder := xml.NewDecoder(bytes.NewReader(start)); ; {
+		token, err := decoder.Token()
+		if err != nil {
+			return false
+		}
+		if root, ok := token.(xml.StartElement); ok {
+			return root.Name.Local == "ListBucketResult" || root.Name.Local == "ListBucketV2Result"
+		}
+	}
+}
