@@ -26,8 +26,6 @@ type bench struct {
 	rows     int
 	seed     uint64
 	duration time.Duration
-	// collect leaves this program's garbage collector as it is in any other.
-	collect bool
 	// rates are in requests a second.
 	rates []float64
 }
@@ -65,8 +63,8 @@ func rootCommand() *cobra.Command {
 	flags.StringSliceVar(&b.systems, "systems", system.Names(), "what to compare")
 	flags.IntVar(&b.rows, "rows", 1_000_000, "how many shipments or rows to load")
 	flags.Uint64Var(&b.seed, "seed", uint64(rand.Uint32()), "decides the data and the requests")
-	flags.DurationVar(&b.duration, "duration", 10*time.Second, "the length of each timed run")
-	flags.BoolVar(&b.collect, "collect", false, "let this program collect its garbage during traffic, as an ordinary one would")
+	flags.DurationVar(&b.duration, "duration", time.Minute, "the length of each timed run")
+	flags.IntVar(&b.Handles, "handles", 1, "how many client handles send Waybill's traffic")
 	flags.Float64SliceVar(&b.rates, "rates", nil, "requests a second (default: traffic searches, and the others send 50000)")
 	for _, c := range []struct {
 		name, short string

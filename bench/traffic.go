@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -20,7 +19,6 @@ const (
 	machineRanges = 1500
 	warmUpRate    = 10_000
 	trialTime     = 2 * time.Second
-	memoryLimit   = 12 << 30
 	ledgerPrefix  = "ledger/"
 )
 
@@ -32,11 +30,6 @@ func mix(name string) ledger.Mix {
 // load fills a system with a ledger's rows, and warms it up.
 func (b *bench) load(ctx context.Context, s system.System, config ledger.Config) (*ledger.Ledger, error) {
 	config.Prefix, config.Seed, config.Shipments = ledgerPrefix, b.seed, uint32(b.rows)
-	if config.NoHeadroom = b.collect; !b.collect {
-		// A collection in this program would count against the store. Traffic collects before it starts.
-		debug.SetGCPercent(-1)
-		debug.SetMemoryLimit(memoryLimit)
-	}
 	l := ledger.New(s.Store(), config)
 	if err := s.Load(ctx, l); err != nil {
 		return nil, fmt.Errorf("load: %w", err)

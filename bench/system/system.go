@@ -30,6 +30,8 @@ type Config struct {
 	Postgres string
 	// CPUs is the servers' cores, as taskset takes them.
 	CPUs string
+	// Handles is how many Waybill clients share the traffic.
+	Handles int
 	// Port is the first of a hundred that the peers may listen on.
 	Port int
 }

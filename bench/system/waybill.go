@@ -12,14 +12,16 @@ import (
 
 // Waybill is three nodes with default settings, and a blob server on this program's own cores.
 type Waybill struct {
-	DB      *waybill.DB
-	Cluster *dev.Cluster
-	dir     string
+	DB           *waybill.DB
+	Cluster      *dev.Cluster
+	dir          string
+	handles      int
+	closeHandles func()
 }
 
 // StartWaybill starts an empty cluster. The nodes of a partitionable one talk through proxies.
 func (c Config) StartWaybill(ctx context.Context, partitionable bool) (w *Waybill, err error) {
-	w = &Waybill{}
+	w = &Waybill{handles: max(c.Handles, 1), closeHandles: func() {}}
 	if w.dir, err = os.MkdirTemp("", "bench-waybill-"); err != nil {
 		return nil, err
 	}
@@ -44,7 +46,13 @@ func (w *Waybill) Load(ctx context.Context, l *ledger.Ledger) error {
 	if err := driver.Split(ctx, w.DB, l.SplitKeys()); err != nil {
 		return err
 	}
-	_, err := l.Load(ctx)
+	if _, err := l.Load(ctx); err != nil {
+		return err
+	}
+	closeHandles, err := driver.SendThrough(ctx, l, w.handles, w.Cluster.Open)
+	if err == nil {
+		w.closeHandles = closeHandles
+	}
 	return err
 }
 
@@ -58,6 +66,7 @@ func (w *Waybill) Servers() (nodes []*dev.Process) {
 
 // Close implements [System].
 func (w *Waybill) Close() {
+	w.closeHandles()
 	if w.DB != nil {
 		w.DB.Close()
 	}

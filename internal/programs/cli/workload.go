@@ -100,6 +100,7 @@ To spread the run over several machines, give the same command on each, with --m
 	flags.IntVar(&config.Ranges, "ranges", 0, "how many ranges to split them into (default one for 1000 shipments, from 24 to 240)")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long to send traffic; longer if the events need it")
 	flags.StringVar(&rate, "rate", "2000", "requests a second as `R|max`, where max finds the highest within the latency limits; with --quiet also a list")
+	flags.IntVar(&config.Handles, "handles", 16, "how many client handles to send through; each request takes any one")
 	flags.BoolVar(&config.Quiet, "quiet", false, "send only traffic: no imports, purge, backups, faults or restores, and lease moves only if asked for")
 	flags.StringSliceVar(&config.Skip, "skip", nil, "leave out some `steps` of abort, purge, commit and restores")
 	flags.IntVar(&config.Backups, "backups", workload.DefaultBackups, "how many backups to spread over the duration")
@@ -236,12 +237,7 @@ func printReport(ctx context.Context, a *app, report workload.Report, err error)
 
 func startWorkload(ctx context.Context, a *app, nodes dev.Config, config workload.Config) (_ workload.Report, err error) {
 	if nodes.Nodes == 0 {
-		db, err := a.open(ctx)
-		if err != nil {
-			return workload.Report{}, err
-		}
-		defer db.Close()
-		return workload.Run(ctx, db, config)
+		return workload.Run(ctx, a.open, config)
 	}
 	if err := nodes.Validate(); err != nil {
 		return workload.Report{}, usagef("%v", err)

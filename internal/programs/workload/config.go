@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	minRanges = 6
+	minRanges  = 6
+	maxHandles = 1000
 	// DefaultBackups is a full one and an incremental for each sixth of the duration but the last.
 	DefaultBackups = 6
 )
@@ -39,6 +40,8 @@ type Config struct {
 	Rate float64
 	// Then has more rates, for a quiet run to send in turn until the cluster falls behind.
 	Then []float64
+	// Handles is how many client handles this process sends traffic through. Zero means one.
+	Handles int
 	// Quiet leaves out the imports, purge, backups, faults and restores. Skip names steps to leave out.
 	Quiet bool
 	Skip  []string
@@ -75,6 +78,8 @@ func (c Config) Validate() error {
 		return api.Errorf(api.Code_INVALID, "--duration must be positive")
 	case !(c.LeaseMoves >= 0 && c.LeaseMoves <= 1e6):
 		return api.Errorf(api.Code_INVALID, "--lease-moves must be between 0 and 1000000")
+	case c.Handles < 0 || c.Handles > maxHandles:
+		return api.Errorf(api.Code_INVALID, "--handles must be between 1 and %d", maxHandles)
 	case c.Backups < 0:
 		return api.Errorf(api.Code_INVALID, "--backups must be positive")
 	case len(c.Then) > 0 && !c.Quiet:

@@ -49,7 +49,7 @@ func RunLocal(ctx context.Context, nodes dev.Config, config Config) (Report, err
 	if config.BackupURL == "" {
 		config.BackupURL = cluster.BackupURL()
 	}
-	r := &run{Config: config, db: db, cluster: cluster}
+	r := &run{Config: config, db: db, cluster: cluster, open: cluster.Open}
 	return r.execute(ctx, r.steps)
 }
 

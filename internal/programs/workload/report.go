@@ -21,6 +21,8 @@ type Report struct {
 	*Figures
 	// Earlier has the figures of the rates before the last, if the run had several.
 	Earlier []Figures `json:"earlier_rates,omitempty"`
+	// FirstSecond is that of the new client handles, before the timed run. A search for the highest rate has none.
+	FirstSecond *Service `json:"first_second,omitempty"`
 
 	LeaseMoves        int64   `json:"lease_moves"`
 	LeaseMovesFailed  int64   `json:"lease_moves_failed"`
@@ -184,6 +186,9 @@ func (r Report) String() string {
 	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	line := func(label, format string, args ...any) { fmt.Fprintf(columns, label+"\t"+format+"\n", args...) }
 	line("Run", "seed %d, %s mix, %d shipments in %d ranges", r.Seed, r.Mix, r.Shipments, r.Ranges)
+	if r.FirstSecond != nil && r.Figures != nil {
+		line("First second", "%v", r.FirstSecond)
+	}
 	for _, earlier := range r.Earlier {
 		earlier.describe(line)
 	}

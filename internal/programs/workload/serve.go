@@ -7,13 +7,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/programs/workload/driver"
 	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 	"github.com/tallowmere/waybill/internal/programs/workload/team"
 )
 
 const (
-	warmUp    = time.Second
-	trialTime = 3 * time.Second
+	firstSecond = time.Second
+	trialTime   = 3 * time.Second
 )
 
 // serve is the part of the run with traffic. Client 0 alone moves leases.
@@ -21,6 +22,11 @@ func (r *run) serve(ctx context.Context) (err error) {
 	if err := r.team.Wait(ctx); err != nil {
 		return err
 	}
+	closeHandles, err := driver.SendThrough(ctx, r.ledger, max(r.Handles, 1), r.open)
+	if err != nil {
+		return err
+	}
+	defer closeHandles()
 	r.ledger.RestartHotSet()
 	r.moves = &mover{db: r.db, ledger: r.ledger}
 	if r.LeaseMoves > 0 && r.team.Index == 0 {
@@ -29,9 +35,11 @@ func (r *run) serve(ctx context.Context) (err error) {
 	if r.Rate == 0 {
 		return r.serveHighest(ctx)
 	}
-	if _, err := r.sendFor(ctx, r.Rate, min(warmUp, r.Duration)); err != nil {
+	first, err := r.sendFor(ctx, r.Rate, min(firstSecond, r.Duration))
+	if err != nil {
 		return err
 	}
+	r.report.FirstSecond = new(service(first.Calm))
 	for _, rate := range append([]float64{r.Rate}, r.Then...) {
 		if r.report.Figures != nil {
 			r.report.Earlier = append(r.report.Earlier, *r.report.Figures)
@@ -67,15 +75,16 @@ func (r *run) serveHighest(ctx context.Context) error {
 }
 
 func (r *run) sendFor(ctx context.Context, rate float64, duration time.Duration) (ledger.Result, error) {
-	return r.send(ctx, r.ledger.Prepare(rate), func(*ledger.Traffic) error { return pace.Wait(ctx, duration) })
+	return r.send(ctx, rate, func(*ledger.Traffic) error { return pace.Wait(ctx, duration) })
 }
 
 // send has all clients send traffic until each has done some work, and merges their results.
-func (r *run) send(ctx context.Context, traffic *ledger.Traffic, meanwhile func(*ledger.Traffic) error) (ledger.Result, error) {
+func (r *run) send(ctx context.Context, rate float64, meanwhile func(*ledger.Traffic) error) (ledger.Result, error) {
 	if err := r.team.Wait(ctx); err != nil {
 		return ledger.Result{}, err
 	}
-	err := meanwhile(traffic.Start(ctx))
+	traffic := r.ledger.Start(ctx, rate)
+	err := meanwhile(traffic)
 	if err == nil {
 		err = r.team.Wait(ctx)
 	}
@@ -90,7 +99,6 @@ func (r *run) send(ctx context.Context, traffic *ledger.Traffic, meanwhile func(
 // measure runs the timed traffic and its events.
 func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict, err error) {
 	r.Logf("sending %.0f requests/s for %v", rate, r.Duration)
-	traffic := r.ledger.Prepare(rate)
 	if err := r.team.Wait(ctx); err != nil {
 		return 0, err
 	}
@@ -100,7 +108,7 @@ func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict
 	defer background(ctx, r.cpu.keepSampling)()
 	var started time.Time
 	var moves moveCounts
-	result, err := r.send(ctx, traffic, func(traffic *ledger.Traffic) error {
+	result, err := r.send(ctx, rate, func(traffic *ledger.Traffic) error {
 		started, moves = time.Now(), r.moves.since(moveCounts{})
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return pace.Wait(ctx, r.Duration) })

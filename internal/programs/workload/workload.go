@@ -26,6 +26,7 @@ const settleLimit = 30 * time.Second
 // run is one client's part of a run in progress. All clients go through the same steps together.
 type run struct {
 	Config
+	open     Opener
 	db       *waybill.DB
 	cluster  *dev.Cluster // nil unless the workload started the nodes
 	team     *team.Team
@@ -40,9 +41,17 @@ type run struct {
 	unsure bool
 }
 
+// Opener returns a new handle to the cluster.
+type Opener func(context.Context) (*waybill.DB, error)
+
 // Run runs the job on a cluster that is already there. It leaves its rows behind, under a prefix of
 // its own. A wrong answer is no error, but shows in the report, which is returned in any case.
-func Run(ctx context.Context, db *waybill.DB, config Config) (Report, error) {
+func Run(ctx context.Context, open Opener, config Config) (Report, error) {
+	db, err := open(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	defer db.Close()
 	if !config.Quiet && config.BackupURL == "" && config.Team.Index == 0 {
 		url, stop, err := serveBlobs(ctx, db)
 		if err != nil {
@@ -51,7 +60,7 @@ func Run(ctx context.Context, db *waybill.DB, config Config) (Report, error) {
 		defer stop()
 		config.BackupURL = url
 	}
-	r := &run{Config: config, db: db}
+	r := &run{Config: config, open: open, db: db}
 	return r.execute(ctx, r.steps)
 }
 

@@ -14,6 +14,26 @@ import (
 // New returns the store in which each request is one call to the public client.
 func New(db *waybill.DB) ledger.Store { return driver{db} }
 
+// SendThrough has a ledger's traffic go through n new handles, whose caches are empty.
+func SendThrough(ctx context.Context, l *ledger.Ledger, n int, open func(context.Context) (*waybill.DB, error)) (closeAll func(), err error) {
+	var stores []ledger.Store
+	closeAll = func() {
+		for _, s := range stores {
+			s.(driver).db.Close()
+		}
+	}
+	for range n {
+		db, err := open(ctx)
+		if err != nil {
+			closeAll()
+			return nil, err
+		}
+		stores = append(stores, New(db))
+	}
+	l.SendThrough(stores...)
+	return closeAll, nil
+}
+
 type driver struct{ db *waybill.DB }
 
 func (d driver) Load(ctx context.Context, rows []ledger.Row) error {

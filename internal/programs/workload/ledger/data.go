@@ -62,6 +62,9 @@ type data struct {
 	seed   uint64
 }
 
+// newKey returns room for any key.
+func (d data) newKey() []byte { return make([]byte, 0, len(d.prefix)+24) }
+
 func (d data) depotKey(dst []byte, depot uint16) []byte {
 	return append(appendDigits(append(append(dst, d.prefix...), "d/"...), uint32(depot), 3), '/')
 }

@@ -42,9 +42,7 @@ type Config struct {
 	Mix       Mix
 	// Ranges is how many pieces [Ledger.SplitKeys] cuts the data into.
 	Ranges int
-	// NoHeadroom lets the traffic's process collect its garbage as often as any other would.
-	NoHeadroom bool
-	Share      Share
+	Share  Share
 }
 
 // Ledger is one run. Its methods are safe for concurrent use, except where they say otherwise.
@@ -52,6 +50,7 @@ type Ledger struct {
 	data
 	config        Config
 	store         Store
+	clients       []Store
 	firstEvents   uint32
 	reads, writes *zipf
 	started       time.Time
@@ -87,6 +86,7 @@ func New(store Store, config Config) *Ledger {
 		data:    data{prefix: config.Prefix, seed: config.Seed},
 		config:  config,
 		store:   store,
+		clients: []Store{store},
 		reads:   newZipf(config.Shipments, readSkew),
 		writes:  newZipf(config.Shipments, writeSkew),
 		started: time.Now(),
@@ -100,6 +100,10 @@ func New(store Store, config Config) *Ledger {
 	}
 	return l
 }
+
+// SendThrough has each request of later traffic go through any one of the clients, so that all of them
+// share the hot keys. No traffic may be running.
+func (l *Ledger) SendThrough(clients ...Store) { l.clients = clients }
 
 // Violations returns how many answers were wrong, and describes the first few.
 func (l *Ledger) Violations() (count int, findings []string) {

@@ -48,11 +48,10 @@ func (l *Ledger) draw(random *rand.Rand, due time.Time) request {
 	return r
 }
 
-// client sends one request at a time and checks its answer.
+// client sends one request and checks its answer.
 type client struct {
 	*Ledger
-	keyBuffer []byte
-	rowBuffer []Row
+	store Store
 }
 
 // do returns an error if the request got no answer. A wrong answer is recorded instead.
@@ -69,8 +68,7 @@ func (c *client) do(ctx context.Context, r request) error {
 }
 
 func (c *client) track(ctx context.Context, shipment, floor uint32) error {
-	c.keyBuffer = c.key(c.keyBuffer[:0], stamp{kind: kindHeader, shipment: shipment})
-	row, err := c.store.Get(ctx, c.keyBuffer)
+	row, err := c.store.Get(ctx, c.key(c.newKey(), stamp{kind: kindHeader, shipment: shipment}))
 	if err != nil {
 		return err
 	}
@@ -80,12 +78,10 @@ func (c *client) track(ctx context.Context, shipment, floor uint32) error {
 }
 
 func (c *client) timeline(ctx context.Context, shipment, floor uint32) error {
-	c.keyBuffer = c.eventsKey(c.keyBuffer[:0], shipment)
-	rows, err := c.store.Last(ctx, c.keyBuffer, timelineEvents, c.rowBuffer[:0])
+	rows, err := c.store.Last(ctx, c.eventsKey(c.newKey(), shipment), timelineEvents, make([]Row, 0, timelineEvents))
 	if err != nil {
 		return err
 	}
-	c.rowBuffer = rows
 	c.judge("timeline", shipment, c.checkTimeline(rows, shipment, floor))
 	return nil
 }
@@ -95,12 +91,13 @@ func (c *client) checkTimeline(rows []Row, shipment, floor uint32) error {
 		return fmt.Errorf("got %d events instead of %d", len(rows), timelineEvents)
 	}
 	var previous stamp
+	key := c.newKey()
 	for i, row := range rows {
 		s, err := c.checkCommitted(row, kindEvent, shipment, floor)
 		if err != nil {
 			return err
 		}
-		if c.keyBuffer = c.key(c.keyBuffer[:0], s); !bytes.Equal(row.Key, c.keyBuffer) {
+		if !bytes.Equal(row.Key, c.key(key, s)) {
 			return fmt.Errorf("got %v under the key %q", s, row.Key)
 		}
 		if i > 0 && s.number+1 != previous.number {
@@ -138,14 +135,15 @@ func (l *Ledger) checkCommitted(row Row, want kind, shipment, floor uint32) (sta
 }
 
 // advance posts the shipment's next event and, if moves is set, hands it over to another depot.
-func (l *Ledger) advance(ctx context.Context, shipment, floor uint32, moves bool) error {
+func (c *client) advance(ctx context.Context, shipment, floor uint32, moves bool) error {
+	l := c.Ledger
 	var pending offer // the attempt in progress, if its version is not zero
-	timestamp, err := l.store.Update(ctx, func(tx Txn) error {
+	timestamp, err := c.store.Update(ctx, func(tx Txn) error {
 		if pending.version != 0 {
 			l.conclude(shipment, pending, false, 0)
 			pending = offer{}
 		}
-		value, err := tx.GetForUpdate(l.key(make([]byte, 0, len(l.prefix)+16), stamp{kind: kindHeader, shipment: shipment}))
+		value, err := tx.GetForUpdate(l.key(l.newKey(), stamp{kind: kindHeader, shipment: shipment}))
 		if err != nil {
 			return err
 		}
@@ -171,24 +169,26 @@ func (l *Ledger) advance(ctx context.Context, shipment, floor uint32, moves bool
 	return err
 }
 
+// write makes a transaction's writes in random order.
 func (l *Ledger) write(tx Txn, shipment uint32, o offer) error {
-	put := func(s stamp) error {
-		row := l.row(s)
-		return tx.Put(row.Key, row.Value)
+	rows := append(make([]Row, 0, 4),
+		l.row(stamp{kindHeader, shipment, o.version, o.writer}), l.row(stamp{kindEvent, shipment, l.firstEvents + o.version - 1, o.writer}))
+	if o.depot != o.parent.depot {
+		rows = append(rows, Row{Key: l.key(l.newKey(), indexRow(shipment, o.parent.depot))}, l.row(indexRow(shipment, o.depot)))
 	}
-	if err := put(stamp{kindHeader, shipment, o.version, o.writer}); err != nil {
-		return err
+	rand.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+	for _, row := range rows {
+		var err error
+		if row.Value == nil {
+			err = tx.Delete(row.Key)
+		} else {
+			err = tx.Put(row.Key, row.Value)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if err := put(stamp{kindEvent, shipment, l.firstEvents + o.version - 1, o.writer}); err != nil {
-		return err
-	}
-	if o.depot == o.parent.depot {
-		return nil
-	}
-	if err := tx.Delete(l.key(nil, indexRow(shipment, o.parent.depot))); err != nil {
-		return err
-	}
-	return put(indexRow(shipment, o.depot))
+	return nil
 }
 
 func indexRow(shipment uint32, depot uint16) stamp {

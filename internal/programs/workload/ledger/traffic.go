@@ -13,10 +13,8 @@ import (
 const (
 	// ratePerLane is what one goroutine schedules with ease.
 	ratePerLane = 25_000
-	// headroomPerRate is the garbage that about ten requests leave in a store's client, so that
-	// collections come about as many seconds apart at any rate.
-	headroomPerRate = 8192
-	maxHeadroom     = 2 << 30
+	// requestsPerLane bounds those in flight. Later ones queue, and their latency shows it.
+	requestsPerLane = 16384
 	// catchUpLimit is how long after the stop overdue requests are still sent. The rest are misses.
 	catchUpLimit = time.Second
 	// drainLimit is how long after the stop answers are awaited.
@@ -26,7 +24,8 @@ const (
 )
 
 // Traffic is an open loop: requests fall due at random at a fixed mean rate, however the store copes,
-// and each one's latency counts from when it fell due.
+// and each one's latency counts from when it fell due. As in an ordinary server, each has a goroutine and a
+// context of its own.
 type Traffic struct {
 	ledger  *Ledger
 	rate    float64
@@ -34,9 +33,6 @@ type Traffic struct {
 	lanes   []*lane
 	running sync.WaitGroup
 	cancel  context.CancelFunc
-	// headroom is never touched. It spaces this process's garbage collections out, since their
-	// stalls would count against the store.
-	headroom []byte
 
 	// Times since the start.
 	stoppedAt atomic.Int64
@@ -52,22 +48,9 @@ type lane struct {
 }
 
 // Start begins to send rate requests a second. The caller must call [Traffic.Stop].
-func (l *Ledger) Start(ctx context.Context, rate float64) *Traffic { return l.Prepare(rate).Start(ctx) }
-
-// Prepare does the slow part of starting. The rate is that of all the run's shares together.
-func (l *Ledger) Prepare(rate float64) *Traffic {
-	t := &Traffic{ledger: l, rate: rate}
-	if !l.config.NoHeadroom {
-		t.headroom = make([]byte, int(min(rate/float64(l.share.Of)*headroomPerRate, maxHeadroom)))
-	}
-	runtime.GC() // or the one that the headroom sets off would fall in the first requests
-	return t
-}
-
-// Start begins to send. The caller must call [Traffic.Stop].
-func (t *Traffic) Start(ctx context.Context) *Traffic {
-	l := t.ledger
-	t.started = time.Now()
+// The rate is that of all the run's shares together.
+func (l *Ledger) Start(ctx context.Context, rate float64) *Traffic {
+	t := &Traffic{ledger: l, rate: rate, started: time.Now()}
 	t.stoppedAt.Store(never)
 	ctx, t.cancel = context.WithCancel(ctx)
 	lanes := min(int(math.Ceil(t.rate/float64(l.share.Of)/ratePerLane)), runtime.GOMAXPROCS(0))
@@ -105,8 +88,7 @@ func (t *Traffic) Stop() Result {
 // schedule draws from the whole run's requests and keeps this share's, so a share with popular
 // shipments sends more than the others.
 func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
-	clients := &crew{lane: ln, freed: make(chan struct{}, 1)}
-	defer clients.dismiss()
+	inFlight := make(chan struct{}, requestsPerLane)
 	var due time.Duration
 	// After the stop, the schedule is played to its end even if ctx is over, so that no miss is lost.
 	for ctx.Err() == nil || ln.stoppedAt.Load() != never {
@@ -123,7 +105,14 @@ func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
 			ln.count(r, errNeverSent)
 			continue
 		}
-		clients.dispatch(ctx, r, now)
+		c := client{Ledger: ln.ledger, store: ln.ledger.clients[random.IntN(len(ln.ledger.clients))]}
+		inFlight <- struct{}{}
+		ln.running.Go(func() {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			ln.count(r, c.do(ctx, r))
+			<-inFlight
+		})
 	}
 }
 
