@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/cluster/transport"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
 	"github.com/tallowmere/waybill/internal/jobs/importer/extsort"
@@ -38,7 +39,7 @@ func tinyLimits(d dice) server.Limits {
 		PageScanned:   between(d, 8, 1000),
 		SplitBytes:    between[uint64](d, 32<<10, 4<<20),
 		DeadAfter:     between(d, 3*time.Second, time.Minute),
-		MaxInFlight:   between(d, 8, 256),
+		Admission:     admission.Cost{Calls: between[int64](d, 8, 256)},
 		Transport: transport.Limits{
 			QueueBytes: between(d, 8<<10, 1<<20),
 			BatchBytes: between(d, 256, 64<<10),

@@ -22,6 +22,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
@@ -79,6 +80,8 @@ type Config struct {
 	MaxInFlight int
 	// UnsentBytes bounds the responses that wait for routers to read them. Zero means the default.
 	UnsentBytes int
+	// Admission is the node's budget.
+	Admission *admission.Controller
 	// Meter may be nil.
 	Meter Meter
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/cluster/policy"
 	"github.com/tallowmere/waybill/internal/cluster/transport"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
@@ -68,8 +69,8 @@ type Limits struct {
 	// SplitBytes and DeadAfter replace the defaults of the settings range_size and dead_after.
 	SplitBytes uint64
 	DeadAfter  time.Duration
-	// MaxInFlight bounds the clients' requests that the node works on at once.
-	MaxInFlight int
+	// Admission is the calls and bytes of all work that the node holds at once.
+	Admission admission.Cost
 
 	Transport transport.Limits
 	Ingest    ingest.Limits

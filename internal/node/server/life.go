@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
@@ -34,16 +35,17 @@ type life struct {
 	log      *slog.Logger
 	server   *rpc.Server
 
-	storage  storage
-	members  *member.Table
-	liveness *liveness.Table
-	store    *store.Store
-	db       *kv.DB
-	admin    *admin.Service
-	jobs     *job.Manager
-	api      http.Handler
-	console  http.Handler
-	meter    monitor.Meter
+	admission *admission.Controller
+	storage   storage
+	members   *member.Table
+	liveness  *liveness.Table
+	store     *store.Store
+	db        *kv.DB
+	admin     *admin.Service
+	jobs      *job.Manager
+	api       http.Handler
+	console   http.Handler
+	meter     monitor.Meter
 
 	// stale is closed when a peer proves that the store must not go on.
 	stale chan struct{}
@@ -58,7 +60,7 @@ type life struct {
 func startLife(n *Node, identity *wire.Identity) (*life, error) {
 	l := &life{
 		cfg: &n.cfg, identity: identity, log: n.cfg.Logger.With("node", wire.NodeOf(identity.Store)),
-		stale: make(chan struct{}), registered: make(chan struct{}),
+		stale: make(chan struct{}), registered: make(chan struct{}), admission: admission.NewController(n.cfg.Limits.Admission),
 	}
 	saved, err := member.Load(n.cfg.FS, n.dir.Store().Members)
 	if err != nil {
@@ -114,8 +116,8 @@ func (l *life) startRanges(n *Node) (err error) {
 		return err
 	}
 	requests := kvservice.Start(kvservice.Config{
-		Store: l.store, Router: router, ClockOK: l.liveness.ClockOK, Logger: l.log, MaxInFlight: l.cfg.Limits.MaxInFlight,
-		Meter: &l.meter,
+		Store: l.store, Router: router, ClockOK: l.liveness.ClockOK, Logger: l.log, MaxInFlight: int(l.cfg.Limits.Admission.Calls),
+		Meter: &l.meter, Admission: l.admission,
 	})
 	requests.Register(l.server)
 	network.Start(l.server, l.liveness, l.store, requests.Busy)

@@ -1,0 +1,118 @@
+// Package admission decides what work a node takes on. Whoever will hold the bytes or spend the CPU admits
+// the work before it is read or begun, across all senders, from one budget of calls and bytes and in one
+// order of classes. Work that finds no room waits for it: nothing here polls, and nothing is refused.
+//
+// Work that holds budget must not wait for more of the same class, on this node or through another, since
+// all of the class's share may be held by work that does the same. It takes all it needs at once, or uses Charge.
+package admission
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+// DefaultLimit is a node's budget.
+var DefaultLimit = Cost{Calls: 32 << 10, Bytes: 512 << 20}
+
+// Controller is a node's one budget. It is safe for concurrent use.
+type Controller struct {
+	loaded atomic.Bool
+
+	mu     sync.Mutex
+	budget budget
+}
+
+// NewController returns a controller of a budget. Zeros in it mean the defaults.
+func NewController(limit Cost) *Controller {
+	c := &Controller{}
+	c.budget.limit = Cost{cmp.Or(limit.Calls, DefaultLimit.Calls), cmp.Or(limit.Bytes, DefaultLimit.Bytes)}
+	return c
+}
+
+// TryAcquire admits work only if it need not wait.
+func (c *Controller) TryAcquire(class Class, cost Cost) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.budget.try(class, cost)
+}
+
+// Acquire waits until work is admitted, or returns ctx's error with nothing held.
+func (c *Controller) Acquire(ctx context.Context, class Class, cost Cost) error {
+	if c.TryAcquire(class, cost) {
+		return nil
+	}
+	admitted := make(chan struct{})
+	t := c.Enqueue(class, cost, func() { close(admitted) })
+	select {
+	case <-admitted:
+		return nil
+	case <-ctx.Done():
+		if !c.Cancel(t) {
+			c.Release(class, cost)
+		}
+		return ctx.Err()
+	}
+}
+
+// Enqueue is Acquire without a goroutine. It has admitted called once, perhaps before it returns, or else on
+// the goroutine that made room, which admitted must not hold up.
+func (c *Controller) Enqueue(class Class, cost Cost, admitted func()) *Ticket {
+	t := &Ticket{class: class, cost: cost, admitted: admitted}
+	c.mu.Lock()
+	c.budget.enqueue(t)
+	c.admitAndUnlock()
+	return t
+}
+
+// Cancel takes a ticket out of its queue. If it returns false, the work has been admitted and must be released.
+func (c *Controller) Cancel(t *Ticket) bool {
+	c.mu.Lock()
+	defer c.admitAndUnlock()
+	return c.budget.leave(t)
+}
+
+// Charge counts what cannot wait, or is already in memory, even past the budget. Later classes make up for it.
+func (c *Controller) Charge(class Class, cost Cost) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.budget.charge(class, cost)
+}
+
+// Release gives back what was admitted or charged. It may be given back in pieces, or with other work's.
+func (c *Controller) Release(class Class, cost Cost) {
+	c.mu.Lock()
+	c.budget.release(class, cost)
+	c.admitAndUnlock()
+}
+
+func (c *Controller) admitAndUnlock() {
+	var admitted []*Ticket
+	for t := c.budget.next(); t != nil; t = c.budget.next() {
+		admitted = append(admitted, t)
+	}
+	c.mu.Unlock()
+	for _, t := range admitted {
+		t.admitted()
+	}
+}
+
+// Loaded reports whether work is having to wait for the node's cores. Bulk then keeps to its reserve.
+func (c *Controller) Loaded() bool { return c.loaded.Load() }
+
+// Usage is a view of one class.
+type Usage struct {
+	Held    Cost
+	Waiting int
+}
+
+// Usage returns what each class holds now.
+func (c *Controller) Usage() (usage [Classes]Usage) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for class := range Classes {
+		usage[class] = Usage{Held: c.budget.used[class], Waiting: c.budget.waiting[class].Len()}
+	}
+	return usage
+}

@@ -1,0 +1,121 @@
+package admission
+
+import "container/list"
+
+// Class is a kind of work. Earlier classes go first.
+type Class uint8
+
+const (
+	// Replication is what keeps ranges available: liveness, and the log.
+	Replication Class = iota
+	// Finishing is the rest of a transaction that has begun. Holding it back would waste work and keep locks.
+	Finishing
+	// New is the requests with which clients begin something.
+	New
+	// Bulk is imports, restores, backups, collection and copies of ranges.
+	Bulk
+
+	// Classes is their number.
+	Classes
+)
+
+func (c Class) String() string { return [...]string{"replication", "finishing", "new", "bulk"}[c] }
+
+// Cost is what work holds of a node, from when it is admitted until it is released.
+type Cost struct{ Calls, Bytes int64 }
+
+// Plus returns the sum.
+func (c Cost) Plus(d Cost) Cost { return Cost{c.Calls + d.Calls, c.Bytes + d.Bytes} }
+
+// Minus returns the difference.
+func (c Cost) Minus(d Cost) Cost { return Cost{c.Calls - d.Calls, c.Bytes - d.Bytes} }
+
+func (c Cost) sixteenths(n int64) Cost { return Cost{c.Calls * n / 16, c.Bytes * n / 16} }
+
+// hasRoom reports whether more can be added within a limit. Calls and bytes are judged apart, and what holds
+// none of one has room for any amount of it, so that nothing is too large ever to be admitted.
+func (c Cost) hasRoom(more, limit Cost) bool {
+	fits := func(used, more, limit int64) bool { return more == 0 || used == 0 || used+more <= limit }
+	return fits(c.Calls, more.Calls, limit.Calls) && fits(c.Bytes, more.Bytes, limit.Bytes)
+}
+
+// shares are in sixteenths of the budget. A class may always hold its reserve, so none is starved. Beyond
+// that it is admitted while all classes together stay under its ceiling, and no earlier class waits.
+var shares = [Classes]struct{ reserve, ceiling int64 }{
+	Replication: {reserve: 2, ceiling: 16},
+	Finishing:   {reserve: 2, ceiling: 16},
+	New:         {reserve: 2, ceiling: 12},
+	Bulk:        {reserve: 1, ceiling: 8},
+}
+
+// Ticket is a place in the queue of a class.
+type Ticket struct {
+	class    Class
+	cost     Cost
+	admitted func()
+	place    *list.Element // nil once it has left the queue
+}
+
+// budget decides what is admitted, and in which order. It has no lock and no clock.
+type budget struct {
+	limit Cost
+	// loaded keeps bulk to its reserve.
+	loaded  bool
+	used    [Classes]Cost
+	total   Cost
+	waiting [Classes]list.List
+}
+
+func (b *budget) charge(class Class, cost Cost) {
+	b.used[class], b.total = b.used[class].Plus(cost), b.total.Plus(cost)
+}
+
+func (b *budget) release(class Class, cost Cost) { b.charge(class, Cost{}.Minus(cost)) }
+
+// try admits work that need not wait. Within a class, nothing passes what already waits.
+func (b *budget) try(class Class, cost Cost) bool {
+	if b.waiting[class].Len() > 0 || !b.allows(class, cost) {
+		return false
+	}
+	b.charge(class, cost)
+	return true
+}
+
+func (b *budget) allows(class Class, cost Cost) bool {
+	share := shares[class]
+	if b.used[class].hasRoom(cost, b.limit.sixteenths(share.reserve)) {
+		return true
+	}
+	for earlier := range class {
+		if b.waiting[earlier].Len() > 0 {
+			return false
+		}
+	}
+	return (class != Bulk || !b.loaded) && b.total.hasRoom(cost, b.limit.sixteenths(share.ceiling))
+}
+
+func (b *budget) enqueue(t *Ticket) { t.place = b.waiting[t.class].PushBack(t) }
+
+// leave reports whether the ticket was still waiting.
+func (b *budget) leave(t *Ticket) bool {
+	if t.place == nil {
+		return false
+	}
+	b.waiting[t.class].Remove(t.place)
+	t.place = nil
+	return true
+}
+
+// next admits and returns the first ticket that need wait no longer, or returns nil.
+func (b *budget) next() *Ticket {
+	for class := range Classes {
+		if front := b.waiting[class].Front(); front != nil {
+			if t := front.Value.(*Ticket); b.allows(class, t.cost) {
+				b.leave(t)
+				b.charge(class, t.cost)
+				return t
+			}
+		}
+	}
+	return nil
+}

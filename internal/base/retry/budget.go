@@ -1,0 +1,85 @@
+package retry
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/internal/base/pace"
+)
+
+// A retry costs retryPrice. A first attempt that succeeds earns one, and a retry that does earns two retries,
+// so the callers that an outage has piled up drain ever faster once it is over.
+const (
+	retryPrice = 10
+	retryPrize = 2 * retryPrice
+)
+
+// Budget bounds the retries of all who call one peer, so that its failure does not multiply their load on it.
+// Successes fill it. While it is empty, callers queue and a trickle of them goes on: an empty budget costs
+// time, and fails no call.
+//
+// It is safe for concurrent use. A nil Budget allows every retry.
+type Budget struct {
+	balance atomic.Int64
+	full    int64
+	trickle time.Duration
+	front   chan struct{} // held by the first of the callers that queue
+	earned  chan struct{}
+}
+
+// NewBudget returns a full budget of burst retries, which allows perSecond of them while it is empty.
+func NewBudget(burst, perSecond int) *Budget {
+	b := &Budget{
+		full: int64(burst) * retryPrice, trickle: time.Second / time.Duration(perSecond),
+		front: make(chan struct{}, 1), earned: make(chan struct{}, 1),
+	}
+	b.balance.Store(b.full)
+	return b
+}
+
+// Succeeded is told of each attempt that succeeds. While the budget is full, it only reads.
+func (b *Budget) Succeeded(retried bool) {
+	if b == nil || b.balance.Load() >= b.full {
+		return
+	}
+	earned := int64(1)
+	if retried {
+		earned = retryPrize
+	}
+	if b.balance.Add(earned) >= retryPrice {
+		pace.Signal(b.earned)
+	}
+}
+
+// Spend waits until the caller may make one retry, and returns false if ctx ends first.
+func (b *Budget) Spend(ctx context.Context) bool {
+	if b == nil || b.take() {
+		return ctx.Err() == nil
+	}
+	select {
+	case b.front <- struct{}{}:
+		defer func() { <-b.front }()
+	case <-ctx.Done():
+		return false
+	}
+	for trickle := time.After(b.trickle); !b.take(); {
+		select {
+		case <-b.earned:
+		case <-trickle:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+func (b *Budget) take() bool {
+	for balance := b.balance.Load(); balance >= retryPrice; balance = b.balance.Load() {
+		if b.balance.CompareAndSwap(balance, balance-retryPrice) {
+			return true
+		}
+	}
+	return false
+}
