@@ -72,7 +72,9 @@ func (OrderNodeRequest_Order) EnumDescriptor() ([]byte, []int) {
 }
 
 type InitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Addresses of the join list that need not answer, because the caller knows that they have never had a cluster.
+	Without       []string `protobuf:"bytes,1,rep,name=without,proto3" json:"without,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +107,13 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *InitRequest) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
 }
 
 type InitResponse struct {
@@ -1309,8 +1318,9 @@ var File_api_admin_proto protoreflect.FileDescriptor
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/admin.proto\x12\n" +
-	"waybill.v1\"\r\n" +
-	"\vInitRequest\"(\n" +
+	"waybill.v1\"'\n" +
+	"\vInitRequest\x12\x18\n" +
+	"\awithout\x18\x01 \x03(\tR\awithout\"(\n" +
 	"\fInitResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\"\xcf\x03\n" +
 	"\x04Node\x12\x0e\n" +

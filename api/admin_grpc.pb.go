@@ -28,8 +28,9 @@ const (
 //
 // Setup is served by every node, whether or not it belongs to a cluster.
 type SetupClient interface {
-	// Init founds a cluster on this node. It is REFUSED if this node, or any node of its join list that
-	// answers, has one. It returns once every range has three replicas, or one for each listed node.
+	// Init founds a cluster on this node. It is REFUSED if this node or one of its join list has a cluster, or is
+	// still a member of one, and UNAVAILABLE until they all answer. It returns once every range has three
+	// replicas, or one for each listed node.
 	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*InitResponse, error)
 }
 
@@ -57,8 +58,9 @@ func (c *setupClient) Init(ctx context.Context, in *InitRequest, opts ...grpc.Ca
 //
 // Setup is served by every node, whether or not it belongs to a cluster.
 type SetupServer interface {
-	// Init founds a cluster on this node. It is REFUSED if this node, or any node of its join list that
-	// answers, has one. It returns once every range has three replicas, or one for each listed node.
+	// Init founds a cluster on this node. It is REFUSED if this node or one of its join list has a cluster, or is
+	// still a member of one, and UNAVAILABLE until they all answer. It returns once every range has three
+	// replicas, or one for each listed node.
 	Init(context.Context, *InitRequest) (*InitResponse, error)
 	mustEmbedUnimplementedSetupServer()
 }

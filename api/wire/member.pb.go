@@ -229,9 +229,11 @@ type Policy struct {
 	// The settings that are not left at their defaults, as they were typed.
 	Settings map[string]string `protobuf:"bytes,3,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// In order of node number.
-	Orders        []*Order `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Orders []*Order `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
+	// The cluster version: the newest protocol version that every member has. It never falls. Zero is the first.
+	ClusterVersion uint32 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -290,6 +292,13 @@ func (x *Policy) GetOrders() []*Order {
 		return x.Orders
 	}
 	return nil
+}
+
+func (x *Policy) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // Order says what a node is to do, in this life and any later one.
@@ -377,7 +386,9 @@ type Member struct {
 	// What its replicas take on disk, by estimate.
 	Bytes uint64 `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The log entries a second that its replicas apply, as holders or not.
-	WritesPerS    uint32 `protobuf:"varint,15,opt,name=writes_per_s,json=writesPerS,proto3" json:"writes_per_s,omitempty"`
+	WritesPerS uint32 `protobuf:"varint,15,opt,name=writes_per_s,json=writesPerS,proto3" json:"writes_per_s,omitempty"`
+	// The newest protocol version that the node's program speaks.
+	Protocol      uint32 `protobuf:"varint,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +528,13 @@ func (x *Member) GetWritesPerS() uint32 {
 	return 0
 }
 
+func (x *Member) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
+}
+
 // Gossip is a part of one node's member table.
 type Gossip struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -649,7 +667,13 @@ type IdentifyResponse struct {
 	// Random, and new each time the node starts or gives up a store.
 	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The node is about to found a cluster.
-	Founding      bool `protobuf:"varint,4,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding bool `protobuf:"varint,4,opt,name=founding,proto3" json:"founding,omitempty"`
+	// The addresses that the node counts as its cluster's: its join list, and its members past and present.
+	Addresses []string `protobuf:"bytes,5,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// Why the node, though it has no store, must not be part of a new cluster.
+	Objection string `protobuf:"bytes,6,opt,name=objection,proto3" json:"objection,omitempty"`
+	// The node has only just started, so a cluster that it belonged to may not have found it yet.
+	Listening     bool `protobuf:"varint,7,opt,name=listening,proto3" json:"listening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,10 +736,32 @@ func (x *IdentifyResponse) GetFounding() bool {
 	return false
 }
 
+func (x *IdentifyResponse) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *IdentifyResponse) GetObjection() string {
+	if x != nil {
+		return x.Objection
+	}
+	return ""
+}
+
+func (x *IdentifyResponse) GetListening() bool {
+	if x != nil {
+		return x.Listening
+	}
+	return false
+}
+
 type JoinRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	WireVersion uint32                 `protobuf:"varint,1,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
-	// The cluster and the store that the node's disk names, if any.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest protocol version that the node's program speaks.
+	Protocol uint32 `protobuf:"varint,6,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// The cluster that the node means to join, and the store that its disk names, if any.
 	Cluster  uint64 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Previous uint32 `protobuf:"varint,3,opt,name=previous,proto3" json:"previous,omitempty"`
 	Address  string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
@@ -755,9 +801,9 @@ func (*JoinRequest) Descriptor() ([]byte, []int) {
 	return file_api_wire_member_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *JoinRequest) GetWireVersion() uint32 {
+func (x *JoinRequest) GetProtocol() uint32 {
 	if x != nil {
-		return x.WireVersion
+		return x.Protocol
 	}
 	return 0
 }
@@ -919,7 +965,9 @@ type Identity struct {
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Store   uint32                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
 	// The store was found to be out of date or superseded, and must never run again.
-	Retired       bool `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
+	Retired bool `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
+	// While the store is being migrated, the format that it has reached.
+	MigratingFrom uint32 `protobuf:"varint,10,opt,name=migrating_from,json=migratingFrom,proto3" json:"migrating_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,6 +1023,13 @@ func (x *Identity) GetRetired() bool {
 	return false
 }
 
+func (x *Identity) GetMigratingFrom() uint32 {
+	if x != nil {
+		return x.MigratingFrom
+	}
+	return 0
+}
+
 var File_api_wire_member_proto protoreflect.FileDescriptor
 
 const file_api_wire_member_proto_rawDesc = "" +
@@ -984,12 +1039,13 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\";\n" +
 	"\rGaugeResponse\x12\x14\n" +
 	"\x05quiet\x18\x01 \x01(\bR\x05quiet\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xe8\x01\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\x91\x02\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12>\n" +
 	"\bsettings\x18\x03 \x03(\v2\".waybill.wire.Policy.SettingsEntryR\bsettings\x12+\n" +
-	"\x06orders\x18\x04 \x03(\v2\x13.waybill.wire.OrderR\x06orders\x1a;\n" +
+	"\x06orders\x18\x04 \x03(\v2\x13.waybill.wire.OrderR\x06orders\x12'\n" +
+	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x01\n" +
@@ -1001,7 +1057,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\x10\n" +
 	"\fDECOMMISSION\x10\x02\x12\v\n" +
-	"\aREMOVED\x10\x03\"\xf0\x03\n" +
+	"\aREMOVED\x10\x03\"\x8c\x04\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x15\n" +
@@ -1019,7 +1075,8 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\tclock_bad\x18\r \x01(\bR\bclockBad\x12\x14\n" +
 	"\x05bytes\x18\x0e \x01(\x04R\x05bytes\x12 \n" +
 	"\fwrites_per_s\x18\x0f \x01(\rR\n" +
-	"writesPerS\"!\n" +
+	"writesPerS\x12\x1a\n" +
+	"\bprotocol\x18\x1e \x01(\rR\bprotocol\"!\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
@@ -1031,18 +1088,21 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\asession\x18\x04 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12,\n" +
 	"\x06policy\x18\x06 \x01(\v2\x14.waybill.wire.PolicyR\x06policy\"\x11\n" +
-	"\x0fIdentifyRequest\"t\n" +
+	"\x0fIdentifyRequest\"\xce\x01\n" +
 	"\x10IdentifyResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x1a\n" +
-	"\bfounding\x18\x04 \x01(\bR\bfounding\"\x96\x01\n" +
-	"\vJoinRequest\x12!\n" +
-	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12\x18\n" +
+	"\bfounding\x18\x04 \x01(\bR\bfounding\x12\x1c\n" +
+	"\taddresses\x18\x05 \x03(\tR\taddresses\x12\x1c\n" +
+	"\tobjection\x18\x06 \x01(\tR\tobjection\x12\x1c\n" +
+	"\tlistening\x18\a \x01(\bR\tlistening\"\x95\x01\n" +
+	"\vJoinRequest\x12\x1a\n" +
+	"\bprotocol\x18\x06 \x01(\rR\bprotocol\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x1a\n" +
 	"\bprevious\x18\x03 \x01(\rR\bprevious\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\"P\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonceJ\x04\b\x01\x10\x02\"P\n" +
 	"\fJoinResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12*\n" +
 	"\x05table\x18\x02 \x01(\v2\x14.waybill.wire.GossipR\x05table\"n\n" +
@@ -1050,11 +1110,13 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"T\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"{\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x18\n" +
-	"\aretired\x18\x03 \x01(\bR\aretired2A\n" +
+	"\aretired\x18\x03 \x01(\bR\aretired\x12%\n" +
+	"\x0emigrating_from\x18\n" +
+	" \x01(\rR\rmigratingFrom2A\n" +
 	"\aMembers\x126\n" +
 	"\bExchange\x12\x14.waybill.wire.Gossip\x1a\x14.waybill.wire.Gossip2\x95\x01\n" +
 	"\tEnrolment\x12I\n" +

@@ -24,7 +24,6 @@ const (
 // Hello names both ends of a stream.
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	WireVersion   uint32                 `protobuf:"varint,1,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
 	Cluster       uint64                 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	From          uint32                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
 	To            uint32                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
@@ -60,13 +59,6 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
 	return file_api_wire_peer_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Hello) GetWireVersion() uint32 {
-	if x != nil {
-		return x.WireVersion
-	}
-	return 0
 }
 
 func (x *Hello) GetCluster() uint64 {
@@ -260,12 +252,11 @@ var File_api_wire_peer_proto protoreflect.FileDescriptor
 
 const file_api_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/wire/peer.proto\x12\fwaybill.wire\x1a\x17api/wire/liveness.proto\x1a\x16api/wire/message.proto\"h\n" +
-	"\x05Hello\x12!\n" +
-	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12\x18\n" +
+	"\x13api/wire/peer.proto\x12\fwaybill.wire\x1a\x17api/wire/liveness.proto\x1a\x16api/wire/message.proto\"K\n" +
+	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\rR\x02to\"\xed\x02\n" +
+	"\x02to\x18\x04 \x01(\rR\x02toJ\x04\b\x01\x10\x02\"\xed\x02\n" +
 	"\tPeerBatch\x12)\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.waybill.wire.HelloR\x05hello\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +

@@ -25,7 +25,6 @@ func (m *Hello) CloneVT() *Hello {
 		return (*Hello)(nil)
 	}
 	r := new(Hello)
-	r.WireVersion = m.WireVersion
 	r.Cluster = m.Cluster
 	r.From = m.From
 	r.To = m.To
@@ -144,11 +143,6 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Cluster))
 		i--
 		dAtA[i] = 0x11
-	}
-	if m.WireVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WireVersion))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -322,9 +316,6 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.WireVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.WireVersion))
-	}
 	if m.Cluster != 0 {
 		n += 9
 	}
@@ -429,25 +420,6 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Hello: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WireVersion", wireType)
-			}
-			m.WireVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WireVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 2:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cluster", wireType)
@@ -931,25 +903,6 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: Hello: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WireVersion", wireType)
-			}
-			m.WireVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WireVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 2:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cluster", wireType)

@@ -417,11 +417,13 @@ type NodesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The store that answers, and its clock.
-	Store         uint32                `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
-	Clock         uint64                `protobuf:"fixed64,3,opt,name=clock,proto3" json:"clock,omitempty"`
-	Nodes         []*NodesResponse_Node `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Store uint32                `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	Clock uint64                `protobuf:"fixed64,3,opt,name=clock,proto3" json:"clock,omitempty"`
+	Nodes []*NodesResponse_Node `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Other addresses that the node counts as its cluster's: its join list, and those of removed nodes.
+	OtherAddresses []string `protobuf:"bytes,5,rep,name=other_addresses,json=otherAddresses,proto3" json:"other_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodesResponse) Reset() {
@@ -478,6 +480,13 @@ func (x *NodesResponse) GetClock() uint64 {
 func (x *NodesResponse) GetNodes() []*NodesResponse_Node {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *NodesResponse) GetOtherAddresses() []string {
+	if x != nil {
+		return x.OtherAddresses
 	}
 	return nil
 }
@@ -645,12 +654,13 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\bREPLICAS\x10\x03\"=\n" +
 	"\x0eLookupResponse\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.waybill.wire.RouteR\x06routes\"\x0e\n" +
-	"\fNodesRequest\"\xc5\x01\n" +
+	"\fNodesRequest\"\xee\x01\n" +
 	"\rNodesResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x06R\x05clock\x126\n" +
-	"\x05nodes\x18\x04 \x03(\v2 .waybill.wire.NodesResponse.NodeR\x05nodes\x1a6\n" +
+	"\x05nodes\x18\x04 \x03(\v2 .waybill.wire.NodesResponse.NodeR\x05nodes\x12'\n" +
+	"\x0fother_addresses\x18\x05 \x03(\tR\x0eotherAddresses\x1a6\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\f\n" +

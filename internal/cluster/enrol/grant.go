@@ -10,7 +10,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/cluster/member"
-	"github.com/tallowmere/waybill/internal/cluster/transport"
 )
 
 var probeNextLife = probe.New("enrol_granted_next_life")
@@ -41,9 +40,6 @@ func (g Granter) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRes
 }
 
 func (g Granter) check(ctx context.Context, req *wire.JoinRequest) error {
-	if err := transport.CheckVersion(req.WireVersion); err != nil {
-		return err
-	}
 	if cluster := g.Members.Cluster(); req.Cluster != 0 && req.Cluster != cluster {
 		return api.Errorf(api.Code_REFUSED, "the disk belongs to cluster %016x, and this is cluster %016x: check --store and --join",
 			req.Cluster, cluster)

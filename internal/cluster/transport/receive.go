@@ -22,14 +22,6 @@ const (
 	receivePatience = 3 * idlePeriod
 )
 
-// CheckVersion refuses a node that speaks another wire version.
-func CheckVersion(version uint32) error {
-	if version != WireVersion {
-		return api.Errorf(api.Code_REFUSED, "wire version %d is not supported: this node speaks version %d", version, WireVersion)
-	}
-	return nil
-}
-
 // accept checks a stream's hello, and returns the sender.
 func (t *Transport) accept(stream *rpc.Stream) (*sender, error) {
 	first := &wire.PeerBatch{}
@@ -37,11 +29,8 @@ func (t *Transport) accept(stream *rpc.Stream) (*sender, error) {
 		return nil, err
 	}
 	hello, cfg := first.Hello, &t.cfg
-	if err := CheckVersion(hello.GetWireVersion()); err != nil {
-		return nil, err
-	}
-	if hello.Cluster != cfg.Cluster {
-		return nil, api.Errorf(api.Code_REFUSED, "this node belongs to cluster %016x, not %016x", cfg.Cluster, hello.Cluster)
+	if hello.GetCluster() != cfg.Cluster {
+		return nil, api.Errorf(api.Code_REFUSED, "this node belongs to cluster %016x, not %016x", cfg.Cluster, hello.GetCluster())
 	}
 	if hello.To != cfg.Self {
 		probeOtherLife.Hit()

@@ -111,7 +111,7 @@ func (s *session) greet(address string, to wire.StoreID, kind rpc.Kind) (err err
 	if s.Stream, err = rpc.OpenStream(s.ctx, address, kind, s.t.cfg.RPC); err != nil {
 		return err
 	}
-	hello := &wire.Hello{WireVersion: WireVersion, Cluster: s.t.cfg.Cluster, From: s.t.cfg.Self, To: to}
+	hello := &wire.Hello{Cluster: s.t.cfg.Cluster, From: s.t.cfg.Self, To: to}
 	if err := s.Send(&wire.PeerBatch{Hello: hello}); err != nil {
 		return err
 	}

@@ -22,9 +22,6 @@ import (
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
-// WireVersion rises with each change that nodes of the last version could not follow.
-const WireVersion = 1
-
 // Members finds other stores.
 type Members interface {
 	Address(wire.StoreID) (string, bool)

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -183,10 +184,12 @@ func TestStreamForAnotherLifeOrClusterIsRefused(t *testing.T) {
 
 func TestOtherWireVersionIsRefused(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
-		stream, err := rpc.OpenStream(t.Context(), "2", rpc.PeerMessages, w.start(2).cfg.RPC)
+		options := w.start(2).cfg.RPC
+		options.Protocol = protocol.Versions{Oldest: protocol.Newest + 1, Newest: protocol.Newest + 1}
+		stream, err := rpc.OpenStream(t.Context(), "2", rpc.PeerMessages, options)
 		require.NoError(t, err)
-		require.NoError(t, stream.Send(&wire.PeerBatch{Hello: &wire.Hello{WireVersion: WireVersion + 1, Cluster: 1, From: 1, To: 2}}))
-		require.ErrorContains(t, stream.Recv(&wire.Ack{}), "wire version")
+		require.NoError(t, stream.Send(&wire.PeerBatch{Hello: &wire.Hello{Cluster: 1, From: 1, To: 2}}))
+		require.ErrorContains(t, stream.Recv(&wire.Ack{}), "protocol version")
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 )
 
 // MaxMessageBytes bounds one message. It leaves room for a transaction of the largest size
@@ -43,6 +44,10 @@ type Options struct {
 	// Dial replaces the operating system's network. Servers ignore it.
 	Dial Dialer
 	TLS  *tls.Config
+	// Protocol stands in for the versions that this program speaks, in tests of upgrades.
+	Protocol protocol.Versions
+	// Cluster, if set, is the only cluster whose nodes may serve a gRPC call. Servers ignore it.
+	Cluster string
 }
 
 func (o Options) credentials() credentials.TransportCredentials {
@@ -76,6 +81,8 @@ func Dial(addr string, o Options) (*grpc.ClientConn, error) {
 		),
 		grpc.WithUnaryInterceptor(classifyCall),
 		grpc.WithStreamInterceptor(classifyStream),
+		grpc.WithChainUnaryInterceptor(o.introduceCall),
+		grpc.WithChainStreamInterceptor(o.introduceStream),
 	}
 	if o.Dial != nil {
 		options = append(options, grpc.WithContextDialer(o.Dial))
@@ -85,4 +92,17 @@ func Dial(addr string, o Options) (*grpc.ClientConn, error) {
 		return nil, api.Errorf(api.Code_INVALID, "%q is not an address of the form HOST:PORT: %v", addr, err)
 	}
 	return conn, nil
+}
+
+// Aliases returns an address with each of its host's IP addresses in place of the name.
+func (o Options) Aliases(ctx context.Context, address string) (aliases []string) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || o.Dial != nil {
+		return nil
+	}
+	ips, _ := net.DefaultResolver.LookupHost(ctx, host) // a name that does not resolve has none
+	for _, ip := range ips {
+		aliases = append(aliases, net.JoinHostPort(ip, port))
+	}
+	return aliases
 }

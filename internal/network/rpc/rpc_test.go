@@ -9,9 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -70,7 +72,8 @@ func TestStockClientIsUnderstood(t *testing.T) {
 	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
 	require.NoError(t, err)
 	defer conn.Close()
-	resp, err := wire.NewRoutingClient(conn).Lookup(t.Context(), &wire.LookupRequest{Key: []byte("k")})
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "waybill-protocol", fmt.Sprintf("%d-%[1]d", protocol.Newest))
+	resp, err := wire.NewRoutingClient(conn).Lookup(ctx, &wire.LookupRequest{Key: []byte("k")})
 	require.NoError(t, err)
 	require.Equal(t, []byte("k"), resp.Routes[0].Range.Start)
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
@@ -24,6 +25,7 @@ const lingerTime = time.Second
 type Server struct {
 	*grpc.Server
 	services map[Kind]streamService
+	versions protocol.Versions
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -38,7 +40,7 @@ type streamService struct {
 
 // NewServer returns a server with no services.
 func NewServer(o Options, extra ...grpc.ServerOption) *Server {
-	s := &Server{services: map[Kind]streamService{}}
+	s := &Server{services: map[Kind]streamService{}, versions: o.Protocol.OrOwn()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.Server = grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(sorter{o.credentials(), s}),
@@ -54,6 +56,8 @@ func NewServer(o Options, extra ...grpc.ServerOption) *Server {
 		grpc.WaitForHandlers(true),
 		grpc.UnaryInterceptor(classifyHandler),
 		grpc.StreamInterceptor(classifyStreamHandler),
+		grpc.ChainUnaryInterceptor(s.checkCall),
+		grpc.ChainStreamInterceptor(s.checkStream),
 	}, extra...)...)
 	return s
 }
@@ -124,15 +128,16 @@ func (c *rewound) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-func (s *Server) serveStream(stream *Stream, version byte, kind Kind) {
+func (s *Server) serveStream(stream *Stream, newest byte, kind Kind) {
 	defer stream.Close()
 	service, known := s.services[kind]
 	denied := auth.RoleOf(stream.ctx).Require(kind.role())
+	if denied == nil {
+		denied = s.checkPreface(stream, newest)
+	}
 	switch {
 	case denied != nil:
 		stream.refuse(denied)
-	case version != streamVersion:
-		stream.refuse(api.Errorf(api.Code_REFUSED, "stream version %d is not supported: this node speaks version %d", version, streamVersion))
 	case !known:
 		stream.refuse(api.Errorf(api.Code_UNAVAILABLE, "the node is not serving: it is starting, or the cluster needs `waybill init`"))
 	default:

@@ -22,11 +22,11 @@ const (
 	PeerSnapshot   Kind = 's' // the same, for one copy of a range
 )
 
-// A stream starts with streamMagic, which no HTTP/2 connection does, then the version and the kind.
+// A stream starts with streamMagic, which no HTTP/2 connection does, and then a byte each for the opener's
+// newest protocol version, the kind, and its oldest version.
 const (
-	streamMagic   = "WB"
-	streamVersion = 2
-	prefaceBytes  = len(streamMagic) + 2
+	streamMagic  = "WB"
+	prefaceBytes = len(streamMagic) + 2
 )
 
 // readBytes is kept for every stream, even an idle one. Larger frames borrow a buffer.
@@ -64,7 +64,8 @@ func OpenStream(ctx context.Context, addr string, kind Kind, o Options) (*Stream
 		return nil, broken(err)
 	}
 	s := newStream(ctx, conn, raw)
-	if _, err := conn.Write(append([]byte(streamMagic), streamVersion, byte(kind))); err != nil {
+	versions := o.Protocol.OrOwn()
+	if _, err := conn.Write(append([]byte(streamMagic), byte(versions.Newest), byte(kind), byte(versions.Oldest))); err != nil {
 		return nil, s.fail(err)
 	}
 	return s, nil

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
@@ -100,14 +101,14 @@ func TestUnknownVersionAndOversizedFrameAreRefused(t *testing.T) {
 		_, options := startEcho(t, nil)
 		conn, err := options.Dial(t.Context(), "")
 		require.NoError(t, err)
-		_, err = conn.Write([]byte("WB\x63c"))
+		_, err = conn.Write([]byte("WB\x63c\x63"))
 		require.NoError(t, err)
 		said, _ := io.ReadAll(conn)
-		require.Contains(t, string(said), "stream version 99 is not supported")
+		require.Contains(t, string(said), "protocol version 99")
 
 		conn, err = options.Dial(t.Context(), "")
 		require.NoError(t, err)
-		_, err = conn.Write([]byte("WB\x02c\x7f\xff\xff\xff"))
+		_, err = conn.Write([]byte{'W', 'B', protocol.Newest, 'c', protocol.Oldest, 0x7f, 0xff, 0xff, 0xff})
 		require.NoError(t, err)
 		began := time.Now()
 		_, _ = io.ReadAll(conn)

@@ -12,7 +12,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
-	"github.com/tallowmere/waybill/internal/cluster/transport"
 	"github.com/tallowmere/waybill/internal/node/admin"
 	"github.com/tallowmere/waybill/internal/placement/balance"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
@@ -43,7 +42,7 @@ func (n *Node) waitInLobby() error {
 	}
 	n.cfg.Logger.Warn(s.whyNotServing().Error(), "address", n.cfg.Advertise)
 	req := &wire.JoinRequest{
-		WireVersion: transport.WireVersion, Cluster: s.identity.GetCluster(), Previous: s.identity.GetStore(),
+		Cluster: s.identity.GetCluster(), Previous: s.identity.GetStore(),
 		Address: n.cfg.Advertise, Nonce: s.nonce,
 	}
 	var complained time.Time

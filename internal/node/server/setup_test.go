@@ -16,8 +16,8 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
-	"github.com/tallowmere/waybill/internal/cluster/transport"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
@@ -114,7 +114,7 @@ func TestJoinGrantsOnceAndEndsNoRunningLife(t *testing.T) {
 	address := lonely.Endpoints()[0]
 	nonce := dial.Survey(c.ctx, lonely.Endpoints())[0].Nonce
 	join := func(req *wire.JoinRequest) (wire.StoreID, error) {
-		req.WireVersion, req.Nonce = transport.WireVersion, nonce
+		req.Protocol, req.Nonce = protocol.Newest, nonce
 		granted, err := dial.Join(c.ctx, c.Endpoints(), req)
 		return granted.GetStore(), err
 	}

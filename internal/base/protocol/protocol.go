@@ -1,0 +1,56 @@
+// Package protocol numbers all that Waybill's programs say to each other, and all that nodes replicate.
+//
+// A program speaks a range of versions, and refuses a peer whose range does not meet its own. A cluster has a
+// version too, which rises to the newest that all its members speak. A node sends or replicates what a version
+// adds only once the cluster has reached it: see member.Table.ClusterVersion.
+package protocol
+
+import (
+	"fmt"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+// The versions so far. A release that adds a message, a field of a command or a kind of stored row adds one.
+const (
+	// Unstated is spoken by the first release, whose gRPC calls name no version.
+	Unstated = 2
+	// First is the version of a cluster that has never raised it.
+	First = 3
+)
+
+// The versions that this program speaks.
+const (
+	Oldest = First
+	Newest = First
+)
+
+// Versions is a range of versions, with both its ends.
+type Versions struct{ Oldest, Newest uint32 }
+
+// OrOwn returns this program's versions in place of the zero value.
+func (v Versions) OrOwn() Versions {
+	if v == (Versions{}) {
+		return Versions{Oldest, Newest}
+	}
+	return v
+}
+
+func (v Versions) String() string {
+	if v.Oldest == v.Newest {
+		return fmt.Sprintf("protocol version %d", v.Newest)
+	}
+	return fmt.Sprintf("protocol versions %d to %d", v.Oldest, v.Newest)
+}
+
+// Check fails with REFUSED unless a caller and the node that it calls have a version in common.
+func Check(caller, node Versions) error {
+	if caller.Oldest <= node.Newest && node.Oldest <= caller.Newest {
+		return nil
+	}
+	older := "caller"
+	if node.Newest < caller.Newest {
+		older = "node"
+	}
+	return api.Errorf(api.Code_REFUSED, "the caller speaks %v, and the node %v: upgrade the %s, as CHANGELOG.md describes", caller, node, older)
+}

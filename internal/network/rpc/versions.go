@@ -1,0 +1,99 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/clusterid"
+	"github.com/tallowmere/waybill/internal/base/protocol"
+)
+
+// Both ends of a gRPC call state their protocol versions in this header.
+const (
+	versionsHeader = "waybill-protocol"
+	versionsFormat = "%d-%d"
+)
+
+// prefacePatience bounds the wait for the last byte of a stream's preface.
+const prefacePatience = 3 * time.Second
+
+// versioned reports whether a gRPC method may change with the protocol. The public ones never do.
+func versioned(method string) bool { return strings.HasPrefix(method, "/waybill.wire.") }
+
+// introductions say who a node is. It answers them in any version, and the caller does the refusing.
+var introductions = []string{wire.Enrolment_Identify_FullMethodName, wire.Routing_Nodes_FullMethodName}
+
+func stateVersions(v protocol.Versions) string {
+	return fmt.Sprintf(versionsFormat, v.Oldest, v.Newest)
+}
+
+func statedVersions(header []string) (v protocol.Versions) {
+	if _, err := fmt.Sscanf(strings.Join(header, ""), versionsFormat, &v.Oldest, &v.Newest); err != nil {
+		return protocol.Versions{Oldest: protocol.Unstated, Newest: protocol.Unstated}
+	}
+	return v
+}
+
+func (o Options) introduce(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, versionsHeader, stateVersions(o.Protocol.OrOwn()), clusterid.Header, o.Cluster)
+}
+
+func (o Options) introduceCall(ctx context.Context, method string, req, resp any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	var header metadata.MD
+	err := invoke(o.introduce(ctx), method, req, resp, conn, append(slices.Clip(options), grpc.Header(&header))...)
+	if err == nil && versioned(method) {
+		return protocol.Check(o.Protocol.OrOwn(), statedVersions(header.Get(versionsHeader)))
+	}
+	return err
+}
+
+func (o Options) introduceStream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	return open(o.introduce(ctx), desc, conn, method, options...)
+}
+
+func (s *Server) checkCaller(ctx context.Context, method string) error {
+	if !versioned(method) || slices.Contains(introductions, method) {
+		return nil
+	}
+	return protocol.Check(statedVersions(metadata.ValueFromIncomingContext(ctx, versionsHeader)), s.versions)
+}
+
+func (s *Server) checkCall(ctx context.Context, req any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if err := s.checkCaller(ctx, info.FullMethod); err != nil {
+		return nil, err
+	}
+	if versioned(info.FullMethod) {
+		if err := grpc.SetHeader(ctx, metadata.Pairs(versionsHeader, stateVersions(s.versions))); err != nil {
+			return nil, err
+		}
+	}
+	return handle(ctx, req)
+}
+
+func (s *Server) checkStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	if err := s.checkCaller(stream.Context(), info.FullMethod); err != nil {
+		return err
+	}
+	return handle(server, stream)
+}
+
+// checkPreface reads the rest of a stream's preface, unless the opener's newest version is already too old.
+func (s *Server) checkPreface(stream *Stream, newest byte) error {
+	opener := protocol.Versions{Oldest: uint32(newest), Newest: uint32(newest)}
+	if opener.Newest >= s.versions.Oldest {
+		defer time.AfterFunc(prefacePatience, stream.Close).Stop()
+		oldest, err := stream.in.ReadByte()
+		if err != nil {
+			return broken(err)
+		}
+		opener.Oldest = uint32(oldest)
+	}
+	return protocol.Check(opener, s.versions)
+}
