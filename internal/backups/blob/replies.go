@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
+
+	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
 // peekedBytes is how much of a reply is looked at to tell who wrote it.
@@ -15,9 +17,12 @@ var errNotS3 = errors.New("the endpoint does not answer like an S3 server")
 
 // s3Replies refuses replies that no S3 server would give, such as the pages of a proxy that has lost
 // its server. The library would take them for an absent object, an empty listing or a finished write.
+// It also shows the blob server that its caller is no web page.
 type s3Replies struct{ http.RoundTripper }
 
 func (t s3Replies) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set(auth.ProgramHeader, "1")
 	reply, err := t.RoundTripper.RoundTrip(request)
 	if err != nil {
 		return nil, err

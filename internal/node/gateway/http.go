@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
 // Handler returns the handler of the paths under /v1/.
@@ -30,14 +31,17 @@ func Handler(db *kv.DB) http.Handler {
 
 // post serves a call whose handler writes nothing if it fails.
 func post(handle func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
-	origins := http.NewCrossOriginProtection()
 	return func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodPost {
 			w.Header().Set("Allow", http.MethodPost)
 			reply(w, http.StatusMethodNotAllowed, apijson.Error(api.Errorf(api.Code_INVALID, "send the request as JSON by POST")))
 			return
 		}
-		err := checkOrigin(origins, r)
+		// A browser sends Origin with every POST, so a caller without it is a program, and may use any name.
+		var err error
+		if r.Header.Get("Origin") != "" {
+			err = auth.CheckOrigin(r, "")
+		}
 		if err == nil {
 			err = handle(w, r)
 		}

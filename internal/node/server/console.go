@@ -4,16 +4,14 @@ import (
 	"context"
 	"maps"
 	"net/http"
-	"net/netip"
-	"net/url"
 	"slices"
-	"strings"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
+	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/node/admin"
 	"github.com/tallowmere/waybill/internal/node/console"
 	"github.com/tallowmere/waybill/internal/node/monitor"
@@ -51,22 +49,14 @@ func (l *life) startConsole(keeper *maintenance.Keeper) {
 }
 
 func (n *Node) serveConsole(w http.ResponseWriter, r *http.Request) {
+	refusal := auth.CheckOrigin(r, n.cfg.Advertise)
 	switch s := n.standing.Load(); {
-	case r.TLS == nil && !n.ownsName(r.Host):
-		http.Error(w, "without TLS, open the console by IP address, as localhost, or by the name in --advertise", http.StatusForbidden)
+	case refusal != nil:
+		http.Error(w, refusal.Error(), http.StatusForbidden)
 	case s.life == nil:
 		w.Header().Set("Refresh", "5")
 		http.Error(w, s.whyNotServing().Error(), http.StatusServiceUnavailable)
 	default:
 		s.life.console.ServeHTTP(w, r)
 	}
-}
-
-// ownsName reports whether no outside site can have the host's name. One that points its own name at a
-// node could otherwise have its visitors' browsers read the console for it.
-func (n *Node) ownsName(hostPort string) bool {
-	hostOf := func(address string) string { return strings.ToLower((&url.URL{Host: address}).Hostname()) }
-	host := hostOf(hostPort)
-	_, notIP := netip.ParseAddr(host)
-	return notIP == nil || host == "localhost" || host == hostOf(n.cfg.Advertise)
 }

@@ -65,6 +65,7 @@ func (f *blobFlags) run(ctx context.Context, a *app) error {
 		return err
 	}
 	defer server.Close()
+	server.Address = f.listen
 	if err := a.print(map[string]string{"dir": f.dir, "endpoint": endpoint}, "serving %s at %s", f.dir, endpoint); err != nil {
 		return err
 	}

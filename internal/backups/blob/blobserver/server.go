@@ -9,6 +9,7 @@
 package blobserver
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -30,6 +31,10 @@ import (
 
 // Server is an [http.Handler] for one directory.
 type Server struct {
+	// Address is the HOST:PORT that the server was told to listen on. Without TLS, its host is the
+	// only name beside localhost by which other programs than Waybill may reach the server.
+	Address string
+
 	files  *files
 	logger *slog.Logger
 }
@@ -74,7 +79,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
-	err := admit(r)
+	err := s.admit(r)
 	switch {
 	case err != nil:
 	case s3utils.CheckValidBucketNameStrict(bucket) != nil:
@@ -95,12 +100,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func admit(r *http.Request) error {
+func (s *Server) admit(r *http.Request) error {
 	needed := auth.Admin
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		needed = auth.Read
 	}
-	if err := auth.RoleOn(r.TLS).Require(needed); err != nil {
+	if err := cmp.Or(auth.CheckOrigin(r, s.Address), auth.RoleOn(r.TLS).Require(needed)); err != nil {
 		return fail(http.StatusForbidden, "AccessDenied", err.Error())
 	}
 	return nil

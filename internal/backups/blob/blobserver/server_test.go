@@ -33,6 +33,7 @@ func open(t *testing.T, dir string) *Server {
 
 func send(s *Server, method, target string, body io.Reader, headers ...string) *httptest.ResponseRecorder {
 	request := httptest.NewRequest(method, target, body)
+	request.Host = "127.0.0.1:7490"
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
