@@ -286,6 +286,9 @@ type Request struct {
 	TimeoutMs uint32 `protobuf:"varint,14,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Others queue for a lock that this request gives up, so it waits for no batch to fill.
 	Urgent bool `protobuf:"varint,15,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// With a Get or Scan of the present: the read's timestamp must be at or above every commit
+	// acknowledged in the whole range, since the caller will read other keys as of it.
+	FreshRange bool `protobuf:"varint,40,opt,name=fresh_range,json=freshRange,proto3" json:"fresh_range,omitempty"`
 	// Open to clients, on users' keys.
 	Get     *Get     `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
 	Scan    *Scan    `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
@@ -371,6 +374,13 @@ func (x *Request) GetTimeoutMs() uint32 {
 func (x *Request) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
+	}
+	return false
+}
+
+func (x *Request) GetFreshRange() bool {
+	if x != nil {
+		return x.FreshRange
 	}
 	return false
 }
@@ -2295,14 +2305,16 @@ var File_api_wire_request_proto protoreflect.FileDescriptor
 
 const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\xfc\a\n" +
+	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\x9d\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x0e \x01(\rR\ttimeoutMs\x12\x16\n" +
-	"\x06urgent\x18\x0f \x01(\bR\x06urgent\x12#\n" +
+	"\x06urgent\x18\x0f \x01(\bR\x06urgent\x12\x1f\n" +
+	"\vfresh_range\x18( \x01(\bR\n" +
+	"freshRange\x12#\n" +
 	"\x03get\x18\x04 \x01(\v2\x11.waybill.wire.GetR\x03get\x12&\n" +
 	"\x04scan\x18\x05 \x01(\v2\x12.waybill.wire.ScanR\x04scan\x12,\n" +
 	"\x06commit\x18\x06 \x01(\v2\x14.waybill.wire.CommitR\x06commit\x12,\n" +

@@ -35,6 +35,21 @@ func (db *DB) Read(ctx context.Context, key []byte, at hlc.Timestamp) (*wire.Row
 	return &wire.Row{Key: key, Value: found.Value, Timestamp: found.Timestamp, Deleted: found.Deleted}, found.ReadAt, nil
 }
 
+// FirstRead is a Read of the present whose timestamp is also at or above every commit acknowledged in the
+// key's range, for a caller that will read on as of it. Unlike Read, it waits for the range's prepared parts.
+func (db *DB) FirstRead(ctx context.Context, key []byte) (*wire.Row, hlc.Timestamp, error) {
+	if err := checkKey(key); err != nil {
+		return nil, 0, err
+	}
+	req := getRequest(key, 0, 0, 0)
+	req.FreshRange = true
+	resp, err := db.router.Do(ctx, req)
+	if err != nil {
+		return nil, 0, err
+	}
+	return rowOf(key, resp), resp.Timestamp, nil
+}
+
 // Find is Read without a message to allocate.
 func (db *DB) Find(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Found, error) {
 	if err := checkKey(key); err != nil {

@@ -22,6 +22,8 @@ type ScanOptions struct {
 	// Limit, unless zero, is the most rows to return.
 	Limit   int
 	Reverse bool
+	// FreshRange makes the timestamp of a scan of the present fresh for all of its first range, as in FirstRead.
+	FreshRange bool
 }
 
 // Page is some of a scan's rows, perhaps none, and the timestamp of its snapshot.
@@ -129,10 +131,12 @@ type cursor struct {
 	rest    span.Span
 	left    int // rows still wanted
 	reverse bool
+	// freshRange is that of ScanOptions.
+	freshRange bool
 }
 
 func newCursor(s span.Span, o ScanOptions) (cursor, error) {
-	c := cursor{rest: s, left: o.Limit, reverse: o.Reverse}
+	c := cursor{rest: s, left: o.Limit, reverse: o.Reverse, freshRange: o.FreshRange}
 	if o.Limit < 0 {
 		return c, api.Errorf(api.Code_INVALID, "a scan's limit of %d is negative", o.Limit)
 	}
@@ -149,7 +153,7 @@ func (c *cursor) request(at, uncertainUntil hlc.Timestamp) *wire.Request {
 	if c.left < math.MaxInt32 {
 		scan.Limit = uint32(c.left)
 	}
-	return &wire.Request{Key: c.rest.Start, End: c.rest.End, Scan: scan}
+	return &wire.Request{Key: c.rest.Start, End: c.rest.End, Scan: scan, FreshRange: c.freshRange && at == 0}
 }
 
 // upTo returns the part of the rest that the scan covers before it gets to bound.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
 )
@@ -70,12 +71,20 @@ func bounded[T any](ctx context.Context, s *service, call func(context.Context) 
 
 func (s *service) Get(ctx context.Context, req *api.GetRequest) (*api.GetResponse, error) {
 	return bounded(ctx, s, func(ctx context.Context) (*api.GetResponse, error) {
-		row, at, err := s.db.Read(ctx, keys.User(req.Key), req.AsOf)
+		row, at, err := s.read(ctx, keys.User(req.Key), req.AsOf)
 		if err != nil {
 			return nil, err
 		}
 		return &api.GetResponse{Row: kv.PublicRow(row), ReadTimestamp: at}, nil
 	})
+}
+
+// read takes any read of the present for the first of a transaction, since the caller does not say.
+func (s *service) read(ctx context.Context, key []byte, at hlc.Timestamp) (*wire.Row, hlc.Timestamp, error) {
+	if at == 0 {
+		return s.db.FirstRead(ctx, key)
+	}
+	return s.db.Read(ctx, key, at)
 }
 
 func (s *service) Scan(req *api.ScanRequest, stream grpc.ServerStreamingServer[api.ScanResponse]) error {
@@ -90,7 +99,7 @@ func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api
 func (s *service) sendPages(ctx context.Context, req *api.ScanRequest, send func(*api.ScanResponse) error) error {
 	span := keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo())
 	first := true
-	for page, err := range s.db.Pages(ctx, span, kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse}) {
+	for page, err := range s.db.Pages(ctx, span, kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse, FreshRange: true}) {
 		if err != nil {
 			return err
 		}

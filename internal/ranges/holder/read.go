@@ -90,12 +90,16 @@ func (h *Holder) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) 
 	if h.awaits(c, r.span.Start, r.span.End, hlc.Max) {
 		return r, waitFor(soon)
 	}
-	if in := h.intents.PreparedWriter(r.span.Start, r.span.End, h.arrived(c)); in != nil {
+	fresh := r.span
+	if c.Request.FreshRange {
+		fresh = h.state.Range.Span()
+	}
+	if in := h.intents.PreparedWriter(fresh.Start, fresh.End, h.arrived(c)); in != nil {
 		readMetPart.Hit()
 		return r, waitFor(Until(in.Gone()))
 	}
 	r.at = h.mark.Present(now)
-	if get := c.Request.Get; get != nil {
+	if get := c.Request.Get; get != nil && !c.Request.FreshRange {
 		if in := h.intents.Writer(r.span.Start, nil, hlc.Max); in != nil && get.LockOwner != 0 {
 			return r, waitFor(Until(in.Gone()))
 		} else if in != nil {
