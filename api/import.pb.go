@@ -540,9 +540,11 @@ func (x *CommitImportRequest) GetJob() uint64 {
 }
 
 type RunImportRequest_Start struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
-	Spec          *ImportSpec            `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	Spec  *ImportSpec            `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	// Asks for the job to be sent a second time, once the node has room for the rows. The caller sends none before.
+	AwaitRoom     bool `protobuf:"varint,3,opt,name=await_room,json=awaitRoom,proto3" json:"await_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +591,13 @@ func (x *RunImportRequest_Start) GetSpec() *ImportSpec {
 		return x.Spec
 	}
 	return nil
+}
+
+func (x *RunImportRequest_Start) GetAwaitRoom() bool {
+	if x != nil {
+		return x.AwaitRoom
+	}
+	return false
 }
 
 type RunImportRequest_End struct {
@@ -704,14 +713,16 @@ var File_api_import_proto protoreflect.FileDescriptor
 const file_api_import_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/import.proto\x12\n" +
-	"waybill.v1\x1a\x0fapi/error.proto\x1a\rapi/job.proto\"\xbb\x02\n" +
+	"waybill.v1\x1a\x0fapi/error.proto\x1a\rapi/job.proto\"\xda\x02\n" +
 	"\x10RunImportRequest\x128\n" +
 	"\x05start\x18\x01 \x01(\v2\".waybill.v1.RunImportRequest.StartR\x05start\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.waybill.v1.ImportRowsR\x04rows\x122\n" +
-	"\x03end\x18\x03 \x01(\v2 .waybill.v1.RunImportRequest.EndR\x03end\x1aE\n" +
+	"\x03end\x18\x03 \x01(\v2 .waybill.v1.RunImportRequest.EndR\x03end\x1ad\n" +
 	"\x05Start\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12*\n" +
-	"\x04spec\x18\x02 \x01(\v2\x16.waybill.v1.ImportSpecR\x04spec\x1aF\n" +
+	"\x04spec\x18\x02 \x01(\v2\x16.waybill.v1.ImportSpecR\x04spec\x12\x1d\n" +
+	"\n" +
+	"await_room\x18\x03 \x01(\bR\tawaitRoom\x1aF\n" +
 	"\x03End\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\afailure\"\xfb\x03\n" +

@@ -68,7 +68,7 @@ func (x ImportEntry_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportEntry_Outcome.Descriptor instead.
 func (ImportEntry_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_job_proto_rawDescGZIP(), []int{2, 0}
+	return file_api_wire_job_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // JobRecord is a row of the job table.
@@ -229,6 +229,67 @@ func (x *JobRoster) GetClaims() []*JobRoster_Claim {
 	return nil
 }
 
+// JobOwner is the row by which one process shows that it still runs its jobs. No other renews it.
+type JobOwner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Renewed       uint64                 `protobuf:"fixed64,2,opt,name=renewed,proto3" json:"renewed,omitempty"`
+	Running       []*JobOwner_Running    `protobuf:"bytes,3,rep,name=running,proto3" json:"running,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobOwner) Reset() {
+	*x = JobOwner{}
+	mi := &file_api_wire_job_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobOwner) ProtoMessage() {}
+
+func (x *JobOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_job_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobOwner.ProtoReflect.Descriptor instead.
+func (*JobOwner) Descriptor() ([]byte, []int) {
+	return file_api_wire_job_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *JobOwner) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *JobOwner) GetRenewed() uint64 {
+	if x != nil {
+		return x.Renewed
+	}
+	return 0
+}
+
+func (x *JobOwner) GetRunning() []*JobOwner_Running {
+	if x != nil {
+		return x.Running
+	}
+	return nil
+}
+
 // ImportEntry is a row of the import ledger.
 type ImportEntry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -254,7 +315,7 @@ type ImportEntry struct {
 
 func (x *ImportEntry) Reset() {
 	*x = ImportEntry{}
-	mi := &file_api_wire_job_proto_msgTypes[2]
+	mi := &file_api_wire_job_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +327,7 @@ func (x *ImportEntry) String() string {
 func (*ImportEntry) ProtoMessage() {}
 
 func (x *ImportEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[2]
+	mi := &file_api_wire_job_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +340,7 @@ func (x *ImportEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportEntry.ProtoReflect.Descriptor instead.
 func (*ImportEntry) Descriptor() ([]byte, []int) {
-	return file_api_wire_job_proto_rawDescGZIP(), []int{2}
+	return file_api_wire_job_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ImportEntry) GetVersion() uint32 {
@@ -378,7 +439,7 @@ type ImportCheckpoint struct {
 
 func (x *ImportCheckpoint) Reset() {
 	*x = ImportCheckpoint{}
-	mi := &file_api_wire_job_proto_msgTypes[3]
+	mi := &file_api_wire_job_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +451,7 @@ func (x *ImportCheckpoint) String() string {
 func (*ImportCheckpoint) ProtoMessage() {}
 
 func (x *ImportCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[3]
+	mi := &file_api_wire_job_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +464,7 @@ func (x *ImportCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCheckpoint.ProtoReflect.Descriptor instead.
 func (*ImportCheckpoint) Descriptor() ([]byte, []int) {
-	return file_api_wire_job_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_job_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ImportCheckpoint) GetVersion() uint32 {
@@ -455,18 +516,20 @@ type JobRoster_Claim struct {
 	// Changes with every owner, and is zero while there is none.
 	Token uint64 `protobuf:"fixed64,3,opt,name=token,proto3" json:"token,omitempty"`
 	Node  uint32 `protobuf:"varint,4,opt,name=node,proto3" json:"node,omitempty"`
-	// From this time on, any node may adopt the job.
+	// From this time on any node may adopt the job, unless its owner's row says otherwise.
 	Due uint64 `protobuf:"fixed64,5,opt,name=due,proto3" json:"due,omitempty"`
 	// The owner should interrupt the job, which was cancelled.
-	Interrupt     bool          `protobuf:"varint,6,opt,name=interrupt,proto3" json:"interrupt,omitempty"`
-	Progress      *api.Progress `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
+	Interrupt bool          `protobuf:"varint,6,opt,name=interrupt,proto3" json:"interrupt,omitempty"`
+	Progress  *api.Progress `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Names the JobOwner row of the process that runs the job.
+	Owner         uint64 `protobuf:"fixed64,8,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobRoster_Claim) Reset() {
 	*x = JobRoster_Claim{}
-	mi := &file_api_wire_job_proto_msgTypes[4]
+	mi := &file_api_wire_job_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +541,7 @@ func (x *JobRoster_Claim) String() string {
 func (*JobRoster_Claim) ProtoMessage() {}
 
 func (x *JobRoster_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[4]
+	mi := &file_api_wire_job_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,6 +606,75 @@ func (x *JobRoster_Claim) GetProgress() *api.Progress {
 	return nil
 }
 
+func (x *JobRoster_Claim) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+type JobOwner_Running struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the job's claim.
+	Token    uint64        `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	Progress *api.Progress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	// No other node has the job's input, so the owner is waited for longer.
+	SoleCopy      bool `protobuf:"varint,3,opt,name=sole_copy,json=soleCopy,proto3" json:"sole_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobOwner_Running) Reset() {
+	*x = JobOwner_Running{}
+	mi := &file_api_wire_job_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobOwner_Running) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobOwner_Running) ProtoMessage() {}
+
+func (x *JobOwner_Running) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_job_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobOwner_Running.ProtoReflect.Descriptor instead.
+func (*JobOwner_Running) Descriptor() ([]byte, []int) {
+	return file_api_wire_job_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *JobOwner_Running) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *JobOwner_Running) GetProgress() *api.Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *JobOwner_Running) GetSoleCopy() bool {
+	if x != nil {
+		return x.SoleCopy
+	}
+	return false
+}
+
 var File_api_wire_job_proto protoreflect.FileDescriptor
 
 const file_api_wire_job_proto_rawDesc = "" +
@@ -558,10 +690,10 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\breleased\x18\x05 \x01(\bR\breleased\x12 \n" +
 	"\virrevocable\x18\x06 \x01(\bR\virrevocable\x12\x1c\n" +
 	"\tcancelled\x18\a \x01(\bR\tcancelled\x12\x14\n" +
-	"\x05token\x18\b \x01(\x06R\x05token\"\x98\x02\n" +
+	"\x05token\x18\b \x01(\x06R\x05token\"\xae\x02\n" +
 	"\tJobRoster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
-	"\x06claims\x18\x02 \x03(\v2\x1d.waybill.wire.JobRoster.ClaimR\x06claims\x1a\xb9\x01\n" +
+	"\x06claims\x18\x02 \x03(\v2\x1d.waybill.wire.JobRoster.ClaimR\x06claims\x1a\xcf\x01\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -569,7 +701,16 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\x04node\x18\x04 \x01(\rR\x04node\x12\x10\n" +
 	"\x03due\x18\x05 \x01(\x06R\x03due\x12\x1c\n" +
 	"\tinterrupt\x18\x06 \x01(\bR\tinterrupt\x120\n" +
-	"\bprogress\x18\a \x01(\v2\x14.waybill.v1.ProgressR\bprogress\"\xa8\x03\n" +
+	"\bprogress\x18\a \x01(\v2\x14.waybill.v1.ProgressR\bprogress\x12\x14\n" +
+	"\x05owner\x18\b \x01(\x06R\x05owner\"\xe8\x01\n" +
+	"\bJobOwner\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
+	"\arenewed\x18\x02 \x01(\x06R\arenewed\x128\n" +
+	"\arunning\x18\x03 \x03(\v2\x1e.waybill.wire.JobOwner.RunningR\arunning\x1an\n" +
+	"\aRunning\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x120\n" +
+	"\bprogress\x18\x02 \x01(\v2\x14.waybill.v1.ProgressR\bprogress\x12\x1b\n" +
+	"\tsole_copy\x18\x03 \x01(\bR\bsoleCopy\"\xa8\x03\n" +
 	"\vImportEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -611,34 +752,38 @@ func file_api_wire_job_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_job_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_wire_job_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_wire_job_proto_goTypes = []any{
 	(ImportEntry_Outcome)(0),   // 0: waybill.wire.ImportEntry.Outcome
 	(*JobRecord)(nil),          // 1: waybill.wire.JobRecord
 	(*JobRoster)(nil),          // 2: waybill.wire.JobRoster
-	(*ImportEntry)(nil),        // 3: waybill.wire.ImportEntry
-	(*ImportCheckpoint)(nil),   // 4: waybill.wire.ImportCheckpoint
-	(*JobRoster_Claim)(nil),    // 5: waybill.wire.JobRoster.Claim
-	(*api.Job)(nil),            // 6: waybill.v1.Job
-	(ImportStep_OnExisting)(0), // 7: waybill.wire.ImportStep.OnExisting
-	(*api.ImportResult)(nil),   // 8: waybill.v1.ImportResult
-	(*Span)(nil),               // 9: waybill.wire.Span
-	(*api.Progress)(nil),       // 10: waybill.v1.Progress
+	(*JobOwner)(nil),           // 3: waybill.wire.JobOwner
+	(*ImportEntry)(nil),        // 4: waybill.wire.ImportEntry
+	(*ImportCheckpoint)(nil),   // 5: waybill.wire.ImportCheckpoint
+	(*JobRoster_Claim)(nil),    // 6: waybill.wire.JobRoster.Claim
+	(*JobOwner_Running)(nil),   // 7: waybill.wire.JobOwner.Running
+	(*api.Job)(nil),            // 8: waybill.v1.Job
+	(ImportStep_OnExisting)(0), // 9: waybill.wire.ImportStep.OnExisting
+	(*api.ImportResult)(nil),   // 10: waybill.v1.ImportResult
+	(*Span)(nil),               // 11: waybill.wire.Span
+	(*api.Progress)(nil),       // 12: waybill.v1.Progress
 }
 var file_api_wire_job_proto_depIdxs = []int32{
-	6,  // 0: waybill.wire.JobRecord.job:type_name -> waybill.v1.Job
-	5,  // 1: waybill.wire.JobRoster.claims:type_name -> waybill.wire.JobRoster.Claim
-	0,  // 2: waybill.wire.ImportEntry.outcome:type_name -> waybill.wire.ImportEntry.Outcome
-	7,  // 3: waybill.wire.ImportEntry.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	8,  // 4: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
-	9,  // 5: waybill.wire.ImportCheckpoint.done:type_name -> waybill.wire.Span
-	8,  // 6: waybill.wire.ImportCheckpoint.so_far:type_name -> waybill.v1.ImportResult
-	10, // 7: waybill.wire.JobRoster.Claim.progress:type_name -> waybill.v1.Progress
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 0: waybill.wire.JobRecord.job:type_name -> waybill.v1.Job
+	6,  // 1: waybill.wire.JobRoster.claims:type_name -> waybill.wire.JobRoster.Claim
+	7,  // 2: waybill.wire.JobOwner.running:type_name -> waybill.wire.JobOwner.Running
+	0,  // 3: waybill.wire.ImportEntry.outcome:type_name -> waybill.wire.ImportEntry.Outcome
+	9,  // 4: waybill.wire.ImportEntry.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	10, // 5: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
+	11, // 6: waybill.wire.ImportCheckpoint.done:type_name -> waybill.wire.Span
+	10, // 7: waybill.wire.ImportCheckpoint.so_far:type_name -> waybill.v1.ImportResult
+	12, // 8: waybill.wire.JobRoster.Claim.progress:type_name -> waybill.v1.Progress
+	12, // 9: waybill.wire.JobOwner.Running.progress:type_name -> waybill.v1.Progress
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_job_proto_init() }
@@ -654,7 +799,7 @@ func file_api_wire_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_job_proto_rawDesc), len(file_api_wire_job_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -119,7 +119,9 @@ type RangeMessage struct {
 	// BACKING: the generation of the descriptor that the follower has applied.
 	Generation uint64 `protobuf:"varint,19,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Transactions queue for a key of this range, so the message waits for no batch to fill.
-	Urgent        bool `protobuf:"varint,20,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Urgent bool `protobuf:"varint,20,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// RAFT: stands for entries that are too large to be sent unasked. Only the transport sees it.
+	Withheld      *Withheld `protobuf:"bytes,30,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *RangeMessage) GetUrgent() bool {
 	return false
 }
 
+func (x *RangeMessage) GetWithheld() *Withheld {
+	if x != nil {
+		return x.Withheld
+	}
+	return nil
+}
+
 // Entry is a Raft log entry.
 type Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -363,6 +372,67 @@ func (x *Entry) GetData() []byte {
 	return nil
 }
 
+// Withheld describes the entries that were left out of an append, for its receiver to fetch.
+type Withheld struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastIndex     uint64                 `protobuf:"varint,1,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm      uint64                 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withheld) Reset() {
+	*x = Withheld{}
+	mi := &file_api_wire_message_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withheld) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withheld) ProtoMessage() {}
+
+func (x *Withheld) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_message_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
+func (*Withheld) Descriptor() ([]byte, []int) {
+	return file_api_wire_message_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Withheld) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Withheld) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Withheld) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // SnapshotHeader precedes a copy of a range.
 type SnapshotHeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -376,14 +446,16 @@ type SnapshotHeader struct {
 	State    []byte `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	Progress []byte `protobuf:"bytes,6,opt,name=progress,proto3" json:"progress,omitempty"`
 	// The copy may lack the outcomes of transactions born before this.
-	Horizon       uint64 `protobuf:"fixed64,7,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon uint64 `protobuf:"fixed64,7,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// About how much of a disk the copy takes.
+	Bytes         uint64 `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_api_wire_message_proto_msgTypes[2]
+	mi := &file_api_wire_message_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +467,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_message_proto_msgTypes[2]
+	mi := &file_api_wire_message_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +480,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_api_wire_message_proto_rawDescGZIP(), []int{2}
+	return file_api_wire_message_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotHeader) GetRange() *Descriptor {
@@ -460,11 +532,18 @@ func (x *SnapshotHeader) GetHorizon() uint64 {
 	return 0
 }
 
+func (x *SnapshotHeader) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 var File_api_wire_message_proto protoreflect.FileDescriptor
 
 const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\x8c\x05\n" +
+	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\xc0\x05\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -490,7 +569,8 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x13 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
-	"\x06urgent\x18\x14 \x01(\bR\x06urgent\"Z\n" +
+	"\x06urgent\x18\x14 \x01(\bR\x06urgent\x122\n" +
+	"\bwithheld\x18\x1e \x01(\v2\x16.waybill.wire.WithheldR\bwithheld\"Z\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +
 	"\x05CLAIM\x10\x01\x12\v\n" +
@@ -503,7 +583,12 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xd1\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\\\n" +
+	"\bWithheld\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xe7\x01\n" +
 	"\x0eSnapshotHeader\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -512,7 +597,8 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"leaderTerm\x12\x14\n" +
 	"\x05state\x18\x05 \x01(\fR\x05state\x12\x1a\n" +
 	"\bprogress\x18\x06 \x01(\fR\bprogress\x12\x18\n" +
-	"\ahorizon\x18\a \x01(\x06R\ahorizonB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\ahorizon\x18\a \x01(\x06R\ahorizon\x12\x14\n" +
+	"\x05bytes\x18\b \x01(\x04R\x05bytesB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_message_proto_rawDescOnce sync.Once
@@ -527,23 +613,25 @@ func file_api_wire_message_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_message_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_message_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_api_wire_message_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_api_wire_message_proto_goTypes = []any{
 	(RangeMessage_Kind)(0), // 0: waybill.wire.RangeMessage.Kind
 	(*RangeMessage)(nil),   // 1: waybill.wire.RangeMessage
 	(*Entry)(nil),          // 2: waybill.wire.Entry
-	(*SnapshotHeader)(nil), // 3: waybill.wire.SnapshotHeader
-	(*Descriptor)(nil),     // 4: waybill.wire.Descriptor
+	(*Withheld)(nil),       // 3: waybill.wire.Withheld
+	(*SnapshotHeader)(nil), // 4: waybill.wire.SnapshotHeader
+	(*Descriptor)(nil),     // 5: waybill.wire.Descriptor
 }
 var file_api_wire_message_proto_depIdxs = []int32{
 	0, // 0: waybill.wire.RangeMessage.kind:type_name -> waybill.wire.RangeMessage.Kind
 	2, // 1: waybill.wire.RangeMessage.entries:type_name -> waybill.wire.Entry
-	4, // 2: waybill.wire.SnapshotHeader.range:type_name -> waybill.wire.Descriptor
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 2: waybill.wire.RangeMessage.withheld:type_name -> waybill.wire.Withheld
+	5, // 3: waybill.wire.SnapshotHeader.range:type_name -> waybill.wire.Descriptor
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_message_proto_init() }
@@ -558,7 +646,7 @@ func file_api_wire_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_message_proto_rawDesc), len(file_api_wire_message_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

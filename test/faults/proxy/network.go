@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,6 +24,9 @@ const (
 
 // greeting precedes the caller's Party on a connection. No HTTP/2 connection starts with it.
 const greeting = 0xff
+
+// chunkBytes is the most that is passed on at once.
+const chunkBytes = 64 << 10
 
 // Dialer returns a function that connects to a Network's listeners in a party's name.
 func Dialer(self Party) func(ctx context.Context, address string) (net.Conn, error) {
@@ -58,6 +62,7 @@ type Network struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	link    atomic.Pointer[Link]
 
 	mu    sync.RWMutex
 	rules []*rule
@@ -171,9 +176,10 @@ func (n *Network) track(flow *Flow, hangUp context.CancelFunc) (forget func()) {
 }
 
 func (n *Network) copy(ctx context.Context, flow Flow, read func([]byte) (int, error), to net.Conn) {
-	buffer := make([]byte, 64<<10)
+	buffer := make([]byte, chunkBytes)
 	for {
 		size, readErr := read(buffer)
+		n.link.Load().carry(ctx, flow, size)
 		if !n.pass(ctx, flow) {
 			return
 		}
