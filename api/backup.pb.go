@@ -86,7 +86,9 @@ type StartBackupRequest struct {
 	Full bool `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
 	// If not zero, start a new chain with the old one's scope once its full backup is this many
 	// nanoseconds old, or once it cannot be continued.
-	FullEvery     int64 `protobuf:"varint,5,opt,name=full_every,json=fullEvery,proto3" json:"full_every,omitempty"`
+	FullEvery int64 `protobuf:"varint,5,opt,name=full_every,json=fullEvery,proto3" json:"full_every,omitempty"`
+	// If not zero, extend this chain while it can be continued, although there is a newer one.
+	Chain         uint32 `protobuf:"varint,6,opt,name=chain,proto3" json:"chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *StartBackupRequest) GetFull() bool {
 func (x *StartBackupRequest) GetFullEvery() int64 {
 	if x != nil {
 		return x.FullEvery
+	}
+	return 0
+}
+
+func (x *StartBackupRequest) GetChain() uint32 {
+	if x != nil {
+		return x.Chain
 	}
 	return 0
 }
@@ -245,6 +254,111 @@ func (x *ReleaseBackupResponse) GetReleased() bool {
 	return false
 }
 
+type GetLastLinkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLastLinkRequest) Reset() {
+	*x = GetLastLinkRequest{}
+	mi := &file_api_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLastLinkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLastLinkRequest) ProtoMessage() {}
+
+func (x *GetLastLinkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLastLinkRequest.ProtoReflect.Descriptor instead.
+func (*GetLastLinkRequest) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetLastLinkRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+type GetLastLinkResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a BackupLink. Head is empty if the cluster knows of no link.
+	Chain         uint32 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	Link          uint32 `protobuf:"varint,2,opt,name=link,proto3" json:"link,omitempty"`
+	Head          string `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLastLinkResponse) Reset() {
+	*x = GetLastLinkResponse{}
+	mi := &file_api_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLastLinkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLastLinkResponse) ProtoMessage() {}
+
+func (x *GetLastLinkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLastLinkResponse.ProtoReflect.Descriptor instead.
+func (*GetLastLinkResponse) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetLastLinkResponse) GetChain() uint32 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *GetLastLinkResponse) GetLink() uint32 {
+	if x != nil {
+		return x.Link
+	}
+	return 0
+}
+
+func (x *GetLastLinkResponse) GetHead() string {
+	if x != nil {
+		return x.Head
+	}
+	return ""
+}
+
 // BackupSchedule has the cluster back up to a URL by itself.
 type BackupSchedule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -252,18 +366,30 @@ type BackupSchedule struct {
 	// Nanoseconds between backups, and between full ones.
 	Every     int64 `protobuf:"varint,2,opt,name=every,proto3" json:"every,omitempty"`
 	FullEvery int64 `protobuf:"varint,3,opt,name=full_every,json=fullEvery,proto3" json:"full_every,omitempty"`
-	// As in StartBackupRequest.
+	// The keys that every link has, whatever other backups go to the URL. If not set, all keys.
 	Span *BackupSpan `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
+	// If not zero, times older than this many nanoseconds are expired.
+	Keep int64 `protobuf:"varint,10,opt,name=keep,proto3" json:"keep,omitempty"`
 	// The cluster sets the rest: when the next backup is due, and the latest that it started.
-	Next          uint64 `protobuf:"fixed64,5,opt,name=next,proto3" json:"next,omitempty"`
-	Last          *Job   `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
+	Next uint64 `protobuf:"fixed64,5,opt,name=next,proto3" json:"next,omitempty"`
+	Last *Job   `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
+	// Why the last of its backups to finish failed, until one succeeds.
+	Failure *Error `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The end of the URL's newest link, or zero.
+	Covered uint64 `protobuf:"fixed64,8,opt,name=covered,proto3" json:"covered,omitempty"`
+	// No link has come for well over `every`.
+	Overdue bool `protobuf:"varint,9,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// Why the last of its compactions, expiries or regular full backups failed, until the next succeeds.
+	UpkeepFailure *Error `protobuf:"bytes,11,opt,name=upkeep_failure,json=upkeepFailure,proto3" json:"upkeep_failure,omitempty"`
+	// What is wrong with the newest chain, as far as the cluster has found.
+	Damage        string `protobuf:"bytes,12,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupSchedule) Reset() {
 	*x = BackupSchedule{}
-	mi := &file_api_backup_proto_msgTypes[4]
+	mi := &file_api_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +401,7 @@ func (x *BackupSchedule) String() string {
 func (*BackupSchedule) ProtoMessage() {}
 
 func (x *BackupSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[4]
+	mi := &file_api_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +414,7 @@ func (x *BackupSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSchedule.ProtoReflect.Descriptor instead.
 func (*BackupSchedule) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{4}
+	return file_api_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupSchedule) GetUrl() string {
@@ -319,6 +445,13 @@ func (x *BackupSchedule) GetSpan() *BackupSpan {
 	return nil
 }
 
+func (x *BackupSchedule) GetKeep() int64 {
+	if x != nil {
+		return x.Keep
+	}
+	return 0
+}
+
 func (x *BackupSchedule) GetNext() uint64 {
 	if x != nil {
 		return x.Next
@@ -333,6 +466,41 @@ func (x *BackupSchedule) GetLast() *Job {
 	return nil
 }
 
+func (x *BackupSchedule) GetFailure() *Error {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+func (x *BackupSchedule) GetCovered() uint64 {
+	if x != nil {
+		return x.Covered
+	}
+	return 0
+}
+
+func (x *BackupSchedule) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
+}
+
+func (x *BackupSchedule) GetUpkeepFailure() *Error {
+	if x != nil {
+		return x.UpkeepFailure
+	}
+	return nil
+}
+
+func (x *BackupSchedule) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
 type ListSchedulesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -341,7 +509,7 @@ type ListSchedulesRequest struct {
 
 func (x *ListSchedulesRequest) Reset() {
 	*x = ListSchedulesRequest{}
-	mi := &file_api_backup_proto_msgTypes[5]
+	mi := &file_api_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +521,7 @@ func (x *ListSchedulesRequest) String() string {
 func (*ListSchedulesRequest) ProtoMessage() {}
 
 func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[5]
+	mi := &file_api_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +534,7 @@ func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesRequest.ProtoReflect.Descriptor instead.
 func (*ListSchedulesRequest) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{5}
+	return file_api_backup_proto_rawDescGZIP(), []int{7}
 }
 
 type ListSchedulesResponse struct {
@@ -378,7 +546,7 @@ type ListSchedulesResponse struct {
 
 func (x *ListSchedulesResponse) Reset() {
 	*x = ListSchedulesResponse{}
-	mi := &file_api_backup_proto_msgTypes[6]
+	mi := &file_api_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +558,7 @@ func (x *ListSchedulesResponse) String() string {
 func (*ListSchedulesResponse) ProtoMessage() {}
 
 func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[6]
+	mi := &file_api_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +571,7 @@ func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResponse.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResponse) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{6}
+	return file_api_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListSchedulesResponse) GetSchedules() []*BackupSchedule {
@@ -422,7 +590,7 @@ type RemoveScheduleRequest struct {
 
 func (x *RemoveScheduleRequest) Reset() {
 	*x = RemoveScheduleRequest{}
-	mi := &file_api_backup_proto_msgTypes[7]
+	mi := &file_api_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +602,7 @@ func (x *RemoveScheduleRequest) String() string {
 func (*RemoveScheduleRequest) ProtoMessage() {}
 
 func (x *RemoveScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[7]
+	mi := &file_api_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +615,7 @@ func (x *RemoveScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveScheduleRequest.ProtoReflect.Descriptor instead.
 func (*RemoveScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{7}
+	return file_api_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RemoveScheduleRequest) GetUrl() string {
@@ -467,7 +635,7 @@ type RemoveScheduleResponse struct {
 
 func (x *RemoveScheduleResponse) Reset() {
 	*x = RemoveScheduleResponse{}
-	mi := &file_api_backup_proto_msgTypes[8]
+	mi := &file_api_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +647,7 @@ func (x *RemoveScheduleResponse) String() string {
 func (*RemoveScheduleResponse) ProtoMessage() {}
 
 func (x *RemoveScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[8]
+	mi := &file_api_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +660,7 @@ func (x *RemoveScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveScheduleResponse.ProtoReflect.Descriptor instead.
 func (*RemoveScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{8}
+	return file_api_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RemoveScheduleResponse) GetRemoved() bool {
@@ -505,15 +673,17 @@ func (x *RemoveScheduleResponse) GetRemoved() bool {
 type StartCompactionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// See Job.id.
-	Job           uint64 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
-	Url           string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	Job uint64 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	Url string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// Only join the links of long chains, as a schedule does, and add no merged link.
+	JoinOnly      bool `protobuf:"varint,3,opt,name=join_only,json=joinOnly,proto3" json:"join_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartCompactionRequest) Reset() {
 	*x = StartCompactionRequest{}
-	mi := &file_api_backup_proto_msgTypes[9]
+	mi := &file_api_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +695,7 @@ func (x *StartCompactionRequest) String() string {
 func (*StartCompactionRequest) ProtoMessage() {}
 
 func (x *StartCompactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[9]
+	mi := &file_api_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +708,7 @@ func (x *StartCompactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCompactionRequest.ProtoReflect.Descriptor instead.
 func (*StartCompactionRequest) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{9}
+	return file_api_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StartCompactionRequest) GetJob() uint64 {
@@ -555,6 +725,13 @@ func (x *StartCompactionRequest) GetUrl() string {
 	return ""
 }
 
+func (x *StartCompactionRequest) GetJoinOnly() bool {
+	if x != nil {
+		return x.JoinOnly
+	}
+	return false
+}
+
 type CompactionResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Chain uint32                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
@@ -562,14 +739,16 @@ type CompactionResult struct {
 	Merged uint32 `protobuf:"varint,2,opt,name=merged,proto3" json:"merged,omitempty"`
 	Bytes  uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// How many links, merged or not, a restore of the latest time now reads.
-	Reads         uint32 `protobuf:"varint,4,opt,name=reads,proto3" json:"reads,omitempty"`
+	Reads uint32 `protobuf:"varint,4,opt,name=reads,proto3" json:"reads,omitempty"`
+	// The links that were replaced by joined ones.
+	Joined        uint32 `protobuf:"varint,5,opt,name=joined,proto3" json:"joined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CompactionResult) Reset() {
 	*x = CompactionResult{}
-	mi := &file_api_backup_proto_msgTypes[10]
+	mi := &file_api_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +760,7 @@ func (x *CompactionResult) String() string {
 func (*CompactionResult) ProtoMessage() {}
 
 func (x *CompactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[10]
+	mi := &file_api_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +773,7 @@ func (x *CompactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionResult.ProtoReflect.Descriptor instead.
 func (*CompactionResult) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{10}
+	return file_api_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CompactionResult) GetChain() uint32 {
@@ -625,6 +804,13 @@ func (x *CompactionResult) GetReads() uint32 {
 	return 0
 }
 
+func (x *CompactionResult) GetJoined() uint32 {
+	if x != nil {
+		return x.Joined
+	}
+	return 0
+}
+
 type StartExpiryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// See Job.id.
@@ -633,14 +819,16 @@ type StartExpiryRequest struct {
 	// Every time from this one on stays restorable.
 	Before uint64 `protobuf:"fixed64,3,opt,name=before,proto3" json:"before,omitempty"`
 	// Without it, the job only reports what it would do.
-	Apply         bool `protobuf:"varint,4,opt,name=apply,proto3" json:"apply,omitempty"`
+	Apply bool `protobuf:"varint,4,opt,name=apply,proto3" json:"apply,omitempty"`
+	// If not zero, a base is written only for a chain whose first link ended before this time.
+	BaseBefore    uint64 `protobuf:"fixed64,5,opt,name=base_before,json=baseBefore,proto3" json:"base_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartExpiryRequest) Reset() {
 	*x = StartExpiryRequest{}
-	mi := &file_api_backup_proto_msgTypes[11]
+	mi := &file_api_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +840,7 @@ func (x *StartExpiryRequest) String() string {
 func (*StartExpiryRequest) ProtoMessage() {}
 
 func (x *StartExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[11]
+	mi := &file_api_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +853,7 @@ func (x *StartExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartExpiryRequest.ProtoReflect.Descriptor instead.
 func (*StartExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{11}
+	return file_api_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StartExpiryRequest) GetJob() uint64 {
@@ -696,6 +884,13 @@ func (x *StartExpiryRequest) GetApply() bool {
 	return false
 }
 
+func (x *StartExpiryRequest) GetBaseBefore() uint64 {
+	if x != nil {
+		return x.BaseBefore
+	}
+	return 0
+}
+
 type ExpiryResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The chains that go, and those that would but for a running job.
@@ -714,7 +909,7 @@ type ExpiryResult struct {
 
 func (x *ExpiryResult) Reset() {
 	*x = ExpiryResult{}
-	mi := &file_api_backup_proto_msgTypes[12]
+	mi := &file_api_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +921,7 @@ func (x *ExpiryResult) String() string {
 func (*ExpiryResult) ProtoMessage() {}
 
 func (x *ExpiryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[12]
+	mi := &file_api_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +934,7 @@ func (x *ExpiryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryResult.ProtoReflect.Descriptor instead.
 func (*ExpiryResult) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{12}
+	return file_api_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExpiryResult) GetChains() []uint32 {
@@ -799,14 +994,20 @@ type BackupLink struct {
 	// The manifest's path in the bucket.
 	Manifest string `protobuf:"bytes,8,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// An expiry has put this in the place of the link and all before it. It holds only the state at its end.
-	Base          bool `protobuf:"varint,9,opt,name=base,proto3" json:"base,omitempty"`
+	Base bool `protobuf:"varint,9,opt,name=base,proto3" json:"base,omitempty"`
+	// The link's hash, in hexadecimal. It vouches for all links before it in the chain.
+	Head string `protobuf:"bytes,20,opt,name=head,proto3" json:"head,omitempty"`
+	// In a full backup that was made because the chain before could not be continued, why not.
+	Reason string `protobuf:"bytes,21,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The first of the links that this one stands for. It is below `link` if a compaction has joined them.
+	First         uint32 `protobuf:"varint,22,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupLink) Reset() {
 	*x = BackupLink{}
-	mi := &file_api_backup_proto_msgTypes[13]
+	mi := &file_api_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +1019,7 @@ func (x *BackupLink) String() string {
 func (*BackupLink) ProtoMessage() {}
 
 func (x *BackupLink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[13]
+	mi := &file_api_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +1032,7 @@ func (x *BackupLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupLink.ProtoReflect.Descriptor instead.
 func (*BackupLink) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{13}
+	return file_api_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackupLink) GetChain() uint32 {
@@ -897,6 +1098,27 @@ func (x *BackupLink) GetBase() bool {
 	return false
 }
 
+func (x *BackupLink) GetHead() string {
+	if x != nil {
+		return x.Head
+	}
+	return ""
+}
+
+func (x *BackupLink) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *BackupLink) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
 type StartRestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// See Job.id.
@@ -916,7 +1138,7 @@ type StartRestoreRequest struct {
 
 func (x *StartRestoreRequest) Reset() {
 	*x = StartRestoreRequest{}
-	mi := &file_api_backup_proto_msgTypes[14]
+	mi := &file_api_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1150,7 @@ func (x *StartRestoreRequest) String() string {
 func (*StartRestoreRequest) ProtoMessage() {}
 
 func (x *StartRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[14]
+	mi := &file_api_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1163,7 @@ func (x *StartRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestoreRequest.ProtoReflect.Descriptor instead.
 func (*StartRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{14}
+	return file_api_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StartRestoreRequest) GetJob() uint64 {
@@ -1000,7 +1222,7 @@ type RestoreResult struct {
 
 func (x *RestoreResult) Reset() {
 	*x = RestoreResult{}
-	mi := &file_api_backup_proto_msgTypes[15]
+	mi := &file_api_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1234,7 @@ func (x *RestoreResult) String() string {
 func (*RestoreResult) ProtoMessage() {}
 
 func (x *RestoreResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[15]
+	mi := &file_api_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1247,7 @@ func (x *RestoreResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResult.ProtoReflect.Descriptor instead.
 func (*RestoreResult) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{15}
+	return file_api_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RestoreResult) GetAsOf() uint64 {
@@ -1065,53 +1287,71 @@ const file_api_backup_proto_rawDesc = "" +
 	"\n" +
 	"BackupSpan\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\fR\x02to\"\x97\x01\n" +
+	"\x02to\x18\x02 \x01(\fR\x02to\"\xad\x01\n" +
 	"\x12StartBackupRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12*\n" +
 	"\x04span\x18\x03 \x01(\v2\x16.waybill.v1.BackupSpanR\x04span\x12\x12\n" +
 	"\x04full\x18\x04 \x01(\bR\x04full\x12\x1d\n" +
 	"\n" +
-	"full_every\x18\x05 \x01(\x03R\tfullEvery\"(\n" +
+	"full_every\x18\x05 \x01(\x03R\tfullEvery\x12\x14\n" +
+	"\x05chain\x18\x06 \x01(\rR\x05chain\"(\n" +
 	"\x14ReleaseBackupRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\"3\n" +
 	"\x15ReleaseBackupResponse\x12\x1a\n" +
-	"\breleased\x18\x01 \x01(\bR\breleased\"\xbc\x01\n" +
+	"\breleased\x18\x01 \x01(\bR\breleased\"&\n" +
+	"\x12GetLastLinkRequest\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\"S\n" +
+	"\x13GetLastLinkResponse\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x12\n" +
+	"\x04link\x18\x02 \x01(\rR\x04link\x12\x12\n" +
+	"\x04head\x18\x03 \x01(\tR\x04head\"\x83\x03\n" +
 	"\x0eBackupSchedule\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05every\x18\x02 \x01(\x03R\x05every\x12\x1d\n" +
 	"\n" +
 	"full_every\x18\x03 \x01(\x03R\tfullEvery\x12*\n" +
 	"\x04span\x18\x04 \x01(\v2\x16.waybill.v1.BackupSpanR\x04span\x12\x12\n" +
+	"\x04keep\x18\n" +
+	" \x01(\x03R\x04keep\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\x06R\x04next\x12#\n" +
-	"\x04last\x18\x06 \x01(\v2\x0f.waybill.v1.JobR\x04last\"\x16\n" +
+	"\x04last\x18\x06 \x01(\v2\x0f.waybill.v1.JobR\x04last\x12+\n" +
+	"\afailure\x18\a \x01(\v2\x11.waybill.v1.ErrorR\afailure\x12\x18\n" +
+	"\acovered\x18\b \x01(\x06R\acovered\x12\x18\n" +
+	"\aoverdue\x18\t \x01(\bR\aoverdue\x128\n" +
+	"\x0eupkeep_failure\x18\v \x01(\v2\x11.waybill.v1.ErrorR\rupkeepFailure\x12\x16\n" +
+	"\x06damage\x18\f \x01(\tR\x06damage\"\x16\n" +
 	"\x14ListSchedulesRequest\"Q\n" +
 	"\x15ListSchedulesResponse\x128\n" +
 	"\tschedules\x18\x01 \x03(\v2\x1a.waybill.v1.BackupScheduleR\tschedules\")\n" +
 	"\x15RemoveScheduleRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\"2\n" +
 	"\x16RemoveScheduleResponse\x12\x18\n" +
-	"\aremoved\x18\x01 \x01(\bR\aremoved\"<\n" +
+	"\aremoved\x18\x01 \x01(\bR\aremoved\"Y\n" +
 	"\x16StartCompactionRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
-	"\x03url\x18\x02 \x01(\tR\x03url\"l\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1b\n" +
+	"\tjoin_only\x18\x03 \x01(\bR\bjoinOnly\"\x84\x01\n" +
 	"\x10CompactionResult\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x16\n" +
 	"\x06merged\x18\x02 \x01(\rR\x06merged\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
-	"\x05reads\x18\x04 \x01(\rR\x05reads\"f\n" +
+	"\x05reads\x18\x04 \x01(\rR\x05reads\x12\x16\n" +
+	"\x06joined\x18\x05 \x01(\rR\x06joined\"\x87\x01\n" +
 	"\x12StartExpiryRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x06R\x06before\x12\x14\n" +
-	"\x05apply\x18\x04 \x01(\bR\x05apply\"\xc7\x01\n" +
+	"\x05apply\x18\x04 \x01(\bR\x05apply\x12\x1f\n" +
+	"\vbase_before\x18\x05 \x01(\x06R\n" +
+	"baseBefore\"\xc7\x01\n" +
 	"\fExpiryResult\x12\x16\n" +
 	"\x06chains\x18\x01 \x03(\rR\x06chains\x12\x15\n" +
 	"\x06in_use\x18\x02 \x03(\rR\x05inUse\x12\x18\n" +
 	"\aobjects\x18\x03 \x01(\x04R\aobjects\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12,\n" +
 	"\awindows\x18\x05 \x03(\v2\x12.waybill.v1.WindowR\awindows\x12*\n" +
-	"\x04base\x18\x06 \x01(\v2\x16.waybill.v1.BackupLinkR\x04base\"\x8a\x02\n" +
+	"\x04base\x18\x06 \x01(\v2\x16.waybill.v1.BackupLinkR\x04base\"\xcc\x02\n" +
 	"\n" +
 	"BackupLink\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x12\n" +
@@ -1124,7 +1364,10 @@ const file_api_backup_proto_rawDesc = "" +
 	"introduced\x18\a \x03(\v2\x16.waybill.v1.BackupSpanR\n" +
 	"introduced\x12\x1a\n" +
 	"\bmanifest\x18\b \x01(\tR\bmanifest\x12\x12\n" +
-	"\x04base\x18\t \x01(\bR\x04base\"\xb4\x01\n" +
+	"\x04base\x18\t \x01(\bR\x04base\x12\x12\n" +
+	"\x04head\x18\x14 \x01(\tR\x04head\x12\x16\n" +
+	"\x06reason\x18\x15 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05first\x18\x16 \x01(\rR\x05first\"\xb4\x01\n" +
 	"\x13StartRestoreRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x13\n" +
@@ -1137,10 +1380,11 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp2\x9d\x04\n" +
+	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp2\xed\x04\n" +
 	"\aBackups\x12>\n" +
 	"\vStartBackup\x12\x1e.waybill.v1.StartBackupRequest\x1a\x0f.waybill.v1.Job\x12T\n" +
-	"\rReleaseBackup\x12 .waybill.v1.ReleaseBackupRequest\x1a!.waybill.v1.ReleaseBackupResponse\x12F\n" +
+	"\rReleaseBackup\x12 .waybill.v1.ReleaseBackupRequest\x1a!.waybill.v1.ReleaseBackupResponse\x12N\n" +
+	"\vGetLastLink\x12\x1e.waybill.v1.GetLastLinkRequest\x1a\x1f.waybill.v1.GetLastLinkResponse\x12F\n" +
 	"\x0fStartCompaction\x12\".waybill.v1.StartCompactionRequest\x1a\x0f.waybill.v1.Job\x12>\n" +
 	"\vStartExpiry\x12\x1e.waybill.v1.StartExpiryRequest\x1a\x0f.waybill.v1.Job\x12E\n" +
 	"\vSetSchedule\x12\x1a.waybill.v1.BackupSchedule\x1a\x1a.waybill.v1.BackupSchedule\x12T\n" +
@@ -1161,58 +1405,65 @@ func file_api_backup_proto_rawDescGZIP() []byte {
 	return file_api_backup_proto_rawDescData
 }
 
-var file_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_backup_proto_goTypes = []any{
 	(*BackupSpan)(nil),             // 0: waybill.v1.BackupSpan
 	(*StartBackupRequest)(nil),     // 1: waybill.v1.StartBackupRequest
 	(*ReleaseBackupRequest)(nil),   // 2: waybill.v1.ReleaseBackupRequest
 	(*ReleaseBackupResponse)(nil),  // 3: waybill.v1.ReleaseBackupResponse
-	(*BackupSchedule)(nil),         // 4: waybill.v1.BackupSchedule
-	(*ListSchedulesRequest)(nil),   // 5: waybill.v1.ListSchedulesRequest
-	(*ListSchedulesResponse)(nil),  // 6: waybill.v1.ListSchedulesResponse
-	(*RemoveScheduleRequest)(nil),  // 7: waybill.v1.RemoveScheduleRequest
-	(*RemoveScheduleResponse)(nil), // 8: waybill.v1.RemoveScheduleResponse
-	(*StartCompactionRequest)(nil), // 9: waybill.v1.StartCompactionRequest
-	(*CompactionResult)(nil),       // 10: waybill.v1.CompactionResult
-	(*StartExpiryRequest)(nil),     // 11: waybill.v1.StartExpiryRequest
-	(*ExpiryResult)(nil),           // 12: waybill.v1.ExpiryResult
-	(*BackupLink)(nil),             // 13: waybill.v1.BackupLink
-	(*StartRestoreRequest)(nil),    // 14: waybill.v1.StartRestoreRequest
-	(*RestoreResult)(nil),          // 15: waybill.v1.RestoreResult
-	(*Job)(nil),                    // 16: waybill.v1.Job
-	(*Window)(nil),                 // 17: waybill.v1.Window
+	(*GetLastLinkRequest)(nil),     // 4: waybill.v1.GetLastLinkRequest
+	(*GetLastLinkResponse)(nil),    // 5: waybill.v1.GetLastLinkResponse
+	(*BackupSchedule)(nil),         // 6: waybill.v1.BackupSchedule
+	(*ListSchedulesRequest)(nil),   // 7: waybill.v1.ListSchedulesRequest
+	(*ListSchedulesResponse)(nil),  // 8: waybill.v1.ListSchedulesResponse
+	(*RemoveScheduleRequest)(nil),  // 9: waybill.v1.RemoveScheduleRequest
+	(*RemoveScheduleResponse)(nil), // 10: waybill.v1.RemoveScheduleResponse
+	(*StartCompactionRequest)(nil), // 11: waybill.v1.StartCompactionRequest
+	(*CompactionResult)(nil),       // 12: waybill.v1.CompactionResult
+	(*StartExpiryRequest)(nil),     // 13: waybill.v1.StartExpiryRequest
+	(*ExpiryResult)(nil),           // 14: waybill.v1.ExpiryResult
+	(*BackupLink)(nil),             // 15: waybill.v1.BackupLink
+	(*StartRestoreRequest)(nil),    // 16: waybill.v1.StartRestoreRequest
+	(*RestoreResult)(nil),          // 17: waybill.v1.RestoreResult
+	(*Job)(nil),                    // 18: waybill.v1.Job
+	(*Error)(nil),                  // 19: waybill.v1.Error
+	(*Window)(nil),                 // 20: waybill.v1.Window
 }
 var file_api_backup_proto_depIdxs = []int32{
 	0,  // 0: waybill.v1.StartBackupRequest.span:type_name -> waybill.v1.BackupSpan
 	0,  // 1: waybill.v1.BackupSchedule.span:type_name -> waybill.v1.BackupSpan
-	16, // 2: waybill.v1.BackupSchedule.last:type_name -> waybill.v1.Job
-	4,  // 3: waybill.v1.ListSchedulesResponse.schedules:type_name -> waybill.v1.BackupSchedule
-	17, // 4: waybill.v1.ExpiryResult.windows:type_name -> waybill.v1.Window
-	13, // 5: waybill.v1.ExpiryResult.base:type_name -> waybill.v1.BackupLink
-	0,  // 6: waybill.v1.BackupLink.scope:type_name -> waybill.v1.BackupSpan
-	0,  // 7: waybill.v1.BackupLink.introduced:type_name -> waybill.v1.BackupSpan
-	0,  // 8: waybill.v1.StartRestoreRequest.span:type_name -> waybill.v1.BackupSpan
-	1,  // 9: waybill.v1.Backups.StartBackup:input_type -> waybill.v1.StartBackupRequest
-	2,  // 10: waybill.v1.Backups.ReleaseBackup:input_type -> waybill.v1.ReleaseBackupRequest
-	9,  // 11: waybill.v1.Backups.StartCompaction:input_type -> waybill.v1.StartCompactionRequest
-	11, // 12: waybill.v1.Backups.StartExpiry:input_type -> waybill.v1.StartExpiryRequest
-	4,  // 13: waybill.v1.Backups.SetSchedule:input_type -> waybill.v1.BackupSchedule
-	5,  // 14: waybill.v1.Backups.ListSchedules:input_type -> waybill.v1.ListSchedulesRequest
-	7,  // 15: waybill.v1.Backups.RemoveSchedule:input_type -> waybill.v1.RemoveScheduleRequest
-	14, // 16: waybill.v1.Restores.StartRestore:input_type -> waybill.v1.StartRestoreRequest
-	16, // 17: waybill.v1.Backups.StartBackup:output_type -> waybill.v1.Job
-	3,  // 18: waybill.v1.Backups.ReleaseBackup:output_type -> waybill.v1.ReleaseBackupResponse
-	16, // 19: waybill.v1.Backups.StartCompaction:output_type -> waybill.v1.Job
-	16, // 20: waybill.v1.Backups.StartExpiry:output_type -> waybill.v1.Job
-	4,  // 21: waybill.v1.Backups.SetSchedule:output_type -> waybill.v1.BackupSchedule
-	6,  // 22: waybill.v1.Backups.ListSchedules:output_type -> waybill.v1.ListSchedulesResponse
-	8,  // 23: waybill.v1.Backups.RemoveSchedule:output_type -> waybill.v1.RemoveScheduleResponse
-	16, // 24: waybill.v1.Restores.StartRestore:output_type -> waybill.v1.Job
-	17, // [17:25] is the sub-list for method output_type
-	9,  // [9:17] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	18, // 2: waybill.v1.BackupSchedule.last:type_name -> waybill.v1.Job
+	19, // 3: waybill.v1.BackupSchedule.failure:type_name -> waybill.v1.Error
+	19, // 4: waybill.v1.BackupSchedule.upkeep_failure:type_name -> waybill.v1.Error
+	6,  // 5: waybill.v1.ListSchedulesResponse.schedules:type_name -> waybill.v1.BackupSchedule
+	20, // 6: waybill.v1.ExpiryResult.windows:type_name -> waybill.v1.Window
+	15, // 7: waybill.v1.ExpiryResult.base:type_name -> waybill.v1.BackupLink
+	0,  // 8: waybill.v1.BackupLink.scope:type_name -> waybill.v1.BackupSpan
+	0,  // 9: waybill.v1.BackupLink.introduced:type_name -> waybill.v1.BackupSpan
+	0,  // 10: waybill.v1.StartRestoreRequest.span:type_name -> waybill.v1.BackupSpan
+	1,  // 11: waybill.v1.Backups.StartBackup:input_type -> waybill.v1.StartBackupRequest
+	2,  // 12: waybill.v1.Backups.ReleaseBackup:input_type -> waybill.v1.ReleaseBackupRequest
+	4,  // 13: waybill.v1.Backups.GetLastLink:input_type -> waybill.v1.GetLastLinkRequest
+	11, // 14: waybill.v1.Backups.StartCompaction:input_type -> waybill.v1.StartCompactionRequest
+	13, // 15: waybill.v1.Backups.StartExpiry:input_type -> waybill.v1.StartExpiryRequest
+	6,  // 16: waybill.v1.Backups.SetSchedule:input_type -> waybill.v1.BackupSchedule
+	7,  // 17: waybill.v1.Backups.ListSchedules:input_type -> waybill.v1.ListSchedulesRequest
+	9,  // 18: waybill.v1.Backups.RemoveSchedule:input_type -> waybill.v1.RemoveScheduleRequest
+	16, // 19: waybill.v1.Restores.StartRestore:input_type -> waybill.v1.StartRestoreRequest
+	18, // 20: waybill.v1.Backups.StartBackup:output_type -> waybill.v1.Job
+	3,  // 21: waybill.v1.Backups.ReleaseBackup:output_type -> waybill.v1.ReleaseBackupResponse
+	5,  // 22: waybill.v1.Backups.GetLastLink:output_type -> waybill.v1.GetLastLinkResponse
+	18, // 23: waybill.v1.Backups.StartCompaction:output_type -> waybill.v1.Job
+	18, // 24: waybill.v1.Backups.StartExpiry:output_type -> waybill.v1.Job
+	6,  // 25: waybill.v1.Backups.SetSchedule:output_type -> waybill.v1.BackupSchedule
+	8,  // 26: waybill.v1.Backups.ListSchedules:output_type -> waybill.v1.ListSchedulesResponse
+	10, // 27: waybill.v1.Backups.RemoveSchedule:output_type -> waybill.v1.RemoveScheduleResponse
+	18, // 28: waybill.v1.Restores.StartRestore:output_type -> waybill.v1.Job
+	20, // [20:29] is the sub-list for method output_type
+	11, // [11:20] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_backup_proto_init() }
@@ -1228,7 +1479,7 @@ func file_api_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_backup_proto_rawDesc), len(file_api_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

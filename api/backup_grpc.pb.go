@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Backups_StartBackup_FullMethodName     = "/waybill.v1.Backups/StartBackup"
 	Backups_ReleaseBackup_FullMethodName   = "/waybill.v1.Backups/ReleaseBackup"
+	Backups_GetLastLink_FullMethodName     = "/waybill.v1.Backups/GetLastLink"
 	Backups_StartCompaction_FullMethodName = "/waybill.v1.Backups/StartCompaction"
 	Backups_StartExpiry_FullMethodName     = "/waybill.v1.Backups/StartExpiry"
 	Backups_SetSchedule_FullMethodName     = "/waybill.v1.Backups/SetSchedule"
@@ -38,6 +39,8 @@ type BackupsClient interface {
 	StartBackup(ctx context.Context, in *StartBackupRequest, opts ...grpc.CallOption) (*Job, error)
 	// ReleaseBackup ends a chain's hold on history, until its next link.
 	ReleaseBackup(ctx context.Context, in *ReleaseBackupRequest, opts ...grpc.CallOption) (*ReleaseBackupResponse, error)
+	// GetLastLink returns the newest link that this cluster has published at a URL, whatever is there now.
+	GetLastLink(ctx context.Context, in *GetLastLinkRequest, opts ...grpc.CallOption) (*GetLastLinkResponse, error)
 	// StartCompaction starts a job whose result is a CompactionResult. Repeating it starts nothing new.
 	StartCompaction(ctx context.Context, in *StartCompactionRequest, opts ...grpc.CallOption) (*Job, error)
 	// StartExpiry starts a job whose result is an ExpiryResult. Repeating it starts nothing new.
@@ -72,6 +75,16 @@ func (c *backupsClient) ReleaseBackup(ctx context.Context, in *ReleaseBackupRequ
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReleaseBackupResponse)
 	err := c.cc.Invoke(ctx, Backups_ReleaseBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupsClient) GetLastLink(ctx context.Context, in *GetLastLinkRequest, opts ...grpc.CallOption) (*GetLastLinkResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetLastLinkResponse)
+	err := c.cc.Invoke(ctx, Backups_GetLastLink_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -138,6 +151,8 @@ type BackupsServer interface {
 	StartBackup(context.Context, *StartBackupRequest) (*Job, error)
 	// ReleaseBackup ends a chain's hold on history, until its next link.
 	ReleaseBackup(context.Context, *ReleaseBackupRequest) (*ReleaseBackupResponse, error)
+	// GetLastLink returns the newest link that this cluster has published at a URL, whatever is there now.
+	GetLastLink(context.Context, *GetLastLinkRequest) (*GetLastLinkResponse, error)
 	// StartCompaction starts a job whose result is a CompactionResult. Repeating it starts nothing new.
 	StartCompaction(context.Context, *StartCompactionRequest) (*Job, error)
 	// StartExpiry starts a job whose result is an ExpiryResult. Repeating it starts nothing new.
@@ -163,6 +178,9 @@ func (UnimplementedBackupsServer) StartBackup(context.Context, *StartBackupReque
 }
 func (UnimplementedBackupsServer) ReleaseBackup(context.Context, *ReleaseBackupRequest) (*ReleaseBackupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReleaseBackup not implemented")
+}
+func (UnimplementedBackupsServer) GetLastLink(context.Context, *GetLastLinkRequest) (*GetLastLinkResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLastLink not implemented")
 }
 func (UnimplementedBackupsServer) StartCompaction(context.Context, *StartCompactionRequest) (*Job, error) {
 	return nil, status.Error(codes.Unimplemented, "method StartCompaction not implemented")
@@ -232,6 +250,24 @@ func _Backups_ReleaseBackup_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(BackupsServer).ReleaseBackup(ctx, req.(*ReleaseBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backups_GetLastLink_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetLastLinkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).GetLastLink(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_GetLastLink_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).GetLastLink(ctx, req.(*GetLastLinkRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -340,6 +376,10 @@ var Backups_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReleaseBackup",
 			Handler:    _Backups_ReleaseBackup_Handler,
+		},
+		{
+			MethodName: "GetLastLink",
+			Handler:    _Backups_GetLastLink_Handler,
 		},
 		{
 			MethodName: "StartCompaction",

@@ -279,8 +279,9 @@ type BackupCheckpoint struct {
 	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Some owner may have sent a manifest.
 	Publishing bool `protobuf:"varint,3,opt,name=publishing,proto3" json:"publishing,omitempty"`
-	// A scheduled backup has turned to starting a new chain.
-	Renew         bool `protobuf:"varint,4,opt,name=renew,proto3" json:"renew,omitempty"`
+	// The backup has turned to starting a new chain, and why, unless that was due.
+	Renew         bool   `protobuf:"varint,4,opt,name=renew,proto3" json:"renew,omitempty"`
+	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +342,13 @@ func (x *BackupCheckpoint) GetRenew() bool {
 		return x.Renew
 	}
 	return false
+}
+
+func (x *BackupCheckpoint) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 type CompactUnitRequest struct {
@@ -477,9 +485,11 @@ func (x *CompactCheckpoint) GetStaged() map[string]string {
 
 // ScheduleRow is a row of the system table of schedules.
 type ScheduleRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Schedule      *api.BackupSchedule    `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Version  uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Schedule *api.BackupSchedule    `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	// When the schedule was set.
+	Since         uint64 `protobuf:"fixed64,3,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +536,13 @@ func (x *ScheduleRow) GetSchedule() *api.BackupSchedule {
 		return x.Schedule
 	}
 	return nil
+}
+
+func (x *ScheduleRow) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
 }
 
 // ExportReceipt holds all of a span, or says where that is stored. A span with no versions has one too.
@@ -808,13 +825,24 @@ func (x *RestoreCheckpoint) GetSum() *RestoreSum {
 	return nil
 }
 
-// Protection is a row of the system table of chains: the history that a URL's next link will need.
+// Protection is a row of the system table of chains: a URL's newest link, and so the history that the next
+// one will need.
 type Protection struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Chain         uint32                 `protobuf:"varint,2,opt,name=chain,proto3" json:"chain,omitempty"`
-	Scope         []*chainpb.Span        `protobuf:"bytes,3,rep,name=scope,proto3" json:"scope,omitempty"`
-	End           uint64                 `protobuf:"fixed64,4,opt,name=end,proto3" json:"end,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Chain   uint32                 `protobuf:"varint,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	Scope   []*chainpb.Span        `protobuf:"bytes,3,rep,name=scope,proto3" json:"scope,omitempty"`
+	End     uint64                 `protobuf:"fixed64,4,opt,name=end,proto3" json:"end,omitempty"`
+	// The link's number and hash. The hash is empty if no link is known to have been published.
+	Link uint32 `protobuf:"varint,5,opt,name=link,proto3" json:"link,omitempty"`
+	Head []byte `protobuf:"bytes,6,opt,name=head,proto3" json:"head,omitempty"`
+	// As in the manifest of the chain's full backup.
+	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	// How far the chain has been checked, and what was found.
+	Checked *CheckCursor `protobuf:"bytes,8,opt,name=checked,proto3" json:"checked,omitempty"`
+	Damage  string       `protobuf:"bytes,9,opt,name=damage,proto3" json:"damage,omitempty"`
+	// When the chain's full backup ended.
+	FullEnd       uint64 `protobuf:"fixed64,10,opt,name=full_end,json=fullEnd,proto3" json:"full_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,6 +905,127 @@ func (x *Protection) GetEnd() uint64 {
 	return 0
 }
 
+func (x *Protection) GetLink() uint32 {
+	if x != nil {
+		return x.Link
+	}
+	return 0
+}
+
+func (x *Protection) GetHead() []byte {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *Protection) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Protection) GetChecked() *CheckCursor {
+	if x != nil {
+		return x.Checked
+	}
+	return nil
+}
+
+func (x *Protection) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
+func (x *Protection) GetFullEnd() uint64 {
+	if x != nil {
+		return x.FullEnd
+	}
+	return 0
+}
+
+// CheckCursor is where the next backup goes on with checking its chain.
+type CheckCursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The link whose objects are listed next. Of a large one, so many writers are done, and had so many bytes.
+	ListLink      uint32 `protobuf:"varint,1,opt,name=list_link,json=listLink,proto3" json:"list_link,omitempty"`
+	ListedWriters uint32 `protobuf:"varint,2,opt,name=listed_writers,json=listedWriters,proto3" json:"listed_writers,omitempty"`
+	ListedBytes   uint64 `protobuf:"varint,3,opt,name=listed_bytes,json=listedBytes,proto3" json:"listed_bytes,omitempty"`
+	// The link whose blocks are read next, from this key on.
+	ReadLink      uint32 `protobuf:"varint,4,opt,name=read_link,json=readLink,proto3" json:"read_link,omitempty"`
+	ReadKey       []byte `protobuf:"bytes,5,opt,name=read_key,json=readKey,proto3" json:"read_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckCursor) Reset() {
+	*x = CheckCursor{}
+	mi := &file_api_wire_backup_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckCursor) ProtoMessage() {}
+
+func (x *CheckCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_backup_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckCursor.ProtoReflect.Descriptor instead.
+func (*CheckCursor) Descriptor() ([]byte, []int) {
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CheckCursor) GetListLink() uint32 {
+	if x != nil {
+		return x.ListLink
+	}
+	return 0
+}
+
+func (x *CheckCursor) GetListedWriters() uint32 {
+	if x != nil {
+		return x.ListedWriters
+	}
+	return 0
+}
+
+func (x *CheckCursor) GetListedBytes() uint64 {
+	if x != nil {
+		return x.ListedBytes
+	}
+	return 0
+}
+
+func (x *CheckCursor) GetReadLink() uint32 {
+	if x != nil {
+		return x.ReadLink
+	}
+	return 0
+}
+
+func (x *CheckCursor) GetReadKey() []byte {
+	if x != nil {
+		return x.ReadKey
+	}
+	return nil
+}
+
 var File_api_wire_backup_proto protoreflect.FileDescriptor
 
 const file_api_wire_backup_proto_rawDesc = "" +
@@ -898,14 +1047,15 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"I\n" +
 	"\x0eExportProgress\x127\n" +
-	"\x05calls\x18\x01 \x03(\v2!.waybill.wire.ExportSpansResponseR\x05calls\"\x8f\x01\n" +
+	"\x05calls\x18\x01 \x03(\v2!.waybill.wire.ExportSpansResponseR\x05calls\"\xa7\x01\n" +
 	"\x10BackupCheckpoint\x12-\n" +
 	"\x05draft\x18\x01 \x01(\v2\x17.waybill.chain.ManifestR\x05draft\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1e\n" +
 	"\n" +
 	"publishing\x18\x03 \x01(\bR\n" +
 	"publishing\x12\x14\n" +
-	"\x05renew\x18\x04 \x01(\bR\x05renew\"\xa8\x01\n" +
+	"\x05renew\x18\x04 \x01(\bR\x05renew\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xa8\x01\n" +
 	"\x12CompactUnitRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12'\n" +
@@ -917,10 +1067,11 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x06staged\x18\x02 \x03(\v2+.waybill.wire.CompactCheckpoint.StagedEntryR\x06staged\x1a9\n" +
 	"\vStagedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"_\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"u\n" +
 	"\vScheduleRow\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
-	"\bschedule\x18\x02 \x01(\v2\x1a.waybill.v1.BackupScheduleR\bschedule\"\xad\x01\n" +
+	"\bschedule\x18\x02 \x01(\v2\x1a.waybill.v1.BackupScheduleR\bschedule\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x06R\x05since\"\xad\x01\n" +
 	"\rExportReceipt\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x123\n" +
 	"\n" +
@@ -944,13 +1095,26 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05spans\x12\x12\n" +
 	"\x04plan\x18\x03 \x01(\fR\x04plan\x12'\n" +
 	"\x04done\x18\x04 \x03(\v2\x13.waybill.chain.SpanR\x04done\x12*\n" +
-	"\x03sum\x18\x05 \x01(\v2\x18.waybill.wire.RestoreSumR\x03sum\"y\n" +
+	"\x03sum\x18\x05 \x01(\v2\x18.waybill.wire.RestoreSumR\x03sum\"\xa1\x02\n" +
 	"\n" +
 	"Protection\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12)\n" +
 	"\x05scope\x18\x03 \x03(\v2\x13.waybill.chain.SpanR\x05scope\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\x06R\x03end2\x88\x02\n" +
+	"\x03end\x18\x04 \x01(\x06R\x03end\x12\x12\n" +
+	"\x04link\x18\x05 \x01(\rR\x04link\x12\x12\n" +
+	"\x04head\x18\x06 \x01(\fR\x04head\x12\x16\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x123\n" +
+	"\achecked\x18\b \x01(\v2\x19.waybill.wire.CheckCursorR\achecked\x12\x16\n" +
+	"\x06damage\x18\t \x01(\tR\x06damage\x12\x19\n" +
+	"\bfull_end\x18\n" +
+	" \x01(\x06R\afullEnd\"\xac\x01\n" +
+	"\vCheckCursor\x12\x1b\n" +
+	"\tlist_link\x18\x01 \x01(\rR\blistLink\x12%\n" +
+	"\x0elisted_writers\x18\x02 \x01(\rR\rlistedWriters\x12!\n" +
+	"\flisted_bytes\x18\x03 \x01(\x04R\vlistedBytes\x12\x1b\n" +
+	"\tread_link\x18\x04 \x01(\rR\breadLink\x12\x19\n" +
+	"\bread_key\x18\x05 \x01(\fR\areadKey2\x88\x02\n" +
 	"\fBackupWorker\x12R\n" +
 	"\vExportSpans\x12 .waybill.wire.ExportSpansRequest\x1a!.waybill.wire.ExportSpansResponse\x12R\n" +
 	"\vCompactUnit\x12 .waybill.wire.CompactUnitRequest\x1a!.waybill.wire.ExportSpansResponse\x12P\n" +
@@ -970,7 +1134,7 @@ func file_api_wire_backup_proto_rawDescGZIP() []byte {
 	return file_api_wire_backup_proto_rawDescData
 }
 
-var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_wire_backup_proto_goTypes = []any{
 	(*ExportSpansRequest)(nil),  // 0: waybill.wire.ExportSpansRequest
 	(*ExportSpan)(nil),          // 1: waybill.wire.ExportSpan
@@ -985,44 +1149,46 @@ var file_api_wire_backup_proto_goTypes = []any{
 	(*RestoreSum)(nil),          // 10: waybill.wire.RestoreSum
 	(*RestoreCheckpoint)(nil),   // 11: waybill.wire.RestoreCheckpoint
 	(*Protection)(nil),          // 12: waybill.wire.Protection
-	nil,                         // 13: waybill.wire.CompactCheckpoint.StagedEntry
-	(*chainpb.Span)(nil),        // 14: waybill.chain.Span
-	(*chainpb.Manifest)(nil),    // 15: waybill.chain.Manifest
-	(*chainpb.Plan)(nil),        // 16: waybill.chain.Plan
-	(*api.BackupSchedule)(nil),  // 17: waybill.v1.BackupSchedule
-	(*chainpb.Ref)(nil),         // 18: waybill.chain.Ref
+	(*CheckCursor)(nil),         // 13: waybill.wire.CheckCursor
+	nil,                         // 14: waybill.wire.CompactCheckpoint.StagedEntry
+	(*chainpb.Span)(nil),        // 15: waybill.chain.Span
+	(*chainpb.Manifest)(nil),    // 16: waybill.chain.Manifest
+	(*chainpb.Plan)(nil),        // 17: waybill.chain.Plan
+	(*api.BackupSchedule)(nil),  // 18: waybill.v1.BackupSchedule
+	(*chainpb.Ref)(nil),         // 19: waybill.chain.Ref
 }
 var file_api_wire_backup_proto_depIdxs = []int32{
 	1,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
-	14, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
+	15, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
 	8,  // 2: waybill.wire.ExportSpansResponse.receipts:type_name -> waybill.wire.ExportReceipt
 	2,  // 3: waybill.wire.ExportProgress.calls:type_name -> waybill.wire.ExportSpansResponse
-	15, // 4: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
-	14, // 5: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
-	16, // 6: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
-	13, // 7: waybill.wire.CompactCheckpoint.staged:type_name -> waybill.wire.CompactCheckpoint.StagedEntry
-	17, // 8: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
-	14, // 9: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
-	14, // 10: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
-	18, // 11: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
-	16, // 12: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
-	14, // 13: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
-	14, // 14: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
+	16, // 4: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
+	15, // 5: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
+	17, // 6: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
+	14, // 7: waybill.wire.CompactCheckpoint.staged:type_name -> waybill.wire.CompactCheckpoint.StagedEntry
+	18, // 8: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
+	15, // 9: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
+	15, // 10: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
+	19, // 11: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
+	17, // 12: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
+	15, // 13: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
+	15, // 14: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
 	10, // 15: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
-	14, // 16: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
-	0,  // 17: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
-	5,  // 18: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
-	5,  // 19: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
-	9,  // 20: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
-	2,  // 21: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
-	2,  // 22: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
-	2,  // 23: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
-	10, // 24: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
-	21, // [21:25] is the sub-list for method output_type
-	17, // [17:21] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 16: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
+	13, // 17: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
+	0,  // 18: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
+	5,  // 19: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
+	5,  // 20: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
+	9,  // 21: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
+	2,  // 22: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
+	2,  // 23: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
+	2,  // 24: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
+	10, // 25: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
+	22, // [22:26] is the sub-list for method output_type
+	18, // [18:22] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_backup_proto_init() }
@@ -1036,7 +1202,7 @@ func file_api_wire_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_backup_proto_rawDesc), len(file_api_wire_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

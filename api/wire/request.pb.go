@@ -144,7 +144,7 @@ func (x ImportStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_Step.Descriptor instead.
 func (ImportStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{19, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // OnExisting is an import's rule for a key that has a live row when it commits.
@@ -201,7 +201,7 @@ func (x ImportStep_OnExisting) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_OnExisting.Descriptor instead.
 func (ImportStep_OnExisting) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{19, 1}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{20, 1}
 }
 
 type MergeStep_Step int32
@@ -267,7 +267,7 @@ func (x MergeStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeStep_Step.Descriptor instead.
 func (MergeStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{24, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Request is one operation for the holder of one range. All keys carry their key-space tag.
@@ -309,6 +309,7 @@ type Request struct {
 	Describe       *Describe       `protobuf:"bytes,21,opt,name=describe,proto3" json:"describe,omitempty"`
 	MergeStep      *MergeStep      `protobuf:"bytes,22,opt,name=merge_step,json=mergeStep,proto3" json:"merge_step,omitempty"`
 	Collect        *Collect        `protobuf:"bytes,23,opt,name=collect,proto3" json:"collect,omitempty"`
+	Witness        *Witness        `protobuf:"bytes,28,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -511,6 +512,13 @@ func (x *Request) GetCollect() *Collect {
 	return nil
 }
 
+func (x *Request) GetWitness() *Witness {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
+}
+
 // Response answers a Request.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -545,6 +553,8 @@ type Response struct {
 	Block []byte `protobuf:"bytes,14,opt,name=block,proto3" json:"block,omitempty"`
 	// Export: the page is an introduction of the keys that it covers.
 	Introduced bool `protobuf:"varint,15,opt,name=introduced,proto3" json:"introduced,omitempty"`
+	// Witness: the range has not witnessed the parent. Export: it has not witnessed the link, and gave no page.
+	Diverged bool `protobuf:"varint,28,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// ImportStep INGEST and COUNT: how many rows are dormant because their keys exist.
 	// Export: how many stored entries the page visited.
 	Skipped uint64 `protobuf:"varint,16,opt,name=skipped,proto3" json:"skipped,omitempty"`
@@ -693,6 +703,13 @@ func (x *Response) GetBlock() []byte {
 func (x *Response) GetIntroduced() bool {
 	if x != nil {
 		return x.Introduced
+	}
+	return false
+}
+
+func (x *Response) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
 	}
 	return false
 }
@@ -1794,8 +1811,10 @@ type Export struct {
 	// Response.introduced, and the page covers only the rest of that one key.
 	Below uint64 `protobuf:"fixed64,4,opt,name=below,proto3" json:"below,omitempty"`
 	// Zero means the default.
-	MaxBytes      uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	MaxScanned    uint32 `protobuf:"varint,6,opt,name=max_scanned,json=maxScanned,proto3" json:"max_scanned,omitempty"`
+	MaxBytes   uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxScanned uint32 `protobuf:"varint,6,opt,name=max_scanned,json=maxScanned,proto3" json:"max_scanned,omitempty"`
+	// The page is for a link that the range must have witnessed.
+	Witnessed     bool `protobuf:"varint,15,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1872,6 +1891,85 @@ func (x *Export) GetMaxScanned() uint32 {
 	return 0
 }
 
+func (x *Export) GetWitnessed() bool {
+	if x != nil {
+		return x.Witnessed
+	}
+	return false
+}
+
+// Witness has a range record a backup's link in its log, behind all versions up to the link's end, and say
+// whether it has the record of the link before. It counts as a read at end. A link is known by its end.
+type Witness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	End   uint64                 `protobuf:"fixed64,1,opt,name=end,proto3" json:"end,omitempty"`
+	// Zero if there is no link before.
+	Parent uint64 `protobuf:"fixed64,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	// A hash of the backup's URL, and the chain's number. They only decide which older records are dropped.
+	Url           uint64 `protobuf:"fixed64,3,opt,name=url,proto3" json:"url,omitempty"`
+	Chain         uint32 `protobuf:"varint,4,opt,name=chain,proto3" json:"chain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witness) Reset() {
+	*x = Witness{}
+	mi := &file_api_wire_request_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witness) ProtoMessage() {}
+
+func (x *Witness) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_request_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
+func (*Witness) Descriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Witness) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Witness) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Witness) GetUrl() uint64 {
+	if x != nil {
+		return x.Url
+	}
+	return 0
+}
+
+func (x *Witness) GetChain() uint32 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
 // ImportStep takes a span one step through an import. A step may be sent only once the one before it has
 // covered the import's whole span: BEGIN, INGEST, RECONCILE, PROMISE, COMMIT, COUNT and CLEAR or, from
 // anywhere before COMMIT, FENCE and CLEAR.
@@ -1892,7 +1990,7 @@ type ImportStep struct {
 
 func (x *ImportStep) Reset() {
 	*x = ImportStep{}
-	mi := &file_api_wire_request_proto_msgTypes[19]
+	mi := &file_api_wire_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2002,7 @@ func (x *ImportStep) String() string {
 func (*ImportStep) ProtoMessage() {}
 
 func (x *ImportStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[19]
+	mi := &file_api_wire_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2015,7 @@ func (x *ImportStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportStep.ProtoReflect.Descriptor instead.
 func (*ImportStep) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{19}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ImportStep) GetImport() uint64 {
@@ -1971,7 +2069,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_api_wire_request_proto_msgTypes[20]
+	mi := &file_api_wire_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2081,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[20]
+	mi := &file_api_wire_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2094,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{20}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Split) GetRange() uint64 {
@@ -2033,7 +2131,7 @@ type TransferLease struct {
 
 func (x *TransferLease) Reset() {
 	*x = TransferLease{}
-	mi := &file_api_wire_request_proto_msgTypes[21]
+	mi := &file_api_wire_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2143,7 @@ func (x *TransferLease) String() string {
 func (*TransferLease) ProtoMessage() {}
 
 func (x *TransferLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[21]
+	mi := &file_api_wire_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2156,7 @@ func (x *TransferLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLease.ProtoReflect.Descriptor instead.
 func (*TransferLease) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{21}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TransferLease) GetStore() uint32 {
@@ -2088,7 +2186,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_api_wire_request_proto_msgTypes[22]
+	mi := &file_api_wire_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2198,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[22]
+	mi := &file_api_wire_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2211,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{22}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeReplicas) GetAdd() uint32 {
@@ -2146,7 +2244,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_api_wire_request_proto_msgTypes[23]
+	mi := &file_api_wire_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2256,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[23]
+	mi := &file_api_wire_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2269,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
 }
 
 // MergeStep joins a range with the one on its right, which must have its voters on the same stores and
@@ -2192,7 +2290,7 @@ type MergeStep struct {
 
 func (x *MergeStep) Reset() {
 	*x = MergeStep{}
-	mi := &file_api_wire_request_proto_msgTypes[24]
+	mi := &file_api_wire_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2302,7 @@ func (x *MergeStep) String() string {
 func (*MergeStep) ProtoMessage() {}
 
 func (x *MergeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[24]
+	mi := &file_api_wire_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2315,7 @@ func (x *MergeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeStep.ProtoReflect.Descriptor instead.
 func (*MergeStep) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MergeStep) GetStep() MergeStep_Step {
@@ -2266,7 +2364,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_api_wire_request_proto_msgTypes[25]
+	mi := &file_api_wire_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2376,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[25]
+	mi := &file_api_wire_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2389,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Collect) GetOldest() uint64 {
@@ -2305,7 +2403,7 @@ var File_api_wire_request_proto protoreflect.FileDescriptor
 
 const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\x9d\b\n" +
+	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\xce\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -2335,7 +2433,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\bdescribe\x18\x15 \x01(\v2\x16.waybill.wire.DescribeR\bdescribe\x126\n" +
 	"\n" +
 	"merge_step\x18\x16 \x01(\v2\x17.waybill.wire.MergeStepR\tmergeStep\x12/\n" +
-	"\acollect\x18\x17 \x01(\v2\x15.waybill.wire.CollectR\acollect\"\xda\x04\n" +
+	"\acollect\x18\x17 \x01(\v2\x15.waybill.wire.CollectR\acollect\x12/\n" +
+	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\xf6\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -2354,7 +2453,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05block\x18\x0e \x01(\fR\x05block\x12\x1e\n" +
 	"\n" +
 	"introduced\x18\x0f \x01(\bR\n" +
-	"introduced\x12\x18\n" +
+	"introduced\x12\x1a\n" +
+	"\bdiverged\x18\x1c \x01(\bR\bdiverged\x12\x18\n" +
 	"\askipped\x18\x10 \x01(\x04R\askipped\x12\x1d\n" +
 	"\n" +
 	"among_live\x18\x18 \x01(\bR\tamongLive\x12\x16\n" +
@@ -2439,7 +2539,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12\x10\n" +
 	"\x03bar\x18\x02 \x01(\bR\x03bar\x12/\n" +
 	"\aattempt\x18\x03 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12\x14\n" +
-	"\x05began\x18\x04 \x01(\x06R\x05began\"\xa2\x01\n" +
+	"\x05began\x18\x04 \x01(\x06R\x05began\"\xc0\x01\n" +
 	"\x06Export\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x06R\x03end\x12\x1c\n" +
@@ -2447,7 +2547,13 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05below\x18\x04 \x01(\x06R\x05below\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12\x1f\n" +
 	"\vmax_scanned\x18\x06 \x01(\rR\n" +
-	"maxScanned\"\xf5\x02\n" +
+	"maxScanned\x12\x1c\n" +
+	"\twitnessed\x18\x0f \x01(\bR\twitnessed\"[\n" +
+	"\aWitness\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\x06R\x03end\x12\x16\n" +
+	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x10\n" +
+	"\x03url\x18\x03 \x01(\x06R\x03url\x12\x14\n" +
+	"\x05chain\x18\x04 \x01(\rR\x05chain\"\xf5\x02\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -2521,7 +2627,7 @@ func file_api_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_wire_request_proto_goTypes = []any{
 	(Write_Kind)(0),            // 0: waybill.wire.Write.Kind
 	(ImportStep_Step)(0),       // 1: waybill.wire.ImportStep.Step
@@ -2546,17 +2652,18 @@ var file_api_wire_request_proto_goTypes = []any{
 	(*Resolve)(nil),            // 20: waybill.wire.Resolve
 	(*Settle)(nil),             // 21: waybill.wire.Settle
 	(*Export)(nil),             // 22: waybill.wire.Export
-	(*ImportStep)(nil),         // 23: waybill.wire.ImportStep
-	(*Split)(nil),              // 24: waybill.wire.Split
-	(*TransferLease)(nil),      // 25: waybill.wire.TransferLease
-	(*ChangeReplicas)(nil),     // 26: waybill.wire.ChangeReplicas
-	(*Describe)(nil),           // 27: waybill.wire.Describe
-	(*MergeStep)(nil),          // 28: waybill.wire.MergeStep
-	(*Collect)(nil),            // 29: waybill.wire.Collect
-	(*api.Error)(nil),          // 30: waybill.v1.Error
-	(*Route)(nil),              // 31: waybill.wire.Route
-	(*Span)(nil),               // 32: waybill.wire.Span
-	(*Descriptor)(nil),         // 33: waybill.wire.Descriptor
+	(*Witness)(nil),            // 23: waybill.wire.Witness
+	(*ImportStep)(nil),         // 24: waybill.wire.ImportStep
+	(*Split)(nil),              // 25: waybill.wire.Split
+	(*TransferLease)(nil),      // 26: waybill.wire.TransferLease
+	(*ChangeReplicas)(nil),     // 27: waybill.wire.ChangeReplicas
+	(*Describe)(nil),           // 28: waybill.wire.Describe
+	(*MergeStep)(nil),          // 29: waybill.wire.MergeStep
+	(*Collect)(nil),            // 30: waybill.wire.Collect
+	(*api.Error)(nil),          // 31: waybill.v1.Error
+	(*Route)(nil),              // 32: waybill.wire.Route
+	(*Span)(nil),               // 33: waybill.wire.Span
+	(*Descriptor)(nil),         // 34: waybill.wire.Descriptor
 }
 var file_api_wire_request_proto_depIdxs = []int32{
 	7,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
@@ -2570,38 +2677,39 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	19, // 8: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
 	20, // 9: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
 	22, // 10: waybill.wire.Request.export:type_name -> waybill.wire.Export
-	23, // 11: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
-	24, // 12: waybill.wire.Request.split:type_name -> waybill.wire.Split
-	25, // 13: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
-	26, // 14: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
-	27, // 15: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
-	28, // 16: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
-	29, // 17: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
-	30, // 18: waybill.wire.Response.error:type_name -> waybill.v1.Error
-	31, // 19: waybill.wire.Response.routes:type_name -> waybill.wire.Route
-	6,  // 20: waybill.wire.Response.rows:type_name -> waybill.wire.Row
-	32, // 21: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
-	15, // 22: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
-	16, // 23: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
-	0,  // 24: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
-	13, // 25: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
-	14, // 26: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
-	17, // 27: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	6,  // 28: waybill.wire.Commit.results:type_name -> waybill.wire.Row
-	13, // 29: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	17, // 30: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	14, // 31: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	13, // 32: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	17, // 33: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	1,  // 34: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	2,  // 35: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	3,  // 36: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	33, // 37: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	24, // 11: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
+	25, // 12: waybill.wire.Request.split:type_name -> waybill.wire.Split
+	26, // 13: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
+	27, // 14: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
+	28, // 15: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
+	29, // 16: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
+	30, // 17: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
+	23, // 18: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
+	31, // 19: waybill.wire.Response.error:type_name -> waybill.v1.Error
+	32, // 20: waybill.wire.Response.routes:type_name -> waybill.wire.Route
+	6,  // 21: waybill.wire.Response.rows:type_name -> waybill.wire.Row
+	33, // 22: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	15, // 23: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
+	16, // 24: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
+	0,  // 25: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
+	13, // 26: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
+	14, // 27: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
+	17, // 28: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
+	6,  // 29: waybill.wire.Commit.results:type_name -> waybill.wire.Row
+	13, // 30: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	17, // 31: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	14, // 32: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	13, // 33: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	17, // 34: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	1,  // 35: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	2,  // 36: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	3,  // 37: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	34, // 38: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }
@@ -2616,7 +2724,7 @@ func file_api_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_request_proto_rawDesc), len(file_api_wire_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

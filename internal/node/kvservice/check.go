@@ -53,6 +53,8 @@ func checkNodeOperation(req *wire.Request) error {
 		return cmp.Or(checkPoint(req), checkTimes(req.Resolve.Timestamp))
 	case req.Export != nil:
 		return cmp.Or(checkSpan(req.Key, req.End), checkPeriod(req.Export.Start, req.Export.End))
+	case req.Witness != nil:
+		return cmp.Or(checkSpan(req.Key, req.End), checkTimes(req.Witness.End))
 	case req.ImportStep != nil:
 		return cmp.Or(checkSpan(req.Key, req.End), checkImportStep(req.ImportStep))
 	case req.Split != nil && req.Split.Range < keys.FirstFreeRangeID:
