@@ -98,22 +98,28 @@ const (
 	TxnAborted TxnState = "aborted"
 	// TxnNotCommitted means that a caller's own ID has no outcome so far. It may still commit.
 	TxnNotCommitted TxnState = "not_committed"
+	// TxnUnknown is TxnNotCommitted where the cluster lacks some of the last day's outcomes, as after a partial
+	// restore. The transaction may have committed by [Outcome.KnownSince].
+	TxnUnknown TxnState = "unknown"
 )
 
 // Outcome is a transaction's state and, if it committed, when.
 type Outcome struct {
 	State     TxnState  `json:"state"`
 	Timestamp Timestamp `json:"timestamp,omitempty"`
+	// KnownSince is set for a caller's own ID with no outcome, if outcomes up to then have expired or were lost.
+	KnownSince Timestamp `json:"known_since,omitempty"`
 }
 
 // TxnStatus returns the outcome of the transaction with the given ID. If Waybill made the ID, a
-// transaction that has not committed is aborted, so that the answer is final.
+// transaction that has not committed is aborted, so that the answer is final. If such a
+// transaction may have committed unknown to the cluster, it fails with [ErrTooOld], whose window is what is known.
 func (db *DB) TxnStatus(ctx context.Context, id string) (Outcome, error) {
 	resp, err := db.kv.Status(ctx, id)
 	if err != nil {
 		return Outcome{}, err
 	}
-	return Outcome{TxnState(strings.ToLower(resp.State.String())), Timestamp(resp.Timestamp)}, nil
+	return Outcome{TxnState(strings.ToLower(resp.State.String())), Timestamp(resp.Timestamp), Timestamp(resp.KnownSince)}, nil
 }
 
 // TxnIDOf returns the ID of the transaction whose outcome err says is unknown, if it does.

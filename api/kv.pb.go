@@ -79,6 +79,9 @@ const (
 	TxnStatusResponse_COMMITTED     TxnStatusResponse_State = 1
 	// It was not applied and never will be. This includes a failed condition.
 	TxnStatusResponse_ABORTED TxnStatusResponse_State = 2
+	// A caller's own ID has no outcome, but the cluster lacks some of the last day's, as after a partial
+	// restore. The transaction may have committed by known_since.
+	TxnStatusResponse_UNKNOWN TxnStatusResponse_State = 3
 )
 
 // Enum value maps for TxnStatusResponse_State.
@@ -87,11 +90,13 @@ var (
 		0: "NOT_COMMITTED",
 		1: "COMMITTED",
 		2: "ABORTED",
+		3: "UNKNOWN",
 	}
 	TxnStatusResponse_State_value = map[string]int32{
 		"NOT_COMMITTED": 0,
 		"COMMITTED":     1,
 		"ABORTED":       2,
+		"UNKNOWN":       3,
 	}
 )
 
@@ -693,7 +698,9 @@ type TxnStatusResponse struct {
 	state protoimpl.MessageState  `protogen:"open.v1"`
 	State TxnStatusResponse_State `protobuf:"varint,1,opt,name=state,proto3,enum=waybill.v1.TxnStatusResponse_State" json:"state,omitempty"`
 	// When it committed.
-	Timestamp     uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// With NOT_COMMITTED and UNKNOWN: outcomes up to this time have expired or were lost. Zero if none has.
+	KnownSince    uint64 `protobuf:"fixed64,3,opt,name=known_since,json=knownSince,proto3" json:"known_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +745,13 @@ func (x *TxnStatusResponse) GetState() TxnStatusResponse_State {
 func (x *TxnStatusResponse) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *TxnStatusResponse) GetKnownSince() uint64 {
+	if x != nil {
+		return x.KnownSince
 	}
 	return 0
 }
@@ -1013,14 +1027,17 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x04gets\x18\x03 \x03(\v2\x14.waybill.v1.KeyValueR\x04gets\x120\n" +
 	"\bcounters\x18\x04 \x03(\v2\x14.waybill.v1.KeyValueR\bcounters\"\"\n" +
 	"\x10TxnStatusRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xa4\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xd2\x01\n" +
 	"\x11TxnStatusResponse\x129\n" +
 	"\x05state\x18\x01 \x01(\x0e2#.waybill.v1.TxnStatusResponse.StateR\x05state\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"6\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
+	"\vknown_since\x18\x03 \x01(\x06R\n" +
+	"knownSince\"C\n" +
 	"\x05State\x12\x11\n" +
 	"\rNOT_COMMITTED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +
-	"\aABORTED\x10\x02\"\f\n" +
+	"\aABORTED\x10\x02\x12\v\n" +
+	"\aUNKNOWN\x10\x03\"\f\n" +
 	"\n" +
 	"NowRequest\"+\n" +
 	"\vNowResponse\x12\x1c\n" +

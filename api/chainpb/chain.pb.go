@@ -6,6 +6,7 @@
 
 // The messages that a backup stores. docs/backup-format.md describes the files that hold them.
 // Every key and bound starts with the byte 4, which tags users' keys; the byte 5 alone ends them.
+// A backup of all keys also has, under the byte 3, the outcomes under callers' own transaction IDs.
 
 package chainpb
 
@@ -149,8 +150,10 @@ type Manifest struct {
 	Writers []string `protobuf:"bytes,13,rep,name=writers,proto3" json:"writers,omitempty"`
 	// Only in a base, which stands for the link of its number and all before it: the hash of that link,
 	// and the end of the chain's full backup.
-	Replaces      []byte `protobuf:"bytes,14,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	FullEnd       uint64 `protobuf:"fixed64,15,opt,name=full_end,json=fullEnd,proto3" json:"full_end,omitempty"`
+	Replaces []byte `protobuf:"bytes,14,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	FullEnd  uint64 `protobuf:"fixed64,15,opt,name=full_end,json=fullEnd,proto3" json:"full_end,omitempty"`
+	// If scope has the outcomes under callers' own IDs: none is missing that was stored after this time.
+	OwnIdsFrom    uint64 `protobuf:"fixed64,30,opt,name=own_ids_from,json=ownIdsFrom,proto3" json:"own_ids_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +289,13 @@ func (x *Manifest) GetReplaces() []byte {
 func (x *Manifest) GetFullEnd() uint64 {
 	if x != nil {
 		return x.FullEnd
+	}
+	return 0
+}
+
+func (x *Manifest) GetOwnIdsFrom() uint64 {
+	if x != nil {
+		return x.OwnIdsFrom
 	}
 	return 0
 }
@@ -826,8 +836,11 @@ type Plan struct {
 	// If some of layers are merged links, the same plan without any.
 	Originals []*Layer `protobuf:"bytes,5,rep,name=originals,proto3" json:"originals,omitempty"`
 	// The chain, and the hash of the newest link used, which vouches for all before it.
-	Chain         uint32 `protobuf:"varint,6,opt,name=chain,proto3" json:"chain,omitempty"`
-	Link          []byte `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
+	Chain uint32 `protobuf:"varint,6,opt,name=chain,proto3" json:"chain,omitempty"`
+	Link  []byte `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
+	// As in that link's Manifest.
+	Cluster       string `protobuf:"bytes,30,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	OwnIdsFrom    uint64 `protobuf:"fixed64,31,opt,name=own_ids_from,json=ownIdsFrom,proto3" json:"own_ids_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +924,20 @@ func (x *Plan) GetLink() []byte {
 	return nil
 }
 
+func (x *Plan) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *Plan) GetOwnIdsFrom() uint64 {
+	if x != nil {
+		return x.OwnIdsFrom
+	}
+	return 0
+}
+
 // Layer is one link's part in a Plan.
 type Layer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -980,7 +1007,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xbf\x03\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xe1\x03\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -999,7 +1026,9 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x05bytes\x18\f \x01(\x04R\x05bytes\x12\x18\n" +
 	"\awriters\x18\r \x03(\tR\awriters\x12\x1a\n" +
 	"\breplaces\x18\x0e \x01(\fR\breplaces\x12\x19\n" +
-	"\bfull_end\x18\x0f \x01(\x06R\afullEnd\"\xc6\x01\n" +
+	"\bfull_end\x18\x0f \x01(\x06R\afullEnd\x12 \n" +
+	"\fown_ids_from\x18\x1e \x01(\x06R\n" +
+	"ownIdsFrom\"\xc6\x01\n" +
 	"\x06Merged\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x12\n" +
@@ -1039,7 +1068,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x04Head\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"!\n" +
 	"\x05Owner\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\x82\x02\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\xbe\x02\n" +
 	"\x04Plan\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12)\n" +
 	"\x05spans\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05spans\x12.\n" +
@@ -1047,7 +1076,10 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x06layers\x18\x04 \x03(\v2\x14.waybill.chain.LayerR\x06layers\x122\n" +
 	"\toriginals\x18\x05 \x03(\v2\x14.waybill.chain.LayerR\toriginals\x12\x14\n" +
 	"\x05chain\x18\x06 \x01(\rR\x05chain\x12\x12\n" +
-	"\x04link\x18\a \x01(\fR\x04link\"p\n" +
+	"\x04link\x18\a \x01(\fR\x04link\x12\x18\n" +
+	"\acluster\x18\x1e \x01(\tR\acluster\x12 \n" +
+	"\fown_ids_from\x18\x1f \x01(\x06R\n" +
+	"ownIdsFrom\"p\n" +
 	"\x05Layer\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12)\n" +
 	"\x05spans\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05spans\x12&\n" +

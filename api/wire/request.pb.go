@@ -309,6 +309,7 @@ type Request struct {
 	Describe       *Describe       `protobuf:"bytes,21,opt,name=describe,proto3" json:"describe,omitempty"`
 	MergeStep      *MergeStep      `protobuf:"bytes,22,opt,name=merge_step,json=mergeStep,proto3" json:"merge_step,omitempty"`
 	Collect        *Collect        `protobuf:"bytes,23,opt,name=collect,proto3" json:"collect,omitempty"`
+	OwnIds         *OwnIDs         `protobuf:"bytes,30,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`
 	Witness        *Witness        `protobuf:"bytes,28,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -508,6 +509,13 @@ func (x *Request) GetMergeStep() *MergeStep {
 func (x *Request) GetCollect() *Collect {
 	if x != nil {
 		return x.Collect
+	}
+	return nil
+}
+
+func (x *Request) GetOwnIds() *OwnIDs {
+	if x != nil {
+		return x.OwnIds
 	}
 	return nil
 }
@@ -1726,7 +1734,8 @@ func (x *Resolve) GetTimestamp() uint64 {
 
 // Settle asks the anchor's range for an outcome. If the transaction committed, Response.timestamp
 // says when. Otherwise the error is ABORTED or CONDITION_FAILED if it never will, TOO_OLD if that is
-// no longer known, and NOT_FOUND if it still could, which bar rules out.
+// no longer known, and NOT_FOUND if it still could, which bar rules out. The error's window is the
+// times of which the range has every outcome.
 type Settle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *TxnID                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1983,7 +1992,10 @@ type ImportStep struct {
 	// For BEGIN.
 	OnExisting ImportStep_OnExisting `protobuf:"varint,4,opt,name=on_existing,json=onExisting,proto3,enum=waybill.wire.ImportStep_OnExisting" json:"on_existing,omitempty"`
 	// For COMMIT.
-	Timestamp     uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// For BEGIN, a time at which the import ledger had the import as undecided. It fails with CONFLICT where an
+	// import that was decided since has been forgotten. For COMMIT and FENCE, a time at which it was decided.
+	LedgerTime    uint64 `protobuf:"fixed64,10,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2049,6 +2061,13 @@ func (x *ImportStep) GetOnExisting() ImportStep_OnExisting {
 func (x *ImportStep) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *ImportStep) GetLedgerTime() uint64 {
+	if x != nil {
+		return x.LedgerTime
 	}
 	return 0
 }
@@ -2399,11 +2418,57 @@ func (x *Collect) GetOldest() uint64 {
 	return 0
 }
 
+// OwnIDs returns the time after which an export of the span lacks no outcome under a caller's own ID.
+type OwnIDs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not zero, the range first records that it may lack outcomes up to this time.
+	UnknownUntil  uint64 `protobuf:"fixed64,1,opt,name=unknown_until,json=unknownUntil,proto3" json:"unknown_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnIDs) Reset() {
+	*x = OwnIDs{}
+	mi := &file_api_wire_request_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnIDs) ProtoMessage() {}
+
+func (x *OwnIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_request_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnIDs.ProtoReflect.Descriptor instead.
+func (*OwnIDs) Descriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *OwnIDs) GetUnknownUntil() uint64 {
+	if x != nil {
+		return x.UnknownUntil
+	}
+	return 0
+}
+
 var File_api_wire_request_proto protoreflect.FileDescriptor
 
 const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\xce\b\n" +
+	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\xfd\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -2433,7 +2498,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\bdescribe\x18\x15 \x01(\v2\x16.waybill.wire.DescribeR\bdescribe\x126\n" +
 	"\n" +
 	"merge_step\x18\x16 \x01(\v2\x17.waybill.wire.MergeStepR\tmergeStep\x12/\n" +
-	"\acollect\x18\x17 \x01(\v2\x15.waybill.wire.CollectR\acollect\x12/\n" +
+	"\acollect\x18\x17 \x01(\v2\x15.waybill.wire.CollectR\acollect\x12-\n" +
+	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
 	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\xf6\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
@@ -2553,7 +2619,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x03end\x18\x01 \x01(\x06R\x03end\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x12\x14\n" +
-	"\x05chain\x18\x04 \x01(\rR\x05chain\"\xf5\x02\n" +
+	"\x05chain\x18\x04 \x01(\rR\x05chain\"\x96\x03\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -2561,7 +2627,10 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05block\x18\x03 \x01(\fR\x05block\x12D\n" +
 	"\von_existing\x18\x04 \x01(\x0e2#.waybill.wire.ImportStep.OnExistingR\n" +
 	"onExisting\x12\x1c\n" +
-	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\"f\n" +
+	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\x12\x1f\n" +
+	"\vledger_time\x18\n" +
+	" \x01(\x06R\n" +
+	"ledgerTime\"f\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +
@@ -2612,7 +2681,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x04THAW\x10\x04\x12\a\n" +
 	"\x03END\x10\x05\"!\n" +
 	"\aCollect\x12\x16\n" +
-	"\x06oldest\x18\x01 \x01(\x06R\x06oldestB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\x06oldest\x18\x01 \x01(\x06R\x06oldest\"-\n" +
+	"\x06OwnIDs\x12#\n" +
+	"\runknown_until\x18\x01 \x01(\x06R\funknownUntilB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_request_proto_rawDescOnce sync.Once
@@ -2627,7 +2698,7 @@ func file_api_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_wire_request_proto_goTypes = []any{
 	(Write_Kind)(0),            // 0: waybill.wire.Write.Kind
 	(ImportStep_Step)(0),       // 1: waybill.wire.ImportStep.Step
@@ -2660,10 +2731,11 @@ var file_api_wire_request_proto_goTypes = []any{
 	(*Describe)(nil),           // 28: waybill.wire.Describe
 	(*MergeStep)(nil),          // 29: waybill.wire.MergeStep
 	(*Collect)(nil),            // 30: waybill.wire.Collect
-	(*api.Error)(nil),          // 31: waybill.v1.Error
-	(*Route)(nil),              // 32: waybill.wire.Route
-	(*Span)(nil),               // 33: waybill.wire.Span
-	(*Descriptor)(nil),         // 34: waybill.wire.Descriptor
+	(*OwnIDs)(nil),             // 31: waybill.wire.OwnIDs
+	(*api.Error)(nil),          // 32: waybill.v1.Error
+	(*Route)(nil),              // 33: waybill.wire.Route
+	(*Span)(nil),               // 34: waybill.wire.Span
+	(*Descriptor)(nil),         // 35: waybill.wire.Descriptor
 }
 var file_api_wire_request_proto_depIdxs = []int32{
 	7,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
@@ -2684,32 +2756,33 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	28, // 15: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
 	29, // 16: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
 	30, // 17: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
-	23, // 18: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
-	31, // 19: waybill.wire.Response.error:type_name -> waybill.v1.Error
-	32, // 20: waybill.wire.Response.routes:type_name -> waybill.wire.Route
-	6,  // 21: waybill.wire.Response.rows:type_name -> waybill.wire.Row
-	33, // 22: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
-	15, // 23: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
-	16, // 24: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
-	0,  // 25: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
-	13, // 26: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
-	14, // 27: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
-	17, // 28: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	6,  // 29: waybill.wire.Commit.results:type_name -> waybill.wire.Row
-	13, // 30: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	17, // 31: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	14, // 32: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	13, // 33: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	17, // 34: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	1,  // 35: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	2,  // 36: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	3,  // 37: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	34, // 38: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	31, // 18: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
+	23, // 19: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
+	32, // 20: waybill.wire.Response.error:type_name -> waybill.v1.Error
+	33, // 21: waybill.wire.Response.routes:type_name -> waybill.wire.Route
+	6,  // 22: waybill.wire.Response.rows:type_name -> waybill.wire.Row
+	34, // 23: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	15, // 24: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
+	16, // 25: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
+	0,  // 26: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
+	13, // 27: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
+	14, // 28: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
+	17, // 29: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
+	6,  // 30: waybill.wire.Commit.results:type_name -> waybill.wire.Row
+	13, // 31: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	17, // 32: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	14, // 33: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	13, // 34: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	17, // 35: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	1,  // 36: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	2,  // 37: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	3,  // 38: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	35, // 39: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }
@@ -2724,7 +2797,7 @@ func file_api_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_request_proto_rawDesc), len(file_api_wire_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

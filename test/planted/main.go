@@ -57,4 +57,4 @@ func main() {
 	}
 }
 
-func allBugs() []bug { return slices.Concat(leaseBugs, txnBugs, importBugs, chainBugs) }
+func allBugs() []bug { return slices.Concat(leaseBugs, txnBugs, outcomeBugs, importBugs, chainBugs) }

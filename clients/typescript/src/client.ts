@@ -35,7 +35,10 @@ export interface Result {
   counters: bigint[];
 }
 
-export type Outcome = { state: "committed"; timestamp: Timestamp } | { state: "aborted" | "not_committed" };
+export type Outcome =
+  | { state: "committed"; timestamp: Timestamp }
+  | { state: "aborted" }
+  | { state: "not_committed" | "unknown"; known_since?: Timestamp };
 
 /** A client for one cluster. Calls fail over between its nodes until their time is up. */
 export class Client {

@@ -172,7 +172,7 @@ func Check(m *chainpb.Manifest) error {
 	switch {
 	case m.Start > m.End || m.End >= hlc.Max:
 		return damaged("has impossible times")
-	case len(scope) == 0 || len(Minus(scope, span.Set{keys.Users})) > 0 || len(Minus(introduced, scope)) > 0:
+	case len(scope) == 0 || len(Minus(scope, span.Set{keys.BackedUp})) > 0 || len(Minus(introduced, scope)) > 0:
 		return damaged("has an impossible scope")
 	case (m.Link == 0 || len(m.Replaces) > 0) && (len(m.Parent) > 0 || len(Minus(scope, introduced)) > 0):
 		return damaged("is not a full backup")

@@ -17,10 +17,10 @@ import (
 // Latest stands for the end of the newest link. It is no timestamp, however far ahead.
 const Latest hlc.Timestamp = math.MaxUint64
 
-// wanted returns the keys that a caller means. Naming none means all that the chain has come to hold.
+// wanted returns the keys that a caller means. Naming none means all users' keys that the chain has come to hold.
 func (c Chain) wanted(want span.Set) span.Set {
 	if want == nil && len(c.Links) > 0 {
-		return chainpb.Set(c.Last().Scope)
+		return UsersOf(chainpb.Set(c.Last().Scope))
 	}
 	return want
 }
@@ -86,6 +86,7 @@ func (c Chain) plan(run Run, asOf hlc.Timestamp, want span.Set) *chainpb.Plan {
 	last, steps := c.link(run.Last), c.route(run, asOf)
 	p := &chainpb.Plan{
 		AsOf: asOf, Spans: chainpb.Spans(want), Ledger: last.Ledger, Chain: c.Number, Link: last.Hash, Layers: c.layers(steps, want),
+		Cluster: last.Cluster, OwnIdsFrom: last.OwnIdsFrom,
 	}
 	if len(steps) < c.held(run).Len() {
 		c.Merged = nil

@@ -32,7 +32,7 @@ func (l Link) Public(pathOf func(name string) string) *api.BackupLink {
 
 func bare(spans []*chainpb.Span) []*api.BackupSpan {
 	var public []*api.BackupSpan
-	for _, s := range chainpb.Set(spans) {
+	for _, s := range UsersOf(chainpb.Set(spans)) {
 		public = append(public, &api.BackupSpan{From: keys.Bare(s.Start), To: keys.Bare(s.End)})
 	}
 	return public

@@ -45,8 +45,15 @@ func endingAfter(set span.Set, key []byte) int {
 	return sort.Search(len(set), func(i int) bool { return bytes.Compare(set[i].End, key) > 0 })
 }
 
-// Describe writes a set of users' keys for a message.
+// UsersOf leaves the outcomes under callers' own IDs out of a scope.
+func UsersOf(set span.Set) span.Set { return Minus(set, span.Set{keys.Txns}) }
+
+// Describe writes a set of keys for a message.
 func Describe(set span.Set) string {
+	if len(set) > 0 && len(UsersOf(set)) == 0 {
+		return "the outcomes of transactions"
+	}
+	set = UsersOf(set)
 	parts := make([]string, len(set))
 	for i, s := range set {
 		from, to := strconv.Quote(string(keys.Bare(s.Start))), strconv.Quote(string(keys.Bare(s.End)))

@@ -25,7 +25,7 @@ import (
 
 // What a reader accepts, whatever a file claims.
 const (
-	maxBlockBytes = 16 << 20
+	maxBlockBytes = 64 << 20
 	maxLevel      = 64
 )
 

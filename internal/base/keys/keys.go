@@ -22,11 +22,14 @@ var (
 	Directory = span.Prefix([]byte{directoryTag})
 	// Systems holds the cluster's own tables, such as members and jobs.
 	Systems = span.Prefix([]byte{systemTag})
-	// Txns anchors the outcomes of transactions that callers named themselves.
+	// Txns holds the outcomes of transactions that callers named themselves, one row each.
 	Txns = span.Prefix([]byte{txnTag})
 	// Users holds users' keys.
 	Users = span.Prefix([]byte{userTag})
 )
+
+// BackedUp is what a backup of everything holds: users' keys, and the outcomes under callers' own IDs.
+var BackedUp = span.Span{Start: Txns.Start, End: Users.End}
 
 // All is the whole key space.
 var All = span.Span{Start: Directory.Start, End: Users.End}

@@ -41,14 +41,14 @@ func (db *DB) commit(ctx context.Context, ownID string, c *wire.Commit, urgent b
 	}
 	resp, err := db.router.SendCommit(ctx, c, urgent)
 	if api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
-		return nil, &UnknownOutcome{id: shownID(ownID, c.Id), cause: err}
+		return nil, &UnknownOutcome{id: db.shownID(ownID, c.Id), cause: err}
 	}
 	return resp, err
 }
 
-func shownID(ownID string, id *wire.TxnID) string {
+func (db *DB) shownID(ownID string, id *wire.TxnID) string {
 	if ownID != "" {
 		return ownID
 	}
-	return formatID(id)
+	return formatID(id, db.router.Cluster())
 }

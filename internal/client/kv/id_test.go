@@ -14,24 +14,24 @@ import (
 var sampleID = &wire.TxnID{Anchor: keys.User([]byte("shipment/\xff")), Born: 1799109366000000001, Nonce: 42}
 
 func TestGeneratedIDHoldsAllItsParts(t *testing.T) {
-	id, err := parseID(formatID(sampleID))
+	id, _, err := parseID(formatID(sampleID, "c"))
 	require.NoError(t, err)
 	require.Equal(t, sampleID, id)
 }
 
 // A damaged ID would name a transaction that never ran, and so be reported as aborted.
 func TestDamagedIDIsRefused(t *testing.T) {
-	text := formatID(sampleID)
+	text := formatID(sampleID, "c")
 	for i := len(reservedPrefix); i < len(text); i++ {
 		for _, damaged := range []string{text[:i], text[:i] + text[i+1:], text[:i] + "z" + text[i:]} {
-			_, err := parseID(damaged)
+			_, _, err := parseID(damaged)
 			require.True(t, api.HasCode(err, api.Code_INVALID), damaged)
 		}
 	}
 }
 
 func TestOwnIDCannotPassForGenerated(t *testing.T) {
-	for _, name := range []string{formatID(sampleID), "", strings.Repeat("x", maxOwnIDBytes+1), "\xff"} {
+	for _, name := range []string{formatID(sampleID, "c"), "", strings.Repeat("x", maxOwnIDBytes+1), "\xff"} {
 		_, err := ownID(name)
 		require.True(t, api.HasCode(err, api.Code_INVALID), name)
 	}
@@ -40,11 +40,11 @@ func TestOwnIDCannotPassForGenerated(t *testing.T) {
 // The gateway sends with a node's rights, so no ID may lead it to the cluster's own keys.
 func FuzzParseID(f *testing.F) {
 	f.Add("order-17")
-	f.Add(formatID(sampleID))
-	f.Add(formatID(&wire.TxnID{Anchor: keys.System("jobs", nil), Born: 1}))
-	f.Add(formatID(&wire.TxnID{Anchor: keys.User([]byte("a"))}))
+	f.Add(formatID(sampleID, "c"))
+	f.Add(formatID(&wire.TxnID{Anchor: keys.System("jobs", nil), Born: 1}, "c"))
+	f.Add(formatID(&wire.TxnID{Anchor: keys.User([]byte("a"))}, "c"))
 	f.Fuzz(func(t *testing.T, text string) {
-		id, err := parseID(text)
+		id, _, err := parseID(text)
 		switch {
 		case err != nil:
 			require.True(t, api.HasCode(err, api.Code_INVALID), err)

@@ -27,7 +27,7 @@ func (db *DB) Exec(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, 
 		}
 		resp, err := db.commit(ctx, req.Id, c, false)
 		if err == nil {
-			return db.results(ctx, shownID(req.Id, c.Id), txn, resp)
+			return db.results(ctx, db.shownID(req.Id, c.Id), txn, resp)
 		}
 		// Stale reads stay stale, and a caller's own ID stays aborted.
 		final := api.HasCode(err, api.Code_CONFLICT) && len(txn.Reads) > 0 || api.HasCode(err, api.Code_ABORTED) && req.Id != ""

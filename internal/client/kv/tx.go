@@ -117,7 +117,7 @@ func (tx *Tx) ID() string {
 	if len(tx.writes.list) == 0 {
 		return ""
 	}
-	return formatID(tx.txnID())
+	return tx.db.shownID("", tx.txnID())
 }
 
 func (tx *Tx) txnID() *wire.TxnID {

@@ -42,6 +42,9 @@ func (r *run) write(ctx context.Context) (*chainpb.Manifest, error) {
 	if err := a.export(ctx); err != nil {
 		return nil, err
 	}
+	if err := a.noteOwnIDs(ctx, a.link); err != nil {
+		return nil, err
+	}
 	// Only now does the ledger list every import that the exports met, and every commit at or below the
 	// link's end: such a commit may be recorded after that end, but the exports waited for it (B1).
 	outcomes, err := a.Protocol.Outcomes(ctx)

@@ -186,6 +186,9 @@ func (r *run) draft(ctx context.Context, catalog chain.Catalog, now hlc.Timestam
 	if err != nil || resumes(r.saved.Draft, draft) {
 		return err
 	}
+	if err := r.includeOwnIDs(ctx, draft); err != nil {
+		return err
+	}
 	draft.Job = r.handle.ID()
 	r.saved.Draft, r.saved.Prefix = draft, uniqueName(chain.DataPrefix(draft.Job))
 	// A full link holds history before it asks how much there is (B8).

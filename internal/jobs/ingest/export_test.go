@@ -24,3 +24,7 @@ func (p *Protocol) Decide(ctx context.Context, id uint64, outcome wire.ImportEnt
 	_, err := p.ledger.decide(ctx, id, outcome, at)
 	return err
 }
+
+func (p *Protocol) Open(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting) (hlc.Timestamp, error) {
+	return p.ledger.open(ctx, id, s, rule)
+}

@@ -33,9 +33,9 @@ func spanOf(entry *wire.ImportEntry) span.Span { return span.Span{Start: entry.S
 
 func errAborted(id uint64) error { return api.Errorf(api.Code_ABORTED, "job %d was aborted", id) }
 
-// open enters an undecided import, unless it is there already.
-func (l ledger) open(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting) error {
-	_, err := l.db.Update(ctx, func(tx *kv.Tx) error {
+// open enters an undecided import, unless it is there already. It returns a time at which that was undecided.
+func (l ledger) open(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting) (hlc.Timestamp, error) {
+	return l.db.Update(ctx, func(tx *kv.Tx) error {
 		entry, err := decodeEntry(tx.Get(entryKey(id)))
 		switch {
 		case err != nil:
@@ -51,7 +51,12 @@ func (l ledger) open(ctx context.Context, id uint64, s span.Span, rule wire.Impo
 		}
 		return nil
 	})
-	return err
+}
+
+// decidedBy returns a time at or above that of an import's decision, which must have been made.
+func (l ledger) decidedBy(ctx context.Context, id uint64) (hlc.Timestamp, error) {
+	row, err := l.db.Get(ctx, entryKey(id), 0)
+	return row.GetTimestamp(), err
 }
 
 // lock marks an import as committing, unless it is decided or overlaps another that is committing. It returns

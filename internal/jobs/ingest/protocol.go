@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -83,14 +84,30 @@ func New(db *kv.DB, limits Limits) *Protocol {
 }
 
 // Begin starts an import with a rule for the keys that have live rows when it commits. Under the rule
-// RESERVE it fails with an ExistsError if the span has any. After any failure, call Abort.
+// RESERVE it fails with an ExistsError if the span has any. Outcomes under callers' own IDs
+// are always replaced. After any failure, call Abort.
 func (p *Protocol) Begin(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting) error {
-	// The ledger comes first, so that Abort knows of every range that the import may have reached.
-	if err := p.ledger.open(ctx, id, s, rule); err != nil {
-		return err
+	for {
+		// The ledger comes first, so that Abort knows of every range that the import may have reached.
+		undecidedAt, err := p.ledger.open(ctx, id, s, rule)
+		if err != nil {
+			return err
+		}
+		begin := func(part span.Span, rule wire.ImportStep_OnExisting) error {
+			_, err := p.gradually(ctx, s.Intersect(part), &wire.ImportStep{Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule, LedgerTime: undecidedAt})
+			return err
+		}
+		if err = begin(keys.Users, rule); err == nil {
+			err = begin(keys.Txns, wire.ImportStep_REPLACE)
+		}
+		// A range has forgotten some import that was decided since, so the ledger must say that it was not this one (I5).
+		if !api.HasCode(err, api.Code_CONFLICT) {
+			return err
+		}
+		if !pace.Sleep(ctx, turnPoll) {
+			return api.AsError(ctx.Err())
+		}
 	}
-	_, err := p.gradually(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule})
-	return err
 }
 
 // Committed is the outcome of an import that committed.
@@ -194,9 +211,13 @@ func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Ti
 // finish takes every range to a decided entry's outcome, and returns the entry as it then stands.
 func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire.ImportEntry, err error) {
 	id, s := entry.Id, spanOf(entry)
-	switch fence := (&wire.ImportStep{Import: id, Step: wire.ImportStep_FENCE}); {
+	decided, err := p.ledger.decidedBy(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	switch fence := (&wire.ImportStep{Import: id, Step: wire.ImportStep_FENCE, LedgerTime: decided}); {
 	case entry.Outcome == wire.ImportEntry_COMMITTED:
-		if err = p.announce(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_COMMIT, Timestamp: entry.Timestamp}); err == nil {
+		if err = p.announce(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_COMMIT, Timestamp: entry.Timestamp, LedgerTime: decided}); err == nil {
 			entry, err = p.count(ctx, entry)
 		}
 	case entry.Promising || entry.OnExisting == wire.ImportStep_RESERVE:

@@ -54,7 +54,11 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		result.Timestamp = committed.At
+		if result.Timestamp = committed.At; run.restoresOwnIDs() {
+			if err := run.dropLaterOutcomes(ctx, committed.At); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return result.MarshalVT()
 }
@@ -104,6 +108,9 @@ func (r *run) ingest(ctx context.Context) error {
 	if err := r.reserve(ctx, sections); err != nil {
 		return err
 	}
+	if err := r.admitUnknown(ctx, plan); err != nil {
+		return err
+	}
 	if err := r.mergeAll(ctx, store, plan, sections); err != nil {
 		return err
 	}
@@ -147,6 +154,9 @@ func (r *run) plan(ctx context.Context, catalog chain.Catalog) (*chainpb.Plan, e
 		asOf, want = r.saved.AsOf, chainpb.Set(r.saved.Spans)
 	}
 	plan, err := catalog.Plan(asOf, want)
+	if err == nil && !r.planned() {
+		plan, err = r.withOwnIDs(catalog, plan)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -172,7 +182,7 @@ func (r *run) save(ctx context.Context, checkpoint *wire.RestoreCheckpoint) erro
 func (r *run) reserve(ctx context.Context, sections []archive.Unit) error {
 	into := target(chain.Hull(chainpb.Set(r.saved.Spans)), r.req.IntoPrefix)
 	// Begin is the check that counts. This one keeps a restore that will be refused from splitting anything.
-	for row, err := range r.DB.Scan(ctx, into, kv.ScanOptions{Limit: 1}) {
+	for row, err := range r.DB.Scan(ctx, into.Intersect(keys.Users), kv.ScanOptions{Limit: 1}) {
 		if err != nil {
 			return err
 		}

@@ -34,7 +34,7 @@ func (s *Service) RestoreUnit(ctx context.Context, req *wire.RestoreUnitRequest)
 	return sum, cmp.Or(err, closeErr)
 }
 
-// copyRows gives add each row of a unit under its new key, and returns their fingerprint.
+// copyRows gives add each row of a unit under its new key, and returns the fingerprint of users' rows.
 func copyRows(ctx context.Context, store blob.Store, req *wire.RestoreUnitRequest, add func(key, value []byte) error) (*wire.RestoreSum, error) {
 	var sum fingerprint.Sum
 	key := keys.User(req.IntoPrefix)
@@ -42,6 +42,12 @@ func copyRows(ctx context.Context, store blob.Store, req *wire.RestoreUnitReques
 	for e, err := range archive.State(ctx, store, req.Plan) {
 		if err != nil {
 			return nil, err
+		}
+		if keys.Txns.Contains(e.Key) {
+			if err := add(e.Key, e.Value); err != nil {
+				return nil, err
+			}
+			continue
 		}
 		if key = append(key[:prefixEnd], keys.Bare(e.Key)...); len(keys.Bare(key)) > api.MaxKeyBytes {
 			return nil, api.Errorf(api.Code_INVALID, "with the prefix, the key %.60q has %d bytes, and the limit is %d: use a shorter prefix",
@@ -65,6 +71,9 @@ func decodeSum(s *wire.RestoreSum) fingerprint.Sum {
 
 // target returns where the keys of s land with a prefix before them.
 func target(s span.Span, prefix []byte) span.Span {
+	if len(prefix) == 0 {
+		return s
+	}
 	all := span.Prefix(keys.User(prefix))
 	moved := span.Span{Start: slices.Concat(all.Start, keys.Bare(s.Start)), End: slices.Concat(all.Start, keys.Bare(s.End))}
 	if bytes.Equal(s.End, keys.Users.End) {

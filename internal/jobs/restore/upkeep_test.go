@@ -65,6 +65,7 @@ func TestHistoryIsHeldFromBeforeTheFirstExportUntilRelease(t *testing.T) {
 
 func TestAdoptedBackupKeepsItsTimesAndExportsOnlyTheRest(t *testing.T) {
 	c := seeded(t, 3, func(cfg *server.Config) { cfg.Limits.Backup.SaveEvery = time.Nanosecond })
+	c.exec(waybill.NewTxn().WithID("own").Get([]byte("any"))) // so that the export of the outcomes stores an object too
 	saved := c.gate(2, func(call blobtest.Call) bool {
 		return call.Op == blobtest.OpPut && !call.Applied && (strings.Contains(call.Name, "progress") || strings.Contains(call.Name, "index"))
 	})

@@ -154,7 +154,11 @@ func (s *service) httpTxnStatus(w http.ResponseWriter, r *http.Request) error {
 	}
 	resp, err := s.TxnStatus(r.Context(), req)
 	if err == nil {
-		reply(w, http.StatusOK, apijson.Outcome(strings.ToLower(resp.State.String()), resp.Timestamp))
+		outcome := apijson.Outcome(strings.ToLower(resp.State.String()), resp.Timestamp)
+		if resp.KnownSince != 0 {
+			outcome = outcome.Time("known_since", resp.KnownSince)
+		}
+		reply(w, http.StatusOK, outcome)
 	}
 	return err
 }

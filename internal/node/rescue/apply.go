@@ -119,7 +119,7 @@ func (s share) takeOver(_ context.Context, change Change) error {
 		if change.Store != self {
 			return nil
 		}
-		return replica.CommitLocals(engine, replica.Locals(command.NewMachine(&command.State{Oldest: s.now, Range: &wire.Descriptor{
+		return replica.CommitLocals(engine, replica.Locals(command.NewMachine(&command.State{Oldest: s.now, KnownFrom: s.now, Range: &wire.Descriptor{
 			Id: change.ID, Start: change.Span.Start, End: change.Span.End, Generation: s.generation, Pinned: true,
 			Replicas: []*wire.Replica{{Store: self, Serial: 1}}, NextSerial: 2,
 		}}, s.now)))
@@ -141,6 +141,7 @@ func (s share) takeOver(_ context.Context, change Change) error {
 		imp.Stamp(change.Span, m.Progress.Floor)
 	})
 	m.State.Merge, m.State.FrozenFor = nil, 0
+	m.State.KnownFrom = m.Progress.Floor // X7: outcomes may be among the writes that it never got.
 	d := m.State.Range
 	d.Replicas = []*wire.Replica{{Store: self, Serial: change.serial()}}
 	d.Generation, d.NextSerial = s.generation, d.NextSerial+skipped

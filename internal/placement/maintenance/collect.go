@@ -44,7 +44,7 @@ func (c cutoff) due(u *usage) hlc.Timestamp {
 	if !u.Held || h.Written <= h.Collected {
 		return 0
 	}
-	if !keys.Users.Contains(u.desc().Start) {
+	if !keys.BackedUp.Contains(u.desc().Start) {
 		history = min(history, systemHistory)
 	}
 	oldest := c.now - min(c.now, hlc.Timestamp(history))

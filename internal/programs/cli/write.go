@@ -188,10 +188,13 @@ func txnStatusCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "status ID",
 		Short: "Tell what became of a transaction",
-		Long: `Print a transaction's state: committed, aborted, or not_committed.
+		Long: `Print a transaction's state: committed, aborted, not_committed or unknown.
 
-Only an ID of your own can be not_committed, and it may then still commit. If Waybill made the ID,
-asking aborts a transaction that has not committed, so that the answer is final.`,
+Only an ID of your own can be not_committed, and it may then still commit. It is unknown instead if the
+cluster lacks some of the last day's outcomes, as after a partial restore.
+
+If Waybill made the ID, asking aborts a transaction that has not committed, so that the answer is final.
+If its outcome has expired or was lost, the command fails with too_old.`,
 		Example: "  waybill txn status load-1",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.request(func(ctx context.Context, db *waybill.DB, args []string) error {
@@ -201,6 +204,9 @@ asking aborts a transaction that has not committed, so that the answer is final.
 			}
 			if outcome.State == waybill.TxnCommitted {
 				return a.print(outcome, "committed at %s", showTime(outcome.Timestamp))
+			}
+			if outcome.KnownSince != 0 {
+				return a.print(outcome, "%s: it has not committed since %s, and earlier outcomes are not known", outcome.State, showTime(outcome.KnownSince))
 			}
 			return a.print(outcome, "%s", outcome.State)
 		}),

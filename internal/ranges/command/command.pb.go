@@ -103,9 +103,13 @@ type State struct {
 	// Like Progress.born, for the outcomes that came with the range's keys in a split or merge.
 	Born uint64 `protobuf:"fixed64,9,opt,name=born,proto3" json:"born,omitempty"`
 	// In key order, the keys that can be read before oldest, because they had more history when they merged.
-	Deeper        []*Depth `protobuf:"bytes,10,rep,name=deeper,proto3" json:"deeper,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deeper []*Depth `protobuf:"bytes,10,rep,name=deeper,proto3" json:"deeper,omitempty"`
+	// Outcomes of transactions up to this time may be missing, because the range was recovered or restored.
+	KnownFrom uint64 `protobuf:"fixed64,30,opt,name=known_from,json=knownFrom,proto3" json:"known_from,omitempty"`
+	// At or above Import.decided of every import that the range has forgotten.
+	ImportsForgotten uint64 `protobuf:"fixed64,31,opt,name=imports_forgotten,json=importsForgotten,proto3" json:"imports_forgotten,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -206,6 +210,20 @@ func (x *State) GetDeeper() []*Depth {
 		return x.Deeper
 	}
 	return nil
+}
+
+func (x *State) GetKnownFrom() uint64 {
+	if x != nil {
+		return x.KnownFrom
+	}
+	return 0
+}
+
+func (x *State) GetImportsForgotten() uint64 {
+	if x != nil {
+		return x.ImportsForgotten
+	}
+	return 0
 }
 
 // Depth is the earliest timestamp at which some keys can be read.
@@ -333,7 +351,9 @@ type Import struct {
 	Opened uint64 `protobuf:"fixed64,8,opt,name=opened,proto3" json:"opened,omitempty"`
 	Closed uint64 `protobuf:"fixed64,9,opt,name=closed,proto3" json:"closed,omitempty"`
 	// When the range learnt of the commit, which may be well after the commit timestamp.
-	Learnt        uint64 `protobuf:"fixed64,10,opt,name=learnt,proto3" json:"learnt,omitempty"`
+	Learnt uint64 `protobuf:"fixed64,10,opt,name=learnt,proto3" json:"learnt,omitempty"`
+	// The ImportStep.ledger_time of the step that brought the outcome.
+	Decided       uint64 `protobuf:"fixed64,11,opt,name=decided,proto3" json:"decided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +454,13 @@ func (x *Import) GetClosed() uint64 {
 func (x *Import) GetLearnt() uint64 {
 	if x != nil {
 		return x.Learnt
+	}
+	return 0
+}
+
+func (x *Import) GetDecided() uint64 {
+	if x != nil {
+		return x.Decided
 	}
 	return 0
 }
@@ -1226,7 +1253,7 @@ var File_internal_ranges_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xe3\x02\n" +
+	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xaf\x03\n" +
 	"\x05State\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\x12\x18\n" +
@@ -1239,13 +1266,16 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\tcollected\x18\b \x01(\x06R\tcollected\x12\x12\n" +
 	"\x04born\x18\t \x01(\x06R\x04born\x12.\n" +
 	"\x06deeper\x18\n" +
-	" \x03(\v2\x16.waybill.command.DepthR\x06deeper\"G\n" +
+	" \x03(\v2\x16.waybill.command.DepthR\x06deeper\x12\x1d\n" +
+	"\n" +
+	"known_from\x18\x1e \x01(\x06R\tknownFrom\x12+\n" +
+	"\x11imports_forgotten\x18\x1f \x01(\x06R\x10importsForgotten\"G\n" +
 	"\x05Depth\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\"Q\n" +
 	"\x05Merge\x12.\n" +
 	"\x05right\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05right\x12\x18\n" +
-	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xb3\x03\n" +
+	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xcd\x03\n" +
 	"\x06Import\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.waybill.command.Import.PhaseR\x05phase\x12(\n" +
@@ -1258,7 +1288,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x06opened\x18\b \x01(\x06R\x06opened\x12\x16\n" +
 	"\x06closed\x18\t \x01(\x06R\x06closed\x12\x16\n" +
 	"\x06learnt\x18\n" +
-	" \x01(\x06R\x06learnt\"F\n" +
+	" \x01(\x06R\x06learnt\x12\x18\n" +
+	"\adecided\x18\v \x01(\x06R\adecided\"F\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +

@@ -104,6 +104,28 @@ func (s *State) Committed(id uint64) hlc.Timestamp {
 	return 0
 }
 
+// Restored returns when a restore last committed among keys that include this one, or zero.
+func (s *State) Restored(key []byte) (at hlc.Timestamp) {
+	for _, imp := range s.Imports {
+		if imp.Reserves() && imp.Phase == Import_COMMITTED && imp.overlaps(key, nil) {
+			at = max(at, imp.Timestamp)
+		}
+	}
+	return at
+}
+
+// Forget drops the decided imports that match. One time stands in for them from then on: a step that began
+// while any of them was undecided carries an earlier one (I5).
+func (s *State) Forget(match func(*Import) bool) {
+	s.Imports = slices.DeleteFunc(s.Imports, func(imp *Import) bool {
+		if imp.Undecided() || !match(imp) {
+			return false
+		}
+		s.ImportsForgotten = max(s.ImportsForgotten, imp.Decided, imp.Timestamp)
+		return true
+	})
+}
+
 // Undecided returns an import with no outcome yet that covers a key of [start, end) and matches, or nil.
 // An empty end means the one key at start.
 func (s *State) Undecided(start, end []byte, match func(*Import) bool) *Import {
@@ -243,6 +265,7 @@ func (imp *Import) absorb(theirs *Import) {
 	imp.Stamped = spansOf(append(setOf(imp.Stamped), setOf(theirs.Stamped)...))
 	imp.Timestamp, imp.Cleared = max(imp.Timestamp, theirs.Timestamp), max(imp.Cleared, theirs.Cleared)
 	imp.Opened, imp.Learnt = min(imp.Opened, theirs.Opened), max(imp.Learnt, theirs.Learnt)
+	imp.Decided = max(imp.Decided, theirs.Decided)
 }
 
 func (imp *Import) overlaps(start, end []byte) bool {

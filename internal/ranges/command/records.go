@@ -19,7 +19,7 @@ func Encode(m interface{ MarshalVT() ([]byte, error) }) []byte {
 
 // The kinds of records.
 const (
-	// NamedKind holds the Outcome of each transaction that has a caller's own ID.
+	// NamedKind names the Outcome under a caller's own ID. The first release stored it so; now it is the anchor's row.
 	NamedKind uint32 = iota
 	// PartKind holds each prepared Part.
 	PartKind

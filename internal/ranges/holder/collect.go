@@ -2,7 +2,6 @@ package holder
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -78,7 +77,7 @@ func (h *Holder) collect(c *Call) Wait {
 func withOldest(state *command.State, oldest hlc.Timestamp) *command.State {
 	next := state.CloneVT()
 	next.Oldest, next.Deeper = oldest, nil
-	next.Imports = slices.DeleteFunc(next.Imports, func(imp *command.Import) bool {
+	next.Forget(func(imp *command.Import) bool {
 		return imp.Phase == command.Import_FENCED && len(imp.Spans) == 0 && max(imp.Timestamp, imp.Cleared) < oldest
 	})
 	return next

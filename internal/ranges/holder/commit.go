@@ -17,9 +17,10 @@ var (
 )
 
 var (
-	errBarred    = api.Errorf(api.Code_ABORTED, "the transaction was given up before it committed")
-	errTooOld    = api.Errorf(api.Code_TOO_OLD, "the transaction is too old for its outcome to be known")
-	errElsewhere = api.Errorf(api.Code_CONDITION_FAILED, "a condition of the transaction is not met")
+	errBarred       = api.Errorf(api.Code_ABORTED, "the transaction was given up before it committed")
+	errTooOld       = api.Errorf(api.Code_TOO_OLD, "the transaction is too old for its outcome to be known")
+	errNotCommitted = api.Errorf(api.Code_NOT_FOUND, "the transaction has not committed")
+	errElsewhere    = api.Errorf(api.Code_CONDITION_FAILED, "a condition of the transaction is not met")
 )
 
 // commit decides a transaction, in one log entry that also stores its outcome (X4).
@@ -41,6 +42,9 @@ func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) (v verdict) {
 		if in := h.intents.Deciding(req.Id); in != nil {
 			return waitFor(Until(in.Gone()))
+		}
+		if h.awaitsOwnID(c, req.Id) {
+			return waitFor(soon)
 		}
 		if v = h.adopt(req.MinTimestamp); v.stops() {
 			return v
@@ -81,6 +85,9 @@ func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 
 // store proposes a command that holds an outcome of a transaction, or of one attempt of it.
 func (h *Holder) store(c *Call, id *wire.TxnID, cmd *command.Command, response *wire.Response) verdict {
+	if err := outcomeToRow(id, cmd); err != nil {
+		return refuse(err)
+	}
 	cmd.Fresh, cmd.Born = true, id.Born
 	h.births.Add(id)
 	in := &txn.Intent{Timestamp: cmd.Timestamp, Writes: cmd.Writes, Decides: id}
@@ -121,6 +128,9 @@ func (h *Holder) earlierAnswer(state *command.State, req *wire.Commit, unseen bo
 
 // txnOutcome returns how a transaction ended, or nil if it can still commit.
 func (h *Holder) txnOutcome(id *wire.TxnID) (*command.Outcome, error) {
+	if isOwn(id) {
+		return h.ownOutcome(id)
+	}
 	outcome, err := h.readOutcome(command.OutcomeRecord(id))
 	// The horizon is raised before outcomes are dropped, so it is read after them.
 	if outcome == nil && err == nil && id.Born != 0 && id.Born < h.env.Horizon.Load() {
@@ -175,6 +185,9 @@ func (h *Holder) findOrBar(c *Call) verdict {
 		if in := h.intents.Deciding(req.Id); in != nil {
 			return waitFor(Until(in.Gone()))
 		}
+		if req.Attempt == nil && h.awaitsOwnID(c, req.Id) {
+			return waitFor(soon)
+		}
 		r = h.begin(c.Request, 0)
 		return verdict{}
 	}); v.stops() {
@@ -194,13 +207,15 @@ func (h *Holder) findOrBar(c *Call) verdict {
 		case h.version.Load() != r.version:
 			return waitFor(again)
 		case err != nil:
-			return refuse(err)
+			return refuse(h.withKnown(err, req.Id, now))
 		case outcome == nil && !req.Bar:
-			return refuse(api.Errorf(api.Code_NOT_FOUND, "the transaction has not committed"))
+			return refuse(h.withKnown(errNotCommitted, req.Id, now))
 		case outcome == nil:
-			return h.storeRefusal(c, req.Id, record, &command.Outcome{Timestamp: h.mark.Next(now), Refusal: errBarred})
+			bar := record.With(&command.Outcome{Timestamp: h.mark.Next(now), Refusal: errBarred})
+			cmd := &command.Command{Timestamp: h.mark.Next(now), Records: []*command.Record{bar}}
+			return h.store(c, req.Id, cmd, wire.Failure(h.withKnown(errBarred, req.Id, now)))
 		case outcome.Refusal != nil:
-			return refuse(outcome.Refusal)
+			return refuse(h.withKnown(outcome.Refusal, req.Id, now))
 		}
 		return respond(&wire.Response{Timestamp: outcome.Timestamp})
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
@@ -19,8 +21,6 @@ import (
 var recordsExpired = probe.New("outcome_records_expired")
 
 const (
-	// namedTime is how long the outcome under a caller's own ID is kept, beyond that under a generated one.
-	namedTime = 24 * time.Hour
 	// expiryPage is how many records one command removes.
 	expiryPage = 2000
 	// resolveTime is how long a page's parts may take to answer.
@@ -48,10 +48,46 @@ func (h *Holder) Expire(ctx context.Context, ask Ask, horizon hlc.Timestamp) err
 				return err
 			}
 			settled := resolveParts(ctx, ask, page)
-			if err := h.forget(ctx, settled, horizon); err != nil {
+			if len(settled) == 0 {
+				break
+			}
+			if err := h.forget(ctx, settled[0].Key, settled, horizon); err != nil {
 				return err
 			}
 			full = len(settled) == expiryPage
+		}
+	}
+	return h.expireOwnIDs(ctx, ask, horizon)
+}
+
+// expireOwnIDs deletes the rows of old outcomes as a transaction would, so that backups see them go. A restored
+// row's age counts from its restore.
+func (h *Holder) expireOwnIDs(ctx context.Context, ask Ask, horizon hlc.Timestamp) error {
+	h.mu.Lock()
+	rest := h.state.Range.Span().Intersect(keys.Txns)
+	h.mu.Unlock()
+	for len(rest.Start) > 0 && !rest.Empty() {
+		page, err := ask(ctx, &wire.Request{Key: rest.Start, End: rest.End, Scan: &wire.Scan{Limit: expiryPage}})
+		if err != nil {
+			return err
+		}
+		rest.Start = page.Resume
+		removal := &wire.Txn{ReadTimestamp: page.Timestamp}
+		for _, row := range page.Rows {
+			if hlc.Add(row.Timestamp, wire.OwnIDTime) < horizon {
+				removal.Reads = append(removal.Reads, &wire.Span{Start: row.Key})
+				removal.Writes = append(removal.Writes, &wire.Write{Key: row.Key, Kind: wire.Write_DELETE})
+			}
+		}
+		if len(removal.Writes) == 0 {
+			continue
+		}
+		id := &wire.TxnID{Anchor: removal.Writes[0].Key, Born: h.env.Clock.Now(), Nonce: rand.Uint64()}
+		if err := h.forget(ctx, id.Anchor, nil, horizon); err != nil {
+			return err
+		}
+		if _, err := ask(ctx, &wire.Request{Key: id.Anchor, Commit: &wire.Commit{Id: id, Txn: removal}}); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -59,9 +95,9 @@ func (h *Holder) Expire(ctx context.Context, ask Ask, horizon hlc.Timestamp) err
 
 func (h *Holder) listExpired(kind uint32, horizon hlc.Timestamp) (page []expired, err error) {
 	h.mu.Lock()
-	keys := h.state.Range.Span()
+	bounds := h.state.Range.Span()
 	h.mu.Unlock()
-	err = h.env.Engine.Records(kind, keys, func(key, id, value []byte) error {
+	err = h.env.Engine.Records(kind, bounds, func(key, id, value []byte) error {
 		if born, _ := command.ParseRecordID(id); born >= horizon {
 			return nil
 		}
@@ -69,7 +105,7 @@ func (h *Holder) listExpired(kind uint32, horizon hlc.Timestamp) (page []expired
 		if err := outcome.UnmarshalVT(value); err != nil {
 			return err
 		}
-		if kind == command.AttemptKind || hlc.Add(outcome.Timestamp, namedTime) < horizon {
+		if kind == command.AttemptKind || hlc.Add(outcome.Timestamp, wire.OwnIDTime) < horizon {
 			page = append(page, expired{&command.Record{Kind: kind, Key: bytes.Clone(key), Id: bytes.Clone(id)}, outcome})
 		}
 		if len(page) == expiryPage {
@@ -109,13 +145,10 @@ func resolveParts(ctx context.Context, ask Ask, page []expired) (settled []*comm
 	return settled
 }
 
-// forget removes records, once the range refuses every attempt as old as theirs.
-func (h *Holder) forget(ctx context.Context, names []*command.Record, horizon hlc.Timestamp) error {
-	if len(names) == 0 {
-		return nil
-	}
+// forget removes records, once the range that holds key refuses every attempt as old as theirs.
+func (h *Holder) forget(ctx context.Context, key []byte, names []*command.Record, horizon hlc.Timestamp) error {
 	responses := make(chan *wire.Response, 1)
-	c := &Call{Request: &wire.Request{Key: names[0].Key}, Done: func(r *wire.Response) { responses <- r }}
+	c := &Call{Request: &wire.Request{Key: key}, Done: func(r *wire.Response) { responses <- r }}
 	remove := func(c *Call, _ hlc.Timestamp) verdict {
 		if h.state.Horizon < horizon {
 			state := h.state.CloneVT()

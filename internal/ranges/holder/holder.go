@@ -141,6 +141,8 @@ func (h *Holder) serve(c *Call) Wait {
 		return h.locked(c, h.mergeStep)
 	case req.Collect != nil:
 		return h.collect(c)
+	case req.OwnIds != nil:
+		return h.ownIDs(c)
 	case req.Describe != nil:
 		return h.locked(c, func(*Call, hlc.Timestamp) verdict { return h.describe() })
 	default:

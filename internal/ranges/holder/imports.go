@@ -18,6 +18,7 @@ import (
 
 var (
 	stepFenced    = probe.New("import_step_met_fence")
+	beganLate     = probe.New("import_began_after_one_was_forgotten")
 	importMadeWay = probe.New("import_made_way_for_part")
 )
 
@@ -88,6 +89,10 @@ func (h *Holder) makeWay(imp *command.Import) verdict {
 
 // openImport adds s to the keys that the range knows an import to cover.
 func (h *Holder) openImport(step *wire.ImportStep, s span.Span, now hlc.Timestamp) verdict {
+	if forgotten := h.state.ImportsForgotten; forgotten != 0 && step.LedgerTime <= forgotten && h.state.Import(step.Import) == nil {
+		beganLate.Hit()
+		return refuse(api.Errorf(api.Code_CONFLICT, "job %d may have been decided since it asked to begin", step.Import))
+	}
 	if other := h.state.Undecided(s.Start, s.End, func(other *command.Import) bool {
 		return other.Id != step.Import && (other.Reserves() || step.OnExisting == wire.ImportStep_RESERVE)
 	}); other != nil {
@@ -295,7 +300,7 @@ func (h *Holder) commitImport(c *Call, now hlc.Timestamp) verdict {
 	learnt := max(h.mark.Next(now), step.Timestamp)
 	return h.change(&command.Command{Timestamp: learnt, State: h.state.WithImport(step.Import, func(imp *command.Import) {
 		imp.Enter(command.Import_COMMITTED, step.Timestamp)
-		imp.Learnt = learnt
+		imp.Learnt, imp.Decided = learnt, step.LedgerTime
 	})})
 }
 
@@ -308,6 +313,10 @@ func (h *Holder) fenceImport(c *Call, now hlc.Timestamp) verdict {
 	case command.Import_COMMITTED:
 		return outOfStep(step, imp)
 	default:
-		return h.enterPhase(step.Import, command.Import_FENCED, h.mark.Next(now))
+		ts := h.mark.Next(now)
+		return h.change(&command.Command{Timestamp: ts, State: h.state.WithImport(step.Import, func(imp *command.Import) {
+			imp.Enter(command.Import_FENCED, ts)
+			imp.Decided = step.LedgerTime
+		})})
 	}
 }

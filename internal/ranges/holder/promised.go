@@ -72,7 +72,9 @@ func (h *Holder) meetsRow(req *wire.Request, state *command.State) (bool, error)
 		if err != nil {
 			return false, err
 		}
-		spans = touched(plan)
+		if spans = touched(plan); req.Commit != nil && isOwn(req.Commit.Id) {
+			spans = append(spans, req.Span())
+		}
 	}
 	for _, imp := range state.Imports {
 		if !imp.Promised() {

@@ -1,0 +1,4 @@
+package route
+
+// Cluster returns the ID of the cluster that the router talks to.
+func (r *Router) Cluster() string { return r.cluster }

@@ -1,0 +1,46 @@
+package backup
+
+import (
+	"context"
+
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// includeOwnIDs adds the outcomes under callers' own IDs to a draft that has all users' keys (X6). A chain that
+// has lacked them gets them with the first link whose start the cluster can still read them at.
+func (r *run) includeOwnIDs(ctx context.Context, draft *chainpb.Manifest) error {
+	scope, ids := chainpb.Set(draft.Scope), span.Set{keys.Txns}
+	if len(scope.Gaps(keys.Users)) > 0 || chain.Overlaps(scope, keys.Txns) {
+		return nil
+	}
+	if draft.Link > 0 {
+		oldest, err := r.highestOfOwnIDs(ctx, &wire.Request{Observe: &wire.Observe{}}, (*wire.Response).GetOldest)
+		if err != nil || oldest > draft.Start {
+			return err
+		}
+	}
+	draft.Scope, draft.Introduced = chainpb.Spans(chain.Union(scope, ids)), chainpb.Spans(chain.Union(chainpb.Set(draft.Introduced), ids))
+	return nil
+}
+
+// noteOwnIDs records from when a link has every such outcome. That time only rises, so it is asked for last.
+func (r *run) noteOwnIDs(ctx context.Context, link *chainpb.Manifest) (err error) {
+	if chain.Overlaps(chainpb.Set(link.Scope), keys.Txns) {
+		link.OwnIdsFrom, err = r.highestOfOwnIDs(ctx, &wire.Request{OwnIds: &wire.OwnIDs{}}, (*wire.Response).GetTimestamp)
+	}
+	return err
+}
+
+func (r *run) highestOfOwnIDs(ctx context.Context, req *wire.Request, of func(*wire.Response) hlc.Timestamp) (highest hlc.Timestamp, err error) {
+	err = r.DB.Router().Each(ctx, keys.Txns, observeAtOnce, func(span.Span) *wire.Request { return req.CloneVT() },
+		func(_ span.Span, resp *wire.Response) error {
+			highest = max(highest, of(resp))
+			return nil
+		})
+	return highest, err
+}

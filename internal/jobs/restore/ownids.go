@@ -1,0 +1,85 @@
+package restore
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
+)
+
+// dropAtOnce is how many outcomes one transaction removes.
+const dropAtOnce = 1000
+
+// withOwnIDs widens a plan for all keys, in their own places, to the outcomes under callers' own IDs (X6). Any
+// other restore leaves those out: a repeat must not count as done where its writes may be missing.
+func (r *run) withOwnIDs(catalog chain.Catalog, plan *chainpb.Plan) (*chainpb.Plan, error) {
+	if len(r.req.IntoPrefix) > 0 || len(chainpb.Set(plan.Spans).Gaps(keys.Users)) > 0 {
+		return plan, nil
+	}
+	wider, err := catalog.Plan(plan.AsOf, span.Set{keys.BackedUp})
+	if api.HasCode(err, api.Code_NOT_COVERED) {
+		return plan, nil
+	}
+	return wider, err
+}
+
+func (r *run) restoresOwnIDs() bool { return chain.Overlaps(chainpb.Set(r.saved.Spans), keys.Txns) }
+
+// admitUnknown tells the cluster up to when own IDs may have outcomes that it will not get (X7).
+func (r *run) admitUnknown(ctx context.Context, plan *chainpb.Plan) error {
+	if r.req.DryRun {
+		return nil
+	}
+	until, router := min(plan.OwnIdsFrom, plan.AsOf), r.DB.Router()
+	if !r.restoresOwnIDs() {
+		if plan.Cluster == router.Node().Cluster {
+			return nil // The cluster still has its own outcomes.
+		}
+		until = plan.AsOf
+	}
+	return router.Each(ctx, keys.Txns, 1, func(span.Span) *wire.Request {
+		return &wire.Request{OwnIds: &wire.OwnIDs{UnknownUntil: until}}
+	}, func(span.Span, *wire.Response) error { return nil })
+}
+
+// dropLaterOutcomes removes the outcomes that the cluster had before a restore of everything committed, and that
+// the restore did not replace. Their writes are gone, so their repeats must apply.
+func (r *run) dropLaterOutcomes(ctx context.Context, committed hlc.Timestamp) error {
+	var stale [][]byte
+	for row, err := range r.DB.Scan(ctx, keys.Txns, kv.ScanOptions{}) {
+		if err == nil && row.Timestamp < committed {
+			stale = append(stale, bytes.Clone(row.Key))
+		}
+		if err == nil && len(stale) == dropAtOnce {
+			stale, err = nil, r.drop(ctx, stale, committed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.drop(ctx, stale, committed)
+}
+
+// drop spares an outcome that has been stored anew meanwhile.
+func (r *run) drop(ctx context.Context, anchors [][]byte, before hlc.Timestamp) error {
+	_, err := r.DB.Update(ctx, func(tx *kv.Tx) error {
+		for _, anchor := range anchors {
+			row, err := tx.Get(anchor)
+			if err == nil && row.Timestamp < before {
+				err = tx.Delete(anchor)
+			}
+			if err != nil && !api.HasCode(err, api.Code_NOT_FOUND) {
+				return err
+			}
+		}
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,99 @@
+package holder
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+)
+
+// maxOutcomeBytes leaves a transaction's results room for their encoding, and fits a backup's block.
+const maxOutcomeBytes = 2 * api.MaxTxnBytes
+
+// isOwn reports whether the outcome of a transaction is the row at its anchor. Such a row is a version at the
+// commit timestamp, so backups and restores carry it together with the transaction's writes (X6).
+func isOwn(id *wire.TxnID) bool {
+	return id.Born == 0 && id.Nonce == 0 && keys.Txns.Contains(id.Anchor)
+}
+
+// outcomeToRow turns the record of an own ID's outcome, if the command has one, into a write.
+func outcomeToRow(id *wire.TxnID, cmd *command.Command) error {
+	i := slices.IndexFunc(cmd.Records, func(r *command.Record) bool { return r.Kind == command.NamedKind })
+	if i < 0 || !isOwn(id) {
+		return nil
+	}
+	outcome := cmd.Records[i].Value
+	if len(outcome) > maxOutcomeBytes {
+		return api.Errorf(api.Code_INVALID, "the transaction's results take %d bytes under its ID, and the limit is 32 MiB", len(outcome))
+	}
+	cmd.Writes = append(slices.Clip(cmd.Writes), &command.Version{Key: id.Anchor, Value: outcome})
+	cmd.Records = slices.Delete(cmd.Records, i, i+1)
+	return nil
+}
+
+// ownOutcome returns the outcome in an own ID's row, or else in the record that the first release kept for it.
+func (h *Holder) ownOutcome(id *wire.TxnID) (*command.Outcome, error) {
+	h.mu.Lock()
+	state := h.state
+	h.mu.Unlock()
+	row, err := h.env.Engine.Get(id.Anchor, hlc.Max, state.Committed)
+	switch {
+	case err != nil:
+		return nil, err
+	case row.Timestamp == 0 || row.Deleted:
+		return h.readOutcome(command.OutcomeRecord(id))
+	}
+	outcome := &command.Outcome{}
+	return outcome, outcome.UnmarshalVT(row.Value)
+}
+
+// awaitsOwnID reports whether a call must stop for a restore that may be bringing its ID's outcome back (I2).
+func (h *Holder) awaitsOwnID(c *Call, id *wire.TxnID) bool {
+	return isOwn(id) && h.awaits(c, id.Anchor, nil, hlc.Max)
+}
+
+// ownIDsKnownFrom returns the time after which the range has every outcome under an own ID.
+func ownIDsKnownFrom(state *command.State) hlc.Timestamp {
+	return max(state.KnownFrom, hlc.Add(state.Horizon, -wire.OwnIDTime))
+}
+
+// withKnown adds to a Settle's refusal the times for which the lack of a commit can be trusted (X7).
+func (h *Holder) withKnown(refusal error, id *wire.TxnID, now hlc.Timestamp) error {
+	from := max(h.state.KnownFrom, h.env.Horizon.Load(), h.state.Restored(id.Anchor))
+	if id.Born == 0 {
+		from = ownIDsKnownFrom(h.state)
+		if h.state.Undecided(id.Anchor, nil, func(*command.Import) bool { return true }) != nil {
+			from = now
+		}
+	}
+	e := api.AsError(refusal).CloneVT()
+	e.Windows = []*api.Window{{Start: from, End: now}}
+	return e
+}
+
+// ownIDs says from when a backup of the range holds every outcome under an own ID, after raising that time.
+func (h *Holder) ownIDs(c *Call) Wait {
+	req := c.Request
+	var r reading
+	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) verdict {
+		if from := req.OwnIds.UnknownUntil; from > h.state.KnownFrom {
+			state := h.state.CloneVT()
+			state.KnownFrom = from
+			return h.change(&command.Command{State: state})
+		}
+		r = h.begin(req, now)
+		return verdict{}
+	}); v.stops() {
+		return c.conclude(v)
+	}
+	from := ownIDsKnownFrom(r.state)
+	err := h.env.Engine.Records(command.NamedKind, r.span, func(_, _, _ []byte) error { return errPageFull })
+	if errors.Is(err, errPageFull) {
+		from, err = r.at, nil // No export reads the first release's records, which last a day after an upgrade.
+	}
+	return h.finish(c, r, &wire.Response{Timestamp: from, Resume: resume(req, r.span, nil)}, err)
+}

@@ -1,0 +1,21 @@
+package main
+
+const restoreTests = "./internal/jobs/restore"
+
+var outcomeBugs = []bug{
+	{
+		"X6", "a restore of everything leaves out the outcomes under own IDs",
+		[]edit{{"internal/jobs/restore/ownids.go", "len(r.req.IntoPrefix) > 0 ||", "len(r.req.IntoPrefix) >= 0 ||"}},
+		restoreTests, "TestOwnIDsComeBackAsOfTheRestoredMoment",
+	},
+	{
+		"X7", "a recovered range answers for commits that it never got",
+		[]edit{{"internal/node/rescue/apply.go", "m.State.KnownFrom = m.Progress.Floor", ""}},
+		"./internal/node/rescue", "TestRecoveredRangeCallsNoLostCommitAborted",
+	},
+	{
+		"I5", "nothing stands in for a forgotten fence",
+		[]edit{{"internal/ranges/command/imports.go", "s.ImportsForgotten = max(s.ImportsForgotten, imp.Decided, imp.Timestamp)", ""}},
+		"./internal/jobs/ingest", "TestBeginIsRefusedAfterItsFenceIsForgotten",
+	},
+}
