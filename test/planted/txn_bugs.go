@@ -8,7 +8,7 @@ var txnBugs = []bug{
 	},
 	{
 		"X1", "a part does not lock what it read",
-		[]edit{{"internal/ranges/txn/table.go", "readsAny(in.Part.Reads, p.Writes) ||", ""}},
+		[]edit{{"internal/ranges/txn/intent.go", "readsAny(in.Part.Reads, p.Writes) ||", ""}},
 		storeTests, "TestPartProtectsItsReads",
 	},
 	{

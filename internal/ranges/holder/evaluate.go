@@ -49,11 +49,12 @@ func (h *Holder) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, now hlc.T
 		return evaluation{}, waitFor(soon)
 	}
 	if in := h.intents.Blocker(plan); in != nil {
+		gone := in.Gone() // The part is in the way, even of an attempt that does not wait.
 		if txn.Yields(attempt, in) {
 			attemptYielded.Hit()
 			return evaluation{}, respond(&wire.Response{Yielded: true})
 		}
-		return evaluation{}, waitFor(Until(in.Gone()))
+		return evaluation{}, waitFor(Until(gone))
 	}
 	return evaluation{
 		plan: plan, state: h.state, version: h.version.Load(), written: h.written, unapplied: h.intents.Unapplied(plan),

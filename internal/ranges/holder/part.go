@@ -19,8 +19,9 @@ var (
 	partRepeated  = probe.New("part_prepared_after_commit")
 )
 
-// How long a part may stay before its holder asks the anchor for the outcome. A transaction that
-// keeps being cut short gets more time at each attempt.
+// How long a part may be in others' way before its holder has the anchor decide it. A transaction that
+// keeps being cut short gets more time at each attempt. One that holds nobody up gets mostPatience more, since
+// its coordinator is more likely busy than dead.
 const (
 	leastPatience = 500 * time.Millisecond
 	mostPatience  = 10 * time.Second
@@ -52,7 +53,7 @@ func (h *Holder) loadParts(keys span.Span) error {
 
 func (h *Holder) abandonedParts(mono time.Duration) (errands []Errand) {
 	h.intents.Find(func(in *txn.Intent) bool {
-		if in.Durable && !in.Resolving && in.Due <= mono {
+		if in.Durable && !in.Resolving && in.Due <= mono && (in.Awaited() || in.Due+mostPatience <= mono) {
 			partAbandoned.Hit()
 			// An errand keeps trying by itself. Ten at once for each part would keep a slow anchor from ever answering.
 			age := time.Duration(max(h.env.Clock.Now(), in.Part.Vote) - in.Part.Vote)

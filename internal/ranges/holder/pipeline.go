@@ -1,8 +1,6 @@
 package holder
 
 import (
-	"slices"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
@@ -16,7 +14,7 @@ var fateUnknown = probe.New("commit_fate_unknown")
 
 // A range takes no new write while this much is on its way through the log.
 const (
-	maxWaiting      = 1024
+	maxWaiting      = 32 << 10
 	maxWaitingBytes = 32 << 20
 )
 
@@ -145,7 +143,8 @@ func (h *Holder) Applied(quorum func() lease.Quorum) (err error) {
 		return nil
 	}
 	p := log.waiting[0]
-	log.waiting, log.taken, log.bytes = slices.Delete(log.waiting, 0, 1), log.taken-1, log.bytes-p.size
+	log.waiting[0] = nil
+	log.waiting, log.taken, log.bytes = log.waiting[1:], log.taken-1, log.bytes-p.size
 	if p == log.exclusive {
 		log.exclusive, log.pause = nil, nil
 	}
@@ -154,7 +153,7 @@ func (h *Holder) Applied(quorum func() lease.Quorum) (err error) {
 	case in.Part != nil && p.command.Fresh:
 		in.Durable = true
 	default:
-		h.intents.Remove(func(other *txn.Intent) bool { return other == in })
+		h.intents.Delete(in)
 	}
 	if state := p.command.State; state != nil {
 		if p.command.Absorb != 0 && !h.stopped {

@@ -138,6 +138,16 @@ func find(writes []*command.Version, start, end []byte) *command.Version {
 	return nil
 }
 
+func isSpan(s *wire.Span) bool { return len(s.End) > 0 }
+
+// shareKey reports whether two sorted lists of writes have a key in common.
+func shareKey(a, b []*command.Version) bool {
+	if len(a) > len(b) {
+		a, b = b, a
+	}
+	return slices.ContainsFunc(a, func(w *command.Version) bool { return find(b, w.Key, nil) != nil })
+}
+
 func readsAny(reads []*wire.Span, writes []*command.Version) bool {
 	return slices.ContainsFunc(reads, func(s *wire.Span) bool { return find(writes, s.Start, s.End) != nil })
 }

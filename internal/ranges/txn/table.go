@@ -2,218 +2,210 @@ package txn
 
 import (
 	"bytes"
-	"hash/maphash"
 	"slices"
-	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/span"
-	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
-// Intent is a write that readers cannot find in the versioned data yet: a commit on its way through
-// the log, or a prepared part.
-type Intent struct {
-	// Timestamp is the commit's or, for a part, the lowest at which it can commit.
-	Timestamp hlc.Timestamp
-	Writes    []*command.Version
-	// Decides names the transaction whose outcome, or one of whose bars, comes with the commit.
-	Decides *wire.TxnID
+// maxIndexedKeys is the most keys of one intent that are worth an entry each in the table's index.
+const maxIndexedKeys = 64
 
-	Part *command.Part
-	// Durable says that the part's record has applied, and Resolving that its removal is proposed.
-	Durable, Resolving bool
-	// Due is the monotonic time at which the part counts as abandoned.
-	Due time.Duration
-
-	gone chan struct{}
+// Table holds a range's intents. Searching for a key or a transaction takes the same time however many
+// there are. Searching a span passes over them all.
+type Table struct {
+	all []*Intent
+	// byKey has each intent under the keys that it writes and, if it is a part, those that it read. The
+	// ones with many keys or with a span are in wide instead.
+	byKey index[*Intent]
+	wide  []*Intent
+	// byNonce has commits under their transaction's nonce, and parts under their attempt's.
+	byNonce index[*Intent]
 }
 
-// Gone returns a channel that is closed when the intent leaves its table.
-func (in *Intent) Gone() <-chan struct{} {
-	if in.gone == nil {
-		in.gone = make(chan struct{})
+func (in *Intent) isWide() bool {
+	reads := in.Part.GetReads()
+	return len(in.Writes)+len(reads) > maxIndexedKeys || slices.ContainsFunc(reads, isSpan)
+}
+
+func (in *Intent) eachKey(do func(hash uint64, in *Intent)) {
+	for _, w := range in.Writes {
+		do(hashOf(w.Key), in)
 	}
-	return in.gone
-}
-
-// Within reports whether all keys of a part lie in bounds.
-func (in *Intent) Within(bounds span.Span) bool {
-	return bounds.Contains(in.Part.Key) && within(bounds, in.Part.Reads, in.Writes)
-}
-
-// Holds reports whether a part locks the very keys that p reads and writes.
-func (in *Intent) Holds(p *Plan) bool {
-	return slices.EqualFunc(in.Writes, p.Writes, func(a, b *command.Version) bool { return bytes.Equal(a.Key, b.Key) }) &&
-		slices.EqualFunc(in.Part.Reads, p.Reads, func(a, b *wire.Span) bool { return a.Span().Equal(b.Span()) })
-}
-
-// Table holds a range's intents. Those that write the same key are in timestamp order.
-type Table struct{ slots []slot }
-
-// slot has enough of an intent for most searches to pass it by without a look at its keys.
-type slot struct {
-	*Intent
-	writes sieve
-	// locks has the keys of a part's reads too. It is zero until Blocker has needed it.
-	locks sieve
-	// decides is the nonce of the transaction that it decides.
-	decides uint64
-}
-
-// sieve has one bit for each of some keys. Keys that share no bit are different.
-type sieve uint64
-
-const anyKey = ^sieve(0)
-
-var sieveSeed = maphash.MakeSeed()
-
-func sieveOf(start, end []byte) sieve {
-	if len(end) > 0 {
-		return anyKey
+	for _, read := range in.Part.GetReads() {
+		do(hashOf(read.Start), in)
 	}
-	return 1 << (maphash.Bytes(sieveSeed, start) % 64)
 }
 
-func sieveOfAll(reads []*wire.Span, writes []*command.Version) (s sieve) {
-	for _, r := range reads {
-		s |= sieveOf(r.Start, r.End)
+func (in *Intent) nonce() uint64 {
+	if in.Part != nil {
+		return in.Part.Attempt.Nonce
 	}
-	for _, w := range writes {
-		s |= sieveOf(w.Key, nil)
-	}
-	return s
+	return idHash(in.Decides)
 }
 
-// Add puts in a new intent, whose written keys and Decides must not change afterwards.
+// idHash tells callers' own IDs apart too, which have no nonce.
+func idHash(id *wire.TxnID) uint64 {
+	if id.GetNonce() != 0 {
+		return id.Nonce
+	}
+	return hashOf(id.GetAnchor())
+}
+
+func sameID(a, b *wire.TxnID) bool {
+	return a != nil && a.Nonce == b.Nonce && a.Born == b.Born && bytes.Equal(a.Anchor, b.Anchor)
+}
+
+// Add puts in a new intent, whose keys, Part and Decides must not change afterwards.
 func (t *Table) Add(in *Intent) {
-	t.slots = append(t.slots, slot{Intent: in, writes: sieveOfAll(nil, in.Writes), decides: in.Decides.GetNonce()})
+	t.all = append(t.all, in)
+	in.slot = len(t.all)
+	t.byNonce.add(in.nonce(), in)
+	if in.isWide() {
+		t.wide = append(t.wide, in)
+	} else {
+		in.eachKey(t.byKey.add)
+	}
+}
+
+// Delete takes out an intent, if it is there, and wakes whoever waits for it.
+func (t *Table) Delete(in *Intent) {
+	if in.slot == 0 {
+		return
+	}
+	last := len(t.all) - 1
+	t.all[in.slot-1], t.all[last].slot = t.all[last], in.slot
+	t.all[last], in.slot = nil, 0
+	t.all = t.all[:last]
+	t.byNonce.remove(in.nonce(), in)
+	if in.isWide() {
+		t.wide = without(t.wide, in)
+	} else {
+		in.eachKey(t.byKey.remove)
+	}
+	in.gone.fire()
+}
+
+// Remove deletes the intents for which leave is true.
+func (t *Table) Remove(leave func(*Intent) bool) {
+	for _, in := range slices.Backward(t.all) {
+		if leave(in) {
+			t.Delete(in)
+		}
+	}
 }
 
 // Empty reports whether the table has no intent.
-func (t *Table) Empty() bool { return len(t.slots) == 0 }
+func (t *Table) Empty() bool { return len(t.all) == 0 }
 
-// Remove takes out the intents for which leave is true, and wakes whoever waits for them.
-func (t *Table) Remove(leave func(*Intent) bool) {
-	t.slots = slices.DeleteFunc(t.slots, func(s slot) bool {
-		if !leave(s.Intent) {
-			return false
+// Find returns an intent that matches, or nil.
+func (t *Table) Find(match func(*Intent) bool) *Intent { return first(t.all, match) }
+
+func first(intents []*Intent, match func(*Intent) bool) *Intent {
+	if i := slices.IndexFunc(intents, match); i >= 0 {
+		return intents[i]
+	}
+	return nil
+}
+
+// writers visits the intents that write in [start, end).
+func (t *Table) writers(start, end []byte, visit func(*Intent)) {
+	lists := [2][]*Intent{t.all}
+	if len(end) == 0 {
+		lists = [2][]*Intent{t.byKey.findKey(start), t.wide}
+	}
+	for _, list := range lists {
+		for _, in := range list {
+			if find(in.Writes, start, end) != nil {
+				visit(in)
+			}
 		}
-		if s.gone != nil {
-			close(s.gone)
+	}
+}
+
+// Writer returns the earliest intent that may write in [start, end) at or below ts, or nil (X3).
+func (t *Table) Writer(start, end []byte, ts hlc.Timestamp) (earliest *Intent) {
+	t.writers(start, end, func(in *Intent) {
+		if in.Timestamp <= ts {
+			earliest, ts = in, in.Timestamp
 		}
-		return true
 	})
-}
-
-// Find returns the first intent that matches, or nil.
-func (t *Table) Find(match func(*Intent) bool) *Intent {
-	for _, s := range t.slots {
-		if match(s.Intent) {
-			return s.Intent
-		}
-	}
-	return nil
-}
-
-// writing is Find among the intents that write in [start, end).
-func (t *Table) writing(start, end []byte, match func(*Intent) bool) *Intent {
-	if t.Empty() {
-		return nil
-	}
-	keys := sieveOf(start, end)
-	for _, s := range t.slots {
-		if s.writes&keys != 0 && match(s.Intent) && find(s.Writes, start, end) != nil {
-			return s.Intent
-		}
-	}
-	return nil
-}
-
-// Writer returns the first intent that may write in [start, end) at or below ts, or nil (X3).
-func (t *Table) Writer(start, end []byte, ts hlc.Timestamp) *Intent {
-	return t.writing(start, end, func(in *Intent) bool { return in.Timestamp <= ts })
+	return earliest
 }
 
 // PreparedWriter is Writer for parts alone. Unlike a commit in flight, a part may belong to a
 // transaction that was already acknowledged.
-func (t *Table) PreparedWriter(start, end []byte, ts hlc.Timestamp) *Intent {
-	return t.writing(start, end, func(in *Intent) bool { return in.Part != nil && in.Timestamp <= ts })
+func (t *Table) PreparedWriter(start, end []byte, ts hlc.Timestamp) (part *Intent) {
+	t.writers(start, end, func(in *Intent) {
+		if in.Part != nil && in.Timestamp <= ts {
+			part, ts = in, in.Timestamp
+		}
+	})
+	return part
 }
 
 // Part returns the part that an attempt prepared under key, or nil.
 func (t *Table) Part(key []byte, attempt uint64) *Intent {
-	return t.Find(func(in *Intent) bool {
-		return in.Part != nil && in.Part.Attempt.Nonce == attempt && bytes.Equal(in.Part.Key, key)
-	})
+	return first(t.byNonce.find(attempt), func(in *Intent) bool { return in.Part != nil && bytes.Equal(in.Part.Key, key) })
 }
 
 // Deciding returns the intent that is about to decide or bar a transaction, or nil (X4).
 func (t *Table) Deciding(id *wire.TxnID) *Intent {
-	for _, s := range t.slots {
-		if s.decides != id.Nonce {
-			continue
-		}
-		if d := s.Decides; d != nil && d.Born == id.Born && bytes.Equal(d.Anchor, id.Anchor) {
-			return s.Intent
-		}
-	}
-	return nil
+	return first(t.byNonce.find(idHash(id)), func(in *Intent) bool { return sameID(in.Decides, id) })
 }
 
 // Blocker returns an intent that must be gone before p can be evaluated, or nil. A part locks all
 // that it read and wrote (X1). A commit in flight only holds up the validation of reads: writes and
 // lookups may follow it through the log (X5).
 func (t *Table) Blocker(p *Plan) *Intent {
+	return t.near(p, func(in *Intent) bool { return in.blocks(p) })
+}
+
+// near is Find for a match that only an intent which shares a key with p can meet.
+func (t *Table) near(p *Plan, match func(*Intent) bool) *Intent {
 	if t.Empty() {
 		return nil
 	}
-	keys := sieveOfAll(p.Reads, p.Writes)
-	for i := range t.slots {
-		s := &t.slots[i]
-		if s.locks == 0 && s.decides == 0 && s.Part != nil {
-			s.locks = s.writes | sieveOfAll(s.Part.Reads, nil)
-		}
-		if (s.writes|s.locks)&keys != 0 && s.blocks(p) {
-			return s.Intent
+	if slices.ContainsFunc(p.Reads, isSpan) {
+		return t.Find(match)
+	}
+	for _, read := range p.Reads {
+		if in := first(t.byKey.findKey(read.Start), match); in != nil {
+			return in
 		}
 	}
-	return nil
+	for _, w := range p.Writes {
+		if in := first(t.byKey.findKey(w.Key), match); in != nil {
+			return in
+		}
+	}
+	return first(t.wide, match)
 }
 
-func (in *Intent) blocks(p *Plan) bool {
-	if in.Part == nil {
-		return readsAny(p.Txn.Reads, in.Writes)
+// Newest returns a key's newest version among the commits in flight, or nil.
+func (t *Table) Newest(key []byte) *wire.Row {
+	var newest *Intent
+	t.writers(key, nil, func(in *Intent) {
+		if in.Part == nil && (newest == nil || in.Timestamp > newest.Timestamp) {
+			newest = in
+		}
+	})
+	if newest == nil {
+		return nil
 	}
-	return readsAny(p.Reads, in.Writes) || readsAny(in.Part.Reads, p.Writes) ||
-		slices.ContainsFunc(p.Writes, func(w *command.Version) bool { return find(in.Writes, w.Key, nil) != nil })
+	w := find(newest.Writes, key, nil)
+	return &wire.Row{Key: w.Key, Value: w.Value, Deleted: w.Deleted, Timestamp: newest.Timestamp}
 }
 
 // Unapplied returns, by key, the newest versions in flight among those that p looks up.
-func (t *Table) Unapplied(p *Plan) map[string]*wire.Row {
-	var newest map[string]*wire.Row
+func (t *Table) Unapplied(p *Plan) (rows map[string]*wire.Row) {
 	for _, lookup := range p.Lookups() {
-		for _, in := range slices.Backward(t.slots) {
-			if w := find(in.Writes, lookup.Start, nil); w != nil {
-				if newest == nil {
-					newest = map[string]*wire.Row{}
-				}
-				newest[string(w.Key)] = &wire.Row{Key: w.Key, Value: w.Value, Deleted: w.Deleted, Timestamp: in.Timestamp}
-				break
+		if row := t.Newest(lookup.Start); row != nil {
+			if rows == nil {
+				rows = map[string]*wire.Row{}
 			}
+			rows[string(row.Key)] = row
 		}
 	}
-	return newest
-}
-
-// Yields reports whether an attempt must give up rather than wait for a part. Since only the older
-// of two waits, attempts never wait for each other in a circle. A transaction in one range has no
-// attempt and holds nothing, so it always waits.
-func Yields(a *wire.Attempt, to *Intent) bool {
-	if a == nil || to.Part == nil || to.Resolving {
-		return false
-	}
-	other := to.Part.Attempt
-	return a.Priority > other.Priority || a.Priority == other.Priority && a.Nonce > other.Nonce
+	return rows
 }

@@ -137,7 +137,7 @@ func TestReadsMeetTheOldestWriteInFlightAndLookupsTheNewest(t *testing.T) {
 	require.Equal(t, "2", string(table.Unapplied(plan(t, adding("m", 1)))["m"].Value))
 
 	gone := first.Gone()
-	table.Remove(func(in *Intent) bool { return in == first })
+	table.Delete(first)
 	require.True(t, closed(gone))
 	require.False(t, closed(second.Gone()))
 }

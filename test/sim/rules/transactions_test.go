@@ -111,7 +111,7 @@ func (s *shard) end(in *txn.Intent, ts hlc.Timestamp, applied func()) {
 				s.versions[string(w.Key)] = append(s.versions[string(w.Key)], &wire.Row{Key: w.Key, Value: w.Value, Timestamp: ts})
 			}
 		}
-		s.intents.Remove(func(other *txn.Intent) bool { return other == in })
+		s.intents.Delete(in)
 		applied()
 	})
 }
@@ -133,7 +133,7 @@ func (b *bank) read() {
 }
 
 // evaluate gives done an intent and the rows that the part got, or nil if the attempt must yield.
-func (s *shard) evaluate(t *wire.Txn, attempt *wire.Attempt, least hlc.Timestamp, done func(*txn.Intent, *txn.Plan, []*wire.Row)) {
+func (s *shard) evaluate(t *wire.Txn, attempt *wire.Attempt, isPart bool, least hlc.Timestamp, done func(*txn.Intent, *txn.Plan, []*wire.Row)) {
 	plan, err := txn.NewPlan(t)
 	s.check(err == nil, "%v", err)
 	if in := s.intents.Blocker(plan); in != nil && txn.Yields(attempt, in) {
@@ -142,7 +142,7 @@ func (s *shard) evaluate(t *wire.Txn, attempt *wire.Attempt, least hlc.Timestamp
 		return
 	} else if in != nil {
 		s.note("waited", s.number)
-		s.hop(func() { s.evaluate(t, attempt, least, done) })
+		s.hop(func() { s.evaluate(t, attempt, isPart, least, done) })
 		return
 	}
 	unapplied := s.intents.Unapplied(plan)
@@ -155,6 +155,9 @@ func (s *shard) evaluate(t *wire.Txn, attempt *wire.Attempt, least hlc.Timestamp
 	})
 	s.check(err == nil, "%v", err)
 	in := &txn.Intent{Timestamp: max(s.mark.Next(s.clock()), least), Writes: plan.Writes}
+	if isPart {
+		in.Part = &command.Part{Attempt: attempt, Reads: plan.Reads}
+	}
 	s.mark.Record(in.Timestamp)
 	s.intents.Add(in)
 	done(in, plan, rows[:len(t.Gets)])
@@ -189,10 +192,8 @@ func (b *bank) attempt(pieces []piece, priority hlc.Timestamp) {
 	var saw []*wire.Row
 	for i, p := range pieces[1:] {
 		b.hop(func() {
-			p.evaluate(p.txn, attempt, 0, func(in *txn.Intent, plan *txn.Plan, rows []*wire.Row) {
-				if parts[i], saw = in, append(saw, rows...); in != nil {
-					in.Part = &command.Part{Attempt: attempt, Reads: plan.Reads}
-				}
+			p.evaluate(p.txn, attempt, true, 0, func(in *txn.Intent, _ *txn.Plan, rows []*wire.Row) {
+				parts[i], saw = in, append(saw, rows...)
 				p.replicate(func() {
 					if waiting--; waiting == 0 {
 						b.hop(func() { b.decide(pieces, attempt, parts, saw) })
@@ -223,7 +224,7 @@ func (b *bank) decide(pieces []piece, attempt *wire.Attempt, parts []*txn.Intent
 		least = max(least, in.Timestamp)
 	}
 	anchor := pieces[0]
-	anchor.evaluate(anchor.txn, attempt, least, func(in *txn.Intent, _ *txn.Plan, rows []*wire.Row) {
+	anchor.evaluate(anchor.txn, attempt, false, least, func(in *txn.Intent, _ *txn.Plan, rows []*wire.Row) {
 		if in == nil {
 			resolve(0)
 			return

@@ -1,0 +1,84 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+)
+
+// Intent is a write that readers cannot find in the versioned data yet: a commit on its way through
+// the log, or a prepared part.
+type Intent struct {
+	// Timestamp is the commit's or, for a part, the lowest at which it can commit.
+	Timestamp hlc.Timestamp
+	Writes    []*command.Version
+	// Decides names the transaction whose outcome, or one of whose bars, comes with the commit.
+	Decides *wire.TxnID
+
+	Part *command.Part
+	// Durable says that the part's record has applied, and Resolving that its removal is proposed.
+	Durable, Resolving bool
+	// Due is the monotonic time from which the part counts as abandoned, if it is in anybody's way.
+	Due time.Duration
+
+	gone signal
+	// slot is one more than its position in the table's list, or zero.
+	slot int
+}
+
+// Gone returns a channel that is closed when the intent leaves its table.
+func (in *Intent) Gone() <-chan struct{} { return in.gone.wait() }
+
+// Awaited reports whether Gone has been called.
+func (in *Intent) Awaited() bool { return in.gone != nil }
+
+// Within reports whether all keys of a part lie in bounds.
+func (in *Intent) Within(bounds span.Span) bool {
+	return bounds.Contains(in.Part.Key) && within(bounds, in.Part.Reads, in.Writes)
+}
+
+// Holds reports whether a part locks the very keys that p reads and writes.
+func (in *Intent) Holds(p *Plan) bool {
+	return slices.EqualFunc(in.Writes, p.Writes, func(a, b *command.Version) bool { return bytes.Equal(a.Key, b.Key) }) &&
+		slices.EqualFunc(in.Part.Reads, p.Reads, func(a, b *wire.Span) bool { return a.Span().Equal(b.Span()) })
+}
+
+func (in *Intent) blocks(p *Plan) bool {
+	if in.Part == nil {
+		return readsAny(p.Txn.Reads, in.Writes)
+	}
+	return readsAny(p.Reads, in.Writes) || readsAny(in.Part.Reads, p.Writes) || shareKey(p.Writes, in.Writes)
+}
+
+// Yields reports whether an attempt must give up rather than wait for a part. Since only the older
+// of two waits, attempts never wait for each other in a circle. A transaction in one range has no
+// attempt and holds nothing, so it always waits.
+func Yields(a *wire.Attempt, to *Intent) bool {
+	if a == nil || to.Part == nil || to.Resolving {
+		return false
+	}
+	other := to.Part.Attempt
+	return a.Priority > other.Priority || a.Priority == other.Priority && a.Nonce > other.Nonce
+}
+
+// signal wakes those who wait for something. It costs nothing while nobody does.
+type signal chan struct{}
+
+func (s *signal) wait() <-chan struct{} {
+	if *s == nil {
+		*s = make(signal)
+	}
+	return *s
+}
+
+func (s *signal) fire() {
+	if *s != nil {
+		close(*s)
+		*s = nil
+	}
+}
