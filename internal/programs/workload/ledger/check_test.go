@@ -30,7 +30,7 @@ func newBench(t *testing.T, mix Mix) bench {
 // send makes requests for shipment 1. Some are meant to fail.
 func (b bench) send(kinds ...requestKind) {
 	for _, kind := range kinds {
-		_ = (&client{Ledger: b.Ledger}).do(b.Context(), request{kind: kind, shipment: 1})
+		_ = (&client{Ledger: b.Ledger, store: b.Ledger.store}).do(b.Context(), request{kind: kind, shipment: 1})
 	}
 }
 
@@ -81,7 +81,7 @@ func TestACorrectStorePassesAtEveryMoment(t *testing.T) {
 				return apply(), nil
 			}
 		}
-		loaded, purged, c := b.store.clock, 0, client{Ledger: b.Ledger}
+		loaded, purged, c := b.store.clock, 0, client{Ledger: b.Ledger, store: b.Ledger.store}
 		for round := range 3 {
 			for range 1500 {
 				_ = c.do(t.Context(), b.draw(random, time.Now()))

@@ -29,7 +29,7 @@ func (all shares) traffic(random *rand.Rand, requests int) {
 	for range requests {
 		r := all[0].draw(random, time.Now())
 		owner := all[slices.IndexFunc(all, func(b bench) bool { return b.owns(r.shipment) })]
-		require.NoError(owner, (&client{Ledger: owner.Ledger}).do(owner.Context(), r))
+		require.NoError(owner, (&client{Ledger: owner.Ledger, store: owner.Ledger.store}).do(owner.Context(), r))
 	}
 }
 
