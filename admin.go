@@ -4,8 +4,11 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/connectivity"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -22,9 +25,13 @@ type Status struct {
 	UnderReplicatedRanges int      `json:"under_replicated_ranges"`
 }
 
+// AssumeNew tells [Init] that none of the nodes has ever had a cluster, so that it need not wait for them.
+// If that is wrong, there may be two clusters afterwards.
+func AssumeNew() Option { return func(o *options) { o.assumeNew = true } }
+
 // Init founds a cluster on the first endpoint that answers, and returns the cluster's ID. It waits
-// for one to listen, for a second node of its join list, and then until the ranges are replicated.
-// It is refused if that node, or any node of its join list that answers, already has a cluster.
+// for one to listen, for every node of its join list, and then until the ranges are replicated. It is
+// refused if any of those or of the endpoints has a cluster, or is still counted as a member by one.
 func Init(ctx context.Context, endpoints []string, opts ...Option) (cluster string, err error) {
 	if len(endpoints) == 0 {
 		return "", api.Errorf(api.Code_INVALID, "no endpoint was given; name the node to initialise as HOST:PORT")
@@ -33,17 +40,33 @@ func Init(ctx context.Context, endpoints []string, opts ...Option) (cluster stri
 	for _, opt := range opts {
 		opt(&o)
 	}
+	if o.rpc.Cluster != "" {
+		return "", api.Errorf(api.Code_REFUSED, "cluster %s is expected, and a new one would have another ID", o.rpc.Cluster)
+	}
 	next := 0
+	var reason error
 	err = whileUnavailable(ctx, func() error {
+		if err := route.CheckNoCluster(ctx, endpoints, o.rpc); err != nil {
+			return err
+		}
 		conn, err := rpc.Dial(endpoints[next%len(endpoints)], o.rpc)
 		if next++; err != nil {
 			return err
 		}
 		defer conn.Close()
-		resp, err := api.NewSetupClient(conn).Init(ctx, &api.InitRequest{})
+		resp, err := api.NewSetupClient(conn).Init(ctx, &api.InitRequest{AssumeNew: o.assumeNew})
 		cluster = resp.GetCluster()
+		if api.HasCode(err, api.Code_UNAVAILABLE) && conn.GetState() == connectivity.Ready {
+			next-- // The node is there, and says what it waits for.
+			if ctx.Err() == nil {
+				reason = err
+			}
+		}
 		return err
 	})
+	if api.HasCode(err, api.Code_UNAVAILABLE) && reason != nil {
+		return "", reason
+	}
 	return cluster, err
 }
 

@@ -49,7 +49,12 @@ type Option func(*options)
 type options struct {
 	rpc         rpc.Options
 	pageTimeout time.Duration
+	assumeNew   bool
 }
+
+// WithCluster names the cluster that the caller expects, by the ID that [DB.Cluster] and "waybill status"
+// give. Endpoints of any other are passed over, and if all are, [Open] fails with [ErrRefused].
+func WithCluster(id string) Option { return func(o *options) { o.rpc.Cluster = id } }
 
 // WithDialer makes every connection through dial instead of TCP.
 func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) Option {
@@ -73,8 +78,9 @@ func LoadCerts(dir string) (*tls.Config, error) {
 // Unlike a deadline, it ends one that is stuck and spares one that is merely long.
 func WithPageTimeout(d time.Duration) Option { return func(o *options) { o.pageTimeout = d } }
 
-// Open connects to the cluster that has a node at any of the endpoints, each HOST:PORT. It returns
-// once one has answered. The context bounds only that wait.
+// Open connects to the cluster that has nodes at the endpoints, each HOST:PORT. One that answers is
+// enough, but if they belong to different clusters, it fails with [ErrRefused] unless [WithCluster] says
+// which is meant. The context bounds only the wait for them.
 func Open(ctx context.Context, endpoints []string, opts ...Option) (*DB, error) {
 	if len(endpoints) == 0 {
 		return nil, api.Errorf(api.Code_INVALID, "no endpoint was given; name at least one node as HOST:PORT")
@@ -91,6 +97,9 @@ func Open(ctx context.Context, endpoints []string, opts ...Option) (*DB, error) 
 	db.kv.PageTimeout = o.pageTimeout
 	return db, nil
 }
+
+// Cluster returns the cluster's ID. A DB stays with one cluster, whoever takes over its nodes' addresses.
+func (db *DB) Cluster() string { return db.router.Cluster() }
 
 // Close ends the connections, and fails the calls in progress.
 func (db *DB) Close() error {

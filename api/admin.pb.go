@@ -73,8 +73,8 @@ func (OrderNodeRequest_Order) EnumDescriptor() ([]byte, []int) {
 
 type InitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Addresses of the join list that need not answer, because the caller knows that they have never had a cluster.
-	Without       []string `protobuf:"bytes,1,rep,name=without,proto3" json:"without,omitempty"`
+	// The caller knows that none of the nodes has ever had a cluster, so those that do not answer are not waited for.
+	AssumeNew     bool `protobuf:"varint,1,opt,name=assume_new,json=assumeNew,proto3" json:"assume_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,11 +109,11 @@ func (*InitRequest) Descriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *InitRequest) GetWithout() []string {
+func (x *InitRequest) GetAssumeNew() bool {
 	if x != nil {
-		return x.Without
+		return x.AssumeNew
 	}
-	return nil
+	return false
 }
 
 type InitResponse struct {
@@ -1318,9 +1318,10 @@ var File_api_admin_proto protoreflect.FileDescriptor
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/admin.proto\x12\n" +
-	"waybill.v1\"'\n" +
-	"\vInitRequest\x12\x18\n" +
-	"\awithout\x18\x01 \x03(\tR\awithout\"(\n" +
+	"waybill.v1\",\n" +
+	"\vInitRequest\x12\x1d\n" +
+	"\n" +
+	"assume_new\x18\x01 \x01(\bR\tassumeNew\"(\n" +
 	"\fInitResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\"\xcf\x03\n" +
 	"\x04Node\x12\x0e\n" +

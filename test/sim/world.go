@@ -144,10 +144,10 @@ func (w *world) found(d dice) error {
 	}
 	initialised := make(chan error, 1)
 	w.tasks.Go(func() {
-		_, err := waybill.Init(ctx, w.endpoints()[:1], dialers[0])
+		_, err := waybill.Init(ctx, w.endpoints()[:1], dialers[0], waybill.AssumeNew())
 		initialised <- err
 	})
-	w.machines[0].start(0) // It founds the cluster once the second answers.
+	w.machines[0].start(0)
 	for _, m := range w.machines[1:] {
 		m.start(0)
 		if err := await(m.process.node.Ready); err != nil {

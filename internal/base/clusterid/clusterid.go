@@ -42,48 +42,46 @@ func Check(expected string, own uint64) error {
 // Answer is what the node at one address of a list has said.
 type Answer struct {
 	Address string
-	// Aliases are other spellings of the address.
-	Aliases []string
 	Silent  bool
-	// Cluster is zero if the node has none.
-	Cluster uint64
+	// Cluster is empty if the node has none.
+	Cluster string
 	// Addresses are those that the node counts as its cluster's.
 	Addresses []string
 }
 
-// Choose returns the cluster that a list of addresses means, or zero if no node that answers has one. It fails
+// Choose returns the cluster that a list of addresses means, or "" if no node that answers has one. It fails
 // with REFUSED if the list is wrong, and with UNAVAILABLE if more nodes must answer before that can be told.
 //
 // Unless a cluster is expected, all that answer must agree. Since callers hear from different nodes at different
 // times, that is not enough: the one stray address may be the only one that answers. So a cluster is also passed
-// over if most of the list is silent and unknown to it.
-func Choose(answers []Answer, expected uint64) (uint64, error) {
+// over if most of the list is silent and unknown to it. Only then is aliases asked for other spellings of an address.
+func Choose(answers []Answer, expected string, aliases func(address string) []string) (string, error) {
 	var first *Answer
 	for i, a := range answers {
 		switch {
-		case a.Cluster == 0:
+		case a.Cluster == "":
 		case a.Cluster == expected:
 			return expected, nil
 		case first == nil:
 			first = &answers[i]
-		case expected == 0 && a.Cluster != first.Cluster:
-			return 0, api.Errorf(api.Code_REFUSED, "the listed nodes belong to different clusters, %s to %s and %s to %s: %s",
-				first.Address, Name(first.Cluster), a.Address, Name(a.Cluster), advice)
+		case expected == "" && a.Cluster != first.Cluster:
+			return "", api.Errorf(api.Code_REFUSED, "the listed nodes belong to different clusters, %s to %s and %s to %s: %s",
+				first.Address, first.Cluster, a.Address, a.Cluster, advice)
 		}
 	}
 	if first == nil {
-		return 0, nil
+		return "", nil
 	}
-	if expected != 0 {
+	if expected != "" {
 		code := api.Code_REFUSED
-		if slices.ContainsFunc(answers, func(a Answer) bool { return a.Cluster == 0 }) {
+		if slices.ContainsFunc(answers, func(a Answer) bool { return a.Cluster == "" }) {
 			code = api.Code_UNAVAILABLE
 		}
-		return 0, api.Errorf(code, "no node of cluster %s answers, and the one at %s belongs to cluster %s", Name(expected), first.Address, Name(first.Cluster))
+		return "", api.Errorf(code, "no node of cluster %s answers, and the one at %s belongs to cluster %s", expected, first.Address, first.Cluster)
 	}
-	if unknown := strangers(answers); 2*len(unknown) > len(answers) {
-		return 0, api.Errorf(api.Code_UNAVAILABLE, "the node at %s belongs to cluster %s, but most of the listed nodes (%s) do not answer and are "+
-			"unknown to it, so they may be another cluster: start them, or %s", first.Address, Name(first.Cluster), strings.Join(unknown, ", "), advice)
+	if unknown := strangers(answers, aliases); 2*len(unknown) > len(answers) {
+		return "", api.Errorf(api.Code_UNAVAILABLE, "the node at %s belongs to cluster %s, but most of the listed nodes (%s) do not answer and are "+
+			"unknown to it, so they may be another cluster: start them, or %s", first.Address, first.Cluster, strings.Join(unknown, ", "), advice)
 	}
 	return first.Cluster, nil
 }
@@ -92,24 +90,30 @@ const advice = "correct the list, or name the cluster that you mean with --clust
 
 // strangers returns the silent addresses that the cluster which answers does not know. Nothing can be told from
 // a list that reaches the cluster by addresses that it does not know either, as through a tunnel or a proxy.
-func strangers(answers []Answer) (unknown []string) {
-	known := map[string]bool{}
+func strangers(answers []Answer, aliases func(string) []string) (unknown []string) {
+	known, silent := map[string]bool{}, 0
 	for _, a := range answers {
-		for _, address := range a.Addresses {
-			known[address] = known[address] || a.Cluster != 0
+		if a.Silent {
+			silent++
+		} else if a.Cluster != "" {
+			for _, address := range a.Addresses {
+				known[address] = true
+			}
 		}
 	}
-	direct := false
+	if 2*silent <= len(answers) {
+		return nil
+	}
+	knows := func(address string) bool {
+		return known[address] || slices.ContainsFunc(aliases(address), func(alias string) bool { return known[alias] })
+	}
+	if !slices.ContainsFunc(answers, func(a Answer) bool { return a.Cluster != "" && knows(a.Address) }) {
+		return nil
+	}
 	for _, a := range answers {
-		switch isKnown := known[a.Address] || slices.ContainsFunc(a.Aliases, func(alias string) bool { return known[alias] }); {
-		case a.Cluster != 0 && isKnown:
-			direct = true
-		case a.Silent && !isKnown:
+		if a.Silent && !knows(a.Address) {
 			unknown = append(unknown, a.Address)
 		}
-	}
-	if !direct {
-		return nil
 	}
 	return unknown
 }

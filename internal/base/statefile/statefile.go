@@ -23,30 +23,36 @@ func encode(version byte, content []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(nil, checksum(body)), body...)
 }
 
-func decode(path string, version byte, data []byte) ([]byte, error) {
-	if len(data) <= checksumBytes || binary.BigEndian.Uint32(data) != checksum(data[checksumBytes:]) {
-		return nil, api.Errorf(api.Code_DAMAGED, "%s fails its checksum", path)
-	}
-	if got := data[checksumBytes]; got != version {
-		return nil, api.Errorf(api.Code_REFUSED,
-			"%s has format version %d, and this build reads version %d: run the release that wrote it", path, got, version)
-	}
-	return data[checksumBytes+1:], nil
-}
-
 // Read returns a file's content. It fails with an error that is fs.ErrNotExist if there is no such
 // file, with DAMAGED, or with REFUSED if the file has another version.
 func Read(fs vfs.FS, path string, version byte) ([]byte, error) {
+	content, _, err := ReadBetween(fs, path, version, version)
+	return content, err
+}
+
+// ReadBetween is Read for a file that may have any version from oldest to newest.
+func ReadBetween(fs vfs.FS, path string, oldest, newest byte) (content []byte, version byte, err error) {
 	f, err := fs.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer f.Close()
 	data, err := io.ReadAll(f)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return decode(path, version, data)
+	return decode(path, oldest, newest, data)
+}
+
+func decode(path string, oldest, newest byte, data []byte) (content []byte, version byte, err error) {
+	if len(data) <= checksumBytes || binary.BigEndian.Uint32(data) != checksum(data[checksumBytes:]) {
+		return nil, 0, api.Errorf(api.Code_DAMAGED, "%s fails its checksum", path)
+	}
+	if version = data[checksumBytes]; version < oldest || version > newest {
+		return nil, 0, api.Errorf(api.Code_REFUSED,
+			"%s has format version %d, and this build reads version %d: run the release that wrote it", path, version, newest)
+	}
+	return data[checksumBytes+1:], version, nil
 }
 
 // Write replaces a file durably. Calls for one path must not overlap.

@@ -24,13 +24,13 @@ func TestWriteSurvivesPowerLoss(t *testing.T) {
 
 func TestDamageIsToldFromAnotherVersion(t *testing.T) {
 	data := encode(2, []byte("content"))
-	_, err := decode("f", 1, data)
+	_, _, err := decode("f", 1, 1, data)
 	require.True(t, api.HasCode(err, api.Code_REFUSED))
 	for i := range data {
-		_, err = decode("f", 2, data[:i])
+		_, _, err = decode("f", 2, 2, data[:i])
 		require.True(t, api.HasCode(err, api.Code_DAMAGED))
 		data[i] ^= 1
-		_, err = decode("f", 2, data)
+		_, _, err = decode("f", 2, 2, data)
 		require.True(t, api.HasCode(err, api.Code_DAMAGED))
 		data[i] ^= 1
 	}
@@ -39,7 +39,7 @@ func TestDamageIsToldFromAnotherVersion(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(encode(1, []byte("content")))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if content, err := decode("f", 1, data); err == nil {
+		if content, _, err := decode("f", 1, 1, data); err == nil {
 			require.Equal(t, data, encode(1, content))
 		}
 	})

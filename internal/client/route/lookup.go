@@ -40,7 +40,7 @@ func (r *Router) Locate(ctx context.Context, key []byte, reverse bool) (*wire.Ro
 	if route := r.cache.find(key, reverse); route != nil {
 		return route, nil
 	}
-	return retry(ctx, r, func(turn int) (*wire.Route, error) { return r.miss(ctx, key, reverse, turn) })
+	return whileUnavailable(ctx, r, func(turn int) (*wire.Route, error) { return r.miss(ctx, key, reverse, turn) })
 }
 
 // lookupOne is Locate with a single try.
@@ -51,8 +51,8 @@ func (r *Router) lookupOne(ctx context.Context, key []byte, reverse bool) (*wire
 	return r.miss(ctx, key, reverse, 0)
 }
 
-// retry calls try until it stops failing with UNAVAILABLE or ctx ends.
-func retry[T any](ctx context.Context, r *Router, try func(turn int) (T, error)) (T, error) {
+// whileUnavailable calls try until it stops failing with UNAVAILABLE or ctx ends.
+func whileUnavailable[T any](ctx context.Context, r *Router, try func(turn int) (T, error)) (T, error) {
 	var cause error
 	for turn := 0; ; turn++ {
 		result, err := try(turn)
@@ -137,7 +137,7 @@ func (r *Router) refresh(key []byte, reverse bool, source wire.LookupRequest_Sou
 func (r *Router) Ranges(ctx context.Context, s span.Span) iter.Seq2[*wire.Route, error] {
 	return walk(s, func(key []byte) ([]*wire.Route, error) {
 		req := &wire.LookupRequest{Key: key, End: s.End, Limit: rangesPage, Source: wire.LookupRequest_DIRECTORY}
-		return retry(ctx, r, func(turn int) ([]*wire.Route, error) { return r.lookup(ctx, req, turn) })
+		return whileUnavailable(ctx, r, func(turn int) ([]*wire.Route, error) { return r.lookup(ctx, req, turn) })
 	})
 }
 

@@ -3,7 +3,6 @@ package route
 import (
 	"context"
 	"maps"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -23,75 +22,63 @@ const (
 // roster is a client's list of the cluster's members.
 type roster struct {
 	stale chan struct{}
-	known chan struct{} // closed when the first endpoint has answered
 
 	mu         sync.Mutex
-	cluster    string
-	first      wire.StoreID // the store that answered first
 	advertised map[wire.StoreID]string
 	// seeds says which store answered at which endpoint. Behind a tunnel or a proxy, that is the only
 	// address that works.
-	seeds   map[wire.StoreID]string
-	lastErr error
+	seeds map[wire.StoreID]string
 }
 
-// Open returns a client's router, once one of the endpoints has answered. It keeps trying them until
-// ctx ends. The router finds the other nodes by itself.
+// Open returns a client's router, once the endpoints have shown which cluster they mean. It keeps trying
+// them until ctx ends. The router finds the other nodes by itself, and never talks to another cluster.
 func Open(ctx context.Context, endpoints []string, options rpc.Options) (*Router, error) {
-	if len(endpoints) == 0 {
-		return nil, api.Errorf(api.Code_INVALID, "no endpoints were given; name at least one node as HOST:PORT")
+	lists, err := findCluster(ctx, endpoints, options)
+	if err != nil {
+		return nil, err
 	}
-	for _, endpoint := range endpoints {
-		if _, _, err := net.SplitHostPort(endpoint); err != nil && options.Dial == nil {
-			return nil, api.Errorf(api.Code_INVALID, "the endpoint %q is not of the form HOST:PORT", endpoint)
-		}
-	}
+	options.Cluster = lists[0].Cluster
 	r := newRouter(options, nil)
-	r.roster = &roster{
-		stale: make(chan struct{}, 1), known: make(chan struct{}),
-		seeds: map[wire.StoreID]string{}, lastErr: context.DeadlineExceeded,
+	r.cluster, r.roster = options.Cluster, &roster{stale: make(chan struct{}, 1), seeds: map[wire.StoreID]string{}}
+	r.clockOffset.Store(r.offsetOf(lists[0].Clock + uint64(time.Since(lists[0].received))))
+	for _, list := range slices.Backward(lists) {
+		r.roster.note(list.NodesResponse, list.endpoint)
 	}
-	for _, endpoint := range endpoints {
-		r.tasks.Go(func(ctx context.Context) { r.watchEndpoint(ctx, endpoint) })
-	}
-	select {
-	case <-r.roster.known:
-	case <-ctx.Done():
-		r.Close()
-		return nil, api.Errorf(api.Code_UNAVAILABLE, "no node answered at %v; check the endpoints and that the cluster is running: %v", endpoints, r.roster.lastErr)
-	}
-	r.cluster = r.roster.cluster
 	// Calls cope if the node has gone again, but not with a refusal.
-	first := r.link(r.roster.first)
+	first := r.link(lists[0].Store)
 	if _, err := first.await(ctx); err != nil && first.refused.Load() {
 		r.Close()
-		return nil, api.Errorf(api.Code_REFUSED, "%v; use a client of the same version as the nodes", err)
+		return nil, api.Errorf(api.Code_REFUSED, "%v", err)
+	}
+	for _, endpoint := range endpoints {
+		answered := slices.ContainsFunc(lists, func(list memberList) bool { return list.endpoint == endpoint })
+		r.tasks.Go(func(ctx context.Context) { r.watchEndpoint(ctx, endpoint, answered) })
 	}
 	r.tasks.Go(r.watchRoster)
 	return r, nil
 }
 
 // watchEndpoint finds out who is at an endpoint, and does so again whenever no node answers.
-func (r *Router) watchEndpoint(ctx context.Context, endpoint string) {
-	for failures := 1; ; failures++ {
-		err := r.askEndpoint(ctx, endpoint)
-		if ctx.Err() != nil {
-			return
-		}
-		if err == nil {
-			failures = 0
-			for pace.Sleep(ctx, rosterAtMost) && r.connected() {
+func (r *Router) watchEndpoint(ctx context.Context, endpoint string, answered bool) {
+	for failures := 0; ctx.Err() == nil; {
+		switch {
+		case answered:
+			for failures = 0; pace.Sleep(ctx, rosterAtMost) && r.connected(); {
 				continue
 			}
-			continue
-		}
-		r.roster.mu.Lock()
-		r.roster.lastErr = err
-		r.roster.mu.Unlock()
-		if r.connected() {
-			pace.Sleep(ctx, rosterEvery)
-		} else {
+		case r.connected():
+			for range rosterEvery / rosterAtMost {
+				if !pace.Sleep(ctx, rosterAtMost) || !r.connected() {
+					break
+				}
+			}
+		default:
+			failures++
 			Backoff(ctx, failures+4)
+		}
+		list, err := askEndpoint(ctx, endpoint, r.rpc)
+		if answered = err == nil && list.Cluster == r.cluster; answered {
+			r.roster.note(list, endpoint)
 		}
 	}
 }
@@ -105,17 +92,6 @@ func (r *Router) connected() bool {
 	return false
 }
 
-func (r *Router) askEndpoint(ctx context.Context, endpoint string) error {
-	conn, err := rpc.Dial(endpoint, r.rpc)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	return r.askNodes(ctx, wire.NewRoutingClient(conn), endpoint)
-}
-
 func (r *Router) watchRoster(ctx context.Context) {
 	for turn := 0; ; {
 		select {
@@ -124,31 +100,25 @@ func (r *Router) watchRoster(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		ask := func(ctx context.Context, client wire.RoutingClient) error { return r.askNodes(ctx, client, "") }
-		if r.askAny(ctx, turn, ask) != nil {
+		if r.askAny(ctx, turn, r.askNodes) != nil {
 			turn++
 		}
 		pace.Sleep(ctx, rosterAtMost)
 	}
 }
 
-// askNodes takes in a node's list of members. If the node was reached by an endpoint, that is given.
-func (r *Router) askNodes(ctx context.Context, client wire.RoutingClient, endpoint string) error {
+func (r *Router) askNodes(ctx context.Context, client wire.RoutingClient) error {
 	list, err := client.Nodes(ctx, &wire.NodesRequest{})
-	if err != nil {
-		return err
+	if err == nil {
+		r.roster.note(list, "")
 	}
-	ro := r.roster
+	return err
+}
+
+// note takes in a node's list of members. If the node was reached by an endpoint, that is given.
+func (ro *roster) note(list *wire.NodesResponse, endpoint string) {
 	ro.mu.Lock()
 	defer ro.mu.Unlock()
-	if ro.advertised == nil {
-		ro.cluster, ro.first = list.Cluster, list.Store
-		r.clockOffset.Store(r.offsetOf(list.Clock))
-		close(ro.known)
-	}
-	if list.Cluster != ro.cluster {
-		return api.Errorf(api.Code_REFUSED, "the endpoint %s belongs to another cluster", endpoint)
-	}
 	ro.advertised = map[wire.StoreID]string{}
 	for _, node := range list.Nodes {
 		ro.advertised[node.Store] = node.Address
@@ -156,7 +126,6 @@ func (r *Router) askNodes(ctx context.Context, client wire.RoutingClient, endpoi
 	if endpoint != "" {
 		ro.seeds[list.Store] = endpoint
 	}
-	return nil
 }
 
 func (ro *roster) stores() []wire.StoreID {

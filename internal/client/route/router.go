@@ -68,6 +68,8 @@ type NodeConfig struct {
 	Clock   *hlc.Clock
 	Members Members
 	RPC     rpc.Options
+	// OtherAddresses, if set, returns addresses that are the cluster's, though no member may have them.
+	OtherAddresses func() []string
 }
 
 // Local is the node that a router runs in, which it reaches without the network.
@@ -110,7 +112,7 @@ func newRouter(options rpc.Options, node *NodeConfig) *Router {
 // NewNode returns a node's router. Its calls wait until Attach.
 func NewNode(config NodeConfig) *Router {
 	r := newRouter(config.RPC, &config)
-	r.cluster = config.Cluster
+	r.cluster, r.rpc.Cluster = config.Cluster, config.Cluster
 	return r
 }
 

@@ -98,7 +98,7 @@ func (r *Router) observe(ctx context.Context) hlc.Timestamp {
 
 // settled has a node wait out the bound on clock offsets.
 func (r *Router) settled(ctx context.Context) (hlc.Timestamp, error) {
-	return retry(ctx, r, func(turn int) (now hlc.Timestamp, err error) {
+	return whileUnavailable(ctx, r, func(turn int) (now hlc.Timestamp, err error) {
 		if local, err := r.attached(); err == nil && turn%2 == 0 {
 			return local.Settled(ctx)
 		}

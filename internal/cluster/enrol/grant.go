@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/cluster/policy"
 )
 
 var probeNextLife = probe.New("enrol_granted_next_life")
@@ -35,7 +36,7 @@ func (g Granter) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRes
 		return nil, err
 	}
 	// The record ends the previous life everywhere. It stays silent until the node speaks for itself.
-	g.Members.Merge(&wire.Gossip{Members: []*wire.Member{{Store: store, Address: req.Address, AgeMs: math.MaxUint32}}})
+	g.Members.Merge(&wire.Gossip{Members: []*wire.Member{{Store: store, Address: req.Address, Protocol: req.Protocol, AgeMs: math.MaxUint32}}})
 	return &wire.JoinResponse{Store: store, Table: g.Members.Since(0)}, nil
 }
 
@@ -45,9 +46,9 @@ func (g Granter) check(ctx context.Context, req *wire.JoinRequest) error {
 			req.Cluster, cluster)
 	}
 	// Without this, a wrong --advertise would end the life of the node that really is there.
-	there, err := g.Dial.identify(ctx, req.Address)
-	if err != nil {
-		return api.Errorf(api.Code_UNAVAILABLE, "the cluster cannot reach the node at %s: check --advertise: %v", req.Address, err)
+	there := g.Dial.identify(ctx, req.Address)
+	if there.Err != nil {
+		return api.Errorf(api.Code_UNAVAILABLE, "the cluster cannot reach the node at %s: check --advertise: %v", req.Address, there.Err)
 	}
 	if there.Nonce != req.Nonce {
 		return api.Errorf(api.Code_REFUSED, "another node answers at %s: check --advertise", req.Address)
@@ -56,7 +57,14 @@ func (g Granter) check(ctx context.Context, req *wire.JoinRequest) error {
 }
 
 func (g Granter) grant(ctx context.Context, r registry, req *wire.JoinRequest) (store wire.StoreID, err error) {
-	known, err := r.recognise(req)
+	p, err := policy.ReadIn(r.tx)
+	if err != nil {
+		return 0, err
+	}
+	if err := CheckVersion(p, req.Protocol); err != nil {
+		return 0, err
+	}
+	known, err := r.recognise(req, p)
 	switch {
 	case err != nil:
 	case known == nil:
@@ -81,7 +89,7 @@ func (g Granter) grant(ctx context.Context, r registry, req *wire.JoinRequest) (
 func (g Granter) checkGone(ctx context.Context, known *wire.Registration, asker string) error {
 	gossiped, _ := g.Members.Address(known.Store)
 	elsewhere := slices.DeleteFunc([]string{known.Address, gossiped}, func(a string) bool { return a == "" || a == asker })
-	for _, s := range g.Dial.Survey(ctx, elsewhere) {
+	for _, s := range g.Dial.Identify(ctx, elsewhere) {
 		if s.GetCluster() == g.Members.Cluster() && s.GetStore() == known.Store {
 			return api.Errorf(api.Code_REFUSED, "node %d is still running at %s", wire.NodeOf(known.Store), s.Address)
 		}

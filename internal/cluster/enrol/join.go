@@ -4,67 +4,106 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/clusterid"
 )
 
 const (
 	identifyTimeout = 2 * time.Second
 	joinTimeout     = 10 * time.Second
-	// maxAsked bounds the nodes that one attempt to join looks at.
-	maxAsked = 8
+	identifyAtOnce  = 32
 )
 
 // Dial connects to a node.
 type Dial func(address string) (*grpc.ClientConn, error)
 
-// Sighting is what a node said of itself. The response is nil if it did not answer.
+// Sighting is what a node said of itself, or else why it did not.
 type Sighting struct {
 	Address string
 	*wire.IdentifyResponse
+	Err error
 }
 
-func (dial Dial) identify(ctx context.Context, address string) (*wire.IdentifyResponse, error) {
+// Incompatible reports whether a node is there, but shares no protocol version with this one.
+func (s Sighting) Incompatible() bool { return api.HasCode(s.Err, api.Code_REFUSED) }
+
+// Refusal is Err with the node's address.
+func (s Sighting) Refusal() error {
+	return api.Errorf(api.Code_REFUSED, "cannot work with the node at %s: %v", s.Address, s.Err)
+}
+
+func (dial Dial) identify(ctx context.Context, address string) Sighting {
 	conn, err := dial(address)
 	if err != nil {
-		return nil, err
+		return Sighting{Address: address, Err: err}
 	}
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
 	defer cancel()
-	return wire.NewEnrolmentClient(conn).Identify(ctx, &wire.IdentifyRequest{})
+	answer, err := wire.NewEnrolmentClient(conn).Identify(ctx, &wire.IdentifyRequest{})
+	return Sighting{address, answer, err}
 }
 
-// Survey asks all the addresses at once who they are.
-func (dial Dial) Survey(ctx context.Context, addresses []string) []Sighting {
+// Identify asks each of the addresses who is there.
+func (dial Dial) Identify(ctx context.Context, addresses []string) []Sighting {
 	sightings := make([]Sighting, len(addresses))
-	var wg sync.WaitGroup
+	var calls errgroup.Group
+	calls.SetLimit(identifyAtOnce)
 	for i, address := range addresses {
-		wg.Go(func() {
-			answer, _ := dial.identify(ctx, address)
-			sightings[i] = Sighting{address, answer}
+		calls.Go(func() error {
+			sightings[i] = dial.identify(ctx, address)
+			return nil
 		})
 	}
-	wg.Wait()
+	_ = calls.Wait() // none fails
 	return sightings
 }
 
-// Join makes one attempt to get a store from a node at one of the addresses. It fails with NOT_FOUND
-// if none of those that it tried runs one, and with ABORTED if trying again cannot help.
-func (dial Dial) Join(ctx context.Context, addresses []string, req *wire.JoinRequest) (*wire.JoinResponse, error) {
+// Join makes one attempt to get a store from the cluster that the request names or, if it names none, from the
+// one that the addresses agree on. It fails with NOT_FOUND if no node there runs a store, and with ABORTED if
+// trying again cannot help.
+func (dial Dial) Join(ctx context.Context, addresses []string, aliases Aliases, req *wire.JoinRequest) (*wire.JoinResponse, error) {
 	addresses = slices.Clone(addresses)
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	for _, s := range dial.Survey(ctx, addresses[:min(len(addresses), maxAsked)]) {
-		if s.GetStore() != 0 {
+	if req.Cluster != 0 {
+		addresses = addresses[:min(len(addresses), identifyAtOnce)] // Any one of the right cluster will do.
+	}
+	sightings := dial.Identify(ctx, addresses)
+	cluster, err := choose(ctx, sightings, aliases, clusterid.Name(req.Cluster))
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range sightings {
+		if s.GetStore() != 0 && clusterid.Name(s.Cluster) == cluster {
+			req = req.CloneVT()
+			req.Cluster = s.Cluster
 			return dial.joinAt(ctx, s.Address, req)
 		}
 	}
 	return nil, api.Errorf(api.Code_NOT_FOUND, "no node of a running cluster answers")
+}
+
+// Aliases returns other spellings of an address.
+type Aliases func(ctx context.Context, address string) []string
+
+func choose(ctx context.Context, sightings []Sighting, aliases Aliases, expected string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
+	defer cancel()
+	answers := make([]clusterid.Answer, len(sightings))
+	for i, s := range sightings {
+		answers[i] = clusterid.Answer{Address: s.Address, Silent: s.Err != nil, Cluster: clusterid.Name(s.GetCluster()), Addresses: s.GetAddresses()}
+	}
+	cluster, err := clusterid.Choose(answers, expected, func(address string) []string { return aliases(ctx, address) })
+	if i := slices.IndexFunc(sightings, Sighting.Incompatible); i >= 0 && (expected == "" || cluster == "") {
+		return "", sightings[i].Refusal()
+	}
+	return cluster, err
 }
 
 func (dial Dial) joinAt(ctx context.Context, address string, req *wire.JoinRequest) (*wire.JoinResponse, error) {

@@ -16,7 +16,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
-	"github.com/tallowmere/waybill/internal/cluster/policy"
 )
 
 // Founder is the store on which a cluster is initialised.
@@ -79,17 +78,14 @@ func (r registry) write(old, next *wire.Registration) error {
 
 // recognise returns the row of the node that asks, or nil if it is new. An empty disk at the address of
 // a decommissioned node is new.
-func (r registry) recognise(req *wire.JoinRequest) (_ *wire.Registration, err error) {
+func (r registry) recognise(req *wire.JoinRequest, p *wire.Policy) (_ *wire.Registration, err error) {
 	number := wire.NodeOf(req.Previous)
 	if number == 0 {
 		if number, err = r.number(addressKey(req.Address)); number == 0 {
 			return nil, err
 		}
 	}
-	p, err := policy.ReadIn(r.tx)
 	switch {
-	case err != nil:
-		return nil, err
 	case p.OrderFor(number).GetKind() != wire.Order_REMOVED:
 		return r.read(number)
 	case req.Previous != 0:

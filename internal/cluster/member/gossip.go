@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
@@ -46,10 +47,14 @@ type Gossip struct {
 
 	mu     sync.Mutex
 	called map[string]bool
+	// warnings spaces out the reports of nodes that refuse to gossip.
+	warnings rate.Sometimes
 }
 
 // NewGossip returns gossip that answers at once, and calls others once it runs.
-func NewGossip(cfg Config) *Gossip { return &Gossip{cfg: cfg, called: map[string]bool{}} }
+func NewGossip(cfg Config) *Gossip {
+	return &Gossip{cfg: cfg, called: map[string]bool{}, warnings: rate.Sometimes{Interval: 10 * time.Second}}
+}
 
 // Run gossips and saves the table until ctx ends.
 func (g *Gossip) Run(ctx context.Context) {
@@ -131,7 +136,10 @@ func (g *Gossip) call(ctx context.Context, addresses []string, period time.Durat
 	p := partner{table: g.cfg.Table, client: wire.NewMembersClient(conn)}
 	for began := time.Now(); ; answered = true {
 		changed := g.cfg.Table.Changed()
-		if err := p.exchange(ctx); err != nil {
+		if err := p.exchange(ctx); api.HasCode(err, api.Code_REFUSED) {
+			g.warnings.Do(func() { g.cfg.Logger.Warn("cannot work with another node", "address", address, "error", err) })
+			return answered
+		} else if err != nil {
 			g.cfg.Logger.Debug("cannot gossip", "address", address, "error", err)
 			return answered
 		}

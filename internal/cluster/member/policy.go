@@ -1,6 +1,9 @@
 package member
 
-import "github.com/tallowmere/waybill/api/wire"
+import (
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/protocol"
+)
 
 // Policy returns the newest known policy, or nil.
 func (t *Table) Policy() *wire.Policy {
@@ -36,3 +39,10 @@ func removed(p *wire.Policy, store wire.StoreID) bool {
 func Draining(p *wire.Policy, m *wire.Member) bool {
 	return m.State == wire.Member_DRAINING || p.OrderFor(wire.NodeOf(m.Store)) != nil
 }
+
+// ClusterVersion returns a protocol version that every member speaks, now and from now on. A node may
+// send or replicate what a version adds only once this has reached it (U3).
+func (t *Table) ClusterVersion() uint32 { return ClusterVersion(t.Policy()) }
+
+// ClusterVersion returns the one that a policy records.
+func ClusterVersion(p *wire.Policy) uint32 { return max(p.GetClusterVersion(), protocol.First) }

@@ -38,14 +38,21 @@ func decode(row *wire.Row, err error) (*wire.Policy, error) {
 // Update edits the stored policy, and returns the result. edit may run more than once.
 func Update(ctx context.Context, db *kv.DB, edit func(*wire.Policy) error) (p *wire.Policy, err error) {
 	_, err = db.Update(ctx, func(tx *kv.Tx) (err error) {
-		if p, err = ReadIn(tx); err != nil {
-			return err
-		}
-		if err := edit(p); err != nil {
-			return err
-		}
-		p.Revision++
-		return systable.Put(tx, Key(), p)
+		p, err = UpdateIn(tx, edit)
+		return err
 	})
 	return p, err
+}
+
+// UpdateIn is Update within a transaction.
+func UpdateIn(tx *kv.Tx, edit func(*wire.Policy) error) (*wire.Policy, error) {
+	p, err := ReadIn(tx)
+	if err != nil {
+		return nil, err
+	}
+	if err := edit(p); err != nil {
+		return nil, err
+	}
+	p.Revision++
+	return p, systable.Put(tx, Key(), p)
 }

@@ -43,5 +43,8 @@ func (r routingService) Nodes(context.Context, *wire.NodesRequest) (*wire.NodesR
 			list.Nodes = append(list.Nodes, &wire.NodesResponse_Node{Store: store, Address: address})
 		}
 	}
+	if s.node.OtherAddresses != nil {
+		list.OtherAddresses = s.node.OtherAddresses()
+	}
 	return list, nil
 }

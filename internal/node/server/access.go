@@ -6,9 +6,11 @@ import (
 	"strings"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
@@ -47,16 +49,55 @@ func roleFor(method string) auth.Role {
 	return auth.Node
 }
 
-func grpcGuards() []grpc.ServerOption {
+// checkCall refuses a gRPC call whose caller lacks the role or expects another cluster. The answer to a
+// public one names the node's cluster.
+func (n *Node) checkCall(ctx context.Context, method string) error {
+	if err := auth.RoleOf(ctx).Require(roleFor(method)); err != nil {
+		return err
+	}
+	own := n.standing.Load().identity.GetCluster()
+	if own != 0 && isPublic(strings.TrimPrefix(method, "/")) {
+		if err := grpc.SetHeader(ctx, metadata.Pairs(clusterid.Header, clusterid.Name(own))); err != nil {
+			return err
+		}
+	}
+	return clusterid.Check(strings.Join(metadata.ValueFromIncomingContext(ctx, clusterid.Header), ","), own)
+}
+
+// checkCluster does the same about clusters for HTTP.
+func (n *Node) checkCluster(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		own := n.standing.Load().identity.GetCluster()
+		if own != 0 {
+			w.Header().Set(clusterid.Header, clusterid.Name(own))
+		}
+		switch err := clusterid.Check(r.Header.Get(clusterid.Header), own); {
+		case api.HasCode(err, api.Code_INVALID):
+			refuse(w, http.StatusBadRequest, err)
+		case err != nil:
+			refuse(w, http.StatusConflict, err)
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+func refuse(w http.ResponseWriter, status int, err error) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = apijson.Write(w, apijson.Error(err))
+}
+
+func (n *Node) grpcGuards() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, req any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-			if err := auth.RoleOf(ctx).Require(roleFor(info.FullMethod)); err != nil {
+			if err := n.checkCall(ctx, info.FullMethod); err != nil {
 				return nil, err
 			}
 			return handle(ctx, req)
 		}),
 		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-			if err := auth.RoleOf(stream.Context()).Require(roleFor(info.FullMethod)); err != nil {
+			if err := n.checkCall(stream.Context(), info.FullMethod); err != nil {
 				return err
 			}
 			return handle(server, stream)
@@ -68,9 +109,7 @@ func grpcGuards() []grpc.ServerOption {
 func guard(needed auth.Role, handle http.HandlerFunc) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := auth.RoleOn(r.TLS).Require(needed); err != nil {
-			w.Header().Set("Content-Type", "application/json")
-			w.WriteHeader(http.StatusForbidden)
-			_ = apijson.Write(w, apijson.Error(err))
+			refuse(w, http.StatusForbidden, err)
 			return
 		}
 		handle(w, r)

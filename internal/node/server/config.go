@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/cluster/policy"
 	"github.com/tallowmere/waybill/internal/cluster/transport"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
@@ -40,6 +41,8 @@ type Config struct {
 	// Join names nodes through which to find the cluster. It may include this one.
 	Join []string
 	Zone string
+	// Cluster, if not zero, is the only cluster that the node may be part of.
+	Cluster uint64
 	// Certs, if set, turns on TLS and roles on both listeners.
 	Certs *auth.Certs
 	// Insecure allows listeners beyond loopback without them.
@@ -51,7 +54,10 @@ type Config struct {
 	Blobs blob.Opener
 	// BackupKeys defaults to the file that the environment names.
 	BackupKeys archive.Keys
-	// Fatal is told of a failed write to the store, and must stop the node. The default panics.
+	// Protocol defaults to the versions that this program speaks.
+	Protocol protocol.Versions
+	// Fatal is told of a failed write to the store or, with REFUSED, of data that only a newer release
+	// understands. It must stop the node. The default panics.
 	Fatal  func(error)
 	Logger *slog.Logger
 	Limits Limits
@@ -92,6 +98,7 @@ func (c *Config) setDefaults() {
 	if c.Advertise == "" {
 		c.Advertise = c.Listener.Addr().String()
 	}
+	c.Protocol = c.Protocol.OrOwn()
 	if c.Wall == nil {
 		c.Wall = time.Now
 	}
@@ -127,10 +134,11 @@ func (c *Config) check() error {
 
 // rpcOptions says how to connect to other nodes.
 func (c *Config) rpcOptions() rpc.Options {
-	if c.Certs == nil {
-		return rpc.Options{Dial: c.Dial}
+	options := rpc.Options{Dial: c.Dial, Protocol: c.Protocol}
+	if c.Certs != nil {
+		options.TLS = c.Certs.Client()
 	}
-	return rpc.Options{Dial: c.Dial, TLS: c.Certs.Client()}
+	return options
 }
 
 func (c *Config) listenerTLS() *tls.Config {

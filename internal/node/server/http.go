@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
@@ -46,7 +45,7 @@ func (n *Node) serveHTTP() {
 		mux.Handle(pattern, handler)
 	}
 	server := &http.Server{
-		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		Handler: n.checkCluster(mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
 		ErrorLog:    slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
 	}
@@ -76,7 +75,5 @@ func (n *Node) serveAPI(w http.ResponseWriter, r *http.Request) {
 		s.life.api.ServeHTTP(w, r)
 		return
 	}
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(http.StatusServiceUnavailable)
-	_ = apijson.Write(w, apijson.Error(s.whyNotServing()))
+	refuse(w, http.StatusServiceUnavailable, s.whyNotServing())
 }

@@ -66,9 +66,12 @@ func startLife(n *Node, identity *wire.Identity) (*life, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.members = member.NewTable(identity.Cluster, &wire.Member{Store: identity.Store, Address: n.cfg.Advertise, Zone: n.cfg.Zone})
+	l.members = member.NewTable(identity.Cluster, &wire.Member{Store: identity.Store, Address: n.cfg.Advertise, Zone: n.cfg.Zone, Protocol: n.cfg.Protocol.Newest})
 	if l.members.Merge(saved); l.members.Removed(identity.Store) {
 		return nil, enrol.Decommissioned(wire.NodeOf(identity.Store))
+	}
+	if err := enrol.CheckVersion(l.members.Policy(), n.cfg.Protocol.Newest); err != nil {
+		return nil, err
 	}
 	if l.storage, err = n.openStorage(identity, l.log); err != nil {
 		return nil, err
@@ -84,7 +87,7 @@ func startLife(n *Node, identity *wire.Identity) (*life, error) {
 	})
 	wire.RegisterMembersServer(l.server, gossip)
 	l.publish()
-	l.background(gossip.Run, l.keepPublishing, l.register)
+	l.background(gossip.Run, l.keepPublishing, l.register, l.raiseClusterVersion)
 	return l, nil
 }
 
@@ -105,6 +108,7 @@ func (l *life) startRanges(n *Node) (err error) {
 	l.onClose(l.liveness.Close)
 	router := route.NewNode(route.NodeConfig{
 		Cluster: admin.ClusterName(l.identity.Cluster), Self: self, Clock: n.clock, Members: l.members, RPC: l.cfg.rpcOptions(),
+		OtherAddresses: l.otherAddresses,
 	})
 	l.store, err = store.Open(store.Config{
 		ID: self, Engine: l.storage.engine, Log: l.storage.raft, Clock: n.clock, Liveness: l.liveness,
@@ -184,3 +188,14 @@ func (l *life) ready() error {
 }
 
 func (l *life) ownRecord() *wire.Member { return l.members.Node(wire.NodeOf(l.identity.Store)) }
+
+// otherAddresses returns those that are the cluster's, though no member may have them.
+func (l *life) otherAddresses() []string {
+	addresses := slices.Clone(l.cfg.Join)
+	for _, m := range l.members.Everyone() {
+		if l.members.Removed(m.Store) {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	return addresses
+}

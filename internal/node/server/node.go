@@ -15,14 +15,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
 )
 
@@ -53,17 +53,22 @@ type Node struct {
 
 	standing atomic.Pointer[standing]
 	inits    chan initRequest
+	// lastCall is the latest call to the lobby from a node that took this one for a member of its cluster.
+	lastCall atomic.Pointer[memberCall]
 }
 
 // standing is where a node stands towards its cluster. Only the node's own loop replaces it.
 type standing struct {
 	nonce uint64
+	since time.Time // when the nonce was drawn
 	// identity is what the disk names, if anything.
 	identity *wire.Identity
 	// unusable says why the store on the disk cannot run.
 	unusable error
-	founding bool
-	life     *life
+	// cannotJoin says why the last attempt to join failed, if a cluster was there to join.
+	cannotJoin error
+	founding   bool
+	life       *life
 }
 
 // Start opens the node's store, if it has a usable one, and serves in the background.
@@ -90,10 +95,17 @@ func (n *Node) begin() (err error) {
 	n.front = newFront(n.cfg.Listener, n.cfg.Logger)
 	n.enterLobby(identity, nil)
 	n.serveHTTP()
-	if identity.GetRetired() {
+	switch {
+	case identity == nil:
+	case n.cfg.Cluster != 0 && identity.Cluster != n.cfg.Cluster:
+		err = api.Errorf(api.Code_REFUSED, "the store in %s belongs to cluster %s, not %s: check --store and --cluster",
+			n.cfg.Dir, clusterid.Name(identity.Cluster), clusterid.Name(n.cfg.Cluster))
+	case identity.Retired:
 		err = errRetired
-	} else if identity != nil {
-		err = n.enterLife(identity)
+	default:
+		if err = n.upgrade(identity); err == nil {
+			err = n.enterLife(identity)
+		}
 	}
 	if api.HasCode(err, api.Code_DAMAGED) {
 		probeDamaged.Hit()
@@ -112,9 +124,8 @@ func (n *Node) update(edit func(*standing)) {
 }
 
 func (n *Node) enterLobby(identity *wire.Identity, unusable error) {
-	n.standing.Store(&standing{nonce: rand.Uint64() | 1, identity: identity, unusable: unusable})
-	refuse := func(any, grpc.ServerStream) error { return n.standing.Load().whyNotServing() }
-	n.front.show(n.newServer(grpc.UnknownServiceHandler(refuse)), true)
+	n.standing.Store(&standing{nonce: rand.Uint64() | 1, since: time.Now(), identity: identity, unusable: unusable})
+	n.front.show(n.newLobbyServer(), true)
 }
 
 func (n *Node) enterLife(identity *wire.Identity) error {
@@ -145,6 +156,9 @@ func (n *Node) run() (err error) {
 func (n *Node) live(l *life) error {
 	for {
 		changed := l.members.Changed()
+		if err := enrol.CheckVersion(l.members.Policy(), n.cfg.Protocol.Newest); err != nil {
+			return err
+		}
 		if l.members.Removed(l.identity.Store) {
 			l.log.Info("this node is decommissioned, and stops")
 			pace.Sleep(n.ctx, farewellTime)

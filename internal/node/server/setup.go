@@ -29,8 +29,8 @@ type setup struct {
 
 // newServer returns a server that has setup alone.
 func (n *Node) newServer(options ...grpc.ServerOption) *rpc.Server {
-	options = append(grpcGuards(), options...)
-	server := rpc.NewServer(rpc.Options{TLS: n.cfg.listenerTLS()}, append(options, grpc.ConnectionTimeout(handshakeTimeout))...)
+	options = append(n.grpcGuards(), options...)
+	server := rpc.NewServer(rpc.Options{TLS: n.cfg.listenerTLS(), Protocol: n.cfg.Protocol}, append(options, grpc.ConnectionTimeout(handshakeTimeout))...)
 	api.RegisterSetupServer(server, setup{n: n})
 	wire.RegisterEnrolmentServer(server, setup{n: n})
 	n.registerStandardServices(server.Server)
@@ -39,8 +39,9 @@ func (n *Node) newServer(options ...grpc.ServerOption) *rpc.Server {
 
 // initRequest passes a call to Init to the node's own loop, which must answer it.
 type initRequest struct {
-	ctx   context.Context
-	reply chan initReply
+	ctx       context.Context
+	assumeNew bool
+	reply     chan initReply
 }
 
 type initReply struct {
@@ -50,8 +51,8 @@ type initReply struct {
 }
 
 // Init implements api.Setup.
-func (s setup) Init(ctx context.Context, _ *api.InitRequest) (*api.InitResponse, error) {
-	call := initRequest{ctx, make(chan initReply, 1)}
+func (s setup) Init(ctx context.Context, req *api.InitRequest) (*api.InitResponse, error) {
+	call := initRequest{ctx, req.AssumeNew, make(chan initReply, 1)}
 	select {
 	case s.n.inits <- call:
 	case <-ctx.Done():
@@ -77,12 +78,7 @@ func (s setup) Init(ctx context.Context, _ *api.InitRequest) (*api.InitResponse,
 
 // Identify implements wire.Enrolment.
 func (s setup) Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
-	now := s.n.standing.Load()
-	answer := &wire.IdentifyResponse{Cluster: now.identity.GetCluster(), Nonce: now.nonce, Founding: now.founding}
-	if now.life != nil {
-		answer.Store = now.identity.Store
-	}
-	return answer, nil
+	return s.n.identify(), nil
 }
 
 // Join implements wire.Enrolment.

@@ -58,10 +58,11 @@ func TestInitSaysWhenListedNodesDoNotCome(t *testing.T) {
 	c := servertest.New(t, 3)
 	c.Launch(0)
 	c.Launch(1)
-	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-	defer cancel()
-	_, err := waybill.Init(ctx, c.Endpoints())
-	require.Error(t, err)
+	_, err := waybill.Init(within(t, 4*time.Second), c.Endpoints())
+	require.ErrorIs(t, err, waybill.ErrUnavailable)
+	require.ErrorContains(t, err, "no node answers at "+c.Endpoints()[2])
+	_, err = waybill.Init(within(t, 4*time.Second), c.Endpoints(), waybill.AssumeNew())
+	require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
 	c.Restart(2)
 	connect(t, c).awaitHealthy()
 }
@@ -112,10 +113,10 @@ func TestJoinGrantsOnceAndEndsNoRunningLife(t *testing.T) {
 	lonely.Launch(0)
 	dial := enrol.Dial(func(address string) (*grpc.ClientConn, error) { return rpc.Dial(address, rpc.Options{}) })
 	address := lonely.Endpoints()[0]
-	nonce := dial.Survey(c.ctx, lonely.Endpoints())[0].Nonce
+	nonce := dial.Identify(c.ctx, lonely.Endpoints())[0].Nonce
 	join := func(req *wire.JoinRequest) (wire.StoreID, error) {
 		req.Protocol, req.Nonce = protocol.Newest, nonce
-		granted, err := dial.Join(c.ctx, c.Endpoints(), req)
+		granted, err := dial.Join(c.ctx, c.Endpoints(), rpc.Options{}.Aliases, req)
 		return granted.GetStore(), err
 	}
 

@@ -30,7 +30,7 @@ func OpenStopped(disk vfs.FS, dir string) (_ *Stopped, err error) {
 	if _, err := disk.Stat(disk.PathJoin(dir, "LOCK")); err != nil {
 		return nil, api.Errorf(api.Code_INVALID, "%s is not a node's store: %v", dir, err)
 	}
-	n := &Node{cfg: Config{FS: disk, Limits: Limits{CacheBytes: DefaultCacheBytes}}}
+	n := &Node{cfg: Config{FS: disk, Logger: slog.New(slog.DiscardHandler), Limits: Limits{CacheBytes: DefaultCacheBytes}}}
 	if n.dir, err = datadir.Open(disk, dir); err != nil {
 		return nil, err
 	}
@@ -38,9 +38,12 @@ func OpenStopped(disk vfs.FS, dir string) (_ *Stopped, err error) {
 	if err == nil && (identity == nil || identity.Retired) {
 		err = api.Errorf(api.Code_REFUSED, "%s holds no data of a cluster, so its node counts as lost", dir)
 	}
+	if err == nil {
+		err = n.migrate(identity)
+	}
 	var s storage
 	if err == nil {
-		s, err = n.openStorage(identity, slog.New(slog.DiscardHandler))
+		s, err = n.openStorage(identity, n.cfg.Logger)
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.dir.Close())

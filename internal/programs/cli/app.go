@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/clusterid"
 )
 
 const (
@@ -26,6 +27,7 @@ type app struct {
 	stdout, stderr io.Writer
 
 	endpointList string
+	cluster      string
 	certsDir     string
 	timeout      time.Duration // zero if --timeout was not given
 	json         bool
@@ -42,6 +44,7 @@ func (a *app) addGlobalFlags(root *cobra.Command) {
 	flags := root.PersistentFlags()
 	flags.StringVar(&a.endpointList, "endpoints", "",
 		"nodes to connect to, as `HOST:PORT,...` (default $WAYBILL_ENDPOINTS, or "+defaultEndpoint+")")
+	flags.StringVar(&a.cluster, "cluster", os.Getenv("WAYBILL_CLUSTER"), "use no cluster but the one with this `ID` (default $WAYBILL_CLUSTER)")
 	flags.Var((*positiveDuration)(&a.timeout), "timeout", "how long to wait (default 30s for a request, none for a job)")
 	flags.StringVar(&a.certsDir, "certs-dir", os.Getenv("WAYBILL_CERTS_DIR"), "turn on TLS, with the certificates in directory `D` (default $WAYBILL_CERTS_DIR)")
 	flags.BoolVar(&a.json, "json", false, "print JSON: one object, or one object a line")
@@ -131,12 +134,24 @@ func (a *app) open(ctx context.Context) (*waybill.DB, error) {
 }
 
 func (a *app) clientOptions() ([]waybill.Option, error) {
-	options := []waybill.Option{waybill.WithPageTimeout(a.requestTimeout())}
+	if _, err := a.expectedCluster(); err != nil {
+		return nil, err
+	}
+	options := []waybill.Option{waybill.WithPageTimeout(a.requestTimeout()), waybill.WithCluster(a.cluster)}
 	if a.certsDir == "" {
 		return options, nil
 	}
 	config, err := waybill.LoadCerts(a.certsDir)
 	return append(options, waybill.WithTLS(config)), err
+}
+
+// expectedCluster returns zero if any will do.
+func (a *app) expectedCluster() (uint64, error) {
+	id, err := clusterid.Parse(a.cluster)
+	if err != nil {
+		return 0, usagef("--cluster: %v", err)
+	}
+	return id, nil
 }
 
 // endpoints returns the addresses from the flag, else the environment, else the default.

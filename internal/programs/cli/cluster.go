@@ -20,13 +20,14 @@ func clusterCommands(a *app) []*cobra.Command {
 }
 
 func initCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	var assumeNew bool
+	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Found a cluster on nodes that have just been started",
 		Long: `Found a cluster on the first endpoint that answers. The nodes that list it in --join then join.
 Returns once every range has three replicas, or one for each node in that node's join list.
-Refused if that node, or any node in its join list that answers, already has a cluster.
-If the list names other nodes, it first waits for one of them to answer.`,
+It first waits for every node of that list, since one that is off may hold a cluster whose other disks were lost.
+Refused if any of them or of the endpoints has a cluster, or is still counted as a member by one.`,
 		Example: "  waybill init --endpoints 127.0.0.1:7400",
 		Args:    cobra.NoArgs,
 		RunE: a.local(func(ctx context.Context, _ []string) error {
@@ -40,6 +41,9 @@ If the list names other nodes, it first waits for one of them to answer.`,
 			if err != nil {
 				return err
 			}
+			if assumeNew {
+				options = append(options, waybill.AssumeNew())
+			}
 			cluster, err := waybill.Init(ctx, endpoints, options...)
 			if err != nil {
 				return err
@@ -47,6 +51,8 @@ If the list names other nodes, it first waits for one of them to answer.`,
 			return a.print(map[string]string{"cluster": cluster}, "initialised cluster %s", cluster)
 		}),
 	}
+	cmd.Flags().BoolVar(&assumeNew, "assume-new", false, "do not wait for nodes that are off, because none has ever had a cluster")
+	return cmd
 }
 
 func statusCommand(a *app) *cobra.Command {

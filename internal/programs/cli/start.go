@@ -104,8 +104,11 @@ func (f *startFlags) config(a *app) (cfg server.Config, err error) {
 		Dir: f.store, Advertise: f.advertise, Join: f.join, Zone: f.zone, Insecure: f.insecure,
 		Logger: a.logger(f.level), Limits: server.Limits{CacheBytes: int64(cache)},
 	}
+	if cfg.Cluster, err = a.expectedCluster(); err != nil {
+		return cfg, err
+	}
 	cfg.Fatal = func(err error) {
-		cfg.Logger.Error("the store cannot be written, so the node stops; free space or mend the disk, and start it again", "error", err)
+		cfg.Logger.Error(whyStopping(err), "error", err)
 		os.Exit(exitFailed)
 	}
 	if a.certsDir != "" {
@@ -125,6 +128,19 @@ func (f *startFlags) config(a *app) (cfg server.Config, err error) {
 		}
 	}
 	return cfg, err
+}
+
+// whyStopping blames the disk only for an error that came from it.
+func whyStopping(err error) string {
+	_, fromDisk := errors.AsType[syscall.Errno](err)
+	switch {
+	case api.HasCode(err, api.Code_REFUSED):
+		return "the node stops rather than apply what it does not understand; its store is intact, so start a newer release on it"
+	case fromDisk:
+		return "the store cannot be written, so the node stops; free space or mend the disk, and start it again"
+	default:
+		return "the node stops because it cannot go on safely; start it again, with an empty store if this recurs"
+	}
 }
 
 func (f *startFlags) checkAddresses() error {

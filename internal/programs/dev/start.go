@@ -113,24 +113,28 @@ func (c *Cluster) bringUp(ctx context.Context, launch func(*Process) error) erro
 	})
 }
 
-// launchNodes starts the nodes, and founds the cluster the first time. The marker keeps a first node
-// that lost its store from founding a second cluster before the others are up to object.
+// launchNodes starts the nodes, and founds the cluster the first time.
 func (c *Cluster) launchNodes(ctx context.Context, launch func(*Process) error) error {
 	marker := filepath.Join(c.dir, "initialised")
 	_, err := os.Stat(marker)
 	unfounded := errors.Is(err, fs.ErrNotExist)
-	_, err = os.Stat(c.Nodes[0].Store)
-	brandNew := unfounded && errors.Is(err, fs.ErrNotExist)
+	brandNew := unfounded && !slices.ContainsFunc(c.Nodes, func(n *Node) bool {
+		_, err := os.Stat(n.Store)
+		return !errors.Is(err, fs.ErrNotExist)
+	})
+	options := []waybill.Option{waybill.WithTLS(c.access.tls)}
+	if brandNew {
+		options = append(options, waybill.AssumeNew())
+	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		for i, n := range c.Nodes {
+		for _, n := range c.Nodes {
 			if err := launch(n.Process); err != nil {
 				return err
 			}
 			// Nodes are numbered as they join, so one at a time gives numbers in the order of the ports.
-			// The first cannot found the cluster until the second answers.
-			if brandNew && i > 0 {
+			if brandNew {
 				if err := n.AwaitReady(ctx); err != nil {
 					return err
 				}
@@ -140,7 +144,7 @@ func (c *Cluster) launchNodes(ctx context.Context, launch func(*Process) error) 
 	})
 	if unfounded {
 		group.Go(func() error {
-			if _, err := waybill.Init(ctx, []string{c.Nodes[0].listen}, waybill.WithTLS(c.access.tls)); err != nil && !errors.Is(err, waybill.ErrRefused) {
+			if _, err := waybill.Init(ctx, []string{c.Nodes[0].listen}, options...); err != nil && !errors.Is(err, waybill.ErrRefused) {
 				return err
 			}
 			return os.WriteFile(marker, nil, 0o600)

@@ -5,6 +5,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
@@ -22,7 +23,10 @@ func encode(c *command.Command, current *wire.Descriptor) *raftpb.Entry {
 	return &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: wrapped}
 }
 
-// Decode returns an entry's command, or nil for a new leader's empty entry.
+var commandSchema = protocol.SchemaOf(&command.Command{})
+
+// Decode returns an entry's command, or nil for a new leader's empty entry. It fails with REFUSED if
+// this program does not know all of the command (U2).
 func Decode(e *raftpb.Entry) (*command.Command, error) {
 	data := e.Data
 	if e.GetType() == raftpb.EntryConfChangeV2 {
@@ -34,6 +38,9 @@ func Decode(e *raftpb.Entry) (*command.Command, error) {
 	}
 	if len(data) == 0 {
 		return nil, nil
+	}
+	if err := commandSchema.Check(data); err != nil {
+		return nil, err
 	}
 	c := &command.Command{}
 	if err := c.UnmarshalVTUnsafe(data); err != nil {

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
@@ -59,13 +61,15 @@ func Buried(engine *mvcc.Engine, id raftlog.GroupID) (bool, error) {
 	return len(grave) == 4 && id.Serial <= binary.BigEndian.Uint32(grave), err
 }
 
+var stateSchema, progressSchema = protocol.SchemaOf(&command.State{}), protocol.SchemaOf(&command.Progress{})
+
 // Decode reads a replica's state from the values of its locals.
 func Decode(state, progress []byte) (command.Machine, error) {
 	m := command.Machine{State: &command.State{}, Progress: &command.Progress{}}
 	if m.State.UnmarshalVT(state) != nil || m.Progress.UnmarshalVT(progress) != nil || m.State.Range == nil || m.Progress.Index == 0 {
 		return m, api.Errorf(api.Code_DAMAGED, "a range's stored state is missing or malformed")
 	}
-	return m, nil
+	return m, cmp.Or(stateSchema.Check(state), progressSchema.Check(progress))
 }
 
 // Load reads one replica's state through local, which looks up the engine's locals.

@@ -30,7 +30,7 @@ func FuzzStateAndCommand(f *testing.F) {
 	f.Fuzz(func(t *testing.T, state, progress, data []byte, wrapped bool) {
 		m, err := Decode(state, progress)
 		if err != nil {
-			require.True(t, api.HasCode(err, api.Code_DAMAGED), err)
+			require.True(t, api.HasCode(err, api.Code_DAMAGED) || api.HasCode(err, api.Code_REFUSED), err)
 			return
 		}
 		entry := &raftpb.Entry{Data: data}

@@ -24,9 +24,13 @@ import (
 	"github.com/tallowmere/waybill/internal/base/statefile"
 )
 
+// Format is the version of all that a store holds, and is stated by its identity file, which every release reads
+// before any other. The first release stated 1 there, though its engine and log are in format 2.
+const Format = 3
+
 const (
-	identityVersion = 1
-	dirMode         = 0o750
+	firstFormat = 1
+	dirMode     = 0o750
 )
 
 // Dir is a node's directory, locked.
@@ -77,13 +81,13 @@ func (d *Dir) Exists(path string) bool {
 }
 
 // Identity says whose the current store is. It gives nil if there is no store, and DAMAGED if there
-// is one that does not say.
+// is one that does not say. A store of an older format has MigratingFrom set, and needs Migrate.
 func (d *Dir) Identity() (*wire.Identity, error) {
 	store := d.Store()
 	if !d.Exists(store.Root) {
 		return nil, nil
 	}
-	data, err := statefile.Read(d.fs, store.Identity, identityVersion)
+	data, format, err := statefile.ReadBetween(d.fs, store.Identity, firstFormat, Format)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, api.Errorf(api.Code_DAMAGED, "%s is missing", store.Identity)
 	} else if err != nil {
@@ -93,7 +97,28 @@ func (d *Dir) Identity() (*wire.Identity, error) {
 	if err := id.UnmarshalVT(data); err != nil {
 		return nil, api.Errorf(api.Code_DAMAGED, "%s cannot be read: %v", store.Identity, err)
 	}
+	if format < Format && id.MigratingFrom == 0 {
+		id.MigratingFrom = uint32(format)
+	}
 	return id, nil
+}
+
+// Migrate brings the current store to Format, by calling step for each later format in turn. From before the
+// first step, older releases refuse the store. A step must be durable when it returns, and runs again after a crash.
+func (d *Dir) Migrate(id *wire.Identity, step func(format uint32) error) error {
+	if id.MigratingFrom == 0 {
+		return nil
+	}
+	for id = id.CloneVT(); id.MigratingFrom < Format; id.MigratingFrom++ {
+		if err := d.writeIdentity(d.Store(), id); err != nil {
+			return err
+		}
+		if err := step(id.MigratingFrom + 1); err != nil {
+			return err
+		}
+	}
+	id.MigratingFrom = 0
+	return d.writeIdentity(d.Store(), id)
 }
 
 func (d *Dir) writeIdentity(store Paths, id *wire.Identity) error {
@@ -101,7 +126,7 @@ func (d *Dir) writeIdentity(store Paths, id *wire.Identity) error {
 	if err != nil {
 		return err
 	}
-	return statefile.Write(d.fs, store.Identity, identityVersion, data)
+	return statefile.Write(d.fs, store.Identity, Format, data)
 }
 
 // Retire durably marks the current store as one that must never run again.

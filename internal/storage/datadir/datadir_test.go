@@ -82,7 +82,7 @@ func TestIdentity(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, id.Retired)
 
-	require.NoError(t, statefile.Write(disk, d.Store().Identity, identityVersion+1, nil))
+	require.NoError(t, statefile.Write(disk, d.Store().Identity, Format+1, nil))
 	_, err = d.Identity()
 	require.True(t, api.HasCode(err, api.Code_REFUSED))
 

@@ -46,15 +46,10 @@ type node struct {
 func Start(t testing.TB, n int, options ...func(*server.Config)) *Cluster {
 	t.Helper()
 	c := New(t, n, options...)
-	founders := min(n, 2) // Init needs a second node to vouch that there is no cluster yet.
-	for i := range founders {
-		c.Launch(i)
-	}
 	initialised := make(chan error, 1)
-	go func() { initialised <- c.Init(0) }()
 	for i := range n {
-		if i >= founders {
-			c.Launch(i)
+		if c.Launch(i); i == 0 {
+			go func() { initialised <- c.init(0, &api.InitRequest{AssumeNew: true}) }()
 		}
 		c.AwaitReady(i)
 	}
@@ -129,7 +124,9 @@ func (c *Cluster) Launch(i int) {
 }
 
 // Init asks a node to found a cluster. It may be called from any goroutine.
-func (c *Cluster) Init(i int) error {
+func (c *Cluster) Init(i int) error { return c.init(i, &api.InitRequest{}) }
+
+func (c *Cluster) init(i int, req *api.InitRequest) error {
 	conn, err := rpc.Dial(c.Endpoints()[i], c.nodes[i].dialOptions)
 	if err != nil {
 		return err
@@ -137,7 +134,7 @@ func (c *Cluster) Init(i int) error {
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(c.t.Context(), Patience)
 	defer cancel()
-	_, err = api.NewSetupClient(conn).Init(ctx, &api.InitRequest{})
+	_, err = api.NewSetupClient(conn).Init(ctx, req)
 	return err
 }
 

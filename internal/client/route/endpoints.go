@@ -1,0 +1,208 @@
+package route
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/clusterid"
+	"github.com/tallowmere/waybill/internal/base/retry"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+)
+
+// How long an endpoint that neither answers nor fails has to disagree with those that have answered: if they are
+// most of the list, and if they are not.
+const majorityWait, minorityWait = 100 * time.Millisecond, time.Second
+
+var askAgain = retry.Policy{First: 20 * time.Millisecond, Max: 250 * time.Millisecond}
+
+// memberList is one endpoint's answer, or else its error.
+type memberList struct {
+	*wire.NodesResponse
+	endpoint string
+	received time.Time
+	err      error
+}
+
+func askEndpoint(ctx context.Context, endpoint string, options rpc.Options) (*wire.NodesResponse, error) {
+	conn, err := rpc.Dial(endpoint, options)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	return wire.NewRoutingClient(conn).Nodes(ctx, &wire.NodesRequest{})
+}
+
+// CheckNoCluster fails with REFUSED if a node at one of the endpoints serves a cluster.
+func CheckNoCluster(ctx context.Context, endpoints []string, options rpc.Options) error {
+	ctx, cancel := context.WithTimeout(ctx, atMostHalf(ctx, minorityWait))
+	defer cancel()
+	refusals := make([]error, len(endpoints))
+	var wg sync.WaitGroup
+	for i, endpoint := range endpoints {
+		wg.Go(func() {
+			if list, err := askEndpoint(ctx, endpoint, options); err == nil {
+				refusals[i] = api.Errorf(api.Code_REFUSED, "the node at %s already belongs to cluster %s", endpoint, list.Cluster)
+			} else if api.HasCode(err, api.Code_REFUSED) {
+				refusals[i] = incompatible(endpoint, err)
+			}
+		})
+	}
+	wg.Wait()
+	return cmp.Or(refusals...)
+}
+
+func incompatible(endpoint string, err error) error {
+	return api.Errorf(api.Code_REFUSED, "cannot work with the node at %s: %v", endpoint, err)
+}
+
+// atMostHalf shortens a wait so that it leaves half of a context's time.
+func atMostHalf(ctx context.Context, wait time.Duration) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return min(wait, time.Until(deadline)/2)
+	}
+	return wait
+}
+
+// findCluster returns, earliest first, the answers of the endpoints that belong to the cluster which the list means (U4).
+func findCluster(ctx context.Context, endpoints []string, options rpc.Options) ([]memberList, error) {
+	p, err := newPoll(endpoints, options)
+	if err != nil {
+		return nil, err
+	}
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies := make(chan memberList)
+	for _, endpoint := range p.endpoints {
+		wg.Go(func() { p.keepAsking(ctx, endpoint, replies) })
+	}
+	var due <-chan time.Time
+	var dueAt time.Time
+	for overdue := false; ; {
+		select {
+		case reply := <-replies:
+			p.replies[reply.endpoint] = reply
+		case <-due:
+			overdue = true
+		case <-ctx.Done():
+			return nil, cmp.Or(err, noAnswer(endpoints, ctx.Err()))
+		}
+		var lists []memberList
+		switch lists, err = p.judge(ctx); {
+		case api.HasCode(err, api.Code_UNAVAILABLE):
+		case err != nil || p.expected != "" || overdue || len(p.replies) == len(p.endpoints):
+			return lists, err
+		default:
+			wait := minorityWait
+			if 2*len(lists) > len(p.endpoints) {
+				wait = majorityWait
+			}
+			if at := time.Now().Add(atMostHalf(ctx, wait)); due == nil || at.Before(dueAt) {
+				due, dueAt = time.After(time.Until(at)), at
+			}
+		}
+	}
+}
+
+// poll is what a list of endpoints has said so far.
+type poll struct {
+	endpoints []string
+	expected  string
+	options   rpc.Options
+	replies   map[string]memberList
+	aliases   map[string][]string
+}
+
+func newPoll(endpoints []string, options rpc.Options) (*poll, error) {
+	if len(endpoints) == 0 {
+		return nil, api.Errorf(api.Code_INVALID, "no endpoints were given; name at least one node as HOST:PORT")
+	}
+	p := &poll{options: options, replies: map[string]memberList{}, aliases: map[string][]string{}}
+	for _, endpoint := range endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil && options.Dial == nil {
+			return nil, api.Errorf(api.Code_INVALID, "the endpoint %q is not of the form HOST:PORT", endpoint)
+		}
+		if !slices.Contains(p.endpoints, endpoint) {
+			p.endpoints = append(p.endpoints, endpoint)
+		}
+	}
+	id, err := clusterid.Parse(options.Cluster)
+	p.expected = clusterid.Name(id)
+	p.options.Cluster = "" // so that a node of another cluster says which
+	return p, err
+}
+
+func (p *poll) keepAsking(ctx context.Context, endpoint string, replies chan<- memberList) {
+	for range askAgain.Attempts(ctx) {
+		list, err := askEndpoint(ctx, endpoint, p.options)
+		if ctx.Err() != nil {
+			return
+		}
+		select {
+		case replies <- memberList{list, endpoint, time.Now(), err}:
+		case <-ctx.Done():
+		}
+		if err == nil {
+			return
+		}
+	}
+}
+
+// judge fails with UNAVAILABLE while more answers are needed.
+func (p *poll) judge(ctx context.Context) (lists []memberList, err error) {
+	var answers []clusterid.Answer
+	var refusal error
+	failure := memberList{err: context.DeadlineExceeded}
+	for _, endpoint := range p.endpoints {
+		reply := p.replies[endpoint]
+		answer := clusterid.Answer{Address: endpoint, Silent: reply.NodesResponse == nil, Cluster: reply.GetCluster(), Addresses: slices.Clone(reply.GetOtherAddresses())}
+		for _, node := range reply.GetNodes() {
+			answer.Addresses = append(answer.Addresses, node.Address)
+		}
+		if answers = append(answers, answer); api.HasCode(reply.err, api.Code_REFUSED) {
+			refusal = incompatible(endpoint, reply.err)
+		} else if reply.err != nil && !failure.received.After(reply.received) {
+			failure = reply
+		}
+	}
+	cluster, err := clusterid.Choose(answers, p.expected, func(endpoint string) []string { return p.aliasesOf(ctx, endpoint) })
+	switch {
+	case refusal != nil && (p.expected == "" || cluster == "" && len(p.replies) == len(p.endpoints)):
+		return nil, refusal
+	case err != nil:
+		return nil, err
+	case cluster == "":
+		return nil, noAnswer(p.endpoints, failure.err)
+	}
+	for _, reply := range p.replies {
+		if reply.GetCluster() == cluster {
+			lists = append(lists, reply)
+		}
+	}
+	slices.SortFunc(lists, func(a, b memberList) int {
+		return cmp.Or(a.received.Compare(b.received), cmp.Compare(a.endpoint, b.endpoint))
+	})
+	return lists, nil
+}
+
+func noAnswer(endpoints []string, cause error) error {
+	return api.Errorf(api.Code_UNAVAILABLE, "no node answered at %v; check the endpoints and that the cluster is running: %v", endpoints, cause)
+}
+
+func (p *poll) aliasesOf(ctx context.Context, endpoint string) []string {
+	if _, known := p.aliases[endpoint]; !known {
+		ctx, cancel := context.WithTimeout(ctx, atMostHalf(ctx, minorityWait))
+		defer cancel()
+		p.aliases[endpoint] = p.options.Aliases(ctx, endpoint)
+	}
+	return p.aliases[endpoint]
+}

@@ -1,0 +1,61 @@
+package enrol
+
+import (
+	"context"
+	"math"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/cluster/policy"
+)
+
+// CheckVersion fails with ABORTED if the cluster has gone beyond a node's newest protocol version.
+func CheckVersion(p *wire.Policy, newest uint32) error {
+	if version := member.ClusterVersion(p); version > newest {
+		return api.Errorf(api.Code_ABORTED, "the cluster has moved to protocol version %d, and this program speaks none after %d: run a newer release", version, newest)
+	}
+	return nil
+}
+
+// CommonVersion returns the newest protocol version that all members speak, live or not, or zero if a node with a
+// number up to last has not been heard of.
+func CommonVersion(members *member.Table, last uint32) uint32 {
+	common, p := uint32(math.MaxUint32), members.Policy()
+	for _, m := range members.Members() {
+		last = max(last, wire.NodeOf(m.Store))
+	}
+	for number := wire.NodeOf(Founder); number <= last; number++ {
+		if p.OrderFor(number).GetKind() != wire.Order_REMOVED {
+			common = min(common, members.Node(number).GetProtocol())
+		}
+	}
+	return common
+}
+
+// RaiseVersion raises the cluster version to the newest that all members speak. A node that joins meanwhile
+// is either counted, or meets the new version.
+func RaiseVersion(ctx context.Context, db *kv.DB, members *member.Table) error {
+	var raised *wire.Policy
+	_, err := db.Update(ctx, func(tx *kv.Tx) error {
+		last, err := registry{tx}.number(keys.NodeCounter)
+		if err != nil {
+			return err
+		}
+		common := CommonVersion(members, last)
+		if raised, err = policy.ReadIn(tx); err != nil || common <= member.ClusterVersion(raised) {
+			return err
+		}
+		raised, err = policy.UpdateIn(tx, func(p *wire.Policy) error {
+			p.ClusterVersion = common
+			return nil
+		})
+		return err
+	})
+	if err == nil {
+		members.SetPolicy(raised)
+	}
+	return err
+}

@@ -1,0 +1,171 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/clusterid"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/cluster/enrol"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/placement/balance"
+)
+
+// An empty disk cannot say whether it replaced a full one, but the rest of a cluster keeps calling a member's
+// address, several times a second. So a node listens for listenTime before it is part of a new cluster, and such
+// a call stands in the way for callMemory.
+const listenTime, callMemory = time.Second, 3 * time.Second
+
+// memberCall is a call that was meant for a member of some cluster.
+type memberCall struct {
+	cluster uint64
+	at      time.Time
+}
+
+// lobbyGossip notes who gossips to a node in its lobby.
+type lobbyGossip struct {
+	wire.UnimplementedMembersServer
+	n *Node
+}
+
+func (g lobbyGossip) Exchange(_ context.Context, news *wire.Gossip) (*wire.Gossip, error) {
+	return nil, g.n.noteCall(news.Cluster)
+}
+
+func (n *Node) noteCall(cluster uint64) error {
+	if cluster != 0 {
+		n.lastCall.Store(&memberCall{cluster, time.Now()})
+	}
+	return n.standing.Load().whyNotServing()
+}
+
+func (n *Node) newLobbyServer() *rpc.Server {
+	server := n.newServer(grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error { return n.standing.Load().whyNotServing() }))
+	wire.RegisterMembersServer(server, lobbyGossip{n: n})
+	server.Handle(rpc.PeerMessages, handshakeTimeout, func(stream *rpc.Stream) error {
+		first := &wire.PeerBatch{}
+		if err := stream.Recv(first); err != nil {
+			return err
+		}
+		return n.noteCall(first.Hello.GetCluster())
+	})
+	return server
+}
+
+// identify says who this node is, and what stands in the way of its being part of a new cluster.
+func (n *Node) identify() *wire.IdentifyResponse {
+	s := n.standing.Load()
+	answer := &wire.IdentifyResponse{
+		Cluster: s.identity.GetCluster(), Nonce: s.nonce, Founding: s.founding, Addresses: n.cfg.Join, Listening: time.Since(s.since) < listenTime,
+	}
+	switch call := n.lastCall.Load(); {
+	case s.life != nil:
+		answer.Store, answer.Addresses = s.identity.Store, s.life.otherAddresses()
+		for _, m := range s.life.members.Members() {
+			answer.Addresses = append(answer.Addresses, m.Address)
+		}
+	case s.unusable != nil:
+		answer.Objection = fmt.Sprintf("has the store of an earlier cluster in %s: %v", n.cfg.Dir, s.unusable)
+	case n.cfg.Cluster != 0:
+		answer.Objection = "was started to join cluster " + clusterid.Name(n.cfg.Cluster)
+	case call != nil && time.Since(call.at) < callMemory:
+		answer.Objection = fmt.Sprintf("is still called by running nodes of cluster %s, so it may have lost its disk: "+
+			"start it with a --join that names them, or else stop them", clusterid.Name(call.cluster))
+	}
+	return answer
+}
+
+// found answers a call to Init. It fails only if the node cannot go on.
+func (n *Node) found(call initRequest) (err error) {
+	if !call.assumeNew {
+		pace.Sleep(call.ctx, listenTime-time.Since(n.standing.Load().since))
+	}
+	// Saying so before looking means that of two nodes that are initialised at once, one sees the other.
+	n.update(func(s *standing) { s.founding = true })
+	listed, refusal := n.mayFound(call)
+	if refusal == nil {
+		err = n.adopt(&wire.Identity{Cluster: rand.Uint64() | 1, Store: enrol.Founder}, &wire.Gossip{})
+	}
+	n.update(func(s *standing) { s.founding = false })
+	call.reply <- initReply{life: n.current(), replicas: min(listed, balance.Replicas), err: errors.Join(refusal, err)}
+	return err
+}
+
+// mayFound refuses a second cluster (U5), and otherwise counts the nodes that are expected to form this one.
+func (n *Node) mayFound(call initRequest) (listed int, err error) {
+	for {
+		sightings := n.identifyListed(call.ctx)
+		own := n.identify()
+		if own.Objection != "" {
+			return 0, api.Errorf(api.Code_REFUSED, "this node %s", own.Objection)
+		}
+		nonces, listening := map[uint64]bool{own.Nonce: true}, false
+		var silent []string
+		for _, s := range sightings {
+			if err := objection(s, own.Nonce); err != nil {
+				return 0, err
+			}
+			if listening = listening || s.GetListening(); s.Err != nil {
+				silent = append(silent, s.Address)
+			}
+			if slices.Contains(n.cfg.Join, s.Address) && (s.Err != nil || !nonces[s.Nonce]) {
+				nonces[s.GetNonce()], listed = true, listed+1
+			}
+		}
+		switch {
+		case len(silent) > 0 && !call.assumeNew:
+			return 0, api.Errorf(api.Code_UNAVAILABLE, "no node answers at %s, where one may have a cluster already: start every node of the "+
+				"join list, or pass --assume-new if none has ever run", strings.Join(silent, ", "))
+		case !listening || call.assumeNew || !pace.Sleep(call.ctx, joinEvery):
+			// Calls that were cut short say nothing of the nodes that they missed.
+			return listed + 1, call.ctx.Err()
+		}
+		listed = 0
+	}
+}
+
+// identifyListed asks the nodes of the join list, and those of their lists in turn.
+func (n *Node) identifyListed(ctx context.Context) (sightings []enrol.Sighting) {
+	for next := n.others(n.cfg.Join); len(next) > 0; {
+		found := enrol.Dial(n.cfg.dial).Identify(ctx, next)
+		sightings, next = append(sightings, found...), nil
+		for _, s := range found {
+			if s.GetCluster() == 0 {
+				next = append(next, s.GetAddresses()...)
+			}
+		}
+		next = slices.DeleteFunc(n.others(next), func(address string) bool {
+			return slices.ContainsFunc(sightings, func(s enrol.Sighting) bool { return s.Address == address })
+		})
+	}
+	return sightings
+}
+
+func objection(s enrol.Sighting, ownNonce uint64) error {
+	switch {
+	case s.Incompatible():
+		return s.Refusal()
+	case s.Err != nil || s.Nonce == ownNonce:
+		return nil
+	case s.Cluster != 0:
+		return hasCluster("the node at "+s.Address, s.Cluster)
+	case s.Founding:
+		return api.Errorf(api.Code_REFUSED, "the node at %s is being initialised: run init on one node only", s.Address)
+	case s.Objection != "":
+		return api.Errorf(api.Code_REFUSED, "the node at %s %s", s.Address, s.Objection)
+	}
+	return nil
+}
+
+func hasCluster(who string, cluster uint64) error {
+	return api.Errorf(api.Code_REFUSED, "%s already belongs to cluster %s", who, clusterid.Name(cluster))
+}

@@ -1,0 +1,68 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/cluster/enrol"
+	"github.com/tallowmere/waybill/internal/storage/datadir"
+)
+
+// migration rewrites the files of a store that is older than a format. Nothing has them open meanwhile; it may
+// use n.openHalves, and must close what it opens. All that it writes is durable when it returns, and after a
+// crash it runs again on whatever it left. It must not change what the replicas of a range agree on.
+type migration struct {
+	format uint32
+	run    func(n *Node, store datadir.Paths) error
+}
+
+// migrations run in order. A field that older stores merely lack needs none.
+var migrations = []migration{}
+
+// upgrade migrates the store if it needs that. There is no way back, so it first makes sure that the node
+// would not be left alone among nodes that it cannot work with.
+func (n *Node) upgrade(identity *wire.Identity) error {
+	if identity.MigratingFrom == 0 {
+		return nil
+	}
+	for _, s := range enrol.Dial(n.cfg.dial).Identify(n.ctx, n.contacts()) {
+		if s.Incompatible() {
+			return api.Errorf(api.Code_REFUSED, "%v. Stop every node before starting this release on any; the store is unchanged", s.Refusal())
+		}
+	}
+	return n.migrate(identity)
+}
+
+func (n *Node) migrate(identity *wire.Identity) error {
+	return n.dir.Migrate(identity, func(format uint32) error {
+		for _, m := range migrations {
+			if m.format != format {
+				continue
+			}
+			n.cfg.Logger.Info("migrating the store", "format", format)
+			if err := m.run(n, n.dir.Store()); err != nil {
+				return fmt.Errorf("migrating the store to format %d: %w", format, err)
+			}
+		}
+		return nil
+	})
+}
+
+// raiseClusterVersion runs until the cluster has reached this program's newest protocol version.
+func (l *life) raiseClusterVersion(ctx context.Context) {
+	for l.members.ClusterVersion() < l.cfg.Protocol.Newest && pace.Sleep(ctx, time.Second) {
+		version := l.members.ClusterVersion()
+		if enrol.CommonVersion(l.members, 0) <= version {
+			continue
+		}
+		if err := enrol.RaiseVersion(ctx, l.db, l.members); err != nil && ctx.Err() == nil {
+			l.log.Warn("cannot raise the cluster version", "error", err)
+		} else if raised := l.members.ClusterVersion(); raised > version {
+			l.log.Info("every node has been upgraded", "cluster_version", raised)
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package server_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/cluster/policy"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+)
+
+var (
+	nextRelease    = protocol.Versions{Oldest: protocol.Newest, Newest: protocol.Newest + 1}
+	distantRelease = protocol.Versions{Oldest: protocol.Newest + 1, Newest: protocol.Newest + 2}
+)
+
+// releases starts a cluster whose nodes each speak the versions that the map has for their index when they start.
+func releases(t *testing.T, n int, versions map[int]protocol.Versions) cluster {
+	t.Parallel()
+	return connect(t, servertest.Start(t, n, func(cfg *server.Config) {
+		cfg.Protocol = versions[slices.Index(cfg.Join, cfg.Listener.Addr().String())]
+	}))
+}
+
+func (c cluster) version() uint32 {
+	p, _ := policy.Read(c.ctx, c.KV(0))
+	return member.ClusterVersion(p)
+}
+
+// U3
+func TestClusterVersionRisesOnlyWhenEveryMemberHasIt(t *testing.T) {
+	versions := map[int]protocol.Versions{}
+	c := releases(t, 3, versions)
+	for i := range 2 {
+		versions[i] = nextRelease
+		c.Restart(i)
+		c.put("mixed")
+	}
+	c.requireServedBy(2, "mixed")
+	c.Stop(2)
+	require.Never(t, func() bool { return c.version() != protocol.Newest }, 3*time.Second, 200*time.Millisecond, "a member that is off counts too")
+
+	versions[2] = nextRelease
+	c.Restart(2)
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, nextRelease.Newest, c.version()) })
+
+	late := c.Add()
+	c.Launch(late)
+	require.ErrorContains(t, c.AwaitExit(late), "run a newer release")
+	c.Stop(2)
+	delete(versions, 2)
+	node, err := server.Start(c.Config(2))
+	if err == nil { // It had not yet heard.
+		<-node.Done()
+		err = node.Close()
+	}
+	require.ErrorContains(t, err, "run a newer release")
+	c.requireValue("mixed")
+}
+
+// U1
+func TestProgramsWithNoVersionInCommonRefuseEachOther(t *testing.T) {
+	versions := map[int]protocol.Versions{}
+	c := releases(t, 3, versions)
+	c.put("kept")
+	requireBoth := func(t require.TestingT, err error) {
+		require.ErrorContains(t, err, distantRelease.String())
+		require.ErrorContains(t, err, protocol.Versions{}.OrOwn().String())
+	}
+	joiner := c.Add()
+	versions[joiner] = distantRelease
+	c.Launch(joiner)
+	eventually(t, func(t *assert.CollectT) { requireBoth(t, c.Node(joiner).Ready()) })
+	requireBoth(t, c.Init(joiner))
+
+	c.Stop(2)
+	versions[2] = distantRelease
+	c.Launch(2)
+	_, err := waybill.Open(c.ctx, c.Endpoints()[2:3])
+	require.ErrorIs(t, err, waybill.ErrRefused)
+	requireBoth(t, err)
+	require.Never(t, func() bool { return c.Node(2).Ready() == nil }, 2*time.Second, 100*time.Millisecond)
+	c.requireValue("kept")
+}
