@@ -30,3 +30,25 @@ part, and would be told that a forgotten attempt had aborted. So such a commit a
 attempt, which is removed only after each part has answered that it is resolved.
 
 A caller's own ID has no birth time. Its outcome is kept for 25 hours, and then removed one by one.
+
+## Bringing them back with a restore
+
+A cluster restored from a chain called a committed transaction `aborted`, and applied a repeated own ID twice (a counter
+read 200 for one payment of 100). Outcomes were records beside the versioned data, and no export read them.
+
+| Option | Verdict |
+|---|---|
+| A second export for records, with its own section in each link | Merging, bases, expiry and verification would each need it again, and records have no history to read a past moment from |
+| The outcome as a versioned row at the ID's anchor, and that span in the chain's scope | Chosen. It has its transaction's commit timestamp, so any moment is exact, and all of the chain's machinery works on it unchanged |
+| The same for generated IDs | A row in every link for every commit, for an answer that is kept for an hour. Not built: they say that they do not know |
+
+The row made one limit visible: an outcome holds up to 16 MiB of results, and a backup's block held at most 16 MiB. Blocks may now be 64 MiB.
+
+Our first idea for "does not know" was the cluster's founding time. A standby that is older than the transaction defeats it, so
+a generated ID now carries a hash of its cluster. Within one cluster, a range knows when it was recovered and when a restore
+covered the anchor. An own ID has no birth time, so its status gives the time from which nothing is missing. Calling every such
+answer `unknown` would have broken programs that repeat on `not_committed`, so that word is used only while less than a day is known.
+
+Limits: if all disks are put back to an earlier moment, nothing in the cluster can tell, and a commit of the lost time reads as
+not committed, which matches the rows. In a restore in place, outcomes later than the restored moment are removed after the rows appear,
+before the job ends.
