@@ -57,6 +57,8 @@ type ImportOptions struct {
 	// Format is "csv" or "jsonl", Delimiter is the character between CSV fields, and Encoding is a
 	// name such as "windows-1252". Files in UTF-8 seldom need any of them.
 	Format, Delimiter, Encoding string
+	// Quoting is "on" or "off", for a CSV file whose quotes may or may not be plain text.
+	Quoting string
 }
 
 // ImportResult says what an import did.
@@ -72,7 +74,7 @@ func (o ImportOptions) spec(inputs ...*api.ImportSpec_Input) *api.ImportSpec {
 	return &api.ImportSpec{
 		Inputs: inputs, Hold: o.Hold, DryRun: o.DryRun,
 		OnExisting: api.ImportSpec_OnExisting(o.OnExisting), OnDuplicate: api.ImportSpec_OnDuplicate(o.OnDuplicate),
-		Format: &api.ImportFormat{Syntax: o.Format, KeyTemplate: o.KeyTemplate, Delimiter: o.Delimiter, Encoding: o.Encoding},
+		Format: &api.ImportFormat{Syntax: o.Format, KeyTemplate: o.KeyTemplate, Delimiter: o.Delimiter, Encoding: o.Encoding, Quoting: o.Quoting},
 	}
 }
 

@@ -279,7 +279,10 @@ type ImportFormat struct {
 	// The character between CSV fields.
 	Delimiter string `protobuf:"bytes,3,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
 	// The character encoding, such as "windows-1252". The default is UTF-8, or UTF-16 by its mark.
-	Encoding      string `protobuf:"bytes,4,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	Encoding string `protobuf:"bytes,4,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	// "on" reads quotes in CSV as RFC 4180 does, and "off" as plain text. The default is as "on", but takes
+	// a quote inside a tab-separated field as text, and refuses what looks like stray quotes around whole rows.
+	Quoting       string `protobuf:"bytes,5,opt,name=quoting,proto3" json:"quoting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +341,13 @@ func (x *ImportFormat) GetDelimiter() string {
 func (x *ImportFormat) GetEncoding() string {
 	if x != nil {
 		return x.Encoding
+	}
+	return ""
+}
+
+func (x *ImportFormat) GetQuoting() string {
+	if x != nil {
+		return x.Quoting
 	}
 	return ""
 }
@@ -746,12 +756,13 @@ const file_api_import_proto_rawDesc = "" +
 	"\vOnDuplicate\x12\x12\n" +
 	"\x0eDUPLICATE_FAIL\x10\x00\x12\x13\n" +
 	"\x0fDUPLICATE_FIRST\x10\x01\x12\x12\n" +
-	"\x0eDUPLICATE_LAST\x10\x02\"\x83\x01\n" +
+	"\x0eDUPLICATE_LAST\x10\x02\"\x9d\x01\n" +
 	"\fImportFormat\x12\x16\n" +
 	"\x06syntax\x18\x01 \x01(\tR\x06syntax\x12!\n" +
 	"\fkey_template\x18\x02 \x01(\tR\vkeyTemplate\x12\x1c\n" +
 	"\tdelimiter\x18\x03 \x01(\tR\tdelimiter\x12\x1a\n" +
-	"\bencoding\x18\x04 \x01(\tR\bencoding\"\x8a\x01\n" +
+	"\bencoding\x18\x04 \x01(\tR\bencoding\x12\x18\n" +
+	"\aquoting\x18\x05 \x01(\tR\aquoting\"\x8a\x01\n" +
 	"\n" +
 	"ImportRows\x12\x14\n" +
 	"\x05input\x18\x01 \x01(\rR\x05input\x12\x12\n" +

@@ -46,8 +46,8 @@ func importRunCommand(a *app) *cobra.Command {
 	var opts waybill.ImportOptions
 	cmd := &cobra.Command{
 		Use:   "run FILE...",
-		Short: "Import CSV or JSON Lines files, plain or gzip, local or at s3:// URLs",
-		Long: `Import CSV or JSON Lines files, plain or gzip, local or at s3:// URLs. The name - is standard input.
+		Short: "Import CSV or JSON Lines files, plain or compressed, local or at s3:// URLs",
+		Long: `Import CSV or JSON Lines files, plain or in gzip, bzip2 or zstd, local or at s3:// URLs. The name - is standard input.
 
 Records have the fields key and value (or key_base64 and value_base64), in any order of keys.
 All rows appear at one timestamp, or none does. Reads, writes and other imports go on meanwhile,
@@ -60,7 +60,9 @@ and --on-existing goes by the rows that are live when the import commits.`,
 			if opts.Delimiter == `\t` || opts.Delimiter == "tab" {
 				opts.Delimiter = "\t"
 			}
-			_, err := source.NewFormat(&api.ImportFormat{Syntax: opts.Format, KeyTemplate: opts.KeyTemplate, Delimiter: opts.Delimiter, Encoding: opts.Encoding})
+			_, err := source.NewFormat(&api.ImportFormat{
+				Syntax: opts.Format, KeyTemplate: opts.KeyTemplate, Delimiter: opts.Delimiter, Encoding: opts.Encoding, Quoting: opts.Quoting,
+			})
 			return err
 		},
 		RunE: a.job(func(ctx context.Context, db *waybill.DB, files []string) error {
@@ -90,6 +92,7 @@ and --on-existing goes by the rows that are live when the import commits.`,
 	flags.BoolVar(&opts.Detach, "detach", false, "print the job's ID and return once the cluster has all the input")
 	flags.StringVar(&opts.Format, "format", "", "`csv|jsonl` (default by each file's name, or else its start)")
 	flags.StringVar(&opts.Delimiter, "delimiter", "", "the `CHARACTER` between CSV fields (default the header's: comma, semicolon, tab or bar)")
+	flags.StringVar(&opts.Quoting, "quoting", "", "`on|off`: whether quotes enclose CSV fields or are plain text (default on, refusing what looks like stray quotes)")
 	flags.StringVar(&opts.Encoding, "encoding", "", "the files' encoding, by a `NAME` such as windows-1252 (default UTF-8, or UTF-16 by its byte-order mark)")
 	return cmd
 }

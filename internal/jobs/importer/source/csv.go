@@ -2,7 +2,6 @@ package source
 
 import (
 	"bytes"
-	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,11 +26,15 @@ type lastRecord struct {
 	totals bool
 }
 
+const importApart = "import joined files one by one, in the same command"
+
+var errRepeatedHeader = errors.New("this line repeats the header; " + importApart)
+
 var totalsLabels = []string{"total", "totals", "grand total"}
 
 // readCSV reads the text that follows a header.
 func readCSV(in Input, text io.Reader, h header, m mapping) error {
-	c := chunker{in: in, text: text, line: h.nextLine, cut: lastRecordEnd}
+	c := chunker{in: in, text: text, line: h.nextLine, cut: h.lastRecordEnd}
 	var mu sync.Mutex
 	var last lastRecord
 	err := c.parseAll(func(chunk []byte, line uint64) error {
@@ -49,38 +52,29 @@ func readCSV(in Input, text io.Reader, h header, m mapping) error {
 	return err
 }
 
-// lastRecordEnd finds the last line end that has an even number of quotes before it. That is a
-// record's end unless an earlier record is malformed, and then that record's error is reported.
-func lastRecordEnd(text []byte) int {
-	quote := []byte(`"`)
-	for quotes := bytes.Count(text, quote); ; {
-		end := bytes.LastIndexByte(text, '\n') + 1
-		if quotes -= bytes.Count(text[end:], quote); quotes%2 == 0 {
-			return end
-		}
-		text = text[:end-1]
-	}
-}
-
 func (f *csvParser) parse(chunk []byte, firstLine uint64) error {
-	records := newCSVReader(chunk, f.header.delimiter, f.header.spaced)
-	for {
-		cells, err := records.Read()
-		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
-			return f.in.errorAt(firstLine+uint64(malformed.StartLine-1),
-				fmt.Errorf("%w; a field with a quote in it must start and end with one, and double those inside", malformed.Err))
+	for r, err := range f.header.records(chunk) {
+		line := firstLine + r.linesBefore
+		if rest, joined := bytes.CutPrefix(r.text, []byte(byteOrderMark)); joined {
+			if cells, _ := f.header.firstRecord(rest); f.header.isRepeatedBy(cells) {
+				return f.in.errorAt(line, errRepeatedHeader)
+			}
+			return f.in.errorAt(line, errors.New("this line starts with a byte-order mark, as a new file does; "+importApart))
 		}
-		if errors.Is(err, io.EOF) {
-			return f.Flush()
-		}
-		if err == nil && filled(cells) > 0 {
-			line, _ := records.FieldPos(0)
-			err = f.addCells(cells, firstLine+uint64(line-1))
+		if err == nil && f.header.swallowsRows(r, len(f.header.names)) {
+			err = fmt.Errorf("a quote here is closed only on line %d, and each line up to there looks like a whole row; "+
+				"pass --quoting off if the quotes are plain text, or --quoting on if the lines are one field", line+uint64(bytes.Count(r.text, newline)))
 		}
 		if err != nil {
-			return err
+			return f.in.errorAt(line, err)
+		}
+		if filled(r.cells) > 0 {
+			if err := f.addCells(r.cells, line); err != nil {
+				return err
+			}
 		}
 	}
+	return f.Flush()
 }
 
 func (f *csvParser) addCells(cells []string, line uint64) error {
@@ -89,7 +83,7 @@ func (f *csvParser) addCells(cells []string, line uint64) error {
 	}
 	for i, column := range f.header.columns {
 		if column >= 0 {
-			f.fields[i] = field{cells[column], true}
+			f.fields[i] = field{text: cells[column], present: true}
 		}
 	}
 	if f.templated() {
@@ -102,6 +96,9 @@ func (f *csvParser) addCells(cells []string, line uint64) error {
 
 func (f *csvParser) checkCells(cells []string) error {
 	names := f.header.names
+	if f.header.isRepeatedBy(cells) {
+		return errRepeatedHeader
+	}
 	if len(cells) < len(names) {
 		return fmt.Errorf("the header has %d columns, and this line, which starts %.40q, has %d", len(names), cells[0], len(cells))
 	}
@@ -109,14 +106,13 @@ func (f *csvParser) checkCells(cells []string) error {
 		return fmt.Errorf("the header has %d columns, and this line, which starts %.40q, has %d; put a field that contains %q in quotes",
 			len(names), cells[0], len(cells), f.header.delimiter)
 	}
-	if slices.Equal(cells[:len(names)], names) {
-		return errors.New("this line repeats the header; import joined files one by one, in the same command")
-	}
 	for i, name := range names {
 		if !utf8.ValidString(cells[i]) {
 			return errNotUTF8
 		}
-		if name == "" && cells[i] != "" && f.templated() {
+		// pandas and R number the rows in a first column that has no name.
+		isRowNumber := i == 0 && strings.Trim(cells[i], "0123456789") == ""
+		if name == "" && cells[i] != "" && f.templated() && !isRowNumber {
 			return fmt.Errorf("column %d has data but no name in the header; name it or remove it", i+1)
 		}
 	}

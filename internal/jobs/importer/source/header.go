@@ -3,11 +3,9 @@ package source
 import (
 	"bytes"
 	"cmp"
-	"encoding/csv"
 	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 )
 
 // maxLinesBeforeHeader bounds the title and blank lines above a header.
@@ -18,44 +16,25 @@ type header struct {
 	// It takes up the bytes from offset to end, and the lines from line up to nextLine.
 	offset, end    int
 	line, nextLine uint64
-	delimiter      rune
+	dialect
 	// names has no spaces around a name, and no unnamed columns at its end.
 	names []string
 	// columns has the column of each of the mapping's names, or -1.
 	columns []int
-	// spaced says that a space follows each delimiter, and so is part of it throughout the file.
-	spaced bool
-}
-
-func newCSVReader(text []byte, delimiter rune, spaced bool) *csv.Reader {
-	r := csv.NewReader(bytes.NewReader(text))
-	r.Comma, r.FieldsPerRecord, r.ReuseRecord = delimiter, -1, true
-	r.TrimLeadingSpace = spaced && !unicode.IsSpace(delimiter)
-	return r
-}
-
-// firstRecord returns the cells that text starts with and their size, or nothing if it is malformed.
-func firstRecord(text []byte, delimiter rune) (cells []string, size int) {
-	r := newCSVReader(text, delimiter, true)
-	cells, err := r.Read()
-	if err != nil {
-		return nil, 0
-	}
-	return cells, int(r.InputOffset())
 }
 
 // findHeader returns the first line that, with one of the delimiters, names the columns that the
 // mapping needs. So neither the delimiter nor the header is ever guessed from the data.
-func findHeader(in Input, head []byte, delimiters []rune, m mapping) (header, error) {
+func (f *Format) findHeader(in Input, head []byte) (header, error) {
 	var widest header
-	at := header{line: 1}
+	at, m := header{line: 1, dialect: dialect{quoting: f.quoting}}, f.mapping
 	for line := range bytes.Lines(head) {
 		if at.line > maxLinesBeforeHeader {
 			break
 		}
 		if len(bytes.TrimSpace(line)) > 0 {
-			for _, at.delimiter = range delimiters {
-				cells, size := firstRecord(head[at.offset:], at.delimiter)
+			for _, at.delimiter = range f.delimiters {
+				cells, size := at.firstRecord(head[at.offset:])
 				at.setNames(cells, m)
 				if at.end = at.offset + size; m.check(at.fields()) == nil {
 					at.nextLine = 1 + uint64(bytes.Count(head[:at.end], []byte("\n")))
@@ -93,6 +72,18 @@ func (h *header) setNames(cells []string, m mapping) {
 	}
 }
 
+// isRepeatedBy reports whether a record names the header's columns, in whatever order and style.
+func (h *header) isRepeatedBy(cells []string) bool {
+	for _, cell := range cells {
+		if !slices.ContainsFunc(h.names, func(name string) bool { return sameName(cell, name) }) && strings.TrimSpace(cell) != "" {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(h.names, func(name string) bool {
+		return name != "" && !slices.ContainsFunc(cells, func(cell string) bool { return sameName(cell, name) })
+	})
+}
+
 func (h *header) fields() []field {
 	fields := make([]field, len(h.columns))
 	for i, column := range h.columns {
@@ -117,7 +108,7 @@ func (h *header) check(in Input, head []byte) error {
 	var number uint64
 	for line := range bytes.Lines(head[:h.offset]) {
 		number++
-		if cells, _ := firstRecord(line, h.delimiter); filled(cells) >= filled(h.names) {
+		if cells, _ := h.firstRecord(line); filled(cells) >= filled(h.names) {
 			return in.errorAt(number, fmt.Errorf("this looks like data, but the header is on line %d; remove the line, or move it below the header", h.line))
 		}
 	}

@@ -19,7 +19,8 @@ func readJSONLines(in Input, text io.Reader, m mapping) error {
 func parseJSONLines(r *rowMaker, chunk []byte, number uint64) error {
 	object := map[string]json.RawMessage{}
 	for line := range bytes.Lines(chunk) {
-		if line = bytes.TrimSpace(line); len(line) > 0 {
+		// Joined files have a mark at the start of each.
+		if line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark))); len(line) > 0 {
 			clear(object)
 			if err := parseObject(line, object); err != nil {
 				return r.in.errorAt(number, err)
@@ -62,8 +63,8 @@ func (r *rowMaker) pickFields(object map[string]json.RawMessage) error {
 		if err != nil {
 			return err
 		}
-		r.fields[i] = field{}
-		if raw == nil || string(raw) == "null" {
+		r.fields[i] = field{null: string(raw) == "null"}
+		if raw == nil || r.fields[i].null {
 			continue
 		}
 		if isValue := !r.templated() && name == "value"; !isValue && (raw[0] == '{' || raw[0] == '[') {
@@ -73,7 +74,7 @@ func (r *rowMaker) pickFields(object map[string]json.RawMessage) error {
 		if err != nil {
 			return fmt.Errorf("the field %q %w", name, err)
 		}
-		r.fields[i] = field{text, true}
+		r.fields[i] = field{text: text, present: true}
 	}
 	return nil
 }

@@ -12,6 +12,8 @@ import (
 type field struct {
 	text    string
 	present bool
+	// null says why a JSON field is not present.
+	null bool
 }
 
 // mapping says how a record's fields make a row.
@@ -64,6 +66,9 @@ func sameName(written, wanted string) bool {
 func (m mapping) check(fields []field) error {
 	if m.templated() {
 		for i, name := range m.names {
+			if fields[i].null {
+				return fmt.Errorf("the field %q is null, and the key template needs it", name)
+			}
 			if !fields[i].present {
 				return fmt.Errorf("there is no field %q, which the key template needs", name)
 			}
@@ -71,7 +76,11 @@ func (m mapping) check(fields []field) error {
 		return nil
 	}
 	for i := 0; i < len(fields); i += 2 {
-		if !fields[i].present && !fields[i+1].present {
+		switch {
+		case fields[i].present || fields[i+1].present:
+		case fields[i].null || fields[i+1].null:
+			return fmt.Errorf("the %s is null; give it as a string, or leave the line out", m.names[i])
+		default:
 			return fmt.Errorf("there is no field %q or %q; give the fields key and value, or build keys with --key 'prefix/{field}'", m.names[i], m.names[i+1])
 		}
 	}

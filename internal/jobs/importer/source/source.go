@@ -17,7 +17,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/klauspost/compress/gzip"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
@@ -28,7 +27,8 @@ import (
 
 const (
 	// headBytes is how much of a file is looked at to find its syntax and header.
-	headBytes = 64 << 10
+	headBytes     = 64 << 10
+	byteOrderMark = "\ufeff"
 	// maxRecordBytes leaves room for the largest value with every byte escaped.
 	maxRecordBytes = 8 * api.MaxValueBytes
 )
@@ -58,7 +58,7 @@ func (in Input) readError(err error) error {
 		return fmt.Errorf("%s: %w", in.Name, err)
 	}
 	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return api.Errorf(api.Code_INVALID, "%s is cut off: its gzip data ends early", in.Name)
+		return api.Errorf(api.Code_INVALID, "%s is cut off: its compressed data ends early", in.Name)
 	}
 	return api.Errorf(api.Code_INVALID, "%s cannot be read: %v", in.Name, err)
 }
@@ -78,6 +78,7 @@ func (in Input) checkConverted(text []byte, line uint64) error {
 // Format reads files of one api.ImportFormat. It is safe for concurrent use.
 type Format struct {
 	syntax     string
+	quoting    string
 	delimiters []rune
 	encoding   encoding.Encoding
 	mapping    mapping
@@ -85,9 +86,12 @@ type Format struct {
 
 // NewFormat checks a format, which may be nil.
 func NewFormat(spec *api.ImportFormat) (*Format, error) {
-	f := &Format{syntax: spec.GetSyntax(), delimiters: []rune{',', ';', '\t', '|'}, encoding: encoding.Nop}
+	f := &Format{syntax: spec.GetSyntax(), quoting: spec.GetQuoting(), delimiters: []rune{',', ';', '\t', '|'}, encoding: encoding.Nop}
 	if f.syntax != "" && f.syntax != "csv" && f.syntax != "jsonl" {
 		return nil, api.Errorf(api.Code_INVALID, "the format %q is neither csv nor jsonl", f.syntax)
+	}
+	if f.quoting != "" && f.quoting != quotingOn && f.quoting != quotingOff {
+		return nil, api.Errorf(api.Code_INVALID, "the quoting %q is neither on nor off", f.quoting)
 	}
 	if d := spec.GetDelimiter(); d != "" {
 		if utf8.RuneCountInString(d) != 1 || strings.ContainsAny(d, "\"\r\n\x00\uFFFD") {
@@ -116,15 +120,15 @@ func (f *Format) Read(in Input, file io.Reader) error {
 	if err != nil {
 		return in.readError(err)
 	}
+	defer plain.Close()
 	marked := bufio.NewReader(plain)
-	mark, err := marked.Peek(len("\ufeff"))
-	if err != nil && !errors.Is(err, io.EOF) {
+	mark, err := peek(marked, len(byteOrderMark))
+	if err != nil {
 		return in.readError(err)
 	}
 	in.converted = f.converts(string(mark))
-	text := bufio.NewReaderSize(transform.NewReader(marked, unicode.BOMOverride(f.encoding.NewDecoder())), headBytes)
-	head, err := text.Peek(headBytes)
-	if err != nil && !errors.Is(err, io.EOF) {
+	text, head, err := withLineFeeds(transform.NewReader(marked, unicode.BOMOverride(f.encoding.NewDecoder())))
+	if err != nil {
 		return in.readError(err)
 	}
 	if cmp.Or(f.syntax, syntaxOf(in.Name, head)) == "jsonl" {
@@ -133,7 +137,7 @@ func (f *Format) Read(in Input, file io.Reader) error {
 	if len(bytes.TrimSpace(head)) == 0 && len(head) < headBytes {
 		return api.Errorf(api.Code_INVALID, "%s is empty, without even a header; did its export fail? If it is JSON Lines with no rows, pass --format jsonl", in.Name)
 	}
-	h, err := findHeader(in, head, f.delimiters, f.mapping)
+	h, err := f.findHeader(in, head)
 	if err != nil {
 		return err
 	}
@@ -148,26 +152,17 @@ func (f *Format) Read(in Input, file io.Reader) error {
 
 // converts reports whether a file is in another encoding than UTF-8. Its byte-order mark decides, if it has one.
 func (f *Format) converts(mark string) bool {
-	return strings.HasPrefix(mark, "\xff\xfe") || strings.HasPrefix(mark, "\xfe\xff") || f.encoding != encoding.Nop && mark != "\ufeff"
-}
-
-func decompress(file io.Reader) (io.Reader, error) {
-	buffered := bufio.NewReaderSize(file, headBytes)
-	magic, err := buffered.Peek(2)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	if string(magic) == "\x1f\x8b" {
-		return gzip.NewReader(buffered)
-	}
-	return buffered, nil
+	return strings.HasPrefix(mark, "\xff\xfe") || strings.HasPrefix(mark, "\xfe\xff") || f.encoding != encoding.Nop && mark != byteOrderMark
 }
 
 var jsonStart = regexp.MustCompile(`^\s*(\[\s*)?\{`)
 
 func syntaxOf(name string, head []byte) string {
 	name, _, _ = strings.Cut(strings.ToLower(name), "?")
-	switch path.Ext(strings.TrimSuffix(name, ".gz")) {
+	if ext := path.Ext(name); ext == ".gz" || ext == ".bz2" || ext == ".zst" {
+		name = strings.TrimSuffix(name, ext)
+	}
+	switch path.Ext(name) {
 	case ".csv", ".tsv":
 		return "csv"
 	case ".jsonl", ".ndjson", ".json":
@@ -180,9 +175,10 @@ func syntaxOf(name string, head []byte) string {
 }
 
 var (
-	errNotUTF8    = errors.New("the text is not UTF-8; name its encoding, as in --encoding windows-1252, or give binary data as key_base64 or value_base64")
-	errNotDecoded = errors.New("the text is not valid in its encoding, or has U+FFFD; check --encoding, or convert the file to UTF-8")
-	errTooLong    = fmt.Errorf("the record is longer than %d MiB; is a quote or a line end missing?", maxRecordBytes>>20)
+	errNotUTF8       = errors.New("the text is not UTF-8; name its encoding, as in --encoding windows-1252, or give binary data as key_base64 or value_base64")
+	errNotDecoded    = errors.New("the text is not valid in its encoding, or has U+FFFD; check --encoding, or convert the file to UTF-8")
+	errMixedLineEnds = errors.New("some lines end with a bare carriage return and some do not; save the file with one kind of line end")
+	errTooLong       = fmt.Errorf("the record is longer than %d MiB; is a quote or a line end missing?", maxRecordBytes>>20)
 )
 
 // explainForeign says why a first line is not text in lines, or returns nil if it may be.
@@ -190,10 +186,16 @@ func explainForeign(line []byte) error {
 	switch {
 	case bytes.HasPrefix(line, []byte("PK\x03\x04")):
 		return errors.New("this is a zip archive or a workbook; unpack it, or save it as CSV")
+	case bytes.HasPrefix(line, []byte("\xfd7zXZ")):
+		return errors.New("this is compressed with xz; unpack it, or use gzip, bzip2 or zstd")
+	case bytes.HasPrefix(line, []byte("\xd0\xcf\x11\xe0")):
+		return errors.New("this is a workbook; save it as CSV")
+	case bytes.HasPrefix(line, []byte("PAR1\x15")):
+		return errors.New("this is a Parquet file; export it as CSV or JSON Lines")
 	case bytes.IndexByte(line, 0) >= 0:
 		return errors.New("it has NUL bytes, so it is binary or UTF-16 with no byte-order mark; for the latter, pass --encoding utf-16le or utf-16be")
 	case bytes.IndexByte(bytes.TrimSpace(line), '\r') >= 0:
-		return errors.New("lines end with a bare carriage return; save the file with LF or CRLF line ends")
+		return errMixedLineEnds
 	case !utf8.Valid(line):
 		return errNotUTF8
 	}

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
@@ -43,12 +44,19 @@ func read(file io.Reader, spec *api.ImportFormat) ([]row, error) {
 	return rows, err
 }
 
+const bzipped = "\x42\x5a\x68\x39\x31\x41\x59\x26\x53\x59\xd1\x05\xc3\xfb\x00\x00\x05\xdd\x80\x00\x10\x00\x04\x20\x00\x00\x04\x06\x60\xc4\x00\x20\x00\x31\x00\xd3\x4d\x04\x11\xe5\x3c\xa7\xa4\x43\xc0\xbc\x41\x17\x32\x3d\x17\x72\x45\x38\x50\x90\xd1\x05\xc3\xfb"
+
 func gzipped(text string) string {
 	var out bytes.Buffer
 	w := gzip.NewWriter(&out)
 	_, _ = io.WriteString(w, text)
 	_ = w.Close()
 	return out.String()
+}
+
+func zstdOf(text string) string {
+	w, _ := zstd.NewWriter(nil)
+	return string(w.EncodeAll([]byte(text), nil))
 }
 
 func utf16(order unicode.Endianness, mark unicode.BOMPolicy, text string) string {
@@ -62,22 +70,28 @@ func TestFilesAsPeopleSaveThemReadLikeACleanOne(t *testing.T) {
 	body := strings.TrimPrefix(clean, "key,value\n")
 	const jsonl = `{"key":"007","value":"two\nlines, \"quoted\""}` + "\n" + `{"value":"","key":"z\u00fcrich"}`
 	for name, text := range map[string]string{
-		"clean":            clean,
-		"no last line end": strings.TrimSuffix(clean, "\n"),
-		"CRLF":             crlf,
-		"BOM":              "\ufeff" + crlf,
-		"UTF-16LE":         utf16(unicode.LittleEndian, unicode.UseBOM, crlf),
-		"UTF-16BE":         utf16(unicode.BigEndian, unicode.UseBOM, clean),
-		"gzip":             gzipped("\ufeff" + clean),
-		"joined gzip":      gzipped("key,value\n") + gzipped(body),
-		"header style":     ` Key , "VALUE"` + "\n" + body,
-		"spaced":           "key, value\n" + strings.Replace(body, ",", ", ", 1),
-		"title":            "Night's \"drop\",\n\n,\nkey,value\n" + body + ",\n  \n",
-		"semicolons":       "sep=;\nkey;value\n007;\"two\nlines, \"\"quoted\"\"\"\nzürich;\n",
-		"tabs":             "value\tkey\n\"two\nlines, \"\"quoted\"\"\"\t007\n\tzürich\n",
-		"empty columns":    ",key,value,\n,007,\"two\nlines, \"\"quoted\"\"\",\n,zürich,\n",
-		"JSON Lines":       jsonl,
-		"JSON Lines, BOM":  "\ufeff\r\n" + strings.ReplaceAll(strings.ReplaceAll(jsonl, "\n", "\r\n\r\n"), `"key"`, `"Key"`),
+		"clean":             clean,
+		"no last line end":  strings.TrimSuffix(clean, "\n"),
+		"CRLF":              crlf,
+		"BOM":               "\ufeff" + crlf,
+		"UTF-16LE":          utf16(unicode.LittleEndian, unicode.UseBOM, crlf),
+		"UTF-16BE":          utf16(unicode.BigEndian, unicode.UseBOM, clean),
+		"gzip":              gzipped("\ufeff" + clean),
+		"joined gzip":       gzipped("key,value\n") + gzipped(body),
+		"padded gzip":       gzipped("key,value\n") + gzipped(body) + strings.Repeat("\x00", 100_000),
+		"zstd":              zstdOf(clean),
+		"CR":                strings.ReplaceAll(clean, "\n", "\r"),
+		"CR, LF in cells":   strings.Replace(strings.ReplaceAll(clean, "\n", "\r"), "two\r", "two\n", 1),
+		"CR CR LF":          strings.ReplaceAll(clean, "\n", "\r\r\n"),
+		"joined JSON Lines": "\ufeff" + strings.ReplaceAll(jsonl, "\n", "\n\ufeff"),
+		"header style":      ` Key , "VALUE"` + "\n" + body,
+		"spaced":            "key, value\n" + strings.Replace(body, ",", ", ", 1),
+		"title":             "Night's \"drop\",\n\n,\nkey,value\n" + body + ",\n  \n",
+		"semicolons":        "sep=;\nkey;value\n007;\"two\nlines, \"\"quoted\"\"\"\nzürich;\n",
+		"tabs":              "value\tkey\n\"two\nlines, \"\"quoted\"\"\"\t007\n\tzürich\n",
+		"empty columns":     ",key,value,\n,007,\"two\nlines, \"\"quoted\"\"\",\n,zürich,\n",
+		"JSON Lines":        jsonl,
+		"JSON Lines, BOM":   "\ufeff\r\n" + strings.ReplaceAll(strings.ReplaceAll(jsonl, "\n", "\r\n\r\n"), `"key"`, `"Key"`),
 	} {
 		t.Run(name, func(t *testing.T) {
 			rows, err := read(strings.NewReader(text), nil)
@@ -97,6 +111,8 @@ func TestRecordsBecomeRows(t *testing.T) {
 	}{
 		{"", &api.ImportFormat{Syntax: "jsonl"}, nil},
 		{"key,value\n", nil, nil},
+		{bzipped, &api.ImportFormat{KeyTemplate: "f/{id}"}, []row{{"f/1", `{"id":"1","depot":"Leith"}`, 2}}},
+		{"\"\",id,seq\n0,1,2\n", template, []row{{"s/1/{2}", `{"id":"1","seq":"2"}`, 2}}},
 		{"Title\n\nkey,value\na,\"1\n2\"\n\n b , 2 \n", nil, []row{{"a", "1\n2", 4}, {" b ", " 2 ", 7}}},
 		{"key,key_base64,value_base64\n,/wA=,AAE=\na,,\n", nil, []row{{"\xff\x00", "\x00\x01", 2}, {"a", "", 3}}},
 		{"key,value\nb,caf\xe9\n", &api.ImportFormat{Encoding: "windows-1252"}, []row{{"b", "café", 2}}},
@@ -123,21 +139,29 @@ func TestBadFilesGetAMessageWithLineAndCause(t *testing.T) {
 		{"key,value\na,1\nb,\"open\nc,3\n", "", "line 3: extraneous or missing \""},
 		{"key,value\na,\"" + strings.Repeat("x\n", maxRecordBytes), "", "line 2: the record is longer than"},
 		{" \n", "", "file is empty"},
+		{"\ufeffid,depot\r\n1,Leith\r\n\ufeffid,depot\r\n2,Hull\r\n", "{id}", "line 3: this line repeats the header"},
+		{"\"id\",depot\n1,Leith\n\ufeff\"id\",depot\n2,Hull\n", "{id}", "line 3: this line repeats the header"},
+		{"id,depot\n1,Leith\nDepot, ID,\nHull,2\n", "{id}", "line 3: this line repeats the header"},
+		{"id,depot\n1,Leith\n\ufeff2,Hull\n", "{id}", "line 3: this line starts with a byte-order mark"},
+		{"key,value,note\nb,2,y\na,1\rc,3\n", "", "line 3: some lines end with a bare carriage return"},
+		{"key,value\na,1\nb,2\r\r\n", "", "line 3: some lines end with a bare carriage return"},
+		{gzipped("key,value\n") + "\x00\x00a,1\n", "", "more after its gzip data"},
+		{bzipped[:30], "", "is cut off"},
+		{"\xfd7zXZ\x00\x00", "", "compressed with xz"},
+		{`{"id":null}`, "{id}", `the field "id" is null`},
 		{"id,x\n1,2\n3,4\nTotal,6\n\n", "{id}", "line 4: this last line looks like a row of totals"},
 		{"key,value\n,1\n", "", "line 2: the key is empty"},
 		{"key,value\n" + strings.Repeat("k", 4097) + ",1\n", "", "has 4097 bytes, and the limit is 4096"},
 		{"key,value\nbig," + strings.Repeat("v", 1<<20+1), "", `line 2: the value of key "big" has 1048577 bytes`},
 		{"key,value\na,caf\xe9\n", "", "line 2: the text is not UTF-8"},
 		{"key,value_base64\na,!\n", "", `line 2: key "a": value_base64 is not standard base64`},
-		{"key,value\ra,1\r", "", "bare carriage return"},
-		{"key,value,note\ra,1,x\r", "", "bare carriage return"},
 		{utf16(unicode.LittleEndian, unicode.IgnoreBOM, "key,value\n"), "", "--encoding utf-16le"},
 		{"PK\x03\x04\x00", "", "workbook"},
 		{gzipped("key,value\na,1\n")[:30], "", "is cut off"},
 		{"id,x\n1,2\n,3\n", "{id}", `line 3: the field "id" is empty`},
-		{",id\n0,1\n", "{id}", "line 2: column 1 has data but no name"},
+		{",id\nLeith,1\n", "{id}", "line 2: column 1 has data but no name"},
 		{ok + `{"key":"b"}`, "", `line 2: there is no field "value"`},
-		{ok + `{"key":"b","value":null}`, "", `line 2: there is no field "value"`},
+		{ok + `{"key":"b","value":null}`, "", "line 2: the value is null"},
 		{ok + `{"key":"b","value":"\ud800"}`, "", "surrogate"},
 		{ok + `{"key":["b"],"value":""}`, "", "must be a string or a number"},
 		{ok + `{"key":"b","key_base64":"Yg==","value":""}`, "", "both key and key_base64"},

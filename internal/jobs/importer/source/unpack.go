@@ -1,0 +1,109 @@
+package source
+
+import (
+	"bufio"
+	"bytes"
+	"compress/bzip2"
+	"errors"
+	"io"
+	"regexp"
+	"slices"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+)
+
+// maxZstdWindow is what the zstd command accepts by default.
+const maxZstdWindow = 128 << 20
+
+var bzip2Start = regexp.MustCompile(`^BZh[1-9](1AY&SY|\x17rE8P)`)
+
+// peek returns up to n bytes without taking them.
+func peek(r *bufio.Reader, n int) ([]byte, error) {
+	start, err := r.Peek(n)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return start, err
+}
+
+func decompress(file io.Reader) (io.ReadCloser, error) {
+	buffered := bufio.NewReaderSize(file, headBytes)
+	switch magic, err := peek(buffered, 10); {
+	case err != nil:
+		return nil, err
+	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
+		member, err := gzip.NewReader(buffered)
+		if err != nil {
+			return nil, err
+		}
+		member.Multistream(false)
+		return paddedGzip{member, buffered}, nil
+	case bzip2Start.Match(magic):
+		return io.NopCloser(bzip2.NewReader(buffered)), nil
+	case bytes.HasPrefix(magic, []byte("\x28\xb5\x2f\xfd")):
+		decoder, err := zstd.NewReader(buffered, zstd.WithDecoderMaxWindow(maxZstdWindow))
+		if err != nil {
+			return nil, err
+		}
+		return decoder.IOReadCloser(), nil
+	}
+	return io.NopCloser(buffered), nil
+}
+
+// paddedGzip reads members one after another. Like the gzip command, it ignores zeros after the last.
+type paddedGzip struct {
+	*gzip.Reader
+	file *bufio.Reader
+}
+
+func (g paddedGzip) Read(p []byte) (int, error) {
+	n, err := g.Reader.Read(p)
+	if !errors.Is(err, io.EOF) {
+		return n, err
+	}
+	if next, err := g.file.Peek(1); err != nil {
+		return n, err
+	} else if next[0] != 0 {
+		err = g.Reset(g.file)
+		g.Multistream(false)
+		return n, err
+	}
+	for {
+		if b, err := g.file.ReadByte(); err != nil {
+			return n, err
+		} else if b != 0 {
+			return n, errors.New("it has more after its gzip data and some zeros")
+		}
+	}
+}
+
+// withLineFeeds returns text whose lines end in LF or CRLF, and its head. The first line tells whether they
+// end in CR, as on old Macs, or in CR CR LF, as Python's csv module can write on Windows.
+func withLineFeeds(decoded io.Reader) (text *bufio.Reader, head []byte, err error) {
+	text = bufio.NewReaderSize(decoded, headBytes)
+	if head, err = peek(text, headBytes); err != nil {
+		return nil, nil, err
+	}
+	end := head[max(bytes.IndexAny(head, "\r\n"), 0):]
+	if !bytes.HasPrefix(end, []byte("\r")) || bytes.HasPrefix(end, []byte("\r\n")) || len(end) == 1 {
+		return text, head, nil
+	}
+	text = bufio.NewReaderSize(withoutCR{text, bytes.HasPrefix(end, []byte("\r\r\n"))}, headBytes)
+	head, err = peek(text, headBytes)
+	return text, head, err
+}
+
+// withoutCR turns each CR into LF, or drops it.
+type withoutCR struct {
+	text io.Reader
+	drop bool
+}
+
+func (w withoutCR) Read(p []byte) (int, error) {
+	n, err := w.text.Read(p)
+	if w.drop {
+		return len(slices.DeleteFunc(p[:n], func(b byte) bool { return b == '\r' })), err
+	}
+	return copy(p, bytes.ReplaceAll(p[:n], []byte("\r"), newline)), err
+}
