@@ -1,6 +1,6 @@
 import { randomUUID } from "node:crypto";
-import { Bounds, type Bytes, entryJson, type Json, type Row, rowOf, type ScanOptions, type Span, type Timestamp } from "./data.js";
-import { hasCode, WaybillError } from "./error.js";
+import { Bounds, type Bytes, checkFields, entryJson, type Json, type Row, rowOf, type ScanOptions, type Span, type Timestamp } from "./data.js";
+import { hasCode, invalid, WaybillError } from "./error.js";
 import { Snapshot } from "./read.js";
 import { Attempt, type Transaction } from "./transaction.js";
 import { type CallOptions, type ClientOptions, type Deadline, NoAnswer, passes, Transport } from "./transport.js";
@@ -50,13 +50,17 @@ export class Client {
   }
 
   /** Returns the key's row, or nothing if it is absent. */
-  get(key: Bytes, options: ReadOptions = {}): Promise<Row | undefined> {
-    return new Snapshot(this.transport, options.asOf).get(key, this.transport.deadline(options));
+  async get(key: Bytes, options: ReadOptions = {}): Promise<Row | undefined> {
+    checkFields("the options", options, "asOf", "signal");
+    const { asOf, ...call } = options;
+    return new Snapshot(this.transport, asOf).get(key, this.transport.deadline(call));
   }
 
   /** Streams the rows of one snapshot. */
-  scan(span: Span, options: ReadOptions & ScanOptions = {}): AsyncGenerator<Row> {
-    return new Snapshot(this.transport, options.asOf).scan(Bounds.of(span), options);
+  async *scan(span: Span, options: ReadOptions & ScanOptions = {}): AsyncGenerator<Row> {
+    checkFields("the options", options, "asOf", "limit", "reverse", "signal");
+    const { asOf, ...rest } = options;
+    yield* new Snapshot(this.transport, asOf).scan(Bounds.of(span), rest);
   }
 
   async put(key: Bytes, value: Bytes, options: CallOptions = {}): Promise<Timestamp> {
@@ -69,8 +73,9 @@ export class Client {
 
   /** Applies the writes if every condition holds, and otherwise fails with `condition_failed`. */
   async txn(txn: Txn, options: CallOptions = {}): Promise<Result> {
+    checkFields("a transaction", txn, "id", "if", "writes", "get");
     const request = {
-      if: txn.if?.map((c) => ("absent" in c ? { ...entryJson(c.key), absent: true } : entryJson(c.key, c.value))),
+      if: txn.if?.map(conditionJson),
       then: txn.writes?.map(writeJson),
       get: txn.get?.map((key) => entryJson(key)),
     };
@@ -135,9 +140,25 @@ export class Client {
   }
 }
 
+/** Passes on all that is given, so that the node refuses a condition that contradicts itself. */
+function conditionJson(c: { key: Bytes; value?: Bytes; absent?: boolean }): Json {
+  checkFields("a condition", c, "key", "value", "absent");
+  return { ...entryJson(c.key, c.value), absent: c.absent };
+}
+
 function writeJson(w: Write): Json {
-  if ("put" in w) return { put: entryJson(w.put.key, w.put.value) };
-  if ("delete" in w) return { delete: entryJson(w.delete.key) };
+  checkFields("a write", w, "put", "delete", "add");
+  if (Object.keys(w).length !== 1) throw invalid("a write is one of put, delete and add");
+  if ("put" in w) {
+    checkFields("a put", w.put, "key", "value");
+    return { put: entryJson(w.put.key, w.put.value) };
+  }
+  if ("delete" in w) {
+    checkFields("a delete", w.delete, "key");
+    return { delete: entryJson(w.delete.key) };
+  }
+  checkFields("an add", w.add, "key", "delta");
+  if (typeof w.add.delta === "number" && !Number.isSafeInteger(w.add.delta)) throw invalid("a delta must be a whole number, and a bigint from 2^53 on");
   return { add: { ...entryJson(w.add.key), delta: String(w.add.delta) } };
 }
 

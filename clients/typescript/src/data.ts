@@ -7,7 +7,7 @@ export type Bytes = string | Uint8Array;
 export type Timestamp = string;
 
 /** The keys with a prefix, or those from `from` up to but excluding `to`. `{}` is all keys. */
-export type Span = { prefix: Bytes } | { from?: Bytes; to?: Bytes };
+export type Span = { prefix: Bytes; from?: never; to?: never } | { prefix?: never; from?: Bytes; to?: Bytes };
 
 export interface ScanOptions {
   limit?: number;
@@ -39,7 +39,8 @@ export class Row {
 
 /** Copies the bytes. Half of a surrogate pair is refused, since it would be stored as another character. */
 export function toBytes(data: Bytes): Uint8Array {
-  if (typeof data !== "string") return Buffer.from(data);
+  if (data instanceof Uint8Array) return Buffer.from(data);
+  if (typeof data !== "string") throw invalid("a key or value must be a string or a Uint8Array");
   if (/\p{Surrogate}/u.test(data)) throw invalid("a key or value holds half of a surrogate pair");
   return Buffer.from(data);
 }
@@ -67,7 +68,13 @@ export class Bounds {
   ) {}
 
   static of(span: Span): Bounds {
-    if (!("prefix" in span)) return new Bounds(toBytes(span.from ?? ""), toBytes(span.to ?? ""));
+    checkFields("a span", span, "prefix", "from", "to");
+    if (span.prefix === undefined) {
+      // A prefix that is undefined by mistake must not stand for all keys.
+      if ("prefix" in span && span.from === undefined && span.to === undefined) throw invalid("a span's prefix is undefined; {} is all keys");
+      return new Bounds(toBytes(span.from ?? ""), toBytes(span.to ?? ""));
+    }
+    if (span.from !== undefined || span.to !== undefined) throw invalid("give a prefix, or from and to, not both");
     const from = toBytes(span.prefix);
     const last = from.findLastIndex((byte) => byte < 0xff);
     return new Bounds(from, from.subarray(0, last + 1).map((byte, i) => (i === last ? byte + 1 : byte)));
@@ -87,6 +94,15 @@ export class Bounds {
   json(): Json {
     return { from_base64: base64(this.from), to_base64: base64(this.to) };
   }
+}
+
+/** Refuses a field that would be ignored. Types do not reach JavaScript, nor an object built elsewhere. */
+export function checkFields(what: string, object: object, ...known: string[]): void {
+  if (typeof object !== "object" || object === null || ArrayBuffer.isView(object) || object instanceof Date) {
+    throw invalid(`${what} must be an object with the fields ${known.join(", ")}`);
+  }
+  const unknown = Object.entries(object).find(([name, value]) => value !== undefined && !known.includes(name));
+  if (unknown) throw invalid(`${what} cannot have the field "${unknown[0]}", only ${known.join(", ")}`);
 }
 
 export function checkLimit(limit: number | undefined): void {

@@ -1,4 +1,4 @@
-import { base64, Bounds, type Bytes, checkLimit, entryJson, type Json, Row, type ScanOptions, type Span, toBytes } from "./data.js";
+import { base64, Bounds, type Bytes, checkFields, checkLimit, entryJson, type Json, Row, type ScanOptions, type Span, toBytes } from "./data.js";
 import { invalid } from "./error.js";
 import type { Snapshot } from "./read.js";
 import type { Deadline } from "./transport.js";
@@ -32,15 +32,17 @@ export class Attempt implements Transaction {
     return this.read(() => this.snapshot.get(key, this.deadline));
   }
 
-  async scan(span: Span, { limit, reverse }: ScanOptions = {}): Promise<Row[]> {
+  async scan(span: Span, options: ScanOptions = {}): Promise<Row[]> {
+    checkFields("the options", options, "limit", "reverse");
+    const { limit, reverse } = options;
     checkLimit(limit);
     const bounds = Bounds.of(span);
     const own = new Map([...this.writes].filter(([, w]) => bounds.contains(w.key)));
     const rows = [...own.values()].flatMap((w) => (w.value ? [new Row(w.key, w.value)] : []));
     await this.read(async () => {
       // Each of its own writes may hide a stored row.
-      const options = { limit: limit && limit + own.size, reverse, signal: this.deadline.signal };
-      for await (const row of this.snapshot.scan(bounds, options)) {
+      const stored = { limit: limit && limit + own.size, reverse, signal: this.deadline.signal };
+      for await (const row of this.snapshot.scan(bounds, stored)) {
         if (!own.has(base64(row.keyBytes))) rows.push(row);
       }
     });

@@ -1,5 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Json } from "./data.js";
+import { checkFields, type Json } from "./data.js";
 import { type ErrorFields, hasCode, invalid, WaybillError } from "./error.js";
 
 export interface ClientOptions {
@@ -55,11 +55,13 @@ export class Transport {
     endpoints: string[],
     private readonly options: ClientOptions,
   ) {
+    checkFields("the options", options, "timeoutMs", "nodeTimeoutMs", "fetch");
     if (endpoints.length === 0) throw invalid("name the HTTP address of at least one node");
     this.urls = endpoints.map((e) => new URL(e.includes("://") ? e : `http://${e}`));
   }
 
   deadline(call: CallOptions): Deadline {
+    checkFields("the options", call, "signal");
     return new Deadline(this.options.timeoutMs ?? 30_000, call.signal);
   }
 

@@ -60,6 +60,35 @@ test("bad input is refused", async () => {
   assert.throws(() => new Client([]), { code: "invalid" });
 });
 
+test("nothing that a caller gives is ignored", async () => {
+  await db.put("given/1", "old");
+  const put = { put: { key: "given/1", value: "new" } };
+  // As JavaScript would call it.
+  const untyped = db as any;
+  for (const call of [
+    () => keys(untyped.scan({ prefix: "given/", from: "given/2" })),
+    () => keys(untyped.scan({ prefix: "given/", to: "given/1" })),
+    () => keys(untyped.scan({ prefix: undefined })),
+    () => keys(untyped.scan({ start: "given/2" })),
+    () => keys(untyped.scan({}, { as_of: "-5m" })),
+    () => untyped.get("given/1", { as_of: "-5m" }),
+    () => untyped.get("given/1", "-5m"),
+    () => untyped.update((tx: any) => tx.scan({ prefix: "given/", from: "given/2" })),
+    () => untyped.update((tx: any) => tx.scan({}, { asOf: "-5m" })),
+    () => untyped.put("given/1", "new", { id: "once" }),
+    () => untyped.put("given/1", Uint16Array.of(300)),
+    () => untyped.txn({ get: ["given/1"], then: [put] }),
+    () => untyped.txn({ if: [{ key: "given/2", absent: false }], writes: [put] }),
+    () => untyped.txn({ if: [{ key: "given/2", value: "x", absent: true }], writes: [put] }),
+    () => untyped.txn({ writes: [{ ...put, delete: { key: "given/2" } }] }),
+    () => untyped.txn({ writes: [{ delete: { key: "given/1", value: "other" } }] }),
+    () => untyped.txn({ writes: [{ add: { key: "given/n", delta: 2 ** 53 + 1 } }] }),
+  ]) {
+    await assert.rejects(call, { code: "invalid" }, String(call));
+  }
+  assert.equal((await db.get("given/1"))?.value, "old");
+});
+
 test("a one-shot transaction applies once under its ID", async () => {
   const claim = { if: [{ key: "claim", absent: true as const }], get: ["claim"] };
   const txn = { ...claim, id: "claim-1", writes: [{ put: { key: "claim", value: "me" } }, { add: { key: "claims", delta: 2n ** 60n + 1n } }] };
