@@ -28,6 +28,10 @@ func Add(t Timestamp, d time.Duration) Timestamp { return Timestamp(max(int64(t)
 // Time converts t to calendar time.
 func Time(t Timestamp) time.Time { return time.Unix(0, int64(t)).UTC() }
 
+// Format writes t in RFC 3339 to the nanosecond, so that the text can be given back and means the same
+// moment. A time cut any shorter would lie before the commit that it names.
+func Format(t Timestamp) string { return Time(min(t, Max)).Format("2006-01-02T15:04:05.000000000Z") }
+
 // Clock is a wall clock that never reads below a timestamp it has observed. Reading it leaves no
 // trace, so a wall clock that jumps ahead and returns does no lasting harm. It is safe for
 // concurrent use.

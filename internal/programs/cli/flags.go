@@ -88,9 +88,9 @@ func (f *timeFlag) String() string {
 type positiveDuration time.Duration
 
 func (d *positiveDuration) Set(text string) error {
-	parsed, err := time.ParseDuration(text)
+	parsed, err := apijson.ParseDuration(text)
 	if err != nil || parsed <= 0 {
-		return errors.New("want a positive duration such as 500ms, 10s or 2m")
+		return errors.New("want a positive duration such as 500ms, 10s, 2m or 7d")
 	}
 	*d = positiveDuration(parsed)
 	return nil

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 )
 
@@ -70,7 +70,7 @@ func (a *app) listJobs(ctx context.Context, db *waybill.DB, _ []string) error {
 	}
 	t := a.table("JOB", "KIND", "STATE", "CREATED", "DESCRIPTION")
 	for _, j := range jobs {
-		if err := t.row(jobObject(j), j.ID, j.Kind, j.State, j.Created.Time().Format(time.RFC3339), j.Description); err != nil {
+		if err := t.row(jobObject(j), j.ID, j.Kind, j.State, hlc.Format(uint64(j.Created)), j.Description); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 )
 
@@ -149,7 +150,7 @@ func (a *app) fail(cmd *cobra.Command, err error) int {
 
 // showTime gives a timestamp for people to read, in a form that they can also pass back.
 func showTime(t waybill.Timestamp) string {
-	return fmt.Sprintf("%s (%s)", t, t.Time().Format("2006-01-02T15:04:05.000Z"))
+	return fmt.Sprintf("%s (%s)", t, hlc.Format(uint64(t)))
 }
 
 func asksForJSON(args []string) bool {
