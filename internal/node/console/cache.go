@@ -7,13 +7,13 @@ import (
 )
 
 const (
-	// A page waits this long for a load, and then shows the result of the one before.
+	// A page waits this long for a load, and then shows the result of the one before as stale.
 	pagePatience = 1500 * time.Millisecond
 	loadTimeout  = 2 * time.Minute
 	// A result is used for restFactor times as long as it took to load, within bounds.
 	restFactor = 10
 	minRest    = time.Second
-	maxRest    = 30 * time.Second
+	maxRest    = 10 * time.Second
 )
 
 // cache holds the results of dear reads, so that open browsers, however many, cause one at a time.
@@ -32,6 +32,7 @@ type entry[T any] struct {
 	due time.Time
 	// loading is closed when the load under way ends. It is nil if there is none.
 	loading chan struct{}
+	began   time.Time
 }
 
 // result is one load's. It is zero until the first has ended.
@@ -39,7 +40,12 @@ type result[T any] struct {
 	Value  T
 	Err    error
 	loaded time.Time
+	// Waited is how long a newer load has been under way, if one is.
+	Waited time.Duration
 }
+
+// Stale reports whether the result is past its time, and must not be shown as the present.
+func (r result[T]) Stale() bool { return r.Waited > 0 }
 
 // Pending reports whether there is nothing to show yet.
 func (r result[T]) Pending() bool { return r.loaded.IsZero() }
@@ -64,7 +70,11 @@ func (c *cache[T]) get(ctx context.Context, key string) result[T] {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return e.result
+	shown := e.result
+	if loading != nil && e.loading == loading {
+		shown.Waited = max(time.Since(e.began), 1)
+	}
+	return shown
 }
 
 // refresh starts a load if one is due.
@@ -77,7 +87,7 @@ func (c *cache[T]) refresh(key string) (*entry[T], <-chan struct{}) {
 		c.entries[key] = e
 	}
 	if e.loading == nil && !time.Now().Before(e.due) && c.ctx.Err() == nil {
-		e.loading = make(chan struct{})
+		e.loading, e.began = make(chan struct{}), time.Now()
 		c.loads.Go(func() { c.fill(e, key) })
 	}
 	return e, e.loading
@@ -92,7 +102,7 @@ func (c *cache[T]) fill(e *entry[T], key string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	close(e.loading)
-	*e = entry[T]{result: result[T]{value, err, now}, due: now.Add(min(max(restFactor*now.Sub(began), minRest), maxRest))}
+	*e = entry[T]{result: result[T]{Value: value, Err: err, loaded: now}, due: now.Add(min(max(restFactor*now.Sub(began), minRest), maxRest))}
 }
 
 func (c *cache[T]) close() {

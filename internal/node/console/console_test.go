@@ -90,8 +90,41 @@ func TestASlowCheckHoldsUpNoPageAndRunsOnce(t *testing.T) {
 		require.Contains(t, get("/"), "Healthy")
 		require.EqualValues(t, 1, checks.Load())
 		time.Sleep(maxRest)
-		require.Contains(t, get("/"), "checked 35s ago")
+		require.Contains(t, get("/"), "the check before, 15s ago")
 		require.EqualValues(t, 2, checks.Load())
+	})
+}
+
+func TestAnOldReadingIsNeverShownAsThePresent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var away atomic.Bool
+		answer := func(ctx context.Context) error {
+			if away.Load() {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}
+		all := chainpb.Spans(span.Set{keys.Users})
+		cfg := broken()
+		cfg.Status = func(ctx context.Context) (*api.StatusResponse, error) {
+			return &api.StatusResponse{Nodes: []*api.Node{{Id: 1, Live: true}}}, answer(ctx)
+		}
+		cfg.Backups = func(context.Context) ([]string, error) { return []string{"s3://b/p"}, nil }
+		cfg.Catalog = func(ctx context.Context, _ string) (chain.Catalog, error) {
+			return chain.Catalog{{Links: []chain.Link{{Manifest: &chainpb.Manifest{Start: hour, End: 2 * hour, Scope: all, Introduced: all}}}}}, answer(ctx)
+		}
+		get := open(t, cfg)
+		require.Contains(t, get("/"), "Healthy")
+		require.Contains(t, get("/backups"), "Restorable to any moment")
+
+		away.Store(true)
+		time.Sleep(time.Minute)
+		for range 2 {
+			require.NotRegexp(t, `Healthy|"succeeded"`, get("/"))
+			require.Contains(t, get("/"), "Health unknown")
+			require.NotContains(t, get("/backups"), "Restorable to any moment")
+			require.Contains(t, get("/backups"), "storage has not answered")
+		}
 	})
 }
 
@@ -151,7 +184,7 @@ func TestTimeline(t *testing.T) {
 	}
 	get := open(t, cfg)
 	require.Contains(t, get("/backups"), "Damaged: link 0 is missing")
-	require.Contains(t, get("/backups"), "from <b>1970-01-01T02:00:00.000Z</b> to <b>1970-01-01T08:00:00.000Z</b>")
+	require.Contains(t, get("/backups"), "from <b>1970-01-01T02:00:00.000000000Z</b> to <b>1970-01-01T08:00:00.000000000Z</b>")
 }
 
 func TestJobsShowProgress(t *testing.T) {

@@ -24,9 +24,9 @@ const (
 // formats are the templates' functions. All return plain strings, which the templates escape.
 func formats() template.FuncMap {
 	return template.FuncMap{
-		"bytes": humanize.IBytes, "time": showTime, "rate": showRate, "load": func(l float32) string { return showRate(float64(l)) },
+		"bytes": humanize.IBytes, "time": hlc.Format, "second": showSecond, "rate": showRate, "load": func(l float32) string { return showRate(float64(l)) },
 		"latency": showLatency, "age": showAge,
-		"earliest": showEarliest, "latest": showLatest, "from": showFrom, "to": showTo, "spans": showSpans, "nodes": showNodes, "count": showCount,
+		"from": showFrom, "to": showTo, "spans": showSpans, "nodes": showNodes, "count": showCount,
 		"percent": func(part, whole uint64) uint64 { return min(100*part/max(whole, 1), 100) },
 		"px":      func(x float64) string { return strconv.FormatFloat(x, 'f', 1, 64) },
 	}
@@ -37,12 +37,8 @@ func showCount(n any) (string, error) {
 	return humanize.Comma(i), err
 }
 
-func showTime(t hlc.Timestamp) string { return hlc.Time(t).Format(time.DateTime) }
-
-// showEarliest and showLatest round a window's ends inward, so that --as-of takes them as they are.
-func showEarliest(t hlc.Timestamp) string { return showLatest(hlc.Add(t, time.Millisecond-1)) }
-
-func showLatest(t hlc.Timestamp) string { return hlc.Time(t).Format("2006-01-02T15:04:05.000Z") }
+// showSecond gives a time that names no commit, and so need not be exact.
+func showSecond(t hlc.Timestamp) string { return hlc.Time(t).Format(time.DateTime) }
 
 func showAge(d time.Duration) string {
 	if d < 10*time.Second {

@@ -75,12 +75,12 @@ func (t *timeline) x(at hlc.Timestamp) float64 {
 }
 
 func (t *timeline) period(from, to hlc.Timestamp, class, what string) mark {
-	title := fmt.Sprintf("%s, %s to %s", what, showTime(from), showTime(to))
+	title := fmt.Sprintf("%s, %s to %s", what, hlc.Format(from), hlc.Format(to))
 	return mark{t.x(from), max(t.x(to)-t.x(from), minMark), class, title}
 }
 
 func (t *timeline) moment(at hlc.Timestamp, class, what string) mark {
-	return mark{t.x(at) - markerWidth/2, markerWidth, class, what + " at " + showTime(at)}
+	return mark{t.x(at) - markerWidth/2, markerWidth, class, what + " at " + hlc.Format(at)}
 }
 
 func (t *timeline) windows() (marks []mark) {
