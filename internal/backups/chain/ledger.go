@@ -22,6 +22,17 @@ func NewLedger(committed map[uint64]hlc.Timestamp) Ledger {
 	return ledger
 }
 
+// LedgerOf returns what some consecutive links say of imports. A link lists those that are new or have changed since
+// the one before it, so the result is whole if the links start with the chain's first.
+func LedgerOf(links []Link) Ledger {
+	var ledger Ledger
+	for _, l := range slices.Backward(links) {
+		ledger = append(ledger, l.Ledger...)
+	}
+	slices.SortStableFunc(ledger, compareOutcomes)
+	return slices.CompactFunc(ledger, func(a, b *chainpb.Outcome) bool { return a.Import == b.Import })
+}
+
 func compareOutcomes(a, b *chainpb.Outcome) int { return cmp.Compare(a.Import, b.Import) }
 
 // VisibleFrom returns when a version appeared: its own timestamp or, for an import's row, that of the
