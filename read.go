@@ -108,11 +108,18 @@ func (s Snapshot) GetRow(ctx context.Context, key []byte) (Row, error) {
 
 // GetMany is [DB.GetMany] as of the snapshot.
 func (s Snapshot) GetMany(ctx context.Context, wanted [][]byte) ([]Row, error) {
-	tagged := make([][]byte, len(wanted))
-	for i, key := range wanted {
+	return userRowList(s.db.kv.GetMany(ctx, userKeys(wanted), uint64(s.at)))
+}
+
+func userKeys(bare [][]byte) [][]byte {
+	tagged := make([][]byte, len(bare))
+	for i, key := range bare {
 		tagged[i] = keys.User(key)
 	}
-	found, err := s.db.kv.GetMany(ctx, tagged, uint64(s.at))
+	return tagged
+}
+
+func userRowList(found []*wire.Row, err error) ([]Row, error) {
 	if err != nil {
 		return nil, err
 	}

@@ -68,6 +68,17 @@ func (tx *Tx) GetRowForUpdate(key []byte) (Row, error) {
 	return ownRow(tx.inner().GetForUpdate(keys.User(key)))
 }
 
+// GetMany reads keys in parallel, usually in one round trip. It returns a row for each, in the same
+// order. An absent key's is marked as deleted.
+func (tx *Tx) GetMany(keys [][]byte) ([]Row, error) {
+	return ownRows(tx.inner().GetMany(userKeys(keys)))
+}
+
+// GetManyForUpdate is GetMany for keys that the transaction is going to write. See [Tx.GetForUpdate].
+func (tx *Tx) GetManyForUpdate(keys [][]byte) ([]Row, error) {
+	return ownRows(tx.inner().GetManyForUpdate(userKeys(keys)))
+}
+
 // Scan streams a span's rows, with the writes that the transaction made before the loop began. If it
 // stops early, by a limit or a break, only the keys that it passed can cause a conflict.
 func (tx *Tx) Scan(s Span, opts ...ScanOption) iter.Seq2[Row, error] {
@@ -101,4 +112,12 @@ func ownRow(found *wire.Row, err error) (Row, error) {
 	row, err := userRow(found, err)
 	row.Key = bytes.Clone(row.Key)
 	return row, err
+}
+
+func ownRows(found []*wire.Row, err error) ([]Row, error) {
+	rows, err := userRowList(found, err)
+	for i := range rows {
+		rows[i].Key = bytes.Clone(rows[i].Key)
+	}
+	return rows, err
 }

@@ -102,16 +102,12 @@ type nemesis struct {
 	moments map[load.Step]chan load.Moment
 }
 
-func aimedSteps() []load.Step {
-	return []load.Step{load.Handoff, load.Split, load.Merge, load.Prepare, load.Decision, load.Manifest, load.Restore}
-}
-
 func newNemesis(s *suite, c *cluster) (*nemesis, error) {
 	n := &nemesis{cluster: c, suite: s, moments: map[load.Step]chan load.Moment{}}
 	for i := range n.decks {
 		n.decks[i].rand = rand.New(rand.NewPCG(s.seed, uint64(i)))
 	}
-	for _, step := range aimedSteps() {
+	for _, step := range load.Steps() {
 		n.moments[step] = make(chan load.Moment)
 	}
 	faults := slices.DeleteFunc(allFaults(), func(f fault) bool { return s.binary != "" && f.traits&testNode != 0 })
@@ -238,7 +234,7 @@ func (s *strike) ranges() (all []waybill.Range) {
 
 // aim waits until a delicate step is under way, and returns a node that takes part in it.
 func (s *strike) aim() *member {
-	steps := aimedSteps()
+	steps := load.Steps()
 	step, victim, ranges := steps[s.IntN(len(steps))], s.anyMember(), s.ranges()
 	select {
 	case m := <-s.moments[step]:

@@ -90,6 +90,10 @@ func newStory() *story {
 	s.add("restored", Op{Fresh: true, Reads: saw(copies, row("r/a", "a1", 90), row("r/b", "b1", 90))})
 	s.add("fingerprint", Op{ReadAt: 30, Sum: sumOf(all, "a", "a2", "b", "b2", "c", "c1")})
 	s.add("versions", Op{Kind: Versions, ReadAt: 99, Reads: saw(Key("a"), row("a", "a2", 20), row("a", "a1", 10))})
+
+	conflict := Reply{Outcome: Failed, Code: Conflict}
+	s.add("failed attempt", Op{Reply: conflict, Fresh: true, Writes: puts("a", "a4")})
+	s.add("early read", Op{Reply: conflict, Fresh: true, Early: true, Reads: saw(Key("a"), row("a", "a4", 0)), Writes: puts("e", "e1")})
 	return s
 }
 
@@ -117,30 +121,38 @@ func TestCorruptedRecordsAreCaught(t *testing.T) {
 			s.overlap("overwrite", "get", "scan")
 			(*rows(s, "scan"))[1] = row("b", "b1", 10)
 		}},
-		"a row comes from nowhere":      {"P2 replay", func(s *story) { *rows(s, "gap") = []Row{row("cc", "?", 5)} }},
-		"a version has another time":    {"P2 replay", func(s *story) { (*rows(s, "get"))[0].Timestamp = 21 }},
-		"two commits share a version":   {"P2 one-version", func(s *story) { s.op("overwrite").Timestamp = 10 }},
-		"a false condition commits":     {"P2 condition", func(s *story) { s.op("insert").Conditions[0].Key = "a" }},
-		"a true condition fails":        {"P2 condition", func(s *story) { s.op("refused").Conditions[0].Value = "a2" }},
-		"a fingerprint is wrong":        {"P2 fingerprint", func(s *story) { s.op("fingerprint").ReadAt = 31 }},
-		"write skew through a gap":      {"P2 cycle", func(s *story) { *rows(s, "append y") = nil }},
-		"an append is overwritten":      {"P2 lost-append", func(s *story) { s.op("extend x").Writes[0].Value = "3," }},
-		"a list has another order":      {"P2 list-order", func(s *story) { (*rows(s, "append y"))[0].Value = "3," }},
-		"a write lands in a read gap":   {"P3 write-under-read", func(s *story) { s.op("insert").Timestamp = 25 }},
-		"one lands there, and is gone":  {"P3 write-under-read", func(s *story) { s.op("insert").Timestamp, s.op("delete").Timestamp = 23, 24 }},
-		"an import lands under a read":  {"P3 write-under-read", func(s *story) { s.op("import").Call = s.op("after import").Return + 1 }},
-		"a scan repeats a row":          {"P4 scan-order", func(s *story) { *rows(s, "scan") = append(*rows(s, "scan"), row("b", "b2", 20)) }},
-		"a reverse scan goes forward":   {"P4 scan-order", func(s *story) { s.op("scan").Reads[0].Reverse = true }},
-		"a repeat commits again":        {"P4 one-outcome", func(s *story) { s.op("put").Repeats[0].Timestamp = 11 }},
-		"an add applies twice":          {"P4 counter", func(s *story) { s.op("add again").Writes[0].Value = "7" }},
-		"a put applies twice":           {"P4 versions", func(s *story) { *rows(s, "versions") = slices.Insert(*rows(s, "versions"), 1, row("a", "a1", 15)) }},
-		"a failed write is seen":        {"P4 not-applied", func(s *story) { (*rows(s, "get"))[0].Value = "a3" }},
-		"an outcome is never learned":   {"P4 settled", func(s *story) { s.op("refused").Outcome = Unknown }},
-		"a get is stale":                {"P5 fresh", func(s *story) { *rows(s, "get") = []Row{row("a", "a1", 10)} }},
-		"a scan is stale":               {"P5 fresh", func(s *story) { *rows(s, "scan") = nil }},
-		"a write goes below an earlier": {"P5 write-order", func(s *story) { s.op("overwrite").Timestamp = 9 }},
-		"now is behind":                 {"P5 now", func(s *story) { s.op("now").Timestamp = 40 }},
-		"a backup ends too early":       {"P5 now", func(s *story) { s.op("backup").Timestamp = 69 }},
+		"a failed attempt's reader commits": {"P4 not-applied", func(s *story) { s.op("early read").Reply = at(100) }},
+		"a failed attempt's reader returns": {"P4 not-applied", func(s *story) { s.op("early read").Early = false }},
+		"a failed attempt's reader reads on": {"P2 early", func(s *story) {
+			s.op("early read").Reads = append(s.op("early read").Reads, saw(Key("b"), row("b", "b2", 20))...)
+		}},
+		"an early read is of no attempt":      {"P2 early", func(s *story) { (*rows(s, "early read"))[0].Value = "a5" }},
+		"an early read is of a later attempt": {"P2 early", func(s *story) { s.op("failed attempt").Call = time.Hour }},
+		"an early read is stale":              {"P2 early", func(s *story) { (*rows(s, "early read"))[0].Value = "a1" }},
+		"a row comes from nowhere":            {"P2 replay", func(s *story) { *rows(s, "gap") = []Row{row("cc", "?", 5)} }},
+		"a version has another time":          {"P2 replay", func(s *story) { (*rows(s, "get"))[0].Timestamp = 21 }},
+		"two commits share a version":         {"P2 one-version", func(s *story) { s.op("overwrite").Timestamp = 10 }},
+		"a false condition commits":           {"P2 condition", func(s *story) { s.op("insert").Conditions[0].Key = "a" }},
+		"a true condition fails":              {"P2 condition", func(s *story) { s.op("refused").Conditions[0].Value = "a2" }},
+		"a fingerprint is wrong":              {"P2 fingerprint", func(s *story) { s.op("fingerprint").ReadAt = 31 }},
+		"write skew through a gap":            {"P2 cycle", func(s *story) { *rows(s, "append y") = nil }},
+		"an append is overwritten":            {"P2 lost-append", func(s *story) { s.op("extend x").Writes[0].Value = "3," }},
+		"a list has another order":            {"P2 list-order", func(s *story) { (*rows(s, "append y"))[0].Value = "3," }},
+		"a write lands in a read gap":         {"P3 write-under-read", func(s *story) { s.op("insert").Timestamp = 25 }},
+		"one lands there, and is gone":        {"P3 write-under-read", func(s *story) { s.op("insert").Timestamp, s.op("delete").Timestamp = 23, 24 }},
+		"an import lands under a read":        {"P3 write-under-read", func(s *story) { s.op("import").Call = s.op("after import").Return + 1 }},
+		"a scan repeats a row":                {"P4 scan-order", func(s *story) { *rows(s, "scan") = append(*rows(s, "scan"), row("b", "b2", 20)) }},
+		"a reverse scan goes forward":         {"P4 scan-order", func(s *story) { s.op("scan").Reads[0].Reverse = true }},
+		"a repeat commits again":              {"P4 one-outcome", func(s *story) { s.op("put").Repeats[0].Timestamp = 11 }},
+		"an add applies twice":                {"P4 counter", func(s *story) { s.op("add again").Writes[0].Value = "7" }},
+		"a put applies twice":                 {"P4 versions", func(s *story) { *rows(s, "versions") = slices.Insert(*rows(s, "versions"), 1, row("a", "a1", 15)) }},
+		"a failed write is seen":              {"P4 not-applied", func(s *story) { (*rows(s, "get"))[0].Value = "a3" }},
+		"an outcome is never learned":         {"P4 settled", func(s *story) { s.op("refused").Outcome = Unknown }},
+		"a get is stale":                      {"P5 fresh", func(s *story) { *rows(s, "get") = []Row{row("a", "a1", 10)} }},
+		"a scan is stale":                     {"P5 fresh", func(s *story) { *rows(s, "scan") = nil }},
+		"a write goes below an earlier":       {"P5 write-order", func(s *story) { s.op("overwrite").Timestamp = 9 }},
+		"now is behind":                       {"P5 now", func(s *story) { s.op("now").Timestamp = 40 }},
+		"a backup ends too early":             {"P5 now", func(s *story) { s.op("backup").Timestamp = 69 }},
 		"reads go back in time": {"P5 linearizable", func(s *story) {
 			s.op("overwrite").Return = s.op("scan").Return
 			s.op("scan").Reads = saw(Key("a"), row("a", "a1", 10))

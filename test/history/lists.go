@@ -19,7 +19,7 @@ func (c *checker) checkLists() {
 	lists := c.lists()
 	g := graph{}
 	for _, op := range c.Ops {
-		if op.Kind == Versions {
+		if op.Kind == Versions || op.discardedEarly() {
 			continue
 		}
 		for _, s := range c.model.sights(op) {

@@ -72,6 +72,8 @@ type model struct {
 	keys      []string
 	// refused has the Ops that were not to apply, by the values they carried.
 	refused map[string]*Op
+	// failed has the same Ops, by each state that they would have given a key.
+	failed map[Row][]*Op
 }
 
 // in returns the keys in a span that were ever written, in order.
@@ -81,13 +83,16 @@ func (m *model) in(s Span) []string {
 
 // replay builds the model. Restores come last: they depend on the other keys, and nothing on theirs.
 func (c *checker) replay() {
-	c.model = &model{timelines: map[string]timeline{}, refused: map[string]*Op{}}
+	c.model = &model{timelines: map[string]timeline{}, refused: map[string]*Op{}, failed: map[Row][]*Op{}}
 	var commits, restores []*Op
 	for _, op := range c.Ops {
 		switch {
 		case !op.changes():
 			for _, w := range op.Writes {
 				c.model.refused[w.Value] = op
+				if state := (Row{Key: w.Key, Value: w.Value, Absent: w.Verb == Delete}); op.Kind == Txn {
+					c.model.failed[state] = append(c.model.failed[state], op)
+				}
 			}
 		case op.Kind == Restore:
 			restores = append(restores, op)

@@ -44,6 +44,10 @@ func (c *checker) checkReads(op *Op) {
 		c.checkVersions(op)
 		return
 	}
+	if op.discardedEarly() {
+		c.checkEarly(op)
+		return
+	}
 	c.checkConditions(op)
 	c.checkFingerprint(op)
 	for _, read := range op.Reads {

@@ -88,6 +88,9 @@ type Op struct {
 	ReadAt uint64 `json:",omitempty"`
 	// Fresh says that they must see every commit acknowledged before Call.
 	Fresh bool `json:",omitempty"`
+	// Early says that its one read was a locking read in Update, which may see a write that is not yet
+	// durable, and that its function's own error or panic did not come out of Update.
+	Early bool `json:",omitempty"`
 	// NeedsClocks limits Fresh to the times outside BadClocks.
 	NeedsClocks bool `json:",omitempty"`
 	// Latest says that a backup was asked for its newest time, and that ReadAt was its answer.

@@ -66,7 +66,7 @@ func (c *checker) accesses() map[string][]access {
 				byKey[w.Key] = append(byKey[w.Key], a)
 				other[w.Key] = other[w.Key] || w.Verb == Add || w.Verb == Append || op.OnExisting == SkipExisting
 			}
-		} else if op.Fresh && !op.NeedsClocks && len(op.Reads) == 1 && op.Reads[0].single() {
+		} else if op.Fresh && !op.NeedsClocks && len(op.Reads) == 1 && op.Reads[0].single() && !op.discardedEarly() {
 			a := access{reads: true, op: op}
 			for _, row := range op.Reads[0].Rows {
 				a.saw = stateOf(row.Value, true)

@@ -36,6 +36,9 @@ func (c *client) transact(name string, retry func(func(*waybill.Tx) error) (wayb
 		}
 		return r.write()
 	})
+	if errors.Is(err, errChangedMind) {
+		op.Early = false
+	}
 	switch {
 	case op == nil:
 	case len(op.Writes) > 0:
@@ -88,8 +91,23 @@ func (r run) get(key string, lock bool) (string, error) {
 	if err := noteRow(r.op, key, row, err); err != nil {
 		return "", err
 	}
-	r.op.ReadAt = uint64(r.tx.ReadTimestamp())
+	r.op.ReadAt, r.op.Early = uint64(r.tx.ReadTimestamp()), false
 	return string(row.Value), nil
+}
+
+func (r run) getMany(keys []string, lock bool) error {
+	get, wanted := r.tx.GetMany, make([][]byte, len(keys))
+	if lock {
+		get = r.tx.GetManyForUpdate
+	}
+	for i, key := range keys {
+		wanted[i] = []byte(key)
+	}
+	rows, err := get(wanted)
+	for i := 0; err == nil && i < len(keys); i++ {
+		err = noteRow(r.op, keys[i], rows[i], nil)
+	}
+	return err
 }
 
 // look reads up to n keys or spans that the transaction may never write, which is what write skew needs.
@@ -99,6 +117,8 @@ func (r run) look(n int, a func() area) error {
 		if r.oneIn(3) {
 			s := r.someScan(a())
 			err = s.note(r.op, r.tx.Scan(spanOf(s.Span), s.options()...))
+		} else if r.oneIn(3) {
+			err = r.getMany(r.distinct(4, func() string { return r.key(a()) }), r.oneIn(4))
 		} else {
 			_, err = r.get(r.key(a()), false)
 		}
@@ -124,7 +144,7 @@ func (c *client) appendLists(ctx context.Context) {
 		var writes []history.Write
 		keys := r.distinct(3, func() string { return r.key(lists()) })
 		for _, key := range keys {
-			list, err := r.get(key, len(keys) == 1 && r.oneIn(2))
+			list, err := r.get(key, r.oneIn(2*len(keys)))
 			if err != nil {
 				return err
 			}

@@ -68,7 +68,13 @@ const (
 	Decision Step = "import-decision"
 	Manifest Step = "backup"
 	Restore  Step = "restore"
+	HotKey   Step = "hot-key"
 )
+
+// Steps returns every kind of Moment.
+func Steps() []Step {
+	return []Step{Handoff, Split, Merge, Prepare, Decision, Manifest, Restore, HotKey}
+}
 
 // Load is one recorded workload. Call Prepare, Run and Settle, once each.
 type Load struct {
@@ -149,6 +155,7 @@ func (l *Load) Run(ctx context.Context) {
 	if l.Wide != nil {
 		l.repeatWide(repeat)
 	}
+	repeat(8*l.Pause, (*client).contend)
 	wg.Wait()
 }
 

@@ -95,7 +95,7 @@ func newWorld(d dice, r Reporter, logLevel slog.Level) *world {
 		blobs: blobtest.NewMemory(), limits: tinyLimits(d), wildClocks: d.oneIn(3),
 	}
 	w.moments = map[load.Step]chan load.Moment{}
-	for _, step := range []load.Step{load.Handoff, load.Split, load.Merge, load.Prepare, load.Decision, load.Manifest, load.Restore} {
+	for _, step := range load.Steps() {
 		w.moments[step] = make(chan load.Moment)
 	}
 	w.blobs.SetFault(w.beforeBlob)

@@ -122,36 +122,42 @@ func (db *DB) GetMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([
 }
 
 // readAll is Read for each of several keys.
-func (db *DB) readAll(ctx context.Context, wanted [][]byte, at hlc.Timestamp) (rows []*wire.Row, all []*wire.Response, err error) {
-	rows, all = make([]*wire.Row, 0, len(wanted)), make([]*wire.Response, 0, len(wanted))
-	for window := range slices.Chunk(wanted, readWindow) {
-		reads := make([]*wire.Request, len(window))
-		for i, key := range window {
-			reads[i] = getRequest(key, at, 0, 0)
-		}
-		responses, err := db.doReads(ctx, reads)
-		if err != nil {
-			return nil, nil, err
-		}
-		for i, resp := range responses {
-			rows, all = append(rows, rowOf(window[i], resp)), append(all, resp)
-		}
+func (db *DB) readAll(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([]*wire.Row, []*wire.Response, error) {
+	reads := make([]*wire.Request, len(wanted))
+	for i, key := range wanted {
+		reads[i] = getRequest(key, at, 0, 0)
 	}
-	return rows, all, nil
+	responses, err := db.doReads(ctx, reads)
+	if err != nil {
+		return nil, nil, err
+	}
+	rows := make([]*wire.Row, len(wanted))
+	for i, resp := range responses {
+		rows[i] = rowOf(wanted[i], resp)
+	}
+	return rows, responses, nil
 }
 
+// doReads is Router.Do for each of several reads. It returns all their responses, or none.
 func (db *DB) doReads(ctx context.Context, reads []*wire.Request) ([]*wire.Response, error) {
-	responses := db.router.TryReads(ctx, reads)
-	var left []int
-	for i, resp := range responses {
-		if resp == nil {
-			left = append(left, i)
+	all := make([]*wire.Response, 0, len(reads))
+	for window := range slices.Chunk(reads, readWindow) {
+		responses := db.router.TryReads(ctx, window)
+		var left []int
+		for i, resp := range responses {
+			if resp == nil {
+				left = append(left, i)
+			}
 		}
+		if err := inParallel(ctx, len(left), fanOut, func(ctx context.Context, i int) (err error) {
+			responses[left[i]], err = db.router.Do(ctx, window[left[i]])
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		all = append(all, responses...)
 	}
-	return responses, inParallel(ctx, len(left), fanOut, func(ctx context.Context, i int) (err error) {
-		responses[left[i]], err = db.router.Do(ctx, reads[left[i]])
-		return err
-	})
+	return all, nil
 }
 
 // History yields a key's kept versions up to at, deletions included, newest first.

@@ -64,19 +64,12 @@ func (tx *Tx) get(key []byte, lock bool) (*wire.Row, error) {
 	if i := tx.writes.find(key); i >= 0 {
 		return live(writtenRow(tx.writes.list[i]))
 	}
-	var owner uint64
 	if lock {
-		if tx.lockOwner == 0 {
-			tx.lockOwner = nonce()
-		}
-		owner, tx.locked = tx.lockOwner, append(tx.locked, key)
+		tx.willLock(key)
 	}
 	read := &wire.Span{Start: key}
-	// A lock is no use on a stale value, so a locking read is never certain.
-	resp, _, err := tx.read(read, !lock && tx.snapshot.isFresh(read), func(at, uncertainUntil hlc.Timestamp) *wire.Request {
-		req := getRequest(key, at, uncertainUntil, owner)
-		req.Urgent = tx.urgent
-		return req
+	resp, _, err := tx.read(read, tx.uncertainUntil(read, lock) == 0, func(at, uncertainUntil hlc.Timestamp) *wire.Request {
+		return tx.getRequest(key, at, uncertainUntil, lock)
 	})
 	if err != nil {
 		if lock && api.HasCode(err, api.Code_OVERLOADED) {
@@ -87,6 +80,30 @@ func (tx *Tx) get(key []byte, lock bool) (*wire.Row, error) {
 	}
 	tx.snapshot.reads, tx.urgent = append(tx.snapshot.reads, read), tx.urgent || resp.Contended
 	return live(rowOf(key, resp))
+}
+
+func (tx *Tx) willLock(key []byte) {
+	if tx.lockOwner == 0 {
+		tx.lockOwner = nonce()
+	}
+	tx.locked = append(tx.locked, key)
+}
+
+// uncertainUntil is zero for a read that the snapshot is fresh for. A lock is no use on a stale value, so a
+// locking read is never certain.
+func (tx *Tx) uncertainUntil(read *wire.Span, lock bool) hlc.Timestamp {
+	if !lock && tx.snapshot.isFresh(read) {
+		return 0
+	}
+	return hlc.Max
+}
+
+func (tx *Tx) getRequest(key []byte, at, uncertainUntil hlc.Timestamp, lock bool) *wire.Request {
+	req := getRequest(key, at, uncertainUntil, 0)
+	if req.Urgent = tx.urgent; lock {
+		req.Get.LockOwner = tx.lockOwner
+	}
+	return req
 }
 
 // Put sets a key's value.
