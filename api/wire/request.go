@@ -30,7 +30,7 @@ func (r *Request) Bulk() bool {
 func (r *Request) Operations() (n int) {
 	for _, set := range [...]bool{
 		r.Get != nil, r.Scan != nil, r.Commit != nil, r.Settle != nil, r.Observe != nil,
-		r.Refresh != nil, r.Unlock != nil, r.History != nil, r.Prepare != nil, r.Resolve != nil,
+		r.Refresh != nil, r.Unlock != nil, r.History != nil, r.Prepare != nil, r.Resolve != nil, r.Finish != nil,
 		r.Export != nil, r.ImportStep != nil, r.Split != nil, r.TransferLease != nil,
 		r.ChangeReplicas != nil, r.Describe != nil, r.MergeStep != nil, r.Collect != nil, r.OwnIds != nil, r.Witness != nil,
 	} {

@@ -69,7 +69,7 @@ func (x Write_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Write_Kind.Descriptor instead.
 func (Write_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{12, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type ImportStep_Step int32
@@ -144,7 +144,7 @@ func (x ImportStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_Step.Descriptor instead.
 func (ImportStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{20, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // OnExisting is an import's rule for a key that has a live row when it commits.
@@ -201,7 +201,7 @@ func (x ImportStep_OnExisting) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_OnExisting.Descriptor instead.
 func (ImportStep_OnExisting) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{20, 1}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{22, 1}
 }
 
 type MergeStep_Step int32
@@ -267,7 +267,7 @@ func (x MergeStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeStep_Step.Descriptor instead.
 func (MergeStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{25, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // Request is one operation for the holder of one range. All keys carry their key-space tag.
@@ -301,6 +301,7 @@ type Request struct {
 	// For nodes only.
 	Prepare        *Prepare        `protobuf:"bytes,12,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	Resolve        *Resolve        `protobuf:"bytes,13,opt,name=resolve,proto3" json:"resolve,omitempty"`
+	Finish         *Finish         `protobuf:"bytes,35,opt,name=finish,proto3" json:"finish,omitempty"`
 	Export         *Export         `protobuf:"bytes,16,opt,name=export,proto3" json:"export,omitempty"`
 	ImportStep     *ImportStep     `protobuf:"bytes,17,opt,name=import_step,json=importStep,proto3" json:"import_step,omitempty"`
 	Split          *Split          `protobuf:"bytes,18,opt,name=split,proto3" json:"split,omitempty"`
@@ -457,6 +458,13 @@ func (x *Request) GetResolve() *Resolve {
 	return nil
 }
 
+func (x *Request) GetFinish() *Finish {
+	if x != nil {
+		return x.Finish
+	}
+	return nil
+}
+
 func (x *Request) GetExport() *Export {
 	if x != nil {
 		return x.Export
@@ -575,7 +583,11 @@ type Response struct {
 	Bound []byte `protobuf:"bytes,17,opt,name=bound,proto3" json:"bound,omitempty"`
 	// Get: others queue for the lock, so the transaction's next requests are urgent. Prepare: it was urgent.
 	// Such a response waits for no batch to fill.
-	Contended     bool `protobuf:"varint,31,opt,name=contended,proto3" json:"contended,omitempty"`
+	Contended bool `protobuf:"varint,31,opt,name=contended,proto3" json:"contended,omitempty"`
+	// Get: the row is that of a commit which may yet fail, and has no timestamp. Nothing was read at timestamp.
+	Early bool `protobuf:"varint,35,opt,name=early,proto3" json:"early,omitempty"`
+	// Commit and Prepare: a key for which others contend. It would be the best anchor for the next transaction.
+	HotKey        []byte `protobuf:"bytes,36,opt,name=hot_key,json=hotKey,proto3" json:"hot_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -757,6 +769,20 @@ func (x *Response) GetContended() bool {
 	return false
 }
 
+func (x *Response) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
+}
+
+func (x *Response) GetHotKey() []byte {
+	if x != nil {
+		return x.HotKey
+	}
+	return nil
+}
+
 // Row is one version of a key.
 type Row struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -836,7 +862,10 @@ type Get struct {
 	UncertainUntil uint64 `protobuf:"fixed64,2,opt,name=uncertain_until,json=uncertainUntil,proto3" json:"uncertain_until,omitempty"`
 	// If not zero, the read first queues for a lock on the key. The lock only saves retries: it ends
 	// with this owner's Commit, Prepare or Unlock, after a short time, or when the lease moves.
-	LockOwner     uint64 `protobuf:"fixed64,3,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
+	LockOwner uint64 `protobuf:"fixed64,3,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
+	Claim     *Claim `protobuf:"bytes,4,opt,name=claim,proto3" json:"claim,omitempty"`
+	// With a lock, and of the present: the read may see a commit that is not yet durable.
+	Early         bool `protobuf:"varint,5,opt,name=early,proto3" json:"early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -892,6 +921,102 @@ func (x *Get) GetLockOwner() uint64 {
 	return 0
 }
 
+func (x *Get) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *Get) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
+}
+
+// Claim is a transaction's standing in the queues for locks.
+type Claim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When its first run began. The oldest goes first.
+	Since uint64 `protobuf:"fixed64,1,opt,name=since,proto3" json:"since,omitempty"`
+	// How many of its runs have had a conflict. Its locks last longer with each.
+	Conflicts uint32 `protobuf:"varint,2,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// It holds or wants other locks too, so it waits for no younger owner.
+	Several bool `protobuf:"varint,3,opt,name=several,proto3" json:"several,omitempty"`
+	// One client's transactions may use a lock one after another. This many of their commits come first.
+	Position uint32 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	// With a commit: another follows, so the lock stays.
+	Keep          bool `protobuf:"varint,5,opt,name=keep,proto3" json:"keep,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_api_wire_request_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_request_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Claim) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Claim) GetConflicts() uint32 {
+	if x != nil {
+		return x.Conflicts
+	}
+	return 0
+}
+
+func (x *Claim) GetSeveral() bool {
+	if x != nil {
+		return x.Several
+	}
+	return false
+}
+
+func (x *Claim) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Claim) GetKeep() bool {
+	if x != nil {
+		return x.Keep
+	}
+	return false
+}
+
 // Scan reads a page of live rows. A page may be empty and still have a resume key.
 type Scan struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -906,7 +1031,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_api_wire_request_proto_msgTypes[4]
+	mi := &file_api_wire_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1043,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[4]
+	mi := &file_api_wire_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1056,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Scan) GetTimestamp() uint64 {
@@ -971,7 +1096,7 @@ type Observe struct {
 
 func (x *Observe) Reset() {
 	*x = Observe{}
-	mi := &file_api_wire_request_proto_msgTypes[5]
+	mi := &file_api_wire_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1108,7 @@ func (x *Observe) String() string {
 func (*Observe) ProtoMessage() {}
 
 func (x *Observe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[5]
+	mi := &file_api_wire_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1121,7 @@ func (x *Observe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observe.ProtoReflect.Descriptor instead.
 func (*Observe) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{6}
 }
 
 // Refresh fails with CONFLICT if the span, or the one key if end is empty, changed in (from, to].
@@ -1011,7 +1136,7 @@ type Refresh struct {
 
 func (x *Refresh) Reset() {
 	*x = Refresh{}
-	mi := &file_api_wire_request_proto_msgTypes[6]
+	mi := &file_api_wire_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1148,7 @@ func (x *Refresh) String() string {
 func (*Refresh) ProtoMessage() {}
 
 func (x *Refresh) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[6]
+	mi := &file_api_wire_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1161,7 @@ func (x *Refresh) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refresh.ProtoReflect.Descriptor instead.
 func (*Refresh) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Refresh) GetFrom() uint64 {
@@ -1057,13 +1182,14 @@ func (x *Refresh) GetTo() uint64 {
 type Unlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LockOwner     uint64                 `protobuf:"fixed64,1,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
+	Claim         *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_api_wire_request_proto_msgTypes[7]
+	mi := &file_api_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1201,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[7]
+	mi := &file_api_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1214,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Unlock) GetLockOwner() uint64 {
@@ -1096,6 +1222,13 @@ func (x *Unlock) GetLockOwner() uint64 {
 		return x.LockOwner
 	}
 	return 0
+}
+
+func (x *Unlock) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
 }
 
 // History reads a page of one key's versions, newest first.
@@ -1111,7 +1244,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_wire_request_proto_msgTypes[8]
+	mi := &file_api_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1256,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[8]
+	mi := &file_api_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1269,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *History) GetTimestamp() uint64 {
@@ -1167,7 +1300,7 @@ type TxnID struct {
 
 func (x *TxnID) Reset() {
 	*x = TxnID{}
-	mi := &file_api_wire_request_proto_msgTypes[9]
+	mi := &file_api_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1312,7 @@ func (x *TxnID) String() string {
 func (*TxnID) ProtoMessage() {}
 
 func (x *TxnID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[9]
+	mi := &file_api_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1325,7 @@ func (x *TxnID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnID.ProtoReflect.Descriptor instead.
 func (*TxnID) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TxnID) GetAnchor() []byte {
@@ -1226,15 +1359,17 @@ type Txn struct {
 	// Keys whose values just before the commit are returned.
 	Gets [][]byte `protobuf:"bytes,4,rep,name=gets,proto3" json:"gets,omitempty"`
 	// At most one for each key.
-	Writes        []*Write `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
-	LockOwner     uint64   `protobuf:"fixed64,6,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
+	Writes    []*Write `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
+	LockOwner uint64   `protobuf:"fixed64,6,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
+	// Set if the transaction has locks, or would run again with them after a conflict.
+	Claim         *Claim `protobuf:"bytes,7,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Txn) Reset() {
 	*x = Txn{}
-	mi := &file_api_wire_request_proto_msgTypes[10]
+	mi := &file_api_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1381,7 @@ func (x *Txn) String() string {
 func (*Txn) ProtoMessage() {}
 
 func (x *Txn) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[10]
+	mi := &file_api_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1394,7 @@ func (x *Txn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Txn.ProtoReflect.Descriptor instead.
 func (*Txn) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Txn) GetReadTimestamp() uint64 {
@@ -1304,19 +1439,28 @@ func (x *Txn) GetLockOwner() uint64 {
 	return 0
 }
 
+func (x *Txn) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
 // Condition requires a key to hold a value, or to be absent.
 type Condition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Absent        bool                   `protobuf:"varint,3,opt,name=absent,proto3" json:"absent,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Key    []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value  []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Absent bool                   `protobuf:"varint,3,opt,name=absent,proto3" json:"absent,omitempty"`
+	// It stands for an early read, and fails as a CONFLICT.
+	Early         bool `protobuf:"varint,4,opt,name=early,proto3" json:"early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_wire_request_proto_msgTypes[11]
+	mi := &file_api_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1472,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[11]
+	mi := &file_api_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1485,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Condition) GetKey() []byte {
@@ -1365,6 +1509,13 @@ func (x *Condition) GetAbsent() bool {
 	return false
 }
 
+func (x *Condition) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
+}
+
 // Write changes one key.
 type Write struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1378,7 +1529,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_api_wire_request_proto_msgTypes[12]
+	mi := &file_api_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1541,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[12]
+	mi := &file_api_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1554,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Write) GetKey() []byte {
@@ -1449,7 +1600,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_api_wire_request_proto_msgTypes[13]
+	mi := &file_api_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1612,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[13]
+	mi := &file_api_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1625,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Attempt) GetNonce() uint64 {
@@ -1525,7 +1676,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_api_wire_request_proto_msgTypes[14]
+	mi := &file_api_wire_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1688,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[14]
+	mi := &file_api_wire_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1701,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{14}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Commit) GetId() *TxnID {
@@ -1629,7 +1780,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_api_wire_request_proto_msgTypes[15]
+	mi := &file_api_wire_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1792,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[15]
+	mi := &file_api_wire_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1805,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Prepare) GetId() *TxnID {
@@ -1690,7 +1841,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_api_wire_request_proto_msgTypes[16]
+	mi := &file_api_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1853,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[16]
+	mi := &file_api_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1866,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Resolve) GetAttempt() uint64 {
@@ -1730,6 +1881,60 @@ func (x *Resolve) GetTimestamp() uint64 {
 		return x.Timestamp
 	}
 	return 0
+}
+
+// Finish tells the anchor's holder that a coordinator has done with an attempt. It may be lost.
+type Finish struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    *TxnID                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Set if the attempt committed, and all its parts are durably resolved.
+	Resolved      *Attempt `protobuf:"bytes,2,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finish) Reset() {
+	*x = Finish{}
+	mi := &file_api_wire_request_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finish) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finish) ProtoMessage() {}
+
+func (x *Finish) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_request_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finish.ProtoReflect.Descriptor instead.
+func (*Finish) Descriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Finish) GetId() *TxnID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Finish) GetResolved() *Attempt {
+	if x != nil {
+		return x.Resolved
+	}
+	return nil
 }
 
 // Settle asks the anchor's range for an outcome. If the transaction committed, Response.timestamp
@@ -1751,7 +1956,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_api_wire_request_proto_msgTypes[17]
+	mi := &file_api_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1968,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[17]
+	mi := &file_api_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1981,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Settle) GetId() *TxnID {
@@ -1830,7 +2035,7 @@ type Export struct {
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_api_wire_request_proto_msgTypes[18]
+	mi := &file_api_wire_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +2047,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[18]
+	mi := &file_api_wire_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +2060,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{18}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Export) GetStart() uint64 {
@@ -1923,7 +2128,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_api_wire_request_proto_msgTypes[19]
+	mi := &file_api_wire_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2140,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[19]
+	mi := &file_api_wire_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2153,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{19}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Witness) GetEnd() uint64 {
@@ -2002,7 +2207,7 @@ type ImportStep struct {
 
 func (x *ImportStep) Reset() {
 	*x = ImportStep{}
-	mi := &file_api_wire_request_proto_msgTypes[20]
+	mi := &file_api_wire_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2219,7 @@ func (x *ImportStep) String() string {
 func (*ImportStep) ProtoMessage() {}
 
 func (x *ImportStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[20]
+	mi := &file_api_wire_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2232,7 @@ func (x *ImportStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportStep.ProtoReflect.Descriptor instead.
 func (*ImportStep) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{20}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ImportStep) GetImport() uint64 {
@@ -2088,7 +2293,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_api_wire_request_proto_msgTypes[21]
+	mi := &file_api_wire_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2305,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[21]
+	mi := &file_api_wire_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2318,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{21}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Split) GetRange() uint64 {
@@ -2150,7 +2355,7 @@ type TransferLease struct {
 
 func (x *TransferLease) Reset() {
 	*x = TransferLease{}
-	mi := &file_api_wire_request_proto_msgTypes[22]
+	mi := &file_api_wire_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2367,7 @@ func (x *TransferLease) String() string {
 func (*TransferLease) ProtoMessage() {}
 
 func (x *TransferLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[22]
+	mi := &file_api_wire_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2380,7 @@ func (x *TransferLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLease.ProtoReflect.Descriptor instead.
 func (*TransferLease) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{22}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TransferLease) GetStore() uint32 {
@@ -2205,7 +2410,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_api_wire_request_proto_msgTypes[23]
+	mi := &file_api_wire_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2422,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[23]
+	mi := &file_api_wire_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2435,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeReplicas) GetAdd() uint32 {
@@ -2263,7 +2468,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_api_wire_request_proto_msgTypes[24]
+	mi := &file_api_wire_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2480,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[24]
+	mi := &file_api_wire_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2493,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{26}
 }
 
 // MergeStep joins a range with the one on its right, which must have its voters on the same stores and
@@ -2309,7 +2514,7 @@ type MergeStep struct {
 
 func (x *MergeStep) Reset() {
 	*x = MergeStep{}
-	mi := &file_api_wire_request_proto_msgTypes[25]
+	mi := &file_api_wire_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2526,7 @@ func (x *MergeStep) String() string {
 func (*MergeStep) ProtoMessage() {}
 
 func (x *MergeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[25]
+	mi := &file_api_wire_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2539,7 @@ func (x *MergeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeStep.ProtoReflect.Descriptor instead.
 func (*MergeStep) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MergeStep) GetStep() MergeStep_Step {
@@ -2383,7 +2588,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_api_wire_request_proto_msgTypes[26]
+	mi := &file_api_wire_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2600,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[26]
+	mi := &file_api_wire_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2613,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{26}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Collect) GetOldest() uint64 {
@@ -2429,7 +2634,7 @@ type OwnIDs struct {
 
 func (x *OwnIDs) Reset() {
 	*x = OwnIDs{}
-	mi := &file_api_wire_request_proto_msgTypes[27]
+	mi := &file_api_wire_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2646,7 @@ func (x *OwnIDs) String() string {
 func (*OwnIDs) ProtoMessage() {}
 
 func (x *OwnIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[27]
+	mi := &file_api_wire_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2659,7 @@ func (x *OwnIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnIDs.ProtoReflect.Descriptor instead.
 func (*OwnIDs) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OwnIDs) GetUnknownUntil() uint64 {
@@ -2468,7 +2673,7 @@ var File_api_wire_request_proto protoreflect.FileDescriptor
 
 const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\xfd\b\n" +
+	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\xab\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -2489,6 +2694,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\ahistory\x18\v \x01(\v2\x15.waybill.wire.HistoryR\ahistory\x12/\n" +
 	"\aprepare\x18\f \x01(\v2\x15.waybill.wire.PrepareR\aprepare\x12/\n" +
 	"\aresolve\x18\r \x01(\v2\x15.waybill.wire.ResolveR\aresolve\x12,\n" +
+	"\x06finish\x18# \x01(\v2\x14.waybill.wire.FinishR\x06finish\x12,\n" +
 	"\x06export\x18\x10 \x01(\v2\x14.waybill.wire.ExportR\x06export\x129\n" +
 	"\vimport_step\x18\x11 \x01(\v2\x18.waybill.wire.ImportStepR\n" +
 	"importStep\x12)\n" +
@@ -2500,7 +2706,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"merge_step\x18\x16 \x01(\v2\x17.waybill.wire.MergeStepR\tmergeStep\x12/\n" +
 	"\acollect\x18\x17 \x01(\v2\x15.waybill.wire.CollectR\acollect\x12-\n" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
-	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\xf6\x04\n" +
+	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\xa5\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -2526,17 +2732,27 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"among_live\x18\x18 \x01(\bR\tamongLive\x12\x16\n" +
 	"\x06origin\x18( \x01(\x04R\x06origin\x12\x14\n" +
 	"\x05bound\x18\x11 \x01(\fR\x05bound\x12\x1c\n" +
-	"\tcontended\x18\x1f \x01(\bR\tcontended\"e\n" +
+	"\tcontended\x18\x1f \x01(\bR\tcontended\x12\x14\n" +
+	"\x05early\x18# \x01(\bR\x05early\x12\x17\n" +
+	"\ahot_key\x18$ \x01(\fR\x06hotKey\"e\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"k\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xac\x01\n" +
 	"\x03Get\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0funcertain_until\x18\x02 \x01(\x06R\x0euncertainUntil\x12\x1d\n" +
 	"\n" +
-	"lock_owner\x18\x03 \x01(\x06R\tlockOwner\"}\n" +
+	"lock_owner\x18\x03 \x01(\x06R\tlockOwner\x12)\n" +
+	"\x05claim\x18\x04 \x01(\v2\x13.waybill.wire.ClaimR\x05claim\x12\x14\n" +
+	"\x05early\x18\x05 \x01(\bR\x05early\"\x85\x01\n" +
+	"\x05Claim\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x06R\x05since\x12\x1c\n" +
+	"\tconflicts\x18\x02 \x01(\rR\tconflicts\x12\x18\n" +
+	"\aseveral\x18\x03 \x01(\bR\aseveral\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\rR\bposition\x12\x12\n" +
+	"\x04keep\x18\x05 \x01(\bR\x04keep\"}\n" +
 	"\x04Scan\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0funcertain_until\x18\x02 \x01(\x06R\x0euncertainUntil\x12\x14\n" +
@@ -2545,17 +2761,18 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aObserve\"-\n" +
 	"\aRefresh\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x06R\x02to\"'\n" +
+	"\x02to\x18\x02 \x01(\x06R\x02to\"R\n" +
 	"\x06Unlock\x12\x1d\n" +
 	"\n" +
-	"lock_owner\x18\x01 \x01(\x06R\tlockOwner\"=\n" +
+	"lock_owner\x18\x01 \x01(\x06R\tlockOwner\x12)\n" +
+	"\x05claim\x18\x02 \x01(\v2\x13.waybill.wire.ClaimR\x05claim\"=\n" +
 	"\aHistory\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x14\n" +
 	"\x05below\x18\x02 \x01(\x06R\x05below\"I\n" +
 	"\x05TxnID\x12\x16\n" +
 	"\x06anchor\x18\x01 \x01(\fR\x06anchor\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xef\x01\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x9a\x02\n" +
 	"\x03Txn\x12%\n" +
 	"\x0eread_timestamp\x18\x01 \x01(\x06R\rreadTimestamp\x12(\n" +
 	"\x05reads\x18\x02 \x03(\v2\x12.waybill.wire.SpanR\x05reads\x127\n" +
@@ -2565,11 +2782,13 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x04gets\x18\x04 \x03(\fR\x04gets\x12+\n" +
 	"\x06writes\x18\x05 \x03(\v2\x13.waybill.wire.WriteR\x06writes\x12\x1d\n" +
 	"\n" +
-	"lock_owner\x18\x06 \x01(\x06R\tlockOwner\"K\n" +
+	"lock_owner\x18\x06 \x01(\x06R\tlockOwner\x12)\n" +
+	"\x05claim\x18\a \x01(\v2\x13.waybill.wire.ClaimR\x05claim\"a\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
-	"\x06absent\x18\x03 \x01(\bR\x06absent\"\x99\x01\n" +
+	"\x06absent\x18\x03 \x01(\bR\x06absent\x12\x14\n" +
+	"\x05early\x18\x04 \x01(\bR\x05early\"\x99\x01\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12,\n" +
@@ -2600,7 +2819,10 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x03txn\x18\x03 \x01(\v2\x11.waybill.wire.TxnR\x03txn\"A\n" +
 	"\aResolve\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"\x86\x01\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"`\n" +
+	"\x06Finish\x12#\n" +
+	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x121\n" +
+	"\bresolved\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\bresolved\"\x86\x01\n" +
 	"\x06Settle\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12\x10\n" +
 	"\x03bar\x18\x02 \x01(\bR\x03bar\x12/\n" +
@@ -2698,7 +2920,7 @@ func file_api_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_api_wire_request_proto_goTypes = []any{
 	(Write_Kind)(0),            // 0: waybill.wire.Write.Kind
 	(ImportStep_Step)(0),       // 1: waybill.wire.ImportStep.Step
@@ -2708,81 +2930,89 @@ var file_api_wire_request_proto_goTypes = []any{
 	(*Response)(nil),           // 5: waybill.wire.Response
 	(*Row)(nil),                // 6: waybill.wire.Row
 	(*Get)(nil),                // 7: waybill.wire.Get
-	(*Scan)(nil),               // 8: waybill.wire.Scan
-	(*Observe)(nil),            // 9: waybill.wire.Observe
-	(*Refresh)(nil),            // 10: waybill.wire.Refresh
-	(*Unlock)(nil),             // 11: waybill.wire.Unlock
-	(*History)(nil),            // 12: waybill.wire.History
-	(*TxnID)(nil),              // 13: waybill.wire.TxnID
-	(*Txn)(nil),                // 14: waybill.wire.Txn
-	(*Condition)(nil),          // 15: waybill.wire.Condition
-	(*Write)(nil),              // 16: waybill.wire.Write
-	(*Attempt)(nil),            // 17: waybill.wire.Attempt
-	(*Commit)(nil),             // 18: waybill.wire.Commit
-	(*Prepare)(nil),            // 19: waybill.wire.Prepare
-	(*Resolve)(nil),            // 20: waybill.wire.Resolve
-	(*Settle)(nil),             // 21: waybill.wire.Settle
-	(*Export)(nil),             // 22: waybill.wire.Export
-	(*Witness)(nil),            // 23: waybill.wire.Witness
-	(*ImportStep)(nil),         // 24: waybill.wire.ImportStep
-	(*Split)(nil),              // 25: waybill.wire.Split
-	(*TransferLease)(nil),      // 26: waybill.wire.TransferLease
-	(*ChangeReplicas)(nil),     // 27: waybill.wire.ChangeReplicas
-	(*Describe)(nil),           // 28: waybill.wire.Describe
-	(*MergeStep)(nil),          // 29: waybill.wire.MergeStep
-	(*Collect)(nil),            // 30: waybill.wire.Collect
-	(*OwnIDs)(nil),             // 31: waybill.wire.OwnIDs
-	(*api.Error)(nil),          // 32: waybill.v1.Error
-	(*Route)(nil),              // 33: waybill.wire.Route
-	(*Span)(nil),               // 34: waybill.wire.Span
-	(*Descriptor)(nil),         // 35: waybill.wire.Descriptor
+	(*Claim)(nil),              // 8: waybill.wire.Claim
+	(*Scan)(nil),               // 9: waybill.wire.Scan
+	(*Observe)(nil),            // 10: waybill.wire.Observe
+	(*Refresh)(nil),            // 11: waybill.wire.Refresh
+	(*Unlock)(nil),             // 12: waybill.wire.Unlock
+	(*History)(nil),            // 13: waybill.wire.History
+	(*TxnID)(nil),              // 14: waybill.wire.TxnID
+	(*Txn)(nil),                // 15: waybill.wire.Txn
+	(*Condition)(nil),          // 16: waybill.wire.Condition
+	(*Write)(nil),              // 17: waybill.wire.Write
+	(*Attempt)(nil),            // 18: waybill.wire.Attempt
+	(*Commit)(nil),             // 19: waybill.wire.Commit
+	(*Prepare)(nil),            // 20: waybill.wire.Prepare
+	(*Resolve)(nil),            // 21: waybill.wire.Resolve
+	(*Finish)(nil),             // 22: waybill.wire.Finish
+	(*Settle)(nil),             // 23: waybill.wire.Settle
+	(*Export)(nil),             // 24: waybill.wire.Export
+	(*Witness)(nil),            // 25: waybill.wire.Witness
+	(*ImportStep)(nil),         // 26: waybill.wire.ImportStep
+	(*Split)(nil),              // 27: waybill.wire.Split
+	(*TransferLease)(nil),      // 28: waybill.wire.TransferLease
+	(*ChangeReplicas)(nil),     // 29: waybill.wire.ChangeReplicas
+	(*Describe)(nil),           // 30: waybill.wire.Describe
+	(*MergeStep)(nil),          // 31: waybill.wire.MergeStep
+	(*Collect)(nil),            // 32: waybill.wire.Collect
+	(*OwnIDs)(nil),             // 33: waybill.wire.OwnIDs
+	(*api.Error)(nil),          // 34: waybill.v1.Error
+	(*Route)(nil),              // 35: waybill.wire.Route
+	(*Span)(nil),               // 36: waybill.wire.Span
+	(*Descriptor)(nil),         // 37: waybill.wire.Descriptor
 }
 var file_api_wire_request_proto_depIdxs = []int32{
 	7,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
-	8,  // 1: waybill.wire.Request.scan:type_name -> waybill.wire.Scan
-	18, // 2: waybill.wire.Request.commit:type_name -> waybill.wire.Commit
-	21, // 3: waybill.wire.Request.settle:type_name -> waybill.wire.Settle
-	9,  // 4: waybill.wire.Request.observe:type_name -> waybill.wire.Observe
-	10, // 5: waybill.wire.Request.refresh:type_name -> waybill.wire.Refresh
-	11, // 6: waybill.wire.Request.unlock:type_name -> waybill.wire.Unlock
-	12, // 7: waybill.wire.Request.history:type_name -> waybill.wire.History
-	19, // 8: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
-	20, // 9: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
-	22, // 10: waybill.wire.Request.export:type_name -> waybill.wire.Export
-	24, // 11: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
-	25, // 12: waybill.wire.Request.split:type_name -> waybill.wire.Split
-	26, // 13: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
-	27, // 14: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
-	28, // 15: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
-	29, // 16: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
-	30, // 17: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
-	31, // 18: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
-	23, // 19: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
-	32, // 20: waybill.wire.Response.error:type_name -> waybill.v1.Error
-	33, // 21: waybill.wire.Response.routes:type_name -> waybill.wire.Route
-	6,  // 22: waybill.wire.Response.rows:type_name -> waybill.wire.Row
-	34, // 23: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
-	15, // 24: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
-	16, // 25: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
-	0,  // 26: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
-	13, // 27: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
-	14, // 28: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
-	17, // 29: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	6,  // 30: waybill.wire.Commit.results:type_name -> waybill.wire.Row
-	13, // 31: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	17, // 32: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	14, // 33: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	13, // 34: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	17, // 35: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	1,  // 36: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	2,  // 37: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	3,  // 38: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	35, // 39: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	9,  // 1: waybill.wire.Request.scan:type_name -> waybill.wire.Scan
+	19, // 2: waybill.wire.Request.commit:type_name -> waybill.wire.Commit
+	23, // 3: waybill.wire.Request.settle:type_name -> waybill.wire.Settle
+	10, // 4: waybill.wire.Request.observe:type_name -> waybill.wire.Observe
+	11, // 5: waybill.wire.Request.refresh:type_name -> waybill.wire.Refresh
+	12, // 6: waybill.wire.Request.unlock:type_name -> waybill.wire.Unlock
+	13, // 7: waybill.wire.Request.history:type_name -> waybill.wire.History
+	20, // 8: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
+	21, // 9: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
+	22, // 10: waybill.wire.Request.finish:type_name -> waybill.wire.Finish
+	24, // 11: waybill.wire.Request.export:type_name -> waybill.wire.Export
+	26, // 12: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
+	27, // 13: waybill.wire.Request.split:type_name -> waybill.wire.Split
+	28, // 14: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
+	29, // 15: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
+	30, // 16: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
+	31, // 17: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
+	32, // 18: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
+	33, // 19: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
+	25, // 20: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
+	34, // 21: waybill.wire.Response.error:type_name -> waybill.v1.Error
+	35, // 22: waybill.wire.Response.routes:type_name -> waybill.wire.Route
+	6,  // 23: waybill.wire.Response.rows:type_name -> waybill.wire.Row
+	8,  // 24: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
+	8,  // 25: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
+	36, // 26: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	16, // 27: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
+	17, // 28: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
+	8,  // 29: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
+	0,  // 30: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
+	14, // 31: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
+	15, // 32: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
+	18, // 33: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
+	6,  // 34: waybill.wire.Commit.results:type_name -> waybill.wire.Row
+	14, // 35: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	18, // 36: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	15, // 37: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	14, // 38: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
+	18, // 39: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
+	14, // 40: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	18, // 41: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	1,  // 42: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	2,  // 43: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	3,  // 44: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	37, // 45: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }
@@ -2797,7 +3027,7 @@ func file_api_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_request_proto_rawDesc), len(file_api_wire_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,13 +4,19 @@ package wire
 // log entry and the response, which must fit in one message.
 const leastReadBytes = 8
 
+// MaxEarlyBytes is the largest value that is read early, and so sent back with the commit.
+const MaxEarlyBytes = 64 << 10
+
 // Bytes returns what the transaction counts towards the limit on its size: values, and keys as users see them.
 func (t *Txn) Bytes() (n int) {
 	bare := func(key []byte) int { return max(len(key)-1, 0) }
 	for _, w := range t.Writes {
 		n += bare(w.Key) + len(w.Value)
 	}
-	for _, c := range t.Conditions {
+	for i, c := range t.Conditions {
+		if i == 0 && c.Early && len(c.Value) <= MaxEarlyBytes {
+			n -= len(c.Value) // The caller cannot know which of its reads is early.
+		}
 		n += max(bare(c.Key)+len(c.Value), leastReadBytes)
 	}
 	for _, key := range t.Gets {
