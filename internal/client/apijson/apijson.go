@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"iter"
 	"strconv"
 	"unicode/utf8"
 
@@ -35,9 +36,24 @@ func (o Object) Bytes(name string, b []byte) Object {
 	return o.With(name+"_base64", b)
 }
 
+// Timestamp is a field that JSON has as a string of digits.
+type Timestamp hlc.Timestamp
+
+// MarshalText implements [encoding.TextMarshaler].
+func (t Timestamp) MarshalText() ([]byte, error) { return strconv.AppendUint(nil, uint64(t), 10), nil }
+
 // Time adds a timestamp.
-func (o Object) Time(name string, t hlc.Timestamp) Object {
-	return o.With(name, strconv.FormatUint(t, 10))
+func (o Object) Time(name string, t hlc.Timestamp) Object { return o.With(name, Timestamp(t)) }
+
+// Fields yields the names and values, in order.
+func (o Object) Fields() iter.Seq2[string, any] {
+	return func(yield func(string, any) bool) {
+		for _, f := range o {
+			if !yield(f.name, f.value) {
+				return
+			}
+		}
+	}
 }
 
 // MarshalJSON implements [json.Marshaler].

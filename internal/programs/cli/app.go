@@ -30,7 +30,7 @@ type app struct {
 	cluster      string
 	certsDir     string
 	timeout      time.Duration // zero if --timeout was not given
-	json         bool
+	json, csv    bool
 
 	running bool // the command line parsed, and the command has begun
 }
@@ -48,6 +48,8 @@ func (a *app) addGlobalFlags(root *cobra.Command) {
 	flags.Var((*positiveDuration)(&a.timeout), "timeout", "how long to wait (default 30s for a request, none for a job)")
 	flags.StringVar(&a.certsDir, "certs-dir", os.Getenv("WAYBILL_CERTS_DIR"), "turn on TLS, with the certificates in directory `D` (default $WAYBILL_CERTS_DIR)")
 	flags.BoolVar(&a.json, "json", false, "print JSON: one object, or one object a line")
+	flags.BoolVar(&a.csv, "csv", false, "print the result as CSV that is safe to open in a spreadsheet")
+	root.MarkFlagsMutuallyExclusive("json", "csv")
 }
 
 // request makes the RunE of a command that asks the cluster something, within 30 s by default.

@@ -1,12 +1,8 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 
@@ -129,33 +125,33 @@ func archiveDiffCommand(a *app) *cobra.Command {
 	since, until := addArchiveTimeFlag(cmd, "since", "the earlier time"), addArchiveTimeFlag(cmd, "until", "the later time, by default latest")
 	_ = cmd.MarkFlagRequired("since")
 	cmd.RunE = a.archive(func(ctx context.Context, archive *waybill.Archive, _ []string) error {
-		out := bufio.NewWriterSize(a.stdout, 64<<10)
-		for change, err := range archive.Diff(ctx, since(), until(), keys()) {
-			if err == nil {
-				err = a.writeChange(out, change)
-			}
-			if err != nil {
-				return errors.Join(err, out.Flush())
-			}
-		}
-		return out.Flush()
+		return listing[waybill.Change]{
+			columns: []string{"key", "before", "value", "deleted", "time", "timestamp"}, object: differenceObject, line: differenceLine,
+		}.print(a, archive.Diff(ctx, since(), until(), keys()))
 	})
 	return cmd
 }
 
-func (a *app) writeChange(out io.Writer, c waybill.Change) error {
-	object, line := apijson.Object{}.Bytes("key", c.Key), showBytes(c.Key)
+func differenceObject(c waybill.Change) apijson.Object {
+	object := apijson.Object{}.Bytes("key", c.Key)
 	if c.After == nil {
-		object, line = object.With("deleted", true), line+"\tdeleted"
+		object = object.With("deleted", true)
 	} else {
-		object, line = object.Bytes("value", c.After.Value).Time("timestamp", uint64(c.After.Timestamp)), line+"\tis\t"+showBytes(c.After.Value)
+		object = object.Bytes("value", c.After.Value).Time("timestamp", uint64(c.After.Timestamp))
 	}
 	if c.Before != nil {
-		object, line = object.Bytes("before", c.Before.Value), line+"\twas\t"+showBytes(c.Before.Value)
+		object = object.Bytes("before", c.Before.Value)
 	}
-	if a.json {
-		return apijson.Write(out, object)
+	return object
+}
+
+func differenceLine(c waybill.Change) string {
+	line := showBytes(c.Key) + "\tdeleted"
+	if c.After != nil {
+		line = showBytes(c.Key) + "\tis\t" + showBytes(c.After.Value)
 	}
-	_, err := fmt.Fprintln(out, line)
-	return err
+	if c.Before != nil {
+		line += "\twas\t" + showBytes(c.Before.Value)
+	}
+	return line
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 )
 
@@ -60,7 +61,7 @@ func scheduleListCommand(a *app) *cobra.Command {
 						last += ": " + s.Last.Err.Error()
 					}
 				}
-				if err := table.row(scheduleObject(s), s.URL, s.Every, s.FullEvery, s.Next.Time().Format(time.RFC3339), last); err != nil {
+				if err := table.row(scheduleObject(s), s.URL, s.Every, s.FullEvery, hlc.Format(uint64(s.Next)), last); err != nil {
 					return err
 				}
 			}

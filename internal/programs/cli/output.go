@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -24,10 +22,13 @@ const (
 	exitUnknown
 )
 
-// print writes one result: object under --json, and otherwise the formatted line.
+// print writes one result: object under --json or --csv, and otherwise the formatted line.
 func (a *app) print(object any, format string, args ...any) error {
 	if a.json {
 		return apijson.Write(a.stdout, object)
+	}
+	if a.csv {
+		return writeCSV(a.stdout, []any{object})
 	}
 	_, err := fmt.Fprintf(a.stdout, format+"\n", args...)
 	return err
@@ -56,35 +57,6 @@ func (a *app) logger(level slog.Level) *slog.Logger {
 	}
 	return slog.New(slog.NewTextHandler(a.stderr, options))
 }
-
-// table prints a list: one object a line under --json, and otherwise aligned columns.
-type table struct {
-	app     *app
-	columns *tabwriter.Writer
-}
-
-// table starts a list under the given headings. It appears in full once flushed.
-func (a *app) table(headings ...string) *table {
-	t := &table{app: a, columns: tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)}
-	if !a.json {
-		fmt.Fprintln(t.columns, strings.Join(headings, "\t"))
-	}
-	return t
-}
-
-func (t *table) row(object any, cells ...any) error {
-	if t.app.json {
-		return apijson.Write(t.app.stdout, object)
-	}
-	texts := make([]string, len(cells))
-	for i, cell := range cells {
-		texts[i] = fmt.Sprint(cell)
-	}
-	_, err := fmt.Fprintln(t.columns, strings.Join(texts, "\t"))
-	return err
-}
-
-func (t *table) flush() error { return t.columns.Flush() }
 
 // usageError is a command line that makes no sense.
 type usageError struct{ error }

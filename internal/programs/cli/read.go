@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"bufio"
 	"context"
-	"errors"
-	"fmt"
 	"iter"
 	"strconv"
 	"strings"
@@ -133,41 +130,27 @@ func (a *app) printRow(row waybill.Row) error {
 
 // printRows prints a scan.
 func (a *app) printRows(rows iter.Seq2[waybill.Row, error]) error {
-	return a.printEach(rows,
-		func(row waybill.Row) apijson.Object { return apijson.Row(row.Key, row.Value) },
-		func(row waybill.Row) string { return showBytes(row.Key) + "\t" + showBytes(row.Value) })
+	return listing[waybill.Row]{
+		columns: []string{"key", "value"},
+		object:  func(row waybill.Row) apijson.Object { return apijson.Row(row.Key, row.Value) },
+		line:    func(row waybill.Row) string { return showBytes(row.Key) + "\t" + showBytes(row.Value) },
+	}.print(a, rows)
 }
 
 // printHistory prints a key's versions.
 func (a *app) printHistory(versions iter.Seq2[waybill.Row, error]) error {
-	return a.printEach(versions,
-		func(row waybill.Row) apijson.Object {
+	return listing[waybill.Row]{
+		columns: []string{"time", "timestamp", "value", "deleted"},
+		object: func(row waybill.Row) apijson.Object {
 			return apijson.Version(uint64(row.Timestamp), row.Value, row.Deleted)
 		},
-		func(row waybill.Row) string {
+		line: func(row waybill.Row) string {
 			if row.Deleted {
 				return showTime(row.Timestamp) + "\tdelete"
 			}
 			return showTime(row.Timestamp) + "\tput\t" + showBytes(row.Value)
-		})
-}
-
-// printEach prints a line for each row. After a failure, the lines so far are whole.
-func (a *app) printEach(rows iter.Seq2[waybill.Row, error], object func(waybill.Row) apijson.Object, line func(waybill.Row) string) error {
-	out := bufio.NewWriterSize(a.stdout, 64<<10)
-	for row, err := range rows {
-		switch {
-		case err != nil:
-		case a.json:
-			err = apijson.Write(out, object(row))
-		default:
-			_, err = fmt.Fprintln(out, line(row))
-		}
-		if err != nil {
-			return errors.Join(err, out.Flush())
-		}
-	}
-	return out.Flush()
+		},
+	}.print(a, versions)
 }
 
 // showBytes returns a key or a value as it is if that is plain text, and otherwise quoted.

@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/csv"
+	"encoding/json"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/client/apijson"
+)
+
+// binaryPrefix starts a cell whose bytes are not UTF-8.
+const binaryPrefix = "base64:"
+
+// csvWriter writes under --csv the objects that --json would print, each field in the column of its name.
+// The column "time" is the field "timestamp" as calendar time.
+type csvWriter struct {
+	out     *csv.Writer
+	columns []string
+	cells   []string
+}
+
+func newCSVWriter(out io.Writer, columns []string) *csvWriter {
+	w := &csvWriter{out: csv.NewWriter(out), columns: columns, cells: make([]string, len(columns))}
+	_ = w.out.Write(columns) // flush reports a failure.
+	return w
+}
+
+func (w *csvWriter) write(object apijson.Object) error {
+	clear(w.cells)
+	for name, value := range object.Fields() {
+		if t, ok := timeOf(value); ok && name == "timestamp" {
+			w.set("time", csvCell(value))
+			value = strconv.FormatUint(t, 10)
+		}
+		w.set(strings.TrimSuffix(name, "_base64"), csvCell(value))
+	}
+	return w.out.Write(w.cells)
+}
+
+func (w *csvWriter) set(column, cell string) {
+	if i := slices.Index(w.columns, column); i >= 0 {
+		w.cells[i] = cell
+	}
+}
+
+func (w *csvWriter) flush() error {
+	w.out.Flush()
+	return w.out.Error()
+}
+
+// writeCSV writes a list that is known in full, with a column for every field that one of its objects has.
+func writeCSV(out io.Writer, list []any) error {
+	var columns []string
+	objects := make([]apijson.Object, len(list))
+	for i, item := range list {
+		var err error
+		if objects[i], err = asObject(item); err != nil {
+			return err
+		}
+		for name, value := range objects[i].Fields() {
+			if name = strings.TrimSuffix(name, "_base64"); slices.Contains(columns, name) {
+				continue
+			}
+			if _, ok := timeOf(value); ok && name == "timestamp" {
+				columns = append(columns, "time")
+			}
+			columns = append(columns, name)
+		}
+	}
+	w := newCSVWriter(out, columns)
+	for _, object := range objects {
+		if err := w.write(object); err != nil {
+			return err
+		}
+	}
+	return w.flush()
+}
+
+// asObject returns the fields of anything that JSON writes as an object.
+func asObject(item any) (object apijson.Object, err error) {
+	if object, ok := item.(apijson.Object); ok {
+		return object, nil
+	}
+	text, err := json.Marshal(item)
+	if err != nil {
+		return nil, err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	for _, err = decoder.Token(); err == nil && decoder.More(); {
+		var name json.Token
+		var value any
+		if name, err = decoder.Token(); err == nil {
+			err = decoder.Decode(&value)
+			object = object.With(name.(string), value)
+		}
+	}
+	return object, err
+}
+
+func timeOf(value any) (hlc.Timestamp, bool) {
+	switch t := value.(type) {
+	case apijson.Timestamp:
+		return hlc.Timestamp(t), true
+	case waybill.Timestamp:
+		return hlc.Timestamp(t), true
+	}
+	return 0, false
+}
+
+func csvCell(value any) string {
+	if t, ok := timeOf(value); ok {
+		if t == 0 {
+			return ""
+		}
+		return hlc.Format(t)
+	}
+	switch v := value.(type) {
+	case nil:
+		return ""
+	case string:
+		return keptAsText(v)
+	case []byte:
+		return binaryPrefix + base64.StdEncoding.EncodeToString(v)
+	}
+	var text bytes.Buffer
+	_ = apijson.Write(&text, value) // --json writes the same value.
+	if s := ""; json.Unmarshal(text.Bytes(), &s) == nil {
+		return keptAsText(s)
+	}
+	return strings.TrimSpace(text.String())
+}
+
+// alteredBySpreadsheets matches what they would run as a formula, and numbers whose digits they would drop.
+var alteredBySpreadsheets = regexp.MustCompile(`^(?:[\t\r\n]|[\s\pZ]*[-=+@－＝＋＠]|(?:0\d+|\d{16,}|\d+[eE]\d+)$)`)
+
+// keptAsText puts an apostrophe before text that needs one. So that a reader can take it off again, text that
+// starts with one, or like a binary cell, gets one too.
+func keptAsText(text string) string {
+	if strings.HasPrefix(text, "'") || strings.HasPrefix(text, binaryPrefix) || alteredBySpreadsheets.MatchString(text) {
+		return "'" + text
+	}
+	return text
+}

@@ -1,0 +1,65 @@
+package cli_test
+
+import (
+	"encoding/csv"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (s shell) csv(args ...string) [][]string {
+	s.t.Helper()
+	records, err := csv.NewReader(strings.NewReader(s.ok(append(args, "--csv")...))).ReadAll()
+	require.NoError(s.t, err)
+	return records
+}
+
+func TestCSVKeepsTextAsText(t *testing.T) {
+	s := clusterShell(t)
+	want := [][]string{{"key", "value"}}
+	for i, c := range [][2]string{
+		{"plain, \"quoted\"\nZürich", "plain, \"quoted\"\nZürich"}, {"", ""}, {"12.5", "12.5"}, {"a=b", "a=b"},
+		{"=1+1", "'=1+1"}, {"+44 20", "'+44 20"}, {"-2+3", "'-2+3"}, {"@SUM(A1)", "'@SUM(A1)"}, {"\t=1", "'\t=1"}, {"  =1", "'  =1"},
+		{"007", "'007"}, {"1234567890123456789", "'1234567890123456789"}, {"12E3", "'12E3"},
+		{"'tis", "''tis"}, {"\xff", "base64:/w=="}, {"base64:/w==", "'base64:/w=="},
+	} {
+		key := fmt.Sprintf("=%02d", i)
+		s.ok("put", "--", key, c[0])
+		want = append(want, []string{"'" + key, c[1]})
+	}
+	require.Equal(t, want, s.csv("scan"))
+	require.Equal(t, want[:1], s.csv("scan", "--prefix", "none"))
+	s.fails(2, "invalid", "scan", "--csv")
+	stdout, _ := s.run(1, "scan", "--csv", "--as-of", "1")
+	require.Empty(t, stdout)
+}
+
+func TestEveryListHasCSV(t *testing.T) {
+	s := clusterShell(t)
+	require.Len(t, s.csv("job", "list"), 1)
+	url, _ := backupBucket(t)
+	put := s.fields("put", "a", "1")["timestamp"]
+	s.ok("delete", "a")
+	s.ok("put", "b", "2")
+	s.ok("backup", "create", url)
+
+	history := s.csv("history", "a")
+	require.Equal(t, []string{"time", "timestamp", "value", "deleted"}, history[0][:4])
+	require.Equal(t, []string{"", "true"}, history[1][2:4])
+	require.Equal(t, []string{"'" + put, "1", ""}, history[2][1:4])
+	for _, at := range history[2][:2] {
+		require.Equal(t, "1\n", s.ok("get", "a", "--as-of", at))
+	}
+	require.Equal(t, history, s.csv("backup", "history", url, "a"))
+
+	for command, column := range map[string]string{
+		"get b": "time", "fingerprint": "rows", "job list": "state", "node list": "address", "range list": "leaseholder", "settings get": "name",
+		"backup list URL": "end", "backup windows URL": "start", "backup scan URL --as-of latest": "value", "backup diff URL --since " + put: "before",
+	} {
+		records := s.csv(strings.Fields(strings.Replace(command, "URL", url, 1))...)
+		require.Greater(t, len(records), 1, command)
+		require.Contains(t, records[0], column, command)
+	}
+}
