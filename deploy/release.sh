@@ -20,12 +20,13 @@ version=$("$work/waybill" version | sed -E 's/^waybill \(?([^,)]*).*/\1/')
 for platform in "$@"; do
   name=waybill-$version-${platform/\//-}
   dir=$work/$name
-  mkdir -p "$dir/completions" "$dir/deploy"
+  mkdir -p "$dir/api" "$dir/completions" "$dir/deploy"
   GOOS=${platform%/*} GOARCH=${platform#*/} build "$dir/waybill"
   for shell in bash zsh fish; do
     "$work/waybill" completion "$shell" >"$dir/completions/waybill.$shell"
   done
   cp -R LICENSE README.md docs "$dir"
+  cp api/*.proto "$dir/api"
   cp deploy/{alerts.yml,waybill.env,waybill.service} "$dir/deploy"
   tar -czf "$out/$name.tar.gz" -C "$work" "$name"
   echo "$out/$name.tar.gz"

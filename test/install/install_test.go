@@ -77,6 +77,13 @@ func TestGoInstallAndADependentModule(t *testing.T) {
 	s.run("go", "mod", "tidy")
 	require.NotContains(t, s.run("go", "list", "-deps"), "pebble")
 	require.Equal(t, "shipment/1 = packed, loaded", s.run("go", "run", ".", servertest.Start(t, 1).Endpoints()[0]))
+
+	// A workspace brings in more of the dependencies' own requirements than a module does.
+	s.env = append(s.env, "GOWORK="+filepath.Join(s.dir, "go.work"))
+	s.run("go", "work", "init", ".")
+	s.run("go", "vet", ".")
+	s.run("go", "work", "use", checkout(t))
+	s.run("go", "vet", ".")
 }
 
 func TestReleaseArchive(t *testing.T) {
@@ -85,7 +92,7 @@ func TestReleaseArchive(t *testing.T) {
 	archive := s.run(filepath.Join(checkout(t), "deploy/release.sh"), "out", runtime.GOOS+"/"+runtime.GOARCH)
 	require.FileExists(t, filepath.Join(s.dir, "out/SHA256SUMS"))
 	s.run("tar", "-xzf", archive, "--strip-components=1")
-	for _, file := range []string{"LICENSE", "deploy/waybill.service", "completions/waybill.zsh", "docs/install.md"} {
+	for _, file := range []string{"LICENSE", "deploy/waybill.service", "completions/waybill.zsh", "docs/install.md", "api/kv.proto", "api/error.proto"} {
 		require.FileExists(t, filepath.Join(s.dir, file))
 	}
 	s.run("bash", "-n", "completions/waybill.bash")
