@@ -86,6 +86,21 @@ func (db *DB) Decommission(ctx context.Context, node int, progress func(remainin
 	return db.order(ctx, node, api.OrderNodeRequest_DECOMMISSION, progress)
 }
 
+// Abandon lets the ranges go on that wait for an absent node after a restart, as [DB.Status] names it.
+// The caller thereby says that no other node has been started from an old copy of its disk: if one has,
+// the writes that only the absent node still holds are lost. Should that node return, it sets its data
+// aside and fills up afresh. The call is refused if the node is running, if no range waits for it, or if
+// a range has no majority without it.
+func (db *DB) Abandon(ctx context.Context, node int) error {
+	if err := checkNode(node); err != nil {
+		return err
+	}
+	return db.administer(ctx, func(admin api.AdminClient) error {
+		_, err := admin.AbandonNode(ctx, &api.AbandonNodeRequest{Node: uint32(node)})
+		return err
+	})
+}
+
 func (db *DB) order(ctx context.Context, node int, order api.OrderNodeRequest_Order, progress func(string)) error {
 	if err := checkNode(node); err != nil {
 		return err

@@ -184,8 +184,12 @@ type Node struct {
 	// The node is giving up its replicas, to leave the cluster. It is draining too.
 	Decommissioning bool `protobuf:"varint,14,opt,name=decommissioning,proto3" json:"decommissioning,omitempty"`
 	// What its replicas take on disk, and the requests that it serves, both by estimate.
-	Bytes         uint64 `protobuf:"varint,15,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	RequestsPerS  uint32 `protobuf:"varint,16,opt,name=requests_per_s,json=requestsPerS,proto3" json:"requests_per_s,omitempty"`
+	Bytes        uint64 `protobuf:"varint,15,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	RequestsPerS uint32 `protobuf:"varint,16,opt,name=requests_per_s,json=requestsPerS,proto3" json:"requests_per_s,omitempty"`
+	// The absent nodes that must check this one's disk before some of its replicas count, after a restart.
+	AwaitedNodes []uint32 `protobuf:"varint,17,rep,packed,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	// The absent nodes of those of its ranges that have no majority.
+	NeededNodes   []uint32 `protobuf:"varint,18,rep,packed,name=needed_nodes,json=neededNodes,proto3" json:"needed_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +334,20 @@ func (x *Node) GetRequestsPerS() uint32 {
 		return x.RequestsPerS
 	}
 	return 0
+}
+
+func (x *Node) GetAwaitedNodes() []uint32 {
+	if x != nil {
+		return x.AwaitedNodes
+	}
+	return nil
+}
+
+func (x *Node) GetNeededNodes() []uint32 {
+	if x != nil {
+		return x.NeededNodes
+	}
+	return nil
 }
 
 type ListNodesRequest struct {
@@ -980,6 +998,86 @@ func (x *CheckOrderResponse) GetRemaining() string {
 	return ""
 }
 
+type AbandonNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonNodeRequest) Reset() {
+	*x = AbandonNodeRequest{}
+	mi := &file_api_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonNodeRequest) ProtoMessage() {}
+
+func (x *AbandonNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonNodeRequest.ProtoReflect.Descriptor instead.
+func (*AbandonNodeRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *AbandonNodeRequest) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+type AbandonNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonNodeResponse) Reset() {
+	*x = AbandonNodeResponse{}
+	mi := &file_api_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonNodeResponse) ProtoMessage() {}
+
+func (x *AbandonNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonNodeResponse.ProtoReflect.Descriptor instead.
+func (*AbandonNodeResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
+}
+
 type Setting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -992,7 +1090,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1102,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1115,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Setting) GetName() string {
@@ -1056,7 +1154,7 @@ type ListSettingsRequest struct {
 
 func (x *ListSettingsRequest) Reset() {
 	*x = ListSettingsRequest{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1166,7 @@ func (x *ListSettingsRequest) String() string {
 func (*ListSettingsRequest) ProtoMessage() {}
 
 func (x *ListSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1179,7 @@ func (x *ListSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 type ListSettingsResponse struct {
@@ -1093,7 +1191,7 @@ type ListSettingsResponse struct {
 
 func (x *ListSettingsResponse) Reset() {
 	*x = ListSettingsResponse{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1203,7 @@ func (x *ListSettingsResponse) String() string {
 func (*ListSettingsResponse) ProtoMessage() {}
 
 func (x *ListSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1216,7 @@ func (x *ListSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListSettingsResponse) GetSettings() []*Setting {
@@ -1139,7 +1237,7 @@ type SetSettingRequest struct {
 
 func (x *SetSettingRequest) Reset() {
 	*x = SetSettingRequest{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1249,7 @@ func (x *SetSettingRequest) String() string {
 func (*SetSettingRequest) ProtoMessage() {}
 
 func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1262,7 @@ func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetSettingRequest) GetName() string {
@@ -1189,7 +1287,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1299,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1312,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 // StatusResponse describes a cluster, which is healthy if it has no problems.
@@ -1236,7 +1334,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1346,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1359,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -1323,7 +1421,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\xcf\x03\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\x97\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1342,7 +1440,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"cpuSeconds\x12(\n" +
 	"\x0fdecommissioning\x18\x0e \x01(\bR\x0fdecommissioning\x12\x14\n" +
 	"\x05bytes\x18\x0f \x01(\x04R\x05bytes\x12$\n" +
-	"\x0erequests_per_s\x18\x10 \x01(\rR\frequestsPerS\"\x12\n" +
+	"\x0erequests_per_s\x18\x10 \x01(\rR\frequestsPerS\x12#\n" +
+	"\rawaited_nodes\x18\x11 \x03(\rR\fawaitedNodes\x12!\n" +
+	"\fneeded_nodes\x18\x12 \x03(\rR\vneededNodes\"\x12\n" +
 	"\x10ListNodesRequest\";\n" +
 	"\x11ListNodesResponse\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.waybill.v1.NodeR\x05nodes\"\x15\n" +
@@ -1377,7 +1477,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fDECOMMISSION\x10\x02\"\x13\n" +
 	"\x11OrderNodeResponse\"2\n" +
 	"\x12CheckOrderResponse\x12\x1c\n" +
-	"\tremaining\x18\x01 \x01(\tR\tremaining\"r\n" +
+	"\tremaining\x18\x01 \x01(\tR\tremaining\"(\n" +
+	"\x12AbandonNodeRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\"\x15\n" +
+	"\x13AbandonNodeResponse\"r\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12#\n" +
@@ -1399,7 +1502,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x12unavailable_ranges\x18\x06 \x01(\rR\x11unavailableRanges\x126\n" +
 	"\x17under_replicated_ranges\x18\a \x01(\rR\x15underReplicatedRanges2B\n" +
 	"\x05Setup\x129\n" +
-	"\x04Init\x12\x17.waybill.v1.InitRequest\x1a\x18.waybill.v1.InitResponse2\xb8\x06\n" +
+	"\x04Init\x12\x17.waybill.v1.InitRequest\x1a\x18.waybill.v1.InitResponse2\x88\a\n" +
 	"\x05Admin\x12?\n" +
 	"\x06Status\x12\x19.waybill.v1.StatusRequest\x1a\x1a.waybill.v1.StatusResponse\x12H\n" +
 	"\tListNodes\x12\x1c.waybill.v1.ListNodesRequest\x1a\x1d.waybill.v1.ListNodesResponse\x12A\n" +
@@ -1411,7 +1514,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rTransferLease\x12 .waybill.v1.TransferLeaseRequest\x1a!.waybill.v1.TransferLeaseResponse\x12H\n" +
 	"\tOrderNode\x12\x1c.waybill.v1.OrderNodeRequest\x1a\x1d.waybill.v1.OrderNodeResponse\x12J\n" +
 	"\n" +
-	"CheckOrder\x12\x1c.waybill.v1.OrderNodeRequest\x1a\x1e.waybill.v1.CheckOrderResponse\x12Q\n" +
+	"CheckOrder\x12\x1c.waybill.v1.OrderNodeRequest\x1a\x1e.waybill.v1.CheckOrderResponse\x12N\n" +
+	"\vAbandonNode\x12\x1e.waybill.v1.AbandonNodeRequest\x1a\x1f.waybill.v1.AbandonNodeResponse\x12Q\n" +
 	"\fListSettings\x12\x1f.waybill.v1.ListSettingsRequest\x1a .waybill.v1.ListSettingsResponse\x12@\n" +
 	"\n" +
 	"SetSetting\x12\x1d.waybill.v1.SetSettingRequest\x1a\x13.waybill.v1.SettingB#Z!github.com/tallowmere/waybill/apib\x06proto3"
@@ -1429,7 +1533,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_admin_proto_goTypes = []any{
 	(OrderNodeRequest_Order)(0),   // 0: waybill.v1.OrderNodeRequest.Order
 	(*InitRequest)(nil),           // 1: waybill.v1.InitRequest
@@ -1449,20 +1553,22 @@ var file_api_admin_proto_goTypes = []any{
 	(*OrderNodeRequest)(nil),      // 15: waybill.v1.OrderNodeRequest
 	(*OrderNodeResponse)(nil),     // 16: waybill.v1.OrderNodeResponse
 	(*CheckOrderResponse)(nil),    // 17: waybill.v1.CheckOrderResponse
-	(*Setting)(nil),               // 18: waybill.v1.Setting
-	(*ListSettingsRequest)(nil),   // 19: waybill.v1.ListSettingsRequest
-	(*ListSettingsResponse)(nil),  // 20: waybill.v1.ListSettingsResponse
-	(*SetSettingRequest)(nil),     // 21: waybill.v1.SetSettingRequest
-	(*StatusRequest)(nil),         // 22: waybill.v1.StatusRequest
-	(*StatusResponse)(nil),        // 23: waybill.v1.StatusResponse
+	(*AbandonNodeRequest)(nil),    // 18: waybill.v1.AbandonNodeRequest
+	(*AbandonNodeResponse)(nil),   // 19: waybill.v1.AbandonNodeResponse
+	(*Setting)(nil),               // 20: waybill.v1.Setting
+	(*ListSettingsRequest)(nil),   // 21: waybill.v1.ListSettingsRequest
+	(*ListSettingsResponse)(nil),  // 22: waybill.v1.ListSettingsResponse
+	(*SetSettingRequest)(nil),     // 23: waybill.v1.SetSettingRequest
+	(*StatusRequest)(nil),         // 24: waybill.v1.StatusRequest
+	(*StatusResponse)(nil),        // 25: waybill.v1.StatusResponse
 }
 var file_api_admin_proto_depIdxs = []int32{
 	3,  // 0: waybill.v1.ListNodesResponse.nodes:type_name -> waybill.v1.Node
 	0,  // 1: waybill.v1.OrderNodeRequest.order:type_name -> waybill.v1.OrderNodeRequest.Order
-	18, // 2: waybill.v1.ListSettingsResponse.settings:type_name -> waybill.v1.Setting
+	20, // 2: waybill.v1.ListSettingsResponse.settings:type_name -> waybill.v1.Setting
 	3,  // 3: waybill.v1.StatusResponse.nodes:type_name -> waybill.v1.Node
 	1,  // 4: waybill.v1.Setup.Init:input_type -> waybill.v1.InitRequest
-	22, // 5: waybill.v1.Admin.Status:input_type -> waybill.v1.StatusRequest
+	24, // 5: waybill.v1.Admin.Status:input_type -> waybill.v1.StatusRequest
 	4,  // 6: waybill.v1.Admin.ListNodes:input_type -> waybill.v1.ListNodesRequest
 	6,  // 7: waybill.v1.Admin.DescribeNode:input_type -> waybill.v1.DescribeNodeRequest
 	8,  // 8: waybill.v1.Admin.ListRanges:input_type -> waybill.v1.ListRangesRequest
@@ -1471,22 +1577,24 @@ var file_api_admin_proto_depIdxs = []int32{
 	13, // 11: waybill.v1.Admin.TransferLease:input_type -> waybill.v1.TransferLeaseRequest
 	15, // 12: waybill.v1.Admin.OrderNode:input_type -> waybill.v1.OrderNodeRequest
 	15, // 13: waybill.v1.Admin.CheckOrder:input_type -> waybill.v1.OrderNodeRequest
-	19, // 14: waybill.v1.Admin.ListSettings:input_type -> waybill.v1.ListSettingsRequest
-	21, // 15: waybill.v1.Admin.SetSetting:input_type -> waybill.v1.SetSettingRequest
-	2,  // 16: waybill.v1.Setup.Init:output_type -> waybill.v1.InitResponse
-	23, // 17: waybill.v1.Admin.Status:output_type -> waybill.v1.StatusResponse
-	5,  // 18: waybill.v1.Admin.ListNodes:output_type -> waybill.v1.ListNodesResponse
-	3,  // 19: waybill.v1.Admin.DescribeNode:output_type -> waybill.v1.Node
-	7,  // 20: waybill.v1.Admin.ListRanges:output_type -> waybill.v1.Range
-	10, // 21: waybill.v1.Admin.SplitRanges:output_type -> waybill.v1.SplitRangesResponse
-	12, // 22: waybill.v1.Admin.MergeRanges:output_type -> waybill.v1.MergeRangesResponse
-	14, // 23: waybill.v1.Admin.TransferLease:output_type -> waybill.v1.TransferLeaseResponse
-	16, // 24: waybill.v1.Admin.OrderNode:output_type -> waybill.v1.OrderNodeResponse
-	17, // 25: waybill.v1.Admin.CheckOrder:output_type -> waybill.v1.CheckOrderResponse
-	20, // 26: waybill.v1.Admin.ListSettings:output_type -> waybill.v1.ListSettingsResponse
-	18, // 27: waybill.v1.Admin.SetSetting:output_type -> waybill.v1.Setting
-	16, // [16:28] is the sub-list for method output_type
-	4,  // [4:16] is the sub-list for method input_type
+	18, // 14: waybill.v1.Admin.AbandonNode:input_type -> waybill.v1.AbandonNodeRequest
+	21, // 15: waybill.v1.Admin.ListSettings:input_type -> waybill.v1.ListSettingsRequest
+	23, // 16: waybill.v1.Admin.SetSetting:input_type -> waybill.v1.SetSettingRequest
+	2,  // 17: waybill.v1.Setup.Init:output_type -> waybill.v1.InitResponse
+	25, // 18: waybill.v1.Admin.Status:output_type -> waybill.v1.StatusResponse
+	5,  // 19: waybill.v1.Admin.ListNodes:output_type -> waybill.v1.ListNodesResponse
+	3,  // 20: waybill.v1.Admin.DescribeNode:output_type -> waybill.v1.Node
+	7,  // 21: waybill.v1.Admin.ListRanges:output_type -> waybill.v1.Range
+	10, // 22: waybill.v1.Admin.SplitRanges:output_type -> waybill.v1.SplitRangesResponse
+	12, // 23: waybill.v1.Admin.MergeRanges:output_type -> waybill.v1.MergeRangesResponse
+	14, // 24: waybill.v1.Admin.TransferLease:output_type -> waybill.v1.TransferLeaseResponse
+	16, // 25: waybill.v1.Admin.OrderNode:output_type -> waybill.v1.OrderNodeResponse
+	17, // 26: waybill.v1.Admin.CheckOrder:output_type -> waybill.v1.CheckOrderResponse
+	19, // 27: waybill.v1.Admin.AbandonNode:output_type -> waybill.v1.AbandonNodeResponse
+	22, // 28: waybill.v1.Admin.ListSettings:output_type -> waybill.v1.ListSettingsResponse
+	20, // 29: waybill.v1.Admin.SetSetting:output_type -> waybill.v1.Setting
+	17, // [17:30] is the sub-list for method output_type
+	4,  // [4:17] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1503,7 +1611,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

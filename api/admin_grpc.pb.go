@@ -140,6 +140,7 @@ const (
 	Admin_TransferLease_FullMethodName = "/waybill.v1.Admin/TransferLease"
 	Admin_OrderNode_FullMethodName     = "/waybill.v1.Admin/OrderNode"
 	Admin_CheckOrder_FullMethodName    = "/waybill.v1.Admin/CheckOrder"
+	Admin_AbandonNode_FullMethodName   = "/waybill.v1.Admin/AbandonNode"
 	Admin_ListSettings_FullMethodName  = "/waybill.v1.Admin/ListSettings"
 	Admin_SetSetting_FullMethodName    = "/waybill.v1.Admin/SetSetting"
 )
@@ -170,6 +171,9 @@ type AdminClient interface {
 	// CheckOrder says how far a node has come with its order. Once a decommissioned node has no replica
 	// left, this removes it from the cluster.
 	CheckOrder(ctx context.Context, in *OrderNodeRequest, opts ...grpc.CallOption) (*CheckOrderResponse, error)
+	// AbandonNode ends the life of an absent node that ranges wait for after a restart, and returns once none does.
+	// It is REFUSED if the node is running, if none waits for it, or if a range has no majority without it.
+	AbandonNode(ctx context.Context, in *AbandonNodeRequest, opts ...grpc.CallOption) (*AbandonNodeResponse, error)
 	// ListSettings gives every setting.
 	ListSettings(ctx context.Context, in *ListSettingsRequest, opts ...grpc.CallOption) (*ListSettingsResponse, error)
 	// SetSetting changes one setting. Nodes follow it within a few seconds.
@@ -283,6 +287,16 @@ func (c *adminClient) CheckOrder(ctx context.Context, in *OrderNodeRequest, opts
 	return out, nil
 }
 
+func (c *adminClient) AbandonNode(ctx context.Context, in *AbandonNodeRequest, opts ...grpc.CallOption) (*AbandonNodeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AbandonNodeResponse)
+	err := c.cc.Invoke(ctx, Admin_AbandonNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ListSettings(ctx context.Context, in *ListSettingsRequest, opts ...grpc.CallOption) (*ListSettingsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListSettingsResponse)
@@ -329,6 +343,9 @@ type AdminServer interface {
 	// CheckOrder says how far a node has come with its order. Once a decommissioned node has no replica
 	// left, this removes it from the cluster.
 	CheckOrder(context.Context, *OrderNodeRequest) (*CheckOrderResponse, error)
+	// AbandonNode ends the life of an absent node that ranges wait for after a restart, and returns once none does.
+	// It is REFUSED if the node is running, if none waits for it, or if a range has no majority without it.
+	AbandonNode(context.Context, *AbandonNodeRequest) (*AbandonNodeResponse, error)
 	// ListSettings gives every setting.
 	ListSettings(context.Context, *ListSettingsRequest) (*ListSettingsResponse, error)
 	// SetSetting changes one setting. Nodes follow it within a few seconds.
@@ -369,6 +386,9 @@ func (UnimplementedAdminServer) OrderNode(context.Context, *OrderNodeRequest) (*
 }
 func (UnimplementedAdminServer) CheckOrder(context.Context, *OrderNodeRequest) (*CheckOrderResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckOrder not implemented")
+}
+func (UnimplementedAdminServer) AbandonNode(context.Context, *AbandonNodeRequest) (*AbandonNodeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AbandonNode not implemented")
 }
 func (UnimplementedAdminServer) ListSettings(context.Context, *ListSettingsRequest) (*ListSettingsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSettings not implemented")
@@ -552,6 +572,24 @@ func _Admin_CheckOrder_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_AbandonNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AbandonNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AbandonNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AbandonNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AbandonNode(ctx, req.(*AbandonNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ListSettings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListSettingsRequest)
 	if err := dec(in); err != nil {
@@ -626,6 +664,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckOrder",
 			Handler:    _Admin_CheckOrder_Handler,
+		},
+		{
+			MethodName: "AbandonNode",
+			Handler:    _Admin_AbandonNode_Handler,
 		},
 		{
 			MethodName: "ListSettings",

@@ -104,7 +104,11 @@ type SupportRequest struct {
 	// Present until the receiver has checked this incarnation.
 	Lineage *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The answer may wait for the receiver's own next request.
-	Patient       bool `protobuf:"varint,5,opt,name=patient,proto3" json:"patient,omitempty"`
+	Patient bool `protobuf:"varint,5,opt,name=patient,proto3" json:"patient,omitempty"`
+	// The requester's LivenessNote.ticks.
+	Ticks uint64 `protobuf:"varint,6,opt,name=ticks,proto3" json:"ticks,omitempty"`
+	// Some of the requester's replicas do not count yet, so the answer should fill in watched_since and old_disks.
+	Unvouched     bool `protobuf:"varint,7,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +178,20 @@ func (x *SupportRequest) GetPatient() bool {
 	return false
 }
 
+func (x *SupportRequest) GetTicks() uint64 {
+	if x != nil {
+		return x.Ticks
+	}
+	return 0
+}
+
+func (x *SupportRequest) GetUnvouched() bool {
+	if x != nil {
+		return x.Unvouched
+	}
+	return false
+}
+
 // SupportAnswer grants support, or says that the requester's disk is old.
 type SupportAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -187,7 +205,11 @@ type SupportAnswer struct {
 	// The sender remembers writes that the requester's disk lacks. Nothing is granted.
 	Stale bool `protobuf:"varint,6,opt,name=stale,proto3" json:"stale,omitempty"`
 	// At least this many nanoseconds passed between the request's arrival and the reading of wall.
-	Held          int64 `protobuf:"varint,7,opt,name=held,proto3" json:"held,omitempty"`
+	Held int64 `protobuf:"varint,7,opt,name=held,proto3" json:"held,omitempty"`
+	// The sender was in touch with the requester until each of its stops, from the run with this count of starts on.
+	WatchedSince uint64 `protobuf:"varint,8,opt,name=watched_since,json=watchedSince,proto3" json:"watched_since,omitempty"`
+	// The stores that the sender has found to have old disks.
+	OldDisks      []uint32 `protobuf:"varint,9,rep,packed,name=old_disks,json=oldDisks,proto3" json:"old_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,10 +293,26 @@ func (x *SupportAnswer) GetHeld() int64 {
 	return 0
 }
 
+func (x *SupportAnswer) GetWatchedSince() uint64 {
+	if x != nil {
+		return x.WatchedSince
+	}
+	return 0
+}
+
+func (x *SupportAnswer) GetOldDisks() []uint32 {
+	if x != nil {
+		return x.OldDisks
+	}
+	return nil
+}
+
 // Lineage lists a disk's recent earlier incarnations, oldest first.
 type Lineage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ends          []*LogMark             `protobuf:"bytes,1,rep,name=ends,proto3" json:"ends,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ends  []*LogMark             `protobuf:"bytes,1,rep,name=ends,proto3" json:"ends,omitempty"`
+	// The disk's LivenessNote.ticks when the last of them ended.
+	Ticks         uint64 `protobuf:"varint,2,opt,name=ticks,proto3" json:"ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +352,13 @@ func (x *Lineage) GetEnds() []*LogMark {
 		return x.Ends
 	}
 	return nil
+}
+
+func (x *Lineage) GetTicks() uint64 {
+	if x != nil {
+		return x.Ticks
+	}
+	return 0
 }
 
 // LogMark is a position that a store's log reached in one incarnation.
@@ -378,8 +423,12 @@ type LivenessNote struct {
 	// No ceiling that this store ever granted is higher.
 	Bound uint64 `protobuf:"fixed64,4,opt,name=bound,proto3" json:"bound,omitempty"`
 	// The store shared ranges with others.
-	Accompanied   bool        `protobuf:"varint,5,opt,name=accompanied,proto3" json:"accompanied,omitempty"`
-	Peers         []*PeerMark `protobuf:"bytes,6,rep,name=peers,proto3" json:"peers,omitempty"`
+	Accompanied bool        `protobuf:"varint,5,opt,name=accompanied,proto3" json:"accompanied,omitempty"`
+	Peers       []*PeerMark `protobuf:"bytes,6,rep,name=peers,proto3" json:"peers,omitempty"`
+	// How many ticks the disk has seen, in all its incarnations.
+	Ticks uint64 `protobuf:"varint,7,opt,name=ticks,proto3" json:"ticks,omitempty"`
+	// The count of starts of the last incarnation in which all the store's replicas were vouched for.
+	Vouched       uint64 `protobuf:"varint,8,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +505,20 @@ func (x *LivenessNote) GetPeers() []*PeerMark {
 	return nil
 }
 
+func (x *LivenessNote) GetTicks() uint64 {
+	if x != nil {
+		return x.Ticks
+	}
+	return 0
+}
+
+func (x *LivenessNote) GetVouched() uint64 {
+	if x != nil {
+		return x.Vouched
+	}
+	return 0
+}
+
 // PeerMark is the furthest that a peer's log is known to have reached.
 type PeerMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -526,13 +589,15 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
-	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\"\xa1\x01\n" +
+	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\"\xd5\x01\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
 	"\x06wanted\x18\x03 \x01(\bR\x06wanted\x12/\n" +
 	"\alineage\x18\x04 \x01(\v2\x15.waybill.wire.LineageR\alineage\x12\x18\n" +
-	"\apatient\x18\x05 \x01(\bR\apatient\"\xaf\x01\n" +
+	"\apatient\x18\x05 \x01(\bR\apatient\x12\x14\n" +
+	"\x05ticks\x18\x06 \x01(\x04R\x05ticks\x12\x1c\n" +
+	"\tunvouched\x18\a \x01(\bR\tunvouched\"\xf1\x01\n" +
 	"\rSupportAnswer\x12\x1c\n" +
 	"\trequester\x18\x01 \x01(\x06R\trequester\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x14\n" +
@@ -540,19 +605,24 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\aceiling\x18\x04 \x01(\x06R\aceiling\x12\x12\n" +
 	"\x04wall\x18\x05 \x01(\x06R\x04wall\x12\x14\n" +
 	"\x05stale\x18\x06 \x01(\bR\x05stale\x12\x12\n" +
-	"\x04held\x18\a \x01(\x03R\x04held\"4\n" +
+	"\x04held\x18\a \x01(\x03R\x04held\x12#\n" +
+	"\rwatched_since\x18\b \x01(\x04R\fwatchedSince\x12\x1b\n" +
+	"\told_disks\x18\t \x03(\rR\boldDisks\"J\n" +
 	"\aLineage\x12)\n" +
-	"\x04ends\x18\x01 \x03(\v2\x15.waybill.wire.LogMarkR\x04ends\"G\n" +
+	"\x04ends\x18\x01 \x03(\v2\x15.waybill.wire.LogMarkR\x04ends\x12\x14\n" +
+	"\x05ticks\x18\x02 \x01(\x04R\x05ticks\"G\n" +
 	"\aLogMark\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xe1\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x91\x02\n" +
 	"\fLivenessNote\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12/\n" +
 	"\alineage\x18\x03 \x01(\v2\x15.waybill.wire.LineageR\alineage\x12\x14\n" +
 	"\x05bound\x18\x04 \x01(\x06R\x05bound\x12 \n" +
 	"\vaccompanied\x18\x05 \x01(\bR\vaccompanied\x12,\n" +
-	"\x05peers\x18\x06 \x03(\v2\x16.waybill.wire.PeerMarkR\x05peers\"^\n" +
+	"\x05peers\x18\x06 \x03(\v2\x16.waybill.wire.PeerMarkR\x05peers\x12\x14\n" +
+	"\x05ticks\x18\a \x01(\x04R\x05ticks\x12\x18\n" +
+	"\avouched\x18\b \x01(\x04R\avouched\"^\n" +
 	"\bPeerMark\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +

@@ -112,6 +112,7 @@ type RangeMessage struct {
 	PriorHolder uint32 `protobuf:"varint,14,opt,name=prior_holder,json=priorHolder,proto3" json:"prior_holder,omitempty"`
 	PriorTerm   uint64 `protobuf:"varint,15,opt,name=prior_term,json=priorTerm,proto3" json:"prior_term,omitempty"`
 	// BACKING: the follower's support epoch, and a bound on the reads that it allowed that lease.
+	// CLAIM: the leader serves, and so vouches for the follower that supports it under this epoch. Otherwise zero.
 	Epoch   uint64 `protobuf:"varint,16,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Ceiling uint64 `protobuf:"fixed64,17,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	// BACKING: ceiling is that lease's read summary.

@@ -88,6 +88,20 @@ func TestRunbookLostNode(t *testing.T) {
 	d.requireWhole()
 }
 
+func TestRunbookAwaitedNode(t *testing.T) {
+	d := startDrill(t, "Awaited node")
+	for _, n := range d.Nodes {
+		n.Kill()
+	}
+	require.NoError(t, d.Nodes[0].Start())
+	require.NoError(t, d.Nodes[1].Start())
+	d.run("until waybill status | grep 'waybill node abandon 3'; do sleep 0.2; done")
+	d.run(d.steps[0], "NODE=3")
+	require.Equal(t, d.sum, d.run("waybill fingerprint"))
+	d.replace(3, d.Spares[0])
+	d.requireWhole()
+}
+
 func TestRunbookLostMajority(t *testing.T) {
 	d := startDrill(t, "Lost majority")
 	d.destroy(d.Nodes[2])

@@ -12,6 +12,26 @@ var successorWritesBeneathRead = bug{
 var leaseBugs = []bug{
 	successorWritesBeneathRead,
 	{
+		"R6", "any peer's check vouches for a restarted store",
+		[]edit{{"internal/ranges/liveness/vouch.go", "if v == witnessed {", "if v >= passed {"}},
+		storeTests, "TestOldDiskBesideAnAbsenteeMakesNoMajority/down",
+	},
+	{
+		"R6", "a peer that was cut off vouches for a restarted store",
+		[]edit{{"internal/ranges/liveness/vouch.go", " || lineage.GetTicks() > w.ticks+missedTicks", ""}},
+		storeTests, "TestOldDiskBesideAnAbsenteeMakesNoMajority/cut_off",
+	},
+	{
+		"R6", "a peer that was paused vouches for a restarted store",
+		[]edit{{"internal/ranges/liveness/vouch.go", " || w.answered < m.vouching.resumed", ""}},
+		"./internal/ranges/liveness", "TestWhoVouchesForARestart",
+	},
+	{
+		"R6", "a replica that nobody vouches for acknowledges entries",
+		[]edit{{"internal/ranges/replica/follow.go", "		return r.counts()\n", "		return true\n"}},
+		storeTests, "TestUnvouchedReplicaAcknowledgesNothing",
+	},
+	{
 		"L5", "reads are not recorded",
 		[]edit{{"internal/ranges/holder/read.go", "	h.mark.Record(r.at)\n", ""}},
 		storeTests, "TestNoWriteBeneathPredecessorsRead",

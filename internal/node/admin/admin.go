@@ -28,6 +28,8 @@ type Config struct {
 	Places func() splitmerge.Places
 	// Held returns the ranges that this node serves.
 	Held func() []*wire.Descriptor
+	// Absent returns the stores that this node's replicas wait for, and those that they need for a majority.
+	Absent func() (awaited, needed []wire.StoreID)
 	// Unfinished returns the cluster's jobs that are running or held.
 	Unfinished func(context.Context) ([]*api.Job, error)
 	// Chains returns how far each backup chain reaches, by URL.

@@ -43,6 +43,8 @@ func (s *Service) nodeOf(m *wire.Member) *api.Node {
 func (s *Service) DescribeNode(context.Context, *api.DescribeNodeRequest) (*api.Node, error) {
 	node := s.nodeOf(s.cfg.Measure())
 	node.Live, node.CpuSeconds = true, CPUSeconds()
+	awaited, needed := s.cfg.Absent()
+	node.AwaitedNodes, node.NeededNodes = nodesOf(awaited), nodesOf(needed)
 	return node, nil
 }
 

@@ -71,6 +71,7 @@ func (r report) note(format string, args ...any) {
 
 func (f findings) judge() *api.StatusResponse {
 	r := report{&api.StatusResponse{Nodes: f.nodes, Ranges: uint32(len(f.ranges))}}
+	f.judgeAwaited(r)
 	f.judgeSilence(r)
 	f.judgeNodes(r)
 	f.judgeRanges(r)

@@ -29,7 +29,8 @@ func TestRestartKeepsTheStore(t *testing.T) {
 	c.requireServedBy(1, "while away")
 }
 
-// R4: an intact majority recovers after a whole-cluster crash, from what its disks remember.
+// R4, R6: an intact majority recovers after a whole-cluster crash, from what its disks remember, once it is told
+// not to wait for the third node.
 func TestMajorityRecoversAfterAllCrashWithNoJoinList(t *testing.T) {
 	t.Parallel()
 	forget := false
@@ -45,6 +46,8 @@ func TestMajorityRecoversAfterAllCrashWithNoJoinList(t *testing.T) {
 	forget = true
 	c.Launch(1)
 	c.Launch(2)
+	c.requireWaitFor(1)
+	require.NoError(t, c.db.Abandon(c.ctx, 1))
 	c.requireValue("v")
 	c.put("again")
 	require.EqualValues(t, 2, c.Node(1).Store())

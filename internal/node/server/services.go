@@ -56,9 +56,10 @@ func (l *life) startServices() {
 	wire.RegisterUpkeepServer(l.server, keeper)
 	l.background(keeper.Run)
 
+	l.liveness.Excuse(l.gone)
 	l.admin = admin.New(admin.Config{
 		DB: l.db, Defaults: l.cfg.Limits.settings(), Members: l.members, Places: keeper.Places,
-		Measure: l.measure, Held: l.held, Unfinished: jobs.Unfinished,
+		Measure: l.measure, Held: l.held, Absent: l.store.Absent, Unfinished: jobs.Unfinished,
 		Chains: func(ctx context.Context) (map[string]*wire.Protection, error) { return backup.Protections(ctx, l.db) },
 	})
 	api.RegisterAdminServer(l.server, l.admin)

@@ -87,6 +87,7 @@ func (s setup) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRespo
 	if l == nil {
 		return nil, s.n.standing.Load().whyNotServing()
 	}
+	l.abandonReplaced(ctx, req)
 	select {
 	case <-l.registered:
 		return enrol.Granter{DB: l.db, Members: l.members, Dial: s.n.cfg.dial}.Join(ctx, req)

@@ -61,7 +61,7 @@ func TestEveryCommandHasAnExampleThatParses(t *testing.T) {
 }
 
 func TestErrorsSayWhatToDo(t *testing.T) {
-	for line, want := range map[string]string{"put balance -40": "put -- before", "node": "decommission, drain, list, undrain", "stats": "status"} {
+	for line, want := range map[string]string{"put balance -40": "put -- before", "node": "abandon, decommission, drain, list, undrain", "stats": "status"} {
 		var stderr strings.Builder
 		require.Equal(t, exitUsage, Run(context.Background(), strings.Fields(line), nil, io.Discard, &stderr))
 		require.Contains(t, stderr.String(), want)

@@ -46,6 +46,20 @@ func undrainCommand(a *app) *cobra.Command {
 	}
 }
 
+func abandonCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "abandon N",
+		Short: "Go on without an absent node that ranges wait for after a restart",
+		Long: `Go on without an absent node that ranges wait for after a restart. 'waybill status' names it.
+
+Only that node can confirm that the other nodes' disks are up to date. If one was started from an old copy,
+the writes that it lacks are lost. Should the absent node return, it sets its data aside and fills up afresh.`,
+		Example: "  waybill node abandon 3",
+		Args:    cobra.ExactArgs(1),
+		RunE:    a.request(onNode(a, "is no longer waited for", (*waybill.DB).Abandon)),
+	}
+}
+
 func decommissionCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "decommission N",

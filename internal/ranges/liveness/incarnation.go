@@ -74,11 +74,13 @@ func (m *machine) meet(now instant, p *peer, h *wire.Heartbeat) bool {
 		}
 		if !p.mark.within(h.Request.Lineage.Ends) {
 			probeOldDisk.Hit()
+			m.foundOld(p, h.Incarnation)
 			m.send(now, p, &wire.Heartbeat{Answer: &wire.SupportAnswer{Requester: h.Incarnation, Stale: true}})
 			return false
 		}
 		p.mark = newMark(h.Incarnation, h.Position)
 	}
+	m.watchFrom(p, h)
 	m.endEpoch(p)
 	m.endSession(p)
 	p.session.open, m.dirty = true, true

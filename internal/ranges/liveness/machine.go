@@ -41,7 +41,7 @@ type envelope struct {
 	heartbeat *wire.Heartbeat
 }
 
-// machine decides everything about support. Its inputs are advance, synced, want and receive.
+// machine decides everything about support. Its inputs are advance, synced, want, receive and vouched.
 type machine struct {
 	incarnation uint64
 	lineage     *wire.Lineage
@@ -50,6 +50,7 @@ type machine struct {
 	byID        map[wire.StoreID]*peer
 	lastEpoch   uint64
 	bound       bound
+	vouching    vouching
 
 	nextTick time.Duration
 	tickDue  bool          // a tick awaits its write
@@ -75,6 +76,8 @@ type peer struct {
 	support support
 	grant   Grant
 	granted bool // the grant had not run out when last looked at
+	watch   watch
+	verdict verdict
 
 	wanted      bool
 	wantedUntil time.Duration // the peer wants this store until then
@@ -131,6 +134,7 @@ func (m *machine) send(now instant, p *peer, h *wire.Heartbeat) {
 
 // advance lets time pass. It must be called by the time that deadline returns.
 func (m *machine) advance(now instant) {
+	m.noteStall(now)
 	m.expire(now, m.self)
 	for _, p := range m.peers {
 		m.expire(now, p)
@@ -139,6 +143,7 @@ func (m *machine) advance(now instant) {
 		m.settled, m.out.changed = true, true
 	}
 	m.judgeClock(now)
+	m.excuseGone()
 	if now.mono >= m.nextTick {
 		m.nextTick, m.tickDue = now.mono+Tick, true
 		m.idle, m.position = m.writing == nil && now.position <= m.position+1, now.position
@@ -201,6 +206,7 @@ func (m *machine) receive(now instant, from wire.StoreID, h *wire.Heartbeat) {
 	if m.stale || p == m.self || h.Incarnation == 0 {
 		return
 	}
+	m.noteStall(now)
 	if h.Request != nil {
 		m.onRequest(now, p, h)
 	}

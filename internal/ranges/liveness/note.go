@@ -63,7 +63,8 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 	}
 	m := &machine{
 		incarnation: newIncarnation(identity.Incarnation, random),
-		lineage:     &wire.Lineage{},
+		lineage:     &wire.Lineage{Ticks: promises.Ticks},
+		vouching:    vouching{ticks: promises.Ticks, through: promises.Vouched},
 		byID:        map[wire.StoreID]*peer{},
 		settled:     identity.Incarnation == 0,
 		clockOK:     true,
@@ -75,6 +76,8 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 	if identity.Incarnation != 0 {
 		ends := append(identity.Lineage.GetEnds(), &wire.LogMark{Incarnation: identity.Incarnation, Position: position})
 		m.lineage.Ends = ends[max(len(ends)-maxLineage, 0):]
+	} else {
+		m.vouching.through = starts(m.incarnation)
 	}
 	m.self, m.peers = m.peer(self), nil
 	// Epochs begin with the count of starts, so they keep rising across restarts.
@@ -94,9 +97,12 @@ func (m *machine) flush(now instant) {
 		return
 	}
 	m.writing = &write{began: now.mono, tick: m.tickDue, meets: map[*peer]*mark{}}
+	if m.tickDue {
+		m.vouching.ticks++
+	}
 	m.tickDue, m.dirty = false, false
 	m.bound.written = max(m.bound.written, hlc.Add(m.agreedCeiling(now), slack))
-	n := &wire.LivenessNote{Bound: m.bound.written, Accompanied: m.bound.accompanied}
+	n := &wire.LivenessNote{Bound: m.bound.written, Accompanied: m.bound.accompanied, Ticks: m.vouching.ticks, Vouched: m.vouching.through}
 	for _, p := range m.peers {
 		if p.mark != nil {
 			n.Peers = append(n.Peers, &wire.PeerMark{Store: p.id, Incarnation: p.mark.incarnation, Position: p.mark.position.Load()})

@@ -29,10 +29,11 @@ type view struct {
 	support  support
 	mark     *mark
 	admitted bool
+	verdict  verdict
 }
 
 func (p *Peer) publish(from *peer) {
-	p.view.Store(&view{grant: from.grant, support: from.support, mark: from.mark, admitted: from.checked()})
+	p.view.Store(&view{grant: from.grant, support: from.support, mark: from.mark, admitted: from.checked(), verdict: from.verdict})
 }
 
 // Grant returns the support that the peer gives this store.

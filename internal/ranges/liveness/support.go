@@ -30,6 +30,7 @@ func (m *machine) ask(now instant, p *peer) {
 func (m *machine) request(now instant, p *peer) {
 	p.lastAsked, p.askDue = max(now.mono, p.lastAsked+1), false
 	r := &wire.SupportRequest{Sent: int64(p.lastAsked), Ceiling: hlc.Add(now.clock, Period), Wanted: p.wanted}
+	r.Ticks, r.Unvouched = m.vouching.ticks, !m.allVouched()
 	if !p.session.answered {
 		r.Lineage = m.lineage
 	}
@@ -48,7 +49,7 @@ func (m *machine) onRequest(now instant, p *peer, h *wire.Heartbeat) {
 		p.wantedUntil = now.mono + Period
 	}
 	if known || m.meet(now, p, h) {
-		s.request, s.receivedAt = r, now.mono
+		s.request, s.receivedAt, p.watch.ticks = r, now.mono, r.Ticks
 		if s.stored {
 			m.answer(now, p)
 		}
@@ -77,6 +78,9 @@ func (m *machine) answer(now instant, p *peer) {
 	s.ceiling = max(s.ceiling, min(r.Ceiling, m.bound.durable))
 	m.touch(p, begins)
 	p.session.owed = &wire.SupportAnswer{Requester: p.mark.incarnation, Sent: r.Sent, Epoch: s.epoch, Ceiling: s.ceiling}
+	if r.Unvouched {
+		p.session.owed.WatchedSince, p.session.owed.OldDisks = p.watch.since, m.oldDisks()
+	}
 	if begins || !r.Patient || !m.idle {
 		m.send(now, p, &wire.Heartbeat{Answer: p.takeAnswer(now)})
 	}
@@ -101,7 +105,8 @@ func (m *machine) onAnswer(now instant, p *peer, h *wire.Heartbeat) {
 		return
 	}
 	sent := time.Duration(a.Sent)
-	s.answered = true
+	s.answered, p.watch.answered = true, max(p.watch.answered, sent)
+	m.heardVerdict(p, a)
 	m.extend(now, p, Grant{Epoch: a.Epoch, Until: sent + usable, Ceiling: a.Ceiling})
 	m.sampleClock(now, p, sent+time.Duration(a.Held), a.Wall)
 }

@@ -50,6 +50,7 @@ type store struct {
 	skew      time.Duration
 	next      time.Duration
 	stale     bool
+	paused    bool // its inputs wait
 	promised  map[wire.StoreID]*promises
 }
 
@@ -121,7 +122,7 @@ func (w *world) run(d time.Duration) {
 			}
 		}
 		for _, s := range w.stores {
-			if now := w.instant(s); s.m != nil && now.mono >= s.next {
+			if now := w.instant(s); s.m != nil && !s.paused && now.mono >= s.next {
 				w.input(s, s.m.advance)
 				s.next = s.m.deadline(now)
 			}
@@ -130,6 +131,10 @@ func (w *world) run(d time.Duration) {
 }
 
 func (w *world) input(s *store, input func(instant)) {
+	if s.paused {
+		w.after(0, func() { w.input(s, input) })
+		return
+	}
 	m := s.m
 	input(w.instant(s))
 	out := m.takeOutput()

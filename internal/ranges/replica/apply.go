@@ -235,6 +235,7 @@ func (r *Replica) openRight(c *command.Command, own bool) *Replica {
 	}
 	now := r.env.Mono()
 	right.newborn = own
+	right.vouched.Store(r.vouched.Load())
 	switch {
 	case buried:
 		right.Remove()

@@ -60,20 +60,14 @@ func (e *election) giveWay(now, least time.Duration) {
 }
 
 // mayVote reports whether the store can stand by its votes in this range: it has outlived whatever it
-// promised before a restart (L3), and a majority has seen that its disk is not an old one (R4).
-func (r *Replica) mayVote() bool { return (r.newborn || r.env.Liveness.Settled()) && r.checked() }
-
-func (r *Replica) checked() bool {
-	return lease.Majority(r.desc(), func(store wire.StoreID) bool {
-		return store == r.env.Store || r.env.Liveness.Peer(store).Checked()
-	})
-}
+// promised before a restart (L3), and its disk is vouched for (R6).
+func (r *Replica) mayVote() bool { return (r.newborn || r.env.Liveness.Settled()) && r.counts() }
 
 // admits decides whether Raft may see a message. This is where backing keeps a lease safe (L2).
 func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
 	switch consensus.PurposeOf(m) {
 	case consensus.Replication:
-		return true
+		return r.counts()
 	case consensus.HandoffOrder:
 		r.unpublished = r.unpublished && r.env.Mono() < r.opened+publishTime
 		return r.joinHandoff(lease.ID{Holder: r.env.Store, Term: m.Term + 1})
@@ -108,11 +102,14 @@ func (r *Replica) joinHandoff(target lease.ID) bool {
 		r.election.due = r.env.Mono() + handoffTime
 		r.setHint(target)
 	}
-	return r.checked()
+	return r.counts()
 }
 
 // claimed answers a leader that asks for backing.
 func (r *Replica) claimed(leader *wire.Replica, m *wire.RangeMessage) {
+	if r.heedVoucher(leader, m); !r.counts() {
+		return
+	}
 	if status := r.group.Status(); status.Term != m.Term || status.Leader != leader.Serial {
 		r.group.Follow(leader.Serial, m.Term)
 		r.noteRole()
@@ -180,7 +177,7 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 	if r.holder != nil && (now >= e.resigned+fateTime || !r.holder.Waiting() || !lease.Majority(r.desc(), r.inTouch)) {
 		r.dropHolder(false)
 	}
-	if due = Never; r.holder != nil {
+	if due = Never; r.holder != nil || !r.counts() && r.replaying() {
 		due = now
 	}
 	if _, bound := r.backing.Bound(); bound {

@@ -136,7 +136,9 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 		}
 		asked = true
 		if due {
-			r.tell(to, &wire.RangeMessage{Kind: wire.RangeMessage_CLAIM, Term: lead.Term, PriorHolder: prior.Holder, PriorTerm: prior.Term})
+			r.tell(to, &wire.RangeMessage{
+				Kind: wire.RangeMessage_CLAIM, Term: lead.Term, PriorHolder: prior.Holder, PriorTerm: prior.Term, Epoch: r.vouchFor(to, now),
+			})
 		}
 	}
 	if !asked {

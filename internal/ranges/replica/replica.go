@@ -106,6 +106,10 @@ type Replica struct {
 	election election
 	// newborn says that the range began after the store did, so no promise can have been forgotten.
 	newborn bool
+	// vouched says that the replica counts toward its range's majority (R6).
+	vouched atomic.Bool
+	// replayTo is the last index that was known to be committed when the replica was opened.
+	replayTo uint64
 	// lead is set while the replica is its group's leader.
 	lead *leadership
 	// holder may have stopped. It stays until the fate of its proposals is known.
@@ -140,6 +144,7 @@ func Open(env *Env, m command.Machine) (*Replica, error) {
 	r.publish()
 	var err error
 	r.group, err = consensus.Open(env.Log, r.id, &r.machine)
+	r.replayTo = env.Log.Group(r.id).State().Commit
 	return r, err
 }
 

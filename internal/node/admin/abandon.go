@@ -1,0 +1,80 @@
+package admin
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+)
+
+// AbandonNode implements api.Admin. It needs no range to be served.
+//
+// It ends the node's life as a grant of its next one would, and nobody waits for a store that is gone (R6).
+// Merely ceasing to wait would not do: if a disk that goes on was an old one after all, the node would
+// return with logs that contradict the others'.
+func (s *Service) AbandonNode(ctx context.Context, req *api.AbandonNodeRequest) (*api.AbandonNodeResponse, error) {
+	m, err := s.member(ctx, req.Node)
+	if err != nil {
+		return nil, err
+	}
+	nodes := s.nodes(ctx)
+	// A life that has never spoken is what an earlier call leaves.
+	if m.Version != 0 || wire.LifeOf(m.Store) == 0 {
+		if err := checkAbandon(nodes, req.Node); err != nil {
+			return nil, err
+		}
+		next := wire.NewStoreID(req.Node, wire.LifeOf(m.Store)+1)
+		s.cfg.Members.Merge(&wire.Gossip{Members: []*wire.Member{{Store: next, Address: m.Address, Zone: m.Zone, AgeMs: math.MaxUint32}}})
+	}
+	for slices.Contains(awaitedBy(nodes), req.Node) && pace.Sleep(ctx, pollTime) {
+		nodes = s.nodes(ctx)
+	}
+	return &api.AbandonNodeResponse{}, ctx.Err()
+}
+
+func checkAbandon(nodes []*api.Node, node uint32) error {
+	for _, n := range nodes {
+		switch {
+		case n.Id == node && n.Live:
+			return api.Errorf(api.Code_REFUSED, "node %d is running", node)
+		case slices.Contains(n.NeededNodes, node):
+			return api.Errorf(api.Code_REFUSED, "some ranges of node %d have no majority without its disk: start it or another of "+
+				"their nodes or, if their disks are gone for good, see 'waybill recover --help'", node)
+		}
+	}
+	if !slices.Contains(awaitedBy(nodes), node) {
+		return api.Errorf(api.Code_REFUSED, "no range waits for node %d; to remove it, run 'waybill node decommission %[1]d'", node)
+	}
+	return nil
+}
+
+// awaitedBy returns, in order, the nodes whose checks any of these wait for.
+func awaitedBy(nodes []*api.Node) (awaited []uint32) {
+	for _, n := range nodes {
+		awaited = append(awaited, n.AwaitedNodes...)
+	}
+	slices.Sort(awaited)
+	return slices.Compact(awaited)
+}
+
+// judgeAwaited names the nodes that keep ranges from being served after a restart (R6).
+func (f findings) judgeAwaited(r report) {
+	if f.rangesErr == nil && !slices.ContainsFunc(f.ranges, func(route *wire.Route) bool { return route.Holder == 0 }) {
+		return
+	}
+	awaited := awaitedBy(f.nodes)
+	for _, node := range awaited[:min(len(awaited), maxExamples)] {
+		r.problem("Ranges wait for node %d, because their other nodes have restarted and only it can confirm that their disks are "+
+			"up to date. Start it again or, if that cannot be done, go on without it: 'waybill node abandon %[1]d'.", node)
+	}
+}
+
+func nodesOf(stores []wire.StoreID) (nodes []uint32) {
+	for _, store := range stores {
+		nodes = append(nodes, wire.NodeOf(store))
+	}
+	return nodes
+}
