@@ -63,9 +63,11 @@ type process struct {
 	stdout, stderr output
 }
 
-func start(t *testing.T, args ...string) *process {
+func start(t *testing.T, args ...string) *process { return startProgram(t, binary, args...) }
+
+func startProgram(t *testing.T, program string, args ...string) *process {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	p := &process{Cmd: exec.CommandContext(ctx, binary, args...), t: t, temp: t.TempDir()}
+	p := &process{Cmd: exec.CommandContext(ctx, program, args...), t: t, temp: t.TempDir()}
 	p.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + p.temp, "TMPDIR=" + p.temp, "AWS_EC2_METADATA_DISABLED=true"}
 	p.Stdout, p.Stderr = &p.stdout, &p.stderr
 	p.Cancel = func() error { return p.Process.Signal(os.Interrupt) }

@@ -1,8 +1,11 @@
 import { setTimeout as sleep } from "node:timers/promises";
+import { clusterHeader, findCluster } from "./cluster.js";
 import { checkFields, type Json } from "./data.js";
 import { type ErrorFields, hasCode, invalid, WaybillError } from "./error.js";
 
 export interface ClientOptions {
+  /** The ID of the only cluster to use, as `waybill status` shows it. By default, the one that the endpoints agree on. */
+  cluster?: string;
   /** Bounds each call with all its retries, and each step of a scan. 30 s by default. */
   timeoutMs?: number;
   /** How long a node may stay silent before the next is tried. 5 s by default. */
@@ -50,14 +53,20 @@ export class Deadline {
 export class Transport {
   private readonly urls: URL[];
   private current = 0;
+  /** Once known, every request names it, so that no node of another cluster acts on one. */
+  private cluster: string | undefined;
+  private finding: Promise<string> | undefined;
+  /** The endpoints that last answered for another cluster. */
+  private readonly strays = new Set<number>();
 
   constructor(
     endpoints: string[],
     private readonly options: ClientOptions,
   ) {
-    checkFields("the options", options, "timeoutMs", "nodeTimeoutMs", "fetch");
+    checkFields("the options", options, "cluster", "timeoutMs", "nodeTimeoutMs", "fetch");
     if (endpoints.length === 0) throw invalid("name the HTTP address of at least one node");
     this.urls = endpoints.map((e) => new URL(e.includes("://") ? e : `http://${e}`));
+    this.cluster = options.cluster?.toLowerCase() || undefined;
   }
 
   deadline(call: CallOptions): Deadline {
@@ -88,6 +97,13 @@ export class Transport {
   /** Makes a request once, and yields the answer's lines. Each may take patienceMs at most. */
   async *lines(path: string, body: Json, patienceMs: number, signal?: AbortSignal): AsyncGenerator<{ line: Json; headers: Headers }> {
     if (signal?.aborted) throw new WaybillError({ code: "unavailable", message: "the call was cancelled" });
+    if (!this.cluster && this.urls.length > 1) {
+      this.finding ??= findCluster(this.urls, this.options.fetch ?? fetch, Math.min(this.options.nodeTimeoutMs ?? 5000, patienceMs), signal)
+        .finally(() => (this.finding = undefined));
+      const found = await this.finding;
+      this.cluster ??= found;
+    }
+    const expected = this.cluster;
     const node = this.current;
     const url = new URL(path, this.urls[node]);
     const stop = new AbortController();
@@ -98,11 +114,12 @@ export class Transport {
     try {
       const response = await within((this.options.fetch ?? fetch)(url, {
         method: "POST",
-        headers: { "Content-Type": "application/json" },
+        headers: { "Content-Type": "application/json", ...(expected && { [clusterHeader]: expected }) },
         body: JSON.stringify(body),
         redirect: "error",
         signal: signal ? AbortSignal.any([signal, stop.signal]) : stop.signal,
       }));
+      this.checkCluster(node, expected, response);
       const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
       let unfinished = "";
       for (let chunk; !(chunk = await within(reader.read())).done; ) {
@@ -119,6 +136,18 @@ export class Transport {
     } finally {
       stop.abort();
     }
+  }
+
+  /** Passes over a node that has refused a request because it belongs to another cluster, unless all do. */
+  private checkCluster(node: number, expected: string | undefined, response: Response): void {
+    const answered = response.headers.get(clusterHeader) ?? undefined;
+    this.cluster ??= answered;
+    if (!expected || !answered || answered === expected || response.status !== 409) {
+      this.strays.delete(node);
+      return;
+    }
+    const code = this.strays.add(node).size < this.urls.length ? "unavailable" : "refused";
+    throw new WaybillError({ code, message: `${this.urls[node]!.host} belongs to cluster ${answered}, not ${expected}` });
   }
 }
 

@@ -202,6 +202,20 @@ test("a scan that is cut short goes on in the same snapshot", async () => {
   }
 });
 
+test("endpoints of two clusters never split callers", async (t) => {
+  const other = await startCluster();
+  t.after(other.stop);
+  const id = (JSON.parse(String(cluster.run("status", "--json"))) as { cluster: string }).cluster;
+  const mixed = [other.endpoints[0]!, ...cluster.endpoints.slice(1)];
+  await new Client(mixed).put("stray", "unnamed").catch((error: WaybillError) => assert.equal(error.code, "refused"));
+  await assert.rejects(new Client(other.endpoints, { cluster: id }).put("stray", "wrong"), { code: "refused" });
+  const onlyTheStray: typeof fetch = (url, init) => (String(url).includes(mixed[0]!) ? fetch(url, init) : lose());
+  await assert.rejects(new Client(mixed, { fetch: onlyTheStray, timeoutMs: 1000 }).put("stray", "alone"), /may be another cluster/);
+  await new Client(mixed, { cluster: id }).put("stray", "named");
+  assert.equal((await db.get("stray"))?.value, "named");
+  assert.equal(await new Client(other.endpoints).get("stray"), undefined);
+});
+
 test("calls go on when a node hangs, and when it dies", async () => {
   const { pid } = cluster.nodes[0]!;
   for (const signal of ["SIGSTOP", "SIGKILL"]) {
