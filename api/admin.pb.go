@@ -186,6 +186,8 @@ type Node struct {
 	// What its replicas take on disk, and the requests that it serves, both by estimate.
 	Bytes        uint64 `protobuf:"varint,15,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	RequestsPerS uint32 `protobuf:"varint,16,opt,name=requests_per_s,json=requestsPerS,proto3" json:"requests_per_s,omitempty"`
+	// With TLS and if live: its own, its authority's, and any that it has been shown within 30 days of their end.
+	Certificates []*Node_Certificate `protobuf:"bytes,30,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// The absent nodes that must check this one's disk before some of its replicas count, after a restart.
 	AwaitedNodes []uint32 `protobuf:"varint,17,rep,packed,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
 	// The absent nodes of those of its ranges that have no majority.
@@ -334,6 +336,13 @@ func (x *Node) GetRequestsPerS() uint32 {
 		return x.RequestsPerS
 	}
 	return 0
+}
+
+func (x *Node) GetCertificates() []*Node_Certificate {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
 }
 
 func (x *Node) GetAwaitedNodes() []uint32 {
@@ -1411,6 +1420,69 @@ func (x *StatusResponse) GetUnderReplicatedRanges() uint32 {
 	return 0
 }
 
+// Certificate says when one ends.
+type Node_Certificate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "node", "authority", or the role and name of a client or blob server, as in "read:auditor".
+	Holder  string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Expires uint64 `protobuf:"fixed64,2,opt,name=expires,proto3" json:"expires,omitempty"`
+	// So near its end that the cluster counts as unhealthy.
+	Urgent        bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Node_Certificate) Reset() {
+	*x = Node_Certificate{}
+	mi := &file_api_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Node_Certificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Node_Certificate) ProtoMessage() {}
+
+func (x *Node_Certificate) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Node_Certificate.ProtoReflect.Descriptor instead.
+func (*Node_Certificate) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *Node_Certificate) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Node_Certificate) GetExpires() uint64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
+func (x *Node_Certificate) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
 var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
@@ -1421,7 +1493,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\x97\x04\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\xb2\x05\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1440,9 +1512,14 @@ const file_api_admin_proto_rawDesc = "" +
 	"cpuSeconds\x12(\n" +
 	"\x0fdecommissioning\x18\x0e \x01(\bR\x0fdecommissioning\x12\x14\n" +
 	"\x05bytes\x18\x0f \x01(\x04R\x05bytes\x12$\n" +
-	"\x0erequests_per_s\x18\x10 \x01(\rR\frequestsPerS\x12#\n" +
+	"\x0erequests_per_s\x18\x10 \x01(\rR\frequestsPerS\x12@\n" +
+	"\fcertificates\x18\x1e \x03(\v2\x1c.waybill.v1.Node.CertificateR\fcertificates\x12#\n" +
 	"\rawaited_nodes\x18\x11 \x03(\rR\fawaitedNodes\x12!\n" +
-	"\fneeded_nodes\x18\x12 \x03(\rR\vneededNodes\"\x12\n" +
+	"\fneeded_nodes\x18\x12 \x03(\rR\vneededNodes\x1aW\n" +
+	"\vCertificate\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x18\n" +
+	"\aexpires\x18\x02 \x01(\x06R\aexpires\x12\x16\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgent\"\x12\n" +
 	"\x10ListNodesRequest\";\n" +
 	"\x11ListNodesResponse\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.waybill.v1.NodeR\x05nodes\"\x15\n" +
@@ -1533,7 +1610,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_admin_proto_goTypes = []any{
 	(OrderNodeRequest_Order)(0),   // 0: waybill.v1.OrderNodeRequest.Order
 	(*InitRequest)(nil),           // 1: waybill.v1.InitRequest
@@ -1561,43 +1638,45 @@ var file_api_admin_proto_goTypes = []any{
 	(*SetSettingRequest)(nil),     // 23: waybill.v1.SetSettingRequest
 	(*StatusRequest)(nil),         // 24: waybill.v1.StatusRequest
 	(*StatusResponse)(nil),        // 25: waybill.v1.StatusResponse
+	(*Node_Certificate)(nil),      // 26: waybill.v1.Node.Certificate
 }
 var file_api_admin_proto_depIdxs = []int32{
-	3,  // 0: waybill.v1.ListNodesResponse.nodes:type_name -> waybill.v1.Node
-	0,  // 1: waybill.v1.OrderNodeRequest.order:type_name -> waybill.v1.OrderNodeRequest.Order
-	20, // 2: waybill.v1.ListSettingsResponse.settings:type_name -> waybill.v1.Setting
-	3,  // 3: waybill.v1.StatusResponse.nodes:type_name -> waybill.v1.Node
-	1,  // 4: waybill.v1.Setup.Init:input_type -> waybill.v1.InitRequest
-	24, // 5: waybill.v1.Admin.Status:input_type -> waybill.v1.StatusRequest
-	4,  // 6: waybill.v1.Admin.ListNodes:input_type -> waybill.v1.ListNodesRequest
-	6,  // 7: waybill.v1.Admin.DescribeNode:input_type -> waybill.v1.DescribeNodeRequest
-	8,  // 8: waybill.v1.Admin.ListRanges:input_type -> waybill.v1.ListRangesRequest
-	9,  // 9: waybill.v1.Admin.SplitRanges:input_type -> waybill.v1.SplitRangesRequest
-	11, // 10: waybill.v1.Admin.MergeRanges:input_type -> waybill.v1.MergeRangesRequest
-	13, // 11: waybill.v1.Admin.TransferLease:input_type -> waybill.v1.TransferLeaseRequest
-	15, // 12: waybill.v1.Admin.OrderNode:input_type -> waybill.v1.OrderNodeRequest
-	15, // 13: waybill.v1.Admin.CheckOrder:input_type -> waybill.v1.OrderNodeRequest
-	18, // 14: waybill.v1.Admin.AbandonNode:input_type -> waybill.v1.AbandonNodeRequest
-	21, // 15: waybill.v1.Admin.ListSettings:input_type -> waybill.v1.ListSettingsRequest
-	23, // 16: waybill.v1.Admin.SetSetting:input_type -> waybill.v1.SetSettingRequest
-	2,  // 17: waybill.v1.Setup.Init:output_type -> waybill.v1.InitResponse
-	25, // 18: waybill.v1.Admin.Status:output_type -> waybill.v1.StatusResponse
-	5,  // 19: waybill.v1.Admin.ListNodes:output_type -> waybill.v1.ListNodesResponse
-	3,  // 20: waybill.v1.Admin.DescribeNode:output_type -> waybill.v1.Node
-	7,  // 21: waybill.v1.Admin.ListRanges:output_type -> waybill.v1.Range
-	10, // 22: waybill.v1.Admin.SplitRanges:output_type -> waybill.v1.SplitRangesResponse
-	12, // 23: waybill.v1.Admin.MergeRanges:output_type -> waybill.v1.MergeRangesResponse
-	14, // 24: waybill.v1.Admin.TransferLease:output_type -> waybill.v1.TransferLeaseResponse
-	16, // 25: waybill.v1.Admin.OrderNode:output_type -> waybill.v1.OrderNodeResponse
-	17, // 26: waybill.v1.Admin.CheckOrder:output_type -> waybill.v1.CheckOrderResponse
-	19, // 27: waybill.v1.Admin.AbandonNode:output_type -> waybill.v1.AbandonNodeResponse
-	22, // 28: waybill.v1.Admin.ListSettings:output_type -> waybill.v1.ListSettingsResponse
-	20, // 29: waybill.v1.Admin.SetSetting:output_type -> waybill.v1.Setting
-	17, // [17:30] is the sub-list for method output_type
-	4,  // [4:17] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	26, // 0: waybill.v1.Node.certificates:type_name -> waybill.v1.Node.Certificate
+	3,  // 1: waybill.v1.ListNodesResponse.nodes:type_name -> waybill.v1.Node
+	0,  // 2: waybill.v1.OrderNodeRequest.order:type_name -> waybill.v1.OrderNodeRequest.Order
+	20, // 3: waybill.v1.ListSettingsResponse.settings:type_name -> waybill.v1.Setting
+	3,  // 4: waybill.v1.StatusResponse.nodes:type_name -> waybill.v1.Node
+	1,  // 5: waybill.v1.Setup.Init:input_type -> waybill.v1.InitRequest
+	24, // 6: waybill.v1.Admin.Status:input_type -> waybill.v1.StatusRequest
+	4,  // 7: waybill.v1.Admin.ListNodes:input_type -> waybill.v1.ListNodesRequest
+	6,  // 8: waybill.v1.Admin.DescribeNode:input_type -> waybill.v1.DescribeNodeRequest
+	8,  // 9: waybill.v1.Admin.ListRanges:input_type -> waybill.v1.ListRangesRequest
+	9,  // 10: waybill.v1.Admin.SplitRanges:input_type -> waybill.v1.SplitRangesRequest
+	11, // 11: waybill.v1.Admin.MergeRanges:input_type -> waybill.v1.MergeRangesRequest
+	13, // 12: waybill.v1.Admin.TransferLease:input_type -> waybill.v1.TransferLeaseRequest
+	15, // 13: waybill.v1.Admin.OrderNode:input_type -> waybill.v1.OrderNodeRequest
+	15, // 14: waybill.v1.Admin.CheckOrder:input_type -> waybill.v1.OrderNodeRequest
+	18, // 15: waybill.v1.Admin.AbandonNode:input_type -> waybill.v1.AbandonNodeRequest
+	21, // 16: waybill.v1.Admin.ListSettings:input_type -> waybill.v1.ListSettingsRequest
+	23, // 17: waybill.v1.Admin.SetSetting:input_type -> waybill.v1.SetSettingRequest
+	2,  // 18: waybill.v1.Setup.Init:output_type -> waybill.v1.InitResponse
+	25, // 19: waybill.v1.Admin.Status:output_type -> waybill.v1.StatusResponse
+	5,  // 20: waybill.v1.Admin.ListNodes:output_type -> waybill.v1.ListNodesResponse
+	3,  // 21: waybill.v1.Admin.DescribeNode:output_type -> waybill.v1.Node
+	7,  // 22: waybill.v1.Admin.ListRanges:output_type -> waybill.v1.Range
+	10, // 23: waybill.v1.Admin.SplitRanges:output_type -> waybill.v1.SplitRangesResponse
+	12, // 24: waybill.v1.Admin.MergeRanges:output_type -> waybill.v1.MergeRangesResponse
+	14, // 25: waybill.v1.Admin.TransferLease:output_type -> waybill.v1.TransferLeaseResponse
+	16, // 26: waybill.v1.Admin.OrderNode:output_type -> waybill.v1.OrderNodeResponse
+	17, // 27: waybill.v1.Admin.CheckOrder:output_type -> waybill.v1.CheckOrderResponse
+	19, // 28: waybill.v1.Admin.AbandonNode:output_type -> waybill.v1.AbandonNodeResponse
+	22, // 29: waybill.v1.Admin.ListSettings:output_type -> waybill.v1.ListSettingsResponse
+	20, // 30: waybill.v1.Admin.SetSetting:output_type -> waybill.v1.Setting
+	18, // [18:31] is the sub-list for method output_type
+	5,  // [5:18] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -1611,7 +1690,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -78,6 +78,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not serve, since its clock is too far from the others'."
 
+      - alert: WaybillCertificateEnding
+        expr: min by (job, holder) (waybill_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate ({{ $labels.holder }}) ends in {{ $value | humanizeDuration }}. Run `waybill status`."
+
+      - alert: WaybillCertificateAboutToEnd
+        expr: min by (job, holder) (waybill_certificate_expiry_timestamp_seconds{holder=~"node|authority"}) - time() < 7 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "Nodes can make no connection in {{ $value | humanizeDuration }}, when a certificate ({{ $labels.holder }}) ends."
+
       - alert: WaybillCommitsSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(waybill_request_duration_seconds_bucket{kind="commit"}[5m]))) > 0.5
         for: 10m

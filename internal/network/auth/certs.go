@@ -30,6 +30,8 @@ type Certs struct {
 	mu sync.Mutex
 	// last stays in use while the files are unreadable or half replaced.
 	last material
+	// ending holds, by holder, the peers' certificates that are near their end.
+	ending map[string]*x509.Certificate
 }
 
 type material struct {
@@ -47,7 +49,7 @@ func Load(dir, name string) (*Certs, error) {
 	if err != nil {
 		return nil, api.Errorf(api.Code_INVALID, "cannot use the certificates in %s: %v; make them with 'waybill cert create'", dir, err)
 	}
-	return &Certs{dir: dir, name: name, last: first}, nil
+	return &Certs{dir: dir, name: name, last: first, ending: map[string]*x509.Certificate{}}, nil
 }
 
 func has(dir, name string) bool {
@@ -89,6 +91,12 @@ func (c *Certs) Server() *tls.Config {
 		return &tls.Config{
 			MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{m.own},
 			ClientAuth: tls.VerifyClientCertIfGiven, ClientCAs: m.roots, SessionTicketsDisabled: true,
+			VerifyConnection: func(conn tls.ConnectionState) error {
+				if len(conn.VerifiedChains) > 0 {
+					c.remember(conn.PeerCertificates[0])
+				}
+				return nil
+			},
 		}, nil
 	}}
 }
@@ -105,6 +113,7 @@ func (c *Certs) Client() *tls.Config {
 func (c *Certs) BlobClient(host string) *tls.Config {
 	return c.caller(func(conn tls.ConnectionState) error {
 		if c.verifyRole(conn, Blob, Node) == nil {
+			c.remember(conn.PeerCertificates[0])
 			return nil
 		}
 		return verify(conn, x509.VerifyOptions{DNSName: host})

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/cluster/policy"
+	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/placement/splitmerge"
 )
 
@@ -24,6 +25,8 @@ type Config struct {
 	Members  *member.Table
 	// Measure returns this node's own record with its present load.
 	Measure func() *wire.Member
+	// Certs is nil without TLS.
+	Certs *auth.Certs
 	// Places returns where new ranges should go.
 	Places func() splitmerge.Places
 	// Held returns the ranges that this node serves.

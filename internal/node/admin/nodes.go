@@ -42,7 +42,7 @@ func (s *Service) nodeOf(m *wire.Member) *api.Node {
 // DescribeNode implements api.Admin.
 func (s *Service) DescribeNode(context.Context, *api.DescribeNodeRequest) (*api.Node, error) {
 	node := s.nodeOf(s.cfg.Measure())
-	node.Live, node.CpuSeconds = true, CPUSeconds()
+	node.Live, node.CpuSeconds, node.Certificates = true, CPUSeconds(), publicCertificates(s.cfg.Certs.Expiries())
 	awaited, needed := s.cfg.Absent()
 	node.AwaitedNodes, node.NeededNodes = nodesOf(awaited), nodesOf(needed)
 	return node, nil

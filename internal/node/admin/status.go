@@ -74,6 +74,7 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeAwaited(r)
 	f.judgeSilence(r)
 	f.judgeNodes(r)
+	f.judgeCertificates(r)
 	f.judgeRanges(r)
 	f.judgeJobs(r)
 	return r.StatusResponse

@@ -43,8 +43,9 @@ type Config struct {
 	Unfinished func(context.Context) ([]*api.Job, error)
 	Recent     func(ctx context.Context, limit int) ([]*api.Job, error)
 	// Backups returns the URLs that the cluster backs up to. Catalog is called with no others.
-	Backups func(context.Context) ([]string, error)
-	Catalog func(ctx context.Context, url string) (chain.Catalog, error)
+	Backups   func(context.Context) ([]string, error)
+	Schedules func(context.Context) ([]*api.BackupSchedule, error)
+	Catalog   func(ctx context.Context, url string) (chain.Catalog, error)
 }
 
 // Console is an http.Handler for the root of a site.

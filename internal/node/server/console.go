@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
 	"github.com/tallowmere/waybill/internal/network/auth"
@@ -19,7 +20,7 @@ import (
 )
 
 // startConsole starts the node's record of its traffic, which any node's console may ask for, and its own console.
-func (l *life) startConsole(keeper *maintenance.Keeper) {
+func (l *life) startConsole(keeper *maintenance.Keeper, backups *backup.Service, archives blob.Opener) {
 	watcher := monitor.New(monitor.Config{
 		Meter: &l.meter, Router: l.db.Router(), Members: l.members, Ranges: l.store.Ranges, Usage: keeper.Usage,
 	})
@@ -36,8 +37,12 @@ func (l *life) startConsole(keeper *maintenance.Keeper) {
 			chains, err := backup.Protections(ctx, l.db)
 			return slices.Sorted(maps.Keys(chains)), err
 		},
+		Schedules: func(ctx context.Context) ([]*api.BackupSchedule, error) {
+			list, err := backups.ListSchedules(ctx, &api.ListSchedulesRequest{})
+			return list.GetSchedules(), err
+		},
 		Catalog: func(ctx context.Context, url string) (chain.Catalog, error) {
-			blobs, err := l.cfg.Blobs(ctx, url)
+			blobs, err := archives(ctx, url)
 			if err != nil {
 				return nil, err
 			}

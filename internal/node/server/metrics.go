@@ -37,6 +37,9 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	for name, hits := range probe.Counts() {
 		s.emit(prometheus.CounterValue, "probe_hits_total", "How often each rare branch has run.", float64(hits), "probe", name)
 	}
+	for _, e := range m.n.cfg.Certs.Expiries() {
+		s.gauge("certificate_expiry_timestamp_seconds", "When a certificate ends, in Unix time.", float64(e.End.Unix()), "holder", e.Holder)
+	}
 	l := m.n.current()
 	if l == nil {
 		return

@@ -104,7 +104,9 @@ func TestMetricsFollowTheCluster(t *testing.T) {
 	manual, err := os.ReadFile("../../../docs/monitoring.md")
 	require.NoError(t, err)
 	for _, name := range names.FindAllString(string(rules)+string(manual), -1) {
-		require.Contains(t, page, name)
+		if name != "waybill_certificate_expiry_timestamp_seconds" { // It needs TLS, and has a test of its own.
+			require.Contains(t, page, name)
+		}
 	}
 	for _, match := range regexp.MustCompile(`# TYPE (waybill_\w+)`).FindAllStringSubmatch(page, -1) {
 		require.Contains(t, string(manual), "`"+match[1])

@@ -58,7 +58,7 @@ func (l *life) startServices() {
 
 	l.liveness.Excuse(l.gone)
 	l.admin = admin.New(admin.Config{
-		DB: l.db, Defaults: l.cfg.Limits.settings(), Members: l.members, Places: keeper.Places,
+		DB: l.db, Defaults: l.cfg.Limits.settings(), Members: l.members, Places: keeper.Places, Certs: l.cfg.Certs,
 		Measure: l.measure, Held: l.held, Absent: l.store.Absent, Unfinished: jobs.Unfinished,
 		Chains: func(ctx context.Context) (map[string]*wire.Protection, error) { return backup.Protections(ctx, l.db) },
 	})
@@ -69,5 +69,5 @@ func (l *life) startServices() {
 	l.onClose(jobs.Close)
 	l.background(backups.RunSchedules)
 	l.jobs = jobs
-	l.startConsole(keeper)
+	l.startConsole(keeper, backups, archives)
 }

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -96,6 +97,11 @@ func TestAdministratorCannotActAsANode(t *testing.T) {
 
 // status makes a request as a program that checks the host's name would.
 func (s *secured) status(role, method, path, body string) int {
+	status, _ := s.fetch(role, method, path, body)
+	return status
+}
+
+func (s *secured) fetch(role, method, path, body string) (status int, answer string) {
 	bundle, err := os.ReadFile(filepath.Join(s.dirs["admin"], "ca.crt"))
 	require.NoError(s.t, err)
 	config := &tls.Config{RootCAs: x509.NewCertPool()}
@@ -110,8 +116,10 @@ func (s *secured) status(role, method, path, body string) int {
 	req.Header.Set("Content-Type", "application/json")
 	response, err := (&http.Transport{TLSClientConfig: config, DisableKeepAlives: true}).RoundTrip(req)
 	require.NoError(s.t, err)
-	require.NoError(s.t, response.Body.Close())
-	return response.StatusCode
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	require.NoError(s.t, err)
+	return response.StatusCode, string(text)
 }
 
 func TestRolesOverHTTP(t *testing.T) {
@@ -146,4 +154,30 @@ func TestAuthorityIsReplacedWithoutARestart(t *testing.T) {
 	s.ok(s.as("next", "cert", "create", "--role", "node", "--out", s.dirs["node"])...)
 	require.Equal(t, "v", s.fields(s.as("next", "get", "k")...)["value"])
 	s.fails(1, "unavailable", s.as("write", "get", "k", "--timeout", "500ms")...)
+}
+
+func TestCertificatesNearTheirEndAreReported(t *testing.T) {
+	s := startSecured(t)
+	issue := func(role, life string) {
+		s.ok(s.as("admin", "cert", "create", "--role", role, "--name", "one", "--out", s.dirs[role], "--valid-for", life)...)
+	}
+	status := func(code int) string {
+		stdout, _ := s.run(code, s.as("read", "status")...)
+		return stdout
+	}
+	require.NotContains(t, status(0), "certificate")
+
+	issue("node", "20d")
+	issue("read", "10d")
+	_, metrics := s.fetch("read", "GET", "/metrics", "")
+	for _, holder := range []string{"node", "authority", "read:one"} {
+		require.Contains(t, metrics, `waybill_certificate_expiry_timestamp_seconds{holder="`+holder+`"}`)
+	}
+	require.Regexp(t, `(?s)certificates of 3 nodes end.*"read:one"`, status(0))
+
+	issue("node", "10m")
+	require.Contains(t, status(1), "minutes from now")
+
+	issue("node", "365d")
+	require.NotContains(t, status(0), "certificates of")
 }
