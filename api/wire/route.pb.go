@@ -92,7 +92,9 @@ type RequestBatch struct {
 	Gets [][]byte `protobuf:"bytes,4,rep,name=gets,proto3" json:"gets,omitempty"`
 	// The router expects to send again within a few milliseconds, so late responses may wait to go with
 	// that batch's.
-	Steady        bool `protobuf:"varint,5,opt,name=steady,proto3" json:"steady,omitempty"`
+	Steady bool `protobuf:"varint,5,opt,name=steady,proto3" json:"steady,omitempty"`
+	// How much of its credit the router is using, in calls.
+	InFlight      uint32 `protobuf:"varint,6,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *RequestBatch) GetSteady() bool {
 	return false
 }
 
+func (x *RequestBatch) GetInFlight() uint32 {
+	if x != nil {
+		return x.InFlight
+	}
+	return 0
+}
+
 // ResponseBatch is whatever a node had queued for one router. Responses and found rows are encoded first,
 // and each starts with its ID, so that a router can hand them out without decoding them.
 type ResponseBatch struct {
@@ -176,7 +185,9 @@ type ResponseBatch struct {
 	Store   uint32 `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"`
 	// Answers to plain gets, which may get a Response instead: the id, the read's timestamp and the
 	// version's, little-endian in 8 bytes each, a byte that is 1 for a deletion, and then the value.
-	Found         [][]byte `protobuf:"bytes,6,rep,name=found,proto3" json:"found,omitempty"`
+	Found [][]byte `protobuf:"bytes,6,rep,name=found,proto3" json:"found,omitempty"`
+	// Unless zero, the router's new credit, as package admission defines it.
+	Credit        uint32 `protobuf:"varint,7,opt,name=credit,proto3" json:"credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +262,13 @@ func (x *ResponseBatch) GetFound() [][]byte {
 		return x.Found
 	}
 	return nil
+}
+
+func (x *ResponseBatch) GetCredit() uint32 {
+	if x != nil {
+		return x.Credit
+	}
+	return 0
 }
 
 // LookupRequest asks for the routes of consecutive ranges.
@@ -627,20 +645,22 @@ var File_api_wire_route_proto protoreflect.FileDescriptor
 
 const file_api_wire_route_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/wire/route.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xb6\x01\n" +
+	"\x14api/wire/route.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xd3\x01\n" +
 	"\fRequestBatch\x121\n" +
 	"\brequests\x18\x01 \x03(\v2\x15.waybill.wire.RequestR\brequests\x123\n" +
 	"\tforwarded\x18\x02 \x03(\v2\x15.waybill.wire.RequestR\tforwarded\x12\x12\n" +
 	"\x04ping\x18\x03 \x01(\bR\x04ping\x12\x12\n" +
 	"\x04gets\x18\x04 \x03(\fR\x04gets\x12\x16\n" +
-	"\x06steady\x18\x05 \x01(\bR\x06steady\"\xcb\x01\n" +
+	"\x06steady\x18\x05 \x01(\bR\x06steady\x12\x1b\n" +
+	"\tin_flight\x18\x06 \x01(\rR\binFlight\"\xe3\x01\n" +
 	"\rResponseBatch\x124\n" +
 	"\tresponses\x18\x01 \x03(\v2\x16.waybill.wire.ResponseR\tresponses\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12(\n" +
 	"\x05moves\x18\x03 \x03(\v2\x12.waybill.wire.MoveR\x05moves\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x05 \x01(\rR\x05store\x12\x14\n" +
-	"\x05found\x18\x06 \x03(\fR\x05found\"\xde\x01\n" +
+	"\x05found\x18\x06 \x03(\fR\x05found\x12\x16\n" +
+	"\x06credit\x18\a \x01(\rR\x06credit\"\xde\x01\n" +
 	"\rLookupRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\areverse\x18\x02 \x01(\bR\areverse\x12\x14\n" +
