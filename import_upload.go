@@ -21,7 +21,14 @@ type (
 // runImport runs an import to its end, as a new job each time that a lost node takes the input with
 // it. produce is nil if no input is streamed.
 func (db *DB) runImport(ctx context.Context, spec *api.ImportSpec, opts ImportOptions, produce produceRows) (ImportResult, error) {
-	const maxJobs = 3
+	// Each node of a rolling restart may take the input with it in turn.
+	const maxJobs = 10
+	repeatable := func() bool { return produce != nil }
+	if produce != nil && !opts.Repeatable {
+		kept := newSpool(ctx, produce)
+		defer kept.close()
+		produce, repeatable = kept.produce, kept.whole
+	}
 	for jobs := 1; ; jobs++ {
 		var j *api.Job
 		var err error
@@ -33,7 +40,7 @@ func (db *DB) runImport(ctx context.Context, spec *api.ImportSpec, opts ImportOp
 		if err != nil {
 			return ImportResult{}, err
 		}
-		if j.Error.GetCode() == api.Code_UNAVAILABLE && produce != nil && opts.Repeatable && jobs < maxJobs {
+		if j.Error.GetCode() == api.Code_UNAVAILABLE && repeatable() && jobs < maxJobs {
 			continue
 		}
 		return importResult(j)
@@ -46,7 +53,7 @@ func startImport(ctx context.Context, conn grpc.ClientConnInterface, id uint64, 
 		return nil, nil, err
 	}
 	// If the request cannot be sent, Recv says why.
-	_ = stream.Send(&api.RunImportRequest{Start: &api.RunImportRequest_Start{Job: id, Spec: spec}})
+	_ = stream.Send(&api.RunImportRequest{Start: &api.RunImportRequest_Start{Job: id, Spec: spec, AwaitRoom: true}})
 	j, err := stream.Recv()
 	return stream, j, err
 }
@@ -116,8 +123,11 @@ type upload struct {
 
 var errStreamBroke = errors.New("the import's stream has ended")
 
-// run sends the rows and the end. It returns an error only if the input is at fault.
+// run sends the rows, once the node has room for them, and the end. It returns an error only if the input is at fault.
 func (u *upload) run(ctx context.Context, produce produceRows) error {
+	if _, err := u.stream.Recv(); err != nil {
+		return nil //nolint:nilerr // The job reports why it never had room for the rows.
+	}
 	end := new(api.RunImportRequest_End)
 	turn := make(chan struct{}, 1) // A stream takes one sender at a time.
 	err := produce(ctx, func(batch *api.ImportRows) error {

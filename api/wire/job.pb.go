@@ -229,7 +229,7 @@ func (x *JobRoster) GetClaims() []*JobRoster_Claim {
 	return nil
 }
 
-// JobOwner is the row by which one process shows that it still runs its jobs. No other renews it.
+// JobOwner is the row by which one node shows that it still runs its jobs. No other writes it.
 type JobOwner struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -519,10 +519,7 @@ type JobRoster_Claim struct {
 	// From this time on any node may adopt the job, unless its owner's row says otherwise.
 	Due uint64 `protobuf:"fixed64,5,opt,name=due,proto3" json:"due,omitempty"`
 	// The owner should interrupt the job, which was cancelled.
-	Interrupt bool          `protobuf:"varint,6,opt,name=interrupt,proto3" json:"interrupt,omitempty"`
-	Progress  *api.Progress `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
-	// Names the JobOwner row of the process that runs the job.
-	Owner         uint64 `protobuf:"fixed64,8,opt,name=owner,proto3" json:"owner,omitempty"`
+	Interrupt     bool `protobuf:"varint,6,opt,name=interrupt,proto3" json:"interrupt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,20 +594,6 @@ func (x *JobRoster_Claim) GetInterrupt() bool {
 		return x.Interrupt
 	}
 	return false
-}
-
-func (x *JobRoster_Claim) GetProgress() *api.Progress {
-	if x != nil {
-		return x.Progress
-	}
-	return nil
-}
-
-func (x *JobRoster_Claim) GetOwner() uint64 {
-	if x != nil {
-		return x.Owner
-	}
-	return 0
 }
 
 type JobOwner_Running struct {
@@ -690,19 +673,17 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\breleased\x18\x05 \x01(\bR\breleased\x12 \n" +
 	"\virrevocable\x18\x06 \x01(\bR\virrevocable\x12\x1c\n" +
 	"\tcancelled\x18\a \x01(\bR\tcancelled\x12\x14\n" +
-	"\x05token\x18\b \x01(\x06R\x05token\"\xae\x02\n" +
+	"\x05token\x18\b \x01(\x06R\x05token\"\xec\x01\n" +
 	"\tJobRoster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
-	"\x06claims\x18\x02 \x03(\v2\x1d.waybill.wire.JobRoster.ClaimR\x06claims\x1a\xcf\x01\n" +
+	"\x06claims\x18\x02 \x03(\v2\x1d.waybill.wire.JobRoster.ClaimR\x06claims\x1a\x8d\x01\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x06R\x05token\x12\x12\n" +
 	"\x04node\x18\x04 \x01(\rR\x04node\x12\x10\n" +
 	"\x03due\x18\x05 \x01(\x06R\x03due\x12\x1c\n" +
-	"\tinterrupt\x18\x06 \x01(\bR\tinterrupt\x120\n" +
-	"\bprogress\x18\a \x01(\v2\x14.waybill.v1.ProgressR\bprogress\x12\x14\n" +
-	"\x05owner\x18\b \x01(\x06R\x05owner\"\xe8\x01\n" +
+	"\tinterrupt\x18\x06 \x01(\bR\tinterruptJ\x04\b\a\x10\b\"\xe8\x01\n" +
 	"\bJobOwner\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\x06R\arenewed\x128\n" +
@@ -777,13 +758,12 @@ var file_api_wire_job_proto_depIdxs = []int32{
 	10, // 5: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
 	11, // 6: waybill.wire.ImportCheckpoint.done:type_name -> waybill.wire.Span
 	10, // 7: waybill.wire.ImportCheckpoint.so_far:type_name -> waybill.v1.ImportResult
-	12, // 8: waybill.wire.JobRoster.Claim.progress:type_name -> waybill.v1.Progress
-	12, // 9: waybill.wire.JobOwner.Running.progress:type_name -> waybill.v1.Progress
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 8: waybill.wire.JobOwner.Running.progress:type_name -> waybill.v1.Progress
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_job_proto_init() }

@@ -55,7 +55,9 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	}
 	result := t.saved.Ingested
 	if result == nil {
-		if result, err = t.load(ctx); err != nil {
+		h.SetSoleCopy(streamed(t.spec) && !h.Inherited())
+		result, err = t.load(ctx)
+		if h.SetSoleCopy(false); err != nil {
 			return nil, err
 		}
 	}

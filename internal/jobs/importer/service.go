@@ -70,6 +70,8 @@ type Service struct {
 // upload hands a caller's stream to its job.
 type upload struct {
 	stream api.Imports_RunImportServer
+	// room is closed once the node is ready to sort.
+	room chan struct{}
 	// done gets the outcome of reading the stream.
 	done chan error
 }
@@ -100,22 +102,28 @@ func (s *Service) RunImport(stream api.Imports_RunImportServer) error {
 		return err
 	}
 	if !streamed(spec) {
-		return s.submit(stream, id, spec)
+		_, err := s.submit(stream, id, spec)
+		return err
 	}
-	up := &upload{stream, make(chan error, 1)}
+	up := &upload{stream: stream, room: make(chan struct{}), done: make(chan error, 1)}
 	if err := s.offer(ctx, id, up); err != nil {
 		return err
 	}
 	defer s.uploads.CompareAndDelete(id, up)
-	if err := s.submit(stream, id, spec); err != nil {
-		return err
+	started, err := s.submit(stream, id, spec)
+	for room := up.room; err == nil; {
+		select {
+		case <-room:
+			if room = nil; first.Start.AwaitRoom {
+				err = stream.Send(started)
+			}
+		case err := <-up.done:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	select {
-	case err := <-up.done:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return err
 }
 
 // offer leaves a stream for its job to take, provided that the job is new.
@@ -131,16 +139,16 @@ func (s *Service) offer(ctx context.Context, id uint64, up *upload) error {
 	return api.Errorf(api.Code_ID_REUSED, "job %d exists, and a job's rows can be streamed only once; pick a new ID", id)
 }
 
-func (s *Service) submit(stream api.Imports_RunImportServer, id uint64, spec *api.ImportSpec) error {
+func (s *Service) submit(stream api.Imports_RunImportServer, id uint64, spec *api.ImportSpec) (*api.Job, error) {
 	packed, err := spec.MarshalVT()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	started, err := s.cfg.Jobs.Submit(stream.Context(), job.Request{ID: id, Kind: api.KindImport, Description: describe(spec), Spec: packed})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return stream.Send(started)
+	return started, stream.Send(started)
 }
 
 // CommitImport implements api.ImportsServer.

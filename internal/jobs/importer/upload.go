@@ -18,7 +18,10 @@ func (t *task) sortUpload(ctx context.Context, inputs map[uint32]*wire.Pile_Inpu
 	err := t.sort(ctx, t.job.ID(), &intake{
 		inputs: inputs, progress: progress,
 		name: func(input uint32) string { return t.spec.Inputs[input].Name },
-		read: func(ctx context.Context, emit emitFunc) error { return t.readStream(ctx, up.stream, emit) },
+		read: func(ctx context.Context, emit emitFunc) error {
+			close(up.room)
+			return t.readStream(ctx, up.stream, emit)
+		},
 	})
 	up.done <- err
 	return err

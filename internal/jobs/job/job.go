@@ -1,11 +1,11 @@
 // Package job runs work that must outlive the call, and the node, that started it.
 //
 // Each job has a record in a system table. One further row, the roster, lists the unfinished jobs
-// with their owners' claims, so that finding abandoned work is one point read however many jobs have
-// finished. An owner renews its claims every second, and another node adopts a job whose claim has
-// lapsed. Every change to a record checks the claim in the same transaction, which fences the old
-// owner. Time decides only when a job is adopted, and it is that of the roster's holder, which one node's
-// wrong clock cannot move.
+// with their owners' claims, so that finding abandoned work is a few point reads however many jobs have
+// finished. An owner renews its claims every second, in a row of its own that nothing else waits for, and
+// another node adopts a job whose claim has lapsed. Every change to a record checks the claim in the same
+// transaction, which fences the old owner. Time decides only when a job is adopted, and it is that of the
+// rows' holder, which one node's wrong clock cannot move.
 //
 // The old owner may go on running for a while, so whatever a [Runner] does outside its record must be
 // safe to repeat, and safe to do late.
@@ -20,6 +20,8 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/retry"
+	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
 // Runner does the work of one kind of job.
@@ -57,13 +59,15 @@ type Request struct {
 
 // Handle is a runner's access to its job, for as long as this node owns it.
 type Handle struct {
-	table     table
+	table     *table
 	id, token uint64
 	inherited bool
 	interrupt chan struct{}
 	disown    context.CancelFunc
 	record    atomic.Pointer[wire.JobRecord]
 	progress  atomic.Pointer[api.Progress]
+	soleCopy  atomic.Bool
+	renewNow  chan<- struct{}
 }
 
 // ID returns the job's ID.
@@ -91,12 +95,23 @@ func (h *Handle) Report(phase string, done, total uint64, unit string) {
 	h.progress.Store(&api.Progress{Phase: phase, Done: done, Total: total, Unit: unit})
 }
 
+// SetSoleCopy says whether the job needs something that only this process has. While it does, no other node could
+// finish it, so they wait out a pause of this one.
+func (h *Handle) SetSoleCopy(sole bool) {
+	if h.soleCopy.Swap(sole) != sole {
+		pace.Signal(h.renewNow)
+	}
+}
+
+// persistence spaces the attempts at a write that must not be given up.
+var persistence = retry.Policy{First: 50 * time.Millisecond, Max: 500 * time.Millisecond}
+
 var errDisowned = errors.New("another node has adopted the job")
 
 // change edits the job if this handle still owns it. The edit must be safe to apply twice.
 func (h *Handle) change(ctx context.Context, edit func(*state)) error {
 	return h.persist(ctx, func() (*wire.JobRecord, error) {
-		s, err := h.table.change(ctx, h.id, func(s *state) error {
+		s, err := h.table.change(ctx, h.id, func(_ *kv.Tx, s *state) error {
 			if s.claim.GetToken() != h.token {
 				return errDisowned
 			}
@@ -112,18 +127,15 @@ func (h *Handle) change(ctx context.Context, edit func(*state)) error {
 
 // persist keeps trying a write of the record through any failure but the loss of the job.
 func (h *Handle) persist(ctx context.Context, write func() (*wire.JobRecord, error)) error {
-	for {
+	transient := func(err error) bool { return !errors.Is(err, errDisowned) && !api.HasCode(err, api.Code_INVALID) }
+	return persistence.Do(ctx, transient, func() error {
 		record, err := write()
-		switch {
-		case err == nil:
+		if err == nil {
 			h.record.Store(record)
-			return nil
-		case errors.Is(err, errDisowned):
+		} else if errors.Is(err, errDisowned) {
 			probeFenced.Hit()
 			h.disown()
-			return err
-		case api.HasCode(err, api.Code_INVALID) || !pace.Sleep(ctx, retryEvery):
-			return err
 		}
-	}
+		return err
+	})
 }

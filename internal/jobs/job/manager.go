@@ -9,7 +9,10 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -21,8 +24,9 @@ import (
 )
 
 const (
-	renewEvery = time.Second
-	retryEvery = 250 * time.Millisecond
+	// A claim that is about to lapse is looked at again after this long. That lets its owner renew it if it was
+	// the system tables that were away.
+	secondLook = time.Second
 	// looksPerSecond is how often the whole cluster, whatever its size, reads the roster.
 	looksPerSecond = 4
 )
@@ -44,24 +48,28 @@ type Config struct {
 // Manager runs one node's share of the cluster's jobs, and is its api.JobsServer.
 type Manager struct {
 	api.UnimplementedJobsServer
-	table   table
-	node    uint32
-	log     *slog.Logger
-	runners map[string]Runner
-	ctx     context.Context
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	table    *table
+	node     uint32
+	log      *slog.Logger
+	runners  map[string]Runner
+	ctx      context.Context
+	stop     context.CancelFunc
+	tasks    sync.WaitGroup
+	renewNow chan struct{}
+	waiters  atomic.Int64 // the calls in GetJob
 
-	mu    sync.Mutex
-	owned map[uint64]*Handle // by token
+	mu       sync.Mutex
+	owned    map[uint64]*Handle // by token
+	claiming map[uint64]bool    // the tokens of claims that are being written
 }
 
 // New returns a manager with no runners.
 func New(cfg Config) *Manager {
 	ctx, stop := context.WithCancel(context.Background())
 	return &Manager{
-		table: table{cfg.DB}, node: cfg.Node, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+		table: &table{db: cfg.DB, ctx: ctx}, node: cfg.Node, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 		runners: map[string]Runner{}, ctx: ctx, stop: stop, owned: map[uint64]*Handle{},
+		claiming: map[uint64]bool{}, renewNow: make(chan struct{}, 1),
 	}
 }
 
@@ -70,7 +78,8 @@ func (m *Manager) Register(kind string, r Runner) { m.runners[kind] = r }
 
 // Start begins to renew this node's claims and to adopt abandoned jobs.
 func (m *Manager) Start() {
-	m.repeat(func() time.Duration { return renewEvery }, m.renew)
+	m.tasks.Go(m.keepRenewing)
+	m.repeat(func() time.Duration { return renewEvery }, m.heed)
 	m.repeat(m.nextLook, m.adoptLapsed)
 }
 
@@ -79,7 +88,7 @@ func (m *Manager) Close() {
 	m.mu.Lock()
 	m.stop()
 	m.mu.Unlock()
-	m.running.Wait()
+	m.tasks.Wait()
 }
 
 // Submit creates a job and runs it on this node. Repeating a request returns the same job.
@@ -87,7 +96,7 @@ func (m *Manager) Submit(ctx context.Context, req Request) (*api.Job, error) {
 	if req.ID == 0 || m.runners[req.Kind] == nil {
 		return nil, api.Errorf(api.Code_INVALID, "a job needs an ID other than zero and a known kind, not %d and %q", req.ID, req.Kind)
 	}
-	return m.claim(ctx, req.ID, func(s *state, by owner) error { return s.submit(req, by) })
+	return m.claim(ctx, req.ID, func(_ *kv.Tx, s *state, by owner) error { return s.submit(req, by) })
 }
 
 // Release lets a job go on if it is held, and keeps it from being held later.
@@ -100,8 +109,8 @@ func (m *Manager) Cancel(ctx context.Context, id uint64) (*api.Job, error) {
 	return m.claim(ctx, id, existing(id, (*state).cancel))
 }
 
-func existing(id uint64, edit func(*state, owner)) func(*state, owner) error {
-	return func(s *state, by owner) error {
+func existing(id uint64, edit func(*state, owner)) func(*kv.Tx, *state, owner) error {
+	return func(_ *kv.Tx, s *state, by owner) error {
 		if s.record == nil {
 			return errNoJob(id)
 		}
@@ -112,14 +121,17 @@ func existing(id uint64, edit func(*state, owner)) func(*state, owner) error {
 
 // claim edits a job, and runs it if the edit made this node its owner. A claim whose commit is not
 // confirmed is never renewed, so it lapses.
-func (m *Manager) claim(ctx context.Context, id uint64, edit func(*state, owner) error) (*api.Job, error) {
+func (m *Manager) claim(ctx context.Context, id uint64, edit func(*kv.Tx, *state, owner) error) (*api.Job, error) {
 	me := owner{node: m.node, token: rand.Uint64() | 1}
-	s, err := m.table.change(ctx, id, func(s *state) error { return edit(s, me) })
-	if err != nil {
-		return nil, err
-	}
+	m.mu.Lock()
+	m.claiming[me.token] = true
+	m.mu.Unlock()
+	s, err := m.table.change(ctx, id, func(tx *kv.Tx, s *state) error { return edit(tx, s, me) })
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if delete(m.claiming, me.token); err != nil {
+		return nil, err
+	}
 	if s.claim.GetToken() == me.token {
 		m.launch(s)
 	} else if h := m.owned[s.claim.GetToken()]; h != nil {
@@ -135,13 +147,12 @@ func (m *Manager) launch(s *state) {
 		return
 	}
 	ctx, disown := context.WithCancel(m.ctx)
-	h := &Handle{table: m.table, id: s.claim.Job, token: s.claim.Token, interrupt: make(chan struct{}, 1), disown: disown}
+	h := &Handle{table: m.table, id: s.claim.Job, token: s.claim.Token, interrupt: make(chan struct{}, 1), disown: disown, renewNow: m.renewNow}
 	h.inherited = s.record.Job.Created != s.now
 	h.record.Store(s.record)
-	h.progress.Store(s.claim.Progress)
 	m.owned[h.token] = h
 	t := turn{h, runner, m.log.With("job", strconv.FormatUint(h.id, 10), "kind", s.claim.Kind)}
-	m.running.Go(func() {
+	m.tasks.Go(func() {
 		t.drive(ctx)
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -150,9 +161,9 @@ func (m *Manager) launch(s *state) {
 }
 
 func (m *Manager) repeat(gap func() time.Duration, step func(context.Context) error) {
-	m.running.Go(func() {
+	m.tasks.Go(func() {
 		for pace.Sleep(m.ctx, gap()) {
-			ctx, cancel := context.WithTimeout(m.ctx, claimFor)
+			ctx, cancel := context.WithTimeout(m.ctx, batchWithin)
 			if err := step(ctx); err != nil {
 				m.log.Debug("the job roster is out of reach", "error", err)
 			}
@@ -161,22 +172,15 @@ func (m *Manager) repeat(gap func() time.Duration, step func(context.Context) er
 	})
 }
 
-// renew extends all of this node's claims in one transaction, and publishes the jobs' progress.
-func (m *Manager) renew(ctx context.Context) error {
+// heed stops this node's jobs that have been cancelled, or adopted.
+func (m *Manager) heed(ctx context.Context) error {
 	m.mu.Lock()
 	handles := slices.Collect(maps.Values(m.owned))
 	m.mu.Unlock()
 	if len(handles) == 0 {
 		return nil
 	}
-	roster, err := m.table.changeRoster(ctx, func(tx *kv.Tx, roster *wire.JobRoster) error {
-		for _, h := range handles {
-			if c := claimOf(roster, h.id); c.GetToken() == h.token {
-				c.Due, c.Progress = hlc.Add(tx.ReadTimestamp(), claimFor), h.progress.Load()
-			}
-		}
-		return nil
-	})
+	roster, err := m.table.roster(ctx)
 	if err != nil {
 		return err
 	}
@@ -202,23 +206,38 @@ func (m *Manager) adoptLapsed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, c := range roster.GetClaims() {
-		m.mu.Lock()
-		mine := m.owned[c.Token] != nil
-		m.mu.Unlock()
-		if mine || m.runners[c.Kind] == nil || now < c.Due {
-			continue
-		}
-		if _, err := m.claim(ctx, c.Job, existing(c.Job, adoptCounted)); err != nil {
-			return err
-		}
+	m.mu.Lock()
+	others := slices.DeleteFunc(roster.GetClaims(), func(c *wire.JobRoster_Claim) bool {
+		return m.owned[c.Token] != nil || m.claiming[c.Token] || m.runners[c.Kind] == nil
+	})
+	m.mu.Unlock()
+	owners, err := m.table.owners(ctx, others...)
+	lapsing := slices.DeleteFunc(others, func(c *wire.JobRoster_Claim) bool {
+		return hlc.Add(now, secondLook) < lapsesAt(c, owners[c.Node], m.node)
+	})
+	if err != nil || len(lapsing) == 0 || !pace.Sleep(ctx, secondLook) {
+		return err
 	}
-	return nil
+	var adoptions errgroup.Group
+	for _, c := range lapsing {
+		adoptions.Go(func() error {
+			_, err := m.claim(ctx, c.Job, adopt)
+			return err
+		})
+	}
+	return adoptions.Wait()
 }
 
-func adoptCounted(s *state, by owner) {
-	s.adopt(by)
-	if s.claim.GetToken() == by.token {
+func adopt(tx *kv.Tx, s *state, by owner) error {
+	if s.claim == nil {
+		return nil
+	}
+	from, err := decodeOwner(tx.Get(ownerKey(s.claim.Node)))
+	if err != nil {
+		return err
+	}
+	if s.adopt(by, from); s.claim.Token == by.token {
 		probeAdopted.Hit()
 	}
+	return nil
 }

@@ -2,14 +2,21 @@ package job
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
-// longestWait is how long GetJob waits for a running job.
-const longestWait = 500 * time.Millisecond
+const (
+	// longestWait is how long GetJob waits for a running job.
+	longestWait = 500 * time.Millisecond
+	// pollGap separates the reads of all who wait at one node, on average.
+	pollGap = 2 * time.Millisecond
+)
 
 // Get returns one job, or NOT_FOUND.
 func (m *Manager) Get(ctx context.Context, id uint64) (*api.Job, error) {
@@ -17,7 +24,15 @@ func (m *Manager) Get(ctx context.Context, id uint64) (*api.Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	return m.table.get(ctx, id, roster)
+	view, err := m.table.views(ctx, slices.DeleteFunc(roster.GetClaims(), func(c *wire.JobRoster_Claim) bool { return c.Job != id })...)
+	if err != nil {
+		return nil, err
+	}
+	record, err := Record(ctx, m.table.db, id)
+	if err != nil {
+		return nil, err
+	}
+	return view(record), nil
 }
 
 // Unfinished returns the jobs that are running or held.
@@ -26,13 +41,17 @@ func (m *Manager) Unfinished(ctx context.Context) ([]*api.Job, error) {
 	if err != nil {
 		return nil, err
 	}
+	view, err := m.table.views(ctx, roster.GetClaims()...)
+	if err != nil {
+		return nil, err
+	}
 	var jobs []*api.Job
 	for _, c := range roster.GetClaims() {
-		job, err := m.table.get(ctx, c.Job, roster)
+		record, err := Record(ctx, m.table.db, c.Job)
 		if err != nil {
 			return nil, err
 		}
-		if !job.State.Finished() {
+		if job := view(record); !job.State.Finished() {
 			jobs = append(jobs, job)
 		}
 	}
@@ -52,26 +71,26 @@ func (m *Manager) Running(ctx context.Context) (ids []uint64, err error) {
 
 // GetJob implements api.JobsServer.
 func (m *Manager) GetJob(ctx context.Context, req *api.GetJobRequest) (*api.Job, error) {
-	start := time.Now()
-	for {
-		job, err := m.Get(ctx, req.Id)
-		waited := time.Since(start)
-		if err != nil || !req.Wait || job.State != api.Job_RUNNING || waited >= longestWait {
-			return job, err
+	m.waiters.Add(1)
+	defer m.waiters.Add(-1)
+	for start := time.Now(); req.Wait && time.Since(start) < longestWait; {
+		record, err := Record(ctx, m.table.db, req.Id)
+		if err != nil {
+			return nil, err
 		}
-		if !pace.Sleep(ctx, min(2*time.Millisecond+waited/32, longestWait/10)) {
-			return job, nil
+		if record.Job.State != api.Job_RUNNING {
+			return record.Job, nil
+		}
+		if !pace.Sleep(ctx, min(time.Duration(m.waiters.Load())*pollGap+time.Since(start)/32, longestWait/2)) {
+			return record.Job, nil
 		}
 	}
+	return m.Get(ctx, req.Id)
 }
 
 // ListJobs implements api.JobsServer.
 func (m *Manager) ListJobs(_ *api.ListJobsRequest, stream api.Jobs_ListJobsServer) error {
-	roster, err := m.table.roster(stream.Context())
-	if err != nil {
-		return err
-	}
-	for job, err := range m.table.all(stream.Context(), roster) {
+	for job, err := range m.table.list(stream.Context(), kv.ScanOptions{}) {
 		if err != nil {
 			return err
 		}

@@ -10,9 +10,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
 
-// claimFor is how long a claim lasts unless it is renewed.
-const claimFor = 3 * time.Second
-
 // owner identifies one node's one turn at a job.
 type owner struct {
 	node  uint32
@@ -52,9 +49,9 @@ func (s *state) take(by owner) {
 
 func (s *state) held() bool { return s.record.Job.State == api.Job_HELD }
 
-// adopt takes a job whose claim or hold has lapsed.
-func (s *state) adopt(by owner) {
-	if s.claim == nil || s.now < s.claim.Due {
+// adopt takes a job whose claim or hold has lapsed, given its owner's row.
+func (s *state) adopt(by owner, from *wire.JobOwner) {
+	if s.claim == nil || s.now < lapsesAt(s.claim, from, by.node) {
 		return
 	}
 	if s.held() {
@@ -131,10 +128,10 @@ func (s *state) finish(as api.Job_State, result []byte) {
 	s.claim = nil
 }
 
-// view returns the job as users see it.
+// view returns the job as users see it, but for its progress.
 func (s *state) view() *api.Job {
 	job := s.record.Job.CloneVT()
-	job.Node, job.Progress = s.claim.GetNode(), s.claim.GetProgress()
+	job.Node = s.claim.GetNode()
 	return job
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
 
@@ -39,12 +40,23 @@ func TestSubmittingAgainChangesNothing(t *testing.T) {
 func TestOnlyALapsedClaimIsAdopted(t *testing.T) {
 	s := submitted(t)
 	s.now = hlc.Add(s.now, claimFor-1)
-	s.adopt(second)
+	s.adopt(second, nil)
 	require.Equal(t, first.token, s.claim.Token)
 	s.now++
-	s.adopt(second)
+	s.adopt(second, nil)
 	require.Equal(t, second.token, s.claim.Token)
 	require.Nil(t, s.record.Job.Error)
+}
+
+func TestClaimLastsWhileItsOwnersRowListsIt(t *testing.T) {
+	c, renewed := submitted(t).claim, hlc.Timestamp(time.Hour)
+	row := &wire.JobOwner{Renewed: renewed, Running: []*wire.JobOwner_Running{{Token: second.token}}}
+	require.Equal(t, c.Due, lapsesAt(c, row, second.node))
+	row.Running[0].Token = first.token
+	require.Equal(t, hlc.Add(renewed, claimFor), lapsesAt(c, row, second.node))
+	row.Running[0].SoleCopy = true
+	require.Equal(t, hlc.Add(renewed, soleCopyClaimFor), lapsesAt(c, row, second.node))
+	require.Equal(t, hlc.Add(renewed, claimFor), lapsesAt(c, row, first.node), "the owner has restarted")
 }
 
 func TestHoldEndsInFailureAfterItsLimit(t *testing.T) {
@@ -52,10 +64,10 @@ func TestHoldEndsInFailureAfterItsLimit(t *testing.T) {
 	s.hold(nil, time.Hour)
 	require.Zero(t, s.claim.Token)
 	s.now = hlc.Add(s.now, time.Hour-1)
-	s.adopt(second)
+	s.adopt(second, nil)
 	require.Equal(t, api.Job_HELD, s.view().State)
 	s.now++
-	s.adopt(second)
+	s.adopt(second, nil)
 	require.ErrorContains(t, s.view().Error, "held for too long")
 	s.undone()
 	require.Equal(t, api.Job_FAILED, s.view().State)

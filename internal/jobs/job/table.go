@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -27,7 +28,15 @@ func recordKey(id uint64) []byte {
 }
 
 // table stores the records and the roster.
-type table struct{ db *kv.DB }
+type table struct {
+	db *kv.DB
+	// ctx ends the changes that are being written.
+	ctx context.Context
+
+	mu      sync.Mutex
+	waiting []*change
+	writing bool
+}
 
 func errNoJob(id uint64) error {
 	return api.Errorf(api.Code_NOT_FOUND, "there is no job %d; `waybill job list` shows them all", id)
@@ -45,18 +54,51 @@ func claimOf(roster *wire.JobRoster, id uint64) *wire.JobRoster_Claim {
 }
 
 // roster reads the roster, which is nil until the first job.
-func (t table) roster(ctx context.Context) (*wire.JobRoster, error) {
+func (t *table) roster(ctx context.Context) (*wire.JobRoster, error) {
 	row, err := t.db.Get(ctx, rosterKey(), 0)
 	return systable.Decode[wire.JobRoster](row, err, formatVersion)
 }
 
-// get reads a job, and adds its owner and progress from roster.
-func (t table) get(ctx context.Context, id uint64, roster *wire.JobRoster) (*api.Job, error) {
-	record, err := Record(ctx, t.db, id)
-	if err != nil {
-		return nil, err
+// views returns a function that shows jobs as users see them, with the owners and progress of some claims.
+func (t *table) views(ctx context.Context, claims ...*wire.JobRoster_Claim) (func(*wire.JobRecord) *api.Job, error) {
+	owners, err := t.owners(ctx, claims...)
+	return func(record *wire.JobRecord) *api.Job {
+		// The rows were not read at the same time.
+		s := state{record: record}
+		if record.Job.GetState() == api.Job_RUNNING {
+			s.claim = claimOf(&wire.JobRoster{Claims: claims}, record.Job.GetId())
+		}
+		job := s.view()
+		if s.claim != nil {
+			job.Progress = runningIn(owners[s.claim.Node], s.claim).GetProgress()
+		}
+		return job
+	}, err
+}
+
+// list yields the jobs that a scan of the records finds.
+func (t *table) list(ctx context.Context, options kv.ScanOptions) iter.Seq2[*api.Job, error] {
+	return func(yield func(*api.Job, error) bool) {
+		var view func(*wire.JobRecord) *api.Job
+		roster, err := t.roster(ctx)
+		if err == nil {
+			view, err = t.views(ctx, roster.GetClaims()...)
+		}
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		for row, err := range t.db.Scan(ctx, keys.Table(recordTable), options) {
+			record, err := systable.Decode[wire.JobRecord](row, err, formatVersion)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if !yield(view(record), nil) {
+				return
+			}
+		}
 	}
-	return join(record, roster), nil
 }
 
 // Record returns a job with its spec and checkpoint, or NOT_FOUND.
@@ -71,7 +113,7 @@ func Record(ctx context.Context, db *kv.DB, id uint64) (*wire.JobRecord, error) 
 
 // Active returns the records of the unfinished jobs of one kind.
 func Active(ctx context.Context, db *kv.DB, kind string) ([]*wire.JobRecord, error) {
-	roster, err := table{db}.roster(ctx)
+	roster, err := (&table{db: db}).roster(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -89,80 +131,8 @@ func Active(ctx context.Context, db *kv.DB, kind string) ([]*wire.JobRecord, err
 	return records, nil
 }
 
-// join puts together two rows that were not read at the same time.
-func join(record *wire.JobRecord, roster *wire.JobRoster) *api.Job {
-	s := state{record: record}
-	if record.Job.GetState() == api.Job_RUNNING {
-		s.claim = claimOf(roster, record.Job.GetId())
-	}
-	return s.view()
-}
-
-// all yields every job in order of ID.
-func (t table) all(ctx context.Context, roster *wire.JobRoster) iter.Seq2[*api.Job, error] {
-	return func(yield func(*api.Job, error) bool) {
-		for row, err := range t.db.Scan(ctx, keys.Table(recordTable), kv.ScanOptions{}) {
-			record, err := systable.Decode[wire.JobRecord](row, err, formatVersion)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			if !yield(join(record, roster), nil) {
-				return
-			}
-		}
-	}
-}
-
-// changeRoster edits the roster in a transaction, and returns what it wrote.
-func (t table) changeRoster(ctx context.Context, edit func(*kv.Tx, *wire.JobRoster) error) (*wire.JobRoster, error) {
-	var roster *wire.JobRoster
-	_, err := t.db.Update(ctx, func(tx *kv.Tx) error {
-		row, err := tx.GetForUpdate(rosterKey())
-		if roster, err = systable.Decode[wire.JobRoster](row, err, formatVersion); err != nil {
-			return err
-		}
-		if roster == nil {
-			roster = &wire.JobRoster{Version: formatVersion}
-		}
-		if err := edit(tx, roster); err != nil {
-			return err
-		}
-		return systable.Put(tx, rosterKey(), roster)
-	})
-	return roster, err
-}
-
-// change edits one job in a transaction, and returns what it wrote.
-func (t table) change(ctx context.Context, id uint64, edit func(*state) error) (*state, error) {
-	var s *state
-	_, err := t.changeRoster(ctx, func(tx *kv.Tx, roster *wire.JobRoster) error {
-		row, err := tx.Get(recordKey(id))
-		record, err := systable.Decode[wire.JobRecord](row, err, formatVersion)
-		if err != nil {
-			return err
-		}
-		s = &state{now: tx.ReadTimestamp(), record: record, claim: claimOf(roster, id)}
-		if err := edit(s); err != nil {
-			return err
-		}
-		if i := claimIndex(roster, id); i >= 0 {
-			roster.Claims = slices.Delete(roster.Claims, i, i+1)
-		}
-		if s.claim != nil {
-			roster.Claims = append(roster.Claims, s.claim)
-		}
-		if len(roster.Claims) > maxUnfinished {
-			return api.Errorf(api.Code_OVERLOADED, "%d jobs are unfinished, which is the limit; wait for some or cancel them", maxUnfinished)
-		}
-		s.record.Token = s.claim.GetToken()
-		return systable.Put(tx, recordKey(id), s.record)
-	})
-	return s, err
-}
-
 // save replaces a checkpoint if the job still has the owner's token. All jobs would queue for the roster.
-func (t table) save(ctx context.Context, id, token uint64, checkpoint []byte) (record *wire.JobRecord, err error) {
+func (t *table) save(ctx context.Context, id, token uint64, checkpoint []byte) (record *wire.JobRecord, err error) {
 	_, err = t.db.Update(ctx, func(tx *kv.Tx) error {
 		row, err := tx.GetForUpdate(recordKey(id))
 		if record, err = systable.Decode[wire.JobRecord](row, err, formatVersion); err != nil {

@@ -48,14 +48,17 @@ type slot struct {
 
 const slotBytes = 16
 
-// reserve makes room for n more bytes. A buffer grows in two steps, so that a small sort stays small and a
+// reserve makes room for n more bytes. A buffer grows in three steps, so that a small sort stays small and a
 // large one copies little.
 func (b *buffer) reserve(n int) {
-	const smallShare = 32
+	const smallShare, middleShare = 32, 5
 	if size := len(b.data) + n; size > cap(b.data) {
-		if size <= b.limit/smallShare {
+		switch {
+		case size <= b.limit/smallShare:
 			size = b.limit / smallShare
-		} else {
+		case size <= b.limit/middleShare:
+			size = b.limit / middleShare
+		default:
 			size = max(size, b.limit+b.limit/smallShare)
 		}
 		b.data = append(make([]byte, 0, size), b.data...)
