@@ -25,7 +25,7 @@ const (
 // The answer is frames of plain bytes, and then an empty one.
 type Fetch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An append whose entries were withheld. The answer is the same message with them, encoded.
+	// An append whose entries were withheld. The answer is an encoded RangeMessage that has only those.
 	Entries *RangeMessage `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
 	// A block of an import's rows, as ImportStep.offer named it.
 	Block uint64 `protobuf:"fixed64,2,opt,name=block,proto3" json:"block,omitempty"`

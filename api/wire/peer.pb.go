@@ -206,7 +206,9 @@ func (x *PeerBatch) GetEnd() bool {
 type Ack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's node has taken a later life, so the sender must stop for good.
-	Superseded    bool `protobuf:"varint,1,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	Superseded bool `protobuf:"varint,1,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// The receiver has room for a snapshot, or has taken in more of it. Further Acks follow.
+	Proceed       bool `protobuf:"varint,2,opt,name=proceed,proto3" json:"proceed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,13 @@ func (x *Ack) GetSuperseded() bool {
 	return false
 }
 
+func (x *Ack) GetProceed() bool {
+	if x != nil {
+		return x.Proceed
+	}
+	return false
+}
+
 var File_api_wire_peer_proto protoreflect.FileDescriptor
 
 const file_api_wire_peer_proto_rawDesc = "" +
@@ -270,11 +279,12 @@ const file_api_wire_peer_proto_rawDesc = "" +
 	"\x06header\x18\b \x01(\v2\x1c.waybill.wire.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05chunk\x18\t \x01(\fR\x05chunk\x12\x10\n" +
 	"\x03end\x18\n" +
-	" \x01(\bR\x03end\"%\n" +
+	" \x01(\bR\x03end\"?\n" +
 	"\x03Ack\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x01 \x01(\bR\n" +
-	"supersededB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"superseded\x12\x18\n" +
+	"\aproceed\x18\x02 \x01(\bR\aproceedB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_peer_proto_rawDescOnce sync.Once

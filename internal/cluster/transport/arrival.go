@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
 // rivalPatience is how long a snapshot's sender may be silent, if another snapshot of its keys is on offer.
@@ -45,7 +46,18 @@ func (t *Transport) receiveSnapshot(stream *rpc.Stream) error {
 	if err != nil {
 		return err
 	}
+	// An empty batch asks for room.
 	first := &wire.PeerBatch{}
+	if err := stream.Recv(first); err != nil {
+		return err
+	}
+	if err := acquire(stream.Context(), t.receiving); err != nil {
+		return err
+	}
+	defer func() { <-t.receiving }()
+	if err := stream.Send(&wire.Ack{Proceed: true}); err != nil {
+		return err
+	}
 	if err := stream.Recv(first); err != nil {
 		return err
 	}
@@ -55,12 +67,17 @@ func (t *Transport) receiveSnapshot(stream *rpc.Stream) error {
 	if !from.admit(first) {
 		return api.Errorf(api.Code_UNAVAILABLE, "node %d's disk has not been checked since it started", wire.NodeOf(from.id))
 	}
-	body := &chunkReader{stream: stream, keys: first.Header.Range.Span()}
+	body := &chunkReader{stream: stream, keys: first.Header.Range.Span(), reported: time.Now()}
 	defer t.arrivals.add(body)()
-	if err := acquire(stream.Context(), t.receiving); err != nil {
+	limit := diskspace.Replicated
+	if first.Header.Range.ReplicaOn(t.cfg.Self).GetRole() == wire.Replica_LEARNER {
+		limit = diskspace.NewData
+	}
+	release, err := t.cfg.Disk.Reserve(first.Header.Bytes, limit)
+	if err != nil {
 		return err
 	}
-	defer func() { <-t.receiving }()
+	defer release()
 	if err := t.store.ReceiveSnapshot(stream.Context(), from.id, first.Header, body); err != nil {
 		return err
 	}
@@ -77,8 +94,10 @@ type chunkReader struct {
 	keys   span.Span
 	// waiting is since when it has waited for the sender, or nil.
 	waiting atomic.Pointer[time.Time]
-	rest    []byte
-	ended   bool
+	// reported is when the sender was last told of progress.
+	reported time.Time
+	rest     []byte
+	ended    bool
 }
 
 func (r *chunkReader) Read(p []byte) (int, error) {
@@ -90,6 +109,9 @@ func (r *chunkReader) Read(p []byte) (int, error) {
 		r.waiting.Store(new(time.Now()))
 		err := r.stream.Recv(b)
 		r.waiting.Store(nil)
+		if err == nil && time.Since(r.reported) >= progressEvery {
+			r.reported, err = time.Now(), r.stream.Send(&wire.Ack{Proceed: true})
+		}
 		if err != nil {
 			return 0, err
 		}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -13,7 +14,9 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -66,6 +69,10 @@ type end struct {
 	heartbeats, batches        atomic.Int64
 	messages                   chan *wire.RangeMessage
 	snapshot                   func(io.Reader) error
+	// served counts the appends whose entries were fetched from here. Each takes fetchTime.
+	served, fetchTime atomic.Int64
+	// has is the last index that needs no fetch.
+	has atomic.Uint64
 }
 
 func addressOf(store wire.StoreID) string { return strconv.Itoa(int(wire.NodeOf(store))) }
@@ -90,6 +97,26 @@ func (e *end) Deliver(_ wire.StoreID, messages []*wire.RangeMessage) {
 	}
 }
 
+func (e *end) Entries(m *wire.RangeMessage) (entries []*wire.Entry, _ error) {
+	if !pace.Sleep(e.ctx, time.Duration(e.fetchTime.Load())) {
+		return nil, e.ctx.Err()
+	}
+	e.served.Add(1)
+	for index := m.Index + 1; index <= m.Withheld.LastIndex; index++ {
+		entries = append(entries, &wire.Entry{Index: index, Data: bytes.Repeat([]byte{byte(index)}, largeBytes)})
+	}
+	return entries, nil
+}
+
+func (e *end) Substitute(_ context.Context, m *wire.RangeMessage) *wire.RangeMessage {
+	if m.Withheld.LastIndex > e.has.Load() {
+		return nil
+	}
+	return &wire.RangeMessage{Range: m.Range, Index: m.Withheld.LastIndex}
+}
+
+func (e *end) AwaitLogged(context.Context, uint64) {}
+
 func (e *end) ReceiveSnapshot(_ context.Context, _ wire.StoreID, _ *wire.SnapshotHeader, body io.Reader) error {
 	return e.snapshot(body)
 }
@@ -100,6 +127,7 @@ func (w *world) start(store wire.StoreID, options ...func(*Config)) *end {
 		Cluster: 1, Self: store, Members: e, Clock: hlc.NewClock(time.Now), Position: e.position.Load,
 		RPC:        rpc.Options{Dial: w.dial},
 		Superseded: func() { e.toldSuperseded.Store(true) },
+		Admission:  admission.NewController(admission.Cost{}),
 		Logger:     slog.New(slog.DiscardHandler),
 	}
 	for _, option := range options {

@@ -38,8 +38,8 @@ type lane struct {
 	to       wire.StoreID
 	queue    *queue
 	patience time.Duration
-	// dependent reconnects when this lane goes silent.
-	dependent *lane
+	// onSilence, if set, is called when this lane goes silent.
+	onSilence func()
 	current   atomic.Pointer[session]
 	// proven is when the peer last answered a heartbeat that went by this lane, which is as good as a ping.
 	proven atomic.Pointer[time.Time]
@@ -101,10 +101,8 @@ func (l *lane) serve(s *session) error {
 func (l *lane) wentSilent(s *session) {
 	probeSilent.Hit()
 	s.cancel(errSilent)
-	if l.dependent != nil {
-		if other := l.dependent.current.Load(); other != nil {
-			other.cancel(errSilent)
-		}
+	if l.onSilence != nil {
+		l.onSilence()
 	}
 }
 

@@ -102,7 +102,7 @@ func (s *sender) deliverNext() error {
 	switch admitted := s.admit(b); {
 	case len(b.Messages) == 0:
 	case admitted:
-		s.t.store.Deliver(s.id, b.Messages)
+		s.t.deliver(s.id, b.Messages)
 	default:
 		probeNotAdmitted.Hit()
 	}

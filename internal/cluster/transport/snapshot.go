@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// snapshotPatience bounds the wait for a peer to take a chunk, or to apply the whole.
+	// snapshotPatience bounds the wait for a peer to make room, to take a chunk, or to apply the whole.
 	snapshotPatience = 30 * time.Second
+	// progressEvery is how often a receiver says that chunks are still coming in. The sender cannot tell, since
+	// the network may hold many seconds of them.
+	progressEvery = time.Second
 	// busySlowdown is how many times slower snapshots go while clients' requests wait.
 	busySlowdown = 4
 )
@@ -45,17 +48,35 @@ func (t *Transport) SendSnapshot(ctx context.Context, to wire.StoreID, write wir
 	}
 	defer func() { <-t.sending }()
 
-	// The peer may refuse at any moment, and is heard only by reading.
-	var answer errgroup.Group
-	answer.Go(s.awaitAck)
 	chunks := &chunkWriter{s: s, stalled: time.AfterFunc(snapshotPatience, func() { s.cancel(errSilent) })}
 	defer chunks.stalled.Stop()
+	// Nothing is read or sent until the peer has room.
+	if err := s.Send(&wire.PeerBatch{}); err != nil {
+		return err
+	}
+	if err := s.Recv(&wire.Ack{}); err != nil {
+		return err
+	}
+	chunks.stalled.Reset(snapshotPatience)
+	// The peer may refuse at any moment, and is heard only by reading.
+	var answer errgroup.Group
+	answer.Go(chunks.awaitOutcome)
 	if err = chunks.sendAll(write); err == nil || s.Context().Err() != nil {
 		return answer.Wait()
 	}
 	s.close()
 	_ = answer.Wait() // only says that the stream was closed
 	return err
+}
+
+func (w *chunkWriter) awaitOutcome() error {
+	for {
+		ack := &wire.Ack{}
+		if err := w.s.Recv(ack); err != nil || !ack.Proceed {
+			return err
+		}
+		w.stalled.Reset(snapshotPatience)
+	}
 }
 
 func (w *chunkWriter) sendAll(write wire.SnapshotSource) error {

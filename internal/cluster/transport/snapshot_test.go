@@ -97,6 +97,39 @@ func TestSnapshotsTakeTurnsButNotBehindAnAbsentPeer(t *testing.T) {
 	})
 }
 
+func TestSnapshotIsNotReadUntilItsReceiverHasRoom(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		a, b, began := w.start(1), w.start(2), time.Now()
+		b.snapshot = func(io.Reader) error { return nil }
+		for range cap(b.receiving) {
+			b.receiving <- struct{}{}
+		}
+		time.AfterFunc(5*time.Second, func() { <-b.receiving })
+		require.NoError(t, a.SendSnapshot(a.ctx, 2, func(begin func(*wire.SnapshotHeader) error, _ io.Writer) error {
+			assert.Equal(t, 5*time.Second, time.Since(began))
+			return begin(snapshotHeader())
+		}))
+	})
+}
+
+func TestSnapshotThatWouldFillTheDiskIsRefused(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		a, b := w.start(1), w.start(2, withDisk(90<<20, 10<<20))
+		b.snapshot = func(io.Reader) error { return nil }
+		send := func(role wire.Replica_Role, bytes uint64) error {
+			return a.SendSnapshot(a.ctx, 2, func(begin func(*wire.SnapshotHeader) error, _ io.Writer) error {
+				h := snapshotHeader()
+				h.Bytes, h.Range.Replicas = bytes, []*wire.Replica{{Store: 2, Role: role}}
+				return begin(h)
+			})
+		}
+		require.NoError(t, send(wire.Replica_LEARNER, 4<<20))
+		require.True(t, api.HasCode(send(wire.Replica_LEARNER, 6<<20), api.Code_DISK_FULL))
+		require.NoError(t, send(wire.Replica_VOTER, 6<<20), "a voter must catch up")
+		require.True(t, api.HasCode(send(wire.Replica_VOTER, 10<<20), api.Code_DISK_FULL))
+	})
+}
+
 func TestSnapshotGivesUpOnASilentPeer(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		a, b := w.start(1), w.start(2)

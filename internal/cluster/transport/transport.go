@@ -1,9 +1,12 @@
-// Package transport carries range messages, heartbeats and snapshots between stores.
+// Package transport carries range messages, heartbeats, snapshots and imports' rows between stores.
 //
 // A store has two lanes to each peer, each a stream on its own connection: one for the messages of all
-// ranges and one for heartbeats, which therefore never wait behind bulk. A lane sends whatever has
-// queued as one batch. Sending never blocks. A message may be lost, or delayed by a few seconds. A
-// range's messages arrive in order except around a reconnection, and may pass another range's large ones.
+// ranges and one for heartbeats. A lane sends whatever has queued as one batch. Sending never blocks. A
+// message may be lost or delayed. A range's messages arrive in order, except around a reconnection, and
+// except that the others pass its large appends.
+//
+// Nothing large goes by a lane, or goes unasked. Its receiver is told of it, makes room, and then fetches
+// it on another connection. So a slow node gets what it can take, once, and its senders keep nothing for it.
 //
 // A stream is addressed to one life of one node in one cluster, and any other listener refuses it.
 package transport
@@ -14,12 +17,16 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
 // Members finds other stores.
@@ -38,13 +45,19 @@ type Liveness interface {
 // Store takes range messages and snapshots.
 type Store interface {
 	Deliver(from wire.StoreID, messages []*wire.RangeMessage)
+	// Entries returns those that were withheld from an append which this store sent.
+	Entries(*wire.RangeMessage) ([]*wire.Entry, error)
+	// Substitute returns what to deliver instead of an append whose withheld entries are of no use, or else nil.
+	Substitute(context.Context, *wire.RangeMessage) *wire.RangeMessage
+	// AwaitLogged returns once the appends that were delivered for a range are on disk.
+	AwaitLogged(ctx context.Context, rangeID uint64)
 	ReceiveSnapshot(ctx context.Context, from wire.StoreID, h *wire.SnapshotHeader, body io.Reader) error
 }
 
 // Limits bound memory and bandwidth. A zero field takes its default.
 type Limits struct {
-	// QueueBytes bounds the range messages that wait for one peer, and apart from them the large
-	// ones. The default is 32 MiB.
+	// QueueBytes bounds the range messages that wait to be sent to one peer, and those from it that wait
+	// behind a fetch. The default is 32 MiB.
 	QueueBytes int
 	// BatchBytes is the size at which a batch is full. The default is 1 MiB.
 	BatchBytes int
@@ -79,8 +92,11 @@ type Config struct {
 	RPC      rpc.Options
 	// Superseded is called, perhaps more than once, when a peer knows a later life of this node.
 	Superseded func()
-	Limits     Limits
-	Logger     *slog.Logger
+	// Admission and Disk give the room for whatever the store fetches.
+	Admission *admission.Controller
+	Disk      *diskspace.Disk
+	Limits    Limits
+	Logger    *slog.Logger
 }
 
 // Transport is one store's end of all its streams. It is safe for concurrent use.
@@ -96,18 +112,26 @@ type Transport struct {
 	busy     func() bool
 
 	links sync.Map   // wire.StoreID to *link
-	mu    sync.Mutex // orders the start of a link's goroutines before Close
+	mu    sync.Mutex // orders the start of goroutines before Close
 	wg    sync.WaitGroup
 
 	sending, receiving chan struct{} // a token for each snapshot under way
 	arrivals           arrivals
 	pace               *rate.Limiter
+
+	fetchSlots fetchSlots
+	sources    sources
+	// anyDiskFull spares every write a look at its peers, until one of them has had a full disk.
+	anyDiskFull atomic.Bool
 }
 
 // link is the lanes to one peer.
 type link struct {
 	ranges, heartbeats *lane
 	snapshots          chan struct{} // a token for each snapshot that has a connection
+	fetches            fetchPool
+	backlog            backlog
+	saidDiskFull       atomic.Pointer[time.Time]
 }
 
 // New returns a transport that only queues until it is started, since liveness and the store need it
@@ -115,12 +139,13 @@ type link struct {
 func New(cfg Config) *Transport {
 	cfg.Limits = cfg.Limits.withDefaults()
 	t := &Transport{
-		cfg:       cfg,
-		started:   make(chan struct{}),
-		arrivals:  arrivals{all: map[*chunkReader]bool{}},
-		sending:   make(chan struct{}, 2*cfg.Limits.Snapshots),
-		receiving: make(chan struct{}, 2*cfg.Limits.Snapshots),
-		pace:      rate.NewLimiter(rate.Limit(cfg.Limits.SnapshotBytesPerSecond), cfg.Limits.ChunkBytes),
+		cfg:        cfg,
+		started:    make(chan struct{}),
+		fetchSlots: newFetchSlots(fetchesAtOnce),
+		arrivals:   arrivals{all: map[*chunkReader]bool{}},
+		sending:    make(chan struct{}, 2*cfg.Limits.Snapshots),
+		receiving:  make(chan struct{}, 2*cfg.Limits.Snapshots),
+		pace:       rate.NewLimiter(rate.Limit(cfg.Limits.SnapshotBytesPerSecond), cfg.Limits.ChunkBytes),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
@@ -132,6 +157,7 @@ func (t *Transport) Start(server *rpc.Server, liveness Liveness, store Store, bu
 	t.liveness, t.store, t.busy = liveness, store, busy
 	server.Handle(rpc.PeerMessages, receivePatience, t.receiveMessages)
 	server.Handle(rpc.PeerSnapshot, snapshotPatience, t.receiveSnapshot)
+	server.Handle(rpc.PeerFetch, askerPatience, t.serveFetches)
 	close(t.started)
 }
 
@@ -159,18 +185,30 @@ func (t *Transport) link(to wire.StoreID) *link {
 	}
 	l := &link{ranges: t.newLane(to, rangePatience), heartbeats: t.newLane(to, heartbeatPatience)}
 	l.snapshots = make(chan struct{}, t.cfg.Limits.Snapshots)
+	l.fetches.slots, l.fetches.busy = newFetchSlots(fetchesPerPeer), map[*fetchConn]bool{}
+	l.backlog.byRange = map[uint64][]*wire.RangeMessage{}
 	// Only the idle lane can tell a dead path from a busy one quickly.
-	l.heartbeats.dependent = l.ranges
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	l.heartbeats.onSilence = func() {
+		if s := l.ranges.current.Load(); s != nil {
+			s.cancel(errSilent)
+		}
+		l.fetches.dropStalled()
+	}
 	if first, raced := t.links.LoadOrStore(to, l); raced {
 		return first.(*link)
 	}
-	if t.ctx.Err() == nil {
-		t.wg.Go(l.ranges.run)
-		t.wg.Go(l.heartbeats.run)
-	}
+	t.background(l.ranges.run)
+	t.background(l.heartbeats.run)
 	return l
+}
+
+// background runs a task that Close waits for, unless that has been called.
+func (t *Transport) background(task func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ctx.Err() == nil {
+		t.wg.Go(task)
+	}
 }
 
 // stamp says who sends a batch, and how far its disk had got (R4).

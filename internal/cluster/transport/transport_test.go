@@ -93,28 +93,7 @@ func TestHeartbeatsPassAStoreThatTakesNoMessages(t *testing.T) {
 		q := a.link(2).ranges.queue
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		require.Len(t, q.bulk.messages, 2, "the queue is full, and has dropped the rest")
-	})
-}
-
-func TestSmallMessagesPassBulkOfOtherRangesOnly(t *testing.T) {
-	simulate(t, func(t *testing.T, w *world) {
-		a := w.start(1, func(c *Config) { c.Limits.QueueBytes = 4 << 20 })
-		for i := range uint64(8) { // half of them find no room
-			m := bulk(1 << 20)
-			m.Range, m.Index = 1+i%2, i
-			a.Send(2, m)
-			a.Send(2, &wire.RangeMessage{Range: 1, Index: i, Commit: 1})
-		}
-		a.Send(2, &wire.RangeMessage{Range: 3})
-		b := w.start(2)
-		require.EqualValues(t, 3, (<-b.messages).Range)
-		var order []string
-		for range 7 {
-			m := <-b.messages
-			order = append(order, fmt.Sprint(m.Index, len(m.Entries) > 0))
-		}
-		require.Equal(t, []string{"0 true", "0 false", "1 true", "1 false", "2 true", "2 false", "3 true"}, order)
+		require.Len(t, q.messages, 2, "the queue is full, and has dropped the rest")
 	})
 }
 

@@ -20,6 +20,7 @@ const (
 	NodeRequests   Kind = 'n' // the same, for any operation
 	PeerMessages   Kind = 'm' // PeerBatch and Ack
 	PeerSnapshot   Kind = 's' // the same, for one copy of a range
+	PeerFetch      Kind = 'f' // the same for the hello, and then each Fetch and its answer
 )
 
 // A stream starts with streamMagic, which no HTTP/2 connection does, and then a byte each for the opener's

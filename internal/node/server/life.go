@@ -26,6 +26,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/monitor"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 	"github.com/tallowmere/waybill/internal/ranges/store"
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
 // life is one run of one store, with everything that is built on it.
@@ -36,6 +37,8 @@ type life struct {
 	server   *rpc.Server
 
 	admission *admission.Controller
+	disk      *diskspace.Disk
+	network   *transport.Transport
 	storage   storage
 	members   *member.Table
 	liveness  *liveness.Table
@@ -94,10 +97,13 @@ func startLife(n *Node, identity *wire.Identity) (*life, error) {
 // startRanges starts the store, and the paths by which messages and requests reach it.
 func (l *life) startRanges(n *Node) (err error) {
 	self, markStale := l.identity.Store, sync.OnceFunc(func() { close(l.stale) })
+	l.disk = diskspace.New(l.cfg.FS, l.cfg.Dir, wire.NodeOf(self))
 	network := transport.New(transport.Config{
 		Cluster: l.identity.Cluster, Self: self, Members: l.members, Clock: n.clock, Position: l.storage.raft.Position,
 		RPC: l.cfg.rpcOptions(), Superseded: markStale, Limits: l.cfg.Limits.Transport, Logger: l.log,
+		Admission: l.admission, Disk: l.disk,
 	})
+	l.network = network
 	l.onClose(network.Close)
 	l.liveness, err = liveness.Start(liveness.Config{
 		Self: self, Clock: n.clock, Disk: l.storage.raft, Send: network.SendHeartbeat, Stale: markStale, Logger: l.log,
@@ -112,7 +118,8 @@ func (l *life) startRanges(n *Node) (err error) {
 	})
 	l.store, err = store.Open(store.Config{
 		ID: self, Engine: l.storage.engine, Log: l.storage.raft, Clock: n.clock, Liveness: l.liveness,
-		Network: network, Cluster: router, DiskFull: l.diskFull, Logger: l.log, Fatal: l.cfg.Fatal,
+		Network: network, Cluster: router, Logger: l.log, Fatal: l.cfg.Fatal,
+		DiskFull:  func(store wire.StoreID) bool { return l.diskFull(store) || network.DiskFull(store) },
 		PageBytes: l.cfg.Limits.PageBytes, PageScanned: l.cfg.Limits.PageScanned,
 	})
 	if err != nil {

@@ -31,8 +31,12 @@ func (h host) SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wir
 			return err
 		}
 		index = m.Progress.Index
+		bytes, err := h.cfg.Engine.Size(m.State.Range.Span())
+		if err != nil {
+			return err
+		}
 		err = begin(&wire.SnapshotHeader{
-			Range: m.State.Range, From: from, To: to.Serial, LeaderTerm: leaderTerm,
+			Range: m.State.Range, From: from, To: to.Serial, LeaderTerm: leaderTerm, Bytes: bytes,
 			State: command.Encode(m.State), Progress: command.Encode(m.Progress), Horizon: h.horizon.at.Load(),
 		})
 		if err != nil {

@@ -1,0 +1,178 @@
+package transport
+
+import (
+	"slices"
+	"sync"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
+)
+
+var (
+	probeFetched     = probe.New("transport_entries_fetched")
+	probeNotNeeded   = probe.New("transport_entries_not_needed")
+	probeFetchFailed = probe.New("transport_entries_not_fetched")
+)
+
+const (
+	// An append of this weight is sent without its entries.
+	largeBytes = 128 << 10
+	// Appends that follow each other are fetched together, up to this size.
+	joinedBytes = 4 << 20
+)
+
+// withhold returns a message as it is sent. The sender keeps nothing for its peer, since its log has the entries.
+func withhold(m *wire.RangeMessage) *wire.RangeMessage {
+	if len(m.Entries) == 0 || !isAppend(m) || m.Weight() < largeBytes {
+		return m
+	}
+	last := m.Entries[len(m.Entries)-1]
+	return &wire.RangeMessage{
+		Range: m.Range, From: m.From, To: m.To, Type: m.Type, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit, Urgent: m.Urgent,
+		Withheld: &wire.Withheld{LastIndex: last.Index, LastTerm: last.Term, Bytes: uint64(m.Weight())},
+	}
+}
+
+func isAppend(m *wire.RangeMessage) bool {
+	return m.Kind == wire.RangeMessage_RAFT && raftpb.MessageType(m.Type) == raftpb.MsgApp
+}
+
+func (t *Transport) sendEntries(head *wire.RangeMessage, send func([]byte) error) error {
+	entries, err := t.store.Entries(head)
+	if err != nil {
+		return err
+	}
+	answer, f := &wire.RangeMessage{Entries: entries}, rpc.NewFrame()
+	defer f.Release()
+	f.Append(answer, answer.SizeVT())
+	return send(f.Payload())
+}
+
+// backlog is one peer's appends that wait for withheld entries, their own or earlier ones of their range. Votes,
+// heartbeats and leases' messages never wait, and nor do other ranges.
+type backlog struct {
+	mu      sync.Mutex
+	byRange map[uint64][]*wire.RangeMessage
+	bytes   int
+}
+
+// deliver gives the store the messages that need not wait. It spoils the slice.
+func (t *Transport) deliver(from wire.StoreID, messages []*wire.RangeMessage) {
+	var started []uint64
+	b := &t.link(from).backlog
+	b.mu.Lock()
+	messages = slices.DeleteFunc(messages, func(m *wire.RangeMessage) bool {
+		if m.Withheld == nil && (len(b.byRange) == 0 || !isAppend(m)) {
+			return false
+		}
+		waiting, behind := b.byRange[m.Range]
+		switch {
+		case !behind && m.Withheld == nil:
+			return false
+		case b.bytes >= t.cfg.Limits.QueueBytes:
+			probeQueueFull.Hit()
+		default:
+			b.byRange[m.Range], b.bytes = append(waiting, m), b.bytes+m.Weight()
+			if !behind {
+				started = append(started, m.Range)
+			}
+		}
+		return true
+	})
+	b.mu.Unlock()
+	if len(messages) > 0 {
+		t.store.Deliver(from, messages)
+	}
+	for _, id := range started {
+		t.background(func() {
+			for m := b.next(id); m != nil; m = b.next(id) {
+				t.complete(from, m)
+			}
+		})
+	}
+}
+
+// next takes a range's next append. Once it has returned nil, the range's appends pass again.
+func (b *backlog) next(id uint64) *wire.RangeMessage {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	waiting := b.byRange[id]
+	if len(waiting) == 0 {
+		delete(b.byRange, id)
+		return nil
+	}
+	m, taken := waiting[0], 1
+	for b.bytes -= m.Weight(); taken < len(waiting) && continues(m, waiting[taken]); taken++ {
+		more := waiting[taken]
+		b.bytes -= more.Weight()
+		more.Withheld.Bytes += m.Withheld.Bytes
+		m.Withheld, m.Commit = more.Withheld, more.Commit
+	}
+	b.byRange[id] = slices.Delete(waiting, 0, taken)
+	return m
+}
+
+func continues(m, more *wire.RangeMessage) bool {
+	return m.Withheld != nil && more.Withheld != nil && m.Withheld.Bytes+more.Withheld.Bytes <= joinedBytes &&
+		more.Term == m.Term && more.From == m.From && more.To == m.To && more.Index == m.Withheld.LastIndex
+}
+
+// complete delivers an append, with its entries if the store has a use for them. If they cannot be had, the append is
+// lost like any other, and Raft's repeat of it costs only a header.
+func (t *Transport) complete(from wire.StoreID, m *wire.RangeMessage) {
+	instead := m
+	if m.Withheld != nil {
+		if instead = t.store.Substitute(t.ctx, m); instead != nil {
+			probeNotNeeded.Hit()
+		}
+	}
+	if instead != nil {
+		t.store.Deliver(from, []*wire.RangeMessage{instead})
+	} else if err := t.fetchEntries(from, m); err != nil && t.ctx.Err() == nil {
+		probeFetchFailed.Hit()
+		t.cfg.Logger.Debug("entries not fetched", "range", m.Range, "node", wire.NodeOf(from), "error", err)
+	}
+}
+
+// fetchEntries holds room for the entries, in memory and on disk, until the log has them.
+func (t *Transport) fetchEntries(from wire.StoreID, m *wire.RangeMessage) error {
+	freeSlot, err := t.awaitSlot(t.ctx, from, entryTraffic)
+	if err != nil {
+		return err
+	}
+	freeSlot = sync.OnceFunc(freeSlot)
+	defer freeSlot()
+	cost := admission.Cost{Bytes: int64(m.Withheld.Bytes)}
+	if err := t.cfg.Admission.Acquire(t.ctx, admission.Replication, cost); err != nil {
+		return err
+	}
+	defer t.cfg.Admission.Release(admission.Replication, cost)
+	release, err := t.cfg.Disk.Reserve(m.Withheld.Bytes, diskspace.Replicated)
+	if err != nil {
+		return err
+	}
+	defer release()
+
+	encoded, answer := make([]byte, 0, m.Withheld.Bytes), &wire.RangeMessage{}
+	err = t.fetch(t.ctx, from, &wire.Fetch{Entries: m}, func(piece []byte) error {
+		encoded = append(encoded, piece...)
+		return nil
+	})
+	if freeSlot(); err != nil {
+		return err
+	}
+	if err := answer.UnmarshalVTUnsafe(encoded); err != nil {
+		return err
+	}
+	probeFetched.Hit()
+	m.Entries, m.Withheld = answer.Entries, nil
+	id := m.Range
+	t.store.Deliver(from, []*wire.RangeMessage{m})
+	t.store.AwaitLogged(t.ctx, id)
+	return nil
+}
