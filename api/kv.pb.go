@@ -68,7 +68,7 @@ func (x TxnRequest_Write_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnRequest_Write_Kind.Descriptor instead.
 func (TxnRequest_Write_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{6, 1, 0}
+	return file_api_kv_proto_rawDescGZIP(), []int{9, 1, 0}
 }
 
 type TxnStatusResponse_State int32
@@ -124,7 +124,7 @@ func (x TxnStatusResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnStatusResponse_State.Descriptor instead.
 func (TxnStatusResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{9, 0}
+	return file_api_kv_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // KeyValue is a key and what it holds.
@@ -479,6 +479,208 @@ func (x *ScanResponse) GetReadTimestamp() uint64 {
 	return 0
 }
 
+type ChangesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Span  *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	// The period is (since, until]. A zero until is the present.
+	Since uint64 `protobuf:"fixed64,2,opt,name=since,proto3" json:"since,omitempty"`
+	Until uint64 `protobuf:"fixed64,3,opt,name=until,proto3" json:"until,omitempty"`
+	// Go on without end. Then until must be zero, and a zero since is the present.
+	Follow        bool `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangesRequest) Reset() {
+	*x = ChangesRequest{}
+	mi := &file_api_kv_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangesRequest) ProtoMessage() {}
+
+func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
+func (*ChangesRequest) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ChangesRequest) GetSpan() *KeySpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *ChangesRequest) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *ChangesRequest) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *ChangesRequest) GetFollow() bool {
+	if x != nil {
+		return x.Follow
+	}
+	return false
+}
+
+// ChangesResponse has one of its fields.
+type ChangesResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Versions []*Version             `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	// Every version up to this time has been sent. A request with it as since goes on with no gap and no repeat.
+	Resolved      uint64 `protobuf:"fixed64,2,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangesResponse) Reset() {
+	*x = ChangesResponse{}
+	mi := &file_api_kv_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangesResponse) ProtoMessage() {}
+
+func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangesResponse.ProtoReflect.Descriptor instead.
+func (*ChangesResponse) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ChangesResponse) GetVersions() []*Version {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *ChangesResponse) GetResolved() uint64 {
+	if x != nil {
+		return x.Resolved
+	}
+	return 0
+}
+
+// Version is a value, or a deletion, that was committed.
+type Version struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Key       []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value     []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Timestamp uint64                 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Deleted   bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The import or restore that wrote it, or zero.
+	Import        uint64 `protobuf:"fixed64,5,opt,name=import,proto3" json:"import,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Version) Reset() {
+	*x = Version{}
+	mi := &file_api_kv_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Version) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Version) ProtoMessage() {}
+
+func (x *Version) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Version.ProtoReflect.Descriptor instead.
+func (*Version) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Version) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Version) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Version) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Version) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *Version) GetImport() uint64 {
+	if x != nil {
+		return x.Import
+	}
+	return 0
+}
+
 // TxnRequest is a whole transaction.
 type TxnRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -501,7 +703,7 @@ type TxnRequest struct {
 
 func (x *TxnRequest) Reset() {
 	*x = TxnRequest{}
-	mi := &file_api_kv_proto_msgTypes[6]
+	mi := &file_api_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +715,7 @@ func (x *TxnRequest) String() string {
 func (*TxnRequest) ProtoMessage() {}
 
 func (x *TxnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[6]
+	mi := &file_api_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +728,7 @@ func (x *TxnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnRequest.ProtoReflect.Descriptor instead.
 func (*TxnRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{6}
+	return file_api_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TxnRequest) GetId() string {
@@ -592,7 +794,7 @@ type TxnResponse struct {
 
 func (x *TxnResponse) Reset() {
 	*x = TxnResponse{}
-	mi := &file_api_kv_proto_msgTypes[7]
+	mi := &file_api_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +806,7 @@ func (x *TxnResponse) String() string {
 func (*TxnResponse) ProtoMessage() {}
 
 func (x *TxnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[7]
+	mi := &file_api_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +819,7 @@ func (x *TxnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResponse.ProtoReflect.Descriptor instead.
 func (*TxnResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{7}
+	return file_api_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TxnResponse) GetId() string {
@@ -659,7 +861,7 @@ type TxnStatusRequest struct {
 
 func (x *TxnStatusRequest) Reset() {
 	*x = TxnStatusRequest{}
-	mi := &file_api_kv_proto_msgTypes[8]
+	mi := &file_api_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +873,7 @@ func (x *TxnStatusRequest) String() string {
 func (*TxnStatusRequest) ProtoMessage() {}
 
 func (x *TxnStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[8]
+	mi := &file_api_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +886,7 @@ func (x *TxnStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnStatusRequest.ProtoReflect.Descriptor instead.
 func (*TxnStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TxnStatusRequest) GetId() string {
@@ -707,7 +909,7 @@ type TxnStatusResponse struct {
 
 func (x *TxnStatusResponse) Reset() {
 	*x = TxnStatusResponse{}
-	mi := &file_api_kv_proto_msgTypes[9]
+	mi := &file_api_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +921,7 @@ func (x *TxnStatusResponse) String() string {
 func (*TxnStatusResponse) ProtoMessage() {}
 
 func (x *TxnStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[9]
+	mi := &file_api_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +934,7 @@ func (x *TxnStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnStatusResponse.ProtoReflect.Descriptor instead.
 func (*TxnStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TxnStatusResponse) GetState() TxnStatusResponse_State {
@@ -764,7 +966,7 @@ type NowRequest struct {
 
 func (x *NowRequest) Reset() {
 	*x = NowRequest{}
-	mi := &file_api_kv_proto_msgTypes[10]
+	mi := &file_api_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +978,7 @@ func (x *NowRequest) String() string {
 func (*NowRequest) ProtoMessage() {}
 
 func (x *NowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[10]
+	mi := &file_api_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +991,7 @@ func (x *NowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowRequest.ProtoReflect.Descriptor instead.
 func (*NowRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_kv_proto_rawDescGZIP(), []int{13}
 }
 
 type NowResponse struct {
@@ -801,7 +1003,7 @@ type NowResponse struct {
 
 func (x *NowResponse) Reset() {
 	*x = NowResponse{}
-	mi := &file_api_kv_proto_msgTypes[11]
+	mi := &file_api_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +1015,7 @@ func (x *NowResponse) String() string {
 func (*NowResponse) ProtoMessage() {}
 
 func (x *NowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[11]
+	mi := &file_api_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +1028,7 @@ func (x *NowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowResponse.ProtoReflect.Descriptor instead.
 func (*NowResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NowResponse) GetTimestamp() uint64 {
@@ -848,7 +1050,7 @@ type TxnRequest_Condition struct {
 
 func (x *TxnRequest_Condition) Reset() {
 	*x = TxnRequest_Condition{}
-	mi := &file_api_kv_proto_msgTypes[12]
+	mi := &file_api_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1062,7 @@ func (x *TxnRequest_Condition) String() string {
 func (*TxnRequest_Condition) ProtoMessage() {}
 
 func (x *TxnRequest_Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[12]
+	mi := &file_api_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1075,7 @@ func (x *TxnRequest_Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnRequest_Condition.ProtoReflect.Descriptor instead.
 func (*TxnRequest_Condition) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{6, 0}
+	return file_api_kv_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *TxnRequest_Condition) GetKey() []byte {
@@ -910,7 +1112,7 @@ type TxnRequest_Write struct {
 
 func (x *TxnRequest_Write) Reset() {
 	*x = TxnRequest_Write{}
-	mi := &file_api_kv_proto_msgTypes[13]
+	mi := &file_api_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1124,7 @@ func (x *TxnRequest_Write) String() string {
 func (*TxnRequest_Write) ProtoMessage() {}
 
 func (x *TxnRequest_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[13]
+	mi := &file_api_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1137,7 @@ func (x *TxnRequest_Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnRequest_Write.ProtoReflect.Descriptor instead.
 func (*TxnRequest_Write) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{6, 1}
+	return file_api_kv_proto_rawDescGZIP(), []int{9, 1}
 }
 
 func (x *TxnRequest_Write) GetKind() TxnRequest_Write_Kind {
@@ -994,7 +1196,21 @@ const file_api_kv_proto_rawDesc = "" +
 	"\areverse\x18\x04 \x01(\bR\areverse\"_\n" +
 	"\fScanResponse\x12(\n" +
 	"\x04rows\x18\x01 \x03(\v2\x14.waybill.v1.KeyValueR\x04rows\x12%\n" +
-	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"\x92\x04\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"}\n" +
+	"\x0eChangesRequest\x12'\n" +
+	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x06R\x05until\x12\x16\n" +
+	"\x06follow\x18\x04 \x01(\bR\x06follow\"^\n" +
+	"\x0fChangesResponse\x12/\n" +
+	"\bversions\x18\x01 \x03(\v2\x13.waybill.v1.VersionR\bversions\x12\x1a\n" +
+	"\bresolved\x18\x02 \x01(\x06R\bresolved\"\x81\x01\n" +
+	"\aVersion\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x18\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x16\n" +
+	"\x06import\x18\x05 \x01(\x06R\x06import\"\x92\x04\n" +
 	"\n" +
 	"TxnRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12@\n" +
@@ -1041,10 +1257,11 @@ const file_api_kv_proto_rawDesc = "" +
 	"\n" +
 	"NowRequest\"+\n" +
 	"\vNowResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp2\xb3\x02\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp2\xf9\x02\n" +
 	"\x02KV\x126\n" +
 	"\x03Get\x12\x16.waybill.v1.GetRequest\x1a\x17.waybill.v1.GetResponse\x12;\n" +
-	"\x04Scan\x12\x17.waybill.v1.ScanRequest\x1a\x18.waybill.v1.ScanResponse0\x01\x126\n" +
+	"\x04Scan\x12\x17.waybill.v1.ScanRequest\x1a\x18.waybill.v1.ScanResponse0\x01\x12D\n" +
+	"\aChanges\x12\x1a.waybill.v1.ChangesRequest\x1a\x1b.waybill.v1.ChangesResponse0\x01\x126\n" +
 	"\x03Txn\x12\x16.waybill.v1.TxnRequest\x1a\x17.waybill.v1.TxnResponse\x12H\n" +
 	"\tTxnStatus\x12\x1c.waybill.v1.TxnStatusRequest\x1a\x1d.waybill.v1.TxnStatusResponse\x126\n" +
 	"\x03Now\x12\x16.waybill.v1.NowRequest\x1a\x17.waybill.v1.NowResponseB#Z!github.com/tallowmere/waybill/apib\x06proto3"
@@ -1062,7 +1279,7 @@ func file_api_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_kv_proto_goTypes = []any{
 	(TxnRequest_Write_Kind)(0),   // 0: waybill.v1.TxnRequest.Write.Kind
 	(TxnStatusResponse_State)(0), // 1: waybill.v1.TxnStatusResponse.State
@@ -1072,41 +1289,48 @@ var file_api_kv_proto_goTypes = []any{
 	(*GetResponse)(nil),          // 5: waybill.v1.GetResponse
 	(*ScanRequest)(nil),          // 6: waybill.v1.ScanRequest
 	(*ScanResponse)(nil),         // 7: waybill.v1.ScanResponse
-	(*TxnRequest)(nil),           // 8: waybill.v1.TxnRequest
-	(*TxnResponse)(nil),          // 9: waybill.v1.TxnResponse
-	(*TxnStatusRequest)(nil),     // 10: waybill.v1.TxnStatusRequest
-	(*TxnStatusResponse)(nil),    // 11: waybill.v1.TxnStatusResponse
-	(*NowRequest)(nil),           // 12: waybill.v1.NowRequest
-	(*NowResponse)(nil),          // 13: waybill.v1.NowResponse
-	(*TxnRequest_Condition)(nil), // 14: waybill.v1.TxnRequest.Condition
-	(*TxnRequest_Write)(nil),     // 15: waybill.v1.TxnRequest.Write
+	(*ChangesRequest)(nil),       // 8: waybill.v1.ChangesRequest
+	(*ChangesResponse)(nil),      // 9: waybill.v1.ChangesResponse
+	(*Version)(nil),              // 10: waybill.v1.Version
+	(*TxnRequest)(nil),           // 11: waybill.v1.TxnRequest
+	(*TxnResponse)(nil),          // 12: waybill.v1.TxnResponse
+	(*TxnStatusRequest)(nil),     // 13: waybill.v1.TxnStatusRequest
+	(*TxnStatusResponse)(nil),    // 14: waybill.v1.TxnStatusResponse
+	(*NowRequest)(nil),           // 15: waybill.v1.NowRequest
+	(*NowResponse)(nil),          // 16: waybill.v1.NowResponse
+	(*TxnRequest_Condition)(nil), // 17: waybill.v1.TxnRequest.Condition
+	(*TxnRequest_Write)(nil),     // 18: waybill.v1.TxnRequest.Write
 }
 var file_api_kv_proto_depIdxs = []int32{
 	2,  // 0: waybill.v1.GetResponse.row:type_name -> waybill.v1.KeyValue
 	3,  // 1: waybill.v1.ScanRequest.span:type_name -> waybill.v1.KeySpan
 	2,  // 2: waybill.v1.ScanResponse.rows:type_name -> waybill.v1.KeyValue
-	14, // 3: waybill.v1.TxnRequest.conditions:type_name -> waybill.v1.TxnRequest.Condition
-	15, // 4: waybill.v1.TxnRequest.writes:type_name -> waybill.v1.TxnRequest.Write
-	3,  // 5: waybill.v1.TxnRequest.read_spans:type_name -> waybill.v1.KeySpan
-	2,  // 6: waybill.v1.TxnResponse.gets:type_name -> waybill.v1.KeyValue
-	2,  // 7: waybill.v1.TxnResponse.counters:type_name -> waybill.v1.KeyValue
-	1,  // 8: waybill.v1.TxnStatusResponse.state:type_name -> waybill.v1.TxnStatusResponse.State
-	0,  // 9: waybill.v1.TxnRequest.Write.kind:type_name -> waybill.v1.TxnRequest.Write.Kind
-	4,  // 10: waybill.v1.KV.Get:input_type -> waybill.v1.GetRequest
-	6,  // 11: waybill.v1.KV.Scan:input_type -> waybill.v1.ScanRequest
-	8,  // 12: waybill.v1.KV.Txn:input_type -> waybill.v1.TxnRequest
-	10, // 13: waybill.v1.KV.TxnStatus:input_type -> waybill.v1.TxnStatusRequest
-	12, // 14: waybill.v1.KV.Now:input_type -> waybill.v1.NowRequest
-	5,  // 15: waybill.v1.KV.Get:output_type -> waybill.v1.GetResponse
-	7,  // 16: waybill.v1.KV.Scan:output_type -> waybill.v1.ScanResponse
-	9,  // 17: waybill.v1.KV.Txn:output_type -> waybill.v1.TxnResponse
-	11, // 18: waybill.v1.KV.TxnStatus:output_type -> waybill.v1.TxnStatusResponse
-	13, // 19: waybill.v1.KV.Now:output_type -> waybill.v1.NowResponse
-	15, // [15:20] is the sub-list for method output_type
-	10, // [10:15] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 3: waybill.v1.ChangesRequest.span:type_name -> waybill.v1.KeySpan
+	10, // 4: waybill.v1.ChangesResponse.versions:type_name -> waybill.v1.Version
+	17, // 5: waybill.v1.TxnRequest.conditions:type_name -> waybill.v1.TxnRequest.Condition
+	18, // 6: waybill.v1.TxnRequest.writes:type_name -> waybill.v1.TxnRequest.Write
+	3,  // 7: waybill.v1.TxnRequest.read_spans:type_name -> waybill.v1.KeySpan
+	2,  // 8: waybill.v1.TxnResponse.gets:type_name -> waybill.v1.KeyValue
+	2,  // 9: waybill.v1.TxnResponse.counters:type_name -> waybill.v1.KeyValue
+	1,  // 10: waybill.v1.TxnStatusResponse.state:type_name -> waybill.v1.TxnStatusResponse.State
+	0,  // 11: waybill.v1.TxnRequest.Write.kind:type_name -> waybill.v1.TxnRequest.Write.Kind
+	4,  // 12: waybill.v1.KV.Get:input_type -> waybill.v1.GetRequest
+	6,  // 13: waybill.v1.KV.Scan:input_type -> waybill.v1.ScanRequest
+	8,  // 14: waybill.v1.KV.Changes:input_type -> waybill.v1.ChangesRequest
+	11, // 15: waybill.v1.KV.Txn:input_type -> waybill.v1.TxnRequest
+	13, // 16: waybill.v1.KV.TxnStatus:input_type -> waybill.v1.TxnStatusRequest
+	15, // 17: waybill.v1.KV.Now:input_type -> waybill.v1.NowRequest
+	5,  // 18: waybill.v1.KV.Get:output_type -> waybill.v1.GetResponse
+	7,  // 19: waybill.v1.KV.Scan:output_type -> waybill.v1.ScanResponse
+	9,  // 20: waybill.v1.KV.Changes:output_type -> waybill.v1.ChangesResponse
+	12, // 21: waybill.v1.KV.Txn:output_type -> waybill.v1.TxnResponse
+	14, // 22: waybill.v1.KV.TxnStatus:output_type -> waybill.v1.TxnStatusResponse
+	16, // 23: waybill.v1.KV.Now:output_type -> waybill.v1.NowResponse
+	18, // [18:24] is the sub-list for method output_type
+	12, // [12:18] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_kv_proto_init() }
@@ -1120,7 +1344,7 @@ func file_api_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_kv_proto_rawDesc), len(file_api_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

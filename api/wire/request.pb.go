@@ -799,7 +799,9 @@ type Row struct {
 	Value     []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	Timestamp uint64                 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The key was deleted at timestamp or, if that is zero, never written.
-	Deleted       bool `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Deleted bool `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// History: the import that wrote the version, if one did.
+	Import        uint64 `protobuf:"fixed64,10,opt,name=import,proto3" json:"import,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +862,13 @@ func (x *Row) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
+}
+
+func (x *Row) GetImport() uint64 {
+	if x != nil {
+		return x.Import
+	}
+	return 0
 }
 
 // Get reads one key. Response.rows leaves the key out.
@@ -2036,6 +2045,8 @@ type Export struct {
 	// Zero means the default.
 	MaxBytes   uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	MaxScanned uint32 `protobuf:"varint,6,opt,name=max_scanned,json=maxScanned,proto3" json:"max_scanned,omitempty"`
+	// The holder introduces nothing by itself. Clients may send such an export.
+	ChangesOnly bool `protobuf:"varint,20,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
 	// The page is for a link that the range must have witnessed.
 	Witnessed     bool `protobuf:"varint,15,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2112,6 +2123,13 @@ func (x *Export) GetMaxScanned() uint32 {
 		return x.MaxScanned
 	}
 	return 0
+}
+
+func (x *Export) GetChangesOnly() bool {
+	if x != nil {
+		return x.ChangesOnly
+	}
+	return false
 }
 
 func (x *Export) GetWitnessed() bool {
@@ -2744,12 +2762,14 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05bound\x18\x11 \x01(\fR\x05bound\x12\x1c\n" +
 	"\tcontended\x18\x1f \x01(\bR\tcontended\x12\x14\n" +
 	"\x05early\x18# \x01(\bR\x05early\x12\x17\n" +
-	"\ahot_key\x18$ \x01(\fR\x06hotKey\"e\n" +
+	"\ahot_key\x18$ \x01(\fR\x06hotKey\"}\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xac\x01\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x16\n" +
+	"\x06import\x18\n" +
+	" \x01(\x06R\x06import\"\xac\x01\n" +
 	"\x03Get\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0funcertain_until\x18\x02 \x01(\x06R\x0euncertainUntil\x12\x1d\n" +
@@ -2837,7 +2857,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12\x10\n" +
 	"\x03bar\x18\x02 \x01(\bR\x03bar\x12/\n" +
 	"\aattempt\x18\x03 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12\x14\n" +
-	"\x05began\x18\x04 \x01(\x06R\x05began\"\xc0\x01\n" +
+	"\x05began\x18\x04 \x01(\x06R\x05began\"\xe3\x01\n" +
 	"\x06Export\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x06R\x03end\x12\x1c\n" +
@@ -2845,7 +2865,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05below\x18\x04 \x01(\x06R\x05below\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12\x1f\n" +
 	"\vmax_scanned\x18\x06 \x01(\rR\n" +
-	"maxScanned\x12\x1c\n" +
+	"maxScanned\x12!\n" +
+	"\fchanges_only\x18\x14 \x01(\bR\vchangesOnly\x12\x1c\n" +
 	"\twitnessed\x18\x0f \x01(\bR\twitnessed\"[\n" +
 	"\aWitness\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x06R\x03end\x12\x16\n" +
