@@ -104,10 +104,12 @@ func (x *TrafficResponse) GetPeriods() []*TrafficPeriod {
 
 // TrafficPeriod counts one period's requests by how long they took, in the buckets of package monitor.
 type TrafficPeriod struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LengthMs      uint32                 `protobuf:"varint,1,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
-	Reads         []uint64               `protobuf:"varint,2,rep,packed,name=reads,proto3" json:"reads,omitempty"`
-	Writes        []uint64               `protobuf:"varint,3,rep,packed,name=writes,proto3" json:"writes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	LengthMs uint32                 `protobuf:"varint,1,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
+	Reads    []uint64               `protobuf:"varint,2,rep,packed,name=reads,proto3" json:"reads,omitempty"`
+	Writes   []uint64               `protobuf:"varint,3,rep,packed,name=writes,proto3" json:"writes,omitempty"`
+	// Those answered with an error, such as a conflict or a failed condition. They are in neither of the others.
+	Refused       []uint64 `protobuf:"varint,4,rep,packed,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *TrafficPeriod) GetReads() []uint64 {
 func (x *TrafficPeriod) GetWrites() []uint64 {
 	if x != nil {
 		return x.Writes
+	}
+	return nil
+}
+
+func (x *TrafficPeriod) GetRefused() []uint64 {
+	if x != nil {
+		return x.Refused
 	}
 	return nil
 }
@@ -216,8 +225,10 @@ func (x *LeasesRequest) GetEnd() []byte {
 }
 
 type LeasesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ranges        []*RangeLoad           `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ranges []*RangeLoad           `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// By range, the requests a second that the callee served lately under leases that it no longer holds.
+	FormerLoads   map[uint64]float32 `protobuf:"bytes,2,rep,name=former_loads,json=formerLoads,proto3" json:"former_loads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +266,13 @@ func (*LeasesResponse) Descriptor() ([]byte, []int) {
 func (x *LeasesResponse) GetRanges() []*RangeLoad {
 	if x != nil {
 		return x.Ranges
+	}
+	return nil
+}
+
+func (x *LeasesResponse) GetFormerLoads() map[uint64]float32 {
+	if x != nil {
+		return x.FormerLoads
 	}
 	return nil
 }
@@ -368,16 +386,21 @@ const file_api_wire_monitor_proto_rawDesc = "" +
 	"\x16api/wire/monitor.proto\x12\fwaybill.wire\"\x10\n" +
 	"\x0eTrafficRequest\"H\n" +
 	"\x0fTrafficResponse\x125\n" +
-	"\aperiods\x18\x01 \x03(\v2\x1b.waybill.wire.TrafficPeriodR\aperiods\"Z\n" +
+	"\aperiods\x18\x01 \x03(\v2\x1b.waybill.wire.TrafficPeriodR\aperiods\"t\n" +
 	"\rTrafficPeriod\x12\x1b\n" +
 	"\tlength_ms\x18\x01 \x01(\rR\blengthMs\x12\x14\n" +
 	"\x05reads\x18\x02 \x03(\x04R\x05reads\x12\x16\n" +
-	"\x06writes\x18\x03 \x03(\x04R\x06writes\"7\n" +
+	"\x06writes\x18\x03 \x03(\x04R\x06writes\x12\x18\n" +
+	"\arefused\x18\x04 \x03(\x04R\arefused\"7\n" +
 	"\rLeasesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"A\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xd3\x01\n" +
 	"\x0eLeasesResponse\x12/\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x17.waybill.wire.RangeLoadR\x06ranges\"\xd3\x01\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x17.waybill.wire.RangeLoadR\x06ranges\x12P\n" +
+	"\fformer_loads\x18\x02 \x03(\v2-.waybill.wire.LeasesResponse.FormerLoadsEntryR\vformerLoads\x1a>\n" +
+	"\x10FormerLoadsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"\xd3\x01\n" +
 	"\tRangeLoad\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -405,7 +428,7 @@ func file_api_wire_monitor_proto_rawDescGZIP() []byte {
 	return file_api_wire_monitor_proto_rawDescData
 }
 
-var file_api_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_wire_monitor_proto_goTypes = []any{
 	(*TrafficRequest)(nil),  // 0: waybill.wire.TrafficRequest
 	(*TrafficResponse)(nil), // 1: waybill.wire.TrafficResponse
@@ -413,19 +436,21 @@ var file_api_wire_monitor_proto_goTypes = []any{
 	(*LeasesRequest)(nil),   // 3: waybill.wire.LeasesRequest
 	(*LeasesResponse)(nil),  // 4: waybill.wire.LeasesResponse
 	(*RangeLoad)(nil),       // 5: waybill.wire.RangeLoad
+	nil,                     // 6: waybill.wire.LeasesResponse.FormerLoadsEntry
 }
 var file_api_wire_monitor_proto_depIdxs = []int32{
 	2, // 0: waybill.wire.TrafficResponse.periods:type_name -> waybill.wire.TrafficPeriod
 	5, // 1: waybill.wire.LeasesResponse.ranges:type_name -> waybill.wire.RangeLoad
-	0, // 2: waybill.wire.Monitor.Traffic:input_type -> waybill.wire.TrafficRequest
-	3, // 3: waybill.wire.Monitor.Leases:input_type -> waybill.wire.LeasesRequest
-	1, // 4: waybill.wire.Monitor.Traffic:output_type -> waybill.wire.TrafficResponse
-	4, // 5: waybill.wire.Monitor.Leases:output_type -> waybill.wire.LeasesResponse
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 2: waybill.wire.LeasesResponse.former_loads:type_name -> waybill.wire.LeasesResponse.FormerLoadsEntry
+	0, // 3: waybill.wire.Monitor.Traffic:input_type -> waybill.wire.TrafficRequest
+	3, // 4: waybill.wire.Monitor.Leases:input_type -> waybill.wire.LeasesRequest
+	1, // 5: waybill.wire.Monitor.Traffic:output_type -> waybill.wire.TrafficResponse
+	4, // 6: waybill.wire.Monitor.Leases:output_type -> waybill.wire.LeasesResponse
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_monitor_proto_init() }
@@ -439,7 +464,7 @@ func file_api_wire_monitor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_monitor_proto_rawDesc), len(file_api_wire_monitor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -121,7 +121,7 @@ func (b *tab) awaitText(text string) {
 // click presses the mouse on the middle of an element, so it misses one that is hidden or covered.
 func (b *tab) click(selector string) {
 	b.t.Helper()
-	box := b.await(fmt.Sprintf(`document.querySelector(%q).getBoundingClientRect().toJSON()`, selector)).(object)
+	box := b.await(fmt.Sprintf(`(e => (e.scrollIntoView({block: "nearest"}), e.getBoundingClientRect().toJSON()))(document.querySelector(%q))`, selector)).(object)
 	x, y := box["x"].(float64)+box["width"].(float64)/2, box["y"].(float64)+box["height"].(float64)/2
 	for _, event := range []string{"mousePressed", "mouseReleased"} {
 		b.must("Input.dispatchMouseEvent", object{"type": event, "x": x, "y": y, "button": "left", "clickCount": 1})

@@ -7,6 +7,7 @@ import (
 	"net"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,13 +52,22 @@ func TestAnOperatorLooksAround(t *testing.T) {
 
 	b.click(`nav a[href="/backups"]`)
 	b.awaitText("Restorable to any moment")
-	for _, class := range []string{"window", "full", "link", "introduced", "committed", "cancelled", "held"} {
+	for _, class := range []string{"window", "full", "link", "introduced", "committed", "commit", "aborted", "undecided"} {
 		b.await(fmt.Sprintf(`document.querySelector(".timeline .%s").getBoundingClientRect().width > 1`, class))
 	}
+	// The later import that is still undecided does not cover the aborted one.
+	b.await(`(m => (r => document.elementFromPoint(r.x + r.width/2, r.y + r.height/2) == m)(m.getBoundingClientRect()))(document.querySelector(".timeline .aborted"))`)
+	b.await(`document.querySelector(".schedules").innerText.includes("7d")`)
 	b.click("summary")
 	b.awaitText("Introduces")
 	b.click(`nav a[href="/jobs"]`)
 	b.awaitText("awaits commit or abort")
+	b.awaitText("dry run")
+	b.click(`a[rel="next"]`)
+	b.awaitText("Newest")
+	b.awaitText("cancelled")
+	b.click(`nav a[href="/imports"]`)
+	b.await(`[...document.querySelectorAll("td b")].map(b => b.innerText).sort().join() == "aborted,committed,undecided"`)
 
 	// The overview fits a phone, and notices by itself that a node has gone.
 	b.must("Emulation.setDeviceMetricsOverride", object{"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": false})
@@ -69,7 +79,8 @@ func TestAnOperatorLooksAround(t *testing.T) {
 	require.Empty(t, b.complaints)
 }
 
-// fill makes more ranges than the map has columns, and a chain with an import of each outcome.
+// fill makes more ranges than the map has columns, a scheduled chain with an import of each outcome,
+// and more jobs than fit a page.
 func fill(t *testing.T, c *servertest.Cluster) {
 	ctx := t.Context()
 	db, err := waybill.Open(ctx, c.Endpoints())
@@ -93,5 +104,12 @@ func fill(t *testing.T, c *servertest.Cluster) {
 	require.NoError(t, err)
 	require.NoError(t, db.AbortImport(ctx, held[1]))
 	_, err = db.Backup(ctx, chainURL, waybill.BackupOptions{})
+	require.NoError(t, err)
+	for range 100 {
+		row := func(yield func(waybill.Row, error) bool) { yield(waybill.Row{Key: []byte("trial")}, nil) }
+		_, err := db.ImportRows(ctx, row, waybill.ImportOptions{DryRun: true})
+		require.NoError(t, err)
+	}
+	_, err = db.SetSchedule(ctx, waybill.Schedule{URL: chainURL, Every: time.Hour, FullEvery: 7 * 24 * time.Hour})
 	require.NoError(t, err)
 }

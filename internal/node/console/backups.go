@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -8,18 +9,18 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 )
 
-const (
-	// drawnChains is how many of a URL's newest chains get a timeline.
-	drawnChains = 8
-	// searchedJobs is how far back a timeline looks for imports that left no row in a link.
-	searchedJobs = 2000
-)
+// drawnChains is how many of a URL's newest chains get a timeline.
+const drawnChains = 8
 
 type backupList struct {
-	Err     error
-	Backups []backup
+	Err       error
+	Schedules []*api.BackupSchedule
+	Backups   []backup
+	// Unsearched is the ID below which the timelines have not looked for imports, if that may have missed some.
+	Unsearched uint64
 }
 
 type backup struct {
@@ -38,22 +39,36 @@ func (c *Console) backups(r *http.Request) any {
 	if err != nil {
 		return backupList{Err: err}
 	}
-	jobs, err := c.cfg.Recent(ctx, searchedJobs)
-	page := backupList{Err: err, Backups: make([]backup, len(urls))}
+	page := backupList{Backups: make([]backup, len(urls))}
 	var wg sync.WaitGroup
 	for i, url := range urls {
-		wg.Go(func() { page.Backups[i] = c.backup(r.Context(), url, jobs) })
+		wg.Go(func() { page.Backups[i] = backup{URL: url, Catalog: c.catalogs.get(r.Context(), url)} })
 	}
+	page.Schedules, page.Err = c.cfg.Schedules(ctx)
 	wg.Wait()
+	since := c.cfg.Now()
+	for _, b := range page.Backups {
+		for _, ch := range b.drawn() {
+			if len(ch.Links) > 0 {
+				since = min(since, ch.Links[0].Start)
+			}
+		}
+	}
+	imports := c.findJobs(r.Context(), 0, since, searchedJobs, jobRow.loadsRows)
+	page.Err, page.Unsearched = cmp.Or(page.Err, imports.Err), imports.Next
+	for i := range page.Backups {
+		page.Backups[i].draw(imports.Jobs, c.cfg.Now())
+	}
 	return page
 }
 
-func (c *Console) backup(ctx context.Context, url string, jobs []*api.Job) backup {
-	b := backup{URL: url, Catalog: c.catalogs.get(ctx, url)}
-	catalog := b.Catalog.Value
-	b.Windows, b.Older = catalog.Windows(nil), max(len(catalog)-drawnChains, 0)
-	for _, ch := range slices.Backward(catalog[b.Older:]) {
-		b.Chains = append(b.Chains, newTimeline(ch, jobs, c.cfg.Now(), len(b.Chains) == 0))
+func (b *backup) drawn() chain.Catalog {
+	return b.Catalog.Value[max(len(b.Catalog.Value)-drawnChains, 0):]
+}
+
+func (b *backup) draw(imports []jobRow, now hlc.Timestamp) {
+	b.Windows, b.Older = b.Catalog.Value.Windows(nil), len(b.Catalog.Value)-len(b.drawn())
+	for _, ch := range slices.Backward(b.drawn()) {
+		b.Chains = append(b.Chains, newTimeline(ch, imports, now, len(b.Chains) == 0))
 	}
-	return b
 }

@@ -1,6 +1,6 @@
 // Package console serves the pages that show a cluster to its operators.
 //
-// The pages only read, and take nothing from a request but a span of keys. They are rendered here, with
+// The pages only read, and take nothing from a request but a span of keys or a job's ID. They are rendered here, with
 // inline SVG, and hold no script, so their policy forbids scripts and outside assets altogether. Each
 // page shows what it could learn when parts of the cluster do not answer.
 package console
@@ -10,6 +10,7 @@ import (
 	"context"
 	"embed"
 	"html/template"
+	"iter"
 	"net/http"
 	"time"
 
@@ -39,9 +40,9 @@ type Config struct {
 	// Traffic and Leases also return the nodes that did not answer.
 	Traffic func(context.Context) ([]monitor.Moment, []uint32)
 	Leases  func(context.Context, span.Span) ([]*wire.RangeLoad, []uint32)
-	// Unfinished returns the jobs that are running or held, and Recent the newest of all, newest first.
+	// Unfinished returns the jobs that are running or held, and Older up to limit jobs below an ID, newest first.
 	Unfinished func(context.Context) ([]*api.Job, error)
-	Recent     func(ctx context.Context, limit int) ([]*api.Job, error)
+	Older      func(ctx context.Context, before uint64, limit int) iter.Seq2[*wire.JobRecord, error]
 	// Backups returns the URLs that the cluster backs up to. Catalog is called with no others.
 	Backups   func(context.Context) ([]string, error)
 	Schedules func(context.Context) ([]*api.BackupSchedule, error)
@@ -67,6 +68,7 @@ func New(cfg Config) *Console {
 	mux.Handle("GET /{$}", c.page("Overview", "overview.html", true, c.overview))
 	mux.Handle("GET /ranges", c.page("Ranges", "ranges.html", false, c.ranges))
 	mux.Handle("GET /jobs", c.page("Jobs", "jobs.html", true, c.jobs))
+	mux.Handle("GET /imports", c.page("Imports", "imports.html", false, c.imports))
 	mux.Handle("GET /backups", c.page("Backups", "backups.html", false, c.backups))
 	for _, asset := range []string{"style.css", "icon.svg"} {
 		mux.HandleFunc("GET /"+asset, func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, files, "pages/"+asset) })
@@ -105,7 +107,7 @@ func (c *Console) page(title, file string, live bool, build func(*http.Request) 
 		if err == nil {
 			err = t.Execute(&out, frame{
 				Title: title, Cluster: c.cfg.Cluster, Node: c.cfg.Node, Now: c.cfg.Now(),
-				Live: live, Paused: r.URL.Query().Has("paused"), Page: build(r),
+				Live: live && beforeOf(r) == 0, Paused: r.URL.Query().Has("paused"), Page: build(r),
 			})
 		}
 		if err != nil {

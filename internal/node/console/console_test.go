@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"html"
+	"iter"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
@@ -38,8 +39,11 @@ func broken() Config {
 		Status:     func(context.Context) (*api.StatusResponse, error) { return nil, away },
 		Traffic:    func(context.Context) ([]monitor.Moment, []uint32) { return nil, []uint32{2, 3} },
 		Unfinished: func(context.Context) ([]*api.Job, error) { return nil, away },
-		Recent:     func(context.Context, int) ([]*api.Job, error) { return nil, away },
-		Backups:    func(context.Context) ([]string, error) { return nil, away },
+		Schedules:  func(context.Context) ([]*api.BackupSchedule, error) { return nil, away },
+		Older: func(context.Context, uint64, int) iter.Seq2[*wire.JobRecord, error] {
+			return func(yield func(*wire.JobRecord, error) bool) { yield(nil, away) }
+		},
+		Backups: func(context.Context) ([]string, error) { return nil, away },
 		Leases: func(_ context.Context, s span.Span) ([]*wire.RangeLoad, []uint32) {
 			return []*wire.RangeLoad{{Start: s.Start, End: s.End}}, []uint32{2, 3}
 		},
@@ -61,7 +65,7 @@ func open(t *testing.T, cfg Config) func(path string) string {
 
 func TestPagesSayWhatCannotBeRead(t *testing.T) {
 	get := open(t, broken())
-	for _, path := range []string{"/", "/jobs", "/backups"} {
+	for _, path := range []string{"/", "/jobs", "/imports", "/backups"} {
 		require.Contains(t, get(path), "no majority")
 	}
 	require.Contains(t, get("/"), "No answer from node 2, 3")
@@ -161,23 +165,31 @@ func TestTimeline(t *testing.T) {
 		{Manifest: &chainpb.Manifest{Link: 1, Start: 2 * hour, End: 5 * hour, Scope: all, Introduced: all}},
 		{Manifest: &chainpb.Manifest{Link: 2, Start: 5 * hour, End: 8 * hour, Scope: all, Ledger: chain.Ledger{{Import: 1}, {Import: 2, Committed: 7 * hour}}}},
 	}}
-	jobs := []*api.Job{
-		{Id: 4, Kind: "backup", Created: 8 * hour},
-		{Id: 3, Kind: "import", State: api.Job_HELD, Created: 9 * hour},
-		{Id: 1, Kind: "import", State: api.Job_CANCELLED, Created: 3 * hour, Finished: 4 * hour},
-	}
+	cfg := broken()
+	cfg.Older = older([]*wire.JobRecord{
+		{Job: &api.Job{Id: 8, Kind: "restore", State: api.Job_SUCCEEDED, Created: 8 * hour, Finished: 9 * hour}, Spec: encoded(&api.StartRestoreRequest{DryRun: true})},
+		{Job: &api.Job{Id: 7, Kind: "import", State: api.Job_FAILED, Created: 8 * hour, Finished: 9 * hour}, Spec: encoded(&api.ImportSpec{DryRun: true})},
+		{Job: &api.Job{Id: 6, Kind: "compaction", Created: 8 * hour}},
+		{Job: &api.Job{Id: 4, Kind: "backup", Created: 8 * hour}},
+		{Job: &api.Job{Id: 3, Kind: "import", State: api.Job_HELD, Created: 9 * hour}},
+		{Job: &api.Job{Id: 2, Kind: "import", State: api.Job_SUCCEEDED, Created: 3 * hour, Finished: 7 * hour}},
+		{Job: &api.Job{Id: 1, Kind: "import", State: api.Job_CANCELLED, Created: 3 * hour, Finished: 4 * hour}},
+	})
+	jobs := (&Console{cfg: cfg}).findJobs(t.Context(), 0, 0, listedJobs, jobRow.loadsRows).Jobs
 	var got []string
 	for _, row := range newTimeline(ch, jobs, 10*hour, true).Rows {
 		for _, m := range row.Marks {
+			if m.Class == "aborted" {
+				require.Len(t, row.Marks, 1, "nothing may be drawn over it")
+			}
 			got = append(got, fmt.Sprintf("%s %.0f+%.0f", m.Class, (m.X-axisLeft+markerWidth)/100, m.Width/100))
 		}
 	}
 	require.Equal(t, []string{
 		"partial 0+2", "window 2+6", "uncovered 8+2", "full 0+2", "link 2+3", "link 5+3",
-		"introduced 0+0", "introduced 2+0", "cancelled 3+1", "held 9+1", "committed 7+0",
+		"introduced 0+0", "introduced 2+0", "committed 3+4", "commit 7+0", "aborted 3+1", "undecided 9+1",
 	}, got)
 
-	cfg := broken()
 	cfg.Backups = func(context.Context) ([]string, error) { return []string{"s3://b/p"}, nil }
 	cfg.Catalog = func(context.Context, string) (chain.Catalog, error) {
 		return chain.Catalog{ch, {Number: 2, Damage: errors.New("link 0 is missing")}}, nil
@@ -187,14 +199,28 @@ func TestTimeline(t *testing.T) {
 	require.Contains(t, get("/backups"), "from <b>1970-01-01T02:00:00.000000000Z</b> to <b>1970-01-01T08:00:00.000000000Z</b>")
 }
 
-func TestJobsShowProgress(t *testing.T) {
-	running := &api.Job{Id: 7, Kind: "import", Progress: &api.Progress{Phase: "ingesting", Done: 1000, Total: 4000, Unit: "rows"}}
-	failed := &api.Job{Id: 8, State: api.Job_FAILED, Error: &api.Error{Message: "<b>line 3</b>"}}
+func TestManyLinksMakeASmallPage(t *testing.T) {
+	var ch chain.Chain
+	all, step := chainpb.Spans(span.Set{keys.Users}), hlc.Timestamp(10*time.Second)
+	for i := range hlc.Timestamp(60_000) {
+		ch.Links = append(ch.Links, chain.Link{Manifest: &chainpb.Manifest{Link: uint32(i), Start: i * step, End: (i + 1) * step, Scope: all}})
+	}
+	drawn := newTimeline(ch, nil, 0, false)
+	marks := drawn.links()
+	require.Less(t, len(marks), 300)
+	require.Contains(t, marks[len(marks)-1].Title, "to 59999,")
+}
+
+func TestSchedulesShowTheirLastError(t *testing.T) {
 	cfg := broken()
-	cfg.Unfinished = func(context.Context) ([]*api.Job, error) { return []*api.Job{running}, nil }
-	cfg.Recent = func(context.Context, int) ([]*api.Job, error) { return []*api.Job{failed, running}, nil }
-	page := open(t, cfg)("/jobs")
-	require.Equal(t, 1, strings.Count(page, `value="25"`))
-	require.Contains(t, page, "1,000 of 4,000 rows")
-	require.Contains(t, page, "&lt;b&gt;line 3")
+	cfg.Older = older(nil)
+	cfg.Backups = func(context.Context) ([]string, error) { return nil, nil }
+	cfg.Schedules = func(context.Context) ([]*api.BackupSchedule, error) {
+		return []*api.BackupSchedule{
+			{Url: "s3://b/good", Every: int64(10 * time.Second), FullEvery: int64(168 * time.Hour), Keep: int64(time.Hour), Covered: hour},
+			{Url: "s3://b/never", Span: &api.BackupSpan{From: []byte("a")}, Failure: &api.Error{Message: "no <room>"}},
+			{Url: "s3://b/late", Overdue: true, Covered: hour},
+		}, nil
+	}
+	require.Regexp(t, `(?s)b/good.*on time.*<td>10s<td>7d<td>1h\s.*b/never.*a&#34; to end.*failing.*no &lt;room&gt;.*b/late.*overdue`, open(t, cfg)("/backups"))
 }

@@ -25,7 +25,7 @@ const (
 func formats() template.FuncMap {
 	return template.FuncMap{
 		"bytes": humanize.IBytes, "time": hlc.Format, "second": showSecond, "rate": showRate, "load": func(l float32) string { return showRate(float64(l)) },
-		"latency": showLatency, "age": showAge,
+		"latency": showLatency, "age": showAge, "every": showInterval, "keys": showKeys,
 		"from": showFrom, "to": showTo, "spans": showSpans, "nodes": showNodes, "count": showCount,
 		"percent": func(part, whole uint64) uint64 { return min(100*part/max(whole, 1), 100) },
 		"px":      func(x float64) string { return strconv.FormatFloat(x, 'f', 1, 64) },
@@ -45,6 +45,15 @@ func showAge(d time.Duration) string {
 		return fmt.Sprintf("%.1fs", max(d, 0).Seconds())
 	}
 	return d.Round(time.Second).String()
+}
+
+// showInterval gives nanoseconds as they would be typed.
+func showInterval(nanos int64) string {
+	const day = 24 * time.Hour
+	if d := time.Duration(nanos); d >= day && d%day == 0 {
+		return fmt.Sprintf("%dd", d/day)
+	}
+	return strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(time.Duration(nanos).String())
 }
 
 func showRate(perSecond float64) string {
@@ -82,6 +91,11 @@ func showKey(key []byte) string {
 func showFrom(key []byte) string { return showBound(key, "start") }
 
 func showTo(key []byte) string { return showBound(key, "end") }
+
+// showKeys gives a span of bare keys.
+func showKeys(from, to []byte) string {
+	return showFrom(keys.User(from)) + " to " + showTo(keys.User(to))
+}
 
 func showBound(key []byte, unbounded string) string {
 	if len(keys.Bare(key)) == 0 {

@@ -13,10 +13,10 @@ import (
 const headlinePeriods = 5
 
 type overview struct {
-	Status        result[*api.StatusResponse]
-	Silent        []uint32
-	Reads, Writes monitor.Flow
-	Charts        []chart
+	Status                 result[*api.StatusResponse]
+	Silent                 []uint32
+	Reads, Writes, Refused monitor.Flow
+	Charts                 []chart
 }
 
 func (c *Console) overview(r *http.Request) any {
@@ -25,13 +25,14 @@ func (c *Console) overview(r *http.Request) any {
 	wg.Go(func() { page.Status = c.status.get(r.Context(), "") })
 	moments, silent := c.cfg.Traffic(r.Context())
 	wg.Wait()
-	var reads, writes flows
+	var reads, writes, refused flows
 	for _, m := range moments {
-		reads, writes = append(reads, m.Reads), append(writes, m.Writes)
+		reads, writes, refused = append(reads, m.Reads), append(writes, m.Writes), append(refused, m.Refused)
 	}
-	page.Silent, page.Reads, page.Writes = silent, reads.headline(), writes.headline()
+	page.Silent, page.Reads, page.Writes, page.Refused = silent, reads.headline(), writes.headline(), refused.headline()
 	page.Charts = []chart{
 		newChart("Requests a second", linear, showRate,
+			series{Name: "refused", Class: "refused", values: refused.rates()},
 			series{Name: "reads", Class: "read", values: reads.rates()},
 			series{Name: "commits", Class: "write", values: writes.rates()}),
 		newChart("Latency at the leaseholder, ms", logarithmic, showMillis,

@@ -7,7 +7,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
@@ -43,7 +42,7 @@ type mark struct {
 }
 
 // newTimeline draws the newest chain up to now, to show what no backup holds yet.
-func newTimeline(ch chain.Chain, jobs []*api.Job, now hlc.Timestamp, newest bool) timeline {
+func newTimeline(ch chain.Chain, imports []jobRow, now hlc.Timestamp, newest bool) timeline {
 	t := timeline{Chain: ch}
 	if len(ch.Links) == 0 {
 		return t
@@ -57,7 +56,10 @@ func newTimeline(ch chain.Chain, jobs []*api.Job, now hlc.Timestamp, newest bool
 		}
 	}
 	t.Rows = []timelineRow{
-		{"Restorable", 0, t.windows()}, {"Links", 26, t.links()}, {"Introduced", 52, t.introductions()}, {"Imports", 78, t.imports(jobs, now)},
+		{"Restorable", 0, t.windows()}, {"Links", 26, t.links()}, {"Introduced", 52, t.introductions()},
+		// Each outcome has its own row, since a period can cover any other.
+		{"Committed", 78, append(t.imports(imports, "committed", now), t.commits()...)},
+		{"Aborted", 104, t.imports(imports, "aborted", now)}, {"Undecided", 130, t.imports(imports, "undecided", now)},
 	}
 	layout := time.TimeOnly
 	if time.Duration(t.end-t.start) > 12*time.Hour {
@@ -95,16 +97,24 @@ func (t *timeline) windows() (marks []mark) {
 	return marks
 }
 
+// links draws a run of incremental links as one while that is too narrow to see.
 func (t *timeline) links() (marks []mark) {
-	for _, l := range t.Links {
-		class := "link"
-		if l.Link == 0 || l.IsBase() {
+	for i := 0; i < len(t.Links); i++ {
+		first, class := t.Links[i], "link"
+		if isFull(first) {
 			class = "full"
 		}
-		marks = append(marks, t.period(l.Start, l.End, class, fmt.Sprintf("Link %d, %s", l.Link, humanize.IBytes(l.Bytes))))
+		name, size := fmt.Sprint("Link ", first.Link), first.Bytes
+		for !isFull(first) && i+1 < len(t.Links) && !isFull(t.Links[i+1]) && t.x(t.Links[i+1].End)-t.x(first.Start) < minMark {
+			i++
+			name, size = fmt.Sprintf("Links %d to %d", first.Link, t.Links[i].Link), size+t.Links[i].Bytes
+		}
+		marks = append(marks, t.period(first.Start, t.Links[i].End, class, name+", "+humanize.IBytes(size)))
 	}
 	return marks
 }
+
+func isFull(l chain.Link) bool { return l.Link == 0 || l.IsBase() }
 
 func (t *timeline) introductions() (marks []mark) {
 	for _, l := range t.Links {
@@ -115,17 +125,21 @@ func (t *timeline) introductions() (marks []mark) {
 	return marks
 }
 
-// imports shows how long each import or restore ran, from its job, and when its rows appeared, from
-// the chain's own ledger.
-func (t *timeline) imports(jobs []*api.Job, now hlc.Timestamp) (marks []mark) {
-	for _, j := range slices.Backward(jobs) {
-		if end := endOf(j, now); j.Kind != "backup" && j.Created <= t.end && end >= t.start {
-			marks = append(marks, t.period(j.Created, end, j.State.Name(), fmt.Sprintf("The %s %d (%s)", j.Kind, j.Id, j.State.Name())))
+// imports shows how long each import or restore with an outcome ran, from its job.
+func (t *timeline) imports(imports []jobRow, outcome string, now hlc.Timestamp) (marks []mark) {
+	for _, j := range slices.Backward(imports) {
+		if end := j.end(now); j.Outcome() == outcome && j.Created <= t.end && end >= t.start {
+			marks = append(marks, t.period(j.Created, end, outcome, fmt.Sprintf("The %s %d (%s)", j.Kind, j.Id, outcome)))
 		}
 	}
-	for _, outcome := range t.Last().Ledger {
+	return marks
+}
+
+// commits shows when imports' rows appeared, from the chain's own ledger.
+func (t *timeline) commits() (marks []mark) {
+	for _, outcome := range chain.LedgerOf(t.Links) {
 		if t.start < outcome.Committed && outcome.Committed <= t.end {
-			marks = append(marks, t.moment(outcome.Committed, "committed", fmt.Sprintf("Job %d committed", outcome.Import)))
+			marks = append(marks, t.moment(outcome.Committed, "commit", fmt.Sprintf("Job %d committed", outcome.Import)))
 		}
 	}
 	return marks

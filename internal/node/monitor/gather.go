@@ -63,7 +63,7 @@ func (f *Flow) add(h Histogram, lengthMs uint32) {
 }
 
 // Moment is the whole cluster's traffic over one period.
-type Moment struct{ Reads, Writes Flow }
+type Moment struct{ Reads, Writes, Refused Flow }
 
 // ClusterTraffic returns the last periods, newest first, and the nodes that are missing from them.
 func (s *Service) ClusterTraffic(ctx context.Context) (moments []Moment, silent []uint32) {
@@ -75,6 +75,7 @@ func (s *Service) ClusterTraffic(ctx context.Context) (moments []Moment, silent 
 			}
 			moments[age].Reads.add(p.Reads, p.LengthMs)
 			moments[age].Writes.add(p.Writes, p.LengthMs)
+			moments[age].Refused.add(p.Refused, p.LengthMs)
 		}
 	}
 	return moments, silent
@@ -84,10 +85,25 @@ func (s *Service) ClusterTraffic(ctx context.Context) (moments []Moment, silent 
 // Each run of keys that no node claimed is one entry, with no ID and no holder.
 func (s *Service) ClusterLeases(ctx context.Context, within span.Span) (ranges []*wire.RangeLoad, silent []uint32) {
 	answers, silent := gather(ctx, s, &wire.LeasesRequest{Start: within.Start, End: within.End}, s.Leases, wire.MonitorClient.Leases)
+	return tile(claimsOf(answers), within), silent
+}
+
+// claimsOf gives each range the load of all its replicas, since its lease may have just moved.
+func claimsOf(answers []*wire.LeasesResponse) (claims []*wire.RangeLoad) {
+	loads := map[uint64]float32{}
 	for _, answer := range answers {
-		ranges = append(ranges, answer.Ranges...)
+		claims = append(claims, answer.Ranges...)
+		for _, r := range answer.Ranges {
+			loads[r.Id] += r.RequestsPerS
+		}
+		for id, load := range answer.FormerLoads {
+			loads[id] += load
+		}
 	}
-	return tile(ranges, within), silent
+	for _, r := range claims {
+		r.RequestsPerS = loads[r.Id]
+	}
+	return claims
 }
 
 // tile puts claims in order. Nodes answer at different moments, so a range whose lease or bounds were

@@ -56,9 +56,20 @@ type Meter struct {
 	heard atomic.Int64
 }
 
+type buckets [bucketCount]atomic.Uint64
+
+func (b *buckets) read() Histogram {
+	h := make(Histogram, bucketCount)
+	for i := range h {
+		h[i] = b[i].Load()
+	}
+	return h
+}
+
 type tally struct {
-	buckets [bucketCount]atomic.Uint64
-	nanos   atomic.Uint64
+	// A request is in one of these, by whether it was answered with an error.
+	served, refused buckets
+	nanos           atomic.Uint64
 	// failures is indexed by api.Code, with room for codes to come.
 	failures [32]atomic.Uint64
 }
@@ -75,8 +86,8 @@ func (m *Meter) Watch(req *wire.Request, waited time.Duration, done func(*wire.R
 	}
 	t, began := &m.tallies[k], time.Now()
 	return func(resp *wire.Response) {
-		// A redirected request counts where it is served.
-		if !resp.Redirect {
+		// A redirected request counts where it is served, and a commit that is sent again counts once.
+		if !resp.Redirect && !resp.Repeated {
 			t.add(waited+time.Since(began), resp.Error, uint64(skip)+1)
 			m.heard.Store(time.Now().UnixNano())
 		}
@@ -91,22 +102,21 @@ func (m *Meter) CountGets(n int, took time.Duration) {
 }
 
 func (t *tally) add(took time.Duration, failure *api.Error, weight uint64) {
-	t.buckets[bucketOf(took)].Add(weight)
 	t.nanos.Add(weight * uint64(took))
-	if failure != nil {
-		t.failures[int(failure.Code)%len(t.failures)].Add(weight)
+	if failure == nil {
+		t.served[bucketOf(took)].Add(weight)
+		return
 	}
+	t.refused[bucketOf(took)].Add(weight)
+	t.failures[int(failure.Code)%len(t.failures)].Add(weight)
 }
 
 // Idle returns how long ago a client's request was last counted.
 func (m *Meter) Idle() time.Duration { return time.Since(time.Unix(0, m.heard.Load())).Abs() }
 
+// histogram has all requests of a kind, whatever their answer.
 func (m *Meter) histogram(k kind) Histogram {
-	h := make(Histogram, bucketCount)
-	for i := range h {
-		h[i] = m.tallies[k].buckets[i].Load()
-	}
-	return h
+	return m.tallies[k].served.read().Plus(m.tallies[k].refused.read())
 }
 
 // adapt sets the share of a kind that is timed, given its rate.

@@ -19,6 +19,8 @@ const (
 	Period = 2 * time.Second
 	// keptPeriods make ten minutes.
 	keptPeriods = 300
+	// leastLoad is where a former leaseholder's fading average stops being reported.
+	leastLoad = 0.01
 )
 
 // Config is what the service needs from its node.
@@ -27,7 +29,7 @@ type Config struct {
 	Router  *route.Router
 	Members *member.Table
 	Ranges  func() []store.RangeInfo
-	// Usage returns a replica's requests a second, and its size.
+	// Usage returns the requests a second that a replica has served lately, with or without the lease now, and its size.
 	Usage func(store.RangeInfo) (load float64, bytes uint64)
 }
 
@@ -37,11 +39,13 @@ type Service struct {
 	cfg Config
 
 	// read is the meter at the end of the last period. Only Run touches it.
-	read [kinds]Histogram
+	read [kinds]reading
 
 	mu      sync.Mutex
 	periods []*wire.TrafficPeriod // newest first
 }
+
+type reading struct{ served, refused Histogram }
 
 // New returns a node's service.
 func New(cfg Config) *Service { return &Service{cfg: cfg} }
@@ -57,14 +61,17 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 func (s *Service) endPeriod(length time.Duration) {
-	var gained [kinds]Histogram
+	var served [kinds]Histogram
+	var refused Histogram
 	for k := range kinds {
-		now := s.cfg.Meter.histogram(k)
-		gained[k], s.read[k] = now.since(s.read[k]), now
-		s.cfg.Meter.adapt(k, float64(gained[k].Count())/length.Seconds())
+		t, last := &s.cfg.Meter.tallies[k], s.read[k]
+		s.read[k] = reading{t.served.read(), t.refused.read()}
+		failed := s.read[k].refused.since(last.refused)
+		served[k], refused = s.read[k].served.since(last.served), refused.Plus(failed)
+		s.cfg.Meter.adapt(k, float64(served[k].Count()+failed.Count())/length.Seconds())
 	}
 	period := &wire.TrafficPeriod{
-		LengthMs: uint32(length.Milliseconds()), Reads: gained[kindGet].Plus(gained[kindScan]), Writes: gained[kindCommit],
+		LengthMs: uint32(length.Milliseconds()), Reads: served[kindGet].Plus(served[kindScan]), Writes: served[kindCommit], Refused: refused,
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -80,13 +87,19 @@ func (s *Service) Traffic(context.Context, *wire.TrafficRequest) (*wire.TrafficR
 
 // Leases implements wire.Monitor.
 func (s *Service) Leases(_ context.Context, req *wire.LeasesRequest) (*wire.LeasesResponse, error) {
-	resp, within := &wire.LeasesResponse{}, span.Span{Start: req.Start, End: req.End}
+	resp, within := &wire.LeasesResponse{FormerLoads: map[uint64]float32{}}, span.Span{Start: req.Start, End: req.End}
 	for _, r := range s.cfg.Ranges() {
 		d := r.Route.Range
-		if !r.Held || !d.Span().Overlaps(within) {
+		if !d.Span().Overlaps(within) {
 			continue
 		}
 		load, bytes := s.cfg.Usage(r)
+		if !r.Held {
+			if load >= leastLoad {
+				resp.FormerLoads[d.Id] = float32(load)
+			}
+			continue
+		}
 		out := &wire.RangeLoad{
 			Id: d.Id, Start: d.Start, End: d.End, Generation: d.Generation,
 			Holder: wire.NodeOf(s.cfg.Members.Self()), RequestsPerS: float32(load), Bytes: bytes,

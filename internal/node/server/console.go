@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
+	"github.com/tallowmere/waybill/internal/jobs/job"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/node/admin"
 	"github.com/tallowmere/waybill/internal/node/console"
@@ -29,7 +31,10 @@ func (l *life) startConsole(keeper *maintenance.Keeper, backups *backup.Service,
 
 	pages := console.New(console.Config{
 		Cluster: admin.ClusterName(l.identity.Cluster), Node: wire.NodeOf(l.identity.Store), Now: l.db.Router().Time,
-		Traffic: watcher.ClusterTraffic, Leases: watcher.ClusterLeases, Unfinished: l.jobs.Unfinished, Recent: l.jobs.Recent,
+		Traffic: watcher.ClusterTraffic, Leases: watcher.ClusterLeases, Unfinished: l.jobs.Unfinished,
+		Older: func(ctx context.Context, before uint64, limit int) iter.Seq2[*wire.JobRecord, error] {
+			return job.Older(ctx, l.db, before, limit)
+		},
 		Status: func(ctx context.Context) (*api.StatusResponse, error) {
 			return l.admin.Status(ctx, &api.StatusRequest{})
 		},

@@ -6,7 +6,10 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -165,4 +168,36 @@ func TestGRPCHealthAndReflection(t *testing.T) {
 	}
 	require.Contains(t, names, "waybill.v1.KV")
 	require.NotContains(t, names, "waybill.wire.Monitor")
+}
+
+func TestConsoleCountsNoRefusedTransactionAsACommit(t *testing.T) {
+	w := startWatched(t)
+	for range 20 {
+		_, err := w.db.Exec(w.ctx, waybill.NewTxn().IfValue([]byte(key), []byte("other")).Put([]byte(key), nil))
+		require.ErrorIs(t, err, waybill.ErrConditionFailed)
+	}
+	require.Contains(t, w.await("/", `Refused a second</dt><dd>(0\.\d|[1-9])`), "Commits a second</dt><dd>0<")
+}
+
+func TestConsoleShowsTheLoadWhileLeasesMove(t *testing.T) {
+	w := startWatched(t)
+	w.put("v")
+	const perMove = 20
+	shown, began := regexp.MustCompile(`Requests a second</dt><dd>([\d.,]+)`), time.Now()
+	for moves := 1; ; moves++ {
+		_ = w.db.TransferLease(w.ctx, []byte(key), moves%3+1) // It is refused while the target is behind.
+		for range perMove {
+			_, err := w.db.Get(w.ctx, []byte(key))
+			require.NoError(t, err)
+		}
+		time.Sleep(30 * time.Millisecond)
+		_, page := w.fetch(w.address, "/ranges")
+		load, err := strconv.ParseFloat(strings.ReplaceAll(shown.FindStringSubmatch(page)[1], ",", ""), 64)
+		require.NoError(t, err)
+		sent := float64(moves*perMove) / time.Since(began).Seconds()
+		if time.Since(began) > 3*time.Second && load > 0.8*sent && load < 1.2*sent {
+			return
+		}
+		require.Less(t, time.Since(began), 30*time.Second, "the console shows %.0f of %.0f requests a second", load, sent)
+	}
 }

@@ -37,6 +37,8 @@ type usage struct {
 	readings, busy int
 	// writes is the entries a second that the replica applies, averaged likewise.
 	writes float64
+	// served is like load, but does not start afresh when the lease comes or goes.
+	served float64
 	// shaped is when the replica arrived or last split, and quiet when it last had any load to speak of.
 	shaped, quiet time.Time
 	// mergeRest is the time before which no merge is tried again.
@@ -135,6 +137,7 @@ func (m *meter) take(infos []store.RangeInfo, splitLoad float64) (load float64) 
 		} else {
 			u.load, u.readings, u.busy = 0, 0, 0
 		}
+		u.served += (rate - u.served) * min(elapsed.Seconds()/loadTime.Seconds(), 1)
 		if u.Route != nil && u.Applied <= info.Applied {
 			u.writes += (float64(info.Applied-u.Applied)/elapsed.Seconds() - u.writes) * min(elapsed.Seconds()/loadTime.Seconds(), 1)
 		}
