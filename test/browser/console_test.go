@@ -110,6 +110,6 @@ func fill(t *testing.T, c *servertest.Cluster) {
 		_, err := db.ImportRows(ctx, row, waybill.ImportOptions{DryRun: true})
 		require.NoError(t, err)
 	}
-	_, err = db.SetSchedule(ctx, waybill.Schedule{URL: chainURL, Every: time.Hour, FullEvery: 7 * 24 * time.Hour})
+	_, err = db.SetBackupSchedule(ctx, waybill.BackupSchedule{URL: chainURL, Every: time.Hour, FullEvery: 7 * 24 * time.Hour})
 	require.NoError(t, err)
 }
