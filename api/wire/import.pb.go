@@ -260,6 +260,7 @@ func (x *Pile) GetSamples() []*Pile_Sample {
 	return nil
 }
 
+// ReadPileRequest fetches a pile's rows in a span, in no order.
 type ReadPileRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -320,51 +321,6 @@ func (x *ReadPileRequest) GetSpan() *Span {
 	return nil
 }
 
-type PileFrames struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each is some rows, packed by package extsort.
-	Frames        [][]byte `protobuf:"bytes,1,rep,name=frames,proto3" json:"frames,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PileFrames) Reset() {
-	*x = PileFrames{}
-	mi := &file_api_wire_import_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PileFrames) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PileFrames) ProtoMessage() {}
-
-func (x *PileFrames) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_import_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PileFrames.ProtoReflect.Descriptor instead.
-func (*PileFrames) Descriptor() ([]byte, []int) {
-	return file_api_wire_import_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *PileFrames) GetFrames() [][]byte {
-	if x != nil {
-		return x.Frames
-	}
-	return nil
-}
-
 type IngestPartRequest struct {
 	state   protoimpl.MessageState      `protogen:"open.v1"`
 	Job     uint64                      `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -378,7 +334,7 @@ type IngestPartRequest struct {
 
 func (x *IngestPartRequest) Reset() {
 	*x = IngestPartRequest{}
-	mi := &file_api_wire_import_proto_msgTypes[6]
+	mi := &file_api_wire_import_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +346,7 @@ func (x *IngestPartRequest) String() string {
 func (*IngestPartRequest) ProtoMessage() {}
 
 func (x *IngestPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_import_proto_msgTypes[6]
+	mi := &file_api_wire_import_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +359,7 @@ func (x *IngestPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IngestPartRequest.ProtoReflect.Descriptor instead.
 func (*IngestPartRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_import_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_import_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *IngestPartRequest) GetJob() uint64 {
@@ -447,7 +403,7 @@ type IngestPartResponse struct {
 
 func (x *IngestPartResponse) Reset() {
 	*x = IngestPartResponse{}
-	mi := &file_api_wire_import_proto_msgTypes[7]
+	mi := &file_api_wire_import_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +415,7 @@ func (x *IngestPartResponse) String() string {
 func (*IngestPartResponse) ProtoMessage() {}
 
 func (x *IngestPartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_import_proto_msgTypes[7]
+	mi := &file_api_wire_import_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +428,7 @@ func (x *IngestPartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IngestPartResponse.ProtoReflect.Descriptor instead.
 func (*IngestPartResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_import_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_import_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IngestPartResponse) GetResult() *api.ImportResult {
@@ -511,7 +467,7 @@ type Pile_Input struct {
 
 func (x *Pile_Input) Reset() {
 	*x = Pile_Input{}
-	mi := &file_api_wire_import_proto_msgTypes[8]
+	mi := &file_api_wire_import_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +479,7 @@ func (x *Pile_Input) String() string {
 func (*Pile_Input) ProtoMessage() {}
 
 func (x *Pile_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_import_proto_msgTypes[8]
+	mi := &file_api_wire_import_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +534,7 @@ type Pile_Sample struct {
 
 func (x *Pile_Sample) Reset() {
 	*x = Pile_Sample{}
-	mi := &file_api_wire_import_proto_msgTypes[9]
+	mi := &file_api_wire_import_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +546,7 @@ func (x *Pile_Sample) String() string {
 func (*Pile_Sample) ProtoMessage() {}
 
 func (x *Pile_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_import_proto_msgTypes[9]
+	mi := &file_api_wire_import_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +588,7 @@ type IngestPartRequest_Source struct {
 
 func (x *IngestPartRequest_Source) Reset() {
 	*x = IngestPartRequest_Source{}
-	mi := &file_api_wire_import_proto_msgTypes[10]
+	mi := &file_api_wire_import_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +600,7 @@ func (x *IngestPartRequest_Source) String() string {
 func (*IngestPartRequest_Source) ProtoMessage() {}
 
 func (x *IngestPartRequest_Source) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_import_proto_msgTypes[10]
+	mi := &file_api_wire_import_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +613,7 @@ func (x *IngestPartRequest_Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IngestPartRequest_Source.ProtoReflect.Descriptor instead.
 func (*IngestPartRequest_Source) Descriptor() ([]byte, []int) {
-	return file_api_wire_import_proto_rawDescGZIP(), []int{6, 0}
+	return file_api_wire_import_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *IngestPartRequest_Source) GetStore() uint32 {
@@ -694,7 +650,7 @@ type IngestPartResponse_Clash struct {
 
 func (x *IngestPartResponse_Clash) Reset() {
 	*x = IngestPartResponse_Clash{}
-	mi := &file_api_wire_import_proto_msgTypes[11]
+	mi := &file_api_wire_import_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +662,7 @@ func (x *IngestPartResponse_Clash) String() string {
 func (*IngestPartResponse_Clash) ProtoMessage() {}
 
 func (x *IngestPartResponse_Clash) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_import_proto_msgTypes[11]
+	mi := &file_api_wire_import_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +675,7 @@ func (x *IngestPartResponse_Clash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IngestPartResponse_Clash.ProtoReflect.Descriptor instead.
 func (*IngestPartResponse_Clash) Descriptor() ([]byte, []int) {
-	return file_api_wire_import_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_wire_import_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *IngestPartResponse_Clash) GetKey() []byte {
@@ -774,10 +730,7 @@ const file_api_wire_import_proto_rawDesc = "" +
 	"\x0fReadPileRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x12\n" +
 	"\x04pile\x18\x02 \x01(\x06R\x04pile\x12&\n" +
-	"\x04span\x18\x03 \x01(\v2\x12.waybill.wire.SpanR\x04span\"$\n" +
-	"\n" +
-	"PileFrames\x12\x16\n" +
-	"\x06frames\x18\x01 \x03(\fR\x06frames\"\x89\x02\n" +
+	"\x04span\x18\x03 \x01(\v2\x12.waybill.wire.SpanR\x04span\"\x89\x02\n" +
 	"\x11IngestPartRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12@\n" +
@@ -794,12 +747,11 @@ const file_api_wire_import_proto_rawDesc = "" +
 	"\x05Clash\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\x04R\x06origin\x12\x18\n" +
-	"\arepeats\x18\x03 \x01(\x04R\arepeats2\xb2\x02\n" +
+	"\arepeats\x18\x03 \x01(\x04R\arepeats2\xeb\x01\n" +
 	"\fImportWorker\x12G\n" +
 	"\bSortBlob\x12\x1d.waybill.wire.SortBlobRequest\x1a\x1a.waybill.wire.SortProgress0\x01\x12A\n" +
 	"\n" +
-	"SurveyPile\x12\x1f.waybill.wire.SurveyPileRequest\x1a\x12.waybill.wire.Pile\x12E\n" +
-	"\bReadPile\x12\x1d.waybill.wire.ReadPileRequest\x1a\x18.waybill.wire.PileFrames0\x01\x12O\n" +
+	"SurveyPile\x12\x1f.waybill.wire.SurveyPileRequest\x1a\x12.waybill.wire.Pile\x12O\n" +
 	"\n" +
 	"IngestPart\x12\x1f.waybill.wire.IngestPartRequest\x1a .waybill.wire.IngestPartResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
@@ -815,46 +767,43 @@ func file_api_wire_import_proto_rawDescGZIP() []byte {
 	return file_api_wire_import_proto_rawDescData
 }
 
-var file_api_wire_import_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_wire_import_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_wire_import_proto_goTypes = []any{
 	(*SortBlobRequest)(nil),          // 0: waybill.wire.SortBlobRequest
 	(*SortProgress)(nil),             // 1: waybill.wire.SortProgress
 	(*SurveyPileRequest)(nil),        // 2: waybill.wire.SurveyPileRequest
 	(*Pile)(nil),                     // 3: waybill.wire.Pile
 	(*ReadPileRequest)(nil),          // 4: waybill.wire.ReadPileRequest
-	(*PileFrames)(nil),               // 5: waybill.wire.PileFrames
-	(*IngestPartRequest)(nil),        // 6: waybill.wire.IngestPartRequest
-	(*IngestPartResponse)(nil),       // 7: waybill.wire.IngestPartResponse
-	(*Pile_Input)(nil),               // 8: waybill.wire.Pile.Input
-	(*Pile_Sample)(nil),              // 9: waybill.wire.Pile.Sample
-	(*IngestPartRequest_Source)(nil), // 10: waybill.wire.IngestPartRequest.Source
-	(*IngestPartResponse_Clash)(nil), // 11: waybill.wire.IngestPartResponse.Clash
-	(*api.ImportFormat)(nil),         // 12: waybill.v1.ImportFormat
-	(*Span)(nil),                     // 13: waybill.wire.Span
-	(*api.ImportSpec)(nil),           // 14: waybill.v1.ImportSpec
-	(*api.ImportResult)(nil),         // 15: waybill.v1.ImportResult
+	(*IngestPartRequest)(nil),        // 5: waybill.wire.IngestPartRequest
+	(*IngestPartResponse)(nil),       // 6: waybill.wire.IngestPartResponse
+	(*Pile_Input)(nil),               // 7: waybill.wire.Pile.Input
+	(*Pile_Sample)(nil),              // 8: waybill.wire.Pile.Sample
+	(*IngestPartRequest_Source)(nil), // 9: waybill.wire.IngestPartRequest.Source
+	(*IngestPartResponse_Clash)(nil), // 10: waybill.wire.IngestPartResponse.Clash
+	(*api.ImportFormat)(nil),         // 11: waybill.v1.ImportFormat
+	(*Span)(nil),                     // 12: waybill.wire.Span
+	(*api.ImportSpec)(nil),           // 13: waybill.v1.ImportSpec
+	(*api.ImportResult)(nil),         // 14: waybill.v1.ImportResult
 }
 var file_api_wire_import_proto_depIdxs = []int32{
-	12, // 0: waybill.wire.SortBlobRequest.format:type_name -> waybill.v1.ImportFormat
-	8,  // 1: waybill.wire.Pile.inputs:type_name -> waybill.wire.Pile.Input
-	9,  // 2: waybill.wire.Pile.samples:type_name -> waybill.wire.Pile.Sample
-	13, // 3: waybill.wire.ReadPileRequest.span:type_name -> waybill.wire.Span
-	13, // 4: waybill.wire.IngestPartRequest.span:type_name -> waybill.wire.Span
-	10, // 5: waybill.wire.IngestPartRequest.sources:type_name -> waybill.wire.IngestPartRequest.Source
-	14, // 6: waybill.wire.IngestPartRequest.rules:type_name -> waybill.v1.ImportSpec
-	15, // 7: waybill.wire.IngestPartResponse.result:type_name -> waybill.v1.ImportResult
-	11, // 8: waybill.wire.IngestPartResponse.clash:type_name -> waybill.wire.IngestPartResponse.Clash
-	13, // 9: waybill.wire.Pile.Input.span:type_name -> waybill.wire.Span
+	11, // 0: waybill.wire.SortBlobRequest.format:type_name -> waybill.v1.ImportFormat
+	7,  // 1: waybill.wire.Pile.inputs:type_name -> waybill.wire.Pile.Input
+	8,  // 2: waybill.wire.Pile.samples:type_name -> waybill.wire.Pile.Sample
+	12, // 3: waybill.wire.ReadPileRequest.span:type_name -> waybill.wire.Span
+	12, // 4: waybill.wire.IngestPartRequest.span:type_name -> waybill.wire.Span
+	9,  // 5: waybill.wire.IngestPartRequest.sources:type_name -> waybill.wire.IngestPartRequest.Source
+	13, // 6: waybill.wire.IngestPartRequest.rules:type_name -> waybill.v1.ImportSpec
+	14, // 7: waybill.wire.IngestPartResponse.result:type_name -> waybill.v1.ImportResult
+	10, // 8: waybill.wire.IngestPartResponse.clash:type_name -> waybill.wire.IngestPartResponse.Clash
+	12, // 9: waybill.wire.Pile.Input.span:type_name -> waybill.wire.Span
 	0,  // 10: waybill.wire.ImportWorker.SortBlob:input_type -> waybill.wire.SortBlobRequest
 	2,  // 11: waybill.wire.ImportWorker.SurveyPile:input_type -> waybill.wire.SurveyPileRequest
-	4,  // 12: waybill.wire.ImportWorker.ReadPile:input_type -> waybill.wire.ReadPileRequest
-	6,  // 13: waybill.wire.ImportWorker.IngestPart:input_type -> waybill.wire.IngestPartRequest
-	1,  // 14: waybill.wire.ImportWorker.SortBlob:output_type -> waybill.wire.SortProgress
-	3,  // 15: waybill.wire.ImportWorker.SurveyPile:output_type -> waybill.wire.Pile
-	5,  // 16: waybill.wire.ImportWorker.ReadPile:output_type -> waybill.wire.PileFrames
-	7,  // 17: waybill.wire.ImportWorker.IngestPart:output_type -> waybill.wire.IngestPartResponse
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
+	5,  // 12: waybill.wire.ImportWorker.IngestPart:input_type -> waybill.wire.IngestPartRequest
+	1,  // 13: waybill.wire.ImportWorker.SortBlob:output_type -> waybill.wire.SortProgress
+	3,  // 14: waybill.wire.ImportWorker.SurveyPile:output_type -> waybill.wire.Pile
+	6,  // 15: waybill.wire.ImportWorker.IngestPart:output_type -> waybill.wire.IngestPartResponse
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -872,7 +821,7 @@ func file_api_wire_import_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_import_proto_rawDesc), len(file_api_wire_import_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

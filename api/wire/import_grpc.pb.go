@@ -21,7 +21,6 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	ImportWorker_SortBlob_FullMethodName   = "/waybill.wire.ImportWorker/SortBlob"
 	ImportWorker_SurveyPile_FullMethodName = "/waybill.wire.ImportWorker/SurveyPile"
-	ImportWorker_ReadPile_FullMethodName   = "/waybill.wire.ImportWorker/ReadPile"
 	ImportWorker_IngestPart_FullMethodName = "/waybill.wire.ImportWorker/IngestPart"
 )
 
@@ -36,8 +35,6 @@ type ImportWorkerClient interface {
 	SortBlob(ctx context.Context, in *SortBlobRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SortProgress], error)
 	// SurveyPile readies the node's pile for reading, and describes it. It fails with NOT_FOUND if there is none.
 	SurveyPile(ctx context.Context, in *SurveyPileRequest, opts ...grpc.CallOption) (*Pile, error)
-	// ReadPile sends a pile's rows in a span, in no order.
-	ReadPile(ctx context.Context, in *ReadPileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[PileFrames], error)
 	// IngestPart gathers a span's rows from all piles, and ingests them. Doing it again does no harm.
 	IngestPart(ctx context.Context, in *IngestPartRequest, opts ...grpc.CallOption) (*IngestPartResponse, error)
 }
@@ -79,25 +76,6 @@ func (c *importWorkerClient) SurveyPile(ctx context.Context, in *SurveyPileReque
 	return out, nil
 }
 
-func (c *importWorkerClient) ReadPile(ctx context.Context, in *ReadPileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[PileFrames], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &ImportWorker_ServiceDesc.Streams[1], ImportWorker_ReadPile_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[ReadPileRequest, PileFrames]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type ImportWorker_ReadPileClient = grpc.ServerStreamingClient[PileFrames]
-
 func (c *importWorkerClient) IngestPart(ctx context.Context, in *IngestPartRequest, opts ...grpc.CallOption) (*IngestPartResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(IngestPartResponse)
@@ -119,8 +97,6 @@ type ImportWorkerServer interface {
 	SortBlob(*SortBlobRequest, grpc.ServerStreamingServer[SortProgress]) error
 	// SurveyPile readies the node's pile for reading, and describes it. It fails with NOT_FOUND if there is none.
 	SurveyPile(context.Context, *SurveyPileRequest) (*Pile, error)
-	// ReadPile sends a pile's rows in a span, in no order.
-	ReadPile(*ReadPileRequest, grpc.ServerStreamingServer[PileFrames]) error
 	// IngestPart gathers a span's rows from all piles, and ingests them. Doing it again does no harm.
 	IngestPart(context.Context, *IngestPartRequest) (*IngestPartResponse, error)
 	mustEmbedUnimplementedImportWorkerServer()
@@ -138,9 +114,6 @@ func (UnimplementedImportWorkerServer) SortBlob(*SortBlobRequest, grpc.ServerStr
 }
 func (UnimplementedImportWorkerServer) SurveyPile(context.Context, *SurveyPileRequest) (*Pile, error) {
 	return nil, status.Error(codes.Unimplemented, "method SurveyPile not implemented")
-}
-func (UnimplementedImportWorkerServer) ReadPile(*ReadPileRequest, grpc.ServerStreamingServer[PileFrames]) error {
-	return status.Error(codes.Unimplemented, "method ReadPile not implemented")
 }
 func (UnimplementedImportWorkerServer) IngestPart(context.Context, *IngestPartRequest) (*IngestPartResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method IngestPart not implemented")
@@ -195,17 +168,6 @@ func _ImportWorker_SurveyPile_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ImportWorker_ReadPile_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(ReadPileRequest)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
-	}
-	return srv.(ImportWorkerServer).ReadPile(m, &grpc.GenericServerStream[ReadPileRequest, PileFrames]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type ImportWorker_ReadPileServer = grpc.ServerStreamingServer[PileFrames]
-
 func _ImportWorker_IngestPart_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(IngestPartRequest)
 	if err := dec(in); err != nil {
@@ -244,11 +206,6 @@ var ImportWorker_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "SortBlob",
 			Handler:       _ImportWorker_SortBlob_Handler,
-			ServerStreams: true,
-		},
-		{
-			StreamName:    "ReadPile",
-			Handler:       _ImportWorker_ReadPile_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -267,7 +267,7 @@ func (x MergeStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeStep_Step.Descriptor instead.
 func (MergeStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{27, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // Request is one operation for the holder of one range. All keys carry their key-space tag.
@@ -2227,7 +2227,10 @@ type ImportStep struct {
 	Timestamp uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// For BEGIN, a time at which the import ledger had the import as undecided. It fails with CONFLICT where an
 	// import that was decided since has been forgotten. For COMMIT and FENCE, a time at which it was decided.
-	LedgerTime    uint64 `protobuf:"fixed64,10,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
+	LedgerTime uint64 `protobuf:"fixed64,10,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
+	// INGEST: stands for a large block, which the holder's node fetches once it has room. The step fails with
+	// NOT_FOUND if it cannot.
+	Offer         *Offer `protobuf:"bytes,15,opt,name=offer,proto3" json:"offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2304,6 +2307,74 @@ func (x *ImportStep) GetLedgerTime() uint64 {
 	return 0
 }
 
+func (x *ImportStep) GetOffer() *Offer {
+	if x != nil {
+		return x.Offer
+	}
+	return nil
+}
+
+// Offer names a block of rows that a store keeps ready.
+type Offer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Bytes         uint32                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offer) Reset() {
+	*x = Offer{}
+	mi := &file_api_wire_request_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offer) ProtoMessage() {}
+
+func (x *Offer) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_request_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offer.ProtoReflect.Descriptor instead.
+func (*Offer) Descriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Offer) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *Offer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Offer) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // Split starts a new range at key. It does nothing more than pin the range if one starts there.
 type Split struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2320,7 +2391,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_api_wire_request_proto_msgTypes[23]
+	mi := &file_api_wire_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2403,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[23]
+	mi := &file_api_wire_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2416,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Split) GetRange() uint64 {
@@ -2382,7 +2453,7 @@ type TransferLease struct {
 
 func (x *TransferLease) Reset() {
 	*x = TransferLease{}
-	mi := &file_api_wire_request_proto_msgTypes[24]
+	mi := &file_api_wire_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2465,7 @@ func (x *TransferLease) String() string {
 func (*TransferLease) ProtoMessage() {}
 
 func (x *TransferLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[24]
+	mi := &file_api_wire_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2478,7 @@ func (x *TransferLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLease.ProtoReflect.Descriptor instead.
 func (*TransferLease) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TransferLease) GetStore() uint32 {
@@ -2437,7 +2508,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_api_wire_request_proto_msgTypes[25]
+	mi := &file_api_wire_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2520,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[25]
+	mi := &file_api_wire_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2533,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeReplicas) GetAdd() uint32 {
@@ -2495,7 +2566,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_api_wire_request_proto_msgTypes[26]
+	mi := &file_api_wire_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2578,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[26]
+	mi := &file_api_wire_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2591,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{26}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
 }
 
 // MergeStep joins a range with the one on its right, which must have its voters on the same stores and
@@ -2541,7 +2612,7 @@ type MergeStep struct {
 
 func (x *MergeStep) Reset() {
 	*x = MergeStep{}
-	mi := &file_api_wire_request_proto_msgTypes[27]
+	mi := &file_api_wire_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2624,7 @@ func (x *MergeStep) String() string {
 func (*MergeStep) ProtoMessage() {}
 
 func (x *MergeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[27]
+	mi := &file_api_wire_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2637,7 @@ func (x *MergeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeStep.ProtoReflect.Descriptor instead.
 func (*MergeStep) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MergeStep) GetStep() MergeStep_Step {
@@ -2615,7 +2686,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_api_wire_request_proto_msgTypes[28]
+	mi := &file_api_wire_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2698,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[28]
+	mi := &file_api_wire_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2711,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{28}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Collect) GetOldest() uint64 {
@@ -2661,7 +2732,7 @@ type OwnIDs struct {
 
 func (x *OwnIDs) Reset() {
 	*x = OwnIDs{}
-	mi := &file_api_wire_request_proto_msgTypes[29]
+	mi := &file_api_wire_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2744,7 @@ func (x *OwnIDs) String() string {
 func (*OwnIDs) ProtoMessage() {}
 
 func (x *OwnIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[29]
+	mi := &file_api_wire_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2757,7 @@ func (x *OwnIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnIDs.ProtoReflect.Descriptor instead.
 func (*OwnIDs) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{29}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OwnIDs) GetUnknownUntil() uint64 {
@@ -2872,7 +2943,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x03end\x18\x01 \x01(\x06R\x03end\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x12\x14\n" +
-	"\x05chain\x18\x04 \x01(\rR\x05chain\"\x96\x03\n" +
+	"\x05chain\x18\x04 \x01(\rR\x05chain\"\xc1\x03\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -2883,7 +2954,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vledger_time\x18\n" +
 	" \x01(\x06R\n" +
-	"ledgerTime\"f\n" +
+	"ledgerTime\x12)\n" +
+	"\x05offer\x18\x0f \x01(\v2\x13.waybill.wire.OfferR\x05offer\"f\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +
@@ -2900,7 +2972,11 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x04FAIL\x10\x00\x12\b\n" +
 	"\x04SKIP\x10\x01\x12\v\n" +
 	"\aREPLACE\x10\x02\x12\v\n" +
-	"\aRESERVE\x10\x03\"U\n" +
+	"\aRESERVE\x10\x03\"C\n" +
+	"\x05Offer\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\rR\x05store\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\rR\x05bytes\"U\n" +
 	"\x05Split\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x16\n" +
 	"\x06pinned\x18\x02 \x01(\bR\x06pinned\x12\x1e\n" +
@@ -2951,7 +3027,7 @@ func file_api_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_api_wire_request_proto_goTypes = []any{
 	(Write_Kind)(0),            // 0: waybill.wire.Write.Kind
 	(ImportStep_Step)(0),       // 1: waybill.wire.ImportStep.Step
@@ -2980,17 +3056,18 @@ var file_api_wire_request_proto_goTypes = []any{
 	(*Export)(nil),             // 24: waybill.wire.Export
 	(*Witness)(nil),            // 25: waybill.wire.Witness
 	(*ImportStep)(nil),         // 26: waybill.wire.ImportStep
-	(*Split)(nil),              // 27: waybill.wire.Split
-	(*TransferLease)(nil),      // 28: waybill.wire.TransferLease
-	(*ChangeReplicas)(nil),     // 29: waybill.wire.ChangeReplicas
-	(*Describe)(nil),           // 30: waybill.wire.Describe
-	(*MergeStep)(nil),          // 31: waybill.wire.MergeStep
-	(*Collect)(nil),            // 32: waybill.wire.Collect
-	(*OwnIDs)(nil),             // 33: waybill.wire.OwnIDs
-	(*api.Error)(nil),          // 34: waybill.v1.Error
-	(*Route)(nil),              // 35: waybill.wire.Route
-	(*Span)(nil),               // 36: waybill.wire.Span
-	(*Descriptor)(nil),         // 37: waybill.wire.Descriptor
+	(*Offer)(nil),              // 27: waybill.wire.Offer
+	(*Split)(nil),              // 28: waybill.wire.Split
+	(*TransferLease)(nil),      // 29: waybill.wire.TransferLease
+	(*ChangeReplicas)(nil),     // 30: waybill.wire.ChangeReplicas
+	(*Describe)(nil),           // 31: waybill.wire.Describe
+	(*MergeStep)(nil),          // 32: waybill.wire.MergeStep
+	(*Collect)(nil),            // 33: waybill.wire.Collect
+	(*OwnIDs)(nil),             // 34: waybill.wire.OwnIDs
+	(*api.Error)(nil),          // 35: waybill.v1.Error
+	(*Route)(nil),              // 36: waybill.wire.Route
+	(*Span)(nil),               // 37: waybill.wire.Span
+	(*Descriptor)(nil),         // 38: waybill.wire.Descriptor
 }
 var file_api_wire_request_proto_depIdxs = []int32{
 	7,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
@@ -3006,20 +3083,20 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	22, // 10: waybill.wire.Request.finish:type_name -> waybill.wire.Finish
 	24, // 11: waybill.wire.Request.export:type_name -> waybill.wire.Export
 	26, // 12: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
-	27, // 13: waybill.wire.Request.split:type_name -> waybill.wire.Split
-	28, // 14: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
-	29, // 15: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
-	30, // 16: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
-	31, // 17: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
-	32, // 18: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
-	33, // 19: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
+	28, // 13: waybill.wire.Request.split:type_name -> waybill.wire.Split
+	29, // 14: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
+	30, // 15: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
+	31, // 16: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
+	32, // 17: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
+	33, // 18: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
+	34, // 19: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
 	25, // 20: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
-	34, // 21: waybill.wire.Response.error:type_name -> waybill.v1.Error
-	35, // 22: waybill.wire.Response.routes:type_name -> waybill.wire.Route
+	35, // 21: waybill.wire.Response.error:type_name -> waybill.v1.Error
+	36, // 22: waybill.wire.Response.routes:type_name -> waybill.wire.Route
 	6,  // 23: waybill.wire.Response.rows:type_name -> waybill.wire.Row
 	8,  // 24: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
 	8,  // 25: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
-	36, // 26: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	37, // 26: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
 	16, // 27: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
 	17, // 28: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
 	8,  // 29: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
@@ -3037,13 +3114,14 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	18, // 41: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
 	1,  // 42: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
 	2,  // 43: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	3,  // 44: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	37, // 45: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	27, // 44: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
+	3,  // 45: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	38, // 46: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }
@@ -3058,7 +3136,7 @@ func file_api_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_request_proto_rawDesc), len(file_api_wire_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,7 +73,7 @@ func (t *Transport) receiveSnapshot(stream *rpc.Stream) error {
 	if first.Header.Range.ReplicaOn(t.cfg.Self).GetRole() == wire.Replica_LEARNER {
 		limit = diskspace.NewData
 	}
-	release, err := t.cfg.Disk.Reserve(first.Header.Bytes, limit)
+	release, err := t.cfg.Disk.Reserve(stream.Context(), first.Header.Bytes, limit)
 	if err != nil {
 		return err
 	}

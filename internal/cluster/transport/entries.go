@@ -152,7 +152,7 @@ func (t *Transport) fetchEntries(from wire.StoreID, m *wire.RangeMessage) error 
 		return err
 	}
 	defer t.cfg.Admission.Release(admission.Replication, cost)
-	release, err := t.cfg.Disk.Reserve(m.Withheld.Bytes, diskspace.Replicated)
+	release, err := t.cfg.Disk.Reserve(t.ctx, m.Withheld.Bytes, diskspace.Replicated)
 	if err != nil {
 		return err
 	}

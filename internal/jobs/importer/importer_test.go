@@ -366,8 +366,7 @@ func TestSilentOrMiscountedStreamFails(t *testing.T) {
 	defer jobs.Close()
 	service := rpc.NewServer(rpc.Options{})
 	api.RegisterImportsServer(service, importer.New(importer.Config{
-		DiskFull: func() bool { return false },
-		DB:       e.cluster.KV(0), Jobs: jobs, Protocol: ingest.New(e.cluster.KV(0), ingest.Limits{}), FS: vfs.NewMem(), Dir: "sort", IdleLimit: time.Second,
+		DB: e.cluster.KV(0), Jobs: jobs, Protocol: ingest.New(e.cluster.KV(0), ingest.Limits{}), FS: vfs.NewMem(), Dir: "sort", IdleLimit: time.Second,
 	}))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

@@ -56,9 +56,6 @@ func (s *Service) sort(ctx context.Context, job uint64, in *intake) error {
 	})
 	group.Go(func() error {
 		for batch := range batches {
-			if s.cfg.DiskFull() {
-				return api.Errorf(api.Code_DISK_FULL, "the disk of node %d is nearly full, and cannot sort: free some space or add nodes", wire.NodeOf(s.self()))
-			}
 			if err := in.add(sorter, batch); err != nil {
 				return err
 			}

@@ -87,36 +87,17 @@ func (p *part) gatherFrom(ctx context.Context, source *wire.IngestPartRequest_So
 		wanted[input] = true
 	}
 	var sortErr error
-	err := p.fetch(ctx, source, func(message *wire.PileFrames) error {
+	req := &wire.ReadPileRequest{Job: p.Job, Pile: source.Pile, Span: p.Span}
+	err := p.cfg.Fetch(ctx, source.Store, &wire.Fetch{Sorted: req}, func(frame []byte) error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		for _, packed := range message.Frames {
-			if sortErr = p.sorter.AddFrame(packed, func(order uint64) bool { return wanted[inputOf(order)] }); sortErr != nil {
-				break
-			}
-		}
+		sortErr = p.sorter.AddFrame(frame, func(order uint64) bool { return wanted[inputOf(order)] })
 		return sortErr
 	})
 	if err != nil && sortErr == nil {
 		return lostError{fmt.Sprintf("node %d: %v", wire.NodeOf(source.Store), err)}
 	}
 	return sortErr
-}
-
-func (p *part) fetch(ctx context.Context, source *wire.IngestPartRequest_Source, take func(*wire.PileFrames) error) error {
-	req := &wire.ReadPileRequest{Job: p.Job, Pile: source.Pile, Span: p.Span}
-	if source.Store == p.self() {
-		return p.readPile(req, take)
-	}
-	conn, err := p.cfg.DB.Router().Conn(ctx, source.Store)
-	if err != nil {
-		return err
-	}
-	stream, err := wire.NewImportWorkerClient(conn).ReadPile(ctx, req)
-	if err != nil {
-		return err
-	}
-	return each(stream.Recv, take)
 }
 
 // each passes on a stream's messages until it ends.

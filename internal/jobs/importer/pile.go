@@ -18,9 +18,7 @@ const (
 	// All piles of a job together have about so many runs, and samples of so many bytes.
 	runsInAll        = 1024
 	sampleBytesInAll = 8 << 20
-	// messageBytes is the size at which frames are sent.
-	messageBytes = 256 << 10
-	sweepEvery   = time.Second
+	sweepEvery       = time.Second
 )
 
 // pile is the inputs of one job that this node has sorted.
@@ -146,28 +144,12 @@ func thin(samples []extsort.Sample, room int) (few []*wire.Pile_Sample) {
 	return few
 }
 
-// ReadPile implements wire.ImportWorkerServer.
-func (s *Service) ReadPile(req *wire.ReadPileRequest, stream wire.ImportWorker_ReadPileServer) error {
-	return s.readPile(req, stream.Send)
-}
-
-func (s *Service) readPile(req *wire.ReadPileRequest, send func(*wire.PileFrames) error) error {
+// SendSorted is the wire.FetchSource of the node's piles.
+func (s *Service) SendSorted(fetch *wire.Fetch, send func(frame []byte) error) error {
+	req := fetch.Sorted
 	p := s.piles.find(req.Job)
 	if p == nil || p.id != req.Pile {
 		return errNoPile(req.Job)
 	}
-	message, size := new(wire.PileFrames), 0
-	err := p.rows.Frames(req.Span.Span(), func(packed []byte) error {
-		message.Frames = append(message.Frames, packed)
-		if size += len(packed); size < messageBytes {
-			return nil
-		}
-		full := message
-		message, size = new(wire.PileFrames), 0
-		return send(full)
-	})
-	if err != nil {
-		return s.piles.dropIfDamaged(req.Job, err)
-	}
-	return send(message)
+	return s.piles.dropIfDamaged(req.Job, p.rows.Frames(req.Span.Span(), send))
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
 // sortsAtOnce and partsAtOnce bound the memory that a node gives to imports. Further ones wait.
@@ -49,8 +50,9 @@ type Config struct {
 	Dir   string
 	Blobs blob.Opener
 	Sort  extsort.Limits
-	// DiskFull reports whether the node's disk is too full to take more.
-	DiskFull func() bool
+	Disk  *diskspace.Disk
+	// Fetch reaches any node's [Service.SendSorted].
+	Fetch wire.Fetcher
 	// IdleLimit is how long a stream may be silent. Zero means a minute.
 	IdleLimit time.Duration
 }
@@ -80,6 +82,7 @@ type upload struct {
 func New(cfg Config) *Service {
 	cfg.IdleLimit = cmp.Or(cfg.IdleLimit, time.Minute)
 	scratch := extsort.NewScratch(cfg.FS, cfg.Dir, cfg.Sort)
+	scratch.Disk = cfg.Disk
 	s := &Service{
 		cfg: cfg, scratch: scratch, piles: piles{scratch: scratch, byJob: map[uint64]*pile{}},
 		sorts: semaphore.NewWeighted(sortsAtOnce), parts: semaphore.NewWeighted(int64(partsAtOnce())),

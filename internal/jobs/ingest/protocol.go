@@ -66,6 +66,7 @@ type Protocol struct {
 	router           *route.Router
 	limits           Limits
 	inFlight, gentle *semaphore.Weighted
+	offers           *offers
 	lastAnswer       atomic.Pointer[answer]
 }
 

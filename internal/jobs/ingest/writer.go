@@ -219,9 +219,7 @@ func (w *Writer) sendPart(block, end []byte, gently bool) (*wire.Response, []byt
 		count, _, _ := dropBelow(block, end) // The range finds any damage.
 		w.p.Throttle.Pay(w.ctx, price(len(block), count, gently))
 	}
-	resp, err := w.p.router.Do(w.ctx, &wire.Request{Key: bytes.Clone(first.Key), End: end, ImportStep: &wire.ImportStep{
-		Import: w.id, Step: wire.ImportStep_INGEST, Block: block,
-	}})
+	resp, err := w.p.ingest(w.ctx, w.id, span.Span{Start: bytes.Clone(first.Key), End: end}, block)
 	return resp, end, err
 }
 

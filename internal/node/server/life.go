@@ -126,8 +126,9 @@ func (l *life) startRanges(n *Node) (err error) {
 		router.Close()
 		return err
 	}
+	offers := kvservice.FetchOffers(l.store, self, network.Fetch, l.admission, l.disk)
 	requests := kvservice.Start(kvservice.Config{
-		Store: l.store, Router: router, ClockOK: l.liveness.ClockOK, Logger: l.log, MaxInFlight: int(l.cfg.Limits.Admission.Calls),
+		Store: offers, Router: router, ClockOK: l.liveness.ClockOK, Logger: l.log, MaxInFlight: int(l.cfg.Limits.Admission.Calls),
 		Meter: &l.meter, Admission: l.admission,
 	})
 	requests.Register(l.server)
@@ -137,6 +138,7 @@ func (l *life) startRanges(n *Node) (err error) {
 		// Each of these may be waiting for those before it, and none may outlast the store.
 		router.Close()
 		requests.Close()
+		offers.Close()
 		l.server.Stop()
 		l.store.Close()
 	})

@@ -30,8 +30,9 @@ func (l *life) startServices() {
 	imports := importer.New(importer.Config{
 		DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: l.cfg.Blobs,
 		FS: l.cfg.FS, Dir: l.cfg.FS.PathJoin(l.cfg.Dir, "sort"), Sort: l.cfg.Limits.Sort,
-		DiskFull: func() bool { return l.diskFull(l.identity.Store) },
+		Disk: l.disk, Fetch: l.network.Fetch,
 	})
+	l.network.ServeRows(protocol.OfferBlocks(), imports.SendSorted)
 	api.RegisterImportsServer(l.server, imports)
 	wire.RegisterImportWorkerServer(l.server, imports)
 	l.background(imports.SweepPiles)

@@ -17,6 +17,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
 // Row is a key and a value. Rows with equal keys sort by Order.
@@ -44,6 +46,8 @@ type Limits struct {
 // Scratch is the directory and the buffers that a node's sorts share. It is safe for concurrent use.
 type Scratch struct {
 	Limits
+	// Disk, if it is set before use, gives the room for the files.
+	Disk    *diskspace.Disk
 	fs      vfs.FS
 	dir     string
 	files   atomic.Uint64
@@ -64,7 +68,7 @@ func NewScratch(fs vfs.FS, dir string, limits Limits) *Scratch {
 
 func (s *Scratch) newRun() *run {
 	const framesInBuffer = 1024
-	return &run{fs: s.fs, path: s.fs.PathJoin(s.dir, fmt.Sprint(s.files.Add(1))), frameBytes: s.RunBytes/framesInBuffer + 1}
+	return &run{fs: s.fs, disk: s.Disk, path: s.fs.PathJoin(s.dir, fmt.Sprint(s.files.Add(1))), frameBytes: s.RunBytes/framesInBuffer + 1}
 }
 
 func (s *Scratch) recycle(b *buffer) {
@@ -122,7 +126,7 @@ func (s *Sorter) startRun() {
 	s.workers.Go(func() error {
 		defer s.scratch.recycle(full)
 		full.sort()
-		return out.write(full.cursor())
+		return out.write(s.ctx, full.cursor())
 	})
 	s.filling = s.scratch.buffers.Get().(*buffer)
 }

@@ -54,7 +54,7 @@ func (s *Scratch) mergeRuns(ctx context.Context, group []*run) ([]*run, error) {
 		return group, err
 	}
 	merged := []*run{s.newRun()}
-	err = merged[0].write(m)
+	err = merged[0].write(ctx, m)
 	m.close()
 	if err != nil {
 		removeRuns(merged)

@@ -3,6 +3,7 @@ package extsort
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
 const (
@@ -29,6 +31,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // memory says where those lie.
 type run struct {
 	fs         vfs.FS
+	disk       *diskspace.Disk
 	path       string
 	frameBytes int
 	frames     []frame
@@ -48,9 +51,9 @@ func removeRuns(runs []*run) {
 	}
 }
 
-func (r *run) write(rows cursor) error {
+func (r *run) write(ctx context.Context, rows cursor) error {
 	err := r.fs.MkdirAll(r.fs.PathDir(r.path), 0o700)
-	w := runWriter{run: r}
+	w := runWriter{run: r, ctx: ctx}
 	if err == nil {
 		w.file, err = r.fs.Create(r.path, vfs.WriteCategoryUnspecified)
 	}
@@ -60,14 +63,15 @@ func (r *run) write(rows cursor) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, syscall.ENOSPC):
-		return api.Errorf(api.Code_DISK_FULL, "a node has no room to sort its share of the input: %v; free some space, or cut the input into more files", err)
+	case errors.Is(err, syscall.ENOSPC) || api.HasCode(err, api.Code_DISK_FULL):
+		return api.Errorf(api.Code_DISK_FULL, "no room to sort the input, of which one node takes each file: %v", err)
 	}
 	return fmt.Errorf("writing a sort's scratch file: %w", err)
 }
 
 type runWriter struct {
 	*run
+	ctx  context.Context
 	file vfs.File
 	// records is the open frame, which has so many rows and ends at limit bytes. Its last record starts at last.
 	records           []byte
@@ -108,7 +112,12 @@ func (w *runWriter) endFrame(buffered int) error {
 	if len(w.packed) <= buffered {
 		return nil
 	}
-	_, err := w.file.Write(w.packed)
+	release, err := w.disk.Reserve(w.ctx, uint64(len(w.packed)), diskspace.NewData)
+	if err != nil {
+		return err
+	}
+	defer release()
+	_, err = w.file.Write(w.packed)
 	w.packed = w.packed[:0]
 	return err
 }

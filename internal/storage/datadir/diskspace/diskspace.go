@@ -3,6 +3,8 @@
 package diskspace
 
 import (
+	"context"
+	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,41 +31,60 @@ type Disk struct {
 
 	mu       sync.Mutex
 	reserved uint64
+	// released is closed, and replaced, at each release.
+	released chan struct{}
 }
 
 // New returns the reservations of the disk that holds a node's directory.
-func New(fs vfs.FS, dir string, node uint32) *Disk { return &Disk{fs: fs, dir: dir, node: node} }
+func New(fs vfs.FS, dir string, node uint32) *Disk {
+	return &Disk{fs: fs, dir: dir, node: node, released: make(chan struct{})}
+}
 
-// Reserve sets bytes aside, or fails with DISK_FULL. Call release once they are written or given up.
-func (d *Disk) Reserve(bytes uint64, limit Limit) (release func(), err error) {
+// Reserve sets bytes aside, or fails with DISK_FULL. It waits while only other reservations are in the way,
+// since they may come to less than they asked for. Call release once the bytes are written or given up.
+func (d *Disk) Reserve(ctx context.Context, bytes uint64, limit Limit) (release func(), err error) {
 	if d == nil {
 		return func() {}, nil
 	}
+	for {
+		d.mu.Lock()
+		room, released := d.room(limit), d.released
+		fits := room > d.reserved+bytes
+		if fits {
+			d.reserved += bytes
+		}
+		d.mu.Unlock()
+		switch {
+		case fits:
+			return func() { d.release(bytes) }, nil
+		case room <= bytes:
+			return nil, api.Errorf(api.Code_DISK_FULL, "the disk of node %d is nearly full: free some space or add nodes", d.node)
+		}
+		select {
+		case <-released:
+		case <-ctx.Done():
+			return nil, api.AsError(ctx.Err())
+		}
+	}
+}
+
+func (d *Disk) release(bytes uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.exceeds(d.reserved+bytes, limit) {
-		return nil, api.Errorf(api.Code_DISK_FULL, "the disk of node %d is nearly full: free some space or add nodes", d.node)
-	}
-	d.reserved += bytes
-	return func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.reserved -= bytes
-	}, nil
+	close(d.released)
+	d.reserved, d.released = d.reserved-bytes, make(chan struct{})
 }
 
-// Full reports whether what is written and reserved has reached the limit for new data.
-func (d *Disk) Full() bool {
-	release, err := d.Reserve(0, NewData)
-	if err == nil {
-		release()
-	}
-	return err != nil
-}
+// Full reports whether the disk has reached the limit for new data.
+func (d *Disk) Full() bool { return d != nil && d.room(NewData) == 0 }
 
-// exceeds takes a file system that cannot say for one with room. Blocks that are kept for root do not count.
-func (d *Disk) exceeds(more uint64, limit Limit) bool {
+// room is unbounded if the file system cannot say. Blocks that are kept for root do not count.
+func (d *Disk) room(limit Limit) uint64 {
 	usage, err := d.fs.GetDiskUsage(d.dir)
 	total := usage.UsedBytes + usage.AvailBytes
-	return err == nil && total > 0 && 100*(usage.UsedBytes+more) >= uint64(limit)*total
+	if err != nil || total == 0 {
+		return math.MaxUint64
+	}
+	most := total * uint64(limit) / 100
+	return most - min(usage.UsedBytes, most)
 }

@@ -2,6 +2,8 @@ package diskspace
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -16,20 +18,22 @@ func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestReservationsCountAsWritten(t *testing.T) {
-	d := New(nearlyFull{}, "", 7)
-	first, err := d.Reserve(40, NewData)
-	require.NoError(t, err)
-	require.False(t, d.Full())
-	_, err = d.Reserve(40, NewData)
-	require.True(t, api.HasCode(err, api.Code_DISK_FULL))
-	require.ErrorContains(t, err, "node 7")
+	synctest.Test(t, func(t *testing.T) {
+		d, began := New(nearlyFull{}, "", 7), time.Now()
+		_, err := d.Reserve(t.Context(), 60, NewData)
+		require.True(t, api.HasCode(err, api.Code_DISK_FULL))
+		require.ErrorContains(t, err, "node 7")
 
-	_, err = d.Reserve(40, Replicated)
-	require.NoError(t, err)
-	require.True(t, d.Full())
-	_, err = d.Reserve(40, Replicated)
-	require.Error(t, err)
+		first, err := d.Reserve(t.Context(), 40, NewData)
+		require.NoError(t, err)
+		replicated, err := d.Reserve(t.Context(), 40, Replicated)
+		require.NoError(t, err)
+		require.False(t, d.Full())
 
-	first()
-	require.False(t, d.Full())
+		time.AfterFunc(time.Second, first)
+		time.AfterFunc(time.Minute, replicated)
+		_, err = d.Reserve(t.Context(), 40, NewData)
+		require.NoError(t, err)
+		require.Equal(t, time.Minute, time.Since(began))
+	})
 }
