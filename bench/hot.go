@@ -20,7 +20,17 @@ const (
 	oneShotClients     = 256
 )
 
+// hot compares the systems on a counter, unless --endpoints names a cluster, and then measures a hot header.
 func (b *bench) hot(ctx context.Context) error {
+	if len(b.endpoints) == 0 {
+		if err := b.hotCounter(ctx); err != nil || !slices.Contains(b.systems, "waybill") {
+			return err
+		}
+	}
+	return b.withHotRows(ctx, func(h *hotRows) error { return b.hotHeader(ctx, h) })
+}
+
+func (b *bench) hotCounter(ctx context.Context) error {
 	b.systems = slices.DeleteFunc(b.systems, func(name string) bool { return name == "postgres-pipelined" })
 	return b.each(ctx, func(name string, s system.System) error {
 		store, key := s.Store(), []byte("counter")

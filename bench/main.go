@@ -28,6 +28,8 @@ type bench struct {
 	duration time.Duration
 	// rates are in requests a second.
 	rates []float64
+	// endpoints name a running cluster, for the measurements that need not start one.
+	endpoints []string
 }
 
 func main() {
@@ -66,6 +68,7 @@ func rootCommand() *cobra.Command {
 	flags.DurationVar(&b.duration, "duration", time.Minute, "the length of each timed run")
 	flags.IntVar(&b.Handles, "handles", 1, "how many client handles send Waybill's traffic")
 	flags.Float64SliceVar(&b.rates, "rates", nil, "requests a second (default: traffic searches, and the others send 50000)")
+	flags.StringSliceVar(&b.endpoints, "endpoints", nil, "for hot and contended: a running cluster to use; they leave keys under hot/")
 	for _, c := range []struct {
 		name, short string
 		run         func(context.Context) error
@@ -74,6 +77,8 @@ func rootCommand() *cobra.Command {
 		{"bulk", "Import, backup and restore, against COPY, pg_dump and etcd's restore", b.bulk},
 		{"chain", "Incremental backups, and the restore of a long chain against that of a full backup", b.chain},
 		{"hot", "Commits a second to one key, on each system", b.hot},
+		{"contended", "Commits a second as ever more callers contend for a few rows", b.contended},
+		{"handover", "The CPU time of a hand-over, against that of a post", b.handover},
 		{"handoff", "The latency of requests that meet a lease handoff", b.handoff},
 		{"lone", "One client's latency through the Go client, plain gRPC and the command line", b.lone},
 		{"tail", "The ledger mix alone, during backups and during imports", b.tail},
