@@ -25,7 +25,7 @@ for platform in "$@"; do
   for shell in bash zsh fish; do
     "$work/waybill" completion "$shell" >"$dir/completions/waybill.$shell"
   done
-  cp -R LICENSE README.md docs "$dir"
+  cp -R LICENSE README.md CHANGELOG.md docs "$dir"
   cp api/*.proto "$dir/api"
   cp deploy/{alerts.yml,waybill.env,waybill.service} "$dir/deploy"
   tar -czf "$out/$name.tar.gz" -C "$work" "$name"
