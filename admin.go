@@ -89,9 +89,10 @@ func whileUnavailable(ctx context.Context, call func() error) error {
 
 // administer makes a call that is safe to repeat, on whichever node answers.
 func (db *DB) administer(ctx context.Context, call func(api.AdminClient) error) error {
+	tries := 0
 	return whileUnavailable(ctx, func() error {
-		conn, err := db.router.AnyConn(ctx)
-		if err != nil {
+		conn, err := db.router.AnyWatchedConn(ctx, tries)
+		if tries++; err != nil {
 			return err
 		}
 		return call(api.NewAdminClient(conn))

@@ -236,5 +236,5 @@ func (db *DB) nodeForTry(ctx context.Context, try int) (grpc.ClientConnInterface
 	if stores := db.router.Stores(); try > 0 && len(stores) > 0 {
 		return db.router.Conn(ctx, stores[try%len(stores)])
 	}
-	return db.router.AnyConn(ctx)
+	return db.router.AnyWatchedConn(ctx, try)
 }

@@ -27,7 +27,7 @@ type Heartbeat struct {
 	// The sender's incarnation and synced log position.
 	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Position    uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	// One of these is set, or both.
+	// With neither of these, it answers a probe.
 	Request       *SupportRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	Answer        *SupportAnswer  `protobuf:"bytes,4,opt,name=answer,proto3" json:"answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -108,7 +108,9 @@ type SupportRequest struct {
 	// The requester's LivenessNote.ticks.
 	Ticks uint64 `protobuf:"varint,6,opt,name=ticks,proto3" json:"ticks,omitempty"`
 	// Some of the requester's replicas do not count yet, so the answer should fill in watched_since and old_disks.
-	Unvouched     bool `protobuf:"varint,7,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	Unvouched bool `protobuf:"varint,7,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	// The requester has not heard the receiver lately. It asks for a sign of life, and for no support.
+	Probe         bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,13 @@ func (x *SupportRequest) GetTicks() uint64 {
 func (x *SupportRequest) GetUnvouched() bool {
 	if x != nil {
 		return x.Unvouched
+	}
+	return false
+}
+
+func (x *SupportRequest) GetProbe() bool {
+	if x != nil {
+		return x.Probe
 	}
 	return false
 }
@@ -589,7 +598,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
-	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\"\xd5\x01\n" +
+	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\"\xeb\x01\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
@@ -597,7 +606,8 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\alineage\x18\x04 \x01(\v2\x15.waybill.wire.LineageR\alineage\x12\x18\n" +
 	"\apatient\x18\x05 \x01(\bR\apatient\x12\x14\n" +
 	"\x05ticks\x18\x06 \x01(\x04R\x05ticks\x12\x1c\n" +
-	"\tunvouched\x18\a \x01(\bR\tunvouched\"\xf1\x01\n" +
+	"\tunvouched\x18\a \x01(\bR\tunvouched\x12\x14\n" +
+	"\x05probe\x18\b \x01(\bR\x05probe\"\xf1\x01\n" +
 	"\rSupportAnswer\x12\x1c\n" +
 	"\trequester\x18\x01 \x01(\x06R\trequester\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x14\n" +

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/test/faults/proxy"
 )
 
 // calm is how long a healthy cluster is left alone before a failover is timed. A node that has just
@@ -31,9 +32,18 @@ func (s *strike) failoverPause() error {
 	})
 }
 
-func (s *strike) failoverCut() error {
+func (s *strike) failoverCut() error { return s.timeBlock(across) }
+
+// failoverDeaf leaves a holder able to send to the other nodes, but not to hear them.
+func (s *strike) failoverDeaf() error {
+	return s.timeBlock(func(side ...*member) func(proxy.Flow) bool {
+		return func(f proxy.Flow) bool { return betweenNodes(f) && f.To == side[0].party }
+	})
+}
+
+func (s *strike) timeBlock(flows func(...*member) func(proxy.Flow) bool) error {
 	return s.timeFailover(func(m *member) func() error {
-		heal := s.network.Block(across(m))
+		heal := s.network.Block(flows(m))
 		return func() error {
 			heal(s.oneIn(2))
 			return nil

@@ -48,6 +48,7 @@ func allFaults() []fault {
 		{"failover-kill", (*strike).failoverKill, alone},
 		{"failover-pause", (*strike).failoverPause, alone},
 		{"failover-cut", (*strike).failoverCut, alone | testNode},
+		{"failover-deaf", (*strike).failoverDeaf, alone | testNode},
 		{"isolate", (*strike).isolate, testNode},
 		{"minority", (*strike).minority, testNode},
 		{"one-way", (*strike).oneWay, testNode},

@@ -97,6 +97,11 @@ var leaseBugs = []bug{
 		storeTests, "TestNoHandoffToLaggingReplica",
 	},
 	{
+		"L10", "a store that hears nothing goes on asking for support",
+		[]edit{{"internal/ranges/liveness/support.go", "	r.Probe = p.probed\n", ""}},
+		"./internal/ranges/liveness", "TestDeafStoreLetsItsSupportLapse",
+	},
+	{
 		"L10", "a leader whose handoff failed sends no release",
 		[]edit{{"internal/ranges/replica/follow.go", "		r.release()\n", ""}},
 		storeTests, "TestFailedHandoffEndsTheTerm/release_only",

@@ -61,8 +61,28 @@ func (s *Service) moveLease(ctx context.Context, key []byte) error {
 	if len(others) == 0 {
 		return api.Errorf(api.Code_REFUSED, "no other node with a replica of range %d is live and takes leases", r.Range.Id)
 	}
-	_, err = s.router.Do(ctx, &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: others[rand.IntN(len(others))]}})
+	// Gossip takes seconds to notice that a node has gone.
+	for _, to := range s.connectedFirst(ctx, others) {
+		if _, err = s.router.Do(ctx, &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: to}}); !api.HasCode(err, api.Code_REFUSED) {
+			break
+		}
+	}
 	return err
+}
+
+// connectedFirst shuffles stores, and puts first one that this node has a connection to, if there is any.
+// A handoff to a store that has just died would leave its range unserved for a while.
+func (s *Service) connectedFirst(ctx context.Context, stores []wire.StoreID) []wire.StoreID {
+	rand.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
+	for i, store := range stores[:len(stores)-1] {
+		brief, cancel := context.WithTimeout(ctx, pollTime)
+		_, err := s.router.Conn(brief, store)
+		if cancel(); err == nil {
+			return slices.Concat(stores[i:], stores[:i])
+		}
+	}
+	slices.Reverse(stores)
+	return stores
 }
 
 // draining asks the node itself before it says yes, since gossip may lag behind an undrain.

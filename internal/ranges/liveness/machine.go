@@ -18,6 +18,8 @@ const (
 	usable = Period - 40*time.Millisecond
 	// askGap spaces the requests that are prompted by a peer rather than by the tick.
 	askGap = 50 * time.Millisecond
+	// silenceTime is how long a store goes on asking a peer for support once a request has met with silence.
+	silenceTime = 2*Tick - askGap
 )
 
 // An instant is what the machine is told of the world with each input.
@@ -82,7 +84,9 @@ type peer struct {
 	wanted      bool
 	wantedUntil time.Duration // the peer wants this store until then
 	lastAsked   time.Duration
-	askDue      bool // ask after the next write
+	unanswered  time.Duration // when the first request went since the peer was last heard, or zero
+	askDue      bool          // ask after the next write
+	probed      bool          // the last request was a probe
 }
 
 // A session is the dealings between this incarnation and the peer's in its mark.
@@ -207,11 +211,15 @@ func (m *machine) receive(now instant, from wire.StoreID, h *wire.Heartbeat) {
 		return
 	}
 	m.noteStall(now)
+	p.unanswered = 0
 	if h.Request != nil {
 		m.onRequest(now, p, h)
 	}
 	if h.Answer != nil && h.Answer.Requester == m.incarnation {
 		m.onAnswer(now, p, h)
+	}
+	if p.probed && p.active(now) {
+		m.ask(now, p)
 	}
 	p.mark.note(h.Incarnation, h.Position)
 	m.flush(now)

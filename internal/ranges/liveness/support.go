@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -31,6 +32,10 @@ func (m *machine) request(now instant, p *peer) {
 	p.lastAsked, p.askDue = max(now.mono, p.lastAsked+1), false
 	r := &wire.SupportRequest{Sent: int64(p.lastAsked), Ceiling: hlc.Add(now.clock, Period), Wanted: p.wanted}
 	r.Ticks, r.Unvouched = m.vouching.ticks, !m.allVouched()
+	// A store that cannot hear its supporters would otherwise keep them bound to leases that it cannot use (L10).
+	p.unanswered = cmp.Or(p.unanswered, now.mono)
+	p.probed = p.grant.Epoch != 0 && now.mono-p.unanswered > silenceTime
+	r.Probe = p.probed
 	if !p.session.answered {
 		r.Lineage = m.lineage
 	}
@@ -50,7 +55,9 @@ func (m *machine) onRequest(now instant, p *peer, h *wire.Heartbeat) {
 	}
 	if known || m.meet(now, p, h) {
 		s.request, s.receivedAt, p.watch.ticks = r, now.mono, r.Ticks
-		if s.stored {
+		if r.Probe {
+			m.send(now, p, &wire.Heartbeat{})
+		} else if s.stored {
 			m.answer(now, p)
 		}
 		if r.Ceiling > m.bound.durable {
