@@ -62,7 +62,7 @@ var importBugs = []bug{
 	},
 	{
 		"I4", "collection removes an undecided row that lies beneath a version",
-		[]edit{{"internal/storage/mvcc/bulk.go", "if !outcomes.hides(&c.Entry) {", "if true {"}},
+		[]edit{{"internal/storage/mvcc/bulk.go", "if found && !outcomes.hides(&c.Entry) ||", "if found ||"}},
 		storeTests, "TestCollectionLosesNoUndecidedRow",
 	},
 	{

@@ -14,6 +14,11 @@ var outcomeBugs = []bug{
 		"./internal/node/rescue", "TestRecoveredRangeCallsNoLostCommitAborted",
 	},
 	{
+		"I6", "an import is forgotten while its rows still need its outcome",
+		[]edit{{"internal/ranges/holder/collect.go", "return len(imp.Spans) == 0 && max(", "return max("}},
+		storeTests, "TestRangeForgetsPastImportsAndKeepsTheirRows",
+	},
+	{
 		"I5", "nothing stands in for a forgotten fence",
 		[]edit{{"internal/ranges/command/imports.go", "s.ImportsForgotten = max(s.ImportsForgotten, imp.Decided, imp.Timestamp)", ""}},
 		"./internal/jobs/ingest", "TestBeginIsRefusedAfterItsFenceIsForgotten",

@@ -19,6 +19,8 @@ type Entry struct {
 	// Import is the job that ingested the version, or zero for a transaction's write.
 	Import  uint64
 	Deleted bool
+	// Committed is when that job committed, if the stored version says so itself. A block does not hold it.
+	Committed hlc.Timestamp
 }
 
 // Dormant reports whether e is an import's row that does not show even if the import commits. An import

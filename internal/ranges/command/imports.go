@@ -44,8 +44,8 @@ func TableBytes(data []byte) int {
 	return 0
 }
 
-// undecided returns the imports that have no outcome yet. A range remembers every import that has committed in
-// it, so requests must not walk them all: the undecided ones come first, and the others by ID.
+// undecided returns the imports that have no outcome yet. A range remembers the imports of all its history,
+// so requests must not walk them all: the undecided ones come first, and the others by ID.
 func (s *State) undecided() []*Import {
 	for i, imp := range s.Imports {
 		if !imp.Undecided() {
@@ -126,6 +126,17 @@ func (s *State) Forget(match func(*Import) bool) {
 	})
 }
 
+// Settled returns the commit timestamps of the imports that no longer cover any of some keys. A collection
+// stores those in their rows there, after which the rows need the range's record no more (I6).
+func (s *State) Settled(keys span.Span) func(id uint64) hlc.Timestamp {
+	return func(id uint64) hlc.Timestamp {
+		if imp := s.Import(id); imp != nil && !imp.overlaps(keys.Start, keys.End) {
+			return s.Committed(id)
+		}
+		return 0
+	}
+}
+
 // Undecided returns an import with no outcome yet that covers a key of [start, end) and matches, or nil.
 // An empty end means the one key at start.
 func (s *State) Undecided(start, end []byte, match func(*Import) bool) *Import {
@@ -158,6 +169,11 @@ func (s *State) StoredAbove(ts hlc.Timestamp) hlc.Timestamp {
 		}
 	}
 	return above
+}
+
+// LearntSince reports whether an import's rows may have appeared after ts.
+func (s *State) LearntSince(ts hlc.Timestamp) bool {
+	return slices.ContainsFunc(s.Imports, func(imp *Import) bool { return ts < imp.Learnt })
 }
 
 // Occupant returns the undecided import that is about to store its rows at ts, or nil.
@@ -219,7 +235,7 @@ func (imp *Import) Covered() span.Set { return setOf(imp.GetSpans()) }
 // Cover adds to the import's keys.
 func (imp *Import) Cover(s span.Span) { imp.Spans = spansOf(append(imp.Covered(), clone(s))) }
 
-// Uncover notes that none of the import's rows is left in s.
+// Uncover notes that no row in s needs the range to know the import.
 func (imp *Import) Uncover(s span.Span) {
 	var left []span.Span
 	for _, covered := range imp.Covered() {
@@ -280,8 +296,10 @@ func (imp *Import) overlaps(start, end []byte) bool {
 // clipImports keeps what concerns the range's own keys. A fence concerns all of them, since the
 // import may not have begun there yet (I1).
 func (s *State) clipImports() {
-	s.Imports = slices.DeleteFunc(s.Imports, func(imp *Import) bool {
+	for _, imp := range s.Imports {
 		imp.Spans, imp.Stamped = clipSpans(imp.Spans, s.Range.Span()), clipSpans(imp.Stamped, s.Range.Span())
-		return len(imp.Spans) == 0 && imp.Phase != Import_FENCED
-	})
+	}
+	outside := func(imp *Import) bool { return len(imp.Spans) == 0 && imp.Phase != Import_FENCED }
+	s.Forget(outside)
+	s.Imports = slices.DeleteFunc(s.Imports, outside)
 }

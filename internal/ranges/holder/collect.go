@@ -10,6 +10,10 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
+// importsKept is how many imports a range remembers beyond its history. Forgetting one that committed writes its
+// rows again, which a range that sees few imports is spared.
+const importsKept = 64
+
 // History says how much of a range's past is left. It can have garbage only if Written is above Collected.
 type History struct {
 	// Oldest is the earliest time at which the range can be read.
@@ -29,6 +33,9 @@ func (h *Holder) History() History {
 	history := History{Oldest: h.state.Oldest, Collected: h.state.Collected, Written: h.newest}
 	for _, imp := range h.state.Imports {
 		history.Written = max(history.Written, h.state.Committed(imp.Id))
+		if len(h.state.Imports) > importsKept {
+			history.Written = max(history.Written, hlc.Add(max(imp.Timestamp, imp.Cleared, imp.Learnt), 1))
+		}
 		history.Importing = history.Importing || imp.Undecided()
 	}
 	return history
@@ -65,20 +72,36 @@ func (h *Holder) collect(c *Call) Wait {
 			return waitFor(again)
 		}
 		cmd := &command.Command{Collect: wire.NewSpan(page)}
-		if bytes.Equal(page.End, h.state.Range.End) {
-			cmd.State = h.state.CloneVT()
-			cmd.State.Collected = cmd.State.Oldest
+		if last, crowded := bytes.Equal(page.End, h.state.Range.End), len(h.state.Imports) > importsKept; last || crowded {
+			if cmd.State = h.state.CloneVT(); last {
+				cmd.State.Collected = cmd.State.Oldest
+			}
+			if crowded {
+				settle(cmd.State, page, min(h.state.Oldest, h.env.Horizon.Load()))
+			}
 		}
 		return h.proposeBulk(c, cmd, &wire.Response{Oldest: h.state.Oldest, Resume: resume(req, page, nil)})
 	})
 }
 
-// withOldest also forgets the aborted imports that no export can be asked about any more.
+// settle has the collection of a page settle the rows of the imports that the range had learnt of before a time (I6).
+// That time is also past the outcomes of the transactions that a restore among them made unknown (X7).
+func settle(state *command.State, page span.Span, before hlc.Timestamp) {
+	for _, imp := range state.Imports {
+		if imp.Phase == command.Import_COMMITTED && max(imp.Timestamp, imp.Learnt) < before {
+			if imp.Uncover(page); imp.Reserves() {
+				state.KnownFrom = max(state.KnownFrom, imp.Timestamp)
+			}
+		}
+	}
+}
+
+// withOldest also forgets the imports that no row needs, and that no export can be asked about any more.
 func withOldest(state *command.State, oldest hlc.Timestamp) *command.State {
 	next := state.CloneVT()
 	next.Oldest, next.Deeper = oldest, nil
 	next.Forget(func(imp *command.Import) bool {
-		return imp.Phase == command.Import_FENCED && len(imp.Spans) == 0 && max(imp.Timestamp, imp.Cleared) < oldest
+		return len(imp.Spans) == 0 && max(imp.Timestamp, imp.Cleared, imp.Learnt) < oldest
 	})
 	return next
 }

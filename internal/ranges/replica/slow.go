@@ -49,7 +49,7 @@ func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *comm
 	case c.Clear != nil:
 		return engine.ClearImport(c.Clear.Span.Span(), c.Clear.Import, state.Committed, locals...)
 	case c.Collect != nil:
-		return engine.Collect(c.Collect.Span(), state.Oldest, state.Committed, locals...)
+		return engine.CollectAndSettle(c.Collect.Span(), state.Oldest, state.Committed, state.Settled(c.Collect.Span()), locals...)
 	case c.Absorb != 0:
 		absorbed, graves, err := r.retireWithin(ctx, state.Range.Span())
 		if err != nil {

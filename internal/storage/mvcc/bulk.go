@@ -135,24 +135,36 @@ func clearRun(c *cursor, b *bulk, s span.Span, doomed func() bool) {
 // hidden rows to their imports, which may yet move them up. It is atomic with the locals, and reads all
 // of s, which PageEnd can bound. Writes above threshold may go on meanwhile.
 func (e *Engine) Collect(s span.Span, threshold hlc.Timestamp, outcomes Outcomes, locals ...Local) error {
+	return e.CollectAndSettle(s, threshold, outcomes, nil, locals...)
+}
+
+// CollectAndSettle is Collect, after which the rows in s of the imports that settling knows read the same whatever
+// the outcomes say of those imports.
+func (e *Engine) CollectAndSettle(s span.Span, threshold hlc.Timestamp, outcomes, settling Outcomes, locals ...Local) error {
 	b := e.newBulk()
 	defer b.close()
 	c := e.spanCursor(s)
+	settled := false
 	for c.first(); c.valid; {
-		c.hold()
-		if c.findVisible(threshold, outcomes) != 0 && !c.Deleted {
-			c.next()
-		}
-		for ; c.onHeld(); c.next() {
-			if !outcomes.hides(&c.Entry) {
+		found := false // the version that reads at threshold see
+		for c.hold(); c.onHeld(); c.next() {
+			decides := !found && outcomes.visible(&c.Entry, threshold) != 0
+			if found && !outcomes.hides(&c.Entry) || decides && c.Deleted {
 				b.write(pebble.InternalKeyKindDelete, c.it.Key(), nil)
+			} else if settleRow(c, b, settling) {
+				settled = true
 			}
+			found = found || decides
 		}
 	}
 	if err := c.close(); err != nil {
 		return err
 	}
-	return b.commit(locals)
+	err := b.commit(locals)
+	if settled {
+		e.newest.forget(s)
+	}
+	return err
 }
 
 // bulk is one atomic change of any size, written in key order. It starts as a batch, and moves to a

@@ -22,6 +22,11 @@ func (o Outcomes) visible(v *rows.Entry, at hlc.Timestamp) hlc.Timestamp {
 	if ts > at {
 		return 0
 	}
+	if v.Committed > at {
+		return 0
+	} else if v.Committed != 0 {
+		return v.Committed
+	}
 	if v.Import != 0 {
 		if o == nil || v.Dormant() {
 			return 0

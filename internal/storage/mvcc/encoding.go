@@ -24,6 +24,7 @@ const (
 	deletedFlag = 1 << iota
 	markedFlag
 	originFlag
+	committedFlag
 )
 
 func errMalformed(stored []byte) error {
@@ -89,7 +90,7 @@ func decodeVersion(storedKey, storedValue []byte) (v rows.Entry, err error) {
 	if v.Key, v.Timestamp, err = decodeVersionKey(storedKey); err != nil {
 		return v, err
 	}
-	if len(storedValue) == 0 || storedValue[0] > deletedFlag|markedFlag|originFlag {
+	if len(storedValue) == 0 || storedValue[0] > deletedFlag|markedFlag|originFlag && storedValue[0] != markedFlag|committedFlag {
 		return v, errMalformed(storedKey)
 	}
 	v.Deleted, v.Value = storedValue[0]&deletedFlag != 0, storedValue[1:]
@@ -98,6 +99,12 @@ func decodeVersion(storedKey, storedValue []byte) (v rows.Entry, err error) {
 			return v, errMalformed(storedKey)
 		}
 		v.Import, v.Value = binary.BigEndian.Uint64(v.Value), v.Value[8:]
+	}
+	if storedValue[0]&committedFlag != 0 {
+		if len(v.Value) < 8 || binary.BigEndian.Uint64(v.Value) < v.Timestamp {
+			return v, errMalformed(storedKey)
+		}
+		v.Committed, v.Value = binary.BigEndian.Uint64(v.Value), v.Value[8:]
 	}
 	if storedValue[0]&originFlag != 0 {
 		_, n := binary.Uvarint(v.Value)

@@ -177,6 +177,9 @@ func (n *newestCache) get(key, buffer []byte) (v rows.Entry, t ticket, ok bool) 
 
 // fill offers a key's newest version, which was read after t was taken.
 func (n *newestCache) fill(v rows.Entry, t ticket) {
+	if v.Committed != 0 {
+		v.Timestamp, v.Import = v.Committed, 0
+	}
 	s, hash := n.lock(v.Key)
 	defer s.mu.Unlock()
 	if slot, _ := s.find(hash, v.Key); slot == nil && s.writes == t {
@@ -191,7 +194,7 @@ func (n *newestCache) wrote(v rows.Entry) {
 	s.writes++
 	slot, cached := s.find(hash, v.Key)
 	switch {
-	case slot == nil || v.Timestamp < cached.Timestamp:
+	case slot == nil || v.Timestamp < cached.Timestamp && v.Import == 0:
 	case v.Import == 0 && !v.Deleted && len(v.Value) == len(cached.Value):
 		s.write(slot, v)
 	default:

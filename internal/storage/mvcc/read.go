@@ -87,7 +87,7 @@ func (e *Engine) History(key []byte, at, below hlc.Timestamp, maxBytes int, outc
 			resumeBelow = c.Timestamp + 1
 			break
 		}
-		versions = append(versions, &wire.Row{Key: key, Value: cloneValue(c.Value), Timestamp: ts, Deleted: c.Deleted})
+		versions = append(versions, &wire.Row{Key: key, Value: cloneValue(c.Value), Timestamp: ts, Deleted: c.Deleted, Import: c.Import})
 		room -= rowBytes(key, c.Value)
 	}
 	if err := c.close(); err != nil {

@@ -1,0 +1,23 @@
+package holder
+
+import (
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// Idle does an export that needs neither the disk nor a wait to find no version in (since, until]. It returns the
+// keys that this covers, which are none for any other export.
+func (h *Holder) Idle(s span.Span, since, until hlc.Timestamp) (idle span.Span) {
+	c := &Call{Request: &wire.Request{Key: s.Start, End: s.End}}
+	h.admitted(c, func(c *Call, now hlc.Timestamp) verdict {
+		if h.newest > since || h.state.LearntSince(since) || h.reach(c.Request, since, now).stops() {
+			return verdict{}
+		}
+		if r, v := h.pick(c, now, until, 0); !v.stops() {
+			idle = r.span
+		}
+		return verdict{}
+	})
+	return idle
+}
