@@ -57,4 +57,6 @@ func main() {
 	}
 }
 
-func allBugs() []bug { return slices.Concat(leaseBugs, txnBugs, outcomeBugs, importBugs, chainBugs) }
+func allBugs() []bug {
+	return slices.Concat(leaseBugs, txnBugs, outcomeBugs, importBugs, chainBugs, clusterBugs)
+}

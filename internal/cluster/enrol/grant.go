@@ -20,12 +20,21 @@ type Granter struct {
 	DB      *kv.DB
 	Members *member.Table
 	Dial    Dial
+	// CheckReplaceable fails if ranges cannot do without a store.
+	CheckReplaceable func(context.Context, wire.StoreID) error
 }
 
 // Join gives a store ID to the node that asks.
 func (g Granter) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinResponse, error) {
 	if err := g.check(ctx, req); err != nil {
 		return nil, err
+	}
+	for _, m := range g.Members.Members() {
+		if m.Address == req.Address && req.Previous == 0 {
+			if err := g.CheckReplaceable(ctx, m.Store); err != nil {
+				return nil, err
+			}
+		}
 	}
 	var store wire.StoreID
 	_, err := g.DB.Update(ctx, func(tx *kv.Tx) (err error) {

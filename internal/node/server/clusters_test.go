@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
+	"github.com/tallowmere/waybill/internal/base/crashfs"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
@@ -38,6 +39,7 @@ func TestInitIsRefusedAtAnAddressThatAClusterStillCalls(t *testing.T) {
 		}
 	}))
 	c.put("kept")
+	c.awaitHealthy() // With no join list, init waited for no replicas.
 	c.Wipe(0)
 	c.Launch(0)
 	require.ErrorContains(t, c.Init(0), "still called by running nodes of cluster "+c.db.Cluster())
@@ -199,4 +201,37 @@ func TestHTTPAndGRPCCallersNameTheirCluster(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{own}, header.Get("waybill-cluster"))
 	c.requireValue("grpc")
+}
+
+// U6: two nodes boot before their volumes are mounted.
+func TestEmptyDirectoriesEndNoLifeThatARangeNeeds(t *testing.T) {
+	c := start(t, 5)
+	c.put("kept")
+	// The cluster's own tables stay on the first three nodes, so it could grant lives to the others.
+	for _, node := range []int{4, 5} {
+		require.NoError(t, c.db.TransferLease(c.ctx, []byte(key), node))
+	}
+	if !slices.Contains(c.ranges(waybill.Span{})[0].Replicas, 4) {
+		require.NoError(t, c.db.TransferLease(c.ctx, []byte(key), 4))
+	}
+	require.Subset(t, c.ranges(waybill.Span{})[0].Replicas, []int{4, 5})
+	volumes := map[int]*crashfs.FS{}
+	for i := 3; i < 5; i++ {
+		c.Stop(i)
+		volumes[i] = c.Disk(i)
+	}
+	for i := range volumes {
+		c.Wipe(i)
+		c.Launch(i)
+	}
+	for i := range volumes {
+		eventually(t, func(t *assert.CollectT) { require.ErrorContains(t, c.Node(i).Ready(), "its volume is mounted") })
+	}
+	for i, volume := range volumes {
+		c.SetDisk(i, volume)
+	}
+	c.Launch(3)
+	c.Launch(4)
+	c.requireValue("kept")
+	c.awaitLife(4, 0)
 }

@@ -90,7 +90,7 @@ func (s setup) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRespo
 	l.abandonReplaced(ctx, req)
 	select {
 	case <-l.registered:
-		return enrol.Granter{DB: l.db, Members: l.members, Dial: s.n.cfg.dial}.Join(ctx, req)
+		return enrol.Granter{DB: l.db, Members: l.members, Dial: s.n.cfg.dial, CheckReplaceable: l.admin.CheckReplaceable}.Join(ctx, req)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -89,4 +90,31 @@ func TestIdentity(t *testing.T) {
 	require.NoError(t, disk.Remove(d.Store().Identity))
 	_, err = d.Identity()
 	require.True(t, api.HasCode(err, api.Code_DAMAGED))
+}
+
+// U3
+func TestMigrationShutsOlderReleasesOutAndResumes(t *testing.T) {
+	disk := vfs.NewMem()
+	d := open(t, disk)
+	require.NoError(t, replace(d, 4))
+	old, err := (&wire.Identity{Cluster: 1, Store: 4}).MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, statefile.Write(disk, d.Store().Identity, firstFormat, old))
+
+	var steps []uint32
+	interrupted := errors.New("interrupted")
+	for _, outcome := range []error{interrupted, nil, nil} {
+		id, err := d.Identity()
+		require.NoError(t, err)
+		require.EqualValues(t, 4, id.Store)
+		require.Equal(t, outcome, d.Migrate(id, func(format uint32) error {
+			_, err := statefile.Read(disk, d.Store().Identity, firstFormat)
+			require.True(t, api.HasCode(err, api.Code_REFUSED))
+			if steps = append(steps, format); format < Format {
+				return nil
+			}
+			return outcome
+		}))
+	}
+	require.Equal(t, []uint32{Format, Format}, steps[Format-firstFormat-1:], "only the interrupted step runs twice")
 }

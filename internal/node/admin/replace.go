@@ -1,0 +1,67 @@
+package admin
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+)
+
+// CheckReplaceable fails with UNAVAILABLE unless each of a store's ranges has a majority without it (U6). An empty
+// directory may only be a volume that is not mounted, and a disk whose life has been ended can never help again.
+func (s *Service) CheckReplaceable(ctx context.Context, store wire.StoreID) error {
+	var ranges []*wire.Descriptor
+	others := map[wire.StoreID]bool{}
+	onStore := func(d *wire.Descriptor) bool { return d.ReplicaOn(store) != nil }
+	err := s.surveySome(ctx, keys.All, onStore, func(r *wire.Route) error {
+		if onStore(r.Range) {
+			ranges = append(ranges, r.Range)
+			for _, voter := range voters(r.Range) {
+				others[voter] = true
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	delete(others, store)
+	live := s.answering(ctx, slices.Collect(maps.Keys(others)))
+	var stranded []*wire.Descriptor
+	for _, d := range ranges {
+		if working, all := LiveVoters(d, live); 2*working <= all {
+			stranded = append(stranded, d)
+		}
+	}
+	if len(stranded) > 0 {
+		return api.Errorf(api.Code_UNAVAILABLE, "the store of node %d is empty, and without its old disk no majority is left to %s: %s. "+
+			"Check --store and that its volume is mounted, or start the other nodes; if the disks are gone for good, see 'waybill recover --help'",
+			wire.NodeOf(store), count(len(stranded), "range"), examples(stranded))
+	}
+	return nil
+}
+
+// answering asks the stores now, since gossip takes seconds to miss one.
+func (s *Service) answering(ctx context.Context, stores []wire.StoreID) map[wire.StoreID]bool {
+	var mu sync.Mutex
+	live := map[wire.StoreID]bool{}
+	var asking errgroup.Group
+	asking.SetLimit(nodesAtOnce)
+	for _, store := range stores {
+		asking.Go(func() error {
+			answered := s.ask(ctx, store) != nil
+			mu.Lock()
+			defer mu.Unlock()
+			live[store] = answered
+			return nil
+		})
+	}
+	_ = asking.Wait()
+	return live
+}

@@ -1,0 +1,39 @@
+package main
+
+var clusterBugs = []bug{
+	{
+		"U1", "programs with no protocol version in common accept each other",
+		[]edit{{"internal/base/protocol/protocol.go", "caller.Oldest <= node.Newest && node.Oldest <= caller.Newest", "true"}},
+		"./internal/node/server", "TestProgramsWithNoVersionInCommonRefuseEachOther",
+	},
+	{
+		"U2", "an unknown field deep in a command is passed over",
+		[]edit{{"internal/base/protocol/schema.go", "f.message != nil && kind", "false && kind"}},
+		"./internal/ranges/consensus", "TestCommandThatIsOnlyPartlyKnownIsRefused",
+	},
+	{
+		"U3", "the cluster version rises without the nodes that are off",
+		[]edit{{"internal/cluster/enrol/version.go", "!= wire.Order_REMOVED {", "!= wire.Order_REMOVED && members.Live(members.Node(number).GetStore()) {"}},
+		"./internal/node/server", "TestClusterVersionRisesOnlyWhenEveryMemberHasIt",
+	},
+	{
+		"U3", "a migration begins before older releases are shut out",
+		[]edit{{"internal/storage/datadir/datadir.go", "if err := d.writeIdentity(d.Store(), id); err != nil {", "if err := error(nil); err != nil {"}},
+		"./internal/storage/datadir", "TestMigrationShutsOlderReleasesOutAndResumes",
+	},
+	{
+		"U4", "the one stray address is believed while the others are down",
+		[]edit{{"internal/base/clusterid/clusterid.go", "2*len(unknown) > len(answers)", "false"}},
+		"./internal/node/server", "TestEndpointsOfTwoClustersNeverSplitCallers",
+	},
+	{
+		"U5", "init does not wait for a silent node",
+		[]edit{{"internal/node/server/found.go", "len(silent) > 0 && !call.assumeNew", "false"}},
+		"./internal/node/server", "TestInitWaitsForTheOneDiskThatIsLeft",
+	},
+	{
+		"U6", "an empty disk takes a life that a range needs",
+		[]edit{{"internal/node/admin/replace.go", "len(stranded) > 0", "false"}},
+		"./internal/node/server", "TestEmptyDirectoriesEndNoLifeThatARangeNeeds",
+	},
+}
