@@ -8,13 +8,14 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
@@ -37,61 +38,59 @@ func newTransport(config *tls.Config) http.RoundTripper {
 }
 
 // OpenWith returns an [Opener] that also reaches a blob server under the authority of certs, unless they are nil.
+// The stores that it opens share their connections, credentials and retries, and know buckets' regions.
 func OpenWith(certs *auth.Certs) Opener {
-	var transports sync.Map // by endpoint
+	var servers sync.Map // by endpoint and region
 	return func(_ context.Context, raw string) (Store, error) {
-		return open(raw, func(endpoint string) http.RoundTripper {
-			server, _ := url.Parse(endpoint) // ParseURL has checked it.
-			if certs == nil || server.Scheme != "https" {
-				return sharedTransport
+		loc, err := ParseURL(raw)
+		if err != nil {
+			return nil, err
+		}
+		if len(loc.Stripes) > 0 || loc.Encrypt {
+			return nil, badURL("only a backup can have several endpoints or be encrypted")
+		}
+		key := [2]string{loc.Endpoint, loc.Region}
+		known, ok := servers.Load(key)
+		if !ok {
+			fresh, err := newServer(loc, certs, &credentialChain{sources: credentialSources(loc, os.Getenv), expected: loc.Endpoint == "" && namesRole(os.Getenv)})
+			if err != nil {
+				return nil, err
 			}
-			transport, _ := transports.LoadOrStore(endpoint, newTransport(certs.BlobClient(server.Hostname())))
-			return transport.(http.RoundTripper)
-		})
+			known, _ = servers.LoadOrStore(key, fresh)
+		}
+		return &s3Store{known.(*server), loc}, nil
 	}
 }
 
-// connection returns the host and the client options for a location.
-func connection(loc Location, transport http.RoundTripper) (string, *minio.Options) {
-	options := &minio.Options{
-		Creds:      credentials.NewChainCredentials(credentialSources(loc, os.Getenv)),
-		Region:     cmp.Or(loc.Region, os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-		Secure:     true,
-		Transport:  transport,
-		MaxRetries: 1,
-	}
-	if loc.Endpoint == "" {
-		return "s3.amazonaws.com", options
-	}
-	scheme, host, _ := strings.Cut(loc.Endpoint, "://")
-	options.Secure = scheme == "https"
-	options.Region = cmp.Or(options.Region, "us-east-1")
-	// The library remembers credentials but not their absence, and would search its files for every request.
-	if found, err := options.Creds.GetWithContext(nil); err == nil && found.SignerType.IsAnonymous() {
-		options.Creds = credentials.NewStatic("", "", "", credentials.SignatureAnonymous)
-	}
-	return host, options
+// server is one endpoint, as all the stores at it know it.
+type server struct {
+	client *minio.Core
+	// region is empty if the library finds out each bucket's.
+	region      string
+	chain       *credentialChain
+	credentials *credentials.Credentials
+	budget      *retry.Budget
+	answered    atomic.Bool
 }
 
-// credentialSources lists where to look, in order. With no result, requests are anonymous.
-//
-// A machine's or a container's role is only for Amazon's own servers: asking for it elsewhere
-// stalls, and its session token would be sent to whichever endpoint the URL names.
-func credentialSources(loc Location, getenv func(string) string) []credentials.Provider {
-	sources := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
+func newServer(loc Location, certs *auth.Certs, chain *credentialChain) (_ *server, err error) {
+	s := &server{
+		region: cmp.Or(loc.Region, os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		chain:  chain, credentials: credentials.New(chain), budget: retry.NewBudget(retryBurst, retriesPerSecond),
+	}
+	host, options := "s3.amazonaws.com", &minio.Options{Creds: s.credentials, Secure: true, Transport: sharedTransport, MaxRetries: 1}
 	if loc.Endpoint != "" {
-		return sources
+		endpoint, _ := url.Parse(loc.Endpoint) // ParseURL has checked it.
+		host, options.Secure, s.region = endpoint.Host, endpoint.Scheme == "https", cmp.Or(s.region, "us-east-1")
+		if certs != nil && options.Secure {
+			options.Transport = newTransport(certs.BlobClient(endpoint.Hostname()))
+		}
 	}
-	// The library turns to the instance metadata service only when none of these is set.
-	roleElsewhere := cmp.Or(
-		getenv("AWS_WEB_IDENTITY_TOKEN_FILE"),
-		getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"),
-		getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI"),
-	) != ""
-	if roleElsewhere || !strings.EqualFold(getenv("AWS_EC2_METADATA_DISABLED"), "true") {
-		sources = append(sources, &credentials.IAM{Client: &http.Client{Timeout: 5 * time.Second}})
+	options.Region = s.region
+	if s.client, err = minio.NewCore(host, options); err != nil {
+		return nil, badURL(err.Error())
 	}
-	return sources
+	return s, nil
 }
 
 func dial(ctx context.Context, network, address string) (net.Conn, error) {

@@ -8,45 +8,19 @@ import (
 	"io"
 	"iter"
 	"net/http"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/base/pace"
-)
-
-const (
-	// patience is how long a call starts new attempts, enough to ride out a server's restart.
-	patience   = 5 * time.Second
-	firstPause = 20 * time.Millisecond
-	lastPause  = time.Second
 )
 
 // Open is the [Opener] for S3 and the servers compatible with it. It sends nothing yet.
 func Open(ctx context.Context, url string) (Store, error) { return OpenWith(nil)(ctx, url) }
 
-func open(url string, transportTo func(endpoint string) http.RoundTripper) (Store, error) {
-	loc, err := ParseURL(url)
-	if err != nil {
-		return nil, err
-	}
-	if len(loc.Stripes) > 0 || loc.Encrypt {
-		return nil, badURL("only a backup can have several endpoints or be encrypted")
-	}
-	host, options := connection(loc, transportTo(loc.Endpoint))
-	client, err := minio.NewCore(host, options)
-	if err != nil {
-		return nil, badURL(err.Error())
-	}
-	return &s3Store{client: client, loc: loc}, nil
-}
-
 type s3Store struct {
-	client *minio.Core
-	loc    Location
+	*server
+	loc Location
 }
 
 func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
@@ -119,21 +93,29 @@ func (s *s3Store) Delete(ctx context.Context, name string) error {
 func (s *s3Store) List(ctx context.Context, prefix string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		options := minio.ListObjectsOptions{Prefix: s.loc.Key(prefix), Recursive: true}
-		err := s.retry(ctx, prefix, func() error {
-			for info := range s.client.ListObjectsIter(ctx, s.loc.Bucket, options) {
-				if info.Err != nil {
-					return info.Err
+		for done := false; !done; {
+			err := s.retry(ctx, prefix, func() error {
+				from := options.StartAfter
+				for info := range s.client.ListObjectsIter(ctx, s.loc.Bucket, options) {
+					if info.Err != nil && options.StartAfter != from {
+						return nil // It got somewhere, so the rest starts with new patience.
+					}
+					if info.Err != nil {
+						return info.Err
+					}
+					options.StartAfter = info.Key
+					if done = !yield(Object{Name: strings.TrimPrefix(info.Key, s.loc.Key("")), Size: info.Size, Version: info.ETag}, nil); done {
+						return nil
+					}
 				}
-				options.StartAfter = info.Key
-				if !yield(Object{Name: strings.TrimPrefix(info.Key, s.loc.Key("")), Size: info.Size, Version: info.ETag}, nil) {
-					return nil
-				}
+				// The library ends a cancelled listing as if it were complete.
+				done = true
+				return ctx.Err()
+			})
+			if err != nil {
+				yield(Object{}, err)
+				return
 			}
-			// The library ends a cancelled listing as if it were complete.
-			return ctx.Err()
-		})
-		if err != nil {
-			yield(Object{}, err)
 		}
 	}
 }
@@ -143,27 +125,6 @@ func (s *s3Store) onObject(ctx context.Context, name string, attempt func(key st
 		return err
 	}
 	return s.retry(ctx, name, func() error { return attempt(s.loc.Key(name)) })
-}
-
-// retry stands in for the library's retries, which do not cover a reply that breaks off.
-func (s *s3Store) retry(ctx context.Context, name string, attempt func() error) error {
-	var firstFailure time.Time
-	for pause := firstPause; ; pause = min(2*pause, lastPause) {
-		err := attempt()
-		if err == nil {
-			return nil
-		}
-		if firstFailure.IsZero() {
-			firstFailure = time.Now()
-		}
-		failure := s.classify(name, err)
-		if failure.Code != api.Code_UNAVAILABLE || time.Since(firstFailure) > patience {
-			return failure
-		}
-		if !pace.Sleep(ctx, pause) {
-			return failure
-		}
-	}
 }
 
 func (s *s3Store) classify(name string, err error) *api.Error {
@@ -185,25 +146,10 @@ func (s *s3Store) classify(name string, err error) *api.Error {
 			"for 'waybill blob serve', or name another server's authority in SSL_CERT_FILE", object, errors.Unwrap(err))
 	case status == http.StatusInsufficientStorage:
 		return api.Errorf(api.Code_DISK_FULL, "the blob server has no room for %s", object)
-	case isFinal(reply):
+	case s.isFinal(reply):
 		return api.Errorf(api.Code_REFUSED, "the blob server refused %s: %v", object, err)
 	default:
 		return api.Errorf(api.Code_UNAVAILABLE, "cannot reach %s: %v", object, err)
-	}
-}
-
-// passingCodes come with a status that otherwise blames the request.
-var passingCodes = []string{"RequestTimeout", "IncompleteBody", "ExpiredToken", "BadDigest", "XAmzContentChecksumMismatch"}
-
-// isFinal reports whether asking again would get the same refusal.
-func isFinal(reply minio.ErrorResponse) bool {
-	switch reply.StatusCode {
-	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests:
-		return false
-	case http.StatusNotImplemented:
-		return true
-	default:
-		return reply.StatusCode >= 300 && reply.StatusCode < 500 && !slices.Contains(passingCodes, reply.Code)
 	}
 }
 

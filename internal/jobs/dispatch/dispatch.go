@@ -15,8 +15,8 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/retry"
 )
 
 var probeMoved = probe.New("job_task_moved_to_another_node")
@@ -39,25 +39,22 @@ type Task struct {
 type Limits struct {
 	// PerNode is how many tasks each node is given at once.
 	PerNode int
-	// Patience is how long after its first failure a task is still tried. The default is 20 s. It grows
-	// by a quarter of the time that had passed by then since Began, so that an outage rarely undoes long work.
+	// Patience is how long after its first failure a task is still tried. The default is that of the job.
 	Patience time.Duration
-	// Began is when the job's work did, if that was before this Run.
-	Began time.Time
 }
 
 const (
 	minAttempts = 3
-	firstPause  = 10 * time.Millisecond
-	maxPause    = time.Second
 	// shunFor is how long a node that failed a task gets no other.
 	shunFor = 5 * time.Second
 )
 
+var pauses = retry.Policy{First: 10 * time.Millisecond, Max: 5 * time.Second}
+
 // Run does all tasks, or returns the first error that trying elsewhere did not cure.
 func Run(ctx context.Context, nodes Nodes, limits Limits, tasks []Task) error {
-	r := &run{nodes: nodes, stores: slices.Clone(nodes.Stores()), patience: cmp.Or(limits.Patience, 20*time.Second),
-		began: cmp.Or(limits.Began, time.Now()), queues: map[wire.StoreID][]Task{}, failed: map[wire.StoreID]time.Time{}}
+	r := &run{nodes: nodes, stores: slices.Clone(nodes.Stores()), patience: limits.Patience,
+		queues: map[wire.StoreID][]Task{}, failed: map[wire.StoreID]time.Time{}}
 	if len(r.stores) == 0 {
 		return api.Errorf(api.Code_UNAVAILABLE, "this node knows no member of the cluster yet")
 	}
@@ -69,7 +66,7 @@ func Run(ctx context.Context, nodes Nodes, limits Limits, tasks []Task) error {
 		}
 		r.queues[task.Near] = append(r.queues[task.Near], task)
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(retry.LongWork(ctx))
 	for range limits.PerNode {
 		for _, store := range r.stores {
 			first, ok := r.take(store)
@@ -91,7 +88,6 @@ type run struct {
 	nodes    Nodes
 	stores   []wire.StoreID
 	patience time.Duration
-	began    time.Time
 
 	mu     sync.Mutex
 	queues map[wire.StoreID][]Task // by Near
@@ -113,8 +109,8 @@ func (r *run) take(store wire.StoreID) (Task, bool) {
 }
 
 func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
-	var firstFailure time.Time
-	for attempt, pause := 1, firstPause; ; attempt, pause = attempt+1, min(2*pause, maxPause) {
+	var lastTry time.Time
+	for failures := 1; ; failures++ {
 		store := r.choose(near)
 		conn, err := r.nodes.Conn(ctx, store)
 		if err == nil {
@@ -123,15 +119,15 @@ func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 		if ctx.Err() != nil || !api.HasCode(err, api.Code_UNAVAILABLE) && !api.HasCode(err, api.Code_OVERLOADED) {
 			return err
 		}
-		if attempt == 1 {
-			firstFailure = time.Now()
+		if failures == 1 {
+			lastTry = time.Now().Add(cmp.Or(r.patience, retry.PatienceOf(ctx)))
 		}
-		if attempt >= minAttempts && time.Since(firstFailure) > r.patience+firstFailure.Sub(r.began)/4 {
+		if failures >= minAttempts && time.Now().After(lastTry) {
 			return err
 		}
 		r.shun(store)
 		probeMoved.Hit()
-		if !pace.Sleep(ctx, pause) {
+		if !pauses.Wait(ctx, failures) {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/retry"
 )
 
 type threeNodes struct{}
@@ -85,6 +86,8 @@ func TestLastingFailureEndsTheRun(t *testing.T) {
 
 func TestLongWorkOutlastsALongOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		job := retry.LongWork(t.Context())
+		time.Sleep(time.Hour)
 		back := time.Now().Add(10 * time.Minute)
 		task := Task{Do: func(context.Context, grpc.ClientConnInterface) error {
 			if time.Now().Before(back) {
@@ -92,6 +95,6 @@ func TestLongWorkOutlastsALongOutage(t *testing.T) {
 			}
 			return nil
 		}}
-		require.NoError(t, Run(t.Context(), threeNodes{}, Limits{PerNode: 1, Began: time.Now().Add(-time.Hour)}, []Task{task}))
+		require.NoError(t, Run(job, threeNodes{}, Limits{PerNode: 1}, []Task{task}))
 	})
 }

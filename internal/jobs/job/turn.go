@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/retry"
 )
 
 // turn is one node's time as a job's owner.
@@ -68,7 +69,7 @@ func (t turn) run(ctx context.Context) error {
 }
 
 func (t turn) runUntilInterrupted(ctx context.Context) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(retry.LongWork(ctx))
 	defer cancel()
 	if !t.record.Load().Irrevocable {
 		go func() {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -31,7 +30,6 @@ func (r *run) unitBytes(plan *chainpb.Plan, total uint64) uint64 {
 // mergeAll has the nodes merge whatever is not done yet. Progress is kept as keys, so it holds however
 // a later owner cuts its units.
 func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan, sections []archive.Unit) error {
-	began := time.Now()
 	p := &progress{run: r, total: archive.Total(sections), saver: job.NewSaver(r.Limits.SaveEvery)}
 	done, unitBytes := chainpb.Set(r.saved.Done), r.unitBytes(plan, p.total)
 	p.report(0)
@@ -55,7 +53,7 @@ func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan
 			if err != nil {
 				return err
 			}
-			return dispatch.Run(ctx, r.DB.Router(), dispatch.Limits{PerNode: r.Limits.Merges, Patience: r.Limits.Patience, Began: began}, tasks)
+			return dispatch.Run(ctx, r.DB.Router(), dispatch.Limits{PerNode: r.Limits.Merges, Patience: r.Limits.Patience}, tasks)
 		})
 	}
 	return group.Wait()

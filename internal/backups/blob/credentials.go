@@ -1,0 +1,101 @@
+package blob
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+const (
+	// Credentials that never expire, and the lack of any, are looked for again after this long.
+	staticFor = time.Minute
+	// refetchGap separates the attempts to renew credentials that still work.
+	refetchGap = 10 * time.Second
+)
+
+// credentialSources lists where to look, in order. With no result, requests are anonymous.
+//
+// A machine's or a container's role is only for Amazon's own servers: asking for it elsewhere
+// stalls, and its session token would be sent to whichever endpoint the URL names.
+func credentialSources(loc Location, getenv func(string) string) []credentials.Provider {
+	sources := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
+	if loc.Endpoint == "" && (namesRole(getenv) || !strings.EqualFold(getenv("AWS_EC2_METADATA_DISABLED"), "true")) {
+		sources = append(sources, &credentials.IAM{Client: &http.Client{Timeout: 5 * time.Second}})
+	}
+	return sources
+}
+
+// namesRole reports whether the environment says where a role is. If not, the library asks the instance metadata service.
+func namesRole(getenv func(string) string) bool {
+	return cmp.Or(
+		getenv("AWS_WEB_IDENTITY_TOKEN_FILE"),
+		getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"),
+		getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI"),
+	) != ""
+}
+
+// credentialChain takes the place of the library's chain, which hides a failed fetch by going on without credentials.
+// The library calls it under a lock, and keeps its result until IsExpired.
+type credentialChain struct {
+	sources []credentials.Provider
+	// expected says that there are credentials to be had, so that a failure to fetch them is only that.
+	expected bool
+	value    credentials.Value
+	until    time.Time
+
+	// latest may be read at any time.
+	latest atomic.Pointer[credentialFetch]
+}
+
+type credentialFetch struct {
+	at time.Time
+	// failure is that of a source which might have had credentials.
+	failure error
+}
+
+func (c *credentialChain) IsExpired() bool { return !time.Now().Before(c.until) }
+
+func (c *credentialChain) Retrieve() (credentials.Value, error) {
+	return c.RetrieveWithCredContext(nil)
+}
+
+func (c *credentialChain) RetrieveWithCredContext(cc *credentials.CredContext) (credentials.Value, error) {
+	value, failure := c.search(cc)
+	now := time.Now()
+	c.latest.Store(&credentialFetch{now, failure})
+	switch {
+	case failure == nil:
+		c.value, c.until, c.expected = value, now.Add(staticFor), c.expected || !value.Expiration.IsZero()
+		if !value.Expiration.IsZero() {
+			c.until = now.Add(value.Expiration.Sub(now) / 2)
+		}
+	case c.value.Expiration.After(now.Add(refetchGap)):
+		c.until = now.Add(refetchGap)
+	case c.expected:
+		return credentials.Value{}, fmt.Errorf("fetching credentials: %w", failure)
+	default:
+		c.value, c.until = value, now.Add(staticFor)
+	}
+	return c.value, nil
+}
+
+func (c *credentialChain) search(cc *credentials.CredContext) (_ credentials.Value, failure error) {
+	for _, source := range c.sources {
+		value, err := source.RetrieveWithCredContext(cc)
+		if err == nil && value.AccessKeyID != "" {
+			return value, nil
+		}
+		// A file or a profile that is not there is no failure, but a credential_process that fails is.
+		if _, isRole := source.(*credentials.IAM); isRole || errors.As(err, new(*exec.ExitError)) {
+			failure = errors.Join(failure, err)
+		}
+	}
+	return credentials.Value{SignerType: credentials.SignatureAnonymous}, failure
+}
