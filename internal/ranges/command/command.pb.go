@@ -78,7 +78,7 @@ func (x Import_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Import_Phase.Descriptor instead.
 func (Import_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // State is the part of a range's replicated state that seldom changes.
@@ -108,8 +108,10 @@ type State struct {
 	KnownFrom uint64 `protobuf:"fixed64,30,opt,name=known_from,json=knownFrom,proto3" json:"known_from,omitempty"`
 	// At or above Import.decided of every import that the range has forgotten.
 	ImportsForgotten uint64 `protobuf:"fixed64,31,opt,name=imports_forgotten,json=importsForgotten,proto3" json:"imports_forgotten,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The backups' links whose history the range has, newest first.
+	Witnessed     []*Witnessed `protobuf:"bytes,20,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -226,6 +228,83 @@ func (x *State) GetImportsForgotten() uint64 {
 	return 0
 }
 
+func (x *State) GetWitnessed() []*Witnessed {
+	if x != nil {
+		return x.Witnessed
+	}
+	return nil
+}
+
+// Witnessed records that all versions of some keys up to a link's end lie earlier in the log.
+type Witnessed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the request.
+	End           uint64       `protobuf:"fixed64,1,opt,name=end,proto3" json:"end,omitempty"`
+	Url           uint64       `protobuf:"fixed64,2,opt,name=url,proto3" json:"url,omitempty"`
+	Chain         uint32       `protobuf:"varint,3,opt,name=chain,proto3" json:"chain,omitempty"`
+	Spans         []*wire.Span `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witnessed) Reset() {
+	*x = Witnessed{}
+	mi := &file_internal_ranges_command_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witnessed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witnessed) ProtoMessage() {}
+
+func (x *Witnessed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ranges_command_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witnessed.ProtoReflect.Descriptor instead.
+func (*Witnessed) Descriptor() ([]byte, []int) {
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Witnessed) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Witnessed) GetUrl() uint64 {
+	if x != nil {
+		return x.Url
+	}
+	return 0
+}
+
+func (x *Witnessed) GetChain() uint32 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *Witnessed) GetSpans() []*wire.Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 // Depth is the earliest timestamp at which some keys can be read.
 type Depth struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -237,7 +316,7 @@ type Depth struct {
 
 func (x *Depth) Reset() {
 	*x = Depth{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[1]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +328,7 @@ func (x *Depth) String() string {
 func (*Depth) ProtoMessage() {}
 
 func (x *Depth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[1]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +341,7 @@ func (x *Depth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Depth.ProtoReflect.Descriptor instead.
 func (*Depth) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{1}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Depth) GetSpan() *wire.Span {
@@ -290,7 +369,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[2]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +381,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[2]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +394,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Merge) GetRight() *wire.Descriptor {
@@ -360,7 +439,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[3]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +451,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[3]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +464,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Import) GetId() uint64 {
@@ -490,7 +569,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[4]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +581,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[4]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +594,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Progress) GetIndex() uint64 {
@@ -617,7 +696,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[5]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +708,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[5]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +721,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Command) GetSequence() uint64 {
@@ -769,7 +848,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +860,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +873,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Version) GetKey() []byte {
@@ -831,7 +910,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +922,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +935,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Record) GetKind() uint32 {
@@ -900,7 +979,7 @@ type Ingest struct {
 
 func (x *Ingest) Reset() {
 	*x = Ingest{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +991,7 @@ func (x *Ingest) String() string {
 func (*Ingest) ProtoMessage() {}
 
 func (x *Ingest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1004,7 @@ func (x *Ingest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
 func (*Ingest) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ingest) GetImport() uint64 {
@@ -963,7 +1042,7 @@ type Clear struct {
 
 func (x *Clear) Reset() {
 	*x = Clear{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1054,7 @@ func (x *Clear) String() string {
 func (*Clear) ProtoMessage() {}
 
 func (x *Clear) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1067,7 @@ func (x *Clear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clear.ProtoReflect.Descriptor instead.
 func (*Clear) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Clear) GetImport() uint64 {
@@ -1032,7 +1111,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1123,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1136,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Acquire) GetHolder() uint32 {
@@ -1092,7 +1171,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1183,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1196,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Outcome) GetTimestamp() uint64 {
@@ -1172,7 +1251,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1263,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1276,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Part) GetKey() []byte {
@@ -1253,7 +1332,7 @@ var File_internal_ranges_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xaf\x03\n" +
+	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xe9\x03\n" +
 	"\x05State\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\x12\x18\n" +
@@ -1269,7 +1348,13 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	" \x03(\v2\x16.waybill.command.DepthR\x06deeper\x12\x1d\n" +
 	"\n" +
 	"known_from\x18\x1e \x01(\x06R\tknownFrom\x12+\n" +
-	"\x11imports_forgotten\x18\x1f \x01(\x06R\x10importsForgotten\"G\n" +
+	"\x11imports_forgotten\x18\x1f \x01(\x06R\x10importsForgotten\x128\n" +
+	"\twitnessed\x18\x14 \x03(\v2\x1a.waybill.command.WitnessedR\twitnessed\"o\n" +
+	"\tWitnessed\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\x06R\x03end\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\x06R\x03url\x12\x14\n" +
+	"\x05chain\x18\x03 \x01(\rR\x05chain\x12(\n" +
+	"\x05spans\x18\x04 \x03(\v2\x12.waybill.wire.SpanR\x05spans\"G\n" +
 	"\x05Depth\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\"Q\n" +
@@ -1378,63 +1463,66 @@ func file_internal_ranges_command_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ranges_command_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ranges_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_ranges_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_ranges_command_command_proto_goTypes = []any{
 	(Import_Phase)(0),               // 0: waybill.command.Import.Phase
 	(*State)(nil),                   // 1: waybill.command.State
-	(*Depth)(nil),                   // 2: waybill.command.Depth
-	(*Merge)(nil),                   // 3: waybill.command.Merge
-	(*Import)(nil),                  // 4: waybill.command.Import
-	(*Progress)(nil),                // 5: waybill.command.Progress
-	(*Command)(nil),                 // 6: waybill.command.Command
-	(*Version)(nil),                 // 7: waybill.command.Version
-	(*Record)(nil),                  // 8: waybill.command.Record
-	(*Ingest)(nil),                  // 9: waybill.command.Ingest
-	(*Clear)(nil),                   // 10: waybill.command.Clear
-	(*Acquire)(nil),                 // 11: waybill.command.Acquire
-	(*Outcome)(nil),                 // 12: waybill.command.Outcome
-	(*Part)(nil),                    // 13: waybill.command.Part
-	(*wire.Descriptor)(nil),         // 14: waybill.wire.Descriptor
-	(*wire.Span)(nil),               // 15: waybill.wire.Span
-	(wire.ImportStep_OnExisting)(0), // 16: waybill.wire.ImportStep.OnExisting
-	(*api.Error)(nil),               // 17: waybill.v1.Error
-	(*wire.Row)(nil),                // 18: waybill.wire.Row
-	(*wire.TxnID)(nil),              // 19: waybill.wire.TxnID
-	(*wire.Attempt)(nil),            // 20: waybill.wire.Attempt
+	(*Witnessed)(nil),               // 2: waybill.command.Witnessed
+	(*Depth)(nil),                   // 3: waybill.command.Depth
+	(*Merge)(nil),                   // 4: waybill.command.Merge
+	(*Import)(nil),                  // 5: waybill.command.Import
+	(*Progress)(nil),                // 6: waybill.command.Progress
+	(*Command)(nil),                 // 7: waybill.command.Command
+	(*Version)(nil),                 // 8: waybill.command.Version
+	(*Record)(nil),                  // 9: waybill.command.Record
+	(*Ingest)(nil),                  // 10: waybill.command.Ingest
+	(*Clear)(nil),                   // 11: waybill.command.Clear
+	(*Acquire)(nil),                 // 12: waybill.command.Acquire
+	(*Outcome)(nil),                 // 13: waybill.command.Outcome
+	(*Part)(nil),                    // 14: waybill.command.Part
+	(*wire.Descriptor)(nil),         // 15: waybill.wire.Descriptor
+	(*wire.Span)(nil),               // 16: waybill.wire.Span
+	(wire.ImportStep_OnExisting)(0), // 17: waybill.wire.ImportStep.OnExisting
+	(*api.Error)(nil),               // 18: waybill.v1.Error
+	(*wire.Row)(nil),                // 19: waybill.wire.Row
+	(*wire.TxnID)(nil),              // 20: waybill.wire.TxnID
+	(*wire.Attempt)(nil),            // 21: waybill.wire.Attempt
 }
 var file_internal_ranges_command_command_proto_depIdxs = []int32{
-	14, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
-	4,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
-	3,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
-	2,  // 3: waybill.command.State.deeper:type_name -> waybill.command.Depth
-	15, // 4: waybill.command.Depth.span:type_name -> waybill.wire.Span
-	14, // 5: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
-	0,  // 6: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
-	15, // 7: waybill.command.Import.spans:type_name -> waybill.wire.Span
-	15, // 8: waybill.command.Import.stamped:type_name -> waybill.wire.Span
-	16, // 9: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	7,  // 10: waybill.command.Command.writes:type_name -> waybill.command.Version
-	8,  // 11: waybill.command.Command.records:type_name -> waybill.command.Record
-	1,  // 12: waybill.command.Command.state:type_name -> waybill.command.State
-	1,  // 13: waybill.command.Command.right:type_name -> waybill.command.State
-	9,  // 14: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
-	10, // 15: waybill.command.Command.clear:type_name -> waybill.command.Clear
-	11, // 16: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
-	15, // 17: waybill.command.Command.collect:type_name -> waybill.wire.Span
-	15, // 18: waybill.command.Ingest.span:type_name -> waybill.wire.Span
-	15, // 19: waybill.command.Clear.span:type_name -> waybill.wire.Span
-	17, // 20: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	18, // 21: waybill.command.Outcome.results:type_name -> waybill.wire.Row
-	19, // 22: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	20, // 23: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	15, // 24: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	7,  // 25: waybill.command.Part.writes:type_name -> waybill.command.Version
-	18, // 26: waybill.command.Part.results:type_name -> waybill.wire.Row
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	15, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
+	5,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
+	4,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
+	3,  // 3: waybill.command.State.deeper:type_name -> waybill.command.Depth
+	2,  // 4: waybill.command.State.witnessed:type_name -> waybill.command.Witnessed
+	16, // 5: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
+	16, // 6: waybill.command.Depth.span:type_name -> waybill.wire.Span
+	15, // 7: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
+	0,  // 8: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
+	16, // 9: waybill.command.Import.spans:type_name -> waybill.wire.Span
+	16, // 10: waybill.command.Import.stamped:type_name -> waybill.wire.Span
+	17, // 11: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	8,  // 12: waybill.command.Command.writes:type_name -> waybill.command.Version
+	9,  // 13: waybill.command.Command.records:type_name -> waybill.command.Record
+	1,  // 14: waybill.command.Command.state:type_name -> waybill.command.State
+	1,  // 15: waybill.command.Command.right:type_name -> waybill.command.State
+	10, // 16: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
+	11, // 17: waybill.command.Command.clear:type_name -> waybill.command.Clear
+	12, // 18: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
+	16, // 19: waybill.command.Command.collect:type_name -> waybill.wire.Span
+	16, // 20: waybill.command.Ingest.span:type_name -> waybill.wire.Span
+	16, // 21: waybill.command.Clear.span:type_name -> waybill.wire.Span
+	18, // 22: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
+	19, // 23: waybill.command.Outcome.results:type_name -> waybill.wire.Row
+	20, // 24: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	21, // 25: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	16, // 26: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	8,  // 27: waybill.command.Part.writes:type_name -> waybill.command.Version
+	19, // 28: waybill.command.Part.results:type_name -> waybill.wire.Row
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_ranges_command_command_proto_init() }
@@ -1448,7 +1536,7 @@ func file_internal_ranges_command_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ranges_command_command_proto_rawDesc), len(file_internal_ranges_command_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

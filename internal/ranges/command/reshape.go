@@ -11,6 +11,8 @@ func (s *State) Split(key []byte, id uint64, pinned bool) (left, right *State) {
 	right.Range.Id, right.Range.Start, right.Range.Pinned = id, left.Range.End, pinned
 	left.clipImports()
 	right.clipImports()
+	left.clipWitnessed()
+	right.clipWitnessed()
 	left.Deeper, right.Deeper = s.depthsBelow(s.Oldest, left.Range.Span()), s.depthsBelow(s.Oldest, right.Range.Span())
 	return left, right
 }
@@ -23,6 +25,7 @@ func (s *State) Absorb(right *State) *State {
 	next.Oldest, next.Horizon = max(s.Oldest, right.Oldest), max(s.Horizon, right.Horizon)
 	next.Deeper = append(s.depthsBelow(next.Oldest, s.Range.Span()), right.depthsBelow(next.Oldest, right.Range.Span())...)
 	next.KnownFrom, next.ImportsForgotten = max(s.KnownFrom, right.KnownFrom), max(s.ImportsForgotten, right.ImportsForgotten)
+	next.Witnessed = joinWitnessed(next.Witnessed, right.Witnessed)
 	next.Born = max(s.Born, right.Born)
 	next.Collected = min(s.Collected, right.Collected)
 	next.Merge, next.Merged = nil, next.Range.Generation

@@ -31,6 +31,9 @@ func (h *Holder) export(c *Call) Wait {
 	var r reading
 	var newest hlc.Timestamp
 	v := h.admitted(c, func(c *Call, now hlc.Timestamp) (v verdict) {
+		if export.Witnessed && !h.state.HasWitnessed(export.End, req.Span().Intersect(h.state.Range.Span())) {
+			return respond(&wire.Response{Diverged: true})
+		}
 		// B6: versions that the link needs may be gone.
 		if v = h.reach(c.Request, export.Start, now); v.stops() {
 			return v

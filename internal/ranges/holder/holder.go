@@ -129,6 +129,8 @@ func (h *Holder) serve(c *Call) Wait {
 		return h.history(c)
 	case req.Export != nil:
 		return h.export(c)
+	case req.Witness != nil:
+		return h.locked(c, h.witness)
 	case req.ImportStep != nil:
 		return h.importStep(c)
 	case req.Split != nil:

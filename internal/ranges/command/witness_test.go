@@ -1,0 +1,33 @@
+package command
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+func keysFrom(start, end string) span.Span { return span.Span{Start: []byte(start), End: []byte(end)} }
+
+func TestWitnessedLinksFollowTheirOwnKeysThroughSplitsAndMerges(t *testing.T) {
+	whole := &State{Range: &wire.Descriptor{Start: []byte("a"), End: []byte("z")}}
+	left, right := whole.WithWitnessed(&wire.Witness{End: 10}, keysFrom("a", "z")).Split([]byte("m"), 9, false)
+	require.True(t, right.HasWitnessed(10, keysFrom("m", "z")))
+	merged := left.WithWitnessed(&wire.Witness{End: 20, Parent: 10}, keysFrom("a", "m")).Absorb(right)
+	require.True(t, merged.HasWitnessed(10, keysFrom("a", "z")))
+	require.True(t, merged.HasWitnessed(20, keysFrom("a", "m")))
+	require.False(t, merged.HasWitnessed(20, keysFrom("a", "n")), "a neighbour's record vouches for no other keys")
+}
+
+func TestFailingBackupsPushOutNeitherTheirParentNorAnotherChainsLink(t *testing.T) {
+	all := keysFrom("a", "z")
+	s := (&State{}).WithWitnessed(&wire.Witness{End: 1, Url: 7, Chain: 1}, all)
+	for end := uint64(10); end < 500; end++ {
+		s = s.WithWitnessed(&wire.Witness{End: end, Parent: min(end-1, 100), Url: 8, Chain: 1}, all)
+	}
+	require.True(t, s.HasWitnessed(1, all))
+	require.True(t, s.HasWitnessed(100, all))
+	require.Len(t, s.Witnessed, 3+maxAttempts)
+}

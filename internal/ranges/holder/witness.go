@@ -1,0 +1,29 @@
+package holder
+
+import (
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+)
+
+// witness records a link in the log, behind every version up to the link's end. It is a read at that end,
+// and raises the floor to it. So a replica that has the record has exactly the history that the link gets,
+// whatever became of the disks and clocks since (B10).
+func (h *Holder) witness(c *Call, now hlc.Timestamp) verdict {
+	req, link := c.Request, c.Request.Witness
+	if link.End == 0 || len(req.End) == 0 {
+		return refuse(api.Errorf(api.Code_INVALID, "a link to witness needs a span and an end"))
+	}
+	r, v := h.pick(c, now, link.End, 0)
+	if v.stops() {
+		return v
+	}
+	if v := h.turn(); v.stops() {
+		return v
+	}
+	response := &wire.Response{Resume: resume(req, r.span, nil), Diverged: link.Parent != 0 && !h.state.HasWitnessed(link.Parent, r.span)}
+	cmd := &command.Command{Timestamp: link.End, State: h.state.WithWitnessed(link, r.span)}
+	h.log.exclusive = &proposal{command: cmd, call: c, response: response}
+	return h.propose(h.log.exclusive)
+}
