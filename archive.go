@@ -2,6 +2,8 @@ package waybill
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"sync"
 
@@ -15,7 +17,7 @@ import (
 // Archive reads the backups under a URL, with no cluster. It sees the links that were there when it was
 // opened, gives the answers that a restore would, and is safe for concurrent use.
 //
-// In its methods a time may be Latest, and a nil span means the chain's scope.
+// In its methods a time may be Latest, and a nil span means all keys that any of the chains has.
 type Archive struct {
 	location blob.Location
 	store    blob.Store
@@ -95,17 +97,46 @@ func newWindows(messages []*api.Window) (windows []Window) {
 type Verified struct {
 	Links           int
 	Versions, Bytes uint64
+	// End and Head are those of the newest link.
+	End  Timestamp
+	Head string
+}
+
+// VerifyOptions shape a verification.
+type VerifyOptions struct {
+	// Expect is the [Link.Head] of links that the backup must have. Without, a chain that has lost all files of
+	// its last links is a sound, shorter one.
+	Expect []string
+	// Watch, if set, is told, one call at a time, how many bytes have been read.
+	Watch func(read uint64)
 }
 
 // Verify reads back and checks all that is under the URL now. Its error names any damage.
 func (a *Archive) Verify(ctx context.Context) (Verified, error) {
-	return a.VerifyWatching(ctx, func(uint64) {})
+	return a.VerifyWith(ctx, VerifyOptions{})
 }
 
 // VerifyWatching is Verify that tells watch, one call at a time, how many bytes it has read.
 func (a *Archive) VerifyWatching(ctx context.Context, watch func(read uint64)) (Verified, error) {
-	report, err := archive.Verify(ctx, &watchedStore{Store: a.store, watch: watch})
-	return Verified(report), err
+	return a.VerifyWith(ctx, VerifyOptions{Watch: watch})
+}
+
+// VerifyWith is Verify with options.
+func (a *Archive) VerifyWith(ctx context.Context, o VerifyOptions) (Verified, error) {
+	var expected [][]byte
+	for _, head := range o.Expect {
+		hash, err := hex.DecodeString(head)
+		if err != nil || len(hash) != sha256.Size {
+			return Verified{}, api.Errorf(api.Code_INVALID, "%q is not a link's head, which has 64 hexadecimal digits", head)
+		}
+		expected = append(expected, hash)
+	}
+	store := a.store
+	if o.Watch != nil {
+		store = &watchedStore{Store: store, watch: o.Watch}
+	}
+	r, err := archive.Verify(ctx, store, expected...)
+	return Verified{r.Links, r.Versions, r.Bytes, Timestamp(r.End), r.Head}, err
 }
 
 type watchedStore struct {

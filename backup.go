@@ -22,11 +22,17 @@ type Link struct {
 	// Base says that an expiry has put this in the place of the link and all before it. It holds only
 	// the state at End.
 	Base bool
+	// Head is the link's hash, in hexadecimal, which vouches for all links before it in the chain. Kept apart
+	// from the backup, it shows whether the last links have been lost: see [VerifyOptions].
+	Head string
+	// Reason says, of a full backup that was made because the chain before could not be continued, why not.
+	Reason string
 }
 
 // BackupOptions shape a backup. The zero value adds the next link, or a full backup of all keys.
 type BackupOptions struct {
-	// Span is added to the chain's scope, which never shrinks. For a full backup it is the scope.
+	// Span is added to the chain's scope, which never shrinks. For a full backup it is the scope,
+	// together with that of the URL's schedule.
 	Span *Span
 	// Full starts a new chain, which reaches back to the end of the one before.
 	Full bool
@@ -64,6 +70,7 @@ func newLink(l *api.BackupLink) Link {
 	return Link{
 		Chain: l.Chain, Link: l.Link, Start: Timestamp(l.Start), End: Timestamp(l.End), Bytes: l.Bytes,
 		Scope: newSpans(l.Scope), Introduced: newSpans(l.Introduced), Manifest: l.Manifest, Base: l.Base,
+		Head: l.Head, Reason: l.Reason,
 	}
 }
 

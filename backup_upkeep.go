@@ -25,17 +25,29 @@ func (db *DB) ReleaseBackup(ctx context.Context, url string) (released bool, err
 	return resp.GetReleased(), err
 }
 
+// BackupHead returns the [Link.Head] of the newest link that this cluster has published at a URL, whatever is
+// there now. It is empty if the cluster knows of none, as after [DB.ReleaseBackup].
+func (db *DB) BackupHead(ctx context.Context, url string) (string, error) {
+	resp, err := callBackups(ctx, db, api.BackupsClient.GetLastLink, &api.GetLastLinkRequest{Url: url})
+	return resp.GetHead(), err
+}
+
 // BackupSchedule has the cluster back up to a URL by itself.
 type BackupSchedule struct {
 	URL string
 	// A new chain starts once the last full backup is FullEvery old, or its chain cannot be continued.
 	Every, FullEvery time.Duration
-	// Span is as in BackupOptions. A new chain keeps the scope of the old one.
+	// Span is the keys that every link has, whatever other backups go to the URL. Nil is all keys.
 	Span *Span
 
 	// Next and Last are set by the cluster: when a backup is due, and the latest that it started, if any.
 	Next Timestamp
 	Last *Job
+	// Covered is the end of the URL's newest link, or zero, and Overdue says that the next is long in coming.
+	Covered Timestamp
+	Overdue bool
+	// Err says why backups are failing, until one succeeds.
+	Err error
 }
 
 // SetBackupSchedule makes or replaces the schedule of a URL. Its first backup is due at once.
@@ -67,6 +79,9 @@ func (db *DB) RemoveBackupSchedule(ctx context.Context, url string) (removed boo
 
 func newSchedule(s *api.BackupSchedule) BackupSchedule {
 	schedule := BackupSchedule{URL: s.Url, Every: time.Duration(s.Every), FullEvery: time.Duration(s.FullEvery), Next: Timestamp(s.Next)}
+	if schedule.Covered, schedule.Overdue = Timestamp(s.Covered), s.Overdue; s.Failure != nil {
+		schedule.Err = s.Failure
+	}
 	if s.Span != nil {
 		schedule.Span = &Span{From: s.Span.From, To: s.Span.To}
 	}

@@ -152,6 +152,10 @@ type Manifest struct {
 	// and the end of the chain's full backup.
 	Replaces []byte `protobuf:"bytes,14,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	FullEnd  uint64 `protobuf:"fixed64,15,opt,name=full_end,json=fullEnd,proto3" json:"full_end,omitempty"`
+	// The ranges of scope recorded the link, and had the record of the one before.
+	Witnessed bool `protobuf:"varint,16,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	// In a full backup that was made because the chain before could not be continued, why not.
+	Reason string `protobuf:"bytes,17,opt,name=reason,proto3" json:"reason,omitempty"`
 	// If scope has the outcomes under callers' own IDs: none is missing that was stored after this time.
 	OwnIdsFrom    uint64 `protobuf:"fixed64,30,opt,name=own_ids_from,json=ownIdsFrom,proto3" json:"own_ids_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -291,6 +295,20 @@ func (x *Manifest) GetFullEnd() uint64 {
 		return x.FullEnd
 	}
 	return 0
+}
+
+func (x *Manifest) GetWitnessed() bool {
+	if x != nil {
+		return x.Witnessed
+	}
+	return false
+}
+
+func (x *Manifest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 func (x *Manifest) GetOwnIdsFrom() uint64 {
@@ -1007,7 +1025,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xe1\x03\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x97\x04\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -1026,7 +1044,9 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x05bytes\x18\f \x01(\x04R\x05bytes\x12\x18\n" +
 	"\awriters\x18\r \x03(\tR\awriters\x12\x1a\n" +
 	"\breplaces\x18\x0e \x01(\fR\breplaces\x12\x19\n" +
-	"\bfull_end\x18\x0f \x01(\x06R\afullEnd\x12 \n" +
+	"\bfull_end\x18\x0f \x01(\x06R\afullEnd\x12\x1c\n" +
+	"\twitnessed\x18\x10 \x01(\bR\twitnessed\x12\x16\n" +
+	"\x06reason\x18\x11 \x01(\tR\x06reason\x12 \n" +
 	"\fown_ids_from\x18\x1e \x01(\x06R\n" +
 	"ownIdsFrom\"\xc6\x01\n" +
 	"\x06Merged\x12\x14\n" +

@@ -489,7 +489,10 @@ type ScheduleRow struct {
 	Version  uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Schedule *api.BackupSchedule    `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	// When the schedule was set.
-	Since         uint64 `protobuf:"fixed64,3,opt,name=since,proto3" json:"since,omitempty"`
+	Since uint64 `protobuf:"fixed64,3,opt,name=since,proto3" json:"since,omitempty"`
+	// While a regular full backup is made and its chain catches up: the chain before, and its latest backup.
+	InterimChain  uint32   `protobuf:"varint,4,opt,name=interim_chain,json=interimChain,proto3" json:"interim_chain,omitempty"`
+	Interim       *api.Job `protobuf:"bytes,5,opt,name=interim,proto3" json:"interim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +546,20 @@ func (x *ScheduleRow) GetSince() uint64 {
 		return x.Since
 	}
 	return 0
+}
+
+func (x *ScheduleRow) GetInterimChain() uint32 {
+	if x != nil {
+		return x.InterimChain
+	}
+	return 0
+}
+
+func (x *ScheduleRow) GetInterim() *api.Job {
+	if x != nil {
+		return x.Interim
+	}
+	return nil
 }
 
 // ExportReceipt holds all of a span, or says where that is stored. A span with no versions has one too.
@@ -841,8 +858,10 @@ type Protection struct {
 	// How far the chain has been checked, and what was found.
 	Checked *CheckCursor `protobuf:"bytes,8,opt,name=checked,proto3" json:"checked,omitempty"`
 	Damage  string       `protobuf:"bytes,9,opt,name=damage,proto3" json:"damage,omitempty"`
-	// When the chain's full backup ended.
-	FullEnd       uint64 `protobuf:"fixed64,10,opt,name=full_end,json=fullEnd,proto3" json:"full_end,omitempty"`
+	// The highest end of any link. An older chain's links pass this one's while a full backup catches up.
+	Covered uint64 `protobuf:"fixed64,10,opt,name=covered,proto3" json:"covered,omitempty"`
+	// The URL with all its options, as the link's backup had it.
+	Url           string `protobuf:"bytes,11,opt,name=url,proto3" json:"url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,11 +959,18 @@ func (x *Protection) GetDamage() string {
 	return ""
 }
 
-func (x *Protection) GetFullEnd() uint64 {
+func (x *Protection) GetCovered() uint64 {
 	if x != nil {
-		return x.FullEnd
+		return x.Covered
 	}
 	return 0
+}
+
+func (x *Protection) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
 }
 
 // CheckCursor is where the next backup goes on with checking its chain.
@@ -1030,7 +1056,7 @@ var File_api_wire_backup_proto protoreflect.FileDescriptor
 
 const file_api_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/wire/backup.proto\x12\fwaybill.wire\x1a\x10api/backup.proto\x1a\x17api/chainpb/chain.proto\"\xb9\x01\n" +
+	"\x15api/wire/backup.proto\x12\fwaybill.wire\x1a\x10api/backup.proto\x1a\x17api/chainpb/chain.proto\x1a\rapi/job.proto\"\xb9\x01\n" +
 	"\x12ExportSpansRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x14\n" +
@@ -1067,11 +1093,13 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x06staged\x18\x02 \x03(\v2+.waybill.wire.CompactCheckpoint.StagedEntryR\x06staged\x1a9\n" +
 	"\vStagedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"u\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc5\x01\n" +
 	"\vScheduleRow\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
 	"\bschedule\x18\x02 \x01(\v2\x1a.waybill.v1.BackupScheduleR\bschedule\x12\x14\n" +
-	"\x05since\x18\x03 \x01(\x06R\x05since\"\xad\x01\n" +
+	"\x05since\x18\x03 \x01(\x06R\x05since\x12#\n" +
+	"\rinterim_chain\x18\x04 \x01(\rR\finterimChain\x12)\n" +
+	"\ainterim\x18\x05 \x01(\v2\x0f.waybill.v1.JobR\ainterim\"\xad\x01\n" +
 	"\rExportReceipt\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x123\n" +
 	"\n" +
@@ -1095,7 +1123,7 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05spans\x12\x12\n" +
 	"\x04plan\x18\x03 \x01(\fR\x04plan\x12'\n" +
 	"\x04done\x18\x04 \x03(\v2\x13.waybill.chain.SpanR\x04done\x12*\n" +
-	"\x03sum\x18\x05 \x01(\v2\x18.waybill.wire.RestoreSumR\x03sum\"\xa1\x02\n" +
+	"\x03sum\x18\x05 \x01(\v2\x18.waybill.wire.RestoreSumR\x03sum\"\xb2\x02\n" +
 	"\n" +
 	"Protection\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -1106,9 +1134,10 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x04head\x18\x06 \x01(\fR\x04head\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x123\n" +
 	"\achecked\x18\b \x01(\v2\x19.waybill.wire.CheckCursorR\achecked\x12\x16\n" +
-	"\x06damage\x18\t \x01(\tR\x06damage\x12\x19\n" +
-	"\bfull_end\x18\n" +
-	" \x01(\x06R\afullEnd\"\xac\x01\n" +
+	"\x06damage\x18\t \x01(\tR\x06damage\x12\x18\n" +
+	"\acovered\x18\n" +
+	" \x01(\x06R\acovered\x12\x10\n" +
+	"\x03url\x18\v \x01(\tR\x03url\"\xac\x01\n" +
 	"\vCheckCursor\x12\x1b\n" +
 	"\tlist_link\x18\x01 \x01(\rR\blistLink\x12%\n" +
 	"\x0elisted_writers\x18\x02 \x01(\rR\rlistedWriters\x12!\n" +
@@ -1155,7 +1184,8 @@ var file_api_wire_backup_proto_goTypes = []any{
 	(*chainpb.Manifest)(nil),    // 16: waybill.chain.Manifest
 	(*chainpb.Plan)(nil),        // 17: waybill.chain.Plan
 	(*api.BackupSchedule)(nil),  // 18: waybill.v1.BackupSchedule
-	(*chainpb.Ref)(nil),         // 19: waybill.chain.Ref
+	(*api.Job)(nil),             // 19: waybill.v1.Job
+	(*chainpb.Ref)(nil),         // 20: waybill.chain.Ref
 }
 var file_api_wire_backup_proto_depIdxs = []int32{
 	1,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
@@ -1167,28 +1197,29 @@ var file_api_wire_backup_proto_depIdxs = []int32{
 	17, // 6: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
 	14, // 7: waybill.wire.CompactCheckpoint.staged:type_name -> waybill.wire.CompactCheckpoint.StagedEntry
 	18, // 8: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
-	15, // 9: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
-	15, // 10: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
-	19, // 11: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
-	17, // 12: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
-	15, // 13: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
-	15, // 14: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
-	10, // 15: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
-	15, // 16: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
-	13, // 17: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
-	0,  // 18: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
-	5,  // 19: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
-	5,  // 20: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
-	9,  // 21: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
-	2,  // 22: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
-	2,  // 23: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
-	2,  // 24: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
-	10, // 25: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
-	22, // [22:26] is the sub-list for method output_type
-	18, // [18:22] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	19, // 9: waybill.wire.ScheduleRow.interim:type_name -> waybill.v1.Job
+	15, // 10: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
+	15, // 11: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
+	20, // 12: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
+	17, // 13: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
+	15, // 14: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
+	15, // 15: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
+	10, // 16: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
+	15, // 17: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
+	13, // 18: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
+	0,  // 19: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
+	5,  // 20: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
+	5,  // 21: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
+	9,  // 22: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
+	2,  // 23: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
+	2,  // 24: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
+	2,  // 25: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
+	10, // 26: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
+	23, // [23:27] is the sub-list for method output_type
+	19, // [19:23] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_backup_proto_init() }

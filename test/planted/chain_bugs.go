@@ -4,6 +4,26 @@ const chainProperty = "TestSplitsPagesBackupTimesAndCompactionNeverChangeARestor
 
 var chainBugs = []bug{
 	{
+		"B10", "a range vouches for a parent that it has no record of",
+		[]edit{{"internal/ranges/command/witness.go", "return w.End == end })", "return w.End <= end })"}},
+		"./internal/jobs/restore", "TestBackupStartsAfreshOnceAllDisksArePutBack",
+	},
+	{
+		"B10", "only the cluster's own tables are asked for the parent",
+		[]edit{{"internal/jobs/backup/witness.go", "!chain.Overlaps(added, s)", "s.Equal(keys.Systems)"}},
+		"./internal/jobs/restore", "TestBackupStartsAfreshOnceTheDisksOfSomeRangesArePutBack",
+	},
+	{
+		"B11", "an expiry takes the only chain that has some keys",
+		[]edit{{"internal/backups/chain/expiry.go", "return heirs, false", "return heirs, true"}},
+		"./internal/jobs/restore", "TestNarrowChainNeitherPassesForTheWholeBackupNorLetsItExpire",
+	},
+	{
+		"B11", "the cluster forgets the link that it published",
+		[]edit{{"internal/backups/chain/expect.go", "len(hash) == 0 ||", "len(hash) >= 0 ||"}},
+		"./internal/jobs/restore", "TestLostLastLinksAreNoticed",
+	},
+	{
 		"B8", "a merged link serves a time before its end",
 		[]edit{{"internal/backups/chain/merged.go", " && l.End <= asOf", ""}},
 		"./internal/jobs/backup", chainProperty,
@@ -30,7 +50,7 @@ var chainBugs = []bug{
 	},
 	{
 		"B9", "a backup moves on from a place for which its manifest may still arrive",
-		[]edit{{"internal/jobs/backup/runner.go", "r.saved.Publishing && !catalog.Has(", "false && !catalog.Has("}},
+		[]edit{{"internal/jobs/backup/draft.go", "r.saved.Publishing && !catalog.Has(", "false && !catalog.Has("}},
 		"./internal/jobs/restore", "TestLateManifestNeverRefersToObjectsThatItsJobDeleted",
 	},
 	{

@@ -51,7 +51,8 @@ type shelf struct {
 }
 
 func readShelf(ctx context.Context, store blob.Store) (shelf, error) {
-	files, err := readAll(ctx, store, chain.HeadsPrefix, chain.LinksPrefix, chain.MergedPrefix)
+	// What shows that a link existed is written after it, and so is listed before it.
+	files, err := readAll(ctx, store, chain.MergedPrefix, chain.HeadsPrefix, chain.LinksPrefix)
 	if err != nil {
 		return shelf{}, err
 	}
@@ -69,8 +70,12 @@ func readShelf(ctx context.Context, store blob.Store) (shelf, error) {
 		}
 	}
 	found := map[chain.ID]chain.Files{}
-	for name := range files {
-		if id, ok := chain.ParseName(name); ok && !slices.Contains(s.expired, id.Chain) {
+	for name, file := range files {
+		id, ok := chain.ParseName(name)
+		if !ok {
+			id, ok = chain.LastMerged(name, file)
+		}
+		if ok && !slices.Contains(s.expired, id.Chain) {
 			found[id] = chain.Files{Manifest: files[id.ManifestName()], Head: files[id.HeadName()], Base: files[id.BaseName()]}
 		}
 	}

@@ -121,9 +121,11 @@ func (x Expiry) mark(ctx context.Context, store blob.Store, catalog chain.Catalo
 			spared = append(spared, number)
 			continue
 		}
-		next := slices.IndexFunc(kept, func(c chain.Chain) bool { return c.Number > number && len(c.Links) > 0 })
-		if err := x.check(kept[next]); err != nil {
-			return nil, nil, err
+		heirs, _ := kept.Heirs(*catalog.Find(number))
+		for _, heir := range heirs {
+			if err := x.check(heir); err != nil {
+				return nil, nil, err
+			}
 		}
 		if marked = append(marked, number); x.Apply {
 			if _, err := create(ctx, store, chain.ExpiredName(number), chain.Seal(&chainpb.Expired{Jobs: catalog.Find(number).Jobs})); err != nil {

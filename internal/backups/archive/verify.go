@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -26,11 +27,15 @@ const verifyUnitBytes = 64 << 20
 type Report struct {
 	Links           int
 	Versions, Bytes uint64
+	// End and Head are those of the newest link.
+	End  hlc.Timestamp
+	Head string
 }
 
 // Verify reads back every byte that the backup under a URL refers to. It fails with DAMAGED, naming
-// each damaged link and file, or with whatever kept it from reading.
-func Verify(ctx context.Context, store blob.Store) (Report, error) {
+// each damaged link and file, or with whatever kept it from reading. It also fails unless the backup has
+// the links with the expected hashes.
+func Verify(ctx context.Context, store blob.Store, expected ...[]byte) (Report, error) {
 	s, err := readShelf(ctx, store)
 	if err != nil {
 		return Report{}, err
@@ -45,8 +50,16 @@ func Verify(ctx context.Context, store blob.Store) (Report, error) {
 	var report Report
 	var trees []tree
 	failures := slices.Concat(s.catalog.Damage(), s.unusable, []error{verifyMarker(chain.OwnerName, owner, &chainpb.Owner{})})
+	for _, hash := range expected {
+		if !s.catalog.Holds(hash) {
+			failures = append(failures, api.Errorf(api.Code_DAMAGED, "no link has the head %x: that link is lost or has expired, or this is another backup", hash))
+		}
+	}
 	for _, c := range s.catalog {
 		for _, l := range c.Links {
+			if l.End >= report.End {
+				report.End, report.Head = l.End, l.Head()
+			}
 			report.Links, report.Bytes = report.Links+1, report.Bytes+l.Bytes
 			failures = append(failures, verifyMarker(l.ID().HeadName(), s.files[l.ID().HeadName()], &chainpb.Head{}))
 			trees = append(trees, tree{l.ID().String(), l.Root, []chain.Link{l}})

@@ -227,6 +227,11 @@ func (c Catalog) ByJob(job uint64) (Link, bool) {
 	return Link{}, false
 }
 
+// Uses reports whether a link's manifest is still one that readers go by.
+func (c Catalog) Uses(link Link) bool {
+	return slices.ContainsFunc(c.Links(), func(l Link) bool { return l.Name() == link.Name() })
+}
+
 // Find returns the chain of a number, or nil.
 func (c Catalog) Find(number uint32) *Chain {
 	if i := slices.IndexFunc(c, func(chain Chain) bool { return chain.Number == number }); i >= 0 {

@@ -46,12 +46,8 @@ func (c Catalog) Draft(cluster string, want span.Set, full bool) (*chainpb.Manif
 	return m, nil
 }
 
-// Stale reports whether the newest chain cannot be continued, or has a full backup that ended by a time.
-func (c Catalog) Stale(by hlc.Timestamp) bool {
-	return len(c) > 0 && (c[len(c)-1].Damage != nil || c[len(c)-1].fullEnd() <= by)
-}
-
-func (c Chain) fullEnd() hlc.Timestamp { return cmp.Or(c.Links[0].FullEnd, c.Links[0].End) }
+// FullEnd returns when the chain's full backup ended.
+func (c Chain) FullEnd() hlc.Timestamp { return cmp.Or(c.Links[0].FullEnd, c.Links[0].End) }
 
 // Scope returns the keys of the newest trusted link, or nil if there is none.
 func (c Catalog) Scope() span.Set {

@@ -4,10 +4,11 @@ import (
 	"slices"
 
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 // Expirable returns the chains that no time from before on needs. The newest one that can be read
-// always stays, and so does any after it.
+// always stays, and so does any after it, and any that has keys which no later chain has.
 func (c Catalog) Expirable(before hlc.Timestamp) (numbers []uint32) {
 	for i, chain := range c {
 		next := slices.IndexFunc(c[i+1:], func(later Chain) bool { return len(later.Links) > 0 })
@@ -22,11 +23,29 @@ func (c Catalog) Expirable(before hlc.Timestamp) (numbers []uint32) {
 		if chain.Damage != nil {
 			end = max(end, c[i+1+next].Links[0].End)
 		}
-		if end < before {
+		if _, covered := c.Heirs(chain); end < before && covered {
 			numbers = append(numbers, chain.Number)
 		}
 	}
 	return numbers
+}
+
+// Heirs returns the later chains that take over a chain's keys, and whether they have all of them.
+func (c Catalog) Heirs(of Chain) (heirs []Chain, covered bool) {
+	rest := of.users()
+	for _, later := range c {
+		if later.Number <= of.Number || len(later.Links) == 0 {
+			continue
+		}
+		left := Minus(rest, later.users())
+		if len(rest) == 0 || !slices.EqualFunc(left, rest, span.Span.Equal) {
+			heirs, rest = append(heirs, later), left
+		}
+		if len(rest) == 0 {
+			return heirs, true
+		}
+	}
+	return heirs, false
 }
 
 // Without returns the catalog as it is once some chains have expired.

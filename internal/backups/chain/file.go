@@ -18,8 +18,8 @@ import (
 )
 
 // Version is the version of the backup format. It governs a link's blocks as well as its manifest.
-// Version 1 had no bases, and is read alike.
-const Version = 2
+// Earlier versions have fewer kinds of files and fields, and are read alike.
+const Version = 3
 
 const (
 	magic = "WAYBILLB"

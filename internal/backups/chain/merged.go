@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -25,6 +26,13 @@ func (r Run) Len() int { return int(r.Last-r.First) + 1 }
 // MergedName returns the name of a merged link's manifest.
 func MergedName(m *chainpb.Merged) string {
 	return fmt.Sprintf("%s%06d-%06d-%06d.manifest", MergedPrefix, m.Chain, m.First, m.Last)
+}
+
+// LastMerged returns the last link that a sound merged link stands in for, which must thus have existed.
+func LastMerged(name string, file []byte) (ID, bool) {
+	var m chainpb.Merged
+	sound := strings.HasPrefix(name, MergedPrefix) && Unseal(file, &m) == nil && MergedName(&m) == name
+	return ID{m.Chain, m.Last}, sound
 }
 
 // AddMerged lets plans use the merged link in a file, or says why they must not. It passes over one

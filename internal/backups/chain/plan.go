@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -17,12 +16,23 @@ import (
 // Latest stands for the end of the newest link. It is no timestamp, however far ahead.
 const Latest hlc.Timestamp = math.MaxUint64
 
-// wanted returns the keys that a caller means. Naming none means all users' keys that the chain has come to hold.
-func (c Chain) wanted(want span.Set) span.Set {
-	if want == nil && len(c.Links) > 0 {
-		return UsersOf(chainpb.Set(c.Last().Scope))
+// wanted returns the keys that a caller means. Naming none means all users' keys that any of the chains has
+// come to hold, so that a narrower chain never passes for all of the backup.
+func (c Catalog) wanted(want span.Set) span.Set {
+	if want == nil {
+		for _, chain := range c {
+			want = Union(want, chain.users())
+		}
 	}
 	return want
+}
+
+// users returns the users' keys that the chain has come to hold.
+func (c Chain) users() span.Set {
+	if len(c.Links) == 0 {
+		return nil
+	}
+	return UsersOf(chainpb.Set(c.Last().Scope))
 }
 
 // holding returns the links whose scope covers want. Scopes only grow, so these are the newest.
@@ -34,11 +44,12 @@ func (c Chain) holding(want span.Set) []Link {
 	return c.Links[first:]
 }
 
-// Windows returns, in order, the periods in which want can be restored. Nil wants each chain's scope.
+// Windows returns, in order, the periods in which want can be restored. Nil wants all chains' keys.
 func (c Catalog) Windows(want span.Set) []*api.Window {
 	var all, joined []*api.Window
+	want = c.wanted(want)
 	for _, chain := range c {
-		if links := chain.holding(chain.wanted(want)); len(links) > 0 {
+		if links := chain.holding(want); len(links) > 0 {
 			all = append(all, &api.Window{Start: links[0].Start, End: chain.Last().End})
 		}
 	}
@@ -54,7 +65,7 @@ func (c Catalog) Windows(want span.Set) []*api.Window {
 }
 
 // Plan returns what to merge to get the state of want as of a time, which may be [Latest] (B7).
-// Nil wants the chain's scope. It never answers for another time or for fewer keys.
+// Nil wants all chains' keys. It never answers for another time or for fewer keys.
 func (c Catalog) Plan(asOf hlc.Timestamp, want span.Set) (*chainpb.Plan, error) {
 	if asOf == Latest && len(c) > 0 {
 		if damage := c[len(c)-1].Damage; damage != nil {
@@ -62,23 +73,31 @@ func (c Catalog) Plan(asOf hlc.Timestamp, want span.Set) (*chainpb.Plan, error) 
 		}
 		asOf = slices.MaxFunc(c.Links(), func(a, b Link) int { return cmp.Compare(a.End, b.End) }).End
 	}
-	// At the moment where two links meet, the older one is the shorter way.
-	for _, chain := range c {
-		spans := chain.wanted(want)
-		for _, l := range chain.holding(spans) {
-			if l.Start <= asOf && asOf <= l.End {
-				return chain.plan(Run{0, l.Link}, asOf, spans), nil
-			}
-		}
+	spans := c.wanted(want)
+	if chain, link, ok := c.covering(asOf, spans); ok {
+		return chain.plan(Run{0, link}, asOf, spans), nil
 	}
 	if len(c) == 0 {
 		return nil, NoBackup()
 	}
 	what := "the time " + describeTime(asOf)
-	if want != nil {
-		what = Describe(want) + " at " + what
+	if want != nil || len(spans) > 0 && len(Minus(spans, c[len(c)-1].users())) > 0 {
+		what = Describe(spans) + " at " + what
 	}
 	return nil, c.refusal(api.Code_NOT_COVERED, want, "the backup does not cover "+what)
+}
+
+// covering returns the link to read for a time. A newer chain reaches back into an older one to stand in for
+// its damage, so it comes first. At the moment where two links meet, the older one is the shorter way.
+func (c Catalog) covering(asOf hlc.Timestamp, want span.Set) (found Chain, link uint32, ok bool) {
+	for _, chain := range c {
+		links := chain.holding(want)
+		i := slices.IndexFunc(links, func(l Link) bool { return l.Start <= asOf && asOf <= l.End })
+		if i >= 0 && (!ok || links[0].Start < asOf) {
+			found, link, ok = chain, links[i].Link, true
+		}
+	}
+	return found, link, ok
 }
 
 // plan returns what to merge of a run of links. Later links, and their introductions, have no say.
@@ -159,7 +178,7 @@ func (c Catalog) refusal(code api.Code, want span.Set, problem string) error {
 		parts = append(parts, fmt.Sprintf("it covers %s to %s", describeTime(w.Start), describeTime(w.End)))
 	}
 	for _, chain := range c {
-		if len(chain.Links) > 0 && len(chain.holding(chain.wanted(want))) < len(chain.Links) {
+		if len(chain.Links) > 0 && len(chain.holding(c.wanted(want))) < len(chain.Links) {
 			first := chain.Links[0]
 			parts = append(parts, fmt.Sprintf("from %s it covers %s", describeTime(first.Start), Describe(chainpb.Set(first.Scope))))
 		}
@@ -168,7 +187,7 @@ func (c Catalog) refusal(code api.Code, want span.Set, problem string) error {
 }
 
 func describeTime(t hlc.Timestamp) string {
-	return fmt.Sprintf("%d (%s)", t, hlc.Time(min(t, hlc.Max)).Format(time.RFC3339))
+	return fmt.Sprintf("%d (%s)", t, hlc.Format(min(t, hlc.Max)))
 }
 
 // NoBackup is the error for reading a URL that holds no chain.

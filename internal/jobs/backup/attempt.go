@@ -22,8 +22,6 @@ const (
 	maxSpansPerCall = 128
 	// fullCallsPerExport lets a node's exports of a full backup finish at about the same time.
 	fullCallsPerExport = 4
-	// observeAtOnce is how many ranges are asked for their oldest time together.
-	observeAtOnce = 256
 )
 
 // attempt is one owner's work on the link that a draft describes.
@@ -55,27 +53,6 @@ func (r *run) write(ctx context.Context) (*chainpb.Manifest, error) {
 	return a.link, complete(ctx, a.link, a.progress.calls, a.store, uniqueName(r.saved.Prefix+"index-"), a.Limits.Pack)
 }
 
-// chooseTimes sets a draft's end, and raises a full link's start to the oldest time that every range has.
-func (r *run) chooseTimes(ctx context.Context, draft *chainpb.Manifest) error {
-	router := r.DB.Router()
-	if draft.Link == 0 {
-		for _, s := range chainpb.Set(draft.Scope) {
-			err := router.Each(ctx, s, observeAtOnce, func(s span.Span) *wire.Request {
-				return &wire.Request{Key: s.Start, End: s.End, Observe: &wire.Observe{}}
-			}, func(_ span.Span, resp *wire.Response) error {
-				draft.Start = max(draft.Start, resp.Oldest)
-				return nil
-			})
-			if err != nil {
-				return err
-			}
-		}
-	}
-	now, err := router.Now(ctx)
-	draft.End = max(now, draft.Start+1)
-	return err
-}
-
 func (a *attempt) export(ctx context.Context) error {
 	byHolder, total, err := a.pieces(ctx)
 	if err != nil {
@@ -88,6 +65,9 @@ func (a *attempt) export(ctx context.Context) error {
 	calls := perNode
 	if a.link.Link == 0 {
 		calls *= fullCallsPerExport
+	}
+	if a.link.Link == 0 && a.link.Chain > 1 && a.scheduled() {
+		perNode = max(perNode-1, 1) // The chain before goes on meanwhile, and must not queue behind this one.
 	}
 	var tasks []dispatch.Task
 	for _, holder := range slices.Sorted(maps.Keys(byHolder)) {

@@ -30,7 +30,7 @@ func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits,
 	room := int(req.InlineBytes)
 	for _, s := range req.Spans {
 		c := cursor{rest: s.Span.Span(), introduce: s.Introduce, page: &wire.Export{
-			Start: req.Start, End: req.End, MaxBytes: uint32(limits.pageBytes()), MaxScanned: uint32(limits.pageScanned()),
+			Start: req.Start, End: req.End, Witnessed: true, MaxBytes: uint32(limits.pageBytes()), MaxScanned: uint32(limits.pageScanned()),
 		}}
 		out := &spill{w: w, room: room}
 		if err := c.copy(ctx, from, out); err != nil {
@@ -149,6 +149,9 @@ func (c *cursor) request() *wire.Request {
 // advance moves past a page, and returns the keys that it covers, in whole or in part. Only the lack of
 // a resume key ends the span: an empty page does not.
 func (c *cursor) advance(resp *wire.Response) (span.Span, error) {
+	if resp.Diverged {
+		return span.Span{}, errUnwitnessed()
+	}
 	next := c.rest.End
 	if len(resp.Resume) > 0 {
 		next = resp.Resume

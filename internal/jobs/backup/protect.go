@@ -1,12 +1,15 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -85,29 +88,6 @@ func (s *Service) ReleaseBackup(ctx context.Context, req *api.ReleaseBackupReque
 	return &api.ReleaseBackupResponse{Released: released}, err
 }
 
-// rowKey returns the key of a URL's row in a system table.
-func rowKey(table string, location blob.Location) []byte {
-	return keys.System(table, []byte(location.Servers()[0].String()))
-}
-
-// deleteRow removes a URL's row from a system table, and reports whether it was there.
-func (s *Service) deleteRow(ctx context.Context, table, url string) (found bool, err error) {
-	location, err := blob.ParseURL(url)
-	if err != nil {
-		return false, err
-	}
-	_, err = s.cfg.DB.Update(ctx, func(tx *kv.Tx) error {
-		_, err := tx.Get(rowKey(table, location))
-		if found = err == nil; found {
-			return tx.Delete(rowKey(table, location))
-		} else if api.HasCode(err, api.Code_NOT_FOUND) {
-			return nil
-		}
-		return err
-	})
-	return found, err
-}
-
 // Protections returns, by URL, the history that each chain's next link will need (B8): every version
 // in its scope after its end, and the state at that end.
 func Protections(ctx context.Context, db *kv.DB) (map[string]*wire.Protection, error) {
@@ -122,37 +102,87 @@ func Protections(ctx context.Context, db *kv.DB) (map[string]*wire.Protection, e
 	return all, nil
 }
 
-// protect moves a URL's protection up to a link that has been published.
-func protect(ctx context.Context, db *kv.DB, location blob.Location, link *chainpb.Manifest) error {
-	key := rowKey(protectionTable, location)
-	_, err := db.Update(ctx, func(tx *kv.Tx) error {
-		row, err := tx.Get(key)
-		old, err := systable.Decode[wire.Protection](row, err, protectionVersion)
-		if err != nil || old != nil && !supersedes(link, old) {
-			return err
+// GetLastLink implements api.BackupsServer.
+func (s *Service) GetLastLink(ctx context.Context, req *api.GetLastLinkRequest) (*api.GetLastLinkResponse, error) {
+	location, err := blob.ParseURL(req.Url)
+	if err != nil {
+		return nil, err
+	}
+	p, err := readProtection(ctx, s.cfg.DB, location)
+	return &api.GetLastLinkResponse{Chain: p.GetChain(), Link: p.GetLink(), Head: hex.EncodeToString(p.GetHead())}, err
+}
+
+// Load is archive.Load with what the cluster knows: a chain that lacks a link which it published is damaged.
+func Load(ctx context.Context, db *kv.DB, store blob.Store, url string) (chain.Catalog, error) {
+	location, err := blob.ParseURL(url)
+	if err != nil {
+		return nil, err
+	}
+	catalog, _, err := load(ctx, db, store, location)
+	return catalog, err
+}
+
+// load reads the record first, since that is written after the link.
+func load(ctx context.Context, db *kv.DB, store blob.Store, location blob.Location) (chain.Catalog, *wire.Protection, error) {
+	p, err := readProtection(ctx, db, location)
+	if err != nil {
+		return nil, nil, err
+	}
+	catalog, err := archive.Load(ctx, store)
+	if err != nil {
+		return nil, nil, err
+	}
+	return catalog.Expect(chain.ID{Chain: p.GetChain(), Link: p.GetLink()}, p.GetHead()), p, nil
+}
+
+func readProtection(ctx context.Context, db *kv.DB, location blob.Location) (*wire.Protection, error) {
+	return readRow[wire.Protection](ctx, db, protectionTable, protectionVersion, location)
+}
+
+func editProtection(ctx context.Context, db *kv.DB, location blob.Location, edit func(old *wire.Protection) *wire.Protection) error {
+	return editRow(ctx, db, protectionTable, protectionVersion, location, func(old *wire.Protection, _ hlc.Timestamp) *wire.Protection { return edit(old) })
+}
+
+// protect moves the URL's protection up to a link that has been published.
+func (r *run) protect(ctx context.Context, link chain.Link) error {
+	return editProtection(ctx, r.DB, r.location, func(old *wire.Protection) *wire.Protection {
+		covered := max(old.GetCovered(), old.GetEnd(), link.End)
+		if old != nil && !supersedes(link.Manifest, old) {
+			old.Covered = covered
+			return old
 		}
-		return systable.Put(tx, key, &wire.Protection{Version: protectionVersion, Chain: link.Chain, Scope: link.Scope, End: link.End})
+		p := &wire.Protection{
+			Version: protectionVersion, Chain: link.Chain, Link: link.Link, Head: link.Hash, Scope: link.Scope, End: link.End,
+			Url: r.location.String(), Covered: covered, Reason: link.Reason,
+		}
+		if link.Link > 0 && old.GetChain() == link.Chain {
+			p.Reason, p.Checked = old.Reason, cmp.Or(r.checked, old.Checked)
+		}
+		return p
 	})
-	return err
+}
+
+// noteDamage records what the check of a chain has found, and where.
+func (r *run) noteDamage(ctx context.Context, number uint32, damage string) error {
+	return editProtection(ctx, r.DB, r.location, func(p *wire.Protection) *wire.Protection {
+		if p.GetChain() != number {
+			return nil
+		}
+		p.Damage, p.Checked = damage, r.checked
+		return p
+	})
 }
 
 // protectInCase keeps what the next link would need if a failed job's link were there after all, and
 // gives up nothing that it needs if not.
 func protectInCase(ctx context.Context, db *kv.DB, location blob.Location, draft *chainpb.Manifest) error {
-	key := rowKey(protectionTable, location)
-	_, err := db.Update(ctx, func(tx *kv.Tx) error {
-		row, err := tx.Get(key)
-		p, err := systable.Decode[wire.Protection](row, err, protectionVersion)
-		if err != nil {
-			return err
-		}
+	return editProtection(ctx, db, location, func(p *wire.Protection) *wire.Protection {
 		if p == nil {
 			p = &wire.Protection{Version: protectionVersion, Chain: draft.Chain, End: draft.End}
 		}
 		p.Scope = chainpb.Spans(chain.Union(chainpb.Set(p.Scope), chainpb.Set(draft.Scope)))
-		return systable.Put(tx, key, p)
+		return p
 	})
-	return err
 }
 
 // supersedes reports whether the next link will continue from link. An older chain's link that finishes

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,12 +11,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
-	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -43,6 +40,9 @@ type run struct {
 	saved    *wire.BackupCheckpoint
 	location blob.Location
 	store    blob.Store
+	// published is the cluster's record of the URL, or nil, and checked is how far this job has checked the chain.
+	published *wire.Protection
+	checked   *wire.CheckCursor
 }
 
 func (r runner) open(ctx context.Context, h *job.Handle) (*run, error) {
@@ -74,7 +74,7 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := protect(ctx, r.DB, run.location, link.Manifest); err != nil {
+	if err := run.protect(ctx, link); err != nil {
 		return nil, err
 	}
 	r.tidy(ctx, run.store, h.ID(), keep(link.Writers))
@@ -109,11 +109,14 @@ func (r *run) startsOver(err error) bool {
 	case r.saved.Draft == nil:
 		return false
 	case api.HasCode(err, api.Code_ALREADY_EXISTS):
+	case r.req.Chain != 0:
+		return false
+	case errors.Is(err, errDiverged):
+		r.renew(reasonDiverged)
 	case api.HasCode(err, api.Code_NOT_COVERED) && r.saved.Draft.Link == 0:
 		probeHistoryWent.Hit() // a collection that began before the hold was saved
-	case api.HasCode(err, api.Code_NOT_COVERED) && r.req.FullEvery > 0:
-		r.Logger.Warn("history since the last backup is gone, so a new chain starts after a gap", "url", r.req.Url, "error", err)
-		r.saved.Renew = true
+	case api.HasCode(err, api.Code_NOT_COVERED) && r.scheduled():
+		r.renew(reasonGap)
 	default:
 		return false
 	}
@@ -124,10 +127,11 @@ func (r *run) startsOver(err error) bool {
 // addLink fails with ALREADY_EXISTS if another backup extends the chain first.
 func (r *run) addLink(ctx context.Context, claimed <-chan struct{}) (chain.Link, error) {
 	r.handle.Report("reading the chain", 0, 0, "")
-	catalog, err := archive.Load(ctx, r.store)
+	catalog, published, err := load(ctx, r.DB, r.store, r.location)
 	if err != nil {
 		return chain.Link{}, err
 	}
+	r.published = published
 	if link, ok := catalog.ByJob(r.handle.ID()); ok {
 		return link, archive.Mark(ctx, r.store, link)
 	}
@@ -145,7 +149,7 @@ func (r *run) addLink(ctx context.Context, claimed <-chan struct{}) (chain.Link,
 	}
 	manifest, err := r.write(ctx)
 	if api.HasCode(err, api.Code_NOT_COVERED) {
-		err = cmp.Or(r.overtaken(ctx, now), err)
+		err = cmp.Or(r.overtaken(ctx, catalog), err)
 	}
 	if err != nil {
 		return chain.Link{}, err
@@ -166,69 +170,6 @@ func (r *run) addLink(ctx context.Context, claimed <-chan struct{}) (chain.Link,
 	return link, err
 }
 
-// overtaken fails with ALREADY_EXISTS if the draft no longer is the next link. The backup that came first
-// has then given up the history that the draft needed.
-func (r *run) overtaken(ctx context.Context, now hlc.Timestamp) error {
-	catalog, err := archive.Load(ctx, r.store)
-	if err != nil {
-		return err
-	}
-	next, err := r.nextDraft(catalog, now)
-	if err != nil || resumes(r.saved.Draft, next) {
-		return err
-	}
-	return api.Errorf(api.Code_ALREADY_EXISTS, "another backup extended the chain first")
-}
-
-// draft saves what the next link will be, unless an earlier owner's draft is still that.
-func (r *run) draft(ctx context.Context, catalog chain.Catalog, now hlc.Timestamp) error {
-	draft, err := r.nextDraft(catalog, now)
-	if err != nil || resumes(r.saved.Draft, draft) {
-		return err
-	}
-	if err := r.includeOwnIDs(ctx, draft); err != nil {
-		return err
-	}
-	draft.Job = r.handle.ID()
-	r.saved.Draft, r.saved.Prefix = draft, uniqueName(chain.DataPrefix(draft.Job))
-	// A full link holds history before it asks how much there is (B8).
-	if draft.Link == 0 {
-		if err := r.save(ctx); err != nil {
-			return err
-		}
-	}
-	if err := r.chooseTimes(ctx, draft); err != nil {
-		return err
-	}
-	return r.save(ctx)
-}
-
-// nextDraft keeps to a place for which a manifest may be on its way, until some manifest has taken it.
-// Publishing elsewhere would end with deleting the objects that the late one refers to (B9).
-func (r *run) nextDraft(catalog chain.Catalog, now hlc.Timestamp) (*chainpb.Manifest, error) {
-	if sent := r.saved.Draft; r.saved.Publishing && !catalog.Has(chain.ID{Chain: sent.Chain, Link: sent.Link}) {
-		if c := catalog.Find(sent.Chain); c != nil && c.Damage != nil {
-			return nil, c.Damage
-		}
-		return sent.CloneVT(), nil
-	}
-	want, err := chain.Wanted(r.req.Span)
-	if err != nil {
-		return nil, err
-	}
-	if every := uint64(r.req.FullEvery); every > 0 && !r.req.Full {
-		r.saved.Renew = r.saved.Renew || catalog.Stale(now-min(now, every))
-	}
-	if scope := catalog.Scope(); r.saved.Renew && scope != nil {
-		want = chain.Union(scope, want)
-	}
-	return catalog.Draft(r.Cluster, want, r.req.Full || r.saved.Renew)
-}
-
-func resumes(saved, next *chainpb.Manifest) bool {
-	return saved.GetEnd() != 0 && saved.Chain == next.Chain && saved.Link == next.Link && bytes.Equal(saved.Parent, next.Parent)
-}
-
 func (r *run) save(ctx context.Context) error {
 	encoded, err := r.saved.MarshalVT()
 	if err != nil {
@@ -242,27 +183,26 @@ func (r runner) Undo(lasting context.Context, h *job.Handle) error {
 	ctx, cancel := context.WithTimeout(lasting, tidyWithin)
 	defer cancel()
 	run, err := r.open(ctx, h)
-	switch {
-	case err != nil:
+	if err != nil {
 		r.Logger.Warn("cannot look for a failed backup's objects", "job", strconv.FormatUint(h.ID(), 10), "error", err)
-	case run.saved.Draft == nil:
-	case !run.saved.Publishing:
-		r.tidy(ctx, run.store, h.ID(), keep(nil))
-	case published(ctx, run.store, h.ID()):
+		return nil
+	}
+	if run.saved.Draft == nil {
+		return nil
+	}
+	// Disks that are put back may bring back a checkpoint from before the job published its link. Waiting for a
+	// server that is down would gain nothing: a link that appears after its job has failed is as good as any other.
+	catalog, err := archive.Load(ctx, run.store)
+	switch _, published := catalog.ByJob(h.ID()); {
+	case published:
 		return job.ErrTookEffect
-	default:
+	case run.saved.Publishing:
 		archive.Unpin(ctx, run.store, h.ID())
 		return protectInCase(lasting, r.DB, run.location, run.saved.Draft)
+	default:
+		r.tidy(ctx, run.store, h.ID(), func() ([]string, error) { return catalog.Writers(), err })
+		return nil
 	}
-	return nil
-}
-
-// published reports whether the job's link is known to be there. Waiting for a server that is down would
-// gain nothing: a link that appears after its job has failed is as good as any other.
-func published(ctx context.Context, store blob.Store, id uint64) bool {
-	catalog, err := archive.Load(ctx, store)
-	_, found := catalog.ByJob(id)
-	return err == nil && found
 }
 
 // tidy deletes a job's pin and objects, except those of some writers. What it cannot delete costs only space.

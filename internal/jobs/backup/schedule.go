@@ -1,9 +1,8 @@
 package backup
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"math/rand/v2"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -13,7 +12,6 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
 )
@@ -23,11 +21,8 @@ const (
 	scheduleVersion = 1
 	minEvery        = time.Second
 	maxEvery        = 365 * 24 * time.Hour
-	// retryAfter is how soon a failed backup is followed by another, unless the schedule says sooner.
-	retryAfter = time.Minute
-	// lookEvery is how often the whole cluster, whatever its size, reads the schedules.
-	lookEvery  = 500 * time.Millisecond
-	lookWithin = 10 * time.Second
+	// minLateness is how late a link must be at least for its schedule to be overdue.
+	minLateness = 15 * time.Second
 	// claimWithin bounds the early check of a new schedule's URL.
 	claimWithin = 2 * time.Second
 )
@@ -42,9 +37,11 @@ func (s *Service) SetSchedule(ctx context.Context, req *api.BackupSchedule) (*ap
 		return nil, err
 	}
 	set := &api.BackupSchedule{Url: location.String(), Every: req.Every, FullEvery: req.FullEvery, Span: req.Span}
-	return set, s.editSchedule(ctx, location, func(old *api.BackupSchedule, now hlc.Timestamp) *api.BackupSchedule {
-		set.Next, set.Last = now, old.GetLast()
-		return set
+	return set, s.editSchedule(ctx, location, func(row *wire.ScheduleRow, now hlc.Timestamp) *wire.ScheduleRow {
+		row = cmp.Or(row, &wire.ScheduleRow{Version: scheduleVersion})
+		set.Next, set.Last, set.Failure = now, row.Schedule.GetLast(), row.Schedule.GetFailure()
+		row.Schedule, row.Since = set, now
+		return row
 	})
 }
 
@@ -77,107 +74,82 @@ func (s *Service) RemoveSchedule(ctx context.Context, req *api.RemoveScheduleReq
 
 // ListSchedules implements api.BackupsServer.
 func (s *Service) ListSchedules(ctx context.Context, _ *api.ListSchedulesRequest) (*api.ListSchedulesResponse, error) {
+	rows, now, err := s.schedules(ctx)
+	if err != nil {
+		return nil, err
+	}
 	resp := &api.ListSchedulesResponse{}
-	for row, err := range s.cfg.DB.Scan(ctx, keys.Table(scheduleTable), kv.ScanOptions{}) {
-		stored, err := systable.Decode[wire.ScheduleRow](row, err, scheduleVersion)
+	for _, row := range rows {
+		location, err := blob.ParseURL(row.Schedule.Url)
 		if err != nil {
 			return nil, err
 		}
-		schedule := stored.Schedule
-		// The row has only the ID of its last job, which stays so until that job is submitted.
-		if schedule.Last != nil {
-			if last, err := s.cfg.Jobs.Get(ctx, schedule.Last.Id); err == nil {
-				schedule.Last = last
-			} else if !api.HasCode(err, api.Code_NOT_FOUND) {
-				return nil, err
-			}
+		p, err := readProtection(ctx, s.cfg.DB, location)
+		if err != nil {
+			return nil, err
 		}
-		if last := schedule.Last; last.GetState() == api.Job_FAILED {
-			schedule.Next = min(schedule.Next, hlc.Add(last.Finished, retryAfter))
-		}
+		schedule := row.Schedule
+		schedule.Covered, schedule.Damage = max(p.GetCovered(), p.GetEnd()), p.GetDamage()
+		every := time.Duration(schedule.Every)
+		schedule.Overdue = now > hlc.Add(max(schedule.Covered, row.Since), every+max(every/2, minLateness))
 		resp.Schedules = append(resp.Schedules, schedule)
 	}
 	return resp, nil
 }
 
-// editSchedule replaces a URL's schedule, or its absence, with what edit returns, unless that is nil.
-func (s *Service) editSchedule(ctx context.Context, location blob.Location, edit func(old *api.BackupSchedule, now hlc.Timestamp) *api.BackupSchedule) error {
-	key := rowKey(scheduleTable, location)
-	_, err := s.cfg.DB.Update(ctx, func(tx *kv.Tx) error {
-		row, err := tx.Get(key)
-		stored, err := systable.Decode[wire.ScheduleRow](row, err, scheduleVersion)
+// schedules returns the rows with their jobs as they are now, and the time.
+func (s *Service) schedules(ctx context.Context) (rows []*wire.ScheduleRow, now hlc.Timestamp, err error) {
+	for stored, err := range s.cfg.DB.Scan(ctx, keys.Table(scheduleTable), kv.ScanOptions{}) {
+		row, err := systable.Decode[wire.ScheduleRow](stored, err, scheduleVersion)
 		if err != nil {
-			return err
+			return nil, 0, err
 		}
-		if edited := edit(stored.GetSchedule(), tx.ReadTimestamp()); edited != nil {
-			return systable.Put(tx, key, &wire.ScheduleRow{Version: scheduleVersion, Schedule: edited})
+		schedule := row.Schedule
+		if err := cmp.Or(s.lookUp(ctx, &schedule.Last), s.lookUp(ctx, &row.Interim)); err != nil {
+			return nil, 0, err
 		}
+		if schedule.Failure = failureAfter(schedule.Last, schedule.Failure); schedule.Last.GetState() == api.Job_FAILED {
+			schedule.Next = min(schedule.Next, hlc.Add(schedule.Last.Finished, retryAfter))
+		}
+		rows = append(rows, row)
+	}
+	if len(rows) > 0 {
+		now, err = systable.Now(ctx, s.cfg.DB)
+	}
+	return rows, now, err
+}
+
+// lookUp fills in a job of which a row has only the ID. It stays so until the job is submitted.
+func (s *Service) lookUp(ctx context.Context, j **api.Job) error {
+	if *j == nil {
 		return nil
-	})
-	return err
-}
-
-// RunSchedules starts backups as they fall due, until ctx ends. Every node runs it. The first to note a
-// job's ID in the schedule has decided that backup, and any node then submits it, which happens once.
-func (s *Service) RunSchedules(ctx context.Context) {
-	for {
-		mean := lookEvery * time.Duration(max(len(s.cfg.DB.Router().Stores()), 1))
-		if !pace.Sleep(ctx, mean/2+rand.N(mean)) {
-			return
-		}
-		if err := s.startDue(ctx); err != nil {
-			s.cfg.Logger.Debug("the backup schedules are out of reach", "error", err)
-		}
 	}
-}
-
-func (s *Service) startDue(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, lookWithin)
-	defer cancel()
-	all, err := s.ListSchedules(ctx, nil)
-	if len(all.GetSchedules()) == 0 {
-		return err
-	}
-	now, err := systable.Now(ctx, s.cfg.DB)
-	if err != nil {
-		return err
-	}
-	for _, schedule := range all.Schedules {
-		err = errors.Join(err, s.advance(ctx, schedule, now))
+	found, err := s.cfg.Jobs.Get(ctx, (*j).Id)
+	if err == nil {
+		*j = found
+	} else if api.HasCode(err, api.Code_NOT_FOUND) {
+		return nil
 	}
 	return err
 }
 
-// advance starts a schedule's next backup if that is due and the last one has finished.
-func (s *Service) advance(ctx context.Context, seen *api.BackupSchedule, now hlc.Timestamp) error {
-	location, err := blob.ParseURL(seen.Url)
-	if err != nil {
-		return err
+// failureAfter returns what is failing, given the latest job and what failed before it.
+func failureAfter(latest *api.Job, before *api.Error) *api.Error {
+	switch latest.GetState() {
+	case api.Job_SUCCEEDED:
+		return nil
+	case api.Job_FAILED:
+		return latest.Error
+	default:
+		return before
 	}
-	if now >= seen.Next && (seen.Last == nil || seen.Last.State.Finished()) {
-		lastID := seen.Last.GetId()
-		err := s.editSchedule(ctx, location, func(current *api.BackupSchedule, now hlc.Timestamp) *api.BackupSchedule {
-			if seen = nil; current != nil && current.Last.GetId() == lastID {
-				current.Last, current.Next = &api.Job{Id: api.NewJobID()}, nextDue(current, now)
-				seen = current
-			}
-			return seen
-		})
-		if err != nil {
-			return err
-		}
-	}
-	if last := seen.GetLast(); last != nil && last.Created == 0 {
-		_, err = s.StartBackup(ctx, &api.StartBackupRequest{Job: last.Id, Url: seen.Url, Span: seen.Span, FullEvery: seen.FullEvery})
-	}
-	return err
 }
 
-// nextDue returns the time after a backup that starts now. It keeps the schedule's rhythm: a retry does
-// not move it, and the backups that an outage missed are not made up for.
-func nextDue(schedule *api.BackupSchedule, now hlc.Timestamp) hlc.Timestamp {
-	if every := uint64(schedule.Every); now >= schedule.Next {
-		return now + every - (now-schedule.Next)%every
-	}
-	return schedule.Next
+// scopeOf returns the keys that all of a schedule's links have.
+func scopeOf(schedule *api.BackupSchedule) *api.BackupSpan {
+	return cmp.Or(schedule.Span, &api.BackupSpan{})
+}
+
+func (s *Service) editSchedule(ctx context.Context, location blob.Location, edit func(*wire.ScheduleRow, hlc.Timestamp) *wire.ScheduleRow) error {
+	return editRow(ctx, s.cfg.DB, scheduleTable, scheduleVersion, location, edit)
 }

@@ -44,7 +44,11 @@ type Limits struct {
 	Patience time.Duration
 	// SaveEvery spaces out the files from which a new owner goes on. The default is a second.
 	SaveEvery time.Duration
+	// CheckBytes is the most that one backup checks of its chain. The default is 256 MiB.
+	CheckBytes int
 }
+
+func (l Limits) checkBytes() int { return cmp.Or(l.CheckBytes, 256<<20) }
 
 func (l Limits) saveEvery() time.Duration { return cmp.Or(l.SaveEvery, time.Second) }
 

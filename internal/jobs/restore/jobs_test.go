@@ -94,6 +94,7 @@ func TestDamageMetLateInARestoreLeavesNothing(t *testing.T) {
 func TestResumedRestoreSkipsNoRowAndCountsNoneTwice(t *testing.T) {
 	c := seeded(t, 3, func(cfg *server.Config) {
 		cfg.Limits.Restore.Merges, cfg.Limits.Restore.UnitBytes, cfg.Limits.Restore.SaveEvery = 1, 200, time.Nanosecond
+		cfg.Limits.Backup.CheckBytes = 1 // The reads of a backup's check would count as the restore's.
 	})
 	end := c.at("the end", c.backUp().End)
 	catalog, err := archive.Load(t.Context(), c.store(chainURL))

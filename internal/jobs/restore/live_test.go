@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +14,6 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
-	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/blob/s3test"
 	"github.com/tallowmere/waybill/internal/base/keys"
 )
@@ -52,11 +52,12 @@ func TestCommitRecordedAfterTheLinksEndStillCounts(t *testing.T) {
 		_, err := c.KV(0).Router().Do(t.Context(), &wire.Request{Key: rows.Start, End: rows.End, ImportStep: &wire.ImportStep{Import: uint64(job), Step: step}})
 		require.NoError(t, err)
 	}
-	exporting := c.gate(1, calls(blobtest.OpPut, "data/", true))
-	exporting.open()
 	id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
 	require.NoError(t, err)
-	exporting.await(t)
+	c.eventually("the link's end", func() bool {
+		backup, err := c.db.Job(t.Context(), id)
+		return err == nil && strings.HasPrefix(backup.Progress.Phase, "recording the link")
+	})
 	committed, err := c.db.CommitImport(t.Context(), job)
 	require.NoError(t, err)
 	link, err := c.db.WaitBackup(t.Context(), id, nil)

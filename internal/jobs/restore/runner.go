@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
@@ -122,7 +123,7 @@ func (r *run) ingest(ctx context.Context) error {
 
 // pinnedPlan returns a plan whose links no expiry deletes.
 func (r *run) pinnedPlan(ctx context.Context, store blob.Store) (plan *chainpb.Plan, stopRenewing func(), err error) {
-	catalog, err := archive.Load(ctx, store)
+	catalog, err := backup.Load(ctx, r.DB, store, r.req.Url)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -140,14 +140,14 @@ func TestChainOutlastsTheClustersHistoryUntilReleasedAndThenAScheduleStartsANewO
 	require.ErrorIs(t, err, waybill.ErrNotCovered)
 	require.ErrorContains(t, err, "seven days")
 
-	_, err = c.db.SetBackupSchedule(t.Context(), waybill.BackupSchedule{URL: chainURL, Every: time.Hour, FullEvery: time.Hour})
+	_, err = c.db.SetBackupSchedule(t.Context(), waybill.BackupSchedule{URL: chainURL, Every: time.Hour, FullEvery: time.Hour, Span: new(waybill.Prefix("k/"))})
 	require.NoError(t, err)
 	c.eventually("a new chain", func() bool { return len(c.catalog()) == 2 })
 	windows := c.catalog().Windows(nil)
 	require.Len(t, windows, 2, "the gap is listed")
 	require.Equal(t, []uint64{uint64(first.Start), uint64(last.End)}, []uint64{windows[0].Start, windows[0].End})
 	require.Equal(t, c.scan("k/")["000"], c.restored(chainURL, waybill.Latest)["k/000"])
-	require.NotContains(t, c.restored(chainURL, waybill.Latest), "outside", "the new chain has the old one's scope")
+	require.NotContains(t, c.restored(chainURL, waybill.Latest), "outside", "the new chain has the schedule's scope")
 }
 
 func TestScheduleMakesEachBackupOnceAndRenewsItsChain(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/cluster/policy"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/placement/splitmerge"
 )
@@ -35,8 +36,8 @@ type Config struct {
 	Absent func() (awaited, needed []wire.StoreID)
 	// Unfinished returns the cluster's jobs that are running or held.
 	Unfinished func(context.Context) ([]*api.Job, error)
-	// Chains returns how far each backup chain reaches, by URL.
-	Chains func(context.Context) (map[string]*wire.Protection, error)
+	// Backups returns how the backup at each URL is doing.
+	Backups func(context.Context) ([]*backup.Health, error)
 }
 
 // Service serves api.Admin.

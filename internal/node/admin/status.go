@@ -3,11 +3,9 @@ package admin
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -27,7 +25,7 @@ type findings struct {
 	ranges    []*wire.Route
 	rangesErr error
 	jobs      []*api.Job
-	chains    map[string]*wire.Protection
+	backups   []*backup.Health
 	tablesErr error
 	now       hlc.Timestamp
 	settings  policy.Values
@@ -42,7 +40,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 		defer cancel()
 		if f.jobs, f.tablesErr = s.cfg.Unfinished(ctx); f.tablesErr == nil {
-			f.chains, f.tablesErr = s.cfg.Chains(ctx)
+			f.backups, f.tablesErr = s.cfg.Backups(ctx)
 		}
 	})
 	f.rangesErr = s.survey(ctx, keys.All, func(r *wire.Route) error {
@@ -76,6 +74,7 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeNodes(r)
 	f.judgeCertificates(r)
 	f.judgeRanges(r)
+	f.judgeBackups(r)
 	f.judgeJobs(r)
 	return r.StatusResponse
 }
@@ -146,17 +145,6 @@ func (f findings) judgeRanges(r report) {
 func (f findings) judgeJobs(r report) {
 	if f.tablesErr != nil {
 		r.problem("The cluster's own tables cannot be read, so its imports and backups are unknown.")
-	} else if len(f.chains) == 0 {
-		r.note("There is no backup.")
-	}
-	for _, url := range slices.Sorted(maps.Keys(f.chains)) {
-		age := max(hlc.Time(f.now).Sub(hlc.Time(f.chains[url].End)), 0)
-		if kept := max(f.settings.History, backup.MaxHold); age > kept {
-			r.problem("The backup at %s is %v old, and history is kept for %v at most, so its chain may not continue. "+
-				"Run 'waybill backup create --full', or 'waybill backup release' if it is no longer wanted.", url, age.Round(time.Second), kept)
-		} else {
-			r.note("The backup at %s is %v old.", url, age.Round(time.Second))
-		}
 	}
 	for _, j := range f.jobs {
 		if j.State == api.Job_HELD {

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/cluster/policy"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
 )
 
 func healthy() findings {
@@ -32,7 +33,7 @@ func TestEachFaultIsOneProblem(t *testing.T) {
 		"Fewer than 3 live nodes hold 1 range":     func(f *findings) { f.nodes[2].Life = 1 },
 		"hold 1 range: range 7":                    func(f *findings) { f.ranges[0].Range.Replicas[2].Role = wire.Replica_LEARNER },
 		"its chain may not continue": func(f *findings) {
-			f.chains, f.now = map[string]*wire.Protection{"s3://b/p": {End: 1}}, hlc.Add(1, 169*time.Hour)
+			f.backups, f.now = []*backup.Health{{URL: "s3://b/p", End: 1}}, hlc.Add(1, 169*time.Hour)
 		},
 		"Not all ranges could be checked": func(f *findings) { f.rangesErr = api.Errorf(api.Code_UNAVAILABLE, "away") },
 	} {
@@ -47,7 +48,7 @@ func TestEachFaultIsOneProblem(t *testing.T) {
 func TestUndecidedImportsAndBackupAgeAreNoted(t *testing.T) {
 	f := healthy()
 	f.jobs = []*api.Job{{Id: 9, Kind: "import", State: api.Job_HELD}}
-	f.chains, f.now = map[string]*wire.Protection{"s3://b/p": {End: 1}}, hlc.Add(1, time.Hour)
+	f.backups, f.now = []*backup.Health{{URL: "s3://b/p", End: 1}}, hlc.Add(1, time.Hour)
 	status := f.judge()
 	require.Empty(t, status.Problems)
 	notes := strings.Join(status.Notes, "\n")

@@ -61,7 +61,7 @@ func (l *life) startServices() {
 	l.admin = admin.New(admin.Config{
 		DB: l.db, Defaults: l.cfg.Limits.settings(), Members: l.members, Places: keeper.Places, Certs: l.cfg.Certs,
 		Measure: l.measure, Held: l.held, Absent: l.store.Absent, Unfinished: jobs.Unfinished,
-		Chains: func(ctx context.Context) (map[string]*wire.Protection, error) { return backup.Protections(ctx, l.db) },
+		Backups: backups.Health,
 	})
 	api.RegisterAdminServer(l.server, l.admin)
 

@@ -34,7 +34,8 @@ func backupCreateCommand(a *app) *cobra.Command {
 		Short: "Add the next link to a chain, or start one",
 		Long: `Back up every version since the chain's last link, or all history if there is no chain yet.
 Without a span, a full backup takes all keys and an incremental keeps the chain's.
-A span given to an incremental is added to the chain's. A URL belongs to one cluster.`,
+A span given to an incremental is added to the chain's. A URL belongs to one cluster.
+If the cluster has lost writes that the chain holds, a new chain starts.`,
 		Example: `  waybill backup create s3://backups/ledger
   waybill backup create 's3://backups/ledger?endpoint=http://127.0.0.1:9000' --full`,
 		Args: cobra.ExactArgs(1),
@@ -52,8 +53,9 @@ A span given to an incremental is added to the chain's. A URL belongs to one clu
 		if done(); err != nil {
 			return err
 		}
-		return afterChange(a.print(linkObject(link).With("job", id), "link %d of chain %d: %d bytes, from %s to %s; introduced: %s",
-			link.Link, link.Chain, link.Bytes, showTime(link.Start), showTime(link.End), showSpans(link.Introduced)))
+		return afterChange(a.print(linkObject(link).With("job", id), "link %d of chain %d: %d bytes, from %s to %s; introduced: %s\nhead: %s%s",
+			link.Link, link.Chain, link.Bytes, showTime(link.Start), showTime(link.End), showSpans(link.Introduced),
+			link.Head, either(link.Reason == "", "", "\nthis is a new chain, because "+link.Reason)))
 	})
 	return cmd
 }
@@ -110,29 +112,6 @@ func backupWindowsCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-func backupVerifyCommand(a *app) *cobra.Command {
-	return &cobra.Command{
-		Use:     "verify URL",
-		Short:   "Read a backup back and check all of it",
-		Long:    "Read every manifest and block of a backup, and check them. If any is damaged or missing, name it and exit with 1.",
-		Example: "  waybill backup verify s3://backups/ledger",
-		Args:    cobra.ExactArgs(1),
-		RunE: a.archive(func(ctx context.Context, archive *waybill.Archive, _ []string) error {
-			var total uint64
-			for _, l := range archive.Links() {
-				total += l.Bytes
-			}
-			bar := a.progress("verifying", "bytes")
-			v, err := archive.VerifyWatching(ctx, func(read uint64) { bar.set(int64(read), int64(max(total, read))) })
-			if bar.finish(); err != nil {
-				return err
-			}
-			return a.print(apijson.Object{}.With("links", v.Links).With("versions", v.Versions).With("bytes", v.Bytes),
-				"intact: %d links, %d versions, %d bytes", v.Links, v.Versions, v.Bytes)
-		}),
-	}
-}
-
 // explainListing says why a list of links or windows is short.
 func (a *app) explainListing(archive *waybill.Archive) {
 	if damage := archive.Damage(); damage != nil {
@@ -167,7 +146,8 @@ func (a *app) printDetached(id waybill.JobID, err error) error {
 
 func linkObject(l waybill.Link) apijson.Object {
 	return apijson.Object{}.With("chain", l.Chain).With("link", l.Link).Time("start", uint64(l.Start)).Time("end", uint64(l.End)).
-		With("bytes", l.Bytes).With("introduced", spanObjects(l.Introduced)).With("scope", spanObjects(l.Scope)).With("manifest", l.Manifest).With("base", l.Base)
+		With("bytes", l.Bytes).With("introduced", spanObjects(l.Introduced)).With("scope", spanObjects(l.Scope)).With("manifest", l.Manifest).With("base", l.Base).
+		With("head", l.Head).With("reason", l.Reason)
 }
 
 func spanObjects(spans []waybill.Span) []apijson.Object {

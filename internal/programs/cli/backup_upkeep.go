@@ -24,8 +24,9 @@ func scheduleSetCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set URL",
 		Short: "Make or replace a URL's schedule",
-		Long: `Back up to a URL now and then regularly. A new chain, with the old one's scope, starts when the
-full backup is old enough or its chain cannot be continued. A failed backup is tried again within a minute.`,
+		Long: `Back up to a URL now and then regularly. Every link has the keys of the span, by default all. A new chain
+starts when the full backup is old enough or its chain cannot be continued. A failed backup is tried again within
+a minute, and "waybill status" is unhealthy until one succeeds.`,
 		Example: "  waybill backup schedule set s3://backups/ledger --every 1h --full-every 168h",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -59,6 +60,8 @@ func scheduleListCommand(a *app) *cobra.Command {
 				if s.Last != nil {
 					if last = fmt.Sprintf("job %s %s", s.Last.ID, s.Last.State); s.Last.Err != nil {
 						last += ": " + s.Last.Err.Error()
+					} else if s.Err != nil {
+						last += "; the one before failed: " + s.Err.Error()
 					}
 				}
 				if err := table.row(scheduleObject(s), s.URL, s.Every, s.FullEvery, hlc.Format(uint64(s.Next)), last); err != nil {
@@ -72,6 +75,12 @@ func scheduleListCommand(a *app) *cobra.Command {
 
 func scheduleObject(s waybill.BackupSchedule) apijson.Object {
 	o := apijson.Object{}.With("url", s.URL).With("every", s.Every.String()).With("full_every", s.FullEvery.String()).With("next", s.Next)
+	if o = o.With("overdue", s.Overdue); s.Covered != 0 {
+		o = o.With("covered", s.Covered)
+	}
+	if s.Err != nil {
+		o = o.With("error", s.Err.Error())
+	}
 	if s.Span != nil {
 		o = o.With("span", apijson.Span(s.Span.From, s.Span.To))
 	}

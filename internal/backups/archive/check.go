@@ -1,0 +1,137 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+const (
+	// requestCost is how many bytes a request counts as, and a listing takes one for every listPage objects.
+	requestCost = 128 << 10
+	listPage    = 1000
+	// listWholeBytes is the size up to which a link's objects are listed at once, and not writer by writer.
+	listWholeBytes = 4 << 30
+)
+
+// LinkDamage is what [Check] has found in one link.
+type LinkDamage struct {
+	Link chain.Link
+	Err  error
+}
+
+func (d *LinkDamage) Error() string { return fmt.Sprintf("%v is damaged: %v", d.Link.ID(), d.Err) }
+
+func (d *LinkDamage) Unwrap() error { return d.Err }
+
+// Check goes on with two passes through a sound chain's links, each for about budget bytes and once around
+// at most. One lists objects, and so soon finds any that is lost or cut off. The other reads blocks, and so
+// in the end finds any that has changed. The cursor stays before damage, which is a [*LinkDamage].
+func Check(ctx context.Context, store blob.Store, c chain.Chain, at *wire.CheckCursor, budget int) error {
+	var group errgroup.Group
+	group.Go(func() error {
+		return goAround(c, &at.ListLink, budget, func(l chain.Link, fresh bool, budget *int) (bool, error) {
+			if fresh {
+				at.ListedWriters, at.ListedBytes = 0, 0
+			}
+			return listLink(ctx, store, l, at, budget)
+		})
+	})
+	group.Go(func() error {
+		return goAround(c, &at.ReadLink, budget, func(l chain.Link, fresh bool, budget *int) (bool, error) {
+			if fresh {
+				at.ReadKey = nil
+			}
+			return readLink(ctx, store, l, at, budget)
+		})
+	})
+	return group.Wait()
+}
+
+// goAround calls step for the links from a number on, until one is left unfinished. Only for that link may
+// step go on from where it stopped, and not if the link has been replaced since.
+func goAround(c chain.Chain, number *uint32, budget int, step func(l chain.Link, fresh bool, budget *int) (done bool, err error)) error {
+	first := max(slices.IndexFunc(c.Links, func(l chain.Link) bool { return l.Link >= *number }), 0)
+	for i := range c.Links {
+		l := c.Links[(first+i)%len(c.Links)]
+		fresh := i > 0 || l.Link != *number
+		*number = l.Link
+		if done, err := step(l, fresh, &budget); api.HasCode(err, api.Code_DAMAGED) {
+			return &LinkDamage{l, err}
+		} else if !done || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listLink compares the size of a link's objects with that in its manifest.
+func listLink(ctx context.Context, store blob.Store, l chain.Link, at *wire.CheckCursor, budget *int) (done bool, err error) {
+	writers := slices.Sorted(slices.Values(l.Writers))
+	prefixes := writers
+	if l.Bytes <= listWholeBytes && len(writers) > 1 {
+		prefixes = []string{chain.DataPrefix(l.Job)}
+	}
+	for ; int(at.ListedWriters) < len(prefixes); at.ListedWriters++ {
+		if *budget <= 0 {
+			return false, nil
+		}
+		objects, bytes := 0, uint64(0)
+		for object, err := range store.List(ctx, prefixes[at.ListedWriters]) {
+			if err != nil {
+				return false, err
+			}
+			if objects++; madeBy(writers, object.Name) {
+				bytes += uint64(object.Size)
+			}
+		}
+		at.ListedBytes += bytes
+		*budget -= requestCost * (1 + objects/listPage)
+	}
+	found := at.ListedBytes
+	if at.ListedWriters, at.ListedBytes = 0, 0; len(writers) > 0 && found < l.Bytes {
+		return false, api.Errorf(api.Code_DAMAGED, "its objects under %s have %d bytes, and should have %d, so one is lost or cut off",
+			chain.DataPrefix(l.Job), found, l.Bytes)
+	}
+	return true, nil
+}
+
+// readLink fetches a link's blocks, from the cursor's key on, and checks their hashes.
+func readLink(ctx context.Context, src pack.Source, l chain.Link, at *wire.CheckCursor, budget *int) (done bool, err error) {
+	if *budget <= 0 {
+		return false, nil
+	}
+	rest := span.Set{{Start: at.ReadKey, End: keys.All.End}}
+	var batch []*chainpb.Ref
+	var next []byte
+	for ref, err := range pack.Walk(ctx, src, l.Root, rest, 0) {
+		if err != nil {
+			return false, err
+		}
+		// A key's versions may fill many blocks, and the cursor can only stand between keys.
+		if *budget <= 0 && string(ref.Start) > string(at.ReadKey) {
+			next = ref.Start
+			break
+		}
+		if *budget -= int(ref.Size); len(batch) == 0 || batch[len(batch)-1].Object != ref.Object {
+			*budget -= requestCost
+		}
+		batch = append(batch, ref)
+	}
+	if err := pack.CheckBlocks(ctx, src, batch, maxBatchBytes); err != nil {
+		return false, err
+	}
+	at.ReadKey = next
+	return next == nil, nil
+}

@@ -1,0 +1,49 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+// Each incremental checks some of its chain: checkRate bytes for each second since the last link, within limits.
+const (
+	checkRate     = 512 << 10
+	minCheckBytes = 4 << 20
+)
+
+// check goes on where the last backup's check ended, and notes any damage for `status`. Objects that cannot
+// be read, such as those in cold storage, do not keep the backup from being made.
+func (r *run) check(ctx context.Context, c chain.Chain, now hlc.Timestamp) error {
+	r.handle.Report("checking the chain", 0, 0, "")
+	r.checked = &wire.CheckCursor{}
+	if r.published.GetChain() == c.Number && r.published.Checked != nil {
+		r.checked = r.published.Checked.CloneVT()
+	}
+	waited := time.Duration(now - min(now, c.Last().End))
+	err := archive.Check(ctx, r.store, c, r.checked, min(max(int(waited.Seconds()*checkRate), minCheckBytes), r.Limits.checkBytes()))
+	damage, found := errors.AsType[*archive.LinkDamage](err)
+	if !found {
+		if err != nil && ctx.Err() == nil {
+			r.Logger.Warn("the backup chain could not be checked", "url", r.req.Url, "error", err)
+		}
+		return ctx.Err()
+	}
+	catalog, err := archive.Load(ctx, r.store)
+	if err != nil {
+		return err
+	}
+	if !catalog.Uses(damage.Link) {
+		return nil // An expiry or a compaction has replaced it meanwhile.
+	}
+	if err := r.noteDamage(ctx, c.Number, api.AsError(damage).Message); err != nil {
+		return err
+	}
+	return damage
+}

@@ -1,0 +1,119 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"hash/fnv"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// observeAtOnce is how many ranges are asked something together.
+const observeAtOnce = 256
+
+var probeDiverged = probe.New("backup_met_lost_history")
+
+// errDiverged says that an incremental's parent holds history that the cluster may not have.
+var errDiverged = fmt.Errorf("the chain cannot be continued: %w", api.Errorf(api.Code_REFUSED, "a range lacks the record of its last link"))
+
+// errUnwitnessed says that a range has lost the record of the link that it is asked to export for.
+func errUnwitnessed() error {
+	return api.Errorf(api.Code_ALREADY_EXISTS, "the range has been put back, or other backups have overtaken this one")
+}
+
+// chooseTimes gives a draft an end that all its ranges have witnessed, and raises a full link's start to the
+// oldest time that every range has.
+func (r *run) chooseTimes(ctx context.Context, catalog chain.Catalog, draft *chainpb.Manifest) error {
+	scope := chainpb.Set(draft.Scope)
+	parentEnd, parentScope := draft.Start, chain.Minus(scope, chainpb.Set(draft.Introduced))
+	if draft.Link == 0 {
+		oldest, err := r.oldest(ctx, scope)
+		if err != nil {
+			return err
+		}
+		draft.Start = max(draft.Start, oldest)
+		parentEnd, parentScope = r.lastWitnessed(catalog)
+	}
+	now, err := r.DB.Router().Now(ctx)
+	if err != nil {
+		return err
+	}
+	end := max(now, draft.Start+1, parentEnd+1)
+	r.handle.Report("recording the link in its ranges", 0, 0, "")
+	diverged, err := r.witness(ctx, draft, end, parentEnd, parentScope)
+	if err != nil {
+		return err
+	}
+	if diverged {
+		if err := r.overtaken(ctx, catalog); err != nil {
+			return err
+		}
+		if probeDiverged.Hit(); draft.Link > 0 {
+			return errDiverged
+		}
+		// Each time has one state, and nobody may take the new chain's history for the sequel of the old one's.
+		draft.Start, draft.Reason = max(draft.Start, parentEnd+1), reasonDiverged
+	}
+	draft.End = end
+	return nil
+}
+
+func (r *run) oldest(ctx context.Context, scope span.Set) (oldest hlc.Timestamp, err error) {
+	for _, s := range scope {
+		err := r.DB.Router().Each(ctx, s, observeAtOnce, func(s span.Span) *wire.Request {
+			return &wire.Request{Key: s.Start, End: s.End, Observe: &wire.Observe{}}
+		}, func(_ span.Span, resp *wire.Response) error {
+			oldest = max(oldest, resp.Oldest)
+			return nil
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	return oldest, nil
+}
+
+// lastWitnessed returns the end and scope of the URL's newest link, even a lost one, or zero if no range
+// has been asked to witness it.
+func (r *run) lastWitnessed(catalog chain.Catalog) (end hlc.Timestamp, scope span.Set) {
+	if len(r.published.GetHead()) > 0 {
+		end, scope = r.published.End, chainpb.Set(r.published.Scope)
+	}
+	for _, l := range catalog.Links() {
+		if l.Witnessed && l.End >= end {
+			end, scope = l.End, chainpb.Set(l.Scope)
+		}
+	}
+	return end, scope
+}
+
+// witness has a link recorded by the ranges of its scope, and reports whether any of those in the parent's
+// scope lacks the parent's record (B10). The cluster's own tables come last: they then have the outcome of
+// every import that the other ranges had to wait for.
+func (r *run) witness(ctx context.Context, draft *chainpb.Manifest, end, parentEnd hlc.Timestamp, parentScope span.Set) (diverged bool, err error) {
+	url := fnv.New64a()
+	url.Write([]byte(r.location.Servers()[0].String()))
+	scope := chainpb.Set(draft.Scope)
+	added := chain.Minus(scope, parentScope)
+	for _, s := range slices.Concat(chain.Minus(scope, added), added, span.Set{keys.Systems}) {
+		link := &wire.Witness{End: end, Parent: parentEnd, Url: url.Sum64(), Chain: draft.Chain}
+		err := r.DB.Router().Each(ctx, s, observeAtOnce, func(s span.Span) *wire.Request {
+			return &wire.Request{Key: s.Start, End: s.End, Witness: link}
+		}, func(_ span.Span, resp *wire.Response) error {
+			diverged = diverged || resp.Diverged && !chain.Overlaps(added, s)
+			return nil
+		})
+		if err != nil {
+			return false, blameClocks(err, end)
+		}
+	}
+	return diverged, nil
+}

@@ -1,0 +1,57 @@
+package admin
+
+import (
+	"time"
+
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
+)
+
+func (f findings) judgeBackups(r report) {
+	if f.tablesErr == nil && len(f.backups) == 0 {
+		r.note("There is no backup.")
+	}
+	for _, b := range f.backups {
+		age := max(hlc.Time(f.now).Sub(hlc.Time(b.End)), 0).Round(time.Second)
+		f.judgeChain(r, b, age)
+		judgeSchedule(r, b, age)
+	}
+}
+
+func (f findings) judgeChain(r report, b *backup.Health, age time.Duration) {
+	switch kept := max(f.settings.History, backup.MaxHold); {
+	case b.End == 0:
+		r.note("The schedule for %s has made no backup yet.", b.URL)
+	case b.Damage != nil && b.Schedule != nil:
+		r.problem("The backup at %s is damaged: %v. Its schedule starts a new chain, as 'waybill backup create --full' does at once.", b.URL, b.Damage)
+	case b.Damage != nil:
+		r.problem("The backup at %s is damaged: %v. Put that back and run 'waybill backup create', "+
+			"start a new chain with --full, or run 'waybill backup release' if it is no longer wanted.", b.URL, b.Damage)
+	case age > kept:
+		r.problem("The backup at %s is %v old, and history is kept for %v at most, so its chain may not continue. "+
+			"Run 'waybill backup create --full', or 'waybill backup release' if it is no longer wanted.", b.URL, age, kept)
+	case b.Unchecked != nil:
+		r.note("The last backup to %s was made %v ago, but could not be looked for: %v.", b.URL, age, b.Unchecked)
+	case b.Only != "":
+		r.note("The backup at %s is %v old, and has only %s.", b.URL, age, b.Only)
+	default:
+		r.note("The backup at %s is %v old.", b.URL, age)
+	}
+	if b.Renewed != "" {
+		r.note("The chain at %s was started because %s.", b.URL, b.Renewed)
+	}
+}
+
+func judgeSchedule(r report, b *backup.Health, age time.Duration) {
+	switch s := b.Schedule; {
+	case s.GetFailure() != nil:
+		r.problem("Scheduled backups to %s are failing: %s. See 'waybill backup schedule list'.", b.URL, s.Failure.Message)
+	case s.GetOverdue() && b.End == 0:
+		r.problem("The first scheduled backup to %s is overdue. See 'waybill backup schedule list'.", b.URL)
+	case s.GetOverdue():
+		r.problem("The backup at %s is overdue: it is %v old, and is scheduled every %v. See 'waybill backup schedule list'.", b.URL, age, time.Duration(s.Every))
+	}
+	if failure := b.Schedule.GetUpkeepFailure(); failure != nil {
+		r.problem("The schedule for %s cannot compact or expire its chains: %s.", b.URL, failure.Message)
+	}
+}
