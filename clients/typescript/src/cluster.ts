@@ -16,7 +16,7 @@ export async function findCluster(urls: URL[], send: typeof fetch, patienceMs: n
   const stop = new AbortController();
   const timers = [setTimeout(() => stop.abort(), Math.max(patienceMs, dissentMs))];
   const answers: { url: URL; cluster: string }[] = [];
-  await Promise.allSettled(urls.map(async (url) => {
+  const [asked] = await Promise.allSettled(urls.map(async (url) => {
     const response = await send(new URL("/ready", url), { redirect: "error", signal: signal ? AbortSignal.any([signal, stop.signal]) : stop.signal });
     const cluster = response.headers.get(clusterHeader);
     if (cluster && 2 * answers.push({ url, cluster }) >= urls.length) timers.push(setTimeout(() => stop.abort(), dissentMs));
@@ -26,7 +26,10 @@ export async function findCluster(urls: URL[], send: typeof fetch, patienceMs: n
 
   const [first] = answers;
   const other = answers.find((a) => a.cluster !== first?.cluster);
-  if (!first) throw new WaybillError({ code: "unavailable", message: `no node of a cluster answers at ${urls.map((u) => u.host).join(", ")}` });
+  if (!first) {
+    const cause = asked?.status === "rejected" ? `: ${(asked.reason.cause ?? asked.reason).message}` : "";
+    throw new WaybillError({ code: "unavailable", message: `no node of a cluster answers at ${urls.map((u) => u.host).join(", ")}${cause}` });
+  }
   if (other) {
     const message = `the listed nodes belong to different clusters, ${first.url.host} to ${first.cluster} and ${other.url.host} to ${other.cluster}: ${advice}`;
     throw new WaybillError({ code: "refused", message });

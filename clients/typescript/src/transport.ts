@@ -2,6 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { clusterHeader, findCluster } from "./cluster.js";
 import { checkFields, type Json } from "./data.js";
 import { type ErrorFields, hasCode, invalid, WaybillError } from "./error.js";
+import { fetchWithCerts } from "./tls.js";
 
 export interface ClientOptions {
   /** The ID of the only cluster to use, as `waybill status` shows it. By default, the one that the endpoints agree on. */
@@ -10,7 +11,9 @@ export interface ClientOptions {
   timeoutMs?: number;
   /** How long a node may stay silent before the next is tried. 5 s by default. */
   nodeTimeoutMs?: number;
-  /** Replaces the global `fetch`, such as with one that has a client certificate. */
+  /** Turns on TLS, with a directory from `waybill cert create`. */
+  certsDir?: string;
+  /** Replaces the global `fetch`, such as with one that goes through a proxy. */
   fetch?: typeof fetch;
 }
 
@@ -52,6 +55,7 @@ export class Deadline {
 /** Sends requests to one node for as long as that answers, and then to the next. */
 export class Transport {
   private readonly urls: URL[];
+  private readonly fetch?: typeof fetch;
   private current = 0;
   /** Once known, every request names it, so that no node of another cluster acts on one. */
   private cluster: string | undefined;
@@ -63,9 +67,14 @@ export class Transport {
     endpoints: string[],
     private readonly options: ClientOptions,
   ) {
-    checkFields("the options", options, "cluster", "timeoutMs", "nodeTimeoutMs", "fetch");
+    checkFields("the options", options, "cluster", "timeoutMs", "nodeTimeoutMs", "certsDir", "fetch");
     if (endpoints.length === 0) throw invalid("name the HTTP address of at least one node");
-    this.urls = endpoints.map((e) => new URL(e.includes("://") ? e : `http://${e}`));
+    const { certsDir } = options;
+    this.urls = endpoints.map((e) => new URL(e.includes("://") ? e : `${certsDir === undefined ? "http" : "https"}://${e}`));
+    if (certsDir !== undefined && (options.fetch || this.urls.some((url) => url.protocol !== "https:"))) {
+      throw invalid("certsDir goes with neither http:// addresses nor a fetch of your own");
+    }
+    this.fetch = certsDir === undefined ? options.fetch : fetchWithCerts(certsDir);
     this.cluster = options.cluster?.toLowerCase() || undefined;
   }
 
@@ -98,7 +107,7 @@ export class Transport {
   async *lines(path: string, body: Json, patienceMs: number, signal?: AbortSignal): AsyncGenerator<{ line: Json; headers: Headers }> {
     if (signal?.aborted) throw new WaybillError({ code: "unavailable", message: "the call was cancelled" });
     if (!this.cluster && this.urls.length > 1) {
-      this.finding ??= findCluster(this.urls, this.options.fetch ?? fetch, Math.min(this.options.nodeTimeoutMs ?? 5000, patienceMs), signal)
+      this.finding ??= findCluster(this.urls, this.fetch ?? fetch, Math.min(this.options.nodeTimeoutMs ?? 5000, patienceMs), signal)
         .finally(() => (this.finding = undefined));
       const found = await this.finding;
       this.cluster ??= found;
@@ -112,7 +121,7 @@ export class Transport {
       return step.finally(() => clearTimeout(timer));
     };
     try {
-      const response = await within((this.options.fetch ?? fetch)(url, {
+      const response = await within((this.fetch ?? fetch)(url, {
         method: "POST",
         headers: { "Content-Type": "application/json", ...(expected && { [clusterHeader]: expected }) },
         body: JSON.stringify(body),

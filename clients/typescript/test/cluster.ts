@@ -5,12 +5,14 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
-/** Builds waybill and starts three nodes on loopback. */
-export async function startCluster() {
+/** Builds waybill and starts three nodes on loopback, with TLS if given a directory for the certificates. */
+export async function startCluster(certsDir?: string) {
   const dir = mkdtempSync(join(tmpdir(), "waybill-ts-"));
   const binary = join(dir, "waybill");
   execFileSync("go", ["build", "-o", binary, "github.com/tallowmere/waybill/cmd/waybill"], { stdio: "inherit" });
-  const dev = spawn(binary, ["dev", "--nodes", "3", "--dir", join(dir, "cluster"), "--port", "0"], { stdio: "ignore" });
+  const tls = certsDir ? ["--certs-dir", certsDir] : [];
+  if (certsDir) execFileSync(binary, ["cert", "create", ...tls]);
+  const dev = spawn(binary, ["dev", ...tls, "--nodes", "3", "--dir", join(dir, "cluster"), "--port", "0"], { stdio: "ignore" });
   const exited = once(dev, "exit");
   const description = join(dir, "cluster", "cluster.json");
   while (!existsSync(description)) {
@@ -21,7 +23,7 @@ export async function startCluster() {
   return {
     nodes,
     endpoints: nodes.map((n) => n.http),
-    run: (...args: string[]) => execFileSync(binary, [...args, "--endpoints", nodes[0]!.address]),
+    run: (...args: string[]) => execFileSync(binary, [...tls, ...args, "--endpoints", nodes[0]!.address]),
     async stop() {
       dev.kill("SIGINT");
       await exited;

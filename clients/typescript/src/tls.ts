@@ -1,0 +1,44 @@
+import { readFileSync } from "node:fs";
+import { Agent, request } from "node:https";
+import { join } from "node:path";
+import { Readable } from "node:stream";
+import { type ConnectionOptions, connect, type PeerCertificate } from "node:tls";
+import { invalid } from "./error.js";
+
+function readCerts(dir: string): ConnectionOptions {
+  const [ca, cert, key] = ["ca.crt", "client.crt", "client.key"].map((name) => readFileSync(join(dir, name)));
+  return { ca, cert, key };
+}
+
+/** As in the Go client, any node may stand in for another, so a server is known by its role and not by its name. */
+function checkServerIdentity(_host: string, server: PeerCertificate): Error | undefined {
+  return server.subject.OU === "node" ? undefined : new Error("the server's certificate is not a node's");
+}
+
+/** Returns as much of `fetch` as the client uses, with the certificates in a directory. The global one cannot present any. */
+export function fetchWithCerts(dir: string): typeof fetch {
+  try {
+    readCerts(dir);
+  } catch (error) {
+    throw invalid(`cannot use the certificates in ${dir}: ${(error as Error).message}; make them with 'waybill cert create'`);
+  }
+  // Reading the files for each connection lets them be replaced while the program runs.
+  const agent = Object.assign(new Agent({ keepAlive: true, timeout: 60_000 }), {
+    createConnection: (options: ConnectionOptions) => connect({ ...options, ...readCerts(dir), checkServerIdentity }),
+  });
+  return (url, init) =>
+    new Promise((resolve, reject) => {
+      const options = { agent, method: init?.method, headers: init?.headers as Record<string, string> };
+      const call = request(url as URL, options, (reply) => {
+        try {
+          const headers = reply.headers as Record<string, string>;
+          resolve(new Response(Readable.toWeb(reply) as ReadableStream, { status: reply.statusCode, headers }));
+        } catch (error) {
+          reject(error);
+        }
+      });
+      // After a whole answer this does nothing, so the connection is kept.
+      init?.signal?.addEventListener("abort", () => call.destroy(init.signal?.reason), { once: true });
+      call.on("error", reject).end(init?.body);
+    });
+}

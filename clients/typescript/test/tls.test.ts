@@ -1,0 +1,52 @@
+import assert from "node:assert/strict";
+import { subscribe } from "node:diagnostics_channel";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { Client } from "../src/index.js";
+import { startCluster } from "./cluster.js";
+
+const dir = mkdtempSync(join(tmpdir(), "waybill-certs-"));
+const cluster = await startCluster(join(dir, "authority"));
+after(async () => {
+  await cluster.stop();
+  rmSync(dir, { recursive: true });
+});
+
+function clientWithRole(role: string): Client {
+  cluster.run("cert", "create", "--role", role, "--out", join(dir, role));
+  return new Client(cluster.endpoints, { certsDir: join(dir, role) });
+}
+
+test("a client reads and writes as far as its role allows", async () => {
+  const [writer, reader] = [clientWithRole("write"), clientWithRole("read")];
+  const large = "x".repeat(500_000);
+  await writer.update(async (tx) => {
+    assert.equal(await tx.get("a"), undefined);
+    for (const key of "abcdefgh") tx.put(key, large);
+  });
+  let rows = 0;
+  for await (const row of reader.scan({})) rows += Number(row.value === large);
+  assert.equal(rows, 8);
+  for await (const _ of reader.scan({})) break;
+  await assert.rejects(reader.put("a", ""), { code: "permission_denied" });
+  assert.equal((await reader.get("a"))?.value, large);
+});
+
+test("calls share a connection", async () => {
+  const db = clientWithRole("read");
+  await db.get("absent");
+  const sockets = new Set<unknown>();
+  subscribe("http.client.response.finish", (message) => sockets.add((message as { request: { socket: unknown } }).request.socket));
+  for (let i = 0; i < 20; i++) await db.get("absent");
+  assert.ok(sockets.size >= 1 && sockets.size <= 2, `${sockets.size} connections`);
+});
+
+test("a cluster under another authority is not trusted", async () => {
+  const certsDir = join(dir, "other");
+  cluster.run("cert", "create", "--certs-dir", certsDir);
+  await assert.rejects(new Client(cluster.endpoints, { certsDir, timeoutMs: 1000 }).get("a"), { code: "unavailable", message: /certificate/ });
+  assert.throws(() => new Client(cluster.endpoints, { certsDir: join(dir, "none") }), { code: "invalid" });
+  assert.throws(() => new Client([`http://${cluster.endpoints[0]}`], { certsDir }), { code: "invalid" });
+});
