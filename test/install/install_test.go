@@ -78,6 +78,12 @@ func TestGoInstallAndADependentModule(t *testing.T) {
 	require.NotContains(t, s.run("go", "list", "-deps"), "pebble")
 	require.Equal(t, "shipment/1 = packed, loaded", s.run("go", "run", ".", servertest.Start(t, 1).Endpoints()[0]))
 
+	s.run("go", "mod", "edit", "-replace", module+"="+checkout(t))
+	s.run("go", "mod", "tidy")
+	s.run("go", "vet", ".")
+	s.run("go", "mod", "edit", "-dropreplace", module)
+	s.run("go", "mod", "tidy")
+
 	// A workspace brings in more of the dependencies' own requirements than a module does.
 	s.env = append(s.env, "GOWORK="+filepath.Join(s.dir, "go.work"))
 	s.run("go", "work", "init", ".")
