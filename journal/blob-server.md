@@ -23,3 +23,9 @@ between a rename and its sync, the next one showed the name at once.
 |---|---|
 | One lock | 467, 471, 371 |
 | Counted changes | 892, 768, 520 |
+
+## Web pages
+
+A site can point its own name at 127.0.0.1, and its pages' GETs then carry no `Origin`, so only `Host` gives them away. Refusing every name
+would have stopped the backups of clusters that reach an `--insecure` server through DNS, and a flag that lists names would have stopped them until it was set.
+Waybill's own requests therefore carry a header that starts with `Sec-`, which no page may set, and may use any name.

@@ -36,3 +36,13 @@ The first health check outlasted the 1.5 s that a page waits, which is why pages
 - One period with a p99 of 240 ms flattened the whole latency chart, so its axis is now logarithmic.
 - A window's start was cut to the second, which named a time that cannot be restored. Ends are now rounded inward.
 - A cluster with 140,000 rows showed "0 B" of data, since none was flushed yet. The label now says so.
+
+## What an operator was told wrongly
+
+- **"Healthy", a minute after a majority had died.** Showing the last result while a slow check ran was the mistake: a dead majority
+  is what makes a check slow. A page that has waited in vain now says that it does not know, and greys what it read before. The price is that a
+  healthy cluster whose check takes over 1.5 s shows "Health unknown" on the load that starts each check. Waiting for the check instead would hang the page when it is needed most.
+- **A few percent of the load while leases moved.** The map used placement's figure, which starts from zero at each new holder. Each replica now
+  keeps an average of what it served, holder or not, and the page adds them up, so nothing has to travel with a lease. At 100 moves a second over 24 ranges,
+  the map showed 4,400 requests a second while the overview counted 4,305 reads and commits (one look; the map also counts parts of commits).
+- **Times cut short.** Rounding a window's ends inward was a patch for one case. Any time cut to the millisecond lies before its commit, so all now have nine decimals.
