@@ -16,15 +16,14 @@ const (
 	pingTag      = 3<<3 | byte(protowire.VarintType)
 	getsTag      = 4<<3 | byte(protowire.BytesType)
 	steadyTag    = 5<<3 | byte(protowire.VarintType)
+	inFlightTag  = 6<<3 | byte(protowire.VarintType)
 
 	responsesTag = 1<<3 | byte(protowire.BytesType)
 	foundTag     = 6<<3 | byte(protowire.BytesType)
 
-	idTag       = 1<<3 | byte(protowire.VarintType)
-	errorTag    = 2<<3 | byte(protowire.BytesType)
-	redirectTag = 3<<3 | byte(protowire.VarintType)
-	rowsTag     = 6<<3 | byte(protowire.BytesType)
-	timeoutTag  = 14<<3 | byte(protowire.VarintType)
+	idTag      = 1<<3 | byte(protowire.VarintType)
+	rowsTag    = 6<<3 | byte(protowire.BytesType)
+	timeoutTag = 14<<3 | byte(protowire.VarintType)
 )
 
 const (
@@ -83,6 +82,11 @@ func AppendPing(batch []byte) []byte { return append(batch, pingTag, 1) }
 
 // AppendSteady marks an encoded RequestBatch as steady.
 func AppendSteady(batch []byte) []byte { return append(batch, steadyTag, 1) }
+
+// AppendInFlight tells in an encoded RequestBatch how much of its credit the router is using.
+func AppendInFlight(batch []byte, calls int) []byte {
+	return protowire.AppendVarint(append(batch, inFlightTag), uint64(calls))
+}
 
 // Split is UnmarshalVT, except that the gets point into the frame and have been checked for ParseGet.
 func (b *RequestBatch) Split(frame []byte) error {
@@ -161,8 +165,6 @@ type Answer struct {
 	Bytes []byte
 	// IsFound says that Found decodes it. Otherwise it is a Response.
 	IsFound bool
-	// Served is false for an error or a redirect.
-	Served bool
 }
 
 // Found decodes a found row. Its value points into the answer.
@@ -215,11 +217,10 @@ func SplitAnswers(answers []Answer, frame []byte, news *ResponseBatch) ([]Answer
 		b, n := protowire.ConsumeBytes(frame[1:])
 		switch {
 		case frame[0] == foundTag && len(b) >= foundHeader:
-			answers = append(answers, Answer{ID: binary.LittleEndian.Uint64(b), Bytes: b, IsFound: true, Served: true})
+			answers = append(answers, Answer{ID: binary.LittleEndian.Uint64(b), Bytes: b, IsFound: true})
 		case frame[0] == responsesTag && len(b) > 0 && b[0] == idTag:
-			id, idSize := protowire.ConsumeVarint(b[1:]) // a malformed one is zero, which no request has
-			rest := b[1+max(idSize, 0):]
-			answers = append(answers, Answer{ID: id, Bytes: b, Served: len(rest) == 0 || rest[0] != errorTag && rest[0] != redirectTag})
+			id, _ := protowire.ConsumeVarint(b[1:]) // a malformed one is zero, which no request has
+			answers = append(answers, Answer{ID: id, Bytes: b})
 		default:
 			return nil, ErrGarbled
 		}

@@ -53,7 +53,7 @@ func TestAnswersComeApart(t *testing.T) {
 	for i := range answers {
 		answers[i].Bytes = nil
 	}
-	require.Equal(t, []wire.Answer{{ID: 5, IsFound: true, Served: true}, {ID: 300, Served: true}, {ID: 7}}, answers)
+	require.Equal(t, []wire.Answer{{ID: 5, IsFound: true}, {ID: 300}, {ID: 7}}, answers)
 }
 
 func TestResponseDecodesWithOrWithoutRoom(t *testing.T) {

@@ -1,19 +1,33 @@
 package wire
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallowmere/waybill/internal/base/keys"
+)
 
 // Expired reports whether the request's caller has given up, once it has waited at a node for so long.
 func (r *Request) Expired(waited time.Duration) bool {
 	return r.TimeoutMs != 0 && waited > time.Duration(r.TimeoutMs)*time.Millisecond
 }
 
-// Begins reports whether the request starts new work for a client. The others finish what has begun, or
-// give up locks, so refusing them under overload would waste work and keep others waiting.
+// UsesCredit reports whether the request is a client's read or commit. The others give up locks, are steps of a
+// commit that has its credit, or are the cluster's own work.
+func (r *Request) UsesCredit() bool {
+	reads := r.Get != nil || r.Scan != nil || r.History != nil || r.Observe != nil || r.Refresh != nil
+	return (reads || r.Commit != nil && r.Commit.Attempt == nil) && len(r.Key) > 0 && r.Key[0] >= keys.Txns.Start[0]
+}
+
+// Begins reports whether the request starts new work for a client. The others finish what has begun, so
+// holding them back under overload would waste work and keep others waiting.
 func (r *Request) Begins() bool {
-	if r.Commit != nil {
-		return r.Commit.Txn.GetReadTimestamp() == 0
+	if r.Begun || r.Urgent || r.Refresh != nil || !r.UsesCredit() {
+		return false
 	}
-	return r.Get != nil || r.Scan != nil || r.History != nil || r.Observe != nil
+	if txn := r.Commit.GetTxn(); txn != nil {
+		return txn.ReadTimestamp == 0 && txn.LockOwner == 0
+	}
+	return r.Get.GetUncertainUntil() == 0 && r.Scan.GetUncertainUntil() == 0 && r.Get.GetClaim().GetPosition() == 0
 }
 
 // Bulk reports whether the request is a page of background work, which clients' requests go before.
@@ -44,9 +58,4 @@ func (r *Request) Operations() (n int) {
 // PlainGet reports whether the request is a Get with no more than a timestamp.
 func (r *Request) PlainGet() bool {
 	return r.Get != nil && r.Get.UncertainUntil == 0 && r.Get.LockOwner == 0 && !r.Urgent && !r.FreshRange && len(r.End) == 0 && r.Operations() == 1
-}
-
-// Opens reports whether the request Begins, and is not known to follow up an earlier read.
-func (r *Request) Opens() bool {
-	return r.Begins() && !r.Urgent && r.Get.GetUncertainUntil() == 0 && r.Scan.GetTimestamp() == 0
 }

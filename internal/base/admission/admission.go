@@ -2,6 +2,11 @@
 // the work before it is read or begun, across all senders, from one budget of calls and bytes and in one
 // order of classes. Work that finds no room waits for it: nothing here polls, and nothing is refused.
 //
+// The budget bounds memory. Time is kept short by credit: the [Controller] measures how late clients' work is,
+// which is the node's load, and grants each sender as many calls in flight as keep it on time. The sender holds
+// the rest back in a [Window], where they cost the node nothing, and its [Backlog] says in which order they go
+// and when they fail.
+//
 // Work that holds budget must not wait for more of the same class, on this node or through another, since
 // all of the class's share may be held by work that does the same. It takes all it needs at once, or uses Charge.
 package admission
@@ -9,6 +14,8 @@ package admission
 import (
 	"cmp"
 	"context"
+	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -18,7 +25,9 @@ var DefaultLimit = Cost{Calls: 32 << 10, Bytes: 512 << 20}
 
 // Controller is a node's one budget. It is safe for concurrent use.
 type Controller struct {
-	loaded atomic.Bool
+	grantor
+	limit Cost
+	load  atomic.Uint64 // the bits of a float64
 
 	mu     sync.Mutex
 	budget budget
@@ -26,9 +35,21 @@ type Controller struct {
 
 // NewController returns a controller of a budget. Zeros in it mean the defaults.
 func NewController(limit Cost) *Controller {
-	c := &Controller{}
-	c.budget.limit = Cost{cmp.Or(limit.Calls, DefaultLimit.Calls), cmp.Or(limit.Bytes, DefaultLimit.Bytes)}
+	c := &Controller{limit: Cost{cmp.Or(limit.Calls, DefaultLimit.Calls), cmp.Or(limit.Bytes, DefaultLimit.Bytes)}}
+	c.budget.limit, c.setLoad = c.limit, c.noteLoad
+	c.regulator = newRegulator(min(burstPerCore*int64(min(runtime.NumCPU(), runtime.GOMAXPROCS(0))), c.limit.Calls/2))
+	c.credit.Store(uint32(c.regulator.credit()))
 	return c
+}
+
+// Limit returns the budget.
+func (c *Controller) Limit() Cost { return c.limit }
+
+// HasRoom reports whether work would be admitted now.
+func (c *Controller) HasRoom(class Class, cost Cost) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.budget.hasRoom(class, cost)
 }
 
 // TryAcquire admits work only if it need not wait.
@@ -98,8 +119,18 @@ func (c *Controller) admitAndUnlock() {
 	}
 }
 
-// Loaded reports whether work is having to wait for the node's cores. Bulk then keeps to its reserve.
-func (c *Controller) Loaded() bool { return c.loaded.Load() }
+// Load returns how long clients' work takes, as a share of what it should at most. It is zero while none queues.
+func (c *Controller) Load() float64 { return math.Float64frombits(c.load.Load()) }
+
+// Loaded reports whether clients' work is close to being late. Bulk then keeps to its reserve.
+func (c *Controller) Loaded() bool { return c.Load() >= loadedFrom }
+
+func (c *Controller) noteLoad(load float64) {
+	c.load.Store(math.Float64bits(load))
+	c.mu.Lock()
+	c.budget.loaded = c.Loaded()
+	c.admitAndUnlock()
+}
 
 // Usage is a view of one class.
 type Usage struct {

@@ -72,9 +72,15 @@ func (b *budget) charge(class Class, cost Cost) {
 
 func (b *budget) release(class Class, cost Cost) { b.charge(class, Cost{}.Minus(cost)) }
 
-// try admits work that need not wait. Within a class, nothing passes what already waits.
+// hasRoom reports whether work need not wait. Within a class, only work without bytes passes what waits
+// for bytes, so that a few large calls hold up no small ones.
+func (b *budget) hasRoom(class Class, cost Cost) bool {
+	first := b.waiting[class].Front()
+	return (first == nil || cost.Bytes == 0 && first.Value.(*Ticket).cost.Calls == 0) && b.allows(class, cost)
+}
+
 func (b *budget) try(class Class, cost Cost) bool {
-	if b.waiting[class].Len() > 0 || !b.allows(class, cost) {
+	if !b.hasRoom(class, cost) {
 		return false
 	}
 	b.charge(class, cost)

@@ -52,9 +52,12 @@ func (b *Budget) Succeeded(retried bool) {
 	}
 }
 
+// TrySpend takes a retry if the budget has one now.
+func (b *Budget) TrySpend() bool { return b == nil || b.take() }
+
 // Spend waits until the caller may make one retry, and returns false if ctx ends first.
 func (b *Budget) Spend(ctx context.Context) bool {
-	if b == nil || b.take() {
+	if b.TrySpend() {
 		return ctx.Err() == nil
 	}
 	select {

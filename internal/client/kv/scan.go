@@ -86,7 +86,9 @@ func (db *DB) yieldPages(ctx context.Context, c cursor, at hlc.Timestamp, yield 
 			yield(page, nil)
 			return
 		}
-		resp, err = db.pageDuring(ctx, c.request(at, 0), func() bool { more = yield(page, nil); return more })
+		next := c.request(at, 0)
+		next.Begun = true
+		resp, err = db.pageDuring(ctx, next, func() bool { more = yield(page, nil); return more })
 	}
 }
 

@@ -3,7 +3,6 @@ package route
 import (
 	"context"
 	"math/rand/v2"
-	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -13,7 +12,6 @@ import (
 var (
 	probeForwarded  = probe.New("request_forwarded")
 	probeOverloaded = probe.New("request_met_overload")
-	probeShed       = probe.New("request_failed_for_overload")
 )
 
 // Do sends a request to its range's holder, again and again if need be. It neither changes nor keeps
@@ -47,7 +45,7 @@ func (r *Router) Relay(ctx context.Context, req *wire.Request) *wire.Response {
 		return wire.Failure(api.Errorf(api.Code_OUTCOME_UNKNOWN, "a forwarded request went unanswered"))
 	case resp != nil:
 		return resp
-	case c.route != nil:
+	case c.route != nil && !c.shed:
 		return &wire.Response{Redirect: true, Routes: []*wire.Route{c.route}}
 	default:
 		return wire.Failure(c.cause)
@@ -65,13 +63,11 @@ type call struct {
 	doubt    bool
 	strayed  bool  // a store of the route has said that it has no such range
 	refused  bool  // the last round ended with OVERLOADED
-	crowded  bool  // because of one key's queue, and not of the node
+	waited   bool  // it has paused between rounds
+	shed     bool  // it found no credit, and is not to wait for it
 	cause    error // why the request has not been served yet
 	silences int   // how often it has stopped waiting for a node
-	// While the call is a range's scout: that range, the holder that it last had, and since when.
-	scouting      uint64
-	missed        wire.StoreID
-	scoutingSince time.Duration
+	scouting *scouting
 }
 
 func (c *call) key() []byte {
@@ -86,17 +82,23 @@ func (c *call) run(ctx context.Context) (resp *wire.Response, err error) {
 	if c.route, err = r.Locate(ctx, c.key(), c.req.Reverse()); err != nil {
 		return nil, err
 	}
-	defer c.stopScouting()
-	for {
-		if resp := c.goRound(ctx); resp != nil {
+	defer c.stopScouting(false)
+	// While others look for the holder, a round is as good as a retry.
+	c.disowned = r.scouts.covers(c.route) && !r.retries.unserved.Budget.TrySpend()
+	for ask := !c.disowned; ; ask = true {
+		if ask {
+			resp = c.goRound(ctx)
+		}
+		if resp != nil {
+			c.stopScouting(true)
+			r.retries.succeeded(c.waited)
 			return resp, nil
 		}
-		if c.refused && c.crowded && r.overload.crowd.Load() >= maxCrowd {
-			return nil, c.cause
-		}
-		if c.sheds() {
-			probeShed.Hit()
+		if c.shed {
 			return nil, errShed
+		}
+		if c.refused || c.queued || c.scouting != nil && c.scouting.rangeID != c.route.Range.Id {
+			c.stopScouting(true)
 		}
 		if r.ended(ctx) != nil || !c.pause(ctx) {
 			return nil, c.failure(ctx)
@@ -116,18 +118,20 @@ func (c *call) goRound(ctx context.Context) *wire.Response {
 		if !ok {
 			break
 		}
-		if c.scouting != 0 && !h.forward && h.store == c.route.Holder && h.store != c.missed {
-			c.stopScouting()
+		if c.scouting != nil && !h.forward && h.store == c.route.Holder && h.store != c.scouting.missed {
+			c.stopScouting(true)
 		}
 		resp := c.take(ctx, h)
 		switch {
+		case c.shed:
+			return nil
 		case resp == nil:
 			c.failed(h)
 		case resp.Redirect:
 			c.follow(h, resp.Routes)
 		case resp.Error.GetCode() == api.Code_OVERLOADED:
 			probeOverloaded.Hit()
-			c.cause, c.informant, c.refused, c.crowded = resp.Error, h.store, true, resp.Contended
+			c.cause, c.informant, c.refused = resp.Error, h.store, true
 			return nil
 		default:
 			c.served(h, resp)
@@ -158,7 +162,7 @@ func (c *call) take(ctx context.Context, h hop) *wire.Response {
 		c.silences++
 	}
 	if got.resp == nil {
-		c.doubt = c.doubt || got.sent
+		c.doubt, c.shed = c.doubt || got.sent, got.shed
 		if c.cause == nil || ctx.Err() == nil {
 			c.cause = got.err
 		}
@@ -198,35 +202,6 @@ func (c *call) served(h hop, resp *wire.Response) {
 	}
 }
 
-// pause waits between rounds, and returns false if ctx has ended.
-func (c *call) pause(ctx context.Context) bool {
-	r := c.router
-	if c.scouting == 0 && !c.hasHolder(r.reachable) {
-		if found := r.scouts.join(c.route.Range.Id); found != nil {
-			c.endRound()
-			return awaitScout(ctx, found)
-		}
-		c.scouting, c.missed, c.scoutingSince = c.route.Range.Id, c.route.Holder, r.mono()
-	}
-	if c.scouting != 0 {
-		c.noteFault()
-	}
-	if source, lookUp := c.endRound(); lookUp {
-		r.refresh(c.key(), c.req.Reverse(), source)
-	}
-	if c.refused {
-		return c.giveWay(ctx)
-	}
-	return Backoff(ctx, c.round)
-}
-
-func (c *call) stopScouting() {
-	if c.scouting != 0 {
-		c.router.scouts.leave(c.scouting)
-		c.scouting = 0
-	}
-}
-
 func (c *call) failure(ctx context.Context) error {
 	cause := c.cause
 	if cause == nil {
@@ -235,7 +210,10 @@ func (c *call) failure(ctx context.Context) error {
 	if c.doubt && c.req.Commit != nil {
 		return outcomeUnknown(cause)
 	}
-	if c.router.node == nil && api.HasCode(cause, api.Code_OVERLOADED) {
+	if c.router.ended(ctx) == nil {
+		return cause
+	}
+	if api.HasCode(cause, api.Code_OVERLOADED) {
 		return api.Errorf(api.Code_OVERLOADED, "%v (%v)", cause, c.router.ended(ctx))
 	}
 	return api.Errorf(api.Code_UNAVAILABLE, "range %d is unavailable: %v (%v)", c.route.Range.Id, cause, c.router.ended(ctx))
@@ -260,14 +238,21 @@ func (r *Router) ended(ctx context.Context) error {
 func (c *call) exchange(ctx context.Context, h hop) reply {
 	r := c.router
 	if r.isSelf(h.store) {
-		return r.exchangeLocally(ctx, c.req, c.silences)
+		return c.exchangeLocally(ctx)
 	}
 	s, err := r.link(h.store).await(ctx)
-	switch {
-	case err != nil:
+	if err != nil {
 		return reply{err: err}
-	case r.overload.shedding.Load():
-		return r.exchangeAtGates(ctx, s, c.req, h.forward, c.silences, c.result)
 	}
-	return r.exchangeOn(ctx, s, c.req, h.forward, c.silences, c.result)
+	w := r.newCopy(ctx, c.req, h.forward, c.stage())
+	w.patience, w.to = patienceFor(w.request.Size(), c.silences), destination{c.route, h.store}
+	if h.forward {
+		w.to.store = c.route.Holder
+	}
+	if c.req.Urgent {
+		s.hurry(w)
+	} else {
+		s.enqueue(w)
+	}
+	return r.await(ctx, s, w, c.result)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
@@ -186,15 +187,14 @@ func (l *link) connect(ctx context.Context, turn int) error {
 	defer cancel()
 
 	overdue := time.AfterFunc(connectTimeout, cancel)
-	began := time.Now()
-	stream, err := l.greet(ctx, addr)
+	stream, granted, err := l.greet(ctx, addr)
 	if !overdue.Stop() {
 		return fmt.Errorf("%s did not answer within %v", addr, connectTimeout)
 	}
 	if err != nil {
 		return err
 	}
-	s := newSession(l, conn, stream, time.Since(began))
+	s := newSession(l, conn, stream, granted)
 	sender.Go(s.send)
 	l.session.Store(s)
 	l.markTried()
@@ -202,24 +202,24 @@ func (l *link) connect(ctx context.Context, turn int) error {
 }
 
 // greet opens a stream and checks who is at its other end.
-func (l *link) greet(ctx context.Context, addr string) (*rpc.Stream, error) {
+func (l *link) greet(ctx context.Context, addr string) (*rpc.Stream, admission.Credit, error) {
 	kind := rpc.ClientRequests
 	if l.router.node != nil {
 		kind = rpc.NodeRequests
 	}
 	stream, err := rpc.OpenStream(ctx, addr, kind, l.router.rpc)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	first := &wire.ResponseBatch{}
 	if err := stream.Recv(first); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if first.Cluster != l.router.cluster || first.Store != l.store {
-		return nil, errors.New("its address now belongs to another store")
+		return nil, 0, errors.New("its address now belongs to another store")
 	}
 	l.hear(first)
-	return stream, nil
+	return stream, admission.Credit(first.Credit), nil
 }
 
 func (r *Router) address(store wire.StoreID, turn int) (string, bool) {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 )
 
 // TryReads sends reads all at once, without a goroutine for each, to the holders that the cache names.
@@ -16,15 +17,14 @@ func (r *Router) TryReads(ctx context.Context, reads []*wire.Request) []*wire.Re
 			continue
 		}
 		if s := r.link(route.Holder).up(); s != nil {
-			sessions[i], waiters[i] = s, r.newCopy(ctx, req, false, 0)
+			sessions[i], waiters[i] = s, r.newCopy(ctx, req, false, admission.Urgent)
+			waiters[i].to = destination{route, route.Holder}
 			bundles[s] = append(bundles[s], waiters[i])
 		}
 	}
 	// They are no crowd of calls, so they neither wait for a round nor make the next one wait.
 	for s, bundle := range bundles {
-		s.bundled.Add(int64(len(bundle)))
-		defer s.bundled.Add(-int64(len(bundle)))
-		s.hurry(bundle...)
+		s.hurryIfCredit(bundle)
 	}
 	responses, results := make([]*wire.Response, len(reads)), make([]result, len(reads))
 	for i, s := range sessions {

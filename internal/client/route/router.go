@@ -6,8 +6,10 @@
 //
 // Every request is safe to send again, so a call goes on through lease moves, splits and dead or
 // silent nodes until it is served or its context ends. It then fails with UNAVAILABLE, or with
-// OUTCOME_UNKNOWN if it is a commit that may have reached a holder. A client's call that was being
-// refused for overload fails with OVERLOADED instead, and at once if the client has had a backlog for seconds.
+// OUTCOME_UNKNOWN if it is a commit that may have reached a holder.
+//
+// Each node grants the router credit, and calls beyond that wait here. One that does so until its context ends
+// fails with OVERLOADED, and so does one that finds no credit once the router's backlog has grown for seconds.
 package route
 
 import (
@@ -18,6 +20,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/network/rpc"
@@ -29,7 +32,7 @@ type Router struct {
 	rpc     rpc.Options
 	node    *NodeConfig // nil in a client
 	roster  *roster     // nil in a node
-	local   atomic.Pointer[Local]
+	local   atomic.Pointer[ownNode]
 
 	cache       *cache
 	scouts      scouts
@@ -38,7 +41,9 @@ type Router struct {
 	refreshTurn atomic.Uint32 // sends each of those to another node
 	waiters     sync.Pool
 	rounds      rounds
-	overload    overload
+	retries     retries
+	backlog     backlog
+	askAt       atomic.Int64 // when other replicas may next be asked about an overdue request
 
 	started     time.Time
 	clockOffset atomic.Int64 // the cluster's time when the router started
@@ -76,6 +81,8 @@ type NodeConfig struct {
 type Local interface {
 	// Submit does not wait, even for the disk. It calls done once, and may keep req.
 	Submit(req *wire.Request, done func(*wire.Response))
+	// Credit is told how much the router has in flight, and returns what it may have.
+	Credit(inFlight int) admission.Credit
 	Lookup(context.Context, *wire.LookupRequest) []*wire.Route
 	// Settled waits out the bound on clock offsets.
 	Settled(context.Context) (hlc.Timestamp, error)
@@ -99,10 +106,11 @@ func newRouter(options rpc.Options, node *NodeConfig) *Router {
 		used:      make(chan struct{}, 1),
 		started:   time.Now(),
 		rounds:    rounds{pacer: pace.New(narrowHold)},
-		overload:  overload{sinceFault: faultTicks, sinceShed: relapseTicks},
+		scouts:    scouts{searches: map[uint64]*search{}},
 		tasks:     NewTasks(),
 	}
-	r.waiters.New = newWaiter
+	r.waiters.New = func() any { return &waiter{replies: make(chan reply, 1)} }
+	r.retries.init()
 	r.links.Store(&map[wire.StoreID]*link{})
 	r.tasks.Go(r.watchLinks)
 	r.tasks.Go(r.rounds.run)
@@ -115,9 +123,6 @@ func NewNode(config NodeConfig) *Router {
 	r.cluster, r.rpc.Cluster = config.Cluster, config.Cluster
 	return r
 }
-
-// Attach gives a node's router its own node.
-func (r *Router) Attach(local Local) { r.local.Store(&local) }
 
 // Node returns what NewNode was given, or nil in a client.
 func (r *Router) Node() *NodeConfig { return r.node }
@@ -139,10 +144,3 @@ func (r *Router) Stores() []wire.StoreID {
 func (r *Router) mono() time.Duration { return time.Since(r.started) }
 
 func (r *Router) isSelf(store wire.StoreID) bool { return r.node != nil && store == r.node.Self }
-
-func (r *Router) attached() (Local, error) {
-	if local := r.local.Load(); local != nil {
-		return *local, nil
-	}
-	return nil, errStarting
-}

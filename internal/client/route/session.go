@@ -5,11 +5,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
@@ -29,63 +29,89 @@ type session struct {
 	heard    atomic.Bool   // since the last tick
 	silent   atomic.Bool
 	ping     atomic.Bool
-	gates    [classes]gate
-	bundled  atomic.Int64 // requests from TryReads, of which one call makes hundreds
 
 	// queueMu is the only lock that callers take. It is taken after mu.
 	queueMu sync.Mutex
 	// The queue waits for the router's next round. Urgent requests go at once, in a batch of their own.
 	queue, urgent []*waiter
+	credit        credit
 	err           error // set once the stream has ended
 
 	mu       sync.Mutex
 	lastID   uint64
 	sent     map[uint64]*waiter
 	watchers map[uint64]context.CancelFunc
+	sweeping bool
 	ticks    int
 	unused   int // ticks since the last call
 	quiet    int // ticks since a ping that is still unanswered
 	idle     int // ticks with nothing to wait for
 }
 
-// newSession takes the time that its stream's greeting took, which bounds a round trip.
-func newSession(l *link, conn *grpc.ClientConn, stream *rpc.Stream, greeting time.Duration) *session {
+func newSession(l *link, conn *grpc.ClientConn, stream *rpc.Stream, granted admission.Credit) *session {
 	s := &session{
 		link: l, conn: conn, stream: stream, wake: make(chan struct{}, 1), answered: make(chan struct{}, 1),
 		sent: map[uint64]*waiter{}, watchers: map[uint64]context.CancelFunc{},
 	}
-	s.gates[reads].init(readSlack, greeting)
-	s.gates[commits].init(commitSlack, never)
+	s.credit = newCredit(l.router, granted, func() { s.release(0, 0) })
 	return s
 }
 
-// enqueue has a request sent in the router's next round.
+// enqueue has a request sent in the router's next round, or once it has credit.
 func (s *session) enqueue(w *waiter) {
 	if first, ok := s.push(&s.queue, w); ok {
 		s.link.router.rounds.add(s, first)
 	}
 }
 
-// hurry has requests sent at once.
+// hurry has requests sent at once. They must be urgent, or use no credit.
 func (s *session) hurry(waiters ...*waiter) {
 	s.push(&s.urgent, waiters...)
 	pace.Signal(s.wake)
 }
 
-// push adds to a queue and reports whether that was empty, or else fails the waiters if the stream has ended.
-func (s *session) push(queue *[]*waiter, waiters ...*waiter) (first, ok bool) {
+// hurryIfCredit is hurry for the reads of one call, which fail unless there is credit to begin it.
+func (s *session) hurryIfCredit(waiters []*waiter) {
 	s.queueMu.Lock()
-	err, first := s.err, len(*queue) == 0
-	if err == nil {
-		*queue = append(*queue, waiters...)
-	}
+	ok := s.credit.Try(0, admission.Fresh)
 	s.queueMu.Unlock()
-	if err != nil {
-		for _, w := range waiters {
-			w.replies <- reply{err: err}
+	if ok {
+		s.hurry(waiters...)
+		return
+	}
+	for _, w := range waiters {
+		w.replies <- reply{err: errShed, shed: true}
+	}
+}
+
+// push adds to a queue what has credit, and reports whether the queue was empty and whether it added any.
+// If the stream has ended, it fails the waiters.
+func (s *session) push(queue *[]*waiter, waiters ...*waiter) (first, added bool) {
+	s.queueMu.Lock()
+	defer s.queueMu.Unlock()
+	before := len(*queue)
+	for _, w := range waiters {
+		if s.err != nil {
+			w.replies <- reply{err: s.err}
+		} else if s.credit.offer(w) {
+			*queue = append(*queue, w)
 		}
 	}
-	return first, err == nil
+	return before == 0, len(*queue) > before
+}
+
+// release gives back credit, takes any that is newly granted, and sends what was waiting for it.
+func (s *session) release(weight int, granted admission.Credit) {
+	s.queueMu.Lock()
+	s.credit.Grant(granted)
+	s.credit.Release(weight)
+	before := len(s.queue)
+	s.queue = s.credit.ready(s.queue)
+	added := len(s.queue) > before
+	s.queueMu.Unlock()
+	if added {
+		s.flush()
+	}
 }
 
 // flush has the queue sent.
@@ -138,7 +164,7 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queueMu.Lock()
-	taken := *queue
+	taken, inFlight := *queue, s.credit.InFlight()
 	*queue = spare[:0]
 	s.queueMu.Unlock()
 	ping := s.ping.Swap(false)
@@ -152,16 +178,17 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 	case <-s.answered:
 	default:
 	}
-	f, now, gets := rpc.NewFrame(), s.link.router.mono(), 0
+	f, gets, unused := rpc.NewFrame(), 0, 0
 	for _, w := range taken {
 		if w.claimed.Swap(true) {
-			continue // its caller has left
+			unused += w.weight // its caller has left
+			continue
 		}
-		if w.class == reads {
+		if w.reads {
 			gets++
 		}
 		s.lastID++
-		s.sent[s.lastID], w.sentAt, w.sentTime, s.unused = w, s.ticks, now, 0
+		s.sent[s.lastID], w.sentAt, s.unused = w, s.ticks, 0
 		if f.Bytes = w.request.AppendTo(f.Bytes, s.lastID); f.Size() >= batchBytes {
 			// The ping keeps a node audible while it takes in a long queue.
 			f.Bytes = wire.AppendPing(f.Bytes)
@@ -176,7 +203,11 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 		f.Bytes = wire.AppendPing(f.Bytes)
 	}
 	if f.Size() > 0 {
+		f.Bytes = wire.AppendInFlight(f.Bytes, inFlight)
 		frames = append(frames, f)
+	}
+	if unused > 0 {
+		s.release(unused, 0)
 	}
 	clear(taken)
 	return taken, frames
@@ -188,19 +219,20 @@ func (s *session) receive() error {
 	var answers []wire.Answer
 	var waiters []*waiter
 	news := &wire.ResponseBatch{}
+	s.stream.OnProgress(func() { s.heard.Store(true) })
 	for {
 		frame, err := s.stream.RecvFrame()
 		if err != nil {
 			return err
 		}
-		news.Moves = nil
+		news.Moves, news.Credit = nil, 0
 		if answers, err = wire.SplitAnswers(answers[:0], frame, news); err != nil {
 			return err
 		}
 		s.heard.Store(true)
 		s.silent.Store(false)
 		s.link.hear(news)
-		waiters = s.claim(answers, waiters[:0])
+		waiters = s.claim(answers, admission.Credit(news.Credit), waiters[:0])
 		for i, w := range waiters {
 			if w != nil {
 				w.deliver(answers[i])
@@ -213,21 +245,18 @@ func (s *session) receive() error {
 }
 
 // claim appends each answer's waiter, or nil if that was given up.
-func (s *session) claim(answers []wire.Answer, waiters []*waiter) []*waiter {
-	now := s.link.router.mono()
+func (s *session) claim(answers []wire.Answer, granted admission.Credit, waiters []*waiter) []*waiter {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	weight := 0
 	for _, a := range answers {
 		w := s.sent[a.ID]
-		waiters = append(waiters, w)
-		delete(s.sent, a.ID)
-		if w != nil && a.Served && w.class < classes {
-			s.gates[w.class].note(now - w.sentTime)
+		if waiters = append(waiters, w); w != nil {
+			delete(s.sent, a.ID)
+			weight += w.weight
 		}
 	}
-	for i := range s.gates {
-		s.gates[i].adjust(s.link.router.Time(), s.link.router.overload.shedding.Load())
-	}
+	s.release(weight, granted)
 	return waiters
 }
 
@@ -239,16 +268,30 @@ func (s *session) end(err error) {
 	s.err = err
 	s.queueMu.Unlock()
 	s.failQueue(err)
-	for _, w := range s.sent {
-		w.replies <- reply{err: err, sent: true}
+	s.failSent(reply{err: err, sent: true}, func(*waiter) bool { return true })
+}
+
+// failSent fails the sent calls that match. The caller holds s.mu.
+func (s *session) failSent(failure reply, match func(*waiter) bool) {
+	weight := 0
+	for id, w := range s.sent {
+		if match(w) {
+			delete(s.sent, id)
+			weight += w.weight
+			w.replies <- failure
+		}
 	}
-	clear(s.sent)
+	s.release(weight, 0)
 }
 
 // failQueue fails the calls that are known not to have been sent.
 func (s *session) failQueue(err error) {
 	s.queueMu.Lock()
 	queue := slices.Concat(s.queue, s.urgent)
+	for _, w := range queue {
+		s.credit.Release(w.weight)
+	}
+	queue = append(queue, s.credit.Remove(func(*waiter) bool { return true })...)
 	s.queue, s.urgent = nil, nil
 	s.queueMu.Unlock()
 	for _, w := range queue {

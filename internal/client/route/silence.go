@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
@@ -22,37 +22,20 @@ const (
 	idleTicks   = 20
 	unusedTicks = 300
 	rareTicks   = 200
-	// A node whose disk hangs still answers pings, so a request is also sent again once it is overdue.
-	overdueTicks = 25
-	importTicks  = 600
-	sweepTicks   = 5
+	sweepTicks  = 5
+	// A read that has waited for a lock for lockTicks costs its node nothing, and gives its credit back.
+	lockTicks = 2
 	// A node whose links all have nothing to wait for takes this many ticks as one.
 	restTicks = 10
 	// A request may take a tick for this many bytes to cross the network.
 	bytesPerTick = 1 << 20
 )
 
-var (
-	probeSilent  = probe.New("node_fell_silent")
-	probeOverdue = probe.New("request_overdue")
-)
+var probeSilent = probe.New("node_fell_silent")
 
-// patience is how many ticks a call waits for one copy of its request.
-type patience struct {
-	silence int // while the node says nothing
-	answer  int // in any case
-}
-
-// patienceFor doubles each time that the call has given up on a node, so a network or a disk that is
-// merely slow cannot keep it from ever finishing.
-func patienceFor(req *wire.Request, size, silences int) patience {
-	answer := overdueTicks
-	if req.ImportStep != nil {
-		answer = importTicks
-	}
-	doublings, transfer := min(silences, 4), size/bytesPerTick
-	return patience{silence: silentTicks<<doublings + transfer, answer: answer<<doublings + 10*transfer}
-}
+// patienceFor returns how many ticks a request waits for a node that says nothing. That doubles each time
+// that the call has given up on a node, so a network that is merely slow cannot keep it from ever finishing.
+func patienceFor(size, silences int) int { return silentTicks<<min(silences, 4) + size/bytesPerTick }
 
 // watchLinks is the router's one timer. Calls have none of their own.
 func (r *Router) watchLinks(ctx context.Context) {
@@ -66,7 +49,7 @@ func (r *Router) watchLinks(ctx context.Context) {
 		}
 		resting = r.node != nil
 		offsets = offsets[:0]
-		late := 0
+		var flow admission.Flow
 		for _, l := range *r.links.Load() {
 			if s := l.session.Load(); s != nil {
 				waiting, dead := s.tick(passed)
@@ -74,12 +57,15 @@ func (r *Router) watchLinks(ctx context.Context) {
 					s.stream.Close() // and with it the session
 				}
 				resting = resting && !waiting
-				offsets, late = append(offsets, l.clockOffset.Load()), late+s.late()
+				offsets, flow = append(offsets, l.clockOffset.Load()), flow.Plus(s.tickCredit(r.backlog.Order()))
 			}
 		}
-		if r.node == nil {
-			r.overload.tick(late)
+		if n := r.local.Load(); n != nil {
+			flow = flow.Plus(n.tick(r.backlog.Order()))
 		}
+		r.backlog.Tick(flow)
+		r.backlog.stuck.Store(r.backlog.Stuck())
+		resting = resting && flow.Waiting == 0 && r.backlog.Order() == admission.OldestFirst
 		if len(offsets) > 0 {
 			slices.Sort(offsets) // the median, so that one bad clock does not lead
 			r.clockOffset.Store(offsets[len(offsets)/2])
@@ -141,14 +127,20 @@ func (s *session) use() {
 	s.unused = 0
 }
 
-func (s *session) sweep() {
-	for id, w := range s.sent {
-		if s.ticks-w.sentAt > w.patience.answer {
-			probeOverdue.Hit()
-			delete(s.sent, id)
-			w.replies <- reply{err: s.link.errorf("has not answered"), sent: true, silent: true}
+func (s *session) tickCredit(order admission.Order) admission.Flow {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queueMu.Lock()
+	flow := s.credit.tick(order)
+	s.queueMu.Unlock()
+	weight := 0
+	for _, w := range s.sent {
+		if w.locks && s.ticks-w.sentAt >= lockTicks {
+			weight, w.weight = weight+w.weight, 0
 		}
 	}
+	s.release(weight, 0)
+	return flow
 }
 
 func (s *session) giveUp() {
@@ -157,12 +149,7 @@ func (s *session) giveUp() {
 	}
 	err := s.link.errorf("does not answer")
 	s.failQueue(err)
-	for id, w := range s.sent {
-		if s.quiet >= w.patience.silence {
-			delete(s.sent, id)
-			w.replies <- reply{err: err, sent: true, silent: true}
-		}
-	}
+	s.failSent(reply{err: err, sent: true, silent: true}, func(w *waiter) bool { return s.quiet >= w.patience })
 	for _, cancel := range s.watchers {
 		cancel()
 	}

@@ -2,11 +2,7 @@ package route
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
-	"time"
-
-	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
 // Tasks is a set of goroutines that end together. Unlike a bare sync.WaitGroup, it lets Go race
@@ -49,6 +45,5 @@ func (t *Tasks) Close() {
 // Backoff pauses after a number of failures in a row: for about a millisecond after the first, and
 // never for over a tenth of a second. It returns false if ctx has ended.
 func Backoff(ctx context.Context, failures int) bool {
-	longest := min(time.Millisecond<<min(max(failures-1, 0), 7), 100*time.Millisecond)
-	return pace.Sleep(ctx, longest/2+rand.N(longest/2))
+	return Soon.Wait(ctx, failures)
 }

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 )
 
 // A waiter that is reused keeps buffers of at most this size.
@@ -22,26 +22,32 @@ type reply struct {
 	err    error
 	sent   bool
 	silent bool
+	shed   bool
 }
 
 // waiter is one copy of a request, from when it is queued until it has its reply. Whoever takes it out
 // of the session's queue or table without passing it on sends that reply.
 type waiter struct {
 	// The caller encodes the request, outside any lock, and so has it back whenever it leaves.
-	request  wire.Draft
-	class    class
-	patience patience
+	request wire.Draft
+	to      destination
+	// weight is the credit that it uses, and short says that it has had to wait for that.
+	weight       int
+	stage        admission.Stage
+	short        atomic.Bool
+	reads, locks bool
+	// patience is how many ticks it waits for a node that says nothing.
+	patience int
 	sentAt   int // the session's tick
-	sentTime time.Duration
 	// claimed is set by the sender or by a caller that leaves, whichever comes first.
 	claimed atomic.Bool
 	replies chan reply
 	answer  wire.Answer
-	buffer  []byte      // holds the answer, if that is small
-	overdue *time.Timer // made by the first call to the router's own node
+	buffer  []byte // holds the answer, if that is small
+	// For the router's own node: the request, and a timer that the first such call makes.
+	own     *wire.Request
+	overdue *time.Timer
 }
-
-func newWaiter() any { return &waiter{replies: make(chan reply, 1)} }
 
 // deliver hands the caller a copy of an answer.
 func (w *waiter) deliver(a wire.Answer) {
@@ -55,23 +61,37 @@ func (w *waiter) deliver(a wire.Answer) {
 	w.replies <- reply{answered: true}
 }
 
-// exchangeOn sends one copy of a request on a session, and waits for its reply.
-func (r *Router) exchangeOn(ctx context.Context, s *session, req *wire.Request, forward bool, silences int, into *result) reply {
-	w := r.newCopy(ctx, req, forward, silences)
-	if req.Urgent {
-		s.hurry(w)
-	} else {
-		s.enqueue(w)
-	}
-	return r.await(ctx, s, w, into)
+func (r *Router) newWaiter(req *wire.Request, size int, stage admission.Stage) *waiter {
+	w := r.waiters.Get().(*waiter)
+	w.reset(req, size, stage)
+	return w
 }
 
-func (r *Router) newCopy(ctx context.Context, req *wire.Request, forward bool, silences int) *waiter {
+// newCopy returns a waiter for a session.
+func (r *Router) newCopy(ctx context.Context, req *wire.Request, forward bool, stage admission.Stage) *waiter {
 	w := r.waiters.Get().(*waiter)
 	w.request.Set(req, timeoutOf(ctx), forward)
-	w.class, w.patience = classOf(req), patienceFor(req, w.request.Size(), silences)
-	w.claimed.Store(false)
+	w.reset(req, w.request.Size(), stage)
 	return w
+}
+
+func (w *waiter) reset(req *wire.Request, size int, stage admission.Stage) {
+	w.weight, w.stage, w.patience, w.to = weightOf(req, size), stage, patienceFor(size, 0), destination{}
+	w.locks = req.Get.GetLockOwner() != 0
+	w.reads = req.Scan != nil || req.Get != nil && !w.locks
+	w.claimed.Store(false)
+	if w.short.Load() {
+		w.short.Store(false)
+	}
+}
+
+// leave is the reply for a caller that stops waiting. The waiter cannot be used again.
+func (w *waiter) leave(unanswered error) reply {
+	sent := w.claimed.Swap(true)
+	if !sent && w.short.Load() {
+		return reply{err: errShed}
+	}
+	return reply{sent: sent, err: unanswered}
 }
 
 func (r *Router) await(ctx context.Context, s *session, w *waiter, into *result) (got reply) {
@@ -81,49 +101,18 @@ func (r *Router) await(ctx context.Context, s *session, w *waiter, into *result)
 		select {
 		case got = <-w.replies:
 		case <-done:
-			return reply{sent: w.claimed.Swap(true), err: s.link.errorf("has not answered")}
+			return w.leave(s.link.errorf("has not answered"))
 		}
 	}
-	if !got.answered {
+	if got.answered {
+		got = into.decode(&w.answer, len(w.answer.Bytes) <= keptBytes)
+	} else if !got.shed {
 		return got
 	}
-	got = into.decode(&w.answer, len(w.answer.Bytes) <= keptBytes)
 	if w.answer.Bytes = nil; w.request.Size() <= keptBytes {
 		r.waiters.Put(w)
 	}
 	return got
-}
-
-// exchangeLocally has the router's own node serve one copy of a request. A hung disk keeps it no longer
-// than it would one from another node.
-func (r *Router) exchangeLocally(ctx context.Context, req *wire.Request, silences int) reply {
-	local, err := r.attached()
-	if err != nil {
-		return reply{err: err}
-	}
-	w := r.waiters.Get().(*waiter)
-	patience := time.Duration(patienceFor(req, req.SizeVT(), silences).answer) * tickEvery
-	if w.overdue == nil {
-		w.overdue = time.NewTimer(patience)
-	} else {
-		w.overdue.Reset(patience)
-	}
-	own := req.CloneVT()
-	own.TimeoutMs = timeoutOf(ctx)
-	local.Submit(own, func(resp *wire.Response) { w.replies <- reply{resp: resp} })
-	silent := false
-	select {
-	case got := <-w.replies:
-		w.overdue.Stop()
-		r.waiters.Put(w)
-		return got
-	case <-w.overdue.C:
-		probeOverdue.Hit()
-		silent = true
-	case <-ctx.Done():
-	case <-r.tasks.ctx.Done():
-	}
-	return reply{sent: true, silent: silent, err: api.Errorf(api.Code_UNAVAILABLE, "node %d has not answered", wire.NodeOf(r.node.Self))}
 }
 
 // timeoutOf returns a request's timeout_ms.

@@ -1,53 +1,157 @@
 package kvservice
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/probe"
 )
 
-// A request counts once more against a budget for each bytesPerUnit that it holds.
-const bytesPerUnit = 8 << 10
+// This file is all that the request path knows of admission. A stream's reader calls awaitFrame before it reads a
+// frame and admit for what it could not answer at once. A request's share goes back with its
+// response, through the outbox.
 
-// budget is a hard bound on requests in flight.
-type budget struct {
-	limit int64
-	used  atomic.Int64
+const (
+	// Frames and requests of up to smallBytes are covered by their calls.
+	smallBytes = 16 << 10
+	// A byte of a request is held this many times over: decoded, in its log entry, and on its way to the other
+	// replicas and to the engine.
+	copies = 4
+	// A router whose frame is slow to arrive, or waits for room, hears from the node this often.
+	reassureEvery = 100 * time.Millisecond
+	// A stream is not read while it has more requests unanswered than any credit allows.
+	maxOwed = 8 * int64(admission.MaxCredit/admission.OneCall)
+)
+
+var probeQueued = probe.New("request_waited_for_budget")
+
+// share is what some requests hold of the node's budget. Bytes are admitted before they are read, when their
+// class is not known, so they all count as finishing work.
+type share struct {
+	new, finishing int32
+	bytes          int64
 }
 
-// take lets one claim through whatever its size, so that none is too large ever to be served.
-func (b *budget) take(n int64) bool {
-	if used := b.used.Add(n); used > b.limit && used > n {
-		b.used.Add(-n)
-		return false
+func (s share) plus(t share) share {
+	return share{s.new + t.new, s.finishing + t.finishing, s.bytes + t.bytes}
+}
+
+func (s share) newCost() admission.Cost { return admission.Cost{Calls: int64(s.new)} }
+
+func (s share) finishingCost() admission.Cost {
+	return admission.Cost{Calls: int64(s.finishing), Bytes: s.bytes}
+}
+
+func (s share) release(c *admission.Controller) {
+	if s.new > 0 {
+		c.Release(admission.New, s.newCost())
 	}
-	return true
-}
-
-func (b *budget) give(n int64) { b.used.Add(-n) }
-
-// units is a request's share of a budget. Only those that carry rows can be large.
-func units(req *wire.Request) int64 {
-	if req.Commit == nil && req.Prepare == nil && req.ImportStep == nil {
-		return 1
+	if s.finishing > 0 || s.bytes > 0 {
+		c.Release(admission.Finishing, s.finishingCost())
 	}
-	return 1 + int64(req.SizeVT()/bytesPerUnit)
 }
 
-func totalUnits(requests []*wire.Request) (total int64) {
+// isNew reports whether a request may have to wait for the budget. One from a node never does: it is part of
+// something that a node has admitted, and might be what all of this node's budget is waiting for.
+func (st *stream) isNew(req *wire.Request) bool { return st.fromClient && req.Begins() }
+
+func (st *stream) shareOf(req *wire.Request) (s share) {
+	if st.isNew(req) {
+		s.new = 1
+	} else {
+		s.finishing = 1
+	}
+	if req.Commit != nil || req.Prepare != nil {
+		if size := req.SizeVT(); size > smallBytes {
+			s.bytes = copies * int64(size)
+		}
+	}
+	return s
+}
+
+// awaitFrame waits for the next frame, and until the node has room for it. The caller releases what it returns
+// once the frame's requests have been admitted.
+func (st *stream) awaitFrame() (held share, err error) {
+	size, err := st.conn.NextSize()
+	if err != nil || size <= smallBytes {
+		return share{}, err
+	}
+	held.bytes = copies * int64(size)
+	switch c := st.server.admission; {
+	case !st.fromClient:
+		c.Charge(admission.Finishing, held.finishingCost())
+	case !c.TryAcquire(admission.Finishing, held.finishingCost()):
+		probeQueued.Hit()
+		admitted := make(chan struct{})
+		ticket := c.Enqueue(admission.Finishing, held.finishingCost(), func() { close(admitted) })
+		for ; ; st.reassure() {
+			select {
+			case <-admitted:
+				return held, nil
+			case <-time.After(reassureEvery):
+			case <-st.conn.Context().Done():
+				if c.Cancel(ticket) {
+					held = share{}
+				}
+				return held, st.conn.Context().Err()
+			}
+		}
+	}
+	return held, nil
+}
+
+// reassure tells the router that the node is there, whose pings are stuck behind a large frame.
+func (st *stream) reassure() {
+	st.pinged.Store(true)
+	st.out.hurry()
+}
+
+// noteProgress is called by the reader whenever bytes come in.
+func (st *stream) noteProgress() {
+	if st.readingSince == 0 {
+		return
+	}
+	if now := st.server.mono(); now-st.readingSince > reassureEvery {
+		st.readingSince = now
+		st.reassure()
+	}
+}
+
+// admit charges a batch, and returns as a job what may start now, or nil. New work that finds no room starts later.
+func (st *stream) admit(requests []*wire.Request) *job {
+	if len(requests) == 0 {
+		return nil
+	}
+	var total share
 	for _, req := range requests {
-		total += units(req)
+		total = total.plus(st.shareOf(req))
 	}
-	return total
+	c := st.server.admission
+	if total.finishing > 0 || total.bytes > 0 {
+		c.Charge(admission.Finishing, total.finishingCost())
+	}
+	if total.new == 0 || c.TryAcquire(admission.New, total.newCost()) {
+		return newJob(st, requests)
+	}
+	probeQueued.Hit()
+	var later, now []*wire.Request
+	for _, req := range requests {
+		if st.isNew(req) {
+			later = append(later, req)
+		} else {
+			now = append(now, req)
+		}
+	}
+	c.Enqueue(admission.New, total.newCost(), newJob(st, later).offer)
+	if len(now) == 0 {
+		return nil
+	}
+	return newJob(st, now)
 }
 
-// burstTime is how long a queue may be over its level before that counts as overload.
-const burstTime = 100 * time.Millisecond
-
-// shedding says which new work a batch loses.
-type shedding struct{ all, writes bool }
-
-func (s shedding) refuses(req *wire.Request) bool {
-	return req.Begins() && !req.Urgent && (s.all || s.writes && (req.Commit != nil || req.Get.GetLockOwner() != 0))
+// Credit returns what the node's own router may have in flight.
+func (s *Server) Credit(inFlight int) admission.Credit {
+	s.admission.NoteUse(uint32(inFlight))
+	return s.admission.Credit()
 }

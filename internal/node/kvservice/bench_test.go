@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/rows"
@@ -63,7 +64,7 @@ func startIdealNode(tb testing.TB, address string) string {
 	require.NoError(tb, err)
 	node := idealNode{address: listener.Addr().String(), value: make([]byte, 256)}
 	router := route.NewNode(route.NodeConfig{Self: 1, Clock: hlc.NewClock(time.Now), Members: node})
-	server := kvservice.Start(kvservice.Config{Store: node, Router: router})
+	server := kvservice.Start(kvservice.Config{Store: node, Router: router, Admission: admission.NewController(admission.Cost{})})
 	rpcServer := rpc.NewServer(rpc.Options{})
 	server.Register(rpcServer)
 	go func() { _ = rpcServer.Serve(listener) }()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/route"
@@ -26,7 +27,7 @@ const (
 	// client stands for the clients where a store's ID is expected.
 	client      = 0
 	maxInFlight = 256
-	unsentBytes = 32 << 20
+	budgetBytes = 128 << 20
 )
 
 // cluster is real routers, servers and directories over fake stores, on simulated time.
@@ -43,6 +44,7 @@ type node struct {
 	store    *fakeStore
 	router   *route.Router
 	server   *kvservice.Server
+	budget   *admission.Controller
 	listener *pipeListener
 	kill     func()
 }
@@ -55,7 +57,8 @@ func simulate(t *testing.T, test func(*cluster)) {
 		}
 		for id, n := range c.nodes {
 			n.router = route.NewNode(route.NodeConfig{Cluster: "test", Self: id, Clock: hlc.NewClock(time.Now), Members: c, RPC: c.options(id)})
-			n.server = kvservice.Start(kvservice.Config{Store: n.store, Router: n.router, MaxInFlight: maxInFlight, UnsentBytes: unsentBytes})
+			n.budget = admission.NewController(admission.Cost{Calls: maxInFlight, Bytes: budgetBytes})
+			n.server = kvservice.Start(kvservice.Config{Store: n.store, Router: n.router, Admission: n.budget})
 			rpcServer := rpc.NewServer(rpc.Options{})
 			n.server.Register(rpcServer)
 			go func() { _ = rpcServer.Serve(n.listener) }()

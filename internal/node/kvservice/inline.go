@@ -66,7 +66,7 @@ func (d *desks) relieve(s *Server) {
 // and whether this goroutine is still the reader.
 func (st *stream) serveInline(j *job) (served, reading bool) {
 	s := st.server
-	busy := len(s.jobs) > 0 || st.conn.Buffered() || j.arrived < time.Duration(st.inlineFrom.Load())
+	busy := s.workers.busy() || st.conn.Buffered() || j.arrived < time.Duration(st.inlineFrom.Load())
 	if len(j.requests) > inlineRequests || busy && !j.requests[0].Urgent {
 		return false, true
 	}

@@ -1,11 +1,11 @@
 package kvservice
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 )
 
 const (
@@ -13,40 +13,7 @@ const (
 	helpAfter = 2 * time.Millisecond
 	// A job starts with one worker for this many requests.
 	requestsPerWorker = 256
-	// Workers that have taken nothing from their queue for this long are stuck on the disk.
-	stuckAfter = 500 * time.Millisecond
 )
-
-// offer queues work for the workers, and returns false if it cannot.
-func (s *Server) offer(work func()) bool {
-	if len(s.jobs) == 0 {
-		s.lastTaken.Store(int64(s.mono()))
-	} else if s.stuck() {
-		return false
-	}
-	select {
-	case s.jobs <- work:
-		return true
-	default:
-		return false
-	}
-}
-
-func (s *Server) stuck() bool {
-	return len(s.jobs) > 0 && s.mono()-time.Duration(s.lastTaken.Load()) > stuckAfter
-}
-
-func (s *Server) work(ctx context.Context) {
-	for {
-		select {
-		case work := <-s.jobs:
-			s.lastTaken.Store(int64(s.mono()))
-			work()
-		case <-ctx.Done():
-			return
-		}
-	}
-}
 
 // job is a batch of requests on its way to the store.
 //
@@ -57,6 +24,7 @@ type job struct {
 	stream   *stream
 	requests []*wire.Request
 	arrived  time.Duration
+	measured bool // it counts towards the load
 	taken    atomic.Int64
 	left     atomic.Int64 // requests whose Submit has yet to return
 	corked   atomic.Bool
@@ -64,24 +32,33 @@ type job struct {
 	slow     atomic.Pointer[time.Timer]
 }
 
-// newJob takes requests that have their share of the stream's budget.
-func newJob(st *stream, requests []*wire.Request, arrived time.Duration) *job {
-	j := &job{stream: st, requests: requests, arrived: arrived}
+// newJob takes requests that have been charged to the budget, or will be before it starts.
+func newJob(st *stream, requests []*wire.Request) *job {
+	j := &job{stream: st, requests: requests, arrived: st.server.mono()}
 	j.left.Store(int64(len(requests)))
-	st.server.unstarted.Length.Add(int64(len(requests)))
+	if j.measured = requests[0].UsesCredit(); j.measured {
+		st.server.admission.Enter(admission.Batches)
+	}
 	return j
 }
 
-// start hands the job to the workers, or refuses it if they cannot take it.
+// start hands the job to the workers. If they are stuck, it sends its requests to the other replicas.
 func (j *job) start() {
-	if st := j.stream; !j.offer() {
-		st.server.unstarted.Length.Add(-int64(len(j.requests)))
-		st.budget.give(totalUnits(j.requests))
-		st.refuseAll(j.requests)
+	st := j.stream
+	if !st.server.workers.stuck() {
+		j.offer()
+		return
+	}
+	for _, req := range j.requests {
+		st.respond(req.Id, false, st.shareOf(req), sentAway())
+	}
+	if j.measured {
+		st.server.admission.Leave(admission.Batches, 0, false)
 	}
 }
 
-func (j *job) offer() bool { return j.stream.server.offer(j.run) }
+// offer calls in a worker. Nodes' requests go first, since they finish what clients have begun.
+func (j *job) offer() { j.stream.server.workers.add(j.run, !j.stream.fromClient) }
 
 func (j *job) run() {
 	st, served := j.stream, int64(0)
@@ -92,21 +69,17 @@ func (j *job) run() {
 			break
 		}
 		if i == 0 {
-			j.begin(waited)
+			j.begin()
 		}
 		st.serve(j.requests[i], waited)
 		served++
 	}
-	st.server.unstarted.Length.Add(-served)
 	if served > 0 && j.left.Add(-served) == 0 {
 		j.end()
 	}
 }
 
-func (j *job) begin(waited time.Duration) {
-	if j.stream.fromClient {
-		j.stream.server.noteWait(waited)
-	}
+func (j *job) begin() {
 	if len(j.requests) == 1 || j.reading.Load() {
 		return
 	}
@@ -119,6 +92,9 @@ func (j *job) begin(waited time.Duration) {
 }
 
 func (j *job) end() {
+	if s := j.stream.server; j.measured {
+		s.admission.Leave(admission.Batches, s.mono()-j.arrived, true)
+	}
 	if timer := j.slow.Load(); timer != nil {
 		timer.Stop()
 	}
@@ -135,7 +111,7 @@ func (j *job) uncork() {
 func (j *job) help() {
 	j.uncork()
 	if int(j.taken.Load()) < len(j.requests) && j.stream.server.tasks.Context().Err() == nil {
-		if len(j.stream.server.jobs) == 0 { // or else no worker is free
+		if !j.stream.server.workers.busy() { // or else no worker is free
 			j.offer()
 		}
 		j.slow.Store(time.AfterFunc(helpAfter, j.help))

@@ -7,8 +7,8 @@
 // A stream's reader answers the gets that are in the store's memory, and serves a few other requests
 // itself. Larger batches go to workers.
 //
-// Under overload the node refuses at once, with OVERLOADED, what it could only have queued. It first
-// refuses clients' new work, once a queue has stood for a while, and anything else only at a hard bound.
+// Each response tells its router how many calls it may have in flight, so under overload the excess waits there. What
+// does arrive is charged to the node's budget, and waits if it finds no room. See admit.go.
 package kvservice
 
 import (
@@ -24,7 +24,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/client/route"
@@ -33,26 +32,17 @@ import (
 )
 
 const (
-	defaultMaxInFlight = 32 << 10
-	defaultUnsentBytes = 128 << 20
-	// The levels to which standing queues are cut back, as shares of MaxInFlight.
-	unstartedShare = 16
-	commitsShare   = 8
 	// Workers mostly wait for the disk, so there are several for each core.
 	workersPerCore = 4
 	minWorkers     = 32
 	maxWorkers     = 128
 	minBulkWorkers = 4
-	// maxQueuedJobs bounds the batches that wait for a worker.
-	maxQueuedJobs = 4096
 )
 
 var (
-	probeRefused   = probe.New("request_refused_overloaded")
 	probeStuck     = probe.New("request_sent_away_by_stuck_workers")
 	probeAbandoned = probe.New("request_dropped_for_want_of_a_caller")
 
-	errOverloaded = api.Errorf(api.Code_OVERLOADED, "the node has too many requests in flight; send fewer, or add nodes")
 	errExpired    = api.Errorf(api.Code_UNAVAILABLE, "the request waited at the node for longer than its timeout")
 	errNotServing = api.Errorf(api.Code_UNAVAILABLE, "the node is stopping")
 )
@@ -73,13 +63,8 @@ type Config struct {
 	// Router comes from route.NewNode.
 	Router *route.Router
 	// ClockOK reports whether the node's clock agrees with its peers' (T1). Nil means always.
-	ClockOK func() bool
-	Logger  *slog.Logger
-	// MaxInFlight bounds the requests from clients that the node has taken and not yet answered, and
-	// separately those from nodes, and bulk. A large request counts as several. Zero means the default.
-	MaxInFlight int
-	// UnsentBytes bounds the responses that wait for routers to read them. Zero means the default.
-	UnsentBytes int
+	ClockOK     func() bool
+	Logger      *slog.Logger
 	// Admission is the node's budget.
 	Admission *admission.Controller
 	// Meter may be nil.
@@ -106,20 +91,10 @@ type Server struct {
 	tasks       *route.Tasks
 	started     time.Time
 
-	peekers   sync.Pool
-	desks     desks
-	jobs      chan func()
-	lastTaken atomic.Int64 // when a worker last took a job, or none was waiting
-	// Nodes have a budget of their own, since their requests finish what clients have begun.
-	clients, nodes budget
-	unsent         budget // in bytes
-	// unstarted is the requests that wait for workers, and commits those that wait for replication.
-	unstarted, commits pace.Backlog
-
-	bulk       chan bulkRequest
-	bulkBudget budget
-	bulkTurn   chan struct{}
-	busyUntil  atomic.Int64
+	peekers       sync.Pool
+	desks         desks
+	admission     *admission.Controller
+	workers, bulk workers
 }
 
 // Start starts a server and attaches it to the router.
@@ -130,24 +105,14 @@ func Start(config Config) *Server {
 		coordinator: coordinate.New(config.Router, config.Store),
 		tasks:       route.NewTasks(),
 		started:     time.Now(),
-		jobs:        make(chan func(), maxQueuedJobs),
-		bulk:        make(chan bulkRequest, maxQueuedBulk),
-		bulkTurn:    make(chan struct{}, max(runtime.GOMAXPROCS(0)/busyShare, 1)),
+		admission:   config.Admission,
 	}
-	limit := int64(cmp.Or(config.MaxInFlight, defaultMaxInFlight))
-	s.clients.limit, s.nodes.limit, s.bulkBudget.limit = limit, limit, limit
-	s.unstarted.Level, s.commits.Level = limit/unstartedShare, limit/commitsShare
-	s.unstarted.Burst, s.commits.Burst = burstTime, burstTime
-	s.unsent.limit = int64(cmp.Or(config.UnsentBytes, defaultUnsentBytes))
 	cores := runtime.GOMAXPROCS(0)
 	s.peekers.New = func() any { return &peeker{} }
 	s.desks.jobs = make([]atomic.Pointer[job], cores)
-	for range min(max(minWorkers, workersPerCore*cores), maxWorkers) {
-		s.tasks.Go(s.work)
-	}
-	for range max(minBulkWorkers, cores) {
-		s.tasks.Go(s.workOnBulk)
-	}
+	s.workers.start(s, min(max(minWorkers, workersPerCore*cores), maxWorkers))
+	s.bulk.allowed = s.bulkWorkersAllowed
+	s.bulk.start(s, max(minBulkWorkers, cores))
 	config.Router.Attach(s)
 	return s
 }
@@ -162,39 +127,32 @@ func (s *Server) Close() {
 func (s *Server) mono() time.Duration { return time.Since(s.started) }
 
 // Submit serves a request from the node's own router. Unlike Store.Submit, it never touches the disk,
-// so its caller is free to give up.
+// so its caller is free to give up. The request is part of something that has been admitted, unless it is bulk.
 func (s *Server) Submit(req *wire.Request, done func(*wire.Response)) {
 	if err := check(req); err != nil {
 		done(wire.Failure(err))
 		return
 	}
-	if req.Bulk() {
+	switch arrived := s.mono(); {
+	case req.Bulk():
 		s.startBulk(req, done)
-		return
-	}
-	cost, arrived := units(req), s.mono()
-	if !s.nodes.take(cost) {
-		done(s.refusal())
-		return
-	}
-	finish := func(resp *wire.Response) {
-		s.nodes.give(cost)
-		done(resp)
-	}
-	if !s.offer(func() { s.submit(req, s.mono()-arrived, finish) }) {
-		finish(s.refusal())
+	case s.workers.stuck():
+		done(sentAway())
+	case !req.UsesCredit():
+		s.workers.add(func() { s.submit(req, s.mono()-arrived, done) }, true)
+	default:
+		s.admission.Enter(admission.Batches)
+		s.workers.add(func() {
+			s.submit(req, s.mono()-arrived, done)
+			s.admission.Leave(admission.Batches, s.mono()-arrived, true)
+		}, !req.Begins())
 	}
 }
 
-// refusal answers a request that there is no room for. A node whose disk hangs is about to lose its
-// leases, so it sends the request to the other replicas instead of having it come back.
-func (s *Server) refusal() *wire.Response {
-	if s.stuck() {
-		probeStuck.Hit()
-		return &wire.Response{Redirect: true}
-	}
-	probeRefused.Hit()
-	return &wire.Response{Error: errOverloaded}
+// sentAway is the answer of a node whose disk hangs. It is about to lose its leases, so the other replicas are asked.
+func sentAway() *wire.Response {
+	probeStuck.Hit()
+	return &wire.Response{Redirect: true}
 }
 
 // submit serves a request that has been checked, unless it has waited for longer than its caller would.
@@ -214,9 +172,10 @@ func (s *Server) submit(req *wire.Request, waited time.Duration, done func(*wire
 }
 
 func (s *Server) commit(req *wire.Request, done func(*wire.Response)) {
-	s.commits.Length.Add(1)
+	began := s.mono()
+	s.admission.Enter(admission.Commits)
 	finish := func(resp *wire.Response) {
-		s.commits.Length.Add(-1)
+		s.admission.Leave(admission.Commits, s.mono()-began, resp.Error == nil && !resp.Redirect)
 		done(resp)
 	}
 	s.store.Submit(req, func(resp *wire.Response) {

@@ -5,7 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
@@ -13,26 +15,33 @@ import (
 const (
 	// A frame takes no more responses once it has this many bytes.
 	frameBytes = 256 << 10
+	// Answered requests keep no more calls than this while the sender is behind.
+	freedCalls = 16
 	// Late responses, such as commits', wait for company until busyHold after a crowd was sent, or until
 	// steadyHold after a steady batch came.
 	busyHold   = 2 * time.Millisecond
 	steadyHold = 5 * time.Millisecond
-	// A stream is congested once its unsent responses take this share of the node's limit on them.
-	streamShare = 32
+	// A stream is congested once its unsent responses take this share of the node's bytes, or more than a frame
+	// while the node has no room. From overflowShare on, it gets no more large answers.
+	streamShare, overflowShare = 128, 8
 )
+
+var errOverflow = api.Errorf(api.Code_OVERLOADED, "the client is not reading its responses")
 
 // outbox holds a stream's responses, encoded, until they have been written.
 type outbox struct {
 	wake chan struct{} // has the sender write
-	// bytes counts what is not yet written, and total does so for all of the node's streams.
-	bytes atomic.Int64
-	total *budget
+	// bytes counts what is not yet written, and charged the whole frames of that, which the budget has been told of.
+	bytes, charged atomic.Int64
+	budget         *admission.Controller
 	// owed counts the requests that have no response yet.
 	owed atomic.Int64
 
 	mu     sync.Mutex
 	frames []*rpc.Frame
 	count  int
+	// freed is the budget of answered requests. It goes back a batch at a time.
+	freed share
 	// corks counts those who will have the responses sent soon, so that each need not wake the sender.
 	corks  int
 	closed bool
@@ -43,8 +52,8 @@ type outbox struct {
 	timer        *time.Timer
 }
 
-func (o *outbox) init(total *budget) {
-	o.total, o.wake = total, make(chan struct{}, 1)
+func (o *outbox) init(budget *admission.Controller) {
+	o.budget, o.wake = budget, make(chan struct{}, 1)
 	o.timer = time.AfterFunc(time.Hour, o.hurry)
 	o.timer.Stop()
 }
@@ -55,22 +64,23 @@ func (o *outbox) hurry() { pace.Signal(o.wake) }
 // is not held back by those that do not.
 func (o *outbox) congested() bool {
 	bytes := o.bytes.Load()
-	return bytes > o.total.limit/streamShare || bytes > frameBytes && o.total.used.Load() > o.total.limit
+	return bytes > o.budget.Limit().Bytes/streamShare || bytes > frameBytes && !o.budget.HasRoom(admission.New, admission.Cost{Bytes: frameBytes})
 }
 
 // add never waits for the network, since it may run on one of the store's loops. Many reads that were
 // waiting may be answered at once, far past congestion, and their rows are then exchanged for refusals.
-func (o *outbox) add(resp *wire.Response, read bool) {
+func (o *outbox) add(resp *wire.Response, read bool, held share) {
 	size := resp.SizeVT()
 	last := o.owed.Add(-1) == 0
 	o.mu.Lock()
 	if o.closed {
 		o.mu.Unlock()
+		held.release(o.budget)
 		return
 	}
-	if read && size > bytesPerUnit && o.bytes.Load() > o.total.limit/2 {
+	if read && size > smallBytes && o.bytes.Load() > o.budget.Limit().Bytes/overflowShare {
 		probeOverflow.Hit()
-		resp = &wire.Response{Id: resp.Id, Error: errOverloaded}
+		resp = &wire.Response{Id: resp.Id, Error: errOverflow}
 		size = resp.SizeVT()
 	}
 	f := o.open()
@@ -80,8 +90,11 @@ func (o *outbox) add(resp *wire.Response, read bool) {
 	o.grow(len(f.Bytes) - before)
 	o.count++
 	now := resp.Contended || len(f.Bytes) >= frameBytes || o.corks == 0 && !o.hold(last)
+	if held, o.freed = (share{}), o.freed.plus(held); o.freed.bytes > 0 || o.freed.new+o.freed.finishing >= freedCalls {
+		held, o.freed = o.freed, held
+	}
 	o.mu.Unlock()
-	if now {
+	if held.release(o.budget); now {
 		o.hurry()
 	}
 }
@@ -136,9 +149,24 @@ func (o *outbox) open() *rpc.Frame {
 	return o.frames[len(o.frames)-1]
 }
 
+// grow counts bytes that have been added, under o.mu.
 func (o *outbox) grow(bytes int) {
-	o.bytes.Add(int64(bytes))
-	o.total.used.Add(int64(bytes))
+	if more := o.bytes.Add(int64(bytes))/frameBytes*frameBytes - o.charged.Load(); more > 0 {
+		o.charged.Add(more)
+		o.budget.Charge(admission.New, admission.Cost{Bytes: more})
+	}
+}
+
+// shrink counts bytes that have been written or dropped.
+func (o *outbox) shrink(bytes int64) {
+	if o.bytes.Add(-bytes); o.charged.Load() == 0 {
+		return
+	}
+	o.mu.Lock()
+	less := max(o.charged.Load()-o.bytes.Load()/frameBytes*frameBytes, 0)
+	o.charged.Add(-less)
+	o.mu.Unlock()
+	o.budget.Release(admission.New, admission.Cost{Bytes: less})
 }
 
 func (o *outbox) cork() {
@@ -165,22 +193,24 @@ func (o *outbox) release() {
 // take returns the frames in place of spare. They count until the sender has shrunk the outbox by them.
 func (o *outbox) take(spare []*rpc.Frame) []*rpc.Frame {
 	o.mu.Lock()
+	taken, freed := o.frames, o.freed
+	defer freed.release(o.budget)
 	defer o.mu.Unlock()
-	taken := o.frames
 	if o.held {
 		o.timer.Stop()
 	}
 	if !o.steady && o.count > 0 {
 		o.crowd, o.until = o.count, time.Now().Add(busyHold)
 	}
-	o.frames, o.count, o.held = spare[:0], 0, false
+	o.frames, o.count, o.held, o.freed = spare[:0], 0, false, share{}
 	return taken
 }
 
 // close drops what is unsent, and all later responses. The sender must have ended.
 func (o *outbox) close() {
 	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.closed, o.frames = true, nil
-	o.total.give(o.bytes.Swap(0))
+	o.closed = true
+	o.mu.Unlock()
+	o.take(nil)
+	o.shrink(o.bytes.Load())
 }

@@ -48,26 +48,63 @@ func (c *cluster) ask(stream rawStream, req *wire.Request) *wire.Response {
 	return in.Responses[0]
 }
 
-func TestRequestsPastTheBoundAreRefusedAtOnceAndRetried(t *testing.T) {
-	simulate(t, func(c *cluster) {
-		release := make(chan struct{})
-		c.intercept(1, func(_ *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
-			go func() { <-release; done(serve()) }()
-		})
-		r := c.open(1)
-		var calls sync.WaitGroup
-		for range maxInFlight + 50 {
-			calls.Go(func() {
-				_, err := r.Do(c.t.Context(), get("a"))
-				assert.NoError(c.t, err)
-			})
-			time.Sleep(1100 * time.Microsecond)
+// keep makes a store keep its answers for one key, without holding up a worker.
+func (c *cluster) keep(store wire.StoreID, name string) (release func()) {
+	released := make(chan struct{})
+	c.intercept(store, func(req *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+		if string(req.Key) != string(key(name)) {
+			done(serve())
+			return
 		}
-		_, err := r.Commit(c.within(time.Second), increment("a", 1))
-		requireCode(c.t, api.Code_OVERLOADED, err)
-		require.Equal(c.t, maxInFlight, c.takeRequests())
-		close(release)
+		go func() { <-released; done(serve()) }()
+	})
+	return func() { close(released) }
+}
+
+func (c *cluster) requireBudgetIsFree() {
+	time.Sleep(time.Second)
+	for _, n := range c.nodes {
+		require.Zero(c.t, n.budget.Usage())
+	}
+}
+
+func TestRequestsPastTheBudgetWaitAndAreSentOnce(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const clients, each = 20, 25
+		release := c.keep(1, "a")
+		var calls sync.WaitGroup
+		for range clients {
+			r := c.open(1)
+			for range each {
+				calls.Go(func() {
+					_, err := r.Do(c.t.Context(), get("a"))
+					assert.NoError(c.t, err)
+				})
+			}
+		}
+		time.Sleep(time.Second)
+		started := c.takeRequests()
+		require.InDelta(c.t, maxInFlight*3/4-each/2, started, each/2+1, "the share of new work")
+		release()
 		calls.Wait()
+		require.Equal(c.t, clients*each, started+c.takeRequests())
+		c.requireBudgetIsFree()
+	})
+}
+
+func TestCommitThatNeverHadCreditAppliedNothing(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		r, release := c.open(1), c.keep(1, "a")
+		var calls sync.WaitGroup
+		for range 1000 {
+			calls.Go(func() { c.mustGet(r, "a") })
+		}
+		time.Sleep(10 * time.Millisecond)
+		_, err := r.Commit(c.within(50*time.Millisecond), increment("b", 1))
+		requireCode(c.t, api.Code_OVERLOADED, err)
+		release()
+		calls.Wait()
+		require.Empty(c.t, c.value("b"))
 	})
 }
 
@@ -192,28 +229,51 @@ func TestCallsThatPileUpInAFailoverAreNotFailed(t *testing.T) {
 	})
 }
 
-func TestStandingQueueRefusesNewWorkButNotWhatHasBegun(t *testing.T) {
+func TestFullBudgetHoldsNewWorkButNotWhatHasBegun(t *testing.T) {
 	simulate(t, func(c *cluster) {
-		c.intercept(1, func(req *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
-			if string(req.Key) == string(key("slow")) {
-				time.Sleep(time.Second)
-			}
-			done(serve())
-		})
-		slow, stream := &wire.RequestBatch{}, c.stream()
-		for range 24 {
+		release, slow := c.keep(1, "slow"), &wire.RequestBatch{}
+		for range maxInFlight {
 			slow.Requests = append(slow.Requests, get("slow"))
 		}
 		require.NoError(c.t, c.stream().Send(slow))
-		for range 3 {
-			time.Sleep(40 * time.Millisecond)
-			require.Nil(c.t, c.ask(stream, get("a")).Error, "so far it is a burst")
+		synctest.Wait()
+		stream, fresh, begun := c.stream(), get("a"), commitWith(func(c *wire.Commit) { c.Txn.ReadTimestamp = 1 })
+		fresh.Id, begun.Id = 1, 2
+		require.NoError(c.t, stream.Send(&wire.RequestBatch{Requests: []*wire.Request{fresh, begun}}))
+		began := time.Now()
+		time.AfterFunc(time.Second/2, release)
+		for i, id := range []uint64{2, 1} {
+			in, err := stream.Recv()
+			require.NoError(c.t, err)
+			require.Equal(c.t, id, in.Responses[0].Id)
+			require.Nil(c.t, in.Responses[0].Error)
+			require.Equal(c.t, time.Duration(i)*time.Second/2, time.Since(began))
 		}
-		time.Sleep(40 * time.Millisecond)
-		requireCode(c.t, api.Code_OVERLOADED, c.ask(stream, get("a")).Err())
-		require.Nil(c.t, c.ask(stream, commitWith(func(c *wire.Commit) { c.Txn.ReadTimestamp = 1 })).Error)
+	})
+}
+
+func TestLargeCommitsAreNotReadUntilThereIsRoom(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const clients = 60
+		release := c.keep(1, "a")
+		var calls sync.WaitGroup
+		for i := range uint64(clients) {
+			r, commit := c.open(1), increment("a", i+1)
+			commit.Txn.Writes[0] = &wire.Write{Key: key("a"), Value: make([]byte, api.MaxValueBytes)}
+			calls.Go(func() {
+				_, err := r.Commit(c.t.Context(), commit)
+				assert.NoError(c.t, err)
+			})
+		}
 		time.Sleep(time.Second)
-		require.Nil(c.t, c.ask(stream, get("a")).Error)
+		read := c.takeRequests()
+		require.InDelta(c.t, budgetBytes/(4*api.MaxValueBytes), read, 2)
+		require.Zero(c.t, c.mustGet(c.open(1), "b"), "small requests go on")
+		time.Sleep(400 * time.Millisecond)
+		release()
+		calls.Wait()
+		require.Equal(c.t, clients+1, read+c.takeRequests(), "a node that is not reading is not silent")
+		c.requireBudgetIsFree()
 	})
 }
 

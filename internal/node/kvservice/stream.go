@@ -8,11 +8,15 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
+
+// A stream starts with no more than firstCredit, since many others may be about to start, as after a restart.
+const firstCredit = 16 * admission.OneCall
 
 var (
 	probeDeferred = probe.New("request_deferred_for_a_slow_reader")
@@ -24,12 +28,14 @@ type stream struct {
 	server     *Server
 	conn       *rpc.Stream
 	fromClient bool
-	budget     *budget
 	check      func(*wire.Request) error
 	out        outbox
 	pinged     atomic.Bool
 	sent       chan struct{} // what was in the outbox has been written
 	inlineFrom atomic.Int64  // when the reader may serve a job again
+
+	// readingSince is not zero while the reader takes in a large frame.
+	readingSince time.Duration
 
 	// writing has a token while the sender or the reader writes, and guards what they write with. Simulated
 	// time would stand still while a mutex was waited for.
@@ -37,6 +43,7 @@ type stream struct {
 	frames  []*rpc.Frame
 	news    wire.ResponseBatch
 	moveSeq uint64
+	granted admission.Credit
 
 	// deferred holds the reads that met congestion. They have given back their budget, so a router that
 	// has stopped reading holds up only itself: its stream is not read until they have started again.
@@ -46,16 +53,19 @@ type stream struct {
 
 func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	defer context.AfterFunc(s.tasks.Context(), conn.Close)()
-	st := &stream{server: s, conn: conn, fromClient: fromClient, budget: &s.nodes, check: check, sent: make(chan struct{}, 1), writing: make(chan struct{}, 1)}
+	st := &stream{server: s, conn: conn, fromClient: fromClient, check: check, sent: make(chan struct{}, 1), writing: make(chan struct{}, 1)}
 	if fromClient {
-		st.budget, st.check = &s.clients, checkForClient
+		st.check = checkForClient
 	}
 	if conn.Role() < auth.Write {
 		st.check = checkForReader
 	}
-	st.out.init(&s.unsent)
+	defer s.admission.AddSender()()
+	st.out.init(s.admission)
+	conn.OnProgress(st.noteProgress)
+	st.granted = min(s.admission.Credit(), firstCredit)
 	_, st.moveSeq = s.store.MovesSince(0)
-	if conn.Send(&wire.ResponseBatch{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Now()}) != nil {
+	if conn.Send(&wire.ResponseBatch{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Now(), Credit: uint32(st.granted)}) != nil {
 		return nil
 	}
 	st.startReader()
@@ -72,20 +82,37 @@ func (st *stream) receive() {
 	var gets [][]byte
 	for in := new(wire.RequestBatch); st.awaitRoom(); {
 		*in = wire.RequestBatch{Gets: gets[:0]}
-		frame, err := st.conn.RecvFrame()
-		if err != nil || in.Split(frame) != nil {
+		held, err := st.read(in)
+		if err != nil {
+			held.release(st.server.admission)
 			st.conn.Close()
 			return
 		}
-		if gets = in.Gets; !st.takeBatch(in) {
+		if gets = in.Gets; !st.takeBatch(in, held) {
 			return
 		}
 		clear(gets)
 	}
 }
 
+// read takes in the next batch, and returns the budget that it holds.
+func (st *stream) read(into *wire.RequestBatch) (held share, err error) {
+	if held, err = st.awaitFrame(); err != nil {
+		return held, err
+	}
+	if held.bytes > 0 {
+		st.readingSince = st.server.mono() + 1
+	}
+	frame, err := st.conn.RecvFrame()
+	if st.readingSince = 0; err != nil {
+		return held, err
+	}
+	return held, into.Split(frame)
+}
+
 // takeBatch reports whether its goroutine is still the stream's reader.
-func (st *stream) takeBatch(in *wire.RequestBatch) (reading bool) {
+func (st *stream) takeBatch(in *wire.RequestBatch, frame share) (reading bool) {
+	st.server.admission.NoteUse(in.InFlight)
 	st.out.expect(len(in.Gets)+len(in.Requests)+len(in.Forwarded), in.Steady)
 	if in.Ping {
 		st.pinged.Store(true)
@@ -93,7 +120,11 @@ func (st *stream) takeBatch(in *wire.RequestBatch) (reading bool) {
 	for _, req := range in.Forwarded {
 		st.relay(req)
 	}
-	if j := st.admit(st.peek(in.Gets, in.Requests)); j != nil {
+	if !st.fromClient {
+		in.Requests = slices.DeleteFunc(in.Requests, st.startedAsBulk)
+	}
+	j := st.admit(st.peek(in.Gets, in.Requests))
+	if frame.release(st.server.admission); j != nil {
 		if served, reading := st.serveInline(j); !reading {
 			return false
 		} else if !served {
@@ -108,7 +139,7 @@ func (st *stream) takeBatch(in *wire.RequestBatch) (reading bool) {
 
 // awaitRoom returns false if the stream ends first.
 func (st *stream) awaitRoom() bool {
-	for st.out.congested() || st.deferring() {
+	for st.out.congested() || st.deferring() || st.out.owed.Load() > maxOwed {
 		select {
 		case <-st.sent:
 		case <-st.conn.Context().Done():
@@ -118,66 +149,32 @@ func (st *stream) awaitRoom() bool {
 	return true
 }
 
-// admit makes a job of a batch, less what the node has no room for, which it refuses at once. It returns nil
-// if nothing is left.
-func (st *stream) admit(requests []*wire.Request) *job {
-	if len(requests) == 0 {
-		return nil
-	}
-	s, now := st.server, st.server.mono()
-	if !st.fromClient {
-		requests = slices.DeleteFunc(requests, st.startedAsBulk)
-	} else if shed := (shedding{all: s.unstarted.Standing(now), writes: s.commits.Standing(now)}); shed.all || shed.writes {
-		requests = slices.DeleteFunc(requests, func(req *wire.Request) bool { return shed.refuses(req) && st.refuse(req) })
-	}
-	if len(requests) == 0 {
-		return nil
-	}
-	if !st.budget.take(totalUnits(requests)) {
-		st.refuseAll(requests)
-		return nil
-	}
-	return newJob(st, requests, now)
-}
-
-func (st *stream) refuseAll(requests []*wire.Request) {
-	for _, req := range requests {
-		st.refuse(req)
-	}
-}
-
 func (st *stream) startedAsBulk(req *wire.Request) bool {
 	if !req.Bulk() {
 		return false
 	}
 	id, read := req.Id, req.Export != nil
-	st.server.Submit(req, func(resp *wire.Response) { st.respond(id, read, resp) })
-	return true
-}
-
-func (st *stream) refuse(req *wire.Request) (refused bool) {
-	st.respond(req.Id, false, st.server.refusal())
+	st.server.Submit(req, func(resp *wire.Response) { st.respond(id, read, share{}, resp) })
 	return true
 }
 
 // serve runs on a worker or at a desk, with the request's share of the budget.
 func (st *stream) serve(req *wire.Request, waited time.Duration) {
-	id, cost, read := req.Id, units(req), isRead(req)
+	id, held, read := req.Id, st.shareOf(req), isRead(req)
 	if st.conn.Context().Err() != nil {
 		probeAbandoned.Hit()
-		st.budget.give(cost)
+		held.release(st.server.admission)
 		return
 	}
 	if read && st.out.congested() {
-		st.budget.give(cost)
+		held.release(st.server.admission)
 		st.putOff(req)
 		return
 	}
 	done := func(resp *wire.Response) {
-		st.budget.give(cost)
 		// A hot key's next turn waits for the vote.
 		resp.Contended = resp.Contended || req.Urgent && req.Prepare != nil
-		st.respond(id, read, resp)
+		st.respond(id, read, held, resp)
 	}
 	if err := st.check(req); err != nil {
 		done(wire.Failure(err))
@@ -216,17 +213,14 @@ func (st *stream) resume() {
 // relay passes on a request whose holder the stream's router cannot reach.
 func (st *stream) relay(req *wire.Request) {
 	if err := st.check(req); err != nil {
-		st.respond(req.Id, false, wire.Failure(err))
+		st.respond(req.Id, false, share{}, wire.Failure(err))
 		return
 	}
-	cost := units(req)
-	if !st.budget.take(cost) {
-		st.refuse(req)
-		return
-	}
+	held := st.shareOf(req)
+	held.new, held.finishing = 0, 1 // it waits for the holder's credit instead
+	st.server.admission.Charge(admission.Finishing, held.finishingCost())
 	done := func(resp *wire.Response) {
-		st.budget.give(cost)
-		st.respond(req.Id, isRead(req), resp)
+		st.respond(req.Id, isRead(req), held, resp)
 	}
 	if !st.server.tasks.Go(func(context.Context) { done(st.server.router.Relay(st.conn.Context(), req)) }) {
 		done(wire.Failure(errNotServing))
@@ -234,9 +228,9 @@ func (st *stream) relay(req *wire.Request) {
 }
 
 // respond queues a response. That to a read may be exchanged for a refusal, since it can be made again.
-func (st *stream) respond(id uint64, read bool, resp *wire.Response) {
+func (st *stream) respond(id uint64, read bool, held share, resp *wire.Response) {
 	resp.Id = id
-	st.out.add(resp, read)
+	st.out.add(resp, read, held)
 }
 
 // send writes the responses that the reader has not.
@@ -276,11 +270,15 @@ func (st *stream) write() {
 		size, news := f.Size(), &st.news
 		news.Clock = s.node.Clock.Now()
 		news.Moves, st.moveSeq = s.store.MovesSince(st.moveSeq)
+		if news.Credit = 0; st.granted != s.admission.Credit() {
+			st.granted = s.admission.Credit()
+			news.Credit = uint32(st.granted)
+		}
 		f.Append(news, news.SizeVT())
 		if st.conn.SendFrame(f) != nil {
 			return
 		}
-		st.out.grow(-size)
+		st.out.shrink(int64(size))
 	}
 	if !st.out.congested() {
 		st.resume()

@@ -128,11 +128,11 @@ func (l *life) startRanges(n *Node) (err error) {
 	}
 	offers := kvservice.FetchOffers(l.store, self, network.Fetch, l.admission, l.disk)
 	requests := kvservice.Start(kvservice.Config{
-		Store: offers, Router: router, ClockOK: l.liveness.ClockOK, Logger: l.log, MaxInFlight: int(l.cfg.Limits.Admission.Calls),
+		Store: offers, Router: router, ClockOK: l.liveness.ClockOK, Logger: l.log,
 		Meter: &l.meter, Admission: l.admission,
 	})
 	requests.Register(l.server)
-	network.Start(l.server, l.liveness, l.store, requests.Busy)
+	network.Start(l.server, l.liveness, l.store, l.admission.Loaded)
 	l.db = kv.New(router)
 	l.onClose(func() {
 		// Each of these may be waiting for those before it, and none may outlast the store.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
@@ -47,6 +48,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	l.meter.Collect(out)
 	s.node(l)
 	s.ranges(l)
+	s.admission(l.admission)
 	ctx, cancel := context.WithTimeout(m.n.ctx, tablesTimeout)
 	defer cancel()
 	s.gauge("tables_readable", "1 if the backups and jobs could be read.", oneIf(s.backups(ctx, l) == nil && s.jobs(ctx, l) == nil))
@@ -89,6 +91,17 @@ func (s scrape) node(l *life) {
 		furthest = max(furthest, offset.Abs())
 	}
 	s.gauge("clock_offset_seconds", "The distance to the furthest peer's clock, by estimate.", furthest.Seconds())
+}
+
+func (s scrape) admission(c *admission.Controller) {
+	s.gauge("load", "How long clients' queued work takes, as a share of its target. Above 1, their credit is cut.", c.Load())
+	s.gauge("credit_calls", "Calls that each client may have in flight at this node.", float64(c.Credit())/float64(admission.OneCall))
+	for i, usage := range c.Usage() {
+		class := admission.Class(i).String()
+		s.gauge("admitted_calls", "Calls that hold the node's budget.", float64(usage.Held.Calls), "class", class)
+		s.gauge("admitted_bytes", "Bytes that do.", float64(usage.Held.Bytes), "class", class)
+		s.gauge("admission_waiting", "Batches, bodies and pages that wait for room in it.", float64(usage.Waiting), "class", class)
+	}
 }
 
 // ranges judges the replicas here by gossip alone, so that it works when nothing can be read.

@@ -1,0 +1,98 @@
+package admission
+
+// Order is how a sender treats the new calls that find no credit.
+type Order uint8
+
+const (
+	// OldestFirst is fair, and right for callers that each wait for their answer. They just slow down.
+	OldestFirst Order = iota
+	// NewestFirst is for a backlog that a burst or an outage has left. It is worked off with what the node has
+	// to spare, and makes no later call late.
+	NewestFirst
+	// Shedding is for calls that keep coming faster than credit does. Those without it fail at once, so that
+	// the sender's memory stays flat and the others are in time.
+	Shedding
+)
+
+// Flow is what a sender's windows have done in some time.
+type Flow struct {
+	// Added counts the calls that found no credit, and Taken those that were sent after waiting.
+	Added, Taken int
+	// Sent counts all new work that was sent.
+	Sent int
+	// Waiting calls are there now. Begun of them are of work that has begun.
+	Waiting, Begun int
+}
+
+// Plus adds up two windows.
+func (f Flow) Plus(g Flow) Flow {
+	return Flow{f.Added + g.Added, f.Taken + g.Taken, f.Sent + g.Sent, f.Waiting + g.Waiting, f.Begun + g.Begun}
+}
+
+func (f Flow) growth() int { return f.Added - f.Taken }
+
+const (
+	// A backlog is judged by its last few steps, of ticksPerStep ticks each.
+	steps        = 4
+	ticksPerStep = 5
+	// Its length is steady if it changes by less than one call for each steadyShare that are sent, give or take a few.
+	steadyShare = 16
+	// It is shed once it has grown in every step, by smallBacklog in all or to largeBacklog.
+	smallBacklog = 64
+	largeBacklog = 1024
+	// Callers that come straight back when they fail look just like a load that lasts. So after this many
+	// steps, shedding stops until the backlog has proved again that it grows.
+	sheddingSteps = 60
+)
+
+// Backlog picks a sender's Order from how its waiting calls come and go. Their number alone says nothing: ten
+// thousand callers that each wait for their answer make a long queue, but one that never grows.
+// The zero Backlog is ready. It has no lock and no clock.
+type Backlog struct {
+	order    Order
+	ticks    int
+	current  Flow
+	last     [steps]Flow
+	shedding int // steps
+}
+
+// Order returns the order now.
+func (b *Backlog) Order() Order { return b.order }
+
+// Stuck reports whether begun work is piling up too, so that no transaction should begin.
+func (b *Backlog) Stuck() bool { return b.order == Shedding && b.current.Begun > smallBacklog }
+
+// Tick is told, ten times a second, what the sender's windows have done.
+func (b *Backlog) Tick(flow Flow) {
+	b.current.Waiting, b.current.Begun = 0, 0
+	b.current = b.current.Plus(flow)
+	if b.ticks++; b.ticks%ticksPerStep == 0 {
+		b.step(b.current)
+		b.current = Flow{Waiting: flow.Waiting, Begun: flow.Begun}
+	}
+}
+
+func (b *Backlog) step(latest Flow) {
+	if b.order == Shedding {
+		if b.shedding++; b.shedding < sheddingSteps && (latest.growth() > latest.Sent/steadyShare || latest.Begun > smallBacklog) {
+			return
+		}
+		b.last, b.shedding, b.order = [steps]Flow{}, 0, NewestFirst
+		return
+	}
+	copy(b.last[:], b.last[1:])
+	b.last[steps-1] = latest
+	total, growing := Flow{}, true
+	for _, f := range b.last {
+		// With nothing sent, the node is away rather than overloaded.
+		total, growing = total.Plus(f), growing && f.Sent > 0 && f.growth() > f.Sent/steadyShare
+	}
+	switch growth := total.growth(); {
+	case growing && (growth > smallBacklog+2*total.Sent/steadyShare || latest.Waiting > largeBacklog):
+		b.order = Shedding
+	case max(growth, -growth) > total.Sent/steadyShare+2:
+		b.order = NewestFirst
+	default:
+		b.order = OldestFirst
+	}
+}

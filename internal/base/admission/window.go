@@ -1,0 +1,227 @@
+package admission
+
+import (
+	"slices"
+	"time"
+)
+
+// Stage says how far the work has come that a call is part of.
+type Stage uint8
+
+const (
+	// Fresh is new work, on its first way to a node.
+	Fresh Stage = iota
+	// Retried is new work that has been waiting elsewhere, as for a failover.
+	Retried
+	// Begun work may overdraw its credit. It waits before new work, and is never shed.
+	Begun
+	// Urgent work never waits.
+	Urgent
+)
+
+// Verdict says what becomes of a call.
+type Verdict uint8
+
+// A call is sent now, is kept until Next returns it, or fails.
+const (
+	Send Verdict = iota
+	Wait
+	Shed
+)
+
+const (
+	// Begun work may use overdraft times the credit, and overdraftCalls more.
+	overdraft      = 4
+	overdraftCalls = 16
+	// A queue is standing once its oldest call has waited this long.
+	standingAfter = 100 * time.Millisecond
+	// When the newest calls go first, one in oldestEvery is still the oldest, so that none waits for ever.
+	oldestEvery = 8
+	// maxWaiting bounds a window's new calls in any case.
+	maxWaiting = 128 << 10
+)
+
+// Call is what a Window keeps.
+type Call interface {
+	// Gone reports whether its caller has left.
+	Gone() bool
+}
+
+type waitingCall[T Call] struct {
+	call   T
+	weight int
+	since  time.Duration
+}
+
+// Window is a sender's end of its credit with one node: the calls in flight, and those that wait their turn.
+// It has no lock, and reads the clock only once credit is short.
+type Window[T Call] struct {
+	now      func() time.Duration
+	credit   Credit
+	inFlight int
+	// opened is when new work was last sent, while credit was under one call.
+	opened time.Duration
+
+	begun, fresh []waitingCall[T]
+	order        Order
+	turns        int
+	flow         Flow
+}
+
+// NewWindow returns a window with some credit. now is a monotonic clock.
+func NewWindow[T Call](credit Credit, now func() time.Duration) *Window[T] {
+	return &Window[T]{now: now, credit: max(credit, 1), opened: -time.Hour}
+}
+
+// InFlight returns the weight of the calls that have been sent and not released.
+func (w *Window[T]) InFlight() int { return w.inFlight }
+
+// Waiting returns how many calls wait.
+func (w *Window[T]) Waiting() int { return len(w.begun) + len(w.fresh) }
+
+// Grant sets the credit, unless it is zero.
+func (w *Window[T]) Grant(credit Credit) {
+	if credit != 0 {
+		w.credit = credit
+	}
+}
+
+// Release gives back the weight of calls that have been answered, or will not be.
+func (w *Window[T]) Release(weight int) { w.inFlight -= weight }
+
+// Try counts a call as sent if it need not wait. One that is larger than the credit goes while any is left.
+func (w *Window[T]) Try(weight int, stage Stage) bool {
+	switch {
+	case stage == Urgent:
+	case len(w.begun) > 0:
+		return false
+	case stage == Begun && !w.mayFinish():
+		return false
+	case stage < Begun && (len(w.fresh) > 0 || !w.open()):
+		return false
+	}
+	w.inFlight += weight
+	return true
+}
+
+// Offer is Try, and keeps or refuses a call that cannot be sent now.
+func (w *Window[T]) Offer(call T, weight int, stage Stage) Verdict {
+	if w.Try(weight, stage) {
+		return Send
+	}
+	if stage != Retried {
+		w.flow.Added++
+	}
+	switch {
+	case stage == Begun:
+		w.begun = append(w.begun, waitingCall[T]{call, weight, w.now()})
+	case w.order == Shedding || len(w.fresh) >= maxWaiting:
+		return Shed
+	default:
+		w.fresh = append(w.fresh, waitingCall[T]{call, weight, w.now()})
+	}
+	return Wait
+}
+
+func (w *Window[T]) mayFinish() bool {
+	return w.inFlight < overdraft*int(w.credit/OneCall)+overdraftCalls
+}
+
+// open reports whether new work may be sent now, and takes it to be if so.
+func (w *Window[T]) open() bool {
+	if w.inFlight*int(OneCall) >= int(w.credit) {
+		return false
+	}
+	if w.credit < OneCall {
+		now := w.now()
+		if now < w.opened+w.credit.pause() {
+			return false
+		}
+		w.opened = now
+	}
+	w.flow.Sent++
+	return true
+}
+
+// Next returns a call that has waited and is now to be sent. Call it until it has none, after each change.
+func (w *Window[T]) Next() (call T, ok bool) {
+	w.begun, w.fresh = w.trim(w.begun), w.trim(w.fresh)
+	var next waitingCall[T]
+	switch {
+	case len(w.begun) > 0 && w.mayFinish():
+		next, w.begun = takeFirst(w.begun)
+	case len(w.begun) > 0 || len(w.fresh) == 0 || !w.open():
+		return call, false
+	case w.order != NewestFirst || w.turns%oldestEvery == 0:
+		next, w.fresh = takeFirst(w.fresh)
+	default:
+		next, w.fresh = takeLast(w.fresh)
+	}
+	w.turns++
+	w.flow.Taken++
+	w.inFlight += next.weight
+	return next.call, true
+}
+
+// trim drops the calls at either end whose callers have left.
+func (w *Window[T]) trim(queue []waitingCall[T]) []waitingCall[T] {
+	for len(queue) > 0 && queue[0].call.Gone() {
+		_, queue = takeFirst(queue)
+	}
+	for len(queue) > 0 && queue[len(queue)-1].call.Gone() {
+		_, queue = takeLast(queue)
+	}
+	return queue
+}
+
+func takeFirst[E any](queue []E) (first E, rest []E) {
+	first, queue[0] = queue[0], first
+	return first, queue[1:]
+}
+
+func takeLast[E any](queue []E) (last E, rest []E) {
+	n := len(queue) - 1
+	last, queue[n] = queue[n], last
+	return last, queue[:n]
+}
+
+// Pause returns how soon Next must be called again, if only time stands between a call and the node.
+func (w *Window[T]) Pause() (time.Duration, bool) {
+	if len(w.fresh) == 0 || w.inFlight > 0 {
+		return 0, false
+	}
+	return w.opened + w.credit.pause() - w.now(), true
+}
+
+// Remove takes out and returns the waiting calls that match.
+func (w *Window[T]) Remove(match func(T) bool) (removed []T) {
+	remove := func(c waitingCall[T]) bool {
+		if !match(c.call) {
+			return false
+		}
+		removed = append(removed, c.call)
+		return true
+	}
+	w.begun, w.fresh = slices.DeleteFunc(w.begun, remove), slices.DeleteFunc(w.fresh, remove)
+	return removed
+}
+
+// Tick takes up the sender's order if this window's queue is standing, and returns the calls that are to fail
+// for it. It also returns what has happened since the last Tick, for the sender's Backlog.
+func (w *Window[T]) Tick(order Order) (shed []T, flow Flow) {
+	w.Remove(T.Gone)
+	if standing := len(w.fresh) > 0 && w.now()-w.fresh[0].since >= standingAfter; standing || order == OldestFirst {
+		w.order = order
+	} else if w.order != Shedding || order != Shedding {
+		w.order = OldestFirst
+	}
+	if w.order == Shedding {
+		for _, c := range w.fresh {
+			shed = append(shed, c.call)
+		}
+		w.fresh = nil
+	}
+	flow, w.flow = w.flow, Flow{}
+	flow.Waiting, flow.Begun = w.Waiting(), len(w.begun)
+	return shed, flow
+}

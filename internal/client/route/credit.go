@@ -1,0 +1,113 @@
+package route
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/probe"
+)
+
+var (
+	probeWaited = probe.New("request_waited_for_credit")
+	probeShed   = probe.New("request_failed_for_overload")
+
+	errShed = api.Errorf(api.Code_OVERLOADED, "the cluster is overloaded, and this client has more calls than it can serve in time; send fewer, or add nodes")
+)
+
+// backlog is the state of all of a router's calls that wait for credit. The router's ticker owns it.
+type backlog struct {
+	admission.Backlog
+	stuck atomic.Bool
+}
+
+// AdmitTransaction fails with OVERLOADED while the transactions that have begun keep piling up. A transaction
+// asks for credit only where it first reads, which need not be the node that cannot keep up with its commits.
+func (r *Router) AdmitTransaction() error {
+	if r.backlog.stuck.Load() {
+		probeShed.Hit()
+		return errShed
+	}
+	return nil
+}
+
+// stage says how a copy of the call's request waits for credit.
+func (c *call) stage() admission.Stage {
+	switch {
+	case c.req.Urgent || !c.req.UsesCredit():
+		return admission.Urgent
+	case !c.req.Begins() || c.doubt || c.scouting != nil:
+		return admission.Begun
+	case c.waited:
+		return admission.Retried
+	}
+	return admission.Fresh
+}
+
+// weightOf returns how much credit a request of some size uses.
+func weightOf(req *wire.Request, size int) int {
+	if !req.UsesCredit() {
+		return 0
+	}
+	return admission.Weight(size)
+}
+
+// credit is a router's window at one node. Its owner has a lock for it.
+type credit struct {
+	*admission.Window[*waiter]
+	// resume has the owner call ready, once a pause is over.
+	resume *time.Timer
+}
+
+func newCredit(r *Router, granted admission.Credit, resume func()) credit {
+	c := credit{Window: admission.NewWindow[*waiter](granted, r.mono), resume: time.AfterFunc(time.Hour, resume)}
+	c.resume.Stop()
+	return c
+}
+
+// offer reports whether a copy is to be sent now. Otherwise it waits, or has its reply.
+func (c credit) offer(w *waiter) bool {
+	verdict := c.Offer(w, w.weight, w.stage)
+	switch verdict {
+	case admission.Wait:
+		probeWaited.Hit()
+		w.short.Store(true)
+		c.timePause()
+	case admission.Shed:
+		w.shed()
+	}
+	return verdict == admission.Send
+}
+
+// ready appends the copies that need wait no longer.
+func (c credit) ready(to []*waiter) []*waiter {
+	for w, ok := c.Next(); ok; w, ok = c.Next() {
+		to = append(to, w)
+	}
+	c.timePause()
+	return to
+}
+
+func (c credit) timePause() {
+	if pause, ok := c.Pause(); ok {
+		c.resume.Reset(pause)
+	}
+}
+
+func (c credit) tick(order admission.Order) admission.Flow {
+	shed, flow := c.Tick(order)
+	for _, w := range shed {
+		w.shed()
+	}
+	return flow
+}
+
+func (w *waiter) shed() {
+	probeShed.Hit()
+	w.replies <- reply{err: errShed, shed: true}
+}
+
+// Gone reports whether the caller of a copy that has not been sent has left.
+func (w *waiter) Gone() bool { return w.claimed.Load() }

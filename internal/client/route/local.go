@@ -1,0 +1,117 @@
+package route
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/pace"
+)
+
+// ownNode is a router's way to the node that it runs in. The calls that it makes there for the gateway's clients
+// need credit like any others.
+type ownNode struct {
+	Local
+	mu     sync.Mutex
+	credit credit
+}
+
+// Attach gives a node's router its own node.
+func (r *Router) Attach(local Local) {
+	n := &ownNode{Local: local}
+	n.credit = newCredit(r, local.Credit(0), func() { n.release(0) })
+	r.local.Store(n)
+}
+
+func (r *Router) attached() (*ownNode, error) {
+	if n := r.local.Load(); n != nil {
+		return n, nil
+	}
+	return nil, errStarting
+}
+
+// offer reports whether a copy may start now. Otherwise it starts once it has credit, or is shed.
+func (n *ownNode) offer(w *waiter) bool {
+	if w.weight == 0 {
+		return true
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.credit.Grant(n.Credit(n.credit.InFlight() + w.weight))
+	return n.credit.offer(w)
+}
+
+// start submits a copy that has its credit.
+func (n *ownNode) start(w *waiter) {
+	req, weight := w.own, w.weight
+	if w.own = nil; w.claimed.Swap(true) {
+		n.release(weight)
+		return
+	}
+	n.Submit(req, func(resp *wire.Response) {
+		w.replies <- reply{resp: resp}
+		if weight > 0 {
+			n.release(weight)
+		}
+	})
+}
+
+func (n *ownNode) release(weight int) {
+	n.mu.Lock()
+	n.credit.Grant(n.Credit(n.credit.InFlight()))
+	n.credit.Release(weight)
+	ready := n.credit.ready(nil)
+	n.mu.Unlock()
+	for _, w := range ready {
+		n.start(w)
+	}
+}
+
+func (n *ownNode) tick(order admission.Order) admission.Flow {
+	defer n.release(0) // the credit may have grown
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.credit.tick(order)
+}
+
+// exchangeLocally has the router's own node serve one copy of a request. A hung disk keeps it no longer
+// than it would one from another node.
+func (c *call) exchangeLocally(ctx context.Context) reply {
+	r := c.router
+	n, err := r.attached()
+	if err != nil {
+		return reply{err: err}
+	}
+	w := r.newWaiter(c.req, c.req.SizeVT(), c.stage())
+	if w.overdue == nil {
+		w.overdue = time.NewTimer(overdueTicks * tickEvery)
+	} else {
+		w.overdue.Reset(overdueTicks * tickEvery)
+	}
+	w.own = c.req.CloneVT()
+	if w.own.TimeoutMs = timeoutOf(ctx); n.offer(w) {
+		n.start(w)
+	} else {
+		pace.Signal(r.used)
+	}
+	for {
+		select {
+		case got := <-w.replies:
+			w.overdue.Stop()
+			r.waiters.Put(w)
+			return got
+		case <-w.overdue.C:
+			if !r.leaseLeft(ctx, c.route, r.node.Self) {
+				w.overdue.Reset(sweepTicks * tickEvery)
+				continue
+			}
+			probeOverdue.Hit()
+		case <-ctx.Done():
+		case <-r.tasks.ctx.Done():
+		}
+		return w.leave(api.Errorf(api.Code_UNAVAILABLE, "node %d has not answered", wire.NodeOf(r.node.Self)))
+	}
+}

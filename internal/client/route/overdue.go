@@ -1,0 +1,91 @@
+package route
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// A node whose disk hangs still answers pings, but it loses its leases. So an overdue request goes elsewhere once
+// its range has another holder. It is never sent again just because it is slow, which would only add to the load.
+const (
+	overdueTicks = 20
+	// A router asks other replicas about one range in this time, or about more while it finds that they have moved.
+	askEvery = 250 * time.Millisecond
+)
+
+var probeOverdue = probe.New("request_overdue")
+
+// leaseLeft reports whether a range is now held by another store than the one that a request waits for.
+func (r *Router) leaseLeft(ctx context.Context, route *wire.Route, store wire.StoreID) bool {
+	start := route.Range.Start
+	left := func() bool {
+		holder := r.cache.find(start, false).GetHolder()
+		return holder != 0 && holder != store
+	}
+	if left() {
+		return true
+	}
+	now, next := r.mono(), r.askAt.Load()
+	if now < time.Duration(next) || !r.askAt.CompareAndSwap(next, int64(now+askEvery)) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, askEvery)
+	defer cancel()
+	c := call{router: r, req: &wire.Request{Key: start, End: span.Next(start), Observe: &wire.Observe{}, Urgent: true}, result: &result{}}
+	c.route, c.asked, c.forwarded = route, []wire.StoreID{store}, true
+	if c.goRound(ctx); !left() {
+		return false
+	}
+	r.askAt.Store(0)
+	return true
+}
+
+// destination is the range of a request, and the store that is to serve it.
+type destination struct {
+	route *wire.Route
+	store wire.StoreID
+}
+
+// sweep has overdue requests looked into. The caller holds s.mu.
+func (s *session) sweep() {
+	if s.sweeping {
+		return
+	}
+	overdue := map[destination]bool{}
+	for _, w := range s.sent {
+		if w.to.route != nil && s.ticks-w.sentAt > overdueTicks {
+			overdue[w.to] = true
+		}
+	}
+	s.sweeping = len(overdue) > 0 && s.link.router.tasks.Go(func(ctx context.Context) {
+		for to := range overdue {
+			overdue[to] = s.link.router.leaseLeft(ctx, to.route, to.store)
+		}
+		s.recall(func(w *waiter) bool { return overdue[w.to] })
+	})
+}
+
+// recall ends a sweep, and gives the requests that match back to their callers.
+func (s *session) recall(match func(*waiter) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sweeping = false
+	err := s.link.errorf("has not answered")
+	s.queueMu.Lock()
+	unsent := s.credit.Remove(match)
+	s.queueMu.Unlock()
+	for _, w := range unsent {
+		w.replies <- reply{err: err}
+	}
+	s.failSent(reply{err: err, sent: true}, func(w *waiter) bool {
+		overdue := match(w) && s.ticks-w.sentAt > overdueTicks
+		if overdue {
+			probeOverdue.Hit()
+		}
+		return overdue
+	})
+}

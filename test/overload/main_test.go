@@ -1,0 +1,82 @@
+//go:build linux
+
+// Package overload tests P10 on real processes: three nodes that share two cores, and clients that keep sending.
+package overload
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/programs/dev"
+)
+
+var (
+	binary = flag.String("binary", "", "the waybill program; by default it is built")
+	cpus   = flag.String("cpus", "", "the nodes' cores; by default the last two that the test may use")
+)
+
+func TestMain(m *testing.M) {
+	if flag.Parse(); *binary == "" {
+		dir, err := os.MkdirTemp("", "waybill-overload-")
+		if err != nil {
+			panic(err)
+		}
+		defer os.RemoveAll(dir)
+		*binary = filepath.Join(dir, "waybill")
+		if output, err := exec.Command("go", "build", "-o", *binary, "../../cmd/waybill").CombinedOutput(); err != nil {
+			panic(fmt.Sprintf("build waybill: %v\n%s", err, output))
+		}
+	}
+	m.Run()
+}
+
+type cluster struct {
+	*dev.Cluster
+	t *testing.T
+}
+
+func startCluster(t *testing.T) *cluster {
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	cores := *cpus
+	if allowed := status(t, os.Getpid()).CpusAllowedList; cores == "" {
+		cores = fmt.Sprintf("%d,%d", allowed[max(len(allowed)-2, 0)], allowed[len(allowed)-1])
+	}
+	started, err := dev.Start(t.Context(), dev.Config{Binary: *binary, Dir: t.TempDir(), Nodes: 3, CPUs: cores, Cache: "64MiB"})
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		defer started.Close()
+		require.NoError(t, started.Crashed())
+	})
+	return &cluster{started, t}
+}
+
+func (c *cluster) open() *waybill.DB {
+	db, err := c.Open(c.t.Context())
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = db.Close() })
+	return db
+}
+
+// peakMiB returns the most memory that any node has had since it started.
+func (c *cluster) peakMiB() (peak int) {
+	for _, n := range c.Nodes {
+		peak = max(peak, int(status(c.t, n.PID()).VmHWM>>20))
+	}
+	return peak
+}
+
+func status(t *testing.T, pid int) procfs.ProcStatus {
+	process, err := procfs.NewProc(pid)
+	require.NoError(t, err)
+	s, err := process.NewStatus()
+	require.NoError(t, err)
+	return s
+}
