@@ -3,6 +3,7 @@ package transport
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -24,6 +25,9 @@ const (
 	largeBytes = 128 << 10
 	// Appends that follow each other are fetched together, up to this size.
 	joinedBytes = 4 << 20
+	// A fetch is slow if it takes slowFetch longer than its bytes would at slowBytesPerSecond.
+	slowFetch          = 500 * time.Millisecond
+	slowBytesPerSecond = 16 << 20
 )
 
 // withhold returns a message as it is sent. The sender keeps nothing for its peer, since its log has the entries.
@@ -139,13 +143,23 @@ func (t *Transport) complete(from wire.StoreID, m *wire.RangeMessage) {
 	}
 }
 
+// awaitEntrySlot lets only one fetch of entries go at a time over slow paths. Their ranges are unlikely to be waiting
+// for this follower, so the link is better spent on the rows that imports do wait for.
+func (t *Transport) awaitEntrySlot(from wire.StoreID) (free func(), err error) {
+	kind := entryTraffic
+	if t.link(from).slow.Load() {
+		kind = slowEntryTraffic
+	}
+	free, err = t.awaitSlot(t.ctx, from, kind)
+	return sync.OnceFunc(free), err
+}
+
 // fetchEntries holds room for the entries, in memory and on disk, until the log has them.
 func (t *Transport) fetchEntries(from wire.StoreID, m *wire.RangeMessage) error {
-	freeSlot, err := t.awaitSlot(t.ctx, from, entryTraffic)
+	freeSlot, err := t.awaitEntrySlot(from)
 	if err != nil {
 		return err
 	}
-	freeSlot = sync.OnceFunc(freeSlot)
 	defer freeSlot()
 	cost := admission.Cost{Bytes: int64(m.Withheld.Bytes)}
 	if err := t.cfg.Admission.Acquire(t.ctx, admission.Replication, cost); err != nil {
@@ -159,10 +173,12 @@ func (t *Transport) fetchEntries(from wire.StoreID, m *wire.RangeMessage) error 
 	defer release()
 
 	encoded, answer := make([]byte, 0, m.Withheld.Bytes), &wire.RangeMessage{}
+	began := time.Now()
 	err = t.fetch(t.ctx, from, &wire.Fetch{Entries: m}, func(piece []byte) error {
 		encoded = append(encoded, piece...)
 		return nil
 	})
+	t.link(from).slow.Store(err == nil && time.Since(began) > slowFetch+time.Duration(m.Withheld.Bytes)*time.Second/slowBytesPerSecond)
 	if freeSlot(); err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ type traffic int
 
 const (
 	entryTraffic traffic = iota
+	slowEntryTraffic
 	rowTraffic
 	traffics
 )
@@ -36,7 +37,7 @@ const (
 type fetchSlots [traffics]*semaphore.Weighted
 
 func newFetchSlots(each int64) fetchSlots {
-	return fetchSlots{semaphore.NewWeighted(each), semaphore.NewWeighted(each)}
+	return fetchSlots{entryTraffic: semaphore.NewWeighted(each), slowEntryTraffic: semaphore.NewWeighted(1), rowTraffic: semaphore.NewWeighted(each)}
 }
 
 // fetchConn is a connection for one fetch at a time.

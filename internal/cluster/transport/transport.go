@@ -131,6 +131,7 @@ type link struct {
 	snapshots          chan struct{} // a token for each snapshot that has a connection
 	fetches            fetchPool
 	backlog            backlog
+	slow               atomic.Bool // the last fetch of entries was
 	saidDiskFull       atomic.Pointer[time.Time]
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,9 @@ type Task struct {
 type Limits struct {
 	// PerNode is how many tasks each node is given at once.
 	PerNode int
+	// SlowStart gives each node one task at first, and room for one more with each that it finishes. A slow node then
+	// does not take on what the others would have to wait for. It suits many short tasks.
+	SlowStart bool
 	// Patience is how long after its first failure a task is still tried. The default is that of the job.
 	Patience time.Duration
 }
@@ -67,18 +71,35 @@ func Run(ctx context.Context, nodes Nodes, limits Limits, tasks []Task) error {
 		r.queues[task.Near] = append(r.queues[task.Near], task)
 	}
 	group, ctx := errgroup.WithContext(retry.LongWork(ctx))
-	for range limits.PerNode {
-		for _, store := range r.stores {
-			first, ok := r.take(store)
-			if !ok {
-				continue
-			}
-			group.Go(func() (err error) {
-				for task, more := first, true; more && err == nil; task, more = r.take(store) {
-					err = r.do(ctx, store, task)
+	first := limits.PerNode
+	if limits.SlowStart {
+		first = 1
+	}
+	workers := map[wire.StoreID]*atomic.Int32{}
+	var start func(wire.StoreID)
+	start = func(store wire.StoreID) {
+		if int(workers[store].Add(1)) > limits.PerNode {
+			return
+		}
+		if task, ok := r.take(store); ok {
+			group.Go(func() error {
+				for more := true; more; {
+					if err := r.do(ctx, store, task); err != nil {
+						return err
+					}
+					task, more = r.take(store)
+					start(store)
 				}
-				return err
+				return nil
 			})
+		}
+	}
+	for _, store := range r.stores {
+		workers[store] = new(atomic.Int32)
+	}
+	for range first {
+		for _, store := range r.stores {
+			start(store)
 		}
 	}
 	return group.Wait()

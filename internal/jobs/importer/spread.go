@@ -41,7 +41,7 @@ func (t *task) ingestParts(ctx context.Context, have *stock) error {
 			}})
 		}
 	}
-	return t.spread(ctx, partsAtOnce(), tasks)
+	return t.spread(ctx, dispatch.Limits{PerNode: partsAtOnce(), SlowStart: true}, tasks)
 }
 
 // cutParts tiles the import's span with parts that keep all nodes busy, and that each fit in a sorter's memory.

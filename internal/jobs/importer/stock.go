@@ -138,7 +138,7 @@ func (t *task) sortMissing(ctx context.Context, have *stock) error {
 		group.Go(func() error { return t.sortUpload(ctx, streams, progress) })
 	}
 	if len(tasks) > 0 {
-		group.Go(func() error { return t.spread(ctx, blobsAtOnce(), tasks) })
+		group.Go(func() error { return t.spread(ctx, dispatch.Limits{PerNode: blobsAtOnce()}, tasks) })
 	}
 	return group.Wait()
 }
@@ -162,11 +162,11 @@ func sortBlob(ctx context.Context, conn grpc.ClientConnInterface, req *wire.Sort
 }
 
 // spread has the nodes do some tasks. A single one is best done here, since this node is known to be up.
-func (t *task) spread(ctx context.Context, perNode int, tasks []dispatch.Task) error {
+func (t *task) spread(ctx context.Context, limits dispatch.Limits, tasks []dispatch.Task) error {
 	if len(tasks) == 1 {
 		tasks[0].Near = t.self()
 	}
-	return dispatch.Run(ctx, t.cfg.DB.Router(), dispatch.Limits{PerNode: perNode}, interleave(tasks))
+	return dispatch.Run(ctx, t.cfg.DB.Router(), limits, interleave(tasks))
 }
 
 // lanes bounds the stretches of finished parts that a checkpoint must list.

@@ -4,13 +4,18 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"time"
 
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
+
+var awaitSpace = retry.Policy{First: 100 * time.Millisecond, Max: time.Second}
 
 // startSlow applies the next entry off the loop, if it is a slow one. Later entries wait for it.
 func (r *Replica) startSlow() {
@@ -25,10 +30,14 @@ func (r *Replica) startSlow() {
 		if !staged.accepted {
 			return CommitLocals(r.env.Engine, locals)
 		}
-		if len(c.Table) > 0 {
-			return r.env.Engine.IngestTable(c.Table, r.env.Log.Group(r.id).Annex(e.GetIndex()), c.Ingest.Span.Span(), locals...)
-		}
-		return r.applySlow(ctx, c, m.State, locals)
+		// Room was reserved, but another program may have taken it. Rows can be stored twice (R2).
+		full := func(err error) bool { return c.Ingest != nil && api.HasCode(err, api.Code_DISK_FULL) }
+		return awaitSpace.Do(ctx, full, func() error {
+			if len(c.Table) > 0 {
+				return r.env.Engine.IngestTable(c.Table, r.env.Log.Group(r.id).Annex(e.GetIndex()), c.Ingest.Span.Span(), locals...)
+			}
+			return r.applySlow(ctx, c, m.State, locals)
+		})
 	}, func() {
 		r.saved = m.Progress.Index
 		r.Applied()

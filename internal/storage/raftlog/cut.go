@@ -16,17 +16,27 @@ var (
 	probeCutRaced = probe.New("log_cut_raced_a_write")
 )
 
+// The log keeps at most one in freeShare of the bytes that its disk has free.
+const freeShare = 4
+
 // NeedsCut reports whether Cut would drop a segment.
+//
+// The log keeps less than KeepBytes on a disk that is short of space. It may be all that still holds an
+// aborted import's files.
 func (l *Log) NeedsCut() bool {
+	usage, err := l.opts.FS.GetDiskUsage(l.opts.Dir)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.keepBytes = uint64(l.opts.KeepBytes); err == nil && usage.UsedBytes > 0 {
+		l.keepBytes = min(l.keepBytes, usage.AvailBytes/freeShare)
+	}
 	return l.surplus() > 0
 }
 
 // surplus counts the oldest segments without which the log still holds KeepBytes.
 func (l *Log) surplus() int {
 	n := 0
-	for n+1 < len(l.segments) && l.bytesFrom(l.segments[n+1].address) >= uint64(l.opts.KeepBytes) {
+	for n+1 < len(l.segments) && l.bytesFrom(l.segments[n+1].address) >= l.keepBytes {
 		n++
 	}
 	return n

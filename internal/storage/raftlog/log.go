@@ -93,6 +93,8 @@ type Log struct {
 	segments []*segment // oldest first; changed only by the writer
 	waiters  []waiter
 	closed   bool
+	// keepBytes is KeepBytes, or less while the disk is short of space.
+	keepBytes uint64
 }
 
 // A waiter is a callback due once the log is synced up to a position.
@@ -113,6 +115,7 @@ func Open(opts Options) (*Log, error) {
 		closing: make(chan struct{}),
 		stopped: make(chan struct{}),
 	}
+	l.keepBytes = uint64(l.opts.KeepBytes)
 	l.disk = &disk{Options: l.opts, closing: l.closing}
 	l.contents = contents{log: l, groups: map[GroupID]*Group{}, notes: map[string][]byte{}, annexes: map[uint64]*annex{}, fresh: map[string]*annex{}}
 	if err := l.recover(); err != nil {
