@@ -9,6 +9,7 @@
 //
 // Work that holds budget must not wait for more of the same class, on this node or through another, since
 // all of the class's share may be held by work that does the same. It takes all it needs at once, or uses Charge.
+// Only work that holds just calls may go on to wait for just bytes.
 package admission
 
 import (
@@ -143,7 +144,7 @@ func (c *Controller) Usage() (usage [Classes]Usage) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for class := range Classes {
-		usage[class] = Usage{Held: c.budget.used[class], Waiting: c.budget.waiting[class].Len()}
+		usage[class] = Usage{Held: c.budget.used[class], Waiting: c.budget.waiting(class)}
 	}
 	return usage
 }

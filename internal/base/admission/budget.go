@@ -60,11 +60,18 @@ type Ticket struct {
 type budget struct {
 	limit Cost
 	// loaded keeps bulk to its reserve.
-	loaded  bool
-	used    [Classes]Cost
-	total   Cost
-	waiting [Classes]list.List
+	loaded bool
+	used   [Classes]Cost
+	total  Cost
+	// A class has a queue for work without bytes, so that a few large calls hold up no small ones, and one for the rest.
+	queues [Classes][2]list.List
 }
+
+func (b *budget) queue(class Class, cost Cost) *list.List {
+	return &b.queues[class][min(cost.Bytes, 1)]
+}
+
+func (b *budget) waiting(class Class) int { return b.queues[class][0].Len() + b.queues[class][1].Len() }
 
 func (b *budget) charge(class Class, cost Cost) {
 	b.used[class], b.total = b.used[class].Plus(cost), b.total.Plus(cost)
@@ -72,11 +79,9 @@ func (b *budget) charge(class Class, cost Cost) {
 
 func (b *budget) release(class Class, cost Cost) { b.charge(class, Cost{}.Minus(cost)) }
 
-// hasRoom reports whether work need not wait. Within a class, only work without bytes passes what waits
-// for bytes, so that a few large calls hold up no small ones.
+// hasRoom reports whether work need not wait. It passes nothing in its queue.
 func (b *budget) hasRoom(class Class, cost Cost) bool {
-	first := b.waiting[class].Front()
-	return (first == nil || cost.Bytes == 0 && first.Value.(*Ticket).cost.Calls == 0) && b.allows(class, cost)
+	return b.queue(class, cost).Len() == 0 && b.allows(class, cost)
 }
 
 func (b *budget) try(class Class, cost Cost) bool {
@@ -93,21 +98,21 @@ func (b *budget) allows(class Class, cost Cost) bool {
 		return true
 	}
 	for earlier := range class {
-		if b.waiting[earlier].Len() > 0 {
+		if b.queue(earlier, cost).Len() > 0 {
 			return false
 		}
 	}
 	return (class != Bulk || !b.loaded) && b.total.hasRoom(cost, b.limit.sixteenths(share.ceiling))
 }
 
-func (b *budget) enqueue(t *Ticket) { t.place = b.waiting[t.class].PushBack(t) }
+func (b *budget) enqueue(t *Ticket) { t.place = b.queue(t.class, t.cost).PushBack(t) }
 
 // leave reports whether the ticket was still waiting.
 func (b *budget) leave(t *Ticket) bool {
 	if t.place == nil {
 		return false
 	}
-	b.waiting[t.class].Remove(t.place)
+	b.queue(t.class, t.cost).Remove(t.place)
 	t.place = nil
 	return true
 }
@@ -115,7 +120,11 @@ func (b *budget) leave(t *Ticket) bool {
 // next admits and returns the first ticket that need wait no longer, or returns nil.
 func (b *budget) next() *Ticket {
 	for class := range Classes {
-		if front := b.waiting[class].Front(); front != nil {
+		for i := range b.queues[class] {
+			front := b.queues[class][i].Front()
+			if front == nil {
+				continue
+			}
 			if t := front.Value.(*Ticket); b.allows(class, t.cost) {
 				b.leave(t)
 				b.charge(class, t.cost)

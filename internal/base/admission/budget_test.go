@@ -68,7 +68,7 @@ func TestAnyHistoryIsBoundedAndDrains(t *testing.T) {
 			}
 			require.LessOrEqual(t, b.total.Bytes, small.Bytes+int64(Classes)*largest)
 			for class := range Classes {
-				require.False(t, b.waiting[class].Len() > 0 && b.used[class] == Cost{}, "%v is starved", class)
+				require.False(t, b.waiting(class) > 0 && b.used[class] == Cost{}, "%v is starved", class)
 			}
 		}
 		finish := func(i int) {

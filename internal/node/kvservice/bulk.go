@@ -14,22 +14,17 @@ const loadedShare = 4
 
 var probeBulkYielded = probe.New("bulk_request_gave_way")
 
-// bulkCost is what a page of an import, a backup or a collection holds until it is answered.
-func bulkCost(req *wire.Request) admission.Cost {
-	return admission.Cost{Calls: 1, Bytes: int64(len(req.ImportStep.GetBlock()))}
-}
-
-// startBulk serves a request that has been checked, once it is admitted. Bulk has workers of its own, so that
-// neither it nor the clients can shut the other out.
+// startBulk queues a page of an import, a backup or a collection that has been checked. Bulk has workers of its
+// own, so that neither it nor the clients can shut the other out. A block waits for the budget before it is fetched.
 func (s *Server) startBulk(req *wire.Request, done func(*wire.Response)) {
-	cost, arrived := bulkCost(req), s.mono()
-	serve := func() {
+	cost, arrived := admission.Cost{Calls: 1, Bytes: int64(len(req.ImportStep.GetBlock()))}, s.mono()
+	s.admission.Charge(admission.Bulk, cost)
+	s.bulk.add(func() {
 		s.submit(req, s.mono()-arrived, func(resp *wire.Response) {
 			s.admission.Release(admission.Bulk, cost)
 			done(resp)
 		})
-	}
-	s.admission.Enqueue(admission.Bulk, cost, func() { s.bulk.add(serve, false) })
+	}, false)
 }
 
 func (s *Server) bulkWorkersAllowed() int {
