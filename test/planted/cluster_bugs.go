@@ -14,7 +14,7 @@ var clusterBugs = []bug{
 	{
 		"U3", "the cluster version rises without the nodes that are off",
 		[]edit{{"internal/cluster/enrol/version.go", "!= wire.Order_REMOVED {", "!= wire.Order_REMOVED && members.Live(members.Node(number).GetStore()) {"}},
-		"./internal/node/server", "TestClusterVersionRisesOnlyWhenEveryMemberHasIt",
+		"./internal/cluster/enrol", "TestCommonVersionCountsEveryNodeThatMayReturn",
 	},
 	{
 		"U3", "a migration begins before older releases are shut out",

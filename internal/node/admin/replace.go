@@ -18,9 +18,12 @@ import (
 func (s *Service) CheckReplaceable(ctx context.Context, store wire.StoreID) error {
 	var ranges []*wire.Descriptor
 	others := map[wire.StoreID]bool{}
-	onStore := func(d *wire.Descriptor) bool { return d.ReplicaOn(store) != nil }
-	err := s.surveySome(ctx, keys.All, onStore, func(r *wire.Route) error {
-		if onStore(r.Range) {
+	// Every range is asked, since the directory may not know yet that one has come to the store.
+	err := s.survey(ctx, keys.All, func(r *wire.Route) error {
+		if heard := s.router.Cached(r.Range.Start, false); r.Holder == 0 && heard != nil {
+			r = heard // from the replicas that are left
+		}
+		if r.Range.ReplicaOn(store) != nil {
 			ranges = append(ranges, r.Range)
 			for _, voter := range voters(r.Range) {
 				others[voter] = true
