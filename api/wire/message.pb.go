@@ -121,6 +121,10 @@ type RangeMessage struct {
 	Generation uint64 `protobuf:"varint,19,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Transactions queue for a key of this range, so the message waits for no batch to fill.
 	Urgent bool `protobuf:"varint,20,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// RAFT: an append or a heartbeat that needs no answer unless it is refused.
+	Notice bool `protobuf:"varint,21,opt,name=notice,proto3" json:"notice,omitempty"`
+	// RAFT: a leader's order to succeed it, or the vote that follows. CLAIM: the last holder ordered this term.
+	Handoff bool `protobuf:"varint,22,opt,name=handoff,proto3" json:"handoff,omitempty"`
 	// RAFT: stands for entries that are too large to be sent unasked. Only the transport sees it.
 	Withheld      *Withheld `protobuf:"bytes,30,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -293,6 +297,20 @@ func (x *RangeMessage) GetGeneration() uint64 {
 func (x *RangeMessage) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
+	}
+	return false
+}
+
+func (x *RangeMessage) GetNotice() bool {
+	if x != nil {
+		return x.Notice
+	}
+	return false
+}
+
+func (x *RangeMessage) GetHandoff() bool {
+	if x != nil {
+		return x.Handoff
 	}
 	return false
 }
@@ -544,7 +562,7 @@ var File_api_wire_message_proto protoreflect.FileDescriptor
 
 const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\xc0\x05\n" +
+	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\xf2\x05\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -570,7 +588,9 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x13 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
-	"\x06urgent\x18\x14 \x01(\bR\x06urgent\x122\n" +
+	"\x06urgent\x18\x14 \x01(\bR\x06urgent\x12\x16\n" +
+	"\x06notice\x18\x15 \x01(\bR\x06notice\x12\x18\n" +
+	"\ahandoff\x18\x16 \x01(\bR\ahandoff\x122\n" +
 	"\bwithheld\x18\x1e \x01(\v2\x16.waybill.wire.WithheldR\bwithheld\"Z\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +

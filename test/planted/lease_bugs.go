@@ -1,6 +1,9 @@
 package main
 
-const storeTests = "./internal/ranges/store"
+const (
+	storeTests     = "./internal/ranges/store"
+	consensusTests = "./internal/ranges/consensus"
+)
 
 // successorWritesBeneathRead is one of the failures that bite at scale.
 var successorWritesBeneathRead = bug{
@@ -10,6 +13,21 @@ var successorWritesBeneathRead = bug{
 }
 
 var leaseBugs = []bug{
+	{
+		"R7", "a successor does not compare its log with the last leader's",
+		[]edit{{"internal/ranges/consensus/handoff.go", "s.last != (raftlog.Position{Index: order.Index, Term: order.LogTerm})", "s.last == (raftlog.Position{})"}},
+		consensusTests, "TestASuccessorWithAShorterLog",
+	},
+	{
+		"R7", "a successor leads before its own vote is durable",
+		[]edit{{"internal/ranges/consensus/handoff.go", "if s.votedForSelf && s.votedFor {", "if s.votedFor {"}},
+		consensusTests, "TestASuccessorLeadsOnly",
+	},
+	{
+		"R8", "a new Raft node is heard before the log is durable",
+		[]edit{{"internal/ranges/consensus/poll.go", "case g.unsyncedSteady > 0:", "case false:"}},
+		consensusTests, "TestANewNodeDoesNotCount",
+	},
 	successorWritesBeneathRead,
 	{
 		"R6", "any peer's check vouches for a restarted store",

@@ -11,16 +11,16 @@ import (
 
 // encode makes a command's entry. One that changes the replicas is marked as such, because Raft must
 // not campaign past it; the change itself is worked out from the descriptors when it applies.
-func encode(c *command.Command, current *wire.Descriptor) *raftpb.Entry {
+func encode(c *command.Command, current *wire.Descriptor) *wire.Entry {
 	data := command.Encode(c)
 	if c.State == nil || confChange(current, c.State.Range) == nil {
-		return &raftpb.Entry{Data: data}
+		return &wire.Entry{Data: data}
 	}
 	wrapped, err := proto.Marshal(&raftpb.ConfChangeV2{Context: data})
 	if err != nil {
 		panic(err)
 	}
-	return &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: wrapped}
+	return &wire.Entry{Type: int32(raftpb.EntryConfChangeV2), Data: wrapped}
 }
 
 var commandSchema = protocol.SchemaOf(&command.Command{})

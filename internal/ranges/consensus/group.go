@@ -1,4 +1,8 @@
-// Package consensus runs one range's Raft group, with etcd's Raft, over the store's shared log.
+// Package consensus runs one range's Raft group over the store's shared log.
+//
+// Nearly all the time a group is steady: entries are appended in order and acknowledged, and the lead is handed
+// on by agreement. A small state machine does that. Elections, changes of replicas, lost messages and followers
+// that lag are left to etcd's Raft, which runs only until the group is steady again.
 //
 // A group has no timers. It campaigns, probes and steps down only when told to, so an idle one costs
 // nothing. Raft IDs are replicas' serial numbers. Snapshots happen outside Raft: the receiver installs
@@ -8,8 +12,6 @@
 package consensus
 
 import (
-	"math"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -22,12 +24,31 @@ import (
 
 // Group is one replica's part in its range's consensus.
 type Group struct {
+	// node is nil while the group is steady.
+	node   *raft.RawNode
+	steady steady
+
+	// These wait for the next poll.
+	mail        []*wire.RangeMessage
+	held        Held
+	roleChanged bool
+	// unsynced counts the writes that Stored has yet to hear of, and unsyncedSteady those that steady made.
+	unsynced, unsyncedSteady int
+	// handed is the last index given out as committed, and applied the last that came back.
+	handed, applied uint64
+	// stored is the state that the log has. Its commit index may be behind.
+	stored raftlog.HardState
+
 	id      raftlog.GroupID
+	shared  *raftlog.Log
 	log     *raftlog.Group
 	machine *command.Machine
-	node    *raft.RawNode
-	// state is Raft's latest, and stored what the log has. They differ only in the commit index.
-	state, stored raftlog.HardState
+
+	// The rest goes with the node. state is its latest, and written its last entries.
+	state   raftlog.HardState
+	written []*raftpb.Entry
+	// committed holds the entries that it gave out while it was being started.
+	committed []*raftpb.Entry
 	// probing says that a follower's position may be in doubt, so that the next poll drops nothing.
 	probing bool
 	// owed says that followers have not been told the latest commit index.
@@ -36,30 +57,12 @@ type Group struct {
 
 // Open returns the group of a replica whose applied state is m, which it goes on reading.
 func Open(log *raftlog.Log, id raftlog.GroupID, m *command.Machine) (*Group, error) {
-	g := &Group{id: id, log: log.Group(id), machine: m}
+	g := &Group{id: id, shared: log, log: log.Group(id), machine: m, handed: m.Progress.Index, applied: m.Progress.Index}
 	if err := g.reconcile(log); err != nil {
 		return nil, err
 	}
 	g.state, g.stored = g.log.State(), g.log.State()
-	var err error
-	g.node, err = raft.NewRawNode(&raft.Config{
-		ID:                          uint64(id.Serial),
-		Storage:                     storage{g.log, m},
-		Applied:                     m.Progress.Index,
-		HeartbeatTick:               1,
-		ElectionTick:                math.MaxInt32,
-		AsyncStorageWrites:          true,
-		PreVote:                     true,
-		DisableProposalForwarding:   true,
-		DisableConfChangeValidation: true, // The holder makes one change at a time.
-		StepDownOnRemoval:           true,
-		MaxSizePerMsg:               256 << 10,
-		MaxCommittedSizePerReady:    16 << 20,
-		MaxInflightMsgs:             256,
-		MaxInflightBytes:            8 << 20,
-		Logger:                      quiet{},
-	})
-	return g, err
+	return g, g.startNode(g.state)
 }
 
 // reconcile makes the log agree with the applied state, which is ahead of it after a split or a
@@ -95,15 +98,31 @@ type Status struct {
 
 // Status returns the group's role.
 func (g *Group) Status() Status {
+	if s := &g.steady; g.node == nil {
+		return Status{Term: s.state.Term, Leads: s.role == leading, Leader: s.leader}
+	}
 	s := g.node.BasicStatus()
 	return Status{Term: s.GetTerm(), Leads: s.RaftState == raft.StateLeader, Leader: uint32(s.Lead)}
 }
+
+// Steady reports whether the group is.
+func (g *Group) Steady() bool { return g.node == nil }
 
 // step ignores Raft's refusals, which are all of messages that may just as well have been lost.
 func (g *Group) step(m *raftpb.Message) { _ = g.node.Step(m) }
 
 // Step takes a message from another replica.
 func (g *Group) Step(m *wire.RangeMessage) {
+	if s := &g.steady; g.node == nil {
+		if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow && s.succeed(m, g.machine.State.Range) || s.step(m) {
+			g.carryOut()
+			return
+		}
+		g.unsettle(m.Term <= s.state.Term || isPreVote(m))
+	}
+	if IsHandoffVote(m) {
+		return // a node asks for its votes
+	}
 	g.probing = g.probing || m.Reject || raftpb.MessageType(m.Type) != raftpb.MsgAppResp
 	if refusesVote(m) {
 		g.learnCommit(m)
@@ -113,35 +132,58 @@ func (g *Group) Step(m *wire.RangeMessage) {
 
 // Follow acts as if a leader's heartbeat had come. It ends any campaign in that term.
 func (g *Group) Follow(leader uint32, term uint64) {
-	g.Step(&wire.RangeMessage{Type: int32(raftpb.MsgHeartbeat), From: leader, To: g.id.Serial, Term: term})
+	g.Step(&wire.RangeMessage{Type: int32(raftpb.MsgHeartbeat), From: leader, To: g.id.Serial, Term: term, Notice: true})
 }
 
 // Campaign starts an election, beginning with a poll that changes no term.
-func (g *Group) Campaign() { _ = g.node.Campaign() }
+func (g *Group) Campaign() { _ = g.raft().Campaign() }
 
 // Probe has a leader send heartbeats, which bring lagging followers and lost messages to light.
 func (g *Group) Probe() {
+	if g.node == nil {
+		g.steady.probe()
+		g.carryOut()
+		return
+	}
 	g.owed = false
 	g.node.Tick()
 }
 
-// OwesCommit reports whether followers wait for a Probe, or the next entry, to learn what is committed.
-func (g *Group) OwesCommit() bool { return g.owed }
+// Announce tells followers what is committed.
+func (g *Group) Announce() {
+	if g.node != nil {
+		g.Probe()
+		return
+	}
+	g.steady.announce()
+	g.carryOut()
+}
+
+// OwesCommit reports whether followers wait for Announce, or the next entry, to learn what is committed.
+func (g *Group) OwesCommit() bool { return g.node != nil && g.owed || g.steady.owesCommit() }
 
 // StepDown makes a leader a follower in the next term.
 func (g *Group) StepDown() {
 	g.Step(&wire.RangeMessage{Type: int32(raftpb.MsgAppResp), From: g.id.Serial, To: g.id.Serial, Term: g.Status().Term + 1})
 }
 
-// Transfer tells a follower to campaign as soon as it has the whole log.
-func (g *Group) Transfer(to uint32) { g.node.TransferLeader(uint64(to)) }
+// Transfer has a follower campaign as soon as it has the whole log. It reports whether this replica has given
+// up the lead already.
+func (g *Group) Transfer(to uint32) (resigned bool) {
+	if g.node == nil && g.steady.handOff(to, g.machine.State.Range) {
+		g.carryOut()
+		return true
+	}
+	g.raft().TransferLeader(uint64(to))
+	return false
+}
 
 // Copied tells a leader that a follower has the range as of index or, if that is zero, did not get it.
 func (g *Group) Copied(follower uint32, term, index uint64) {
 	if index != 0 {
 		g.Step(&wire.RangeMessage{Type: int32(raftpb.MsgAppResp), From: follower, To: g.id.Serial, Term: term, Index: index})
 	}
-	g.node.ReportSnapshot(uint64(follower), raft.SnapshotFailure)
+	g.raft().ReportSnapshot(uint64(follower), raft.SnapshotFailure)
 }
 
 // Follower is what a leader knows of one replica's log.
@@ -154,6 +196,12 @@ type Follower struct {
 
 // Followers visits a leader's followers, and returns the index of its own last stored entry.
 func (g *Group) Followers(visit func(Follower)) (last uint64) {
+	if s := &g.steady; g.node == nil {
+		for _, f := range s.followers {
+			visit(Follower{Serial: f.serial, Match: f.match, Streaming: true})
+		}
+		return s.last.Index
+	}
 	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if uint32(id) != g.id.Serial {
 			visit(Follower{Serial: uint32(id), Match: p.Match, Streaming: p.State == tracker.StateReplicate})
@@ -164,19 +212,28 @@ func (g *Group) Followers(visit func(Follower)) (last uint64) {
 
 // Propose appends commands to a leader's log, and reports whether Raft took them.
 func (g *Group) Propose(commands ...*command.Command) bool {
-	entries := make([]*raftpb.Entry, len(commands))
+	entries := make([]*wire.Entry, len(commands))
 	for i, c := range commands {
 		entries[i] = encode(c, g.machine.State.Range)
 	}
-	return g.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(g.id.Serial)), Entries: entries}) == nil
+	if g.node == nil && g.steady.propose(entries) {
+		g.carryOut()
+		return true
+	}
+	return g.raft().Step(fromWire(&wire.RangeMessage{Type: int32(raftpb.MsgProp), From: g.id.Serial, Entries: entries})) == nil
 }
 
 // Applied tells Raft that committed entries have been applied.
 func (g *Group) Applied(entries []*raftpb.Entry) {
+	if g.applied += uint64(len(entries)); g.node == nil {
+		g.steady.applied(entries)
+		return
+	}
 	g.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
 }
 
-// Reconfigure tells Raft of a change of descriptor that has just been applied.
+// Reconfigure tells Raft of a change of descriptor that has just been applied. No steady group has an entry that
+// changes its replicas.
 func (g *Group) Reconfigure(old, next *wire.Descriptor) {
 	if change := confChange(old, next); change != nil {
 		g.node.ApplyConfChange(change)

@@ -44,6 +44,17 @@ func AsksForVote(m *wire.RangeMessage) bool {
 // GrantsVote reports whether a Raft message gives or promises a vote.
 func GrantsVote(m *wire.RangeMessage) bool { return answersCandidate(m) && !m.Reject }
 
+// IsHandoffVote reports whether a Raft message is the vote that a leader gives its successor unasked.
+func IsHandoffVote(m *wire.RangeMessage) bool {
+	return m.Handoff && raftpb.MessageType(m.Type) == raftpb.MsgVoteResp
+}
+
+// isPreVote reports whether a message is of a poll, whose term has not begun.
+func isPreVote(m *wire.RangeMessage) bool {
+	t := raftpb.MessageType(m.Type)
+	return t == raftpb.MsgPreVote || t == raftpb.MsgPreVoteResp && !m.Reject
+}
+
 func answersCandidate(m *wire.RangeMessage) bool {
 	t := raftpb.MessageType(m.Type)
 	return t == raftpb.MsgVoteResp || t == raftpb.MsgPreVoteResp
@@ -72,7 +83,11 @@ func fromWire(m *wire.RangeMessage) *raftpb.Message {
 	msg.Term, msg.LogTerm, msg.Index, msg.Commit = &m.Term, &m.LogTerm, &m.Index, &m.Commit
 	msg.Reject, msg.RejectHint, msg.Context = &m.Reject, &m.RejectHint, m.Context
 	for _, e := range m.Entries {
-		msg.Entries = append(msg.Entries, &raftpb.Entry{Term: &e.Term, Index: &e.Index, Type: (*raftpb.EntryType)(&e.Type), Data: e.Data})
+		msg.Entries = append(msg.Entries, entryOf(e))
 	}
 	return msg
+}
+
+func entryOf(e *wire.Entry) *raftpb.Entry {
+	return &raftpb.Entry{Term: &e.Term, Index: &e.Index, Type: (*raftpb.EntryType)(&e.Type), Data: e.Data}
 }

@@ -12,36 +12,80 @@ type Output struct {
 	// RoleChanged says that Status may have changed.
 	RoleChanged bool
 	Messages    []*wire.RangeMessage
-	// Write goes to the log if it has a group. Once it and all earlier writes are durable, Held goes
-	// to Stored.
-	Write raftlog.Write
-	Held  Held
+	// Held, unless it is empty, goes to Stored once all that the log has been given is durable.
+	Held Held
 	// Committed entries are to be applied in order, and then passed to Applied.
 	Committed []*raftpb.Entry
 	// Stranded followers are too far behind for the log, and need a copy of the range.
 	Stranded []uint32
 }
 
-// Held is messages that vouch for a write to the log.
-type Held []*raftpb.Message
+// Held is what waits for a write to the log.
+type Held struct {
+	// Entries is how many the write has.
+	Entries int
+	due     bool
+	raft    []*raftpb.Message
+	// A steady group's write has its state in a term, and its log up to an index.
+	term, index uint64
+	reply       *wire.RangeMessage
+}
 
-// Poll returns what the group wants done, if anything. Messages are appended to buffer.
+// Empty reports whether nothing waits.
+func (h *Held) Empty() bool { return !h.due }
+
+// Poll replaces out, whose slices it reuses, with what the group wants done. If its role has changed, it may have more.
 //
 // Unless prompt, followers are not sent a message just to tell them that entries are committed. That
 // halves an entry's messages; the news goes with the next entry instead.
-func (g *Group) Poll(buffer []*wire.RangeMessage, prompt bool) (out Output, ok bool) {
-	prompt, g.probing = prompt || g.probing, false
-	if !g.node.HasReady() {
-		return Output{}, false
+func (g *Group) Poll(out *Output, prompt bool) {
+	clear(out.Messages)
+	clear(out.Committed)
+	if g.node == nil && prompt {
+		g.Announce()
 	}
+	*out = Output{RoleChanged: g.roleChanged, Messages: append(out.Messages[:0], g.mail...), Held: g.held, Committed: out.Committed[:0]}
+	clear(g.mail)
+	g.roleChanged, g.mail, g.held = false, g.mail[:0], Held{}
+	switch {
+	case g.node == nil:
+		out.Committed = g.steady.takeCommitted(out.Committed)
+	case g.unsyncedSteady > 0:
+		// A new node takes the whole log for durable, so it is not heard until that is true (R8).
+	case g.node.HasReady() || len(g.committed) > 0:
+		out.Committed, g.committed = append(out.Committed, g.committed...), nil
+		g.pollNode(out, prompt || g.probing)
+		g.probing = false
+	default:
+		g.probing = false
+		g.settle()
+	}
+	g.handed += uint64(len(out.Committed))
+}
+
+func (g *Group) pollNode(out *Output, prompt bool) {
 	ready := g.node.Ready()
-	out.Messages, out.RoleChanged = buffer, ready.SoftState != nil
+	out.RoleChanged = out.RoleChanged || ready.SoftState != nil
+	var canvass []*raftpb.Message
 	for _, m := range ready.Messages {
 		switch t := m.GetType(); {
+		case t == raftpb.MsgVote:
+			// Others' votes alone could elect a candidate whose term is not durable. After a crash it
+			// might then lead that term again. The write of the term is the last message.
+			canvass = append(canvass, m)
 		case t == raftpb.MsgStorageAppend:
-			out.Write, out.Held = g.write(m), m.Responses
+			if m.Term != nil {
+				g.state = raftlog.HardState{Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}
+			}
+			if len(m.Entries) > 0 {
+				g.written = m.Entries
+			}
+			if g.write(g.state, m.Entries) || len(m.Responses) > 0 {
+				out.Held = Held{Entries: len(m.Entries), due: true, raft: append(m.Responses, canvass...)}
+				g.unsynced++
+			}
 		case t == raftpb.MsgStorageApply:
-			out.Committed = m.Entries
+			out.Committed = append(out.Committed, m.Entries...)
 		case t == raftpb.MsgSnap:
 			out.Stranded = append(out.Stranded, uint32(m.GetTo()))
 		case t == raftpb.MsgApp && len(m.Entries) == 0 && !prompt:
@@ -50,28 +94,56 @@ func (g *Group) Poll(buffer []*wire.RangeMessage, prompt bool) (out Output, ok b
 			out.Messages = append(out.Messages, g.outgoing(m))
 		}
 	}
-	return out, true
 }
 
-// write leaves a new commit index to go with the next entries. It must be no later than that, or a
+// carryOut takes steady's effects. Its writes enter the log at once, where a new node would look for them.
+func (g *Group) carryOut() {
+	s := &g.steady
+	if g.write(s.state, s.tail[len(s.tail)-s.unwritten:]) || s.reply != nil {
+		h := &g.held
+		if !h.due {
+			g.unsynced++
+			g.unsyncedSteady++
+		}
+		h.due, h.Entries, h.term, h.index = true, h.Entries+s.unwritten, s.state.Term, s.last.Index
+		if s.reply != nil {
+			h.reply = s.reply
+		}
+	}
+	g.mail, g.roleChanged = append(g.mail, s.mail...), g.roleChanged || s.roleChanged
+	clear(s.mail)
+	s.effects = effects{mail: s.mail[:0]}
+}
+
+// write adds to the log what needs a sync, and reports whether there was any.
+//
+// It leaves a new commit index to go with the next entries. It must be no later than that, or a
 // replica could restart with a second change of replicas in its log and not know the first is committed.
-func (g *Group) write(m *raftpb.Message) raftlog.Write {
-	if m.Term != nil {
-		g.state = raftlog.HardState{Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}
+func (g *Group) write(state raftlog.HardState, entries []*raftpb.Entry) bool {
+	if len(entries) == 0 && state.Term == g.stored.Term && state.Vote == g.stored.Vote {
+		return false
 	}
-	if len(m.Entries) == 0 && g.state.Term == g.stored.Term && g.state.Vote == g.stored.Vote {
-		return raftlog.Write{}
+	write := raftlog.Write{Group: g.log, Entries: entries}
+	if state != g.stored {
+		g.stored, write.State = state, &g.stored
 	}
-	write := raftlog.Write{Group: g.log, Entries: m.Entries}
-	if g.state != g.stored {
-		g.stored, write.State = g.state, new(g.state)
-	}
-	return write
+	g.shared.Add([]raftlog.Write{write})
+	return true
 }
 
-// Stored releases held messages: those for this replica take effect, and the others go to send.
-func (g *Group) Stored(held Held, send func(*wire.RangeMessage)) {
-	for _, m := range held {
+// Stored releases what was held: messages for this replica take effect, and the others go to send.
+func (g *Group) Stored(held *Held, send func(*wire.RangeMessage)) {
+	g.unsynced--
+	if held.term != 0 {
+		if g.unsyncedSteady--; g.node == nil {
+			g.steady.stored(held.term, held.index)
+			g.carryOut()
+		}
+		if held.reply != nil {
+			send(held.reply)
+		}
+	}
+	for _, m := range held.raft {
 		if m.GetTo() == uint64(g.id.Serial) {
 			g.step(m)
 		} else {

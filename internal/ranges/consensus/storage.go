@@ -13,10 +13,11 @@ import (
 type storage struct {
 	*raftlog.Group
 	machine *command.Machine
+	initial raftlog.HardState
 }
 
 func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	state := s.State()
+	state := s.initial
 	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, confState(s.machine.State.Range), nil
 }
 

@@ -164,6 +164,7 @@ func (r *Replica) announce(staged stagedEntry) {
 		r.noteRole()
 		r.dropHolder(true)
 	}
+	r.unusual = r.unusual || c == nil || c.Acquire != nil || c.State != nil
 	own := r.holder != nil && staged.term == r.holderTerm
 	switch {
 	case c == nil:

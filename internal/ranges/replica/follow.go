@@ -38,6 +38,11 @@ type election struct {
 	// ledTerm is the last term that this replica led, and resigned is when that ended.
 	ledTerm  uint64
 	resigned time.Duration
+	// orderedTerm is the last term that a holder ordered this replica to lead.
+	orderedTerm uint64
+	// successor has been given this replica's vote unasked, while it supported this store under successorEpoch.
+	successor      wire.StoreID
+	successorEpoch uint64
 	// releases paces the release of that term.
 	releases repeat
 	// backed is the leader that was backed last.
@@ -49,6 +54,11 @@ type election struct {
 func (e *election) postpone(now, least time.Duration) {
 	e.backoff = max(min(e.backoff*3/2, longestBackoff), least)
 	e.due = now + e.backoff + rand.N(e.backoff/2)
+}
+
+// awaitSuccessor leaves the range to the replica that this one has handed it off to.
+func (e *election) awaitSuccessor(now time.Duration) {
+	e.due, e.releases.due = now+handoffTime, now+handoffTime
 }
 
 // giveWay puts off a campaign that is planned, which would only depose the candidate.
@@ -70,6 +80,7 @@ func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
 		return r.counts()
 	case consensus.HandoffOrder:
 		r.unpublished = r.unpublished && r.env.Mono() < r.opened+publishTime
+		r.election.orderedTerm = m.Term + 1
 		return r.joinHandoff(lease.ID{Holder: r.env.Store, Term: m.Term + 1})
 	case consensus.HandoffBallot:
 		return r.joinHandoff(sender)
@@ -110,6 +121,9 @@ func (r *Replica) claimed(leader *wire.Replica, m *wire.RangeMessage) {
 	if r.heedVoucher(leader, m); !r.counts() {
 		return
 	}
+	if m.Handoff {
+		r.backing.Superseded(m.Term)
+	}
 	if status := r.group.Status(); status.Term != m.Term || status.Leader != leader.Serial {
 		r.group.Follow(leader.Serial, m.Term)
 		r.noteRole()
@@ -129,6 +143,7 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 		return
 	}
 	r.election.due, r.election.backoff, r.election.auditDue, r.election.backed = 0, 0, 0, leader
+	r.election.successor = 0
 	r.setHint(id)
 	answer := &wire.RangeMessage{Kind: wire.RangeMessage_BACKING, Term: term, Epoch: epoch, Generation: r.Route().Range.Generation}
 	if prior.Term == 0 {
@@ -182,6 +197,10 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 	}
 	if _, bound := r.backing.Bound(); bound {
 		return due
+	}
+	if e.successor != 0 && r.peer(e.successor).Grant().Epoch != e.successorEpoch {
+		// It has restarted or been out of touch, and so has probably missed the order.
+		e.successor, e.due, e.releases.due = 0, now, now
 	}
 	if e.due == 0 {
 		e.due = now + firstCampaign + time.Duration(r.rank())*campaignGap

@@ -47,8 +47,8 @@ type leadership struct {
 	followers             map[uint32]*follower
 	// last is the last index of the log as of the previous tick.
 	last uint64
-	// served says that the term has had a holder.
-	served bool
+	// ordered says that the last holder ordered the term, and served that it has had a holder.
+	ordered, served bool
 }
 
 type follower struct {
@@ -77,7 +77,7 @@ func (r *Replica) noteRole() {
 func (r *Replica) elected(term uint64) {
 	id, now := lease.ID{Holder: r.env.Store, Term: term}, r.env.Mono()
 	r.lead = &leadership{Tenure: lease.NewTenure(id, r.peer), deadline: now + r.stretched(startTime), promptUntil: now + promptTime, followers: map[uint32]*follower{}}
-	r.election = election{ledTerm: term}
+	r.lead.ordered, r.election = r.election.orderedTerm == term, election{ledTerm: term}
 	r.lead.Backed(id.Holder, r.backing.Back(id))
 	r.setHint(id)
 	r.claim(now)
@@ -104,7 +104,7 @@ func (r *Replica) resign() {
 	if r.hint.Holder == r.env.Store {
 		r.hint = lease.ID{}
 	} else {
-		r.election.due, r.election.releases.due = now+handoffTime, now+handoffTime
+		r.election.awaitSuccessor(now)
 	}
 	r.publish()
 }
@@ -138,6 +138,7 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 		if due {
 			r.tell(to, &wire.RangeMessage{
 				Kind: wire.RangeMessage_CLAIM, Term: lead.Term, PriorHolder: prior.Holder, PriorTerm: prior.Term, Epoch: r.vouchFor(to, now),
+				Handoff: lead.ordered,
 			})
 		}
 	}
@@ -196,6 +197,7 @@ func (r *Replica) leaseRecord(c *command.Command, accepted bool, m command.Machi
 	r.holder, r.holderTerm, r.lead.deadline, r.lead.served = h, r.lead.Term, 0, true
 	if c.Acquire.PriorTerm == 0 {
 		leaseByHandoff.Hit()
+		r.lead.promptUntil = 0
 	} else {
 		leaseByFailover.Hit()
 	}
@@ -233,7 +235,11 @@ func (r *Replica) proposeQueued(now time.Duration) {
 	}
 	if to := commands[len(commands)-1].ReleaseTo; to != 0 {
 		r.lead.handingOff, r.lead.deadline = true, now+handoffTime
-		r.group.Transfer(r.desc().ReplicaOn(to).Serial)
+		if r.group.Transfer(r.desc().ReplicaOn(to).Serial) {
+			r.noteRole()
+			r.election.awaitSuccessor(now)
+			r.election.successor, r.election.successorEpoch = to, r.peer(to).Grant().Epoch
+		}
 	}
 }
 
@@ -269,7 +275,7 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 	case now < lead.proposed+quietTime:
 		return lead.proposed + quietTime
 	}
-	r.group.Probe()
+	r.group.Announce()
 	return now
 }
 

@@ -6,7 +6,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
-	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 // Letter is a message and the store that it is for.
@@ -15,13 +14,14 @@ type Letter struct {
 	Message *wire.RangeMessage
 }
 
-// Round collects, over all replicas of a turn, what goes to the network and to the log together.
+// Round collects, over all replicas of a turn, what goes to the network and waits for the log together.
 type Round struct {
-	Mail   []Letter
-	Writes []raftlog.Write
-	// Receipts are to be delivered on the loop once Writes are durable.
+	Mail []Letter
+	// Receipts are to be delivered on the loop once all that the log has been given is durable.
 	Receipts []Receipt
-	buffer   []*wire.RangeMessage
+	// Entries counts those that the replicas have added to the log.
+	Entries int
+	output  consensus.Output
 }
 
 // Receipt holds a replica's messages that wait for the log.
@@ -33,16 +33,20 @@ type Receipt struct {
 }
 
 // Deliver releases the messages.
-func (rc Receipt) Deliver() {
-	if r := rc.Replica; r.group == rc.group {
-		r.group.Stored(rc.held, r.send)
-		for _, m := range rc.reports {
-			r.send(m)
-		}
+func (rc *Receipt) Deliver() {
+	r := rc.Replica
+	if r.group != rc.group {
+		return
+	}
+	if !rc.held.Empty() {
+		r.group.Stored(&rc.held, r.send)
+	}
+	for _, m := range rc.reports {
+		r.send(m)
 	}
 }
 
-// Poll takes new proposals to Raft, and adds the replica's messages and writes to the round.
+// Poll takes new proposals to Raft, and adds the replica's messages and receipts to the round.
 func (r *Replica) Poll(round *Round, now time.Duration) {
 	if r.group != nil {
 		r.proposeQueued(now)
@@ -61,11 +65,8 @@ func (r *Replica) Poll(round *Round, now time.Duration) {
 func (r *Replica) HasMail() bool { return len(r.mail) > 0 }
 
 func (r *Replica) pollGroup(round *Round, now time.Duration) {
-	for {
-		out, ok := r.group.Poll(round.buffer[:0], r.lead == nil || now < r.lead.promptUntil)
-		if !ok {
-			return
-		}
+	for out := &round.output; ; {
+		r.group.Poll(out, r.lead == nil || now < r.lead.promptUntil)
 		// A holder must stop before any message shows that it has stepped down.
 		if out.RoleChanged {
 			r.noteRole()
@@ -73,13 +74,9 @@ func (r *Replica) pollGroup(round *Round, now time.Duration) {
 		for _, m := range out.Messages {
 			r.send(m)
 		}
-		clear(out.Messages)
-		round.buffer = out.Messages
-		if out.Write.Group != nil {
-			round.Writes = append(round.Writes, out.Write)
-		}
-		if len(out.Held) > 0 {
+		if !out.Held.Empty() {
 			round.Receipts = append(round.Receipts, Receipt{Replica: r, group: r.group, held: out.Held})
+			round.Entries += out.Held.Entries
 		}
 		r.committed = append(r.committed, out.Committed...)
 		for _, serial := range out.Stranded {
@@ -103,6 +100,10 @@ func (r *Replica) member(serial uint32) *wire.Replica {
 func (r *Replica) send(m *wire.RangeMessage) {
 	if consensus.GrantsVote(m) {
 		r.election.giveWay(r.env.Mono(), r.stretched(electionTime))
+	}
+	if to := r.member(m.To); to != nil && consensus.IsHandoffVote(m) && m.Term > r.hint.Term {
+		// The successor has had the order for as long as the vote took to sync, and now holds requests itself.
+		r.setHint(lease.ID{Holder: to.Store, Term: m.Term})
 	}
 	m.Urgent = r.Urgent()
 	if to := r.member(m.To); to != nil {
@@ -141,6 +142,7 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
 		}
 		r.strangers[m.From] = store
 	}
+	r.unusual = r.unusual || m.Kind != wire.RangeMessage_RAFT || m.Term != r.hint.Term || m.Handoff
 	switch m.Kind {
 	case wire.RangeMessage_RAFT:
 		if m.Urgent && r.lead == nil {

@@ -72,8 +72,8 @@ type Replica struct {
 
 	// Schedule is the loop's to use.
 	Schedule struct {
-		Dirty, Awake bool
-		Due          time.Duration
+		Dirty, Stirred, Awake bool
+		Due                   time.Duration
 	}
 
 	view    atomic.Pointer[view]
@@ -85,6 +85,9 @@ type Replica struct {
 	group *consensus.Group
 	// strangers holds the stores of replicas that the descriptor here does not list yet.
 	strangers map[uint32]wire.StoreID
+
+	// unusual says that more has happened than entries being replicated, since NextTick was last called.
+	unusual bool
 
 	// mail leaves with the next poll.
 	mail []Letter
@@ -139,7 +142,7 @@ func Open(env *Env, m command.Machine) (*Replica, error) {
 	d := m.State.Range
 	r := &Replica{env: env, machine: m, id: raftlog.GroupID{Range: d.Id, Serial: d.ReplicaOn(env.Store).Serial}}
 	r.backing = lease.NewBacking(r.peer)
-	r.opened, r.audited, r.unpublished = env.Mono(), env.Mono(), true
+	r.opened, r.audited, r.unpublished, r.unusual = env.Mono(), env.Mono(), true, true
 	r.saved = m.Progress.Index
 	r.publish()
 	var err error
@@ -236,8 +239,23 @@ func (r *Replica) Peek(p *holder.Peeker, key []byte) (v rows.Entry, at hlc.Times
 // Never is when a sleeping replica's next tick is due.
 const Never = time.Duration(math.MaxInt64)
 
+// routineTime is how long a leader whose entries flow steadily may go without a look at its followers.
+const routineTime = 200 * time.Millisecond
+
+// NextTick returns by when Tick must be called, now that the replica has come to rest after messages or proposals.
+func (r *Replica) NextTick(now time.Duration) time.Duration {
+	routine := !r.unusual && r.group != nil && r.group.Steady() && !r.Urgent()
+	switch r.unusual = false; {
+	case routine && r.lead == nil && r.holder == nil:
+		return Never
+	case routine && r.lead != nil && now >= r.lead.promptUntil && now < r.lead.proposed+routineTime:
+		return now + routineTime
+	}
+	return now
+}
+
 // Tick does what is due at the monotonic time now, and returns when it should next be called. It must
-// be called sooner if something is posted to the replica or support between stores changes.
+// be called sooner if NextTick says so, a function is posted to the replica, or support between stores changes.
 func (r *Replica) Tick(now time.Duration) (due time.Duration) {
 	r.urgent.Store(false)
 	switch {

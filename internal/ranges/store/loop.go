@@ -99,21 +99,18 @@ func (l *loop) save() (map[raftlog.GroupID]uint64, error) {
 	return applied, batch.Commit()
 }
 
-func (l *loop) touch(r *replica.Replica) {
-	l.soil(r)
-	l.rouse(r)
-}
-
 func (l *loop) soil(r *replica.Replica) {
 	if !r.Schedule.Dirty {
 		r.Schedule.Dirty, l.dirty = true, append(l.dirty, r)
 	}
 }
 
-// rouse gives a replica the next tick.
-func (l *loop) rouse(r *replica.Replica) {
-	r.Schedule.Due = 0
-	if !r.Schedule.Awake {
+// rouse gives a replica the first tick from a time on, if it has none sooner.
+func (l *loop) rouse(r *replica.Replica, from time.Duration) {
+	if r.Schedule.Awake {
+		r.Schedule.Due = min(r.Schedule.Due, from)
+	} else if from != replica.Never {
+		r.Schedule.Due = from
 		if len(l.awake) == 0 {
 			l.ticked = l.store.env.Mono()
 		}
@@ -132,7 +129,11 @@ func (l *loop) handle(events []event) {
 			e.run()
 		}
 		if e.replica != nil {
-			l.touch(e.replica)
+			l.soil(e.replica)
+			e.replica.Schedule.Stirred = true
+			if e.run != nil {
+				l.rouse(e.replica, 0)
+			}
 		}
 	}
 }

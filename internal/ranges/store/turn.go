@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
@@ -20,10 +21,8 @@ type driver struct {
 	events []event
 	polled []*replica.Replica
 	round  replica.Round
-	// unsynced says that the log has writes that it has not been asked to sync.
-	unsynced bool
-	packet   []*wire.RangeMessage
-	batch    *mvcc.Batch
+	packet []*wire.RangeMessage
+	batch  *mvcc.Batch
 }
 
 func newDriver(s *Store) *driver { return &driver{store: s, batch: s.cfg.Engine.NewBatch()} }
@@ -59,11 +58,11 @@ func (d *driver) step(l *loop, limit int, last bool) (more bool) {
 	clear(d.events)
 	for len(l.dirty) > 0 && d.store.ctx.Err() == nil {
 		d.polled, l.dirty = l.dirty, d.polled[:0]
-		d.poll()
+		now := d.poll()
 		if urgent || last && !more || len(d.round.Mail) >= fullRound {
 			d.flush()
 		}
-		if err := d.apply(); err != nil {
+		if err := d.apply(l, now); err != nil {
 			l.failed = true
 			d.store.fatal(err)
 		}
@@ -72,27 +71,15 @@ func (d *driver) step(l *loop, limit int, last bool) (more bool) {
 	return more
 }
 
-// poll adds the replicas' messages to the round. Their writes go into the log at once, since the replicas
-// look for them there.
-func (d *driver) poll() {
-	s, round := d.store, &d.round
-	s.stir()
-	now := s.env.Mono()
+// poll adds the replicas' messages to the round.
+func (d *driver) poll() (now time.Duration) {
+	d.store.stir()
+	now = d.store.env.Mono()
 	for _, r := range d.polled {
 		r.Schedule.Dirty = false
-		r.Poll(round, now)
+		r.Poll(&d.round, now)
 	}
-	if len(round.Writes) == 0 {
-		return
-	}
-	entries := 0
-	for i := range round.Writes {
-		entries += len(round.Writes[i].Entries)
-	}
-	s.beat.entries.Add(int64(entries))
-	s.cfg.Log.Add(round.Writes)
-	clear(round.Writes)
-	round.Writes, d.unsynced = round.Writes[:0], true
+	return now
 }
 
 // flush sends the round's messages, and has the log sync its writes.
@@ -101,10 +88,10 @@ func (d *driver) flush() {
 	d.send(round.Mail)
 	if receipts := round.Receipts; len(receipts) > 0 {
 		s.cfg.Log.Append(nil, func() { s.postReceipts(receipts) })
-	} else if d.unsynced {
-		s.cfg.Log.Append(nil, nil)
+		s.beat.entries.Add(int64(round.Entries))
+		round.Receipts, round.Entries = make([]replica.Receipt, 0, len(receipts)), 0
 	}
-	round.Mail, round.Receipts, d.unsynced = round.Mail[:0], nil, false
+	round.Mail = round.Mail[:0]
 }
 
 // send gives the network each peer's mail at once, so that it makes one packet. It spoils the slice.
@@ -132,7 +119,7 @@ func (s *Store) postReceipts(receipts []replica.Receipt) {
 }
 
 // apply writes what the replicas have committed.
-func (d *driver) apply() error {
+func (d *driver) apply(l *loop, now time.Duration) error {
 	for _, r := range d.polled {
 		r.Stage(d.batch)
 	}
@@ -141,7 +128,10 @@ func (d *driver) apply() error {
 	}
 	for _, r := range d.polled {
 		if r.Applied() || r.HasMail() {
-			d.store.loopOf(r).soil(r)
+			l.soil(r)
+		} else if r.Schedule.Stirred {
+			r.Schedule.Stirred = false
+			l.rouse(r, r.NextTick(now))
 		}
 	}
 	return nil

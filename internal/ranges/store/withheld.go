@@ -68,7 +68,7 @@ func (s *Store) AwaitLogged(ctx context.Context, rangeID uint64) {
 	if r == nil {
 		return
 	}
-	// A step's writes reach the log after all its events, so only a later step is sure to follow them.
+	// A step's writes may reach the log after all its events, so only a later step is sure to follow them.
 	synced, h := make(chan struct{}), host{s}
 	h.Post(r, func() { h.Post(r, func() { s.cfg.Log.Append(nil, func() { close(synced) }) }) })
 	select {
