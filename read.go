@@ -17,6 +17,8 @@ type Row struct {
 	Timestamp Timestamp
 	// Deleted marks a deletion in a history, and an absent key among those asked for by name.
 	Deleted bool
+	// Import is, in a history or a change feed, the import or restore that wrote the version. It is zero for a transaction.
+	Import JobID
 }
 
 // Fingerprint is a checksum of keys and values alone, so equal data has equal fingerprints in any
@@ -153,7 +155,7 @@ func userRow(row *wire.Row, err error) (Row, error) {
 	if err != nil {
 		return Row{}, err
 	}
-	return Row{Key: keys.Bare(row.Key), Value: row.Value, Timestamp: Timestamp(row.Timestamp), Deleted: row.Deleted}, nil
+	return Row{Key: keys.Bare(row.Key), Value: row.Value, Timestamp: Timestamp(row.Timestamp), Deleted: row.Deleted, Import: JobID(row.Import)}, nil
 }
 
 func userRows(rows iter.Seq2[*wire.Row, error]) iter.Seq2[Row, error] {

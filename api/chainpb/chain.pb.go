@@ -140,7 +140,8 @@ type Manifest struct {
 	Scope  []*Span `protobuf:"bytes,8,rep,name=scope,proto3" json:"scope,omitempty"`
 	// The part of scope for which the link also holds the state at start. No earlier link counts there.
 	Introduced []*Span `protobuf:"bytes,9,rep,name=introduced,proto3" json:"introduced,omitempty"`
-	// Every import that the link, or one before it, may hold rows of, in order of ID.
+	// In order of ID, the imports whose entries are new or have changed since the link before was made. Link 0 and
+	// a base list all. Together the links list every import that they may hold rows of.
 	Ledger []*Outcome `protobuf:"bytes,10,rep,name=ledger,proto3" json:"ledger,omitempty"`
 	// The top of the tree of blocks, in key order.
 	Root []*Ref `protobuf:"bytes,11,rep,name=root,proto3" json:"root,omitempty"`
@@ -157,7 +158,9 @@ type Manifest struct {
 	// In a full backup that was made because the chain before could not be continued, why not.
 	Reason string `protobuf:"bytes,17,opt,name=reason,proto3" json:"reason,omitempty"`
 	// If scope has the outcomes under callers' own IDs: none is missing that was stored after this time.
-	OwnIdsFrom    uint64 `protobuf:"fixed64,30,opt,name=own_ids_from,json=ownIdsFrom,proto3" json:"own_ids_from,omitempty"`
+	OwnIdsFrom uint64 `protobuf:"fixed64,30,opt,name=own_ids_from,json=ownIdsFrom,proto3" json:"own_ids_from,omitempty"`
+	// The time as of which the import ledger was read. The next link lists what has changed since.
+	LedgerAsOf    uint64 `protobuf:"fixed64,31,opt,name=ledger_as_of,json=ledgerAsOf,proto3" json:"ledger_as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +317,13 @@ func (x *Manifest) GetReason() string {
 func (x *Manifest) GetOwnIdsFrom() uint64 {
 	if x != nil {
 		return x.OwnIdsFrom
+	}
+	return 0
+}
+
+func (x *Manifest) GetLedgerAsOf() uint64 {
+	if x != nil {
+		return x.LedgerAsOf
 	}
 	return 0
 }
@@ -535,7 +545,12 @@ type Outcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Import uint64                 `protobuf:"fixed64,1,opt,name=import,proto3" json:"import,omitempty"`
 	// When its rows appeared. Zero if it was aborted or is undecided.
-	Committed     uint64 `protobuf:"fixed64,2,opt,name=committed,proto3" json:"committed,omitempty"`
+	Committed uint64 `protobuf:"fixed64,2,opt,name=committed,proto3" json:"committed,omitempty"`
+	// When it was aborted, or zero if it is undecided. Formats before version 3 do not say.
+	Aborted *uint64 `protobuf:"fixed64,3,opt,name=aborted,proto3,oneof" json:"aborted,omitempty"`
+	// How many rows it wrote or, unless it committed, had staged. It is missing until all are staged.
+	Rows          *uint64 `protobuf:"varint,4,opt,name=rows,proto3,oneof" json:"rows,omitempty"`
+	Restore       bool    `protobuf:"varint,5,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -582,6 +597,27 @@ func (x *Outcome) GetCommitted() uint64 {
 		return x.Committed
 	}
 	return 0
+}
+
+func (x *Outcome) GetAborted() uint64 {
+	if x != nil && x.Aborted != nil {
+		return *x.Aborted
+	}
+	return 0
+}
+
+func (x *Outcome) GetRows() uint64 {
+	if x != nil && x.Rows != nil {
+		return *x.Rows
+	}
+	return 0
+}
+
+func (x *Outcome) GetRestore() bool {
+	if x != nil {
+		return x.Restore
+	}
+	return false
 }
 
 // Ref finds and checks one block.
@@ -1025,7 +1061,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\x97\x04\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xb9\x04\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -1048,7 +1084,9 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\twitnessed\x18\x10 \x01(\bR\twitnessed\x12\x16\n" +
 	"\x06reason\x18\x11 \x01(\tR\x06reason\x12 \n" +
 	"\fown_ids_from\x18\x1e \x01(\x06R\n" +
-	"ownIdsFrom\"\xc6\x01\n" +
+	"ownIdsFrom\x12 \n" +
+	"\fledger_as_of\x18\x1f \x01(\x06R\n" +
+	"ledgerAsOf\"\xc6\x01\n" +
 	"\x06Merged\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x12\n" +
@@ -1063,10 +1101,16 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x03Pin\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x12\n" +
-	"\x04link\x18\x03 \x01(\rR\x04link\"?\n" +
+	"\x04link\x18\x03 \x01(\rR\x04link\"\xa6\x01\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12\x1c\n" +
-	"\tcommitted\x18\x02 \x01(\x06R\tcommitted\"\x98\x02\n" +
+	"\tcommitted\x18\x02 \x01(\x06R\tcommitted\x12\x1d\n" +
+	"\aaborted\x18\x03 \x01(\x06H\x00R\aaborted\x88\x01\x01\x12\x17\n" +
+	"\x04rows\x18\x04 \x01(\x04H\x01R\x04rows\x88\x01\x01\x12\x18\n" +
+	"\arestore\x18\x05 \x01(\bR\arestoreB\n" +
+	"\n" +
+	"\b_abortedB\a\n" +
+	"\x05_rows\"\x98\x02\n" +
 	"\x03Ref\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -1160,6 +1204,7 @@ func file_api_chainpb_chain_proto_init() {
 	if File_api_chainpb_chain_proto != nil {
 		return
 	}
+	file_api_chainpb_chain_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -307,8 +307,10 @@ type ImportEntry struct {
 	Committing bool                  `protobuf:"varint,8,opt,name=committing,proto3" json:"committing,omitempty"`
 	OnExisting ImportStep_OnExisting `protobuf:"varint,9,opt,name=on_existing,json=onExisting,proto3,enum=waybill.wire.ImportStep_OnExisting" json:"on_existing,omitempty"`
 	// The dormant rows of a committed import were counted, and may be cleared.
-	Counted       bool   `protobuf:"varint,10,opt,name=counted,proto3" json:"counted,omitempty"`
-	Skipped       uint64 `protobuf:"varint,11,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Counted bool   `protobuf:"varint,10,opt,name=counted,proto3" json:"counted,omitempty"`
+	Skipped uint64 `protobuf:"varint,11,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// How many rows it staged, once it has staged them all. Those that it skips are among them.
+	Rows          *uint64 `protobuf:"varint,12,opt,name=rows,proto3,oneof" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +422,66 @@ func (x *ImportEntry) GetSkipped() uint64 {
 	return 0
 }
 
+func (x *ImportEntry) GetRows() uint64 {
+	if x != nil && x.Rows != nil {
+		return *x.Rows
+	}
+	return 0
+}
+
+// ImportCommits is the one row that lists the undecided imports that are committing. None overlaps another.
+type ImportCommits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Imports       []*ImportEntry         `protobuf:"bytes,2,rep,name=imports,proto3" json:"imports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportCommits) Reset() {
+	*x = ImportCommits{}
+	mi := &file_api_wire_job_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportCommits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportCommits) ProtoMessage() {}
+
+func (x *ImportCommits) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_job_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportCommits.ProtoReflect.Descriptor instead.
+func (*ImportCommits) Descriptor() ([]byte, []int) {
+	return file_api_wire_job_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ImportCommits) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ImportCommits) GetImports() []*ImportEntry {
+	if x != nil {
+		return x.Imports
+	}
+	return nil
+}
+
 // ImportCheckpoint is how far an import job has come.
 type ImportCheckpoint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -439,7 +501,7 @@ type ImportCheckpoint struct {
 
 func (x *ImportCheckpoint) Reset() {
 	*x = ImportCheckpoint{}
-	mi := &file_api_wire_job_proto_msgTypes[4]
+	mi := &file_api_wire_job_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +513,7 @@ func (x *ImportCheckpoint) String() string {
 func (*ImportCheckpoint) ProtoMessage() {}
 
 func (x *ImportCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[4]
+	mi := &file_api_wire_job_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +526,7 @@ func (x *ImportCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCheckpoint.ProtoReflect.Descriptor instead.
 func (*ImportCheckpoint) Descriptor() ([]byte, []int) {
-	return file_api_wire_job_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_job_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ImportCheckpoint) GetVersion() uint32 {
@@ -526,7 +588,7 @@ type JobRoster_Claim struct {
 
 func (x *JobRoster_Claim) Reset() {
 	*x = JobRoster_Claim{}
-	mi := &file_api_wire_job_proto_msgTypes[5]
+	mi := &file_api_wire_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +600,7 @@ func (x *JobRoster_Claim) String() string {
 func (*JobRoster_Claim) ProtoMessage() {}
 
 func (x *JobRoster_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[5]
+	mi := &file_api_wire_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +671,7 @@ type JobOwner_Running struct {
 
 func (x *JobOwner_Running) Reset() {
 	*x = JobOwner_Running{}
-	mi := &file_api_wire_job_proto_msgTypes[6]
+	mi := &file_api_wire_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +683,7 @@ func (x *JobOwner_Running) String() string {
 func (*JobOwner_Running) ProtoMessage() {}
 
 func (x *JobOwner_Running) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[6]
+	mi := &file_api_wire_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +753,7 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\aRunning\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x120\n" +
 	"\bprogress\x18\x02 \x01(\v2\x14.waybill.v1.ProgressR\bprogress\x12\x1b\n" +
-	"\tsole_copy\x18\x03 \x01(\bR\bsoleCopy\"\xa8\x03\n" +
+	"\tsole_copy\x18\x03 \x01(\bR\bsoleCopy\"\xca\x03\n" +
 	"\vImportEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -707,11 +769,16 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"onExisting\x12\x18\n" +
 	"\acounted\x18\n" +
 	" \x01(\bR\acounted\x12\x18\n" +
-	"\askipped\x18\v \x01(\x04R\askipped\"4\n" +
+	"\askipped\x18\v \x01(\x04R\askipped\x12\x17\n" +
+	"\x04rows\x18\f \x01(\x04H\x00R\x04rows\x88\x01\x01\"4\n" +
 	"\aOutcome\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +
-	"\aABORTED\x10\x02\"\xef\x01\n" +
+	"\aABORTED\x10\x02B\a\n" +
+	"\x05_rows\"^\n" +
+	"\rImportCommits\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
+	"\aimports\x18\x02 \x03(\v2\x19.waybill.wire.ImportEntryR\aimports\"\xef\x01\n" +
 	"\x10ImportCheckpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x124\n" +
@@ -733,37 +800,39 @@ func file_api_wire_job_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_job_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_wire_job_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_wire_job_proto_goTypes = []any{
 	(ImportEntry_Outcome)(0),   // 0: waybill.wire.ImportEntry.Outcome
 	(*JobRecord)(nil),          // 1: waybill.wire.JobRecord
 	(*JobRoster)(nil),          // 2: waybill.wire.JobRoster
 	(*JobOwner)(nil),           // 3: waybill.wire.JobOwner
 	(*ImportEntry)(nil),        // 4: waybill.wire.ImportEntry
-	(*ImportCheckpoint)(nil),   // 5: waybill.wire.ImportCheckpoint
-	(*JobRoster_Claim)(nil),    // 6: waybill.wire.JobRoster.Claim
-	(*JobOwner_Running)(nil),   // 7: waybill.wire.JobOwner.Running
-	(*api.Job)(nil),            // 8: waybill.v1.Job
-	(ImportStep_OnExisting)(0), // 9: waybill.wire.ImportStep.OnExisting
-	(*api.ImportResult)(nil),   // 10: waybill.v1.ImportResult
-	(*Span)(nil),               // 11: waybill.wire.Span
-	(*api.Progress)(nil),       // 12: waybill.v1.Progress
+	(*ImportCommits)(nil),      // 5: waybill.wire.ImportCommits
+	(*ImportCheckpoint)(nil),   // 6: waybill.wire.ImportCheckpoint
+	(*JobRoster_Claim)(nil),    // 7: waybill.wire.JobRoster.Claim
+	(*JobOwner_Running)(nil),   // 8: waybill.wire.JobOwner.Running
+	(*api.Job)(nil),            // 9: waybill.v1.Job
+	(ImportStep_OnExisting)(0), // 10: waybill.wire.ImportStep.OnExisting
+	(*api.ImportResult)(nil),   // 11: waybill.v1.ImportResult
+	(*Span)(nil),               // 12: waybill.wire.Span
+	(*api.Progress)(nil),       // 13: waybill.v1.Progress
 }
 var file_api_wire_job_proto_depIdxs = []int32{
-	8,  // 0: waybill.wire.JobRecord.job:type_name -> waybill.v1.Job
-	6,  // 1: waybill.wire.JobRoster.claims:type_name -> waybill.wire.JobRoster.Claim
-	7,  // 2: waybill.wire.JobOwner.running:type_name -> waybill.wire.JobOwner.Running
+	9,  // 0: waybill.wire.JobRecord.job:type_name -> waybill.v1.Job
+	7,  // 1: waybill.wire.JobRoster.claims:type_name -> waybill.wire.JobRoster.Claim
+	8,  // 2: waybill.wire.JobOwner.running:type_name -> waybill.wire.JobOwner.Running
 	0,  // 3: waybill.wire.ImportEntry.outcome:type_name -> waybill.wire.ImportEntry.Outcome
-	9,  // 4: waybill.wire.ImportEntry.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	10, // 5: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
-	11, // 6: waybill.wire.ImportCheckpoint.done:type_name -> waybill.wire.Span
-	10, // 7: waybill.wire.ImportCheckpoint.so_far:type_name -> waybill.v1.ImportResult
-	12, // 8: waybill.wire.JobOwner.Running.progress:type_name -> waybill.v1.Progress
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 4: waybill.wire.ImportEntry.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	4,  // 5: waybill.wire.ImportCommits.imports:type_name -> waybill.wire.ImportEntry
+	11, // 6: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
+	12, // 7: waybill.wire.ImportCheckpoint.done:type_name -> waybill.wire.Span
+	11, // 8: waybill.wire.ImportCheckpoint.so_far:type_name -> waybill.v1.ImportResult
+	13, // 9: waybill.wire.JobOwner.Running.progress:type_name -> waybill.v1.Progress
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_job_proto_init() }
@@ -773,13 +842,14 @@ func file_api_wire_job_proto_init() {
 	}
 	file_api_wire_range_proto_init()
 	file_api_wire_request_proto_init()
+	file_api_wire_job_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_job_proto_rawDesc), len(file_api_wire_job_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

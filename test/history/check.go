@@ -69,6 +69,7 @@ func Check(record *Record) Report {
 	c.replay()
 	for _, op := range c.Ops {
 		c.checkReads(op)
+		c.checkFeed(op)
 		c.checkRefusal(op)
 	}
 	c.checkTimes()

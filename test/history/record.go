@@ -38,6 +38,7 @@ const (
 	Backup   Kind = "backup"   // a link that covers the times after ReadAt, up to Timestamp
 	Now      Kind = "now"      // a Timestamp at or above every acknowledged commit
 	Versions Kind = "versions" // one Read, with all the versions of one key up to ReadAt, newest first
+	Changes  Kind = "changes"  // one period of a change feed, in Feed
 	Expiry   Kind = "expiry"   // leave for the backups to lose the times before ReadAt
 	Cancel   Kind = "cancel"   // the end of the job TxnID, which then has no effect
 )
@@ -99,6 +100,8 @@ type Op struct {
 	Expired uint64 `json:",omitempty"`
 	// Sum is a fingerprint as of ReadAt or, for a restore, that of the rows it wrote.
 	Sum *Sum `json:",omitempty"`
+	// Feed is what a change feed gave, whatever the outcome.
+	Feed *Feed `json:",omitempty"`
 
 	Conditions []Row   `json:",omitempty"`
 	Writes     []Write `json:",omitempty"`

@@ -1,4 +1,5 @@
 import { randomUUID } from "node:crypto";
+import { type Change, changes, type ChangesOptions } from "./changes.js";
 import { Bounds, type Bytes, checkFields, entryJson, type Json, type Row, rowOf, type ScanOptions, type Span, type Timestamp } from "./data.js";
 import { hasCode, invalid, WaybillError } from "./error.js";
 import { Snapshot } from "./read.js";
@@ -61,6 +62,12 @@ export class Client {
     checkFields("the options", options, "asOf", "limit", "reverse", "signal");
     const { asOf, ...rest } = options;
     yield* new Snapshot(this.transport, asOf).scan(Bounds.of(span), rest);
+  }
+
+  /** Streams every version of a span since a time, each key's oldest first, with the times to resume from. */
+  async *changes(span: Span, options: ChangesOptions): AsyncGenerator<Change> {
+    checkFields("the options", options, "since", "until", "follow", "signal");
+    yield* changes(this.transport, Bounds.of(span), options);
   }
 
   async put(key: Bytes, value: Bytes, options: CallOptions = {}): Promise<Timestamp> {

@@ -1,3 +1,4 @@
+export type { Change, ChangesOptions } from "./changes.js";
 export { Client } from "./client.js";
 export type { Condition, Outcome, ReadOptions, Result, Txn, Write } from "./client.js";
 export { Row } from "./data.js";

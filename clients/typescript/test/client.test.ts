@@ -216,6 +216,27 @@ test("endpoints of two clusters never split callers", async (t) => {
   assert.equal(await new Client(other.endpoints).get("stray"), undefined);
 });
 
+test("changes that are cut short go on with no gap and no repeat, and can be followed", async () => {
+  const since = await db.now();
+  for (const [key, value] of [["c/2", "1"], ["c/1", "2"], ["c/2", "3"], ["c/3", "4"]]) await db.put(key!, value!);
+  await db.delete("c/1");
+  const firstLine = (text: string, real: Response) => new Response(text.slice(0, text.indexOf("\n") + 3), { headers: real.headers });
+  const seen: string[] = [];
+  let resolved = since;
+  for await (const change of spoilt("/v1/changes", 2, firstLine).changes({ prefix: "c/" }, { since })) {
+    if ("resolved" in change) resolved = change.resolved;
+    else seen.push(`${change.row.key}=${change.deleted ? "gone" : change.row.value}`);
+  }
+  assert.deepEqual(seen, ["c/1=2", "c/2=1", "c/1=gone", "c/2=3", "c/3=4"]);
+
+  const written = db.put("c/4", "5");
+  for await (const change of db.changes({ prefix: "c/" }, { since: resolved, follow: true })) {
+    if ("resolved" in change) continue;
+    assert.deepEqual([change.row.key, change.row.timestamp], ["c/4", await written]);
+    break;
+  }
+});
+
 test("calls go on when a node hangs, and when it dies", async () => {
   const { pid } = cluster.nodes[0]!;
   for (const signal of ["SIGSTOP", "SIGKILL"]) {

@@ -56,17 +56,23 @@ func Verify(ctx context.Context, store blob.Store, expected ...[]byte) (Report, 
 		}
 	}
 	for _, c := range s.catalog {
+		listed := map[uint64]uint32{}
+		for _, l := range slices.Backward(c.Links) {
+			for _, o := range l.Ledger {
+				listed[o.Import] = l.Link
+			}
+		}
 		for _, l := range c.Links {
 			if l.End >= report.End {
 				report.End, report.Head = l.End, l.Head()
 			}
 			report.Links, report.Bytes = report.Links+1, report.Bytes+l.Bytes
 			failures = append(failures, verifyMarker(l.ID().HeadName(), s.files[l.ID().HeadName()], &chainpb.Head{}))
-			trees = append(trees, tree{l.ID().String(), l.Root, []chain.Link{l}})
+			trees = append(trees, tree{l.ID().String(), l.Root, []chain.Link{l}, listed})
 		}
 		for _, m := range c.Merged {
 			report.Bytes += m.Bytes
-			trees = append(trees, tree{chain.MergedName(m), m.Root, c.In(chain.Run{First: m.First, Last: m.Last})})
+			trees = append(trees, tree{chain.MergedName(m), m.Root, c.In(chain.Run{First: m.First, Last: m.Last}), listed})
 		}
 	}
 	versions, damage := make([]uint64, len(trees)), make([]error, len(trees))
@@ -112,6 +118,8 @@ type tree struct {
 	name  string
 	root  []*chainpb.Ref
 	links []chain.Link
+	// listed has the first link of the chain whose ledger lists each import.
+	listed map[uint64]uint32
 }
 
 // verify reads a large tree in parts, each of which takes one of readers.
@@ -149,8 +157,8 @@ func (t tree) verifyPart(ctx context.Context, src pack.Source, part, introduced 
 	defer r.Close()
 	for ; r.Next(); versions++ {
 		e := r.Entry
-		if _, err := chain.Ledger(last.Ledger).VisibleFrom(e); err != nil {
-			return versions, err
+		if link, known := t.listed[e.Import]; e.Import != 0 && (!known || link > last.Link) {
+			return versions, api.Errorf(api.Code_DAMAGED, "it holds rows of import %d, which the import ledger does not list", e.Import)
 		}
 		if e.Timestamp > last.End || e.Timestamp <= first.Start && !chain.Holds(introduced, e.Key) {
 			return versions, api.Errorf(api.Code_DAMAGED, "it holds a version from %d, outside its own times", e.Timestamp)

@@ -29,14 +29,14 @@ func (c Chain) DraftBase(number uint32) (*chainpb.Manifest, *chainpb.Plan) {
 	l := c.link(number)
 	return &chainpb.Manifest{
 		Cluster: l.Cluster, Chain: c.Number, Link: number, Start: l.End, End: l.End, Scope: l.Scope, Introduced: l.Scope,
-		Ledger: l.Ledger, Replaces: l.Hash, FullEnd: c.FullEnd(), Witnessed: l.Witnessed, OwnIdsFrom: l.OwnIdsFrom,
+		Ledger: LedgerOf(c.In(Run{0, number})), LedgerAsOf: l.LedgerAsOf, Replaces: l.Hash, FullEnd: c.FullEnd(), Witnessed: l.Witnessed, OwnIdsFrom: l.OwnIdsFrom,
 	}, c.plan(Run{0, number}, l.End, chainpb.Set(l.Scope))
 }
 
 // Everything returns a plan that reads all versions in the chain's own links.
 func (c Chain) Everything() *chainpb.Plan {
 	last := c.Last()
-	p := &chainpb.Plan{AsOf: last.End, Spans: last.Scope, Ledger: last.Ledger}
+	p := &chainpb.Plan{AsOf: last.End, Spans: last.Scope, Ledger: LedgerOf(c.Links)}
 	for _, l := range slices.Backward(c.Links) {
 		p.Layers = append(p.Layers, &chainpb.Layer{Start: l.Start, Spans: l.Scope, Root: l.Root})
 	}

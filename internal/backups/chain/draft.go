@@ -41,7 +41,7 @@ func (c Catalog) Draft(cluster string, want span.Set, full bool) (*chainpb.Manif
 	}
 	parent := newest.Last()
 	held := chainpb.Set(parent.Scope)
-	m.Chain, m.Link, m.Parent = parent.Chain, parent.Link+1, parent.Hash
+	m.Chain, m.Link, m.Parent, m.LedgerAsOf = parent.Chain, parent.Link+1, parent.Hash, parent.LedgerAsOf
 	m.Scope, m.Introduced = chainpb.Spans(Union(held, want)), chainpb.Spans(Minus(want, held))
 	return m, nil
 }

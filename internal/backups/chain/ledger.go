@@ -9,7 +9,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/rows"
 )
 
-// Ledger is a manifest's copy of the import ledger, in order of import.
+// Ledger is entries of the import ledger, in order of import.
 type Ledger []*chainpb.Outcome
 
 // NewLedger returns the ledger that gives each import's commit timestamp, zero for one without.

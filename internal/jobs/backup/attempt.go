@@ -45,11 +45,10 @@ func (r *run) write(ctx context.Context) (*chainpb.Manifest, error) {
 	}
 	// Only now does the ledger list every import that the exports met, and every commit at or below the
 	// link's end: such a commit may be recorded after that end, but the exports waited for it (B1).
-	outcomes, err := a.Protocol.Outcomes(ctx)
-	if err != nil {
+	var err error
+	if a.link.Ledger, a.link.LedgerAsOf, err = a.Protocol.Outcomes(ctx, a.link.LedgerAsOf); err != nil {
 		return nil, err
 	}
-	a.link.Ledger = chain.NewLedger(outcomes)
 	return a.link, complete(ctx, a.link, a.progress.calls, a.store, uniqueName(r.saved.Prefix+"index-"), a.Limits.Pack)
 }
 

@@ -61,6 +61,11 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 			return nil, err
 		}
 	}
+	if !t.spec.DryRun && !t.saved.Empty {
+		if err := r.cfg.Protocol.Staged(ctx, h.ID(), result.Rows+result.Skipped); err != nil {
+			return nil, err
+		}
+	}
 	var hold error
 	switch {
 	case t.spec.DryRun:

@@ -1,8 +1,10 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -23,6 +25,15 @@ type ledger struct{ db *kv.DB }
 
 func entryKey(id uint64) []byte {
 	return keys.System(ledgerTable, binary.BigEndian.AppendUint64(nil, id))
+}
+
+func commitsKey() []byte { return keys.System("import-commits", nil) }
+
+// lockCommits reads the imports that are committing. Those who would change them queue for the row.
+func lockCommits(tx *kv.Tx) (*wire.ImportCommits, error) {
+	row, err := tx.GetForUpdate(commitsKey())
+	commits, err := systable.Decode[wire.ImportCommits](row, err, ledgerVersion)
+	return cmp.Or(commits, &wire.ImportCommits{Version: ledgerVersion}), err
 }
 
 func decodeEntry(row *wire.Row, readErr error) (*wire.ImportEntry, error) {
@@ -70,16 +81,21 @@ func (l ledger) lock(ctx context.Context, id uint64) (*wire.ImportEntry, error) 
 		if entry == nil {
 			return api.Errorf(api.Code_NOT_FOUND, "job %d has not begun to ingest", id)
 		}
-		if entry.Committing || entry.Outcome != wire.ImportEntry_UNDECIDED {
+		if entry.Outcome != wire.ImportEntry_UNDECIDED {
 			return nil
 		}
-		for row, err := range tx.Scan(keys.Table(ledgerTable), kv.ScanOptions{}) {
-			other, err := decodeEntry(row, err)
-			if err != nil || other.Committing && other.Outcome == wire.ImportEntry_UNDECIDED && spanOf(other).Overlaps(spanOf(entry)) {
-				return err
-			}
+		// One that the first release left committing is not on the list yet.
+		commits, err := lockCommits(tx)
+		if err != nil || slices.ContainsFunc(commits.Imports, func(other *wire.ImportEntry) bool {
+			return other.Id == id || !entry.Committing && spanOf(other).Overlaps(spanOf(entry))
+		}) {
+			return err
 		}
 		entry.Committing = true
+		commits.Imports = append(commits.Imports, &wire.ImportEntry{Id: id, Start: entry.Start, End: entry.End})
+		if err := systable.Put(tx, commitsKey(), commits); err != nil {
+			return err
+		}
 		return systable.Put(tx, entryKey(id), entry)
 	})
 	return entry, err
@@ -112,22 +128,22 @@ func (l ledger) update(ctx context.Context, id uint64, allowed func(*wire.Import
 		if !allowed(entry) {
 			return nil
 		}
-		edit(entry)
+		wasCommitting := entry.Committing && entry.Outcome == wire.ImportEntry_UNDECIDED
+		if edit(entry); wasCommitting && entry.Outcome != wire.ImportEntry_UNDECIDED {
+			if err := endCommit(tx, id); err != nil {
+				return err
+			}
+		}
 		return systable.Put(tx, entryKey(id), entry)
 	})
 	return entry, err
 }
 
-// Outcomes reads the ledger as it is now. It maps every import that has begun to its commit
-// timestamp, which is zero if it is undecided or aborted.
-func (p *Protocol) Outcomes(ctx context.Context) (map[uint64]hlc.Timestamp, error) {
-	outcomes := map[uint64]hlc.Timestamp{}
-	for row, err := range p.ledger.db.Scan(ctx, keys.Table(ledgerTable), kv.ScanOptions{}) {
-		entry, err := decodeEntry(row, err)
-		if err != nil {
-			return nil, err
-		}
-		outcomes[entry.Id] = entry.Timestamp
+func endCommit(tx *kv.Tx, id uint64) error {
+	commits, err := lockCommits(tx)
+	if err != nil {
+		return err
 	}
-	return outcomes, nil
+	commits.Imports = slices.DeleteFunc(commits.Imports, func(e *wire.ImportEntry) bool { return e.Id == id })
+	return systable.Put(tx, commitsKey(), commits)
 }

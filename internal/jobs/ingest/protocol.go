@@ -111,6 +111,12 @@ func (p *Protocol) Begin(ctx context.Context, id uint64, s span.Span, rule wire.
 	}
 }
 
+// Staged notes how many rows the import's Writers took in all, for the backups to list.
+func (p *Protocol) Staged(ctx context.Context, id, rows uint64) error {
+	_, err := p.ledger.whileUndecided(ctx, id, func(e *wire.ImportEntry) { e.Rows = &rows })
+	return err
+}
+
 // Committed is the outcome of an import that committed.
 type Committed struct {
 	At hlc.Timestamp

@@ -114,8 +114,12 @@ func (s *scene) requireAborted() {
 }
 
 func (s *scene) requireOutcome(at hlc.Timestamp) {
-	outcomes, err := s.heir.Outcomes(s.ctx)
+	ledger, _, err := s.heir.Outcomes(s.ctx, 0)
 	require.NoError(s, err)
+	outcomes := map[uint64]hlc.Timestamp{}
+	for _, outcome := range ledger {
+		outcomes[outcome.Import] = outcome.Committed
+	}
 	require.Contains(s, outcomes, s.id)
 	require.Equal(s, at, outcomes[s.id])
 	for _, i := range []int{0, rowCount - 1} {

@@ -31,8 +31,8 @@ const (
 
 type service struct {
 	api.UnimplementedKVServer
-	db    *kv.DB
-	calls atomic.Int64
+	db           *kv.DB
+	calls, feeds atomic.Int64
 }
 
 func newService(db *kv.DB) *service {

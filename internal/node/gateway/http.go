@@ -18,13 +18,14 @@ func Handler(db *kv.DB) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/v1/get", post(s.httpGet))
 	mux.Handle("/v1/scan", post(s.httpScan))
+	mux.Handle("/v1/changes", post(s.httpChanges))
 	mux.Handle("/v1/txn", post(s.httpTxn))
 	mux.Handle("/v1/txn/status", post(s.httpTxnStatus))
 	mux.Handle("/v1/now", post(s.httpNow))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		// Not not_found, which a client would take for an absent key.
 		reply(w, http.StatusBadRequest, apijson.Error(api.Errorf(api.Code_INVALID,
-			"there is no %.80q; use /v1/get, /v1/scan, /v1/txn, /v1/txn/status or /v1/now", r.URL.Path)))
+			"there is no %.80q; use /v1/get, /v1/scan, /v1/changes, /v1/txn, /v1/txn/status or /v1/now", r.URL.Path)))
 	})
 	return mux
 }
@@ -127,12 +128,16 @@ func (s *service) httpScan(w http.ResponseWriter, r *http.Request) error {
 	if !started {
 		return err
 	}
+	endStream(w, err)
+	return nil
+}
+
+func endStream(w http.ResponseWriter, err error) {
 	last := apijson.Object{}.With("done", true)
 	if err != nil {
 		last = apijson.Error(err)
 	}
 	_ = apijson.Write(w, last)
-	return nil
 }
 
 func (s *service) httpTxn(w http.ResponseWriter, r *http.Request) error {

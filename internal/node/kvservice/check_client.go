@@ -34,6 +34,9 @@ func allowedForClients(req *wire.Request) bool {
 	switch {
 	case req.Get != nil, req.Scan != nil, req.Refresh != nil, req.Unlock != nil, req.History != nil:
 		return within(keys.Users, req.Key, req.End)
+	case req.Export != nil:
+		e := req.Export
+		return e.ChangesOnly && !e.Introduce && e.MaxBytes <= api.MaxValueBytes && e.MaxScanned == 0 && within(keys.Users, req.Key, req.End)
 	case req.Commit != nil:
 		c := req.Commit
 		coordinated := c.Attempt != nil || c.MinTimestamp != 0 || len(c.Parts) > 0 || len(c.Results) > 0 || c.ConditionFailed

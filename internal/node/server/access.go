@@ -19,6 +19,8 @@ import (
 var lesserMethods = map[string]auth.Role{
 	api.KV_Get_FullMethodName:             auth.Read,
 	api.KV_Scan_FullMethodName:            auth.Read,
+	api.KV_Changes_FullMethodName:         auth.Read,
+	wire.Feed_Idle_FullMethodName:         auth.Read,
 	api.KV_Now_FullMethodName:             auth.Read,
 	api.KV_Txn_FullMethodName:             auth.Write,
 	api.KV_TxnStatus_FullMethodName:       auth.Write,

@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/client/feed"
 	"github.com/tallowmere/waybill/internal/cluster/policy"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
 	"github.com/tallowmere/waybill/internal/jobs/importer"
@@ -21,6 +22,7 @@ import (
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
 func (l *life) startServices() {
 	gateway.Register(l.server, l.db)
+	wire.RegisterFeedServer(l.server, feed.IdleServer{Find: l.store.Idle})
 	l.api = gateway.Handler(l.db)
 
 	jobs := job.New(job.Config{DB: l.db, Node: wire.NodeOf(l.identity.Store), Logger: l.log})

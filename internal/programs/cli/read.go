@@ -14,7 +14,7 @@ import (
 )
 
 func readCommands(a *app) []*cobra.Command {
-	return []*cobra.Command{getCommand(a), scanCommand(a), historyCommand(a), fingerprintCommand(a), nowCommand(a)}
+	return []*cobra.Command{getCommand(a), scanCommand(a), historyCommand(a), changesCommand(a), fingerprintCommand(a), nowCommand(a)}
 }
 
 func getCommand(a *app) *cobra.Command {
@@ -140,15 +140,15 @@ func (a *app) printRows(rows iter.Seq2[waybill.Row, error]) error {
 // printHistory prints a key's versions.
 func (a *app) printHistory(versions iter.Seq2[waybill.Row, error]) error {
 	return listing[waybill.Row]{
-		columns: []string{"time", "timestamp", "value", "deleted"},
+		columns: []string{"time", "timestamp", "value", "deleted", "import"},
 		object: func(row waybill.Row) apijson.Object {
-			return apijson.Version(uint64(row.Timestamp), row.Value, row.Deleted)
+			return apijson.Version(uint64(row.Timestamp), row.Value, row.Deleted).Import(uint64(row.Import))
 		},
 		line: func(row waybill.Row) string {
 			if row.Deleted {
 				return showTime(row.Timestamp) + "\tdelete"
 			}
-			return showTime(row.Timestamp) + "\tput\t" + showBytes(row.Value)
+			return showTime(row.Timestamp) + "\tput\t" + showBytes(row.Value) + showImport(row.Import)
 		},
 	}.print(a, versions)
 }

@@ -2,13 +2,11 @@ package holder
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
@@ -18,7 +16,7 @@ var (
 	exportIntroduced = probe.New("export_introduced_cleared_span")
 )
 
-// export reads one page for a backup. It is a read at the link's end (B1).
+// export reads one page for a backup or a change feed. It is a read at its end (B1, F1).
 //
 // A clear is stamped above the mark and an export waits for one at or below its end. So an export
 // either sees the stamp with the cleared rows gone, or ends below the stamp and leaves it to the next
@@ -52,12 +50,12 @@ func (h *Holder) export(c *Call) Wait {
 		return c.conclude(v)
 	}
 	piece, introduce := r.span, export.Introduce
-	if !introduce && export.Below == 0 {
+	if !introduce && export.Below == 0 && !export.ChangesOnly {
 		if piece, introduce = r.state.ClearedSince(export.Start, r.span); introduce {
 			exportIntroduced.Hit()
 		}
 	}
-	onlyWrites := !slices.ContainsFunc(r.state.Imports, func(imp *command.Import) bool { return imp.Learnt > export.Start })
+	onlyWrites := !r.state.LearntSince(export.Start)
 	var page mvcc.ExportPage
 	var err error
 	if !introduce && onlyWrites && newest <= export.Start {

@@ -1,0 +1,45 @@
+import { type Bounds, type Json, type Row, rowOf, type Timestamp } from "./data.js";
+import { type CallOptions, NoAnswer, passes, type Transport } from "./transport.js";
+
+export interface ChangesOptions extends CallOptions {
+  /** The changes start after this time. With `follow` it may be left out, for the present. */
+  since?: string;
+  /** They end with this time, by default the present. */
+  until?: string;
+  follow?: boolean;
+}
+
+/** A committed version, or word that all up to a time have been given. A deletion's row has an empty value. */
+export type Change = { row: Row; deleted: boolean; import?: string } | { resolved: Timestamp };
+
+/** If its node fails, a feed goes on at another, with no gap and no repeat. */
+export async function* changes(transport: Transport, bounds: Bounds, { since, until, follow, ...call }: ChangesOptions): AsyncGenerator<Change> {
+  // A period comes in key order. Of one that was cut short, all was given up to its last row and its newest time.
+  let cut: { last: Row; newest: Timestamp } | undefined;
+  for (let deadline = transport.deadline(call); ; ) {
+    const given = cut?.last;
+    const period: Json = cut ? { since, until: cut.newest } : { since, until, follow };
+    try {
+      let [done, first] = [false, true];
+      for await (const { line, headers } of transport.lines("/v1/changes", { ...bounds.json(), ...period }, deadline.leftMs, call.signal)) {
+        deadline = transport.deadline(call);
+        // A time such as "-5m" would mean another one when it is sent again.
+        if (first) [since, first] = [headers.get("Waybill-Since") ?? since, false];
+        if ((done = line.done === true)) continue;
+        if (line.resolved) {
+          [since, cut] = [line.resolved as Timestamp, undefined];
+          yield { resolved: since };
+          continue;
+        }
+        const row = rowOf({ value_base64: "", ...line });
+        if (given && (Buffer.compare(row.keyBytes, given.keyBytes) || Number(BigInt(row.timestamp!) - BigInt(given.timestamp!))) <= 0) continue;
+        cut = { last: row, newest: cut && BigInt(cut.newest) > BigInt(row.timestamp!) ? cut.newest : row.timestamp! };
+        yield { row, deleted: line.deleted === true, import: line.import as string | undefined };
+      }
+      if (!done) throw new NoAnswer("the changes were cut short");
+      if (!given) return;
+    } catch (error) {
+      if (!passes(error) || !(await deadline.backOff())) throw error;
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package apijson
+
+import (
+	"io"
+	"strconv"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+// ReadChanges reads {"prefix", "from", "to", "since", "until", "follow"}.
+func ReadChanges(r io.Reader) (*api.ChangesRequest, error) {
+	var in struct {
+		spanFields
+		Since  *string `json:"since"`
+		Until  *string `json:"until"`
+		Follow bool    `json:"follow"`
+	}
+	p := parser{decode(r, &in)}
+	req := &api.ChangesRequest{Span: p.span(in.spanFields), Since: p.time(in.Since), Until: p.time(in.Until), Follow: in.Follow}
+	return req, p.err
+}
+
+// Change is a line of a change feed that holds a version.
+func Change(v *api.Version) Object {
+	o := make(Object, 0, 4).Bytes("key", v.Key)
+	if v.Deleted {
+		o = o.With("deleted", true)
+	} else {
+		o = o.Bytes("value", v.Value)
+	}
+	return o.Time("timestamp", v.Timestamp).Import(v.Import)
+}
+
+// Resolved is the line that says that a change feed has given every version up to a time.
+func Resolved(t hlc.Timestamp) Object { return Object{}.Time("resolved", t) }
+
+// Import adds the job that wrote a version, unless a transaction did.
+func (o Object) Import(job uint64) Object {
+	if job == 0 {
+		return o
+	}
+	return o.With("import", strconv.FormatUint(job, 10))
+}

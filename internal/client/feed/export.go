@@ -1,0 +1,179 @@
+package feed
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// A feed reads ahead in so many ranges, and holds one page of each. A page may overrun by a value.
+const (
+	rangesAhead = 64
+	pageBytes   = 128 << 10
+)
+
+var probeBusyKey = probe.New("feed_key_outgrew_page")
+
+type page struct {
+	versions []rows.Entry
+	err      error
+}
+
+// export yields the period's versions among some keys, in key order and each key's oldest first.
+func (f *reader) export(ctx context.Context, keys span.Set) iter.Seq2[[]rows.Entry, error] {
+	return func(yield func([]rows.Entry, error) bool) {
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		ahead := make(chan chan page, rangesAhead)
+		var failure error
+		workers.Go(func() {
+			defer close(ahead)
+			failure = f.eachRange(ctx, keys, func(piece span.Span) bool {
+				pages := make(chan page)
+				if !send(ctx, ahead, pages) {
+					return false
+				}
+				workers.Go(func() {
+					defer close(pages)
+					if err := f.exportPiece(ctx, piece, func(v []rows.Entry) bool { return send(ctx, pages, page{versions: v}) }); err != nil {
+						send(ctx, pages, page{err: err})
+					}
+				})
+				return true
+			})
+		})
+		for pages := range ahead {
+			for p := range pages {
+				if !yield(p.versions, p.err) || p.err != nil {
+					return
+				}
+			}
+			// A worker that was cancelled may have dropped a page, and nothing may follow a gap.
+			if ctx.Err() != nil {
+				break
+			}
+		}
+		if ctx.Err() != nil {
+			yield(nil, api.AsError(ctx.Err()))
+		} else if failure != nil {
+			yield(nil, failure)
+		}
+	}
+}
+
+func send[T any](ctx context.Context, to chan<- T, value T) bool {
+	select {
+	case to <- value:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// eachRange cuts keys where ranges are thought to end.
+func (f *reader) eachRange(ctx context.Context, keys span.Set, visit func(span.Span) bool) error {
+	for _, rest := range keys {
+		for !rest.Empty() {
+			bounded, cancel := f.bounded(ctx)
+			route, err := f.router.Locate(bounded, rest.Start, false)
+			if cancel(); err != nil && !f.Follow {
+				return err
+			}
+			piece := rest // Its export finds the way by itself, or fails.
+			if err == nil {
+				piece = rest.Intersect(span.Span{Start: rest.Start, End: route.Range.End})
+			}
+			if !visit(piece) {
+				return nil
+			}
+			rest.Start = piece.End
+		}
+	}
+	return nil
+}
+
+// exportPiece follows resume keys through a span, however many ranges it has become.
+func (f *reader) exportPiece(ctx context.Context, rest span.Span, give func([]rows.Entry) bool) error {
+	for !rest.Empty() {
+		resp, versions, err := f.exportPage(ctx, rest, f.Since, f.Until)
+		switch {
+		case err != nil:
+			return err
+		case resp.ResumeBelow != 0:
+			before := slices.DeleteFunc(versions, func(v rows.Entry) bool { return bytes.Equal(v.Key, resp.Resume) })
+			if len(before) > 0 && !give(before) {
+				return nil
+			}
+			if more, err := f.exportKey(ctx, resp.Resume, give); !more {
+				return err
+			}
+			rest.Start = span.Next(resp.Resume)
+		case len(versions) > 0 && !give(versions) || len(resp.Resume) == 0:
+			return nil
+		default:
+			rest.Start = resp.Resume
+		}
+	}
+	return nil
+}
+
+// exportKey gives the versions of a key that outgrow a page. An export starts with the newest, so it cuts the
+// period until each part fits, and reads those again from the oldest.
+func (f *reader) exportKey(ctx context.Context, key []byte, give func([]rows.Entry) bool) (more bool, err error) {
+	probeBusyKey.Hit()
+	since, ends := f.Since, []hlc.Timestamp{f.Until}
+	for len(ends) > 0 {
+		until := ends[len(ends)-1]
+		resp, versions, err := f.exportPage(ctx, span.Key(key), since, until)
+		switch {
+		case err != nil:
+			return false, err
+		case resp.ResumeBelow != 0 && len(versions) > 0 && versions[0].Timestamp-1 > since:
+			ends = append(ends, versions[0].Timestamp-1)
+		case len(versions) > 0 && !give(versions):
+			return false, nil
+		default:
+			since, ends = until, ends[:len(ends)-1]
+		}
+	}
+	return true, nil
+}
+
+func (f *reader) exportPage(ctx context.Context, s span.Span, since, until hlc.Timestamp) (*wire.Response, []rows.Entry, error) {
+	resp, err := f.do(ctx, &wire.Request{Key: s.Start, End: s.End, Export: &wire.Export{Start: since, End: until, ChangesOnly: true, MaxBytes: pageBytes}})
+	if err != nil {
+		return nil, nil, err
+	}
+	var versions []rows.Entry
+	for e, err := range rows.All(resp.Block) {
+		if err != nil {
+			return nil, nil, err
+		}
+		versions = append(versions, e)
+	}
+	return resp, oldestFirst(versions), nil
+}
+
+// oldestFirst turns each key's versions round. An ingest that was sent again can leave an import's row twice.
+func oldestFirst(versions []rows.Entry) []rows.Entry {
+	for rest := versions; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && bytes.Equal(rest[n].Key, rest[0].Key) {
+			n++
+		}
+		slices.Reverse(rest[:n])
+		rest = rest[n:]
+	}
+	return slices.CompactFunc(versions, func(a, b rows.Entry) bool { return a.Timestamp == b.Timestamp && bytes.Equal(a.Key, b.Key) })
+}

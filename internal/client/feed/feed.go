@@ -1,0 +1,140 @@
+// Package feed streams the versions of a span as they are committed.
+//
+// A feed goes through time in periods, each of which starts where the last one ended. It reads a period with the
+// export that backups use, which is a read at the period's end: no commit can appear in it afterwards (F1). So the
+// ranges keep nothing for a feed, and lease moves, splits and failovers are only requests that are sent again. A
+// consumer that is slow gets longer periods, and never a queue.
+package feed
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/retry"
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/route"
+)
+
+// period is how often a feed that has caught up looks for more.
+const period = 500 * time.Millisecond
+
+var backoff = retry.Policy{First: 20 * time.Millisecond, Max: period}
+
+// Options say which versions a feed gives: those of Span in (Since, Until].
+type Options struct {
+	Span span.Span
+	// A zero Until is the present. With Follow there is no end, and a zero Since is the present.
+	Since, Until hlc.Timestamp
+	Follow       bool
+}
+
+// Batch is some versions, each key's oldest first, or else word that all up to Resolved have been given.
+type Batch struct {
+	Versions []rows.Entry
+	Resolved hlc.Timestamp
+}
+
+// Read yields a feed. It ends after an error or, unless it follows, after its one resolved time.
+func Read(ctx context.Context, db *kv.DB, o Options) iter.Seq2[Batch, error] {
+	return func(yield func(Batch, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		f := &reader{Options: o, router: db.Router(), timeout: db.PageTimeout}
+		if err := f.run(ctx, func(b Batch) bool { return yield(b, nil) }); err != nil {
+			yield(Batch{}, err)
+		}
+	}
+}
+
+// reader is one feed. Since and Until are the period that it is at.
+type reader struct {
+	Options
+	router *route.Router
+	// timeout, unless zero, bounds each request of a feed that does not follow.
+	timeout time.Duration
+	// present says that Until came from a holder, so a range that has not got there yet is only behind.
+	present bool
+}
+
+func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {
+	if err := f.start(ctx); err != nil {
+		return err
+	}
+	idle := newIdleWatch(ctx, f.router, f.Span)
+	for {
+		began := time.Now()
+		for versions, err := range f.export(ctx, idle.changed(f.Since, f.Until)) {
+			if err != nil || !yield(Batch{Versions: versions}) {
+				return err
+			}
+		}
+		if !yield(Batch{Resolved: f.Until}) || !f.Follow {
+			return nil
+		}
+		if !pace.Sleep(ctx, period-time.Since(began)) {
+			return api.AsError(ctx.Err())
+		}
+		// Any time will do, but a holder's is one that the others will soon serve.
+		now, err := f.do(ctx, &wire.Request{Key: f.Span.Start, Observe: &wire.Observe{}})
+		if err != nil {
+			return err
+		}
+		f.Since, f.Until, f.present = f.Until, max(f.Until, now.Timestamp), true
+	}
+}
+
+// start checks the options, and settles the first period.
+func (f *reader) start(ctx context.Context) error {
+	switch {
+	case f.Follow && f.Until != 0:
+		return api.Errorf(api.Code_INVALID, "changes that are followed have no end")
+	case !f.Follow && f.Since == 0:
+		return api.Errorf(api.Code_INVALID, "name the time since which to give changes")
+	case f.Until != 0 && f.Since > f.Until:
+		return api.Errorf(api.Code_INVALID, "the changes' start, %d, lies after their end, %d", f.Since, f.Until)
+	case f.Span.Empty():
+		return api.Errorf(api.Code_INVALID, "the span has no keys: its end is excluded, and must lie after its start")
+	case f.Until != 0:
+		return nil
+	}
+	ctx, cancel := f.bounded(ctx)
+	defer cancel()
+	now, err := f.router.Now(ctx)
+	f.Since = cmp.Or(f.Since, now)
+	f.Until, f.present = max(now, f.Since), now >= f.Since
+	return err
+}
+
+func (f *reader) bounded(ctx context.Context) (context.Context, context.CancelFunc) {
+	if f.timeout == 0 || f.Follow {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, f.timeout)
+}
+
+// do sends a request until it gets an answer that time will not change.
+func (f *reader) do(ctx context.Context, req *wire.Request) (resp *wire.Response, err error) {
+	ctx, cancel := f.bounded(ctx)
+	defer cancel()
+	err = backoff.Do(ctx, func(err error) bool {
+		switch e := api.AsError(err); e.Code {
+		case api.Code_UNAVAILABLE, api.Code_OVERLOADED:
+			return !f.router.Closed()
+		case api.Code_NOT_COVERED:
+			return f.present && len(e.Windows) > 0 && e.Windows[0].Start <= f.Since
+		}
+		return false
+	}, func() (err error) {
+		resp, err = f.router.Do(ctx, req)
+		return err
+	})
+	return resp, err
+}

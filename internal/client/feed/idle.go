@@ -1,0 +1,167 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/route"
+)
+
+// idlePatience is how long a store may take to name its idle keys, before its ranges are asked one by one.
+const idlePatience = hlc.MaxOffset + 50*time.Millisecond
+
+// steps gives each key a count: the sum of the entries at and before it. Spans that touch cancel each other's
+// entries, so the spans of all stores together take room only where they leave a gap.
+type steps map[string]int32
+
+func (s steps) add(key string, n int32) {
+	if s[key] += n; s[key] == 0 {
+		delete(s, key)
+	}
+}
+
+func (s steps) subtract(other steps) {
+	for key, n := range other {
+		s.add(key, -n)
+	}
+}
+
+// gaps returns the keys of within whose count is zero.
+func (s steps) gaps(within span.Span) span.Set {
+	var counted span.Set
+	var count int32
+	bounds := slices.Sorted(maps.Keys(s))
+	for i, key := range bounds[:max(len(bounds)-1, 0)] {
+		if count += s[key]; count > 0 {
+			counted = append(counted, span.Span{Start: []byte(key), End: []byte(bounds[i+1])})
+		}
+	}
+	return span.NewSet(counted...).Gaps(within)
+}
+
+// IdleServer implements wire.FeedServer.
+type IdleServer struct {
+	wire.UnimplementedFeedServer
+	// Find returns the keys of a span that the store serves, that have no version in (since, until], and
+	// that now count as read at until.
+	Find func(ctx context.Context, s span.Span, since, until hlc.Timestamp) span.Set
+}
+
+// Idle implements wire.FeedServer.
+func (s IdleServer) Idle(stream grpc.BidiStreamingServer[wire.IdleRequest, wire.IdleResponse]) error {
+	for last := (steps{}); ; {
+		req, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		now := make(steps, len(last))
+		for _, idle := range s.Find(stream.Context(), span.Span{Start: req.Key, End: req.End}, req.Since, req.Until) {
+			now.add(string(idle.Start), 1)
+			now.add(string(idle.End), -1)
+		}
+		resp := &wire.IdleResponse{}
+		last.subtract(now)
+		for key, n := range last {
+			resp.Steps = append(resp.Steps, &wire.IdleResponse_Step{Key: []byte(key), Add: -n})
+		}
+		if err := stream.Send(resp); err != nil {
+			return err
+		}
+		last = now
+	}
+}
+
+// idleWatch asks every store for its idle keys. It only saves requests: whatever no store names is exported.
+type idleWatch struct {
+	ctx    context.Context
+	router *route.Router
+	span   span.Span
+	stores map[wire.StoreID]*idleStream
+	// all is the sum of the stores' steps.
+	all steps
+}
+
+type idleStream struct {
+	ctx    context.Context
+	close  context.CancelFunc
+	stream grpc.BidiStreamingClient[wire.IdleRequest, wire.IdleResponse]
+	steps  steps
+	// answer is the latest, or nil if there was none.
+	answer *wire.IdleResponse
+}
+
+func newIdleWatch(ctx context.Context, router *route.Router, s span.Span) *idleWatch {
+	return &idleWatch{ctx: ctx, router: router, span: s, stores: map[wire.StoreID]*idleStream{}, all: steps{}}
+}
+
+// changed returns the keys that may have a version in (since, until].
+func (w *idleWatch) changed(since, until hlc.Timestamp) span.Set {
+	if stores := w.router.Stores(); len(w.stores) > 0 || w.hasMoreRanges(len(stores)) {
+		for _, id := range stores {
+			if w.stores[id] == nil {
+				ctx, cancel := context.WithCancel(w.ctx)
+				w.stores[id] = &idleStream{ctx: ctx, close: cancel, steps: steps{}}
+			}
+		}
+	}
+	req := &wire.IdleRequest{Key: w.span.Start, End: w.span.End, Since: since, Until: until}
+	var asking sync.WaitGroup
+	for id, s := range w.stores {
+		asking.Go(func() { s.answer = s.ask(w.router, id, req) })
+	}
+	asking.Wait()
+	for id, s := range w.stores {
+		if s.answer == nil {
+			s.close()
+			w.all.subtract(s.steps)
+			delete(w.stores, id)
+		}
+		for _, step := range s.answer.GetSteps() {
+			s.steps.add(string(step.Key), step.Add)
+			w.all.add(string(step.Key), step.Add)
+		}
+	}
+	return w.all.gaps(w.span)
+}
+
+// hasMoreRanges reports whether the span is known to have more than n ranges.
+func (w *idleWatch) hasMoreRanges(n int) bool {
+	ctx, cancel := context.WithTimeout(w.ctx, idlePatience)
+	defer cancel()
+	for _, err := range w.router.CachedRanges(ctx, w.span) {
+		if n--; n < 0 {
+			return err == nil
+		}
+	}
+	return false
+}
+
+func (s *idleStream) ask(router *route.Router, id wire.StoreID, req *wire.IdleRequest) *wire.IdleResponse {
+	defer time.AfterFunc(idlePatience, s.close).Stop()
+	if s.stream == nil {
+		conn, err := router.Conn(s.ctx, id)
+		if err != nil {
+			return nil
+		}
+		if s.stream, err = wire.NewFeedClient(conn).Idle(s.ctx); err != nil {
+			return nil
+		}
+	}
+	if s.stream.Send(req) != nil {
+		return nil
+	}
+	resp, _ := s.stream.Recv() // Any failure only costs requests.
+	return resp
+}

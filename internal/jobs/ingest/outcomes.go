@@ -1,0 +1,87 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/feed"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/systable"
+)
+
+// Outcomes returns, in order of ID, the ledger's entries that have changed after a time, as they are now. It also
+// returns the time of that reading, from which a later call goes on.
+func (p *Protocol) Outcomes(ctx context.Context, since hlc.Timestamp) (_ []*chainpb.Outcome, asOf hlc.Timestamp, err error) {
+	table, asOf := keys.Table(ledgerTable), since
+	err = p.router.Each(ctx, table, 1, func(span.Span) *wire.Request { return &wire.Request{Observe: &wire.Observe{}} },
+		func(_ span.Span, resp *wire.Response) error {
+			asOf = max(asOf, resp.Timestamp)
+			return nil
+		})
+	if err != nil {
+		return nil, 0, err
+	}
+	found := outcomes{}
+	if since != 0 {
+		err = found.addChanges(ctx, p.ledger.db, feed.Options{Span: table, Since: since, Until: asOf})
+	}
+	// The cluster keeps its own tables' history for an hour at most.
+	if since == 0 || api.HasCode(err, api.Code_NOT_COVERED) {
+		err = found.addScan(ctx, p.ledger.db, table, since, asOf)
+	}
+	return slices.SortedFunc(maps.Values(found), func(a, b *chainpb.Outcome) int { return cmp.Compare(a.Import, b.Import) }), asOf, err
+}
+
+type outcomes map[uint64]*chainpb.Outcome
+
+func (o outcomes) addChanges(ctx context.Context, db *kv.DB, period feed.Options) error {
+	for batch, err := range feed.Read(ctx, db, period) {
+		for _, v := range batch.Versions {
+			err = cmp.Or(err, o.add(v.Value, v.Timestamp))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o outcomes) addScan(ctx context.Context, db *kv.DB, table span.Span, since, asOf hlc.Timestamp) error {
+	for row, err := range db.Scan(ctx, table, kv.ScanOptions{At: asOf}) {
+		if err == nil && row.Timestamp > since {
+			err = o.add(row.Value, row.Timestamp)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// add takes a version of an entry. The one that aborts an import is its last.
+func (o outcomes) add(value []byte, written hlc.Timestamp) error {
+	entry, err := systable.Unmarshal[wire.ImportEntry](value, ledgerVersion)
+	if err != nil {
+		return err
+	}
+	outcome := &chainpb.Outcome{Import: entry.Id, Committed: entry.Timestamp, Restore: entry.OnExisting == wire.ImportStep_RESERVE}
+	if entry.Outcome == wire.ImportEntry_ABORTED {
+		outcome.Aborted = &written
+	} else if entry.Outcome == wire.ImportEntry_UNDECIDED {
+		outcome.Aborted = new(uint64)
+	}
+	// How many rows a committed import skipped is known a little later.
+	if counting := entry.Timestamp != 0 && entry.OnExisting == wire.ImportStep_SKIP && !entry.Counted; entry.Rows != nil && !counting {
+		outcome.Rows = new(*entry.Rows - entry.Skipped)
+	}
+	o[entry.Id] = outcome
+	return nil
+}

@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"net/http"
+	"strconv"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/apijson"
+	"github.com/tallowmere/waybill/internal/client/feed"
+)
+
+// maxFeeds bounds the feeds that a node reads for its callers. Each may hold 8 MiB of pages.
+const maxFeeds = 64
+
+var errManyFeeds = api.Errorf(api.Code_OVERLOADED, "the node is giving changes to %d callers, which is the limit; ask another node, or use the Go client", maxFeeds)
+
+func (s *service) Changes(req *api.ChangesRequest, stream grpc.ServerStreamingServer[api.ChangesResponse]) error {
+	return s.changes(stream.Context(), req, stream.Send)
+}
+
+func (s *service) changes(ctx context.Context, req *api.ChangesRequest, send func(*api.ChangesResponse) error) error {
+	defer s.feeds.Add(-1)
+	if s.feeds.Add(1) > maxFeeds {
+		return errManyFeeds
+	}
+	options := feed.Options{Span: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), Since: req.Since, Until: req.Until, Follow: req.Follow}
+	for batch, err := range feed.Read(ctx, s.db, options) {
+		if err != nil {
+			return err
+		}
+		resp := &api.ChangesResponse{Resolved: batch.Resolved}
+		for _, v := range batch.Versions {
+			resp.Versions = append(resp.Versions, &api.Version{Key: keys.Bare(v.Key), Value: v.Value, Timestamp: v.Timestamp, Deleted: v.Deleted, Import: v.Import})
+		}
+		if err := send(resp); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// httpChanges streams a version or a resolved time a line, and ends as a scan does.
+func (s *service) httpChanges(w http.ResponseWriter, r *http.Request) error {
+	req, err := apijson.ReadChanges(r.Body)
+	if err != nil {
+		return err
+	}
+	out, started := bufio.NewWriterSize(w, 64<<10), false
+	err = s.changes(r.Context(), req, func(resp *api.ChangesResponse) error {
+		if !started {
+			started = true
+			w.Header().Set("Content-Type", "application/x-ndjson")
+			w.Header().Set("X-Content-Type-Options", "nosniff")
+			if req.Since != 0 {
+				w.Header().Set("Waybill-Since", strconv.FormatUint(req.Since, 10))
+			}
+		}
+		// The writer keeps its first error for Flush.
+		for _, v := range resp.Versions {
+			_ = apijson.Write(out, apijson.Change(v))
+		}
+		if resp.Resolved != 0 {
+			_ = apijson.Write(out, apijson.Resolved(resp.Resolved))
+		}
+		if err := out.Flush(); err != nil {
+			return err
+		}
+		return http.NewResponseController(w).Flush()
+	})
+	if !started {
+		return err
+	}
+	endStream(w, err)
+	return nil
+}

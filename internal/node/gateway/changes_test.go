@@ -1,0 +1,47 @@
+package gateway_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+)
+
+func TestChangesOverHTTP(t *testing.T) {
+	h := startHTTP(t)
+	commit := func(writes string) string {
+		return h.field(h.post("/v1/txn", `{"then":[`+writes+`]}`, http.StatusOK), "timestamp")
+	}
+	since := commit(`{"put":{"key":"a/1","value":"old"}}`)
+	first := commit(`{"put":{"key":"a/1","value_base64":"/w=="}},{"put":{"key":"b","value":"outside"}}`)
+	second := commit(`{"delete":{"key":"a/1"}}`)
+	commit(`{"put":{"key":"a/1","value":"later"}}`)
+	require.Equal(t, fmt.Sprintf(`{"key":"a/1","value_base64":"/w==","timestamp":%q}
+{"key":"a/1","deleted":true,"timestamp":%[2]q}
+{"resolved":%[2]q}
+{"done":true}
+`, first, second), h.post("/v1/changes", fmt.Sprintf(`{"prefix":"a/","since":%q,"until":%q}`, since, second), http.StatusOK).Body.String())
+	require.Contains(t, h.post("/v1/changes", `{"since":"-1h"}`, http.StatusBadRequest).Body.String(), "not_covered")
+	require.Contains(t, h.post("/v1/changes", `{}`, http.StatusBadRequest).Body.String(), "invalid")
+}
+
+func TestPlainStubFollowsChanges(t *testing.T) {
+	t.Parallel()
+	client := stub(t, servertest.Start(t, 1).Endpoints()[0])
+	feed, err := client.Changes(t.Context(), &api.ChangesRequest{Follow: true})
+	require.NoError(t, err)
+	resp, err := feed.Recv()
+	require.NoError(t, err)
+	require.NotZero(t, resp.Resolved)
+	committed, err := client.Txn(t.Context(), &api.TxnRequest{Writes: put("k", make([]byte, api.MaxValueBytes))})
+	for err == nil && len(resp.Versions) == 0 {
+		require.Less(t, resp.Resolved, committed.Timestamp)
+		resp, err = feed.Recv()
+	}
+	require.NoError(t, err)
+	require.Equal(t, committed.Timestamp, resp.Versions[0].Timestamp)
+}
