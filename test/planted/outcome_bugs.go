@@ -19,6 +19,16 @@ var outcomeBugs = []bug{
 		storeTests, "TestRangeForgetsPastImportsAndKeepsTheirRows",
 	},
 	{
+		"F1", "a range counts as idle although an import has committed in it",
+		[]edit{{"internal/ranges/holder/idle.go", " || h.state.LearntSince(since)", ""}},
+		"./internal/client/feed", "TestImportsComeAtTheirCommitOrNever",
+	},
+	{
+		"F1", "idle keys are not tracked as read",
+		[]edit{{"internal/ranges/holder/idle.go", "r, v := h.pick(c, now, until, 0);", "r, v := h.begin(c.Request, until), (verdict{});"}},
+		storeTests, "TestKeysWithAPreparedWriteAreNotIdle",
+	},
+	{
 		"I5", "nothing stands in for a forgotten fence",
 		[]edit{{"internal/ranges/command/imports.go", "s.ImportsForgotten = max(s.ImportsForgotten, imp.Decided, imp.Timestamp)", ""}},
 		"./internal/jobs/ingest", "TestBeginIsRefusedAfterItsFenceIsForgotten",
