@@ -45,8 +45,8 @@ func (c *client) queryArchive(ctx context.Context) {
 		return
 	}
 	query := [...]func(context.Context, *waybill.Archive, *history.Op) error{
-		c.archiveGet, c.archiveSum, c.archiveLatest, c.archiveDiff, c.archiveHistory,
-	}[c.IntN(5)]
+		c.archiveGet, c.archiveSum, c.archiveLatest, c.archiveDiff, c.archiveHistory, c.archiveChanges,
+	}[c.IntN(6)]
 	op := c.recorder.Begin(history.Archive, "archive-open")
 	if op.ReadAt = at; c.oneIn(5) {
 		op.ReadAt = c.someTime()

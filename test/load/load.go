@@ -85,6 +85,8 @@ type Load struct {
 	appends, newest atomic.Uint64
 	// shelved counts the imports of files.
 	shelved atomic.Uint64
+	// resolved is how far the change feed has come. One goroutine at a time uses it.
+	resolved uint64
 
 	mu sync.Mutex
 	// doubts are the writes whose outcome is unknown, and times some timestamps worth reading at.
@@ -156,6 +158,7 @@ func (l *Load) Run(ctx context.Context) {
 		l.repeatWide(repeat)
 	}
 	repeat(8*l.Pause, (*client).contend)
+	repeat(l.Pause, (*client).follow)
 	wg.Wait()
 }
 

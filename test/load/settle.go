@@ -90,6 +90,7 @@ func (l *Load) Settle(ctx context.Context) error {
 		{"settle outcomes", func(ctx context.Context) error { return c.settleAll(ctx, false) }},
 		{"finish jobs", c.finishJobs},
 		{"settle outcomes", func(ctx context.Context) error { return c.settleAll(ctx, true) }},
+		{"read the last changes", c.finishFeed},
 		{"write to every range", c.writeEverywhere},
 		{"back up and restore", c.finalBackup},
 		{"read everything", c.finalReads},

@@ -103,8 +103,15 @@ func TestImportsComeAtTheirCommitOrNever(t *testing.T) {
 	got, _ = c.until(feed, imported.Timestamp)
 	require.Equal(t, []waybill.Row{imported}, got)
 
+	// Nothing is written to this range after its row is staged.
+	alone := waybill.Row{Key: key(3), Value: []byte("alone"), Import: c.hold(key(3), "alone")}
+	c.until(feed, must(c.db.Now(c.ctx)))
+	alone.Timestamp = must(c.db.CommitImport(c.ctx, alone.Import))
+	got, _ = c.until(feed, alone.Timestamp)
+	require.Equal(t, []waybill.Row{alone}, got)
+
 	deleted := waybill.Row{Key: key(2), Value: []byte{}, Deleted: true, Timestamp: must(c.db.Delete(c.ctx, key(2)))}
-	require.Equal(t, []waybill.Row{beneath, imported, deleted}, c.changes(c.began, 0))
+	require.Equal(t, []waybill.Row{beneath, imported, deleted, alone}, c.changes(c.began, 0))
 	require.Equal(t, []waybill.Row{imported}, c.changes(beneath.Timestamp, imported.Timestamp))
 	var writers []waybill.JobID
 	for row, err := range c.db.History(c.ctx, key(2)) {

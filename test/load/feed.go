@@ -1,0 +1,72 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/test/history"
+)
+
+// follow reads the one feed of all keys for a while, through any handle, from where that was last resolved.
+func (c *client) follow(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, c.upTo(c.Timeout))
+	defer cancel()
+	db := c.DBs[c.IntN(len(c.DBs))]
+	_ = c.resumeFeed("follow", db.Follow(ctx, spanOf(c.keys.all()), waybill.Timestamp(c.resolved))) // the record has the error
+}
+
+// finishFeed takes the feed to the present, so that it is checked for the whole run.
+func (c *client) finishFeed(ctx context.Context) error {
+	return c.persist(ctx, func(ctx context.Context) error {
+		if c.resolved == 0 {
+			return nil
+		}
+		return c.resumeFeed("changes", c.db.Changes(ctx, spanOf(c.keys.all()), waybill.Timestamp(c.resolved), 0))
+	})
+}
+
+func (c *client) resumeFeed(name string, events iter.Seq2[waybill.Event, error]) (err error) {
+	c.resolved, err = c.noteFeed(name, c.keys.all(), c.resolved, events)
+	if errors.Is(err, waybill.ErrNotCovered) && c.History != 0 {
+		c.resolved = 0 // It has fallen behind the history, and starts again at the present.
+	}
+	return err
+}
+
+// archiveChanges reads a period from the backups. The other queries' Op only says that they were opened.
+func (c *client) archiveChanges(ctx context.Context, archive *waybill.Archive, op *history.Op) error {
+	s := c.span(c.anyArea())
+	if c.oneIn(3) {
+		s = c.keys.data()
+	}
+	_, err := c.noteFeed("archive-changes", s, op.ReadAt, archive.Changes(ctx, waybill.Timestamp(op.ReadAt), waybill.Latest, new(spanOf(s))))
+	if errors.Is(err, waybill.ErrNotCovered) || errors.Is(err, waybill.ErrInvalid) {
+		return nil // A later gap says nothing of the Op's own time.
+	}
+	return err
+}
+
+// noteFeed records an Op for each period of a feed, and returns the last resolved time.
+func (c *client) noteFeed(name string, s history.Span, since uint64, events iter.Seq2[waybill.Event, error]) (uint64, error) {
+	var op *history.Op
+	for event, err := range events {
+		if op == nil {
+			op = c.recorder.Begin(history.Changes, name)
+			op.Feed = &history.Feed{Span: s, Since: since}
+		}
+		if err == nil && event.Resolved == 0 {
+			op.Feed.Rows = append(op.Feed.Rows, rowOf(event.Row))
+			continue
+		}
+		if op.Feed.Resolved = uint64(event.Resolved); since == 0 {
+			op.Feed.Since = op.Feed.Resolved
+		}
+		if c.end(op, 0, err); err != nil {
+			return since, err
+		}
+		since, op = uint64(event.Resolved), nil
+	}
+	return since, nil
+}
