@@ -87,7 +87,7 @@ var importBugs = []bug{
 	},
 	{
 		"B4", "a range in which only an import committed counts as idle",
-		[]edit{{"internal/ranges/holder/export.go", "return imp.Learnt > export.Start", "return false"}},
+		[]edit{{"internal/ranges/holder/export.go", "!r.state.LearntSince(export.Start)", "true"}},
 		storeTests, "TestLinkHoldsAnImportsRowsOnlyIfItHoldsTheCommit",
 	},
 }

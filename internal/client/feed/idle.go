@@ -20,6 +20,9 @@ import (
 // idlePatience is how long a store may take to name its idle keys, before its ranges are asked one by one.
 const idlePatience = hlc.MaxOffset + 50*time.Millisecond
 
+// countEvery is how often a feed of few ranges looks whether they have become many.
+const countEvery = 10 * time.Second
+
 // steps gives each key a count: the sum of the entries at and before it. Spans that touch cancel each other's
 // entries, so the spans of all stores together take room only where they leave a gap.
 type steps map[string]int32
@@ -90,7 +93,8 @@ type idleWatch struct {
 	span   span.Span
 	stores map[wire.StoreID]*idleStream
 	// all is the sum of the stores' steps.
-	all steps
+	all     steps
+	counted time.Time
 }
 
 type idleStream struct {
@@ -136,11 +140,15 @@ func (w *idleWatch) changed(since, until hlc.Timestamp) span.Set {
 	return w.all.gaps(w.span)
 }
 
-// hasMoreRanges reports whether the span is known to have more than n ranges.
+// hasMoreRanges reports whether the span is found to have more than n ranges. It seldom looks.
 func (w *idleWatch) hasMoreRanges(n int) bool {
+	if time.Since(w.counted) < countEvery {
+		return false
+	}
+	w.counted = time.Now()
 	ctx, cancel := context.WithTimeout(w.ctx, idlePatience)
 	defer cancel()
-	for _, err := range w.router.CachedRanges(ctx, w.span) {
+	for _, err := range w.router.Ranges(ctx, w.span) {
 		if n--; n < 0 {
 			return err == nil
 		}
