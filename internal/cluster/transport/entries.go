@@ -146,11 +146,11 @@ func (t *Transport) complete(from wire.StoreID, m *wire.RangeMessage) {
 // awaitEntrySlot lets only one fetch of entries go at a time over slow paths. Their ranges are unlikely to be waiting
 // for this follower, so the link is better spent on the rows that imports do wait for.
 func (t *Transport) awaitEntrySlot(from wire.StoreID) (free func(), err error) {
-	kind := entryTraffic
-	if t.link(from).slow.Load() {
-		kind = slowEntryTraffic
+	free, err = t.awaitSlot(t.ctx, from, entryTraffic)
+	if err == nil && t.link(from).slow.Load() {
+		free()
+		free, err = t.awaitSlot(t.ctx, from, slowEntryTraffic)
 	}
-	free, err = t.awaitSlot(t.ctx, from, kind)
 	return sync.OnceFunc(free), err
 }
 

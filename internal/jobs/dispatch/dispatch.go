@@ -53,7 +53,7 @@ const (
 	shunFor = 5 * time.Second
 )
 
-var pauses = retry.Policy{First: 10 * time.Millisecond, Max: 5 * time.Second}
+var pauses = retry.Policy{First: 50 * time.Millisecond, Max: 10 * time.Second}
 
 // Run does all tasks, or returns the first error that trying elsewhere did not cure.
 func Run(ctx context.Context, nodes Nodes, limits Limits, tasks []Task) error {

@@ -2,7 +2,9 @@ package dispatch
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -96,5 +98,20 @@ func TestLongWorkOutlastsALongOutage(t *testing.T) {
 			return nil
 		}}
 		require.NoError(t, Run(job, threeNodes{}, Limits{PerNode: 1}, []Task{task}))
+	})
+}
+
+func TestSlowNodeIsGivenOneTask(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var atSlowNode atomic.Int32
+		task := Task{Do: func(_ context.Context, c grpc.ClientConnInterface) error {
+			if time.Sleep(time.Second); c.(conn).store == 2 {
+				atSlowNode.Add(1)
+				time.Sleep(time.Minute)
+			}
+			return nil
+		}}
+		require.NoError(t, Run(t.Context(), threeNodes{}, Limits{PerNode: 6, SlowStart: true}, slices.Repeat([]Task{task}, 200)))
+		require.EqualValues(t, 1, atSlowNode.Load())
 	})
 }
