@@ -351,10 +351,12 @@ func (x *Route) GetTerm() uint64 {
 
 // Move tells a client of a lease that recently left the node.
 type Move struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Range         uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
-	Holder        uint32                 `protobuf:"varint,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Range  uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Holder uint32                 `protobuf:"varint,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Term   uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// Where the range starts.
+	Start         []byte `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +412,13 @@ func (x *Move) GetTerm() uint64 {
 	return 0
 }
 
+func (x *Move) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
 var File_api_wire_range_proto protoreflect.FileDescriptor
 
 const file_api_wire_range_proto_rawDesc = "" +
@@ -442,11 +451,12 @@ const file_api_wire_range_proto_rawDesc = "" +
 	"\x05Route\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"H\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"^\n" +
 	"\x04Move\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04termB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\fR\x05startB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_range_proto_rawDescOnce sync.Once

@@ -395,6 +395,138 @@ func (x *LookupResponse) GetRoutes() []*Route {
 	return nil
 }
 
+// FollowRequest asks for the changes after a place in a node's sequence of them, which starts again with each session.
+type FollowRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Session  uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// From the last response, if that did not have them all.
+	Resume        []byte `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowRequest) Reset() {
+	*x = FollowRequest{}
+	mi := &file_api_wire_route_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowRequest) ProtoMessage() {}
+
+func (x *FollowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_route_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
+func (*FollowRequest) Descriptor() ([]byte, []int) {
+	return file_api_wire_route_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FollowRequest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *FollowRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *FollowRequest) GetResume() []byte {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
+type FollowResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	// The changes to the keys below resume, or to all if that is empty, have now been given up to here.
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Resume   []byte `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
+	// As package table encodes them.
+	Routes        []byte `protobuf:"bytes,4,opt,name=routes,proto3" json:"routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowResponse) Reset() {
+	*x = FollowResponse{}
+	mi := &file_api_wire_route_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowResponse) ProtoMessage() {}
+
+func (x *FollowResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_route_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
+func (*FollowResponse) Descriptor() ([]byte, []int) {
+	return file_api_wire_route_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FollowResponse) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *FollowResponse) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *FollowResponse) GetResume() []byte {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
+func (x *FollowResponse) GetRoutes() []byte {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
 type NodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -403,7 +535,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_api_wire_route_proto_msgTypes[4]
+	mi := &file_api_wire_route_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +547,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_route_proto_msgTypes[4]
+	mi := &file_api_wire_route_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +560,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_route_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_route_proto_rawDescGZIP(), []int{6}
 }
 
 type NodesResponse struct {
@@ -446,7 +578,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_api_wire_route_proto_msgTypes[5]
+	mi := &file_api_wire_route_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +590,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_route_proto_msgTypes[5]
+	mi := &file_api_wire_route_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +603,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_route_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_route_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodesResponse) GetCluster() string {
@@ -517,7 +649,7 @@ type NowRequest struct {
 
 func (x *NowRequest) Reset() {
 	*x = NowRequest{}
-	mi := &file_api_wire_route_proto_msgTypes[6]
+	mi := &file_api_wire_route_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +661,7 @@ func (x *NowRequest) String() string {
 func (*NowRequest) ProtoMessage() {}
 
 func (x *NowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_route_proto_msgTypes[6]
+	mi := &file_api_wire_route_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +674,7 @@ func (x *NowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowRequest.ProtoReflect.Descriptor instead.
 func (*NowRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_route_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_route_proto_rawDescGZIP(), []int{8}
 }
 
 type NowResponse struct {
@@ -554,7 +686,7 @@ type NowResponse struct {
 
 func (x *NowResponse) Reset() {
 	*x = NowResponse{}
-	mi := &file_api_wire_route_proto_msgTypes[7]
+	mi := &file_api_wire_route_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +698,7 @@ func (x *NowResponse) String() string {
 func (*NowResponse) ProtoMessage() {}
 
 func (x *NowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_route_proto_msgTypes[7]
+	mi := &file_api_wire_route_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +711,7 @@ func (x *NowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowResponse.ProtoReflect.Descriptor instead.
 func (*NowResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_route_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_route_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NowResponse) GetTimestamp() uint64 {
@@ -599,7 +731,7 @@ type NodesResponse_Node struct {
 
 func (x *NodesResponse_Node) Reset() {
 	*x = NodesResponse_Node{}
-	mi := &file_api_wire_route_proto_msgTypes[8]
+	mi := &file_api_wire_route_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +743,7 @@ func (x *NodesResponse_Node) String() string {
 func (*NodesResponse_Node) ProtoMessage() {}
 
 func (x *NodesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_route_proto_msgTypes[8]
+	mi := &file_api_wire_route_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +756,7 @@ func (x *NodesResponse_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse_Node.ProtoReflect.Descriptor instead.
 func (*NodesResponse_Node) Descriptor() ([]byte, []int) {
-	return file_api_wire_route_proto_rawDescGZIP(), []int{5, 0}
+	return file_api_wire_route_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *NodesResponse_Node) GetStore() uint32 {
@@ -673,7 +805,16 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\aMEMBERS\x10\x02\x12\f\n" +
 	"\bREPLICAS\x10\x03\"=\n" +
 	"\x0eLookupResponse\x12+\n" +
-	"\x06routes\x18\x01 \x03(\v2\x13.waybill.wire.RouteR\x06routes\"\x0e\n" +
+	"\x06routes\x18\x01 \x03(\v2\x13.waybill.wire.RouteR\x06routes\"]\n" +
+	"\rFollowRequest\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06resume\x18\x03 \x01(\fR\x06resume\"v\n" +
+	"\x0eFollowResponse\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x16\n" +
+	"\x06routes\x18\x04 \x01(\fR\x06routes\"\x0e\n" +
 	"\fNodesRequest\"\xee\x01\n" +
 	"\rNodesResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
@@ -687,9 +828,10 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\n" +
 	"NowRequest\"+\n" +
 	"\vNowResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp2\xcc\x01\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp2\x91\x02\n" +
 	"\aRouting\x12C\n" +
-	"\x06Lookup\x12\x1b.waybill.wire.LookupRequest\x1a\x1c.waybill.wire.LookupResponse\x12@\n" +
+	"\x06Lookup\x12\x1b.waybill.wire.LookupRequest\x1a\x1c.waybill.wire.LookupResponse\x12C\n" +
+	"\x06Follow\x12\x1b.waybill.wire.FollowRequest\x1a\x1c.waybill.wire.FollowResponse\x12@\n" +
 	"\x05Nodes\x12\x1a.waybill.wire.NodesRequest\x1a\x1b.waybill.wire.NodesResponse\x12:\n" +
 	"\x03Now\x12\x18.waybill.wire.NowRequest\x1a\x19.waybill.wire.NowResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
@@ -706,39 +848,43 @@ func file_api_wire_route_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_route_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_route_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_wire_route_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_wire_route_proto_goTypes = []any{
 	(LookupRequest_Source)(0),  // 0: waybill.wire.LookupRequest.Source
 	(*RequestBatch)(nil),       // 1: waybill.wire.RequestBatch
 	(*ResponseBatch)(nil),      // 2: waybill.wire.ResponseBatch
 	(*LookupRequest)(nil),      // 3: waybill.wire.LookupRequest
 	(*LookupResponse)(nil),     // 4: waybill.wire.LookupResponse
-	(*NodesRequest)(nil),       // 5: waybill.wire.NodesRequest
-	(*NodesResponse)(nil),      // 6: waybill.wire.NodesResponse
-	(*NowRequest)(nil),         // 7: waybill.wire.NowRequest
-	(*NowResponse)(nil),        // 8: waybill.wire.NowResponse
-	(*NodesResponse_Node)(nil), // 9: waybill.wire.NodesResponse.Node
-	(*Request)(nil),            // 10: waybill.wire.Request
-	(*Response)(nil),           // 11: waybill.wire.Response
-	(*Move)(nil),               // 12: waybill.wire.Move
-	(*Route)(nil),              // 13: waybill.wire.Route
+	(*FollowRequest)(nil),      // 5: waybill.wire.FollowRequest
+	(*FollowResponse)(nil),     // 6: waybill.wire.FollowResponse
+	(*NodesRequest)(nil),       // 7: waybill.wire.NodesRequest
+	(*NodesResponse)(nil),      // 8: waybill.wire.NodesResponse
+	(*NowRequest)(nil),         // 9: waybill.wire.NowRequest
+	(*NowResponse)(nil),        // 10: waybill.wire.NowResponse
+	(*NodesResponse_Node)(nil), // 11: waybill.wire.NodesResponse.Node
+	(*Request)(nil),            // 12: waybill.wire.Request
+	(*Response)(nil),           // 13: waybill.wire.Response
+	(*Move)(nil),               // 14: waybill.wire.Move
+	(*Route)(nil),              // 15: waybill.wire.Route
 }
 var file_api_wire_route_proto_depIdxs = []int32{
-	10, // 0: waybill.wire.RequestBatch.requests:type_name -> waybill.wire.Request
-	10, // 1: waybill.wire.RequestBatch.forwarded:type_name -> waybill.wire.Request
-	11, // 2: waybill.wire.ResponseBatch.responses:type_name -> waybill.wire.Response
-	12, // 3: waybill.wire.ResponseBatch.moves:type_name -> waybill.wire.Move
+	12, // 0: waybill.wire.RequestBatch.requests:type_name -> waybill.wire.Request
+	12, // 1: waybill.wire.RequestBatch.forwarded:type_name -> waybill.wire.Request
+	13, // 2: waybill.wire.ResponseBatch.responses:type_name -> waybill.wire.Response
+	14, // 3: waybill.wire.ResponseBatch.moves:type_name -> waybill.wire.Move
 	0,  // 4: waybill.wire.LookupRequest.source:type_name -> waybill.wire.LookupRequest.Source
-	13, // 5: waybill.wire.LookupResponse.routes:type_name -> waybill.wire.Route
-	9,  // 6: waybill.wire.NodesResponse.nodes:type_name -> waybill.wire.NodesResponse.Node
+	15, // 5: waybill.wire.LookupResponse.routes:type_name -> waybill.wire.Route
+	11, // 6: waybill.wire.NodesResponse.nodes:type_name -> waybill.wire.NodesResponse.Node
 	3,  // 7: waybill.wire.Routing.Lookup:input_type -> waybill.wire.LookupRequest
-	5,  // 8: waybill.wire.Routing.Nodes:input_type -> waybill.wire.NodesRequest
-	7,  // 9: waybill.wire.Routing.Now:input_type -> waybill.wire.NowRequest
-	4,  // 10: waybill.wire.Routing.Lookup:output_type -> waybill.wire.LookupResponse
-	6,  // 11: waybill.wire.Routing.Nodes:output_type -> waybill.wire.NodesResponse
-	8,  // 12: waybill.wire.Routing.Now:output_type -> waybill.wire.NowResponse
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
+	5,  // 8: waybill.wire.Routing.Follow:input_type -> waybill.wire.FollowRequest
+	7,  // 9: waybill.wire.Routing.Nodes:input_type -> waybill.wire.NodesRequest
+	9,  // 10: waybill.wire.Routing.Now:input_type -> waybill.wire.NowRequest
+	4,  // 11: waybill.wire.Routing.Lookup:output_type -> waybill.wire.LookupResponse
+	6,  // 12: waybill.wire.Routing.Follow:output_type -> waybill.wire.FollowResponse
+	8,  // 13: waybill.wire.Routing.Nodes:output_type -> waybill.wire.NodesResponse
+	10, // 14: waybill.wire.Routing.Now:output_type -> waybill.wire.NowResponse
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -757,7 +903,7 @@ func file_api_wire_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_route_proto_rawDesc), len(file_api_wire_route_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

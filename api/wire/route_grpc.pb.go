@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Routing_Lookup_FullMethodName = "/waybill.wire.Routing/Lookup"
+	Routing_Follow_FullMethodName = "/waybill.wire.Routing/Follow"
 	Routing_Nodes_FullMethodName  = "/waybill.wire.Routing/Nodes"
 	Routing_Now_FullMethodName    = "/waybill.wire.Routing/Now"
 )
@@ -30,8 +31,10 @@ const (
 //
 // Routing serves clients that find the holders of ranges by themselves.
 type RoutingClient interface {
-	// Lookup says which ranges hold a span.
+	// Lookup says which ranges hold some keys, from the node's memory.
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error)
+	// Follow gives another node the routes that have changed. It waits a few seconds for there to be any.
+	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (*FollowResponse, error)
 	// Nodes lists the cluster's members.
 	Nodes(ctx context.Context, in *NodesRequest, opts ...grpc.CallOption) (*NodesResponse, error)
 	// Now waits out the bound on clock offsets, and so passes every acknowledged commit.
@@ -50,6 +53,16 @@ func (c *routingClient) Lookup(ctx context.Context, in *LookupRequest, opts ...g
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LookupResponse)
 	err := c.cc.Invoke(ctx, Routing_Lookup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *routingClient) Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (*FollowResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FollowResponse)
+	err := c.cc.Invoke(ctx, Routing_Follow_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -82,8 +95,10 @@ func (c *routingClient) Now(ctx context.Context, in *NowRequest, opts ...grpc.Ca
 //
 // Routing serves clients that find the holders of ranges by themselves.
 type RoutingServer interface {
-	// Lookup says which ranges hold a span.
+	// Lookup says which ranges hold some keys, from the node's memory.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
+	// Follow gives another node the routes that have changed. It waits a few seconds for there to be any.
+	Follow(context.Context, *FollowRequest) (*FollowResponse, error)
 	// Nodes lists the cluster's members.
 	Nodes(context.Context, *NodesRequest) (*NodesResponse, error)
 	// Now waits out the bound on clock offsets, and so passes every acknowledged commit.
@@ -100,6 +115,9 @@ type UnimplementedRoutingServer struct{}
 
 func (UnimplementedRoutingServer) Lookup(context.Context, *LookupRequest) (*LookupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Lookup not implemented")
+}
+func (UnimplementedRoutingServer) Follow(context.Context, *FollowRequest) (*FollowResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Follow not implemented")
 }
 func (UnimplementedRoutingServer) Nodes(context.Context, *NodesRequest) (*NodesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Nodes not implemented")
@@ -142,6 +160,24 @@ func _Routing_Lookup_Handler(srv interface{}, ctx context.Context, dec func(inte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(RoutingServer).Lookup(ctx, req.(*LookupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Routing_Follow_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FollowRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RoutingServer).Follow(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Routing_Follow_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RoutingServer).Follow(ctx, req.(*FollowRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -192,6 +228,10 @@ var Routing_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Lookup",
 			Handler:    _Routing_Lookup_Handler,
+		},
+		{
+			MethodName: "Follow",
+			Handler:    _Routing_Follow_Handler,
 		},
 		{
 			MethodName: "Nodes",
