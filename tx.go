@@ -55,15 +55,17 @@ func (tx *Tx) Get(key []byte) ([]byte, error) {
 
 // GetForUpdate is Get for a key that the transaction is going to write. Transactions that read a hot
 // key this way take turns instead of conflicting. It is never needed for correctness.
+//
+// As the first read of a run of [DB.Update], it may return what another transaction is still committing.
+// Nothing comes out of Update until that has committed. If it does not, the run is thrown away.
 func (tx *Tx) GetForUpdate(key []byte) ([]byte, error) {
-	row, err := tx.inner().GetForUpdate(keys.User(key))
-	return row.GetValue(), err
+	return tx.inner().ValueForUpdate(keys.User(key))
 }
 
 // GetRow is like Get, but also tells when the value was written.
 func (tx *Tx) GetRow(key []byte) (Row, error) { return ownRow(tx.inner().Get(keys.User(key))) }
 
-// GetRowForUpdate is like GetForUpdate, but also tells when the value was written.
+// GetRowForUpdate is like GetForUpdate, but also tells when the value was written, and so waits until it has been.
 func (tx *Tx) GetRowForUpdate(key []byte) (Row, error) {
 	return ownRow(tx.inner().GetForUpdate(keys.User(key)))
 }

@@ -13,8 +13,8 @@ func (t *Txn) Bytes() (n int) {
 	for _, w := range t.Writes {
 		n += bare(w.Key) + len(w.Value)
 	}
-	for i, c := range t.Conditions {
-		if i == 0 && c.Early && len(c.Value) <= MaxEarlyBytes {
+	for _, c := range t.Conditions {
+		if c == t.Early() && len(c.Value) <= MaxEarlyBytes {
 			n -= len(c.Value) // The caller cannot know which of its reads is early.
 		}
 		n += max(bare(c.Key)+len(c.Value), leastReadBytes)
@@ -27,3 +27,14 @@ func (t *Txn) Bytes() (n int) {
 	}
 	return n
 }
+
+// Early returns the condition that stands for the transaction's early read, or nil.
+func (t *Txn) Early() *Condition {
+	if conditions := t.GetConditions(); len(conditions) > 0 && conditions[0].Early {
+		return conditions[0]
+	}
+	return nil
+}
+
+// MayConflict reports whether the transaction has read anything before its commit.
+func (t *Txn) MayConflict() bool { return len(t.Reads) > 0 || t.Early() != nil }

@@ -63,7 +63,7 @@ var txnBugs = []bug{
 	},
 	{
 		"X5", "a read at a fixed timestamp passes a write in flight",
-		[]edit{{"internal/ranges/holder/read.go", "h.intents.Writer(r.span.Start, r.span.End, r.at)", "h.intents.Writer(r.span.Start, r.span.End, 0)"}},
+		[]edit{{"internal/ranges/holder/read.go", "h.txns.Intents.Writer(r.span.Start, r.span.End, r.at)", "h.txns.Intents.Writer(r.span.Start, r.span.End, 0)"}},
 		storeTests, "TestReadsAndWritesInFlight",
 	},
 }

@@ -40,6 +40,9 @@ func (db *DB) commit(ctx context.Context, ownID string, c *wire.Commit, urgent b
 		return nil, err
 	}
 	resp, err := db.router.SendCommit(ctx, c, urgent)
+	if key := resp.GetHotKey(); len(key) > 0 {
+		db.hot.add(key)
+	}
 	if api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
 		return nil, &UnknownOutcome{id: db.shownID(ownID, c.Id), cause: err}
 	}

@@ -31,7 +31,9 @@ type DB struct {
 	// It must be set before the DB is used.
 	PageTimeout time.Duration
 
-	router *route.Router
+	router  *route.Router
+	hot     hotKeys
+	batches batches
 }
 
 // New returns a client that sends through router.

@@ -42,7 +42,7 @@ func (db *DB) Exec(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, 
 
 // identify puts a transaction under the caller's own ID or, without one, a new ID.
 func (db *DB) identify(name string, txn *wire.Txn) (*wire.Commit, error) {
-	anchor := firstKey(txn)
+	anchor := db.anchorOf(txn)
 	if anchor == nil {
 		return nil, api.Errorf(api.Code_INVALID, "the transaction is empty: it needs a write, a condition or a read")
 	}
@@ -58,10 +58,10 @@ func (db *DB) identify(name string, txn *wire.Txn) (*wire.Commit, error) {
 	return &wire.Commit{Id: id, Txn: txn, Digest: digest[:]}, err
 }
 
-func firstKey(txn *wire.Txn) []byte {
+func (db *DB) anchorOf(txn *wire.Txn) []byte {
 	switch {
 	case len(txn.Writes) > 0:
-		return txn.Writes[0].Key
+		return db.anchor(txn, nil)
 	case len(txn.Conditions) > 0:
 		return txn.Conditions[0].Key
 	case len(txn.Gets) > 0:

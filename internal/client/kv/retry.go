@@ -19,6 +19,8 @@ const (
 	maxBackoff   = 250 * time.Millisecond
 	// settleAfter is how many snapshots in a row may be lost before the next one relies on clocks.
 	settleAfter = 4
+	// earlyRuns is how many runs may read early. Later ones depend on no other transaction's luck.
+	earlyRuns = 3
 )
 
 var (
@@ -41,10 +43,16 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 	var (
 		wanted span.Set // what the runs that lost their snapshot tried to read
 		lost   int
+		hot    *contested
+		since  hlc.Timestamp
 	)
-	for tries := 1; ; tries++ {
+	if !readOnly {
+		since = db.router.Time()
+	}
+	for tries, early := 1, !readOnly; ; tries++ {
 		tx := db.Begin(ctx)
-		tx.readOnly = readOnly
+		tx.readOnly, tx.mayReadEarly, tx.contested = readOnly, early, hot
+		tx.claim.Since, tx.claim.Conflicts = since, uint32(tries-1)
 		if lost > 0 {
 			if err := tx.freshen(wanted, lost >= settleAfter); err != nil {
 				return 0, err
@@ -55,10 +63,11 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 			return at, err
 		}
 		ranAgain.Hit()
+		early = early && tries < earlyRuns && tx.spoilt == nil
 		if s := &tx.snapshot; s.lost != nil {
 			wanted, lost = s.set(append(wanted, s.lost.Span())...), lost+1
 		} else {
-			wanted, lost = nil, 0
+			wanted, lost, hot = nil, 0, hot.after(tx)
 		}
 		if err := backOff(ctx, tries, err); err != nil {
 			return 0, err
@@ -66,9 +75,41 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 	}
 }
 
+// contested is the keys for which even a plain read of a run queues, so that the run does not lose as the
+// last one did. Nil has none.
+type contested struct {
+	keys map[string]bool
+	all  bool
+}
+
+func (c *contested) has(key []byte) bool { return c != nil && (c.all || c.keys[string(key)]) }
+
+// after returns the keys to lock after a run's commit has had a conflict. At first they are only those that it
+// wrote: many may read a key that seldom changes, and should not all take turns each time that it does.
+func (c *contested) after(tx *Tx) *contested {
+	if c != nil {
+		return &contested{all: true}
+	}
+	c = &contested{keys: map[string]bool{}}
+	for _, w := range tx.writes.list {
+		c.keys[string(w.Key)] = true
+	}
+	return c
+}
+
 // attempt runs fn and ends the transaction. It reports whether a failure calls for another run.
 func (tx *Tx) attempt(fn func(*Tx) error) (at hlc.Timestamp, again bool, err error) {
 	defer tx.Rollback()
+	defer func() {
+		// X8: nothing comes out of a run whose early read has not committed, not even a panic.
+		if !again {
+			_ = tx.confirm()
+		}
+		if tx.early = nil; tx.spoilt != nil {
+			_ = recover()
+			at, again, err = 0, mayRunAgain(tx.spoilt), tx.spoilt
+		}
+	}()
 	err = fn(tx)
 	if tx.snapshot.lost != nil {
 		// Whatever fn made of the conflict, it did not get to read what it needed.

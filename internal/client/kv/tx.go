@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -27,6 +28,17 @@ type Tx struct {
 	locked    [][]byte
 	// urgent is set once others are known to queue for one of the transaction's locks.
 	urgent bool
+	claim  wire.Claim
+	// contested is the keys that an earlier run has shown to need locks.
+	contested *contested
+
+	mayReadEarly bool
+	// early is what the transaction's only read saw, while that is not known to have committed.
+	early *wire.Condition
+	// spoilt says why that can no longer be shown. Nothing that the run did may then come to light.
+	spoilt error
+	// batch is set while the client's other transactions on that read's key wait for this one.
+	batch *batch
 
 	// err fails every further call. It is set by a conflict, by a refused write, since the others
 	// must not commit without it, and by the transaction's end.
@@ -64,7 +76,10 @@ func (tx *Tx) get(key []byte, lock bool) (*wire.Row, error) {
 	if i := tx.writes.find(key); i >= 0 {
 		return live(writtenRow(tx.writes.list[i]))
 	}
-	if lock {
+	if err := tx.confirm(); err != nil {
+		return nil, err
+	}
+	if lock = lock || tx.contested.has(key); lock {
 		tx.willLock(key)
 	}
 	read := &wire.Span{Start: key}
@@ -72,9 +87,8 @@ func (tx *Tx) get(key []byte, lock bool) (*wire.Row, error) {
 		return tx.getRequest(key, at, uncertainUntil, lock)
 	})
 	if err != nil {
-		if lock && api.HasCode(err, api.Code_OVERLOADED) {
-			// An unlock would add to the load, for a lock that was hardly taken and would end by itself.
-			tx.locked = tx.locked[:len(tx.locked)-1]
+		if lock {
+			return nil, tx.lockFailed(err)
 		}
 		return nil, err
 	}
@@ -86,7 +100,20 @@ func (tx *Tx) willLock(key []byte) {
 	if tx.lockOwner == 0 {
 		tx.lockOwner = nonce()
 	}
+	if tx.claim.Since == 0 {
+		tx.claim.Since = tx.db.router.Time()
+	}
+	tx.claim.Several = tx.claim.Several || len(tx.locked) > 0 && !bytes.Equal(tx.locked[0], key)
 	tx.locked = append(tx.locked, key)
+}
+
+// lockFailed takes the error of the last locking read.
+func (tx *Tx) lockFailed(err error) error {
+	if api.HasCode(err, api.Code_OVERLOADED) {
+		// An unlock would add to the load, for a lock that was hardly taken and would end by itself.
+		tx.locked = tx.locked[:len(tx.locked)-1]
+	}
+	return err
 }
 
 // uncertainUntil is zero for a read that the snapshot is fresh for. A lock is no use on a stale value, so a
@@ -100,8 +127,8 @@ func (tx *Tx) uncertainUntil(read *wire.Span, lock bool) hlc.Timestamp {
 
 func (tx *Tx) getRequest(key []byte, at, uncertainUntil hlc.Timestamp, lock bool) *wire.Request {
 	req := getRequest(key, at, uncertainUntil, 0)
-	if req.Urgent = tx.urgent; lock {
-		req.Get.LockOwner = tx.lockOwner
+	if req.Urgent, req.Begun = tx.urgent, tx.snapshot.at != 0; lock {
+		req.Get.LockOwner, req.Get.Claim = tx.lockOwner, &tx.claim
 	}
 	return req
 }
@@ -127,7 +154,12 @@ func (tx *Tx) write(w *wire.Write) error {
 
 // ReadTimestamp returns the timestamp at which all reads so far hold, or zero before the first.
 // A later read may raise it.
-func (tx *Tx) ReadTimestamp() hlc.Timestamp { return tx.snapshot.at }
+func (tx *Tx) ReadTimestamp() hlc.Timestamp {
+	if tx.early != nil {
+		_ = tx.confirm() // The next call fails with its error.
+	}
+	return tx.snapshot.at
+}
 
 // ID returns the transaction's ID for [DB.Status]. It has none, and this is empty, until it writes.
 func (tx *Tx) ID() string {
@@ -138,8 +170,12 @@ func (tx *Tx) ID() string {
 }
 
 func (tx *Tx) txnID() *wire.TxnID {
-	if tx.id == nil {
-		tx.id = tx.db.newID(tx.writes.list[0].Key)
+	switch {
+	case tx.id != nil:
+	case tx.early != nil:
+		tx.id = tx.db.newID(tx.early.Key)
+	default:
+		tx.id = tx.db.newID(tx.db.anchor(&wire.Txn{Reads: tx.snapshot.reads, Writes: tx.writes.list}, tx.locked))
 	}
 	return tx.id
 }
@@ -152,7 +188,8 @@ func (tx *Tx) Commit() (hlc.Timestamp, error) {
 		return 0, tx.err
 	}
 	if len(tx.writes.list) == 0 {
-		return tx.snapshot.at, nil
+		err := tx.confirm()
+		return tx.snapshot.at, err
 	}
 	reads := tx.snapshot.compactReads()
 	if len(reads) < len(tx.snapshot.reads) {
@@ -161,21 +198,34 @@ func (tx *Tx) Commit() (hlc.Timestamp, error) {
 			reads = append(reads, &wire.Span{Start: key})
 		}
 	}
-	resp, err := tx.db.commit(tx.ctx, "", &wire.Commit{Id: tx.txnID(), Txn: &wire.Txn{
-		ReadTimestamp: tx.snapshot.at,
-		Reads:         reads,
-		Writes:        tx.writes.list,
-		LockOwner:     tx.lockOwner,
-	}}, tx.urgent)
+	txn := &wire.Txn{ReadTimestamp: tx.snapshot.at, Reads: reads, Writes: tx.writes.list, LockOwner: tx.lockOwner}
+	if tx.early != nil {
+		txn.Conditions = []*wire.Condition{tx.early}
+	}
+	if tx.claim.Since != 0 && txn.MayConflict() {
+		txn.Claim = &tx.claim
+	}
+	id := tx.txnID()
+	tx.handOver(id.Anchor)
+	resp, err := tx.db.commit(tx.ctx, "", &wire.Commit{Id: id, Txn: txn}, tx.urgent)
+	if tx.claim.Keep {
+		tx.lockOwner, tx.claim.Position, tx.claim.Keep = 0, 0, false // The lock is another's now.
+	}
+	if api.HasCode(err, api.Code_OUTCOME_UNKNOWN) || api.HasCode(err, api.Code_TOO_OLD) {
+		tx.early = nil // The run may have committed, so it must not be made again.
+	}
 	if err != nil {
 		return 0, tx.uncovered(nil, err)
 	}
-	tx.locked = nil
+	if tx.locked = nil; tx.early != nil {
+		tx.early, tx.snapshot.at = nil, resp.Timestamp-1
+	}
 	return resp.Timestamp, nil
 }
 
 // Rollback ends the transaction without applying it. After Commit it does nothing.
 func (tx *Tx) Rollback() {
+	tx.leaveBatch()
 	locked := tx.locked
 	tx.err, tx.locked = errEnded, nil
 	if len(locked) == 0 {
@@ -184,7 +234,7 @@ func (tx *Tx) Rollback() {
 	ctx, cancel := context.WithTimeout(tx.ctx, unlockTimeout)
 	defer cancel()
 	_ = inParallel(ctx, len(locked), fanOut, func(ctx context.Context, i int) error {
-		_, err := tx.db.router.Do(ctx, &wire.Request{Key: locked[i], Urgent: tx.urgent, Unlock: &wire.Unlock{LockOwner: tx.lockOwner}})
+		_, err := tx.db.router.Do(ctx, &wire.Request{Key: locked[i], Urgent: tx.urgent, Unlock: &wire.Unlock{LockOwner: tx.lockOwner, Claim: &tx.claim}})
 		return err
 	})
 }

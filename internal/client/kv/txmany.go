@@ -25,8 +25,8 @@ type keyRead struct {
 }
 
 func (tx *Tx) getMany(wanted [][]byte, lock bool) ([]*wire.Row, error) {
-	if tx.err != nil {
-		return nil, tx.err
+	if err := tx.confirm(); err != nil {
+		return nil, err
 	}
 	rows, reads := make([]*wire.Row, len(wanted)), make([]keyRead, 0, len(wanted))
 	for place, key := range wanted {
@@ -36,7 +36,7 @@ func (tx *Tx) getMany(wanted [][]byte, lock bool) ([]*wire.Row, error) {
 		if i := tx.writes.find(key); i >= 0 {
 			rows[place] = writtenRow(tx.writes.list[i])
 		} else {
-			reads = append(reads, keyRead{span: &wire.Span{Start: key}, place: place, lock: lock})
+			reads = append(reads, keyRead{span: &wire.Span{Start: key}, place: place, lock: lock || tx.contested.has(key)})
 		}
 	}
 	if len(reads) == 0 {

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 
@@ -14,9 +15,7 @@ import (
 func (tx *Tx) Scan(s span.Span, o ScanOptions) iter.Seq2[*wire.Row, error] {
 	return func(yield func(*wire.Row, error) bool) {
 		c, err := newCursor(s, o)
-		if tx.err != nil {
-			err = tx.err
-		}
+		err = cmp.Or(tx.confirm(), err)
 		scan := txScan{tx: tx, cursor: c, written: tx.writes.ahead(&c)}
 		for err == nil && !scan.done() {
 			err = scan.next(yield)

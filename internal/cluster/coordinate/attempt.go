@@ -2,8 +2,7 @@ package coordinate
 
 import (
 	"context"
-
-	"golang.org/x/sync/errgroup"
+	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -32,14 +31,16 @@ func (a *attempt) run(ctx context.Context) *wire.Response {
 		return wire.Failure(err)
 	}
 	a.cutting = parts
-	inParallel(a.others, func(p *part) {
-		prepare := &wire.Prepare{Id: a.commit.Id, Attempt: a.id, Txn: p.txn}
-		p.resp, p.doubt, p.err = a.router.Send(ctx, &wire.Request{Key: p.key, Prepare: prepare})
-	})
+	prepares := make([]*exchange, len(a.others))
+	for i, p := range a.others {
+		p.req, prepares[i] = &wire.Request{Key: p.key, Prepare: &wire.Prepare{Id: a.commit.Id, Attempt: a.id, Txn: p.txn}}, &p.exchange
+	}
+	a.sendAll(ctx, prepares...)
 	var failure error
 	prepared := true
 	for _, p := range a.others {
 		prepared = prepared && p.succeeded()
+		a.noteHot(p.resp)
 		// A failed condition can become a lasting outcome, so any other failure comes first.
 		if p.err != nil && (failure == nil || api.HasCode(failure, api.Code_CONDITION_FAILED)) {
 			failure = p.err
@@ -78,8 +79,8 @@ func (a *attempt) decide(ctx context.Context) *wire.Response {
 			return a.report(ctx, err)
 		}
 	}
-	p.resp, p.doubt, p.err = a.send(ctx, &wire.Request{Commit: commit})
-	if p.succeeded() {
+	p.exchange = a.send(ctx, &wire.Request{Commit: commit})
+	if a.noteHot(p.resp); p.succeeded() {
 		return a.succeed(p.resp)
 	}
 	if a.undecided = p.doubt; a.undecided {
@@ -112,11 +113,11 @@ func (a *attempt) succeed(decision *wire.Response) *wire.Response {
 // settle learns whether this attempt committed, and bars it if not.
 func (a *attempt) settle(ctx context.Context) error {
 	probeInDoubt.Hit()
-	resp, _, err := a.send(ctx, &wire.Request{Settle: &wire.Settle{Id: a.commit.Id, Attempt: a.id, Bar: true}})
-	if err == nil {
-		a.committed = resp.Timestamp
-	} else if !api.HasCode(err, api.Code_ABORTED) {
-		return err
+	x := a.send(ctx, &wire.Request{Settle: &wire.Settle{Id: a.commit.Id, Attempt: a.id, Bar: true}})
+	if x.err == nil {
+		a.committed = x.resp.Timestamp
+	} else if !api.HasCode(x.err, api.Code_ABORTED) {
+		return x.err
 	}
 	a.undecided = false
 	return nil
@@ -130,23 +131,20 @@ func (a *attempt) resolve(ctx context.Context) {
 		return
 	}
 	resolve := &wire.Resolve{Attempt: a.id.Nonce, Timestamp: a.committed}
-	inParallel(a.others, func(p *part) {
+	resolves := make([]*exchange, 0, len(a.others))
+	for _, p := range a.others {
 		if p.doubt || p.succeeded() {
-			_, _, _ = a.router.Send(ctx, &wire.Request{Key: p.key, Resolve: resolve})
+			p.exchange = exchange{req: &wire.Request{Key: p.key, Resolve: resolve}}
+			resolves = append(resolves, &p.exchange)
 		}
-	})
+	}
+	a.sendAll(ctx, resolves...)
+	if a.committed != 0 && !slices.ContainsFunc(resolves, func(x *exchange) bool { return x.err != nil }) {
+		a.finish(a.id)
+	}
 }
 
-// inParallel starts no goroutine for the first part, which is often the only one.
-func inParallel(parts []*part, do func(*part)) {
-	if len(parts) == 0 {
-		return
-	}
-	var group errgroup.Group
-	group.SetLimit(maxParallel)
-	for _, p := range parts[1:] {
-		group.Go(func() error { do(p); return nil })
-	}
-	do(parts[0])
-	_ = group.Wait()
+// finish tells the anchor's holder, if that is still here, that the attempt has failed or is wholly resolved.
+func (a *attempt) finish(resolved *wire.Attempt) {
+	a.store.Submit(&wire.Request{Key: a.commit.Id.Anchor, Finish: &wire.Finish{Id: a.commit.Id, Resolved: resolved}}, func(*wire.Response) {})
 }

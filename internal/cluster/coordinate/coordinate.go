@@ -1,7 +1,7 @@
 // Package coordinate commits transactions that cross ranges.
 //
-// An attempt prepares the parts outside the anchor's range in parallel, and then commits the anchor's
-// part. That one log entry is the decision. The other parts are resolved after the caller has its
+// The anchor's holder has tried its own part and queued it. An attempt prepares the parts outside that
+// range in parallel, and then commits the anchor's part. That one log entry is the decision. The other parts are resolved after the caller has its
 // answer. A coordinator keeps nothing that matters: if it dies, whoever meets one of its parts asks
 // the anchor, and the client sends the transaction again.
 //
@@ -18,7 +18,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/route"
 )
@@ -33,8 +32,6 @@ const (
 	lookEvery = 100 * time.Millisecond
 
 	resolveTimeout = 15 * time.Second
-	// maxParallel bounds the requests that one transaction has in flight.
-	maxParallel = 64
 )
 
 var (
@@ -47,6 +44,7 @@ var (
 // Router is what a coordinator needs of the node's *route.Router.
 type Router interface {
 	Send(context.Context, *wire.Request) (resp *wire.Response, doubt bool, err error)
+	TryAll(ctx context.Context, tries []*route.Try, serve func(*wire.Request, func(*wire.Response)))
 	Locate(ctx context.Context, key []byte, reverse bool) (*wire.Route, error)
 	Time() hlc.Timestamp
 }
@@ -54,6 +52,7 @@ type Router interface {
 // Store is what a coordinator needs of the node's replicas.
 type Store interface {
 	Lookup(key []byte, reverse bool) *wire.Route
+	Submit(req *wire.Request, done func(*wire.Response))
 }
 
 // Coordinator runs a node's transactions across ranges. It is safe for concurrent use.
@@ -77,15 +76,14 @@ func (c *Coordinator) Commit(commit *wire.Commit, urgent bool, done func(*wire.R
 	started := c.tasks.Go(func(ctx context.Context) {
 		// A transaction that is sent again keeps its place in line.
 		now := c.router.Time()
-		t := transaction{router: c.router, commit: commit, priority: min(cmp.Or(commit.Id.Born, commit.Began, now), now)}
-		if urgent {
-			t.router = hurried{c.router}
-		}
+		t := transaction{Coordinator: c, commit: commit, priority: min(cmp.Or(commit.Id.Born, commit.Began, now), now)}
+		// Those who queue behind an early read do not wait for its commit.
+		t.urgent = urgent && commit.Txn.Early() == nil
 		age := min(time.Duration(now-t.priority), maxExtra)
 		trying, giveUp := context.WithTimeout(ctx, patience+age+patiencePerMiB*time.Duration(commit.SizeVT()>>20))
 		defer giveUp()
 		if age < patience {
-			defer time.AfterFunc(lookEvery, func() { c.watch(trying, commit.Id.Anchor, giveUp) }).Stop()
+			defer c.watch(trying, commit.Id.Anchor, giveUp).Stop()
 		}
 		t.run(trying, ctx, done)
 	})
@@ -96,30 +94,34 @@ func (c *Coordinator) Commit(commit *wire.Commit, urgent bool, done func(*wire.R
 
 // watch gives a transaction up once the store knows no holder for its anchor, which was served here when
 // it came. The node may be cut off, and the client had better ask the others than wait out its patience.
-func (c *Coordinator) watch(ctx context.Context, anchor []byte, giveUp func()) {
-	for c.store.Lookup(anchor, false).GetHolder() != 0 {
-		if !pace.Sleep(ctx, lookEvery) {
-			return
+func (c *Coordinator) watch(ctx context.Context, anchor []byte, giveUp func()) *time.Timer {
+	return time.AfterFunc(lookEvery, func() {
+		switch {
+		case ctx.Err() != nil:
+		case c.store.Lookup(anchor, false).GetHolder() != 0:
+			c.watch(ctx, anchor, giveUp)
+		default:
+			probeStranded.Hit()
+			giveUp()
 		}
-	}
-	probeStranded.Hit()
-	giveUp()
-}
-
-// hurried has requests skip all batching. A hot key's next turn waits for this transaction's prepares and
-// its commit, and may then meet its parts.
-type hurried struct{ Router }
-
-func (r hurried) Send(ctx context.Context, req *wire.Request) (*wire.Response, bool, error) {
-	req.Urgent = true
-	return r.Router.Send(ctx, req)
+	})
 }
 
 // transaction is one copy of a client's commit.
 type transaction struct {
-	router   Router
+	*Coordinator
 	commit   *wire.Commit
 	priority hlc.Timestamp
+	// urgent has its requests skip all batching, because a hot key's next turn waits for them.
+	urgent bool
+	// hot is a key that one of its ranges has called contended.
+	hot []byte
+}
+
+func (t *transaction) noteHot(resp *wire.Response) {
+	if key := resp.GetHotKey(); len(key) > 0 {
+		t.hot = key
+	}
 }
 
 // run makes attempts until ctx ends, and resolves their parts until lifetime does.
@@ -133,7 +135,11 @@ func (t *transaction) run(ctx, lifetime context.Context, done func(*wire.Respons
 		if resp == nil && ctx.Err() != nil {
 			resp = errContended()
 		}
+		if a.committed == 0 {
+			a.finish(nil)
+		}
 		if resp != nil {
+			resp.HotKey = t.hot
 			done(resp)
 		}
 		a.resolve(lifetime)
@@ -152,12 +158,6 @@ func errContended() *wire.Response {
 	return wire.Failure(api.Errorf(api.Code_UNAVAILABLE, "the transaction kept meeting older transactions or changing ranges"))
 }
 
-// send sends a request to the anchor's range.
-func (t *transaction) send(ctx context.Context, req *wire.Request) (*wire.Response, bool, error) {
-	req.Key = t.commit.Id.Anchor
-	return t.router.Send(ctx, req)
-}
-
 // report returns the response for a failed attempt, or nil if another should be made. The failure may
 // be the work of this very transaction, if an earlier copy of it has committed.
 func (t *transaction) report(ctx context.Context, failure error) *wire.Response {
@@ -165,8 +165,8 @@ func (t *transaction) report(ctx context.Context, failure error) *wire.Response 
 	if ownID && api.HasCode(failure, api.Code_CONDITION_FAILED) {
 		return t.storeFailedCondition(ctx, failure)
 	}
-	resp, _, err := t.send(ctx, &wire.Request{Settle: &wire.Settle{Id: t.commit.Id, Began: t.commit.Began}})
-	switch {
+	x := t.send(ctx, &wire.Request{Settle: &wire.Settle{Id: t.commit.Id, Began: t.commit.Began}})
+	switch resp, err := x.resp, x.err; {
 	case ownID && (err == nil || api.HasCode(err, api.Code_CONDITION_FAILED)):
 		// The ID has an outcome, so this stores nothing, but the anchor does compare the digests.
 		return t.storeFailedCondition(ctx, err)
@@ -185,8 +185,8 @@ func (t *transaction) report(ctx context.Context, failure error) *wire.Response 
 // storeFailedCondition makes a failed condition the outcome of a caller's own ID, unless that has one.
 func (t *transaction) storeFailedCondition(ctx context.Context, failure error) *wire.Response {
 	commit := &wire.Commit{Id: t.commit.Id, Digest: t.commit.Digest, Began: t.commit.Began, Txn: &wire.Txn{}, ConditionFailed: true}
-	resp, _, err := t.send(ctx, &wire.Request{Commit: commit})
-	switch {
+	x := t.send(ctx, &wire.Request{Commit: commit})
+	switch resp, err := x.resp, x.err; {
 	case err == nil:
 		probeCommitted.Hit()
 		return &wire.Response{Timestamp: resp.Timestamp, Rows: resp.Rows, Repeated: true}

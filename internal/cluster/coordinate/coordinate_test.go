@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/client/route"
 )
 
 // step is a request that the coordinator must send, and what it gets back.
@@ -33,6 +34,9 @@ type script struct {
 }
 
 func (s *script) Time() hlc.Timestamp { return 100 }
+
+// TryAll leaves everything to Send.
+func (s *script) TryAll(context.Context, []*route.Try, func(*wire.Request, func(*wire.Response))) {}
 
 func (s *script) Locate(_ context.Context, key []byte, _ bool) (*wire.Route, error) {
 	return &wire.Route{Range: &wire.Descriptor{Id: uint64(key[0]), Start: key[:1], End: []byte{key[0] + 1}}}, nil
@@ -103,6 +107,7 @@ func TestPartsFollowTheAnchorsDecision(t *testing.T) {
 		want  *wire.Response
 	}{
 		"commit":                       {steps: success, want: at(9)},
+		"a part stays unresolved":      {steps: decision(at(9), false, resolved(9)[0], step{"resolve c1 at 9", unavailable, true}), want: at(9)},
 		"anchor refuses":               {steps: append(decision(conflict, false), resolved(0)...), want: conflict},
 		"anchor has split":             {steps: slices.Concat(decision(&wire.Response{CrossesRanges: true}, false), resolved(0), success), want: at(9)},
 		"part yields":                  {steps: onePartFails(&wire.Response{Yielded: true}, success...), want: at(9)},
@@ -131,13 +136,16 @@ func TestPartsFollowTheAnchorsDecision(t *testing.T) {
 				if test.ownID {
 					commit.Id.Born = 0
 				}
-				c := New(router, new(slowNode))
+				store := new(slowNode)
+				c := New(router, store)
 				defer c.Close()
 				answers := make(chan *wire.Response, 1)
 				c.Commit(commit, false, func(resp *wire.Response) { answers <- resp })
 				got := <-answers
 				synctest.Wait()
 				require.Empty(t, router.steps)
+				wholly := slices.ContainsFunc(test.steps, func(st step) bool { return st.request == "resolve c1 at 9" && st.resp.Error == nil })
+				require.Equal(t, wholly, store.forgotten.Load())
 				require.Equal(t, test.want.Error.GetCode(), got.Error.GetCode())
 				require.Equal(t, test.want.Timestamp, got.Timestamp)
 				require.Equal(t, test.want.Repeated, got.Repeated)
@@ -155,9 +163,17 @@ type slowNode struct {
 	script
 	prepareTime time.Duration
 	cutOff      atomic.Bool
+	// forgotten says that the anchor was told to remove an attempt's record.
+	forgotten atomic.Bool
 }
 
 func (n *slowNode) Time() hlc.Timestamp { return hlc.Timestamp(time.Now().UnixNano()) }
+
+func (n *slowNode) Submit(req *wire.Request, _ func(*wire.Response)) {
+	if req.Finish.Resolved != nil {
+		n.forgotten.Store(true)
+	}
+}
 
 func (n *slowNode) Lookup([]byte, bool) *wire.Route {
 	if n.cutOff.Load() {

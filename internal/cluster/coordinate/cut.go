@@ -19,9 +19,7 @@ type part struct {
 	places []int
 
 	// How its Prepare or Commit ended.
-	resp  *wire.Response
-	doubt bool
-	err   error
+	exchange
 }
 
 // cutting is a transaction cut at the bounds of ranges.
@@ -109,7 +107,7 @@ func (c *cutter) insertPart(i int, key []byte) error {
 	if i < len(c.byKey) {
 		free.End = c.byKey[i].bounds.Start
 	}
-	p := &part{key: key, bounds: desc.Span().Intersect(free), txn: &wire.Txn{ReadTimestamp: c.whole.ReadTimestamp, LockOwner: c.whole.LockOwner}}
+	p := &part{key: key, bounds: desc.Span().Intersect(free), txn: &wire.Txn{ReadTimestamp: c.whole.ReadTimestamp, LockOwner: c.whole.LockOwner, Claim: c.whole.Claim}}
 	c.byKey = slices.Insert(c.byKey, i, p)
 	if c.anchor == nil {
 		c.anchor = p

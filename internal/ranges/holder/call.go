@@ -6,6 +6,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
 
 // Call is a request and what its earlier tries have found out.
@@ -14,6 +15,10 @@ type Call struct {
 	// Done is given the response, once. It must not block.
 	Done func(*wire.Response)
 
+	// party is the call's standing among the range's transactions.
+	party txn.Party
+	// metWrite says that a commit has waited for a write in flight to a key that it read.
+	metWrite bool
 	// arrival is the range's mark when a current read first got this far.
 	arrival hlc.Timestamp
 	// timestamp is the one that a current read has settled on.

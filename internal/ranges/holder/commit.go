@@ -40,7 +40,7 @@ func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 	var e evaluation
 	var unseen bool
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) (v verdict) {
-		if in := h.intents.Deciding(req.Id); in != nil {
+		if in := h.txns.Intents.Deciding(req.Id); in != nil {
 			return waitFor(Until(in.Gone()))
 		}
 		if h.awaitsOwnID(c, req.Id) {
@@ -50,19 +50,28 @@ func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 			return v
 		}
 		unseen = h.births.Unseen(req.Id) && req.Id.Born >= h.env.Horizon.Load()
-		e, v = h.enter(c, plan, req.Attempt, now)
+		e, v = h.lineUp(c, plan, now)
 		return v
 	}); v.stops() {
 		return v
 	}
 	if earlier := h.earlierAnswer(e.state, req, unseen); earlier != nil {
-		return h.leave(c, e, func(*Call, hlc.Timestamp) verdict { return respond(earlier) })
+		return h.leave(c, e, func(*Call, hlc.Timestamp) verdict {
+			h.dequeue(req.Id, false)
+			return respond(earlier)
+		})
 	}
-	results, err := h.run(e)
+	results, err := h.run(&e)
 	if req.ConditionFailed {
 		err = errElsewhere
 	}
 	return h.leave(c, e, func(c *Call, now hlc.Timestamp) verdict {
+		if e.trial != nil && (err == nil || len(e.expected) > 0 && !api.HasCode(err, api.Code_CONFLICT)) {
+			return h.enqueue(c, e.trial, err != nil)
+		}
+		if !h.dequeue(req.Id, err == nil) && err == nil {
+			h.txns.Queue.Overtake(plan.Writes)
+		}
 		ts := max(h.mark.Next(now), req.MinTimestamp)
 		outcome := &command.Outcome{Timestamp: ts, Digest: req.Digest}
 		switch {
@@ -71,6 +80,7 @@ func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 			cmd := &command.Command{Timestamp: ts, Writes: plan.Writes, Records: []*command.Record{command.OutcomeRecord(req.Id).With(outcome)}}
 			if req.Attempt != nil {
 				cmd.Records = append(cmd.Records, command.AttemptRecord(req.Id, req.Attempt).With(&command.Outcome{Timestamp: ts, Parts: req.Parts}))
+				defer h.hurryFor(c.Request.Urgent)
 			}
 			return h.store(c, req.Id, cmd, &wire.Response{Timestamp: ts, Rows: results})
 		case req.Id.Born == 0 && api.HasCode(err, api.Code_CONDITION_FAILED):
@@ -91,7 +101,7 @@ func (h *Holder) store(c *Call, id *wire.TxnID, cmd *command.Command, response *
 	cmd.Fresh, cmd.Born = true, id.Born
 	h.births.Add(id)
 	in := &txn.Intent{Timestamp: cmd.Timestamp, Writes: cmd.Writes, Decides: id}
-	h.intents.Add(in)
+	h.txns.Intents.Add(in)
 	return h.propose(&proposal{command: cmd, intent: in, call: c, response: response})
 }
 
@@ -182,7 +192,7 @@ func (h *Holder) findOrBar(c *Call) verdict {
 	req := c.Request.Settle
 	var r reading
 	if v := h.admitted(c, func(c *Call, _ hlc.Timestamp) verdict {
-		if in := h.intents.Deciding(req.Id); in != nil {
+		if in := h.txns.Intents.Deciding(req.Id); in != nil {
 			return waitFor(Until(in.Gone()))
 		}
 		if req.Attempt == nil && h.awaitsOwnID(c, req.Id) {

@@ -1,6 +1,8 @@
 package holder
 
 import (
+	"cmp"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -25,56 +27,67 @@ type evaluation struct {
 	written hlc.Timestamp
 	// unapplied holds the writes in flight that the plan's lookups must see.
 	unapplied map[string]*wire.Row
+	// contested is a key on which the plan conflicts, once one is known.
+	contested []byte
+	// trial is the commit as it would be queued, if this is only a trial. Its lookups then see the writes
+	// expected of those ahead of it.
+	trial    *txn.Queued
+	expected map[string]*wire.Row
 }
 
-// enter makes a plan wait until nothing under way stands against it. It runs under mu.
-func (h *Holder) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, now hlc.Timestamp) (evaluation, verdict) {
-	if !plan.Within(h.state.Range.Span()) {
-		if t := plan.Txn; t.LockOwner != 0 {
-			for _, read := range t.Reads {
-				h.locks.Committing(read.Start, t.LockOwner, h.env.Mono())
-			}
-		}
-		v := h.describe()
-		v.response.CrossesRanges = true
-		return evaluation{}, v
+// enter makes a plan wait until nothing under way stands against it, unless it is already known to conflict
+// on the contested key. It runs under mu.
+func (h *Holder) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contested []byte, now hlc.Timestamp) (evaluation, verdict) {
+	e := evaluation{plan: plan, state: h.state, version: h.version.Load(), written: h.written, contested: contested}
+	if contested != nil {
+		return e, verdict{}
 	}
 	if ts := plan.Txn.ReadTimestamp; len(plan.Txn.Reads) > 0 && ts >= h.state.Oldest {
 		if v := h.reach(c.Request, ts, now); v.stops() {
-			return evaluation{}, v
+			return e, v
 		}
 		h.mark.Record(ts)
 	}
 	if h.planAwaits(c, plan) {
-		return evaluation{}, waitFor(soon)
+		return e, waitFor(soon)
 	}
-	if in := h.intents.Blocker(plan); in != nil {
-		gone := in.Gone() // The part is in the way, even of an attempt that does not wait.
-		if txn.Yields(attempt, in) {
-			attemptYielded.Hit()
-			return evaluation{}, respond(&wire.Response{Yielded: true})
+	switch in := h.txns.Intents.Blocker(plan); {
+	case in == nil:
+		e.unapplied = h.txns.Intents.Unapplied(plan)
+		return e, h.room()
+	case in.Part == nil && (plan.Txn.Claim != nil || c.metWrite):
+		// A hot key always has a write in flight. One wait lets a caller that cannot queue read a newer version.
+		e.contested = in.Overwrites(plan)
+		return e, verdict{}
+	case txn.Yields(attempt, in):
+		attemptYielded.Hit()
+		return e, respond(&wire.Response{Yielded: true})
+	default:
+		if c.metWrite = c.metWrite || in.Part == nil; in.Part != nil {
+			h.txns.NoteAwaited(in.Overwrites(plan))
 		}
-		return evaluation{}, waitFor(Until(gone))
+		return e, waitFor(Until(in.Gone()))
 	}
-	return evaluation{
-		plan: plan, state: h.state, version: h.version.Load(), written: h.written, unapplied: h.intents.Unapplied(plan),
-	}, h.room()
 }
 
 // run validates the plan's reads and runs it against the present versions (X1).
-func (h *Holder) run(e evaluation) ([]*wire.Row, error) {
+func (h *Holder) run(e *evaluation) ([]*wire.Row, error) {
 	if err := h.writable(e); err != nil {
 		return nil, err
+	}
+	if e.contested != nil {
+		return nil, txn.Conflict(e.contested)
 	}
 	if t := e.plan.Txn; t.ReadTimestamp < e.written {
 		for _, read := range t.Reads {
 			if err := h.unchanged(e.state, read, t.ReadTimestamp, hlc.Max); err != nil {
+				e.contested = read.Start
 				return nil, err
 			}
 		}
 	}
 	return e.plan.Run(func(key []byte) (*wire.Row, error) {
-		if row := e.unapplied[string(key)]; row != nil {
+		if row := cmp.Or(e.expected[string(key)], e.unapplied[string(key)]); row != nil {
 			usedUnapplied.Hit()
 			return row, nil
 		}
@@ -83,7 +96,7 @@ func (h *Holder) run(e evaluation) ([]*wire.Row, error) {
 	})
 }
 
-func (h *Holder) writable(e evaluation) error {
+func (h *Holder) writable(e *evaluation) error {
 	noRoom := h.checkDisks(e.state.Range)
 	for _, w := range e.plan.Writes {
 		if imp := e.state.Undecided(w.Key, nil, (*command.Import).Reserves); imp != nil {
@@ -113,11 +126,8 @@ func (h *Holder) leave(c *Call, e evaluation, last step) verdict {
 		if h.version.Load() != e.version {
 			return waitFor(again)
 		}
-		if t := e.plan.Txn; t.LockOwner != 0 {
-			mono := h.env.Mono()
-			for _, read := range t.Reads {
-				h.locks.Release(read.Start, t.LockOwner, mono)
-			}
+		if !h.txns.Locks.Empty() {
+			h.txns.Release(&c.party, e.plan, h.env.Mono())
 		}
 		return last(c, now)
 	})
@@ -128,8 +138,11 @@ func (h *Holder) leave(c *Call, e evaluation, last step) verdict {
 }
 
 // report gives an evaluation's failure to its caller. If it may stem from a write that has not
-// applied, it first follows that write through the log (X5).
+// applied, it first follows that write through the log (X5). A conflict tells the caller nothing of the data.
 func (h *Holder) report(c *Call, e evaluation, failure error) verdict {
+	if api.HasCode(failure, api.Code_CONFLICT) {
+		return respond(&wire.Response{Error: api.AsError(failure), HotKey: e.contested})
+	}
 	if len(e.unapplied) == 0 {
 		return refuse(failure)
 	}

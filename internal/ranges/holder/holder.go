@@ -73,12 +73,11 @@ type Holder struct {
 	// written is at or above every version, applied or proposed.
 	written hlc.Timestamp
 	// newest is at or above every stored version, and unlike written does not rise when the lease moves.
-	newest  hlc.Timestamp
-	births  txn.Births
-	intents txn.Table
-	locks   txn.Locks
-	log     pipeline
-	roster  roster
+	newest hlc.Timestamp
+	births txn.Births
+	txns   txn.Scheduler
+	log    pipeline
+	roster roster
 	// merging says that an errand is seeing to the range's merge.
 	merging bool
 	placed  time.Time
@@ -117,6 +116,8 @@ func (h *Holder) serve(c *Call) Wait {
 		return h.prepare(c)
 	case req.Resolve != nil:
 		return h.locked(c, h.resolve)
+	case req.Finish != nil:
+		return h.locked(c, h.finishAttempt)
 	case req.Settle != nil:
 		return h.settle(c)
 	case req.Unlock != nil:
@@ -165,7 +166,11 @@ func (h *Holder) admitted(c *Call, run step) verdict {
 	if wait := h.admit(c.Request, now, mono); wait.Pending() {
 		return waitFor(wait)
 	}
-	return run(c, now)
+	v := run(c, now)
+	if v.wait.Pending() {
+		h.flush() // It may be waiting for a proposal that was kept back.
+	}
+	return v
 }
 
 func (h *Holder) admit(req *wire.Request, now hlc.Timestamp, mono time.Duration) Wait {
@@ -267,8 +272,7 @@ func (h *Holder) Stop() hlc.Timestamp {
 func (h *Holder) stop() {
 	h.stopped = true
 	h.version.Add(1)
-	h.locks.Clear()
-	h.intents.Remove(func(*txn.Intent) bool { return true })
+	h.txns.Clear()
 }
 
 // Ask sends a request to whichever store serves it.
@@ -289,6 +293,10 @@ func (h *Holder) Tick(followers Followers) (errands []Errand, busy bool) {
 	if h.log.pause == nil && now >= h.start && h.covered(mono, h.mark.Next(now)) {
 		h.finishReplicaChange(mono)
 	}
-	busy = len(h.log.waiting) > 0 || !h.state.Range.Settled() || h.state.Merge != nil || h.state.FrozenFor != 0 || !h.intents.Empty()
+	if mono >= h.log.keptUntil {
+		h.flush()
+	}
+	h.txns.Queue.Sweep(mono)
+	busy = len(h.log.waiting) > 0 || !h.txns.Queue.Empty() || !h.state.Range.Settled() || h.state.Merge != nil || h.state.FrozenFor != 0 || !h.txns.Intents.Empty()
 	return append(h.abandonedParts(mono), h.mergeErrand()...), busy
 }

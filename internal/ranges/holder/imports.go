@@ -74,7 +74,7 @@ func (h *Holder) enterPhase(id uint64, phase command.Import_Phase, ts hlc.Timest
 // drained makes a step wait for the parts that were prepared before the import's phase began. After that,
 // nothing more is written at or below the phase's timestamp.
 func (h *Holder) drained(imp *command.Import) verdict {
-	if in := h.intents.Find(func(in *txn.Intent) bool { return in.Timestamp <= imp.Timestamp }); in != nil {
+	if in := h.txns.Intents.Find(func(in *txn.Intent) bool { return in.Timestamp <= imp.Timestamp }); in != nil {
 		return waitFor(Until(in.Gone()))
 	}
 	return verdict{}
@@ -124,7 +124,7 @@ func (h *Holder) beginImport(c *Call) Wait {
 			return h.stepDone(c, 0)
 		}
 		// No new write gets into the span now. Once the prepared ones are in, its rows stand still.
-		if in := h.intents.Writer(r.span.Start, r.span.End, hlc.Max); in != nil {
+		if in := h.txns.Intents.Writer(r.span.Start, r.span.End, hlc.Max); in != nil {
 			return waitFor(Until(in.Gone()))
 		}
 		return verdict{}

@@ -16,6 +16,7 @@ import (
 var (
 	partInherited = probe.New("part_inherited_with_lease")
 	partAbandoned = probe.New("part_abandoned")
+	partsOrdered  = probe.New("part_waited_for_earlier_part")
 	partRepeated  = probe.New("part_prepared_after_commit")
 )
 
@@ -33,7 +34,7 @@ func (h *Holder) addPart(part *command.Part) *txn.Intent {
 		Timestamp: part.Vote, Writes: part.Writes, Part: part,
 		Due: h.env.Mono() + leastPatience + min(struggled, mostPatience),
 	}
-	h.intents.Add(in)
+	h.txns.Intents.Add(in)
 	return in
 }
 
@@ -52,7 +53,7 @@ func (h *Holder) loadParts(keys span.Span) error {
 }
 
 func (h *Holder) abandonedParts(mono time.Duration) (errands []Errand) {
-	h.intents.Find(func(in *txn.Intent) bool {
+	h.txns.Intents.Find(func(in *txn.Intent) bool {
 		if in.Durable && !in.Resolving && in.Due <= mono && (in.Awaited() || in.Due+mostPatience <= mono) {
 			partAbandoned.Hit()
 			// An errand keeps trying by itself. Ten at once for each part would keep a slow anchor from ever answering.
@@ -92,21 +93,32 @@ func (h *Holder) prepare(c *Call) Wait {
 
 func (h *Holder) vote(c *Call, plan *txn.Plan) verdict {
 	key, req := c.Request.Key, c.Request.Prepare
+	plan.Anchor, plan.Born = req.Id.Anchor, req.Attempt.Born
 	var e evaluation
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) (v verdict) {
-		if in := h.intents.Part(key, req.Attempt.Nonce); in != nil && !in.Holds(plan) {
+		if in := h.txns.Intents.Part(key, req.Attempt.Nonce); in != nil && !in.Holds(plan) {
 			return refuse(api.Errorf(api.Code_INTERNAL, "an attempt has two different parts under key %q", key))
 		} else if in != nil && in.Durable {
 			return respond(&wire.Response{Timestamp: in.Part.Vote, Rows: in.Part.Results})
 		} else if in != nil {
 			return waitFor(soon)
 		}
-		e, v = h.enter(c, plan, req.Attempt, now)
+		if !plan.Within(h.state.Range.Span()) {
+			return h.crossesRanges()
+		}
+		h.identifyCommit(c, req.Id, plan.Txn)
+		mono := h.env.Mono()
+		contested := h.txns.Contested(&c.party, plan, mono)
+		if contested == nil && h.txns.Queue.HasOlder(plan.Writes, req.Attempt.Priority, mono) {
+			attemptYielded.Hit()
+			return respond(&wire.Response{Yielded: true})
+		}
+		e, v = h.enter(c, plan, req.Attempt, contested, now)
 		return v
 	}); v.stops() {
 		return v
 	}
-	results, err := h.run(e)
+	results, err := h.run(&e)
 	return h.leave(c, e, func(c *Call, now hlc.Timestamp) verdict {
 		if err != nil {
 			return h.report(c, e, err)
@@ -117,10 +129,11 @@ func (h *Holder) vote(c *Call, plan *txn.Plan) verdict {
 		}
 		record := command.PartRecord(part)
 		record.Value = command.Encode(part)
+		h.txns.Queue.Overtake(plan.Writes)
 		defer h.hurryFor(c.Request.Urgent)
 		return h.propose(&proposal{
 			command: &command.Command{Timestamp: part.Vote, Fresh: true, Records: []*command.Record{record}},
-			intent:  h.addPart(part), call: c, response: &wire.Response{Timestamp: part.Vote, Rows: results},
+			intent:  h.addPart(part), call: c, response: &wire.Response{Timestamp: part.Vote, Rows: results, HotKey: h.txns.Awaited(plan.Writes)},
 		})
 	})
 }
@@ -130,7 +143,7 @@ func (h *Holder) vote(c *Call, plan *txn.Plan) verdict {
 // reads up to the commit timestamp (X1).
 func (h *Holder) resolve(c *Call, _ hlc.Timestamp) verdict {
 	req := c.Request.Resolve
-	in := h.intents.Part(c.Request.Key, req.Attempt)
+	in := h.txns.Intents.Part(c.Request.Key, req.Attempt)
 	if in == nil {
 		// Above the ceiling, a successor that this holder does not know of may have the part (L4).
 		if v := h.adopt(req.Timestamp); v.stops() {
@@ -149,20 +162,25 @@ func (h *Holder) resolve(c *Call, _ hlc.Timestamp) verdict {
 		if imp := h.state.Occupant(req.Timestamp); imp != nil {
 			return h.makeWay(imp)
 		}
+		in.Decide(req.Timestamp)
+		if earlier := h.txns.Intents.Before(in); earlier != nil {
+			partsOrdered.Hit()
+			return waitFor(Until(earlier.Changed()))
+		}
 		cmd.Timestamp, cmd.Writes = req.Timestamp, in.Writes
 	} else if req.Timestamp != 0 {
 		// A commit is at or above every vote it counted, so this part came from a delayed copy of a
 		// prepare, after the real one was resolved.
 		partRepeated.Hit()
 	}
-	in.Resolving = true
-	defer h.hurryFor(c.Request.Urgent)
-	return h.propose(&proposal{command: cmd, intent: in, call: c, response: &wire.Response{}})
+	in.Resolve()
+	defer h.hurryFor(c.Request.Urgent && in.Awaited())
+	return h.propose(&proposal{command: cmd, intent: in, call: c, response: &wire.Response{}, idle: !in.Awaited()})
 }
 
 // hurryFor has a part replicated at once if its transaction holds up a queue in another range.
 func (h *Holder) hurryFor(urgent bool) {
 	if urgent {
-		h.wake(true)
+		h.hurry()
 	}
 }

@@ -1,6 +1,8 @@
 package holder
 
 import (
+	"time"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
@@ -18,6 +20,10 @@ const (
 	maxWaitingBytes = 32 << 20
 )
 
+// keepTime is how long a proposal that nobody waits for may be kept back for the range's next one. Most of an
+// entry's cost is its round of messages, which it then shares.
+const keepTime = 100 * time.Millisecond
+
 // proposal is a command on its way through the log.
 type proposal struct {
 	command *command.Command
@@ -27,7 +33,9 @@ type proposal struct {
 	// call, if set, gets response when the command applies.
 	call     *Call
 	response *wire.Response
-	end      chan struct{}
+	// idle says that nobody waits for it, so it may be kept back.
+	idle bool
+	end  chan struct{}
 }
 
 // ended returns a channel that is closed once the proposal has applied or is given up.
@@ -45,6 +53,11 @@ type pipeline struct {
 	bytes    int
 	// taken is how many of them the replica has.
 	taken int
+	// due says that it has been asked to take the others. If not, they are kept back until keptUntil.
+	due       bool
+	keptUntil time.Duration
+	// obsolete names records that the next suitable command removes.
+	obsolete []*command.Record
 	// exclusive changes the range's state or works in bulk. There is one such at a time, so each is
 	// made from the applied state.
 	exclusive *proposal
@@ -58,6 +71,14 @@ func (h *Holder) propose(p *proposal) verdict {
 	log := &h.log
 	log.sequence++
 	p.command.Sequence = log.sequence
+	if len(log.obsolete) > 0 && (p.intent != nil || p.command.ReleaseTo != 0) {
+		for _, name := range log.obsolete {
+			if h.state.Range.Span().Contains(name.Key) {
+				p.command.Records = append(p.command.Records, name)
+			}
+		}
+		log.obsolete = nil
+	}
 	p.size = p.command.SizeVT()
 	h.mark.Record(p.command.Timestamp)
 	h.written = max(h.written, p.command.Timestamp)
@@ -66,13 +87,32 @@ func (h *Holder) propose(p *proposal) verdict {
 	}
 	log.waiting, log.bytes = append(log.waiting, p), log.bytes+p.size
 	// Other requests wait for a contended key's write, a pause and a handoff.
-	if urgent := h.locks.Contended() || log.pause != nil || h.stopped; urgent || len(log.waiting) == log.taken+1 {
-		h.wake(urgent)
+	switch {
+	case h.txns.Locks.Contended() || log.pause != nil || h.stopped:
+		h.hurry()
+	case !p.idle:
+		h.flush()
+	case len(log.waiting) == log.taken+1:
+		log.keptUntil = h.env.Mono() + keepTime
 	}
 	if p.call == nil {
 		return waitFor(Until(p.ended()))
 	}
 	return verdict{proposed: true}
+}
+
+// flush has the replica take all proposals at its next turn.
+func (h *Holder) flush() {
+	if log := &h.log; !log.due && len(log.waiting) > log.taken {
+		log.due = true
+		h.wake(false)
+	}
+}
+
+// hurry has it take them at once.
+func (h *Holder) hurry() {
+	h.log.due = true
+	h.wake(true)
 }
 
 // confirm answers a call once all earlier commands have applied under this lease. Unlike the lease's own
@@ -121,15 +161,18 @@ func (h *Holder) nextGeneration(edit func(*command.State)) *command.State {
 	return state
 }
 
-// Take returns the commands that were proposed since the last call.
+// Take returns the commands that were proposed since it last gave any, unless all are being kept back.
 func (h *Holder) Take() []*command.Command {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	var commands []*command.Command
+	if !h.log.due {
+		return nil
+	}
+	commands := make([]*command.Command, 0, len(h.log.waiting)-h.log.taken)
 	for _, p := range h.log.waiting[h.log.taken:] {
 		commands = append(commands, p.command)
 	}
-	h.log.taken = len(h.log.waiting)
+	h.log.taken, h.log.due = len(h.log.waiting), false
 	return commands
 }
 
@@ -153,7 +196,7 @@ func (h *Holder) Applied(quorum func() lease.Quorum) (err error) {
 	case in.Part != nil && p.command.Fresh:
 		in.Durable = true
 	default:
-		h.intents.Delete(in)
+		h.txns.Intents.Delete(in)
 	}
 	if state := p.command.State; state != nil {
 		if p.command.Absorb != 0 && !h.stopped {
@@ -162,10 +205,13 @@ func (h *Holder) Applied(quorum func() lease.Quorum) (err error) {
 				h.stop()
 			}
 		}
+		if !state.Range.Span().Equal(h.state.Range.Span()) {
+			h.txns.Queue.Clear()
+		}
 		h.state, h.quorum, h.cover = state, quorum(), lease.Cover{}
 		h.births.AddAll(state.Born)
 		h.version.Add(1)
-		h.intents.Remove(func(in *txn.Intent) bool { return in.Part != nil && !in.Within(state.Range.Span()) })
+		h.txns.Intents.Remove(func(in *txn.Intent) bool { return in.Part != nil && !in.Within(state.Range.Span()) })
 	}
 	if p.end != nil {
 		close(p.end)

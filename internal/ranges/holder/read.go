@@ -4,13 +4,12 @@ import (
 	"bytes"
 	"cmp"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
@@ -46,14 +45,21 @@ func (h *Holder) track(c *Call, r reading, until hlc.Timestamp) verdict {
 	if h.awaits(c, r.span.Start, r.span.End, until) {
 		return waitFor(soon)
 	}
-	if in := h.intents.PreparedWriter(r.span.Start, r.span.End, until); in != nil {
-		readMetPart.Hit()
-		return waitFor(Until(in.Gone()))
+	if in := h.txns.Intents.PreparedWriter(r.span.Start, r.span.End, until); in != nil {
+		return h.awaitPart(in, r)
 	}
-	if in := h.intents.Writer(r.span.Start, r.span.End, r.at); in != nil {
+	if in := h.txns.Intents.Writer(r.span.Start, r.span.End, r.at); in != nil {
 		return waitFor(Until(in.Gone()))
 	}
 	return verdict{}
+}
+
+func (h *Holder) awaitPart(in *txn.Intent, r reading) verdict {
+	readMetPart.Hit()
+	if len(r.span.End) == 0 {
+		h.txns.NoteAwaited(r.span.Start)
+	}
+	return waitFor(Until(in.Gone()))
 }
 
 // arrived notes when a current read first came, and returns that. Only a part prepared by then can
@@ -94,16 +100,14 @@ func (h *Holder) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) 
 	if c.Request.FreshRange {
 		fresh = h.state.Range.Span()
 	}
-	if in := h.intents.PreparedWriter(fresh.Start, fresh.End, h.arrived(c)); in != nil {
-		readMetPart.Hit()
-		return r, waitFor(Until(in.Gone()))
+	if in := h.txns.Intents.PreparedWriter(fresh.Start, fresh.End, h.arrived(c)); in != nil {
+		return r, h.awaitPart(in, r)
 	}
 	r.at = h.mark.Present(now)
-	if get := c.Request.Get; get != nil && !c.Request.FreshRange {
-		if in := h.intents.Writer(r.span.Start, nil, hlc.Max); in != nil && get.LockOwner != 0 {
-			return r, waitFor(Until(in.Gone()))
-		} else if in != nil {
-			// X5: nobody has been told of this write, and all earlier ones to the key lie below it.
+	if c.Request.Get != nil && !c.Request.FreshRange {
+		if in := h.txns.Intents.Writer(r.span.Start, nil, hlc.Max); in != nil && in.Commit == 0 {
+			// X5: nobody has been told of this write, and all the key's stored versions lie below it. That is
+			// not so for a part that is known to have committed (X9).
 			readBelowWrite.Hit()
 			r.at = in.Timestamp - 1
 		}
@@ -152,14 +156,9 @@ func (h *Holder) get(c *Call) Wait {
 	var hot bool
 	v := h.admitted(c, func(c *Call, now hlc.Timestamp) (v verdict) {
 		if get.LockOwner != 0 {
-			if h.locks.Crowded(c.Request.Key, get.LockOwner) {
-				full := api.Errorf(api.Code_OVERLOADED, "too many transactions queue for key %q", keys.Bare(c.Request.Key))
-				return respond(&wire.Response{Error: full, Contended: true})
+			if hot, v = h.lock(c, now); v.stops() {
+				return v
 			}
-			if turn := h.locks.Acquire(c.Request.Key, get.LockOwner, h.env.Mono()); turn != nil {
-				return waitFor(Until(turn))
-			}
-			hot = h.locks.Hot(c.Request.Key)
 		}
 		r, v = h.pick(c, now, get.Timestamp, get.UncertainUntil)
 		return v
@@ -194,11 +193,6 @@ func uncertainUntil(ts, until hlc.Timestamp) hlc.Timestamp {
 		return 0
 	}
 	return min(until, hlc.Max)
-}
-
-func (h *Holder) unlock(c *Call, _ hlc.Timestamp) verdict {
-	h.locks.Release(c.Request.Key, c.Request.Unlock.LockOwner, h.env.Mono())
-	return respond(&wire.Response{})
 }
 
 func (h *Holder) scan(c *Call) Wait {
@@ -248,7 +242,7 @@ func (h *Holder) unchanged(state *command.State, s *wire.Span, from, to hlc.Time
 	}
 	changed, err := h.env.Engine.Changed(s.Span(), from, to, state.Committed)
 	if err == nil && changed {
-		return api.Errorf(api.Code_CONFLICT, "what the transaction read at key %q has changed since", keys.Bare(s.Start))
+		return txn.Conflict(s.Start)
 	}
 	return err
 }

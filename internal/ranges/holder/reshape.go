@@ -59,7 +59,7 @@ func (h *Holder) split(c *Call, _ hlc.Timestamp) verdict {
 		return v
 	}
 	left, right := h.state.Split(key, req.Range, req.Pinned)
-	if in := h.intents.Find(func(in *txn.Intent) bool {
+	if in := h.txns.Intents.Find(func(in *txn.Intent) bool {
 		return in.Part != nil && !in.Within(left.Range.Span()) && !in.Within(right.Range.Span())
 	}); in != nil {
 		splitMetPart.Hit()

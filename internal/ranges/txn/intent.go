@@ -25,17 +25,44 @@ type Intent struct {
 	Durable, Resolving bool
 	// Due is the monotonic time from which the part counts as abandoned, if it is in anybody's way.
 	Due time.Duration
+	// Commit is the timestamp at which the part is known to have committed, or zero.
+	Commit hlc.Timestamp
 
-	gone signal
+	// inWay says that some request has met it, and blocking that a commit or prepare has.
+	inWay, blocking bool
+	gone, changed   signal
 	// slot is one more than its position in the table's list, or zero.
 	slot int
 }
 
 // Gone returns a channel that is closed when the intent leaves its table.
-func (in *Intent) Gone() <-chan struct{} { return in.gone.wait() }
+func (in *Intent) Gone() <-chan struct{} {
+	in.inWay = true
+	return in.gone.wait()
+}
 
-// Awaited reports whether Gone has been called.
-func (in *Intent) Awaited() bool { return in.gone != nil }
+// Changed returns a channel that is closed by the next call of Decide or Resolve, or when the intent is gone.
+func (in *Intent) Changed() <-chan struct{} {
+	in.inWay = true
+	return in.changed.wait()
+}
+
+// Awaited reports whether the intent has been in any request's way.
+func (in *Intent) Awaited() bool { return in.inWay }
+
+// Decide notes a part's commit timestamp.
+func (in *Intent) Decide(ts hlc.Timestamp) {
+	if in.Commit != ts {
+		in.Commit = ts
+		in.changed.fire()
+	}
+}
+
+// Resolve notes that a part's removal has been proposed.
+func (in *Intent) Resolve() {
+	in.Resolving = true
+	in.changed.fire()
+}
 
 // Within reports whether all keys of a part lie in bounds.
 func (in *Intent) Within(bounds span.Span) bool {
@@ -52,7 +79,24 @@ func (in *Intent) blocks(p *Plan) bool {
 	if in.Part == nil {
 		return readsAny(p.Txn.Reads, in.Writes)
 	}
-	return readsAny(p.Reads, in.Writes) || readsAny(in.Part.Reads, p.Writes) || shareKey(p.Writes, in.Writes)
+	return readsAny(p.Reads, in.Writes) || readsAny(in.Part.Reads, p.Writes) || shareKey(p.Writes, in.Writes) && !in.admits(p)
+}
+
+// Overwrites returns a key that the intent writes and p reads, or nil.
+func (in *Intent) Overwrites(p *Plan) []byte {
+	for _, read := range p.Reads {
+		if w := find(in.Writes, read.Start, read.End); w != nil {
+			return w.Key
+		}
+	}
+	return nil
+}
+
+// admits reports whether p may be prepared beside a part whose keys it only writes. Commits under one anchor
+// are decided by one range, so their timestamps differ (X9). Once the part has held up a commit, newcomers
+// wait too, or that one might never get its turn.
+func (in *Intent) admits(p *Plan) bool {
+	return p.Anchor != nil && bytes.Equal(p.Anchor, in.Part.Id.GetAnchor()) && (!in.blocking || p.Born < in.Part.Attempt.Born)
 }
 
 // Yields reports whether an attempt must give up rather than wait for a part. Since only the older

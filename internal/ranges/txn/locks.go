@@ -1,154 +1,233 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
 )
 
-// LockTime is how long an owner may keep others waiting, and how long a waiter keeps its place
-// without asking again. It also ends any circle of waiters.
+// LockTime is how long an owner may keep others waiting in its first run, and how long a waiter keeps its
+// place without asking again.
 const LockTime = 100 * time.Millisecond
 
 const (
-	// commitTime is how long an owner may keep them waiting once its commit across ranges has begun.
-	commitTime = 5 * LockTime
-	// maxQueue is about half a second of turns.
-	maxQueue = 512
-	// A key is hot once this many wait behind its lock's owner. Its turns then skip all batching, which
-	// costs a sync and several packets each. A shorter queue is soon gone without that.
+	// A lock lasts twice as long after each conflict of its owner but the first, this many times at most.
+	// So a transaction that is slower than LockTime finishes too.
+	maxDoublings = 5
+	maxWaiters   = 4096
+	// A key is hot once this many wait behind its lock's owner. Passing the lock on then skips all batching,
+	// which costs several packets each time. A shorter queue is soon gone without that.
 	hotWaiters = 2
 )
 
-// Locks queues transactions that mean to write a key they read, so that they take turns instead of
-// conflicting. Commits never consult it, so losing a lock costs a retry at most.
+// Owner is a transaction that has or wants a lock.
+type Owner struct {
+	ID uint64
+	// Claim may be nil.
+	Claim *wire.Claim
+	// Early says that it need not wait for the last owner's commit to be durable.
+	Early bool
+	// Deadline is the monotonic time at which its caller gives up, or zero.
+	Deadline time.Duration
+}
+
+// compare puts the older first.
+func (o Owner) compare(other Owner) int {
+	return cmp.Or(cmp.Compare(o.Claim.GetSince(), other.Claim.GetSince()), cmp.Compare(o.ID, other.ID))
+}
+
+// Until returns the time that lies d after now, or the deadline if that comes first.
+func (o Owner) Until(now, d time.Duration) time.Duration {
+	return min(now+d, cmp.Or(o.Deadline, now+d))
+}
+
+func (o Owner) lockTime() time.Duration {
+	return LockTime << min(max(o.Claim.GetConflicts(), 1)-1, maxDoublings)
+}
+
+// Locks has transactions that mean to write a key take turns, instead of conflicting. Every commit is
+// validated all the same, so losing a lock costs a retry at most.
+//
+// The oldest waiter goes first, and a transaction keeps its age from run to run, so none starves. One that
+// has other locks too waits only for an older owner, and takes the lock from a younger one, so none wait
+// in a circle.
 type Locks struct {
-	queues map[string]queue
+	locks map[string]*lock
 	// sweep is when to look for locks that were never released.
 	sweep time.Duration
-	// contended says that a hot key's lock has passed on.
+	// contended says that a hot key's lock has passed to an owner that waits for replication.
 	contended bool
 }
 
-// queue is a key's turns. The first has the lock. Hundreds may each ask again several times a second, so
-// asking passes over them once, in one piece of memory, and a turn that has expired is dropped only at the front.
-type queue []turn
+type lock struct {
+	owner   Owner
+	expires time.Duration
+	// commits counts those that have used the lock and kept it, and kept announces each.
+	commits uint32
+	kept    signal
+	waiters []*waiter // oldest first
+}
 
-func (q queue) find(owner uint64) int {
-	for i := range q {
-		if q[i].owner == owner {
-			return i
+type waiter struct {
+	Owner
+	expires time.Duration
+	granted signal
+}
+
+func (k *lock) search(o Owner) (int, bool) {
+	return slices.BinarySearchFunc(k.waiters, o, func(w *waiter, o Owner) int { return w.compare(o) })
+}
+
+func (k *lock) dropWaiter(o Owner) {
+	if i, found := k.search(o); found {
+		k.waiters[i].granted.fire()
+		k.waiters = slices.Delete(k.waiters, i, i+1)
+	}
+}
+
+func (k *lock) grant(o Owner, expires time.Duration) {
+	k.owner, k.expires, k.commits = o, expires, o.Claim.GetPosition()
+	k.kept.fire()
+}
+
+// current returns a key's lock, after passing it on if it has expired, or nil.
+func (l *Locks) current(key []byte, now time.Duration) *lock {
+	k := l.locks[string(key)]
+	if k != nil && k.expires <= now && !l.pass(k, now) {
+		delete(l.locks, string(key))
+		return nil
+	}
+	return k
+}
+
+// pass gives a lock to the oldest waiter that is still there, and reports whether there was one.
+func (l *Locks) pass(k *lock, now time.Duration) bool {
+	for len(k.waiters) > 0 {
+		next := k.waiters[0]
+		k.waiters[0], k.waiters = nil, k.waiters[1:]
+		if next.granted.fire(); next.expires > now {
+			l.contended = l.contended || !next.Early && len(k.waiters)+1 >= hotWaiters
+			k.grant(next.Owner, next.Until(now, LockTime))
+			return true
 		}
 	}
-	return -1
+	k.kept.fire()
+	return false
 }
 
-type turn struct {
-	owner   uint64
-	expires time.Duration
-	granted chan struct{}
+// Acquire takes the lock on key at the monotonic time now, and returns nil. Otherwise it queues the owner,
+// and returns a channel that is closed when it should ask again, which it must within LockTime anyway.
+func (l *Locks) Acquire(key []byte, o Owner, now time.Duration) <-chan struct{} {
+	l.expire(now)
+	k := l.current(key, now)
+	switch {
+	case k == nil:
+		if k = new(lock); l.locks == nil {
+			l.locks = map[string]*lock{}
+		}
+		l.locks[string(key)] = k
+	case k.owner.ID == o.ID:
+		if k.commits < o.Claim.GetPosition() {
+			return k.kept.wait()
+		}
+	case o.Claim.GetSeveral() && o.compare(k.owner) < 0:
+		k.dropWaiter(o)
+	default:
+		i, found := k.search(o)
+		if !found {
+			k.waiters = slices.Insert(k.waiters, i, &waiter{Owner: o})
+		}
+		k.waiters[i].expires = o.Until(now, LockTime)
+		return k.waiters[i].granted.wait()
+	}
+	k.grant(o, o.Until(now, o.lockTime()))
+	return nil
 }
 
-// Acquire takes the lock on key at the monotonic time now, and returns nil. If it is taken, Acquire
-// queues the owner and returns a channel that is closed at its turn; it must ask again within
-// LockTime.
-func (l *Locks) Acquire(key []byte, owner uint64, now time.Duration) <-chan struct{} {
-	if now >= l.sweep {
-		l.expire(now)
+// Earlier returns a channel to wait on if commits that use the same lock before this one have yet to come.
+func (l *Locks) Earlier(key []byte, o Owner, now time.Duration) <-chan struct{} {
+	if k := l.current(key, now); k != nil && k.owner.ID == o.ID && k.commits < o.Claim.GetPosition() {
+		return k.kept.wait()
 	}
-	before := l.queues[string(key)]
-	q, i := before, before.find(owner)
-	if i < 0 {
-		i, q = len(q), append(q, turn{owner: owner})
-	}
-	t := &q[i]
-	t.expires = now + LockTime
-	if i > 0 && t.granted == nil {
-		t.granted = make(chan struct{})
-	}
-	if rest := l.advance(q, now); len(q) != len(before) || len(rest) != len(q) {
-		l.put(string(key), rest)
-	}
-	return t.granted
+	return nil
 }
 
-// Committing lets an owner keep its lock while its other ranges prepare. If the lock passed on meanwhile, the
-// next owner's commit would overtake this one, and under load every later attempt too.
-func (l *Locks) Committing(key []byte, owner uint64, now time.Duration) {
-	if q := l.queues[string(key)]; len(q) > 0 && q[0].owner == owner {
-		q[0].expires = now + commitTime
+// Release takes the owner out of the key's queue, unless its claim is to keep the lock for another commit.
+func (l *Locks) Release(key []byte, o Owner, now time.Duration) {
+	switch k := l.locks[string(key)]; {
+	case k == nil:
+	case k.owner.ID != o.ID:
+		k.dropWaiter(o)
+	case o.Claim.GetKeep():
+		k.commits = max(k.commits, o.Claim.Position+1)
+		k.kept.fire()
+	case !l.pass(k, now):
+		delete(l.locks, string(key))
 	}
 }
 
-// Release takes the owner out of the key's queue.
-func (l *Locks) Release(key []byte, owner uint64, now time.Duration) {
-	q := l.queues[string(key)]
-	switch i := q.find(owner); {
-	case i == 0:
-		l.put(string(key), l.advance(q[1:], now))
-	case i > 0:
-		l.put(string(key), slices.Delete(q, i, i+1))
+// OwnerOf returns who has the lock on key, if anyone.
+func (l *Locks) OwnerOf(key []byte, now time.Duration) (Owner, bool) {
+	if k := l.current(key, now); k != nil {
+		return k.owner, true
 	}
+	return Owner{}, false
+}
+
+// Outranks reports whether a commit of the other transaction must fail, rather than spoil the run of a lock's
+// owner. One without a claim has no way to queue, so it gives way only to an owner that has lost before.
+func (o Owner) Outranks(other Owner) bool {
+	if other.Claim == nil {
+		return o.Claim.GetConflicts() > 0
+	}
+	return o.compare(other) < 0
 }
 
 func (l *Locks) expire(now time.Duration) {
+	if now < l.sweep {
+		return
+	}
 	l.sweep = now + time.Second
-	for key, q := range l.queues {
-		l.put(key, l.advance(q, now))
+	for key := range l.locks {
+		l.current([]byte(key), now)
 	}
 }
 
-// Hot reports whether so many wait for key's lock that its owner should hurry.
-func (l *Locks) Hot(key []byte) bool { return len(l.queues[string(key)]) > hotWaiters }
+// Empty reports whether no key is locked.
+func (l *Locks) Empty() bool { return len(l.locks) == 0 }
 
-// Contended reports whether a hot key's lock has passed on since the last call.
+// Hot reports whether so many wait for key's lock that its owner should hurry.
+func (l *Locks) Hot(key []byte) bool {
+	k := l.locks[string(key)]
+	return k != nil && len(k.waiters) >= hotWaiters
+}
+
+// Contended reports whether, since the last call, a hot key's lock has passed to an owner that waits for the
+// last one's commit to be durable.
 func (l *Locks) Contended() (contended bool) {
 	contended, l.contended = l.contended, false
 	return contended
 }
 
 // Crowded reports whether so many queue for key that a new owner should be turned away.
-func (l *Locks) Crowded(key []byte, owner uint64) bool {
-	q := l.queues[string(key)]
-	return len(q) >= maxQueue && q.find(owner) < 0
+func (l *Locks) Crowded(key []byte, o Owner) bool {
+	k := l.locks[string(key)]
+	if k == nil || len(k.waiters) < maxWaiters || k.owner.ID == o.ID {
+		return false
+	}
+	_, found := k.search(o)
+	return !found
 }
 
 // Clear wakes all waiters and forgets every lock.
 func (l *Locks) Clear() {
-	for _, q := range l.queues {
-		for i := range q {
-			q[i].wake()
+	for _, k := range l.locks {
+		k.kept.fire()
+		for _, w := range k.waiters {
+			w.granted.fire()
 		}
 	}
-	l.queues = nil
-}
-
-// advance drops the expired turns at a queue's front, and gives the lock to the one that is then first.
-func (l *Locks) advance(q queue, now time.Duration) queue {
-	for len(q) > 0 && q[0].expires <= now {
-		q = q[1:]
-	}
-	if len(q) > 0 && q[0].granted != nil {
-		l.contended = l.contended || len(q) >= hotWaiters
-		q[0].wake()
-		q[0].expires = now + LockTime
-	}
-	return q
-}
-
-func (l *Locks) put(key string, q queue) {
-	if l.queues == nil {
-		l.queues = map[string]queue{}
-	}
-	if len(q) == 0 {
-		delete(l.queues, key)
-	} else {
-		l.queues[key] = q
-	}
-}
-
-func (t *turn) wake() {
-	if t.granted != nil {
-		close(t.granted)
-		t.granted = nil
-	}
+	l.locks = nil
 }

@@ -1,6 +1,6 @@
 // Package txn holds what a holder knows of transactions: what one of them does (Plan), which are
-// under way (Table), and who queues for which key (Locks). Nothing here does I/O or is safe for
-// concurrent use.
+// in the log or prepared (Table), who waits to read a key (Locks) or to commit (Queue), and which goes next
+// (Scheduler). Nothing here does I/O or is safe for concurrent use.
 //
 // Throughout, a span given as start and end with an empty end is the one key at start.
 package txn
@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
@@ -24,6 +25,9 @@ type Plan struct {
 	Writes []*command.Version
 	// Reads are the transaction's own, then the keys whose present values Run looks up.
 	Reads []*wire.Span
+	// Anchor and Born are those of the attempt, if the plan is to be prepared.
+	Anchor []byte
+	Born   hlc.Timestamp
 }
 
 // NewPlan returns the plan for t, which it does not modify.
@@ -62,6 +66,40 @@ func (p *Plan) Lookups() []*wire.Span { return p.Reads[len(p.Txn.Reads):] }
 // Within reports whether all of the plan's keys lie in bounds.
 func (p *Plan) Within(bounds span.Span) bool { return within(bounds, p.Reads, p.Writes) }
 
+// Clip returns the plan for the keys in bounds, less its gets, and whether nothing is read of the others.
+func (p *Plan) Clip(bounds span.Span) (clipped *Plan, blind bool) {
+	t := &wire.Txn{ReadTimestamp: p.Txn.ReadTimestamp, LockOwner: p.Txn.LockOwner, Claim: p.Txn.Claim}
+	for _, read := range p.Txn.Reads {
+		if !isSpan(read) && bounds.Contains(read.Start) {
+			t.Reads = append(t.Reads, read)
+		} else if isSpan(read) && bounds.Overlaps(read.Span()) {
+			t.Reads = append(t.Reads, wire.NewSpan(bounds.Intersect(read.Span())))
+		}
+	}
+	for _, c := range p.Txn.Conditions {
+		if bounds.Contains(c.Key) {
+			t.Conditions = append(t.Conditions, c)
+		}
+	}
+	for _, w := range p.Txn.Writes {
+		if bounds.Contains(w.Key) {
+			t.Writes = append(t.Writes, w)
+		}
+	}
+	clipped, _ = NewPlan(t) // It writes no key twice, since p does not.
+	return clipped, within(bounds, p.Reads, nil)
+}
+
+// EarlyKey returns the key that the transaction read early, or nil.
+func (p *Plan) EarlyKey() []byte { return p.Txn.Early().GetKey() }
+
+// read reports whether key is among the transaction's own reads.
+func (p *Plan) read(key []byte) bool {
+	return slices.ContainsFunc(p.Txn.Reads, func(s *wire.Span) bool {
+		return bytes.Equal(s.Start, key) || isSpan(s) && s.Span().Contains(key)
+	})
+}
+
 // Run checks the conditions and works out the counters, given each key's present version. It returns
 // a row for each get, then one for each counter.
 func (p *Plan) Run(present func(key []byte) (*wire.Row, error)) ([]*wire.Row, error) {
@@ -71,6 +109,9 @@ func (p *Plan) Run(present func(key []byte) (*wire.Row, error)) ([]*wire.Row, er
 			return nil, err
 		}
 		if row.Deleted != c.Absent || !c.Absent && !bytes.Equal(row.Value, c.Value) {
+			if c.Early {
+				return nil, Conflict(c.Key)
+			}
 			return nil, api.Errorf(api.Code_CONDITION_FAILED, "the condition on key %q is not met", keys.Bare(c.Key))
 		}
 	}
@@ -98,6 +139,11 @@ func (p *Plan) Run(present func(key []byte) (*wire.Row, error)) ([]*wire.Row, er
 		results = append(results, &wire.Row{Key: w.Key, Value: sum})
 	}
 	return results, CheckResults(results)
+}
+
+// Conflict returns the error for a transaction whose read of key no longer holds.
+func Conflict(key []byte) error {
+	return api.Errorf(api.Code_CONFLICT, "what the transaction read at key %q has changed since", keys.Bare(key))
 }
 
 // CheckResults refuses gets and counters that exceed the limit on a transaction's size.
@@ -136,6 +182,14 @@ func find(writes []*command.Version, start, end []byte) *command.Version {
 		return writes[i]
 	}
 	return nil
+}
+
+func rowOf(w *command.Version, ts hlc.Timestamp) *wire.Row {
+	return &wire.Row{Key: w.Key, Value: w.Value, Deleted: w.Deleted, Timestamp: ts}
+}
+
+func containsKey(list [][]byte, key []byte) bool {
+	return slices.ContainsFunc(list, func(other []byte) bool { return bytes.Equal(other, key) })
 }
 
 func isSpan(s *wire.Span) bool { return len(s.End) > 0 }

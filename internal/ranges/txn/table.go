@@ -2,11 +2,14 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
+
+const anyTime = hlc.Max
 
 // maxIndexedKeys is the most keys of one intent that are worth an entry each in the table's index.
 const maxIndexedKeys = 64
@@ -43,6 +46,9 @@ func (in *Intent) nonce() uint64 {
 	}
 	return idHash(in.Decides)
 }
+
+// OwnerID returns an ID for the locks of a transaction that has named none.
+func OwnerID(id *wire.TxnID) uint64 { return idHash(id) | 1 }
 
 // idHash tells callers' own IDs apart too, which have no nonce.
 func idHash(id *wire.TxnID) uint64 {
@@ -84,6 +90,7 @@ func (t *Table) Delete(in *Intent) {
 		in.eachKey(t.byKey.remove)
 	}
 	in.gone.fire()
+	in.changed.fire()
 }
 
 // Remove deletes the intents for which leave is true.
@@ -157,8 +164,23 @@ func (t *Table) Deciding(id *wire.TxnID) *Intent {
 // Blocker returns an intent that must be gone before p can be evaluated, or nil. A part locks all
 // that it read and wrote (X1). A commit in flight only holds up the validation of reads: writes and
 // lookups may follow it through the log (X5).
-func (t *Table) Blocker(p *Plan) *Intent {
-	return t.near(p, func(in *Intent) bool { return in.blocks(p) })
+func (t *Table) Blocker(p *Plan) (blocker *Intent) {
+	t.near(p, func(in *Intent) bool {
+		if in.blocks(p) {
+			in.inWay, in.blocking, blocker = true, true, cmp.Or(blocker, in)
+		}
+		// A large plan would meet a large intent again for each of their keys.
+		return blocker != nil && len(p.Reads)+len(p.Writes) > maxIndexedKeys
+	})
+	return blocker
+}
+
+// Before returns a part that must be decided or resolved before a committed one is written, or nil. It writes
+// one of the same keys, and may commit lower. So each key's versions are stored in timestamp order (X9).
+func (t *Table) Before(part *Intent) *Intent {
+	return t.near(&Plan{Writes: part.Writes}, func(in *Intent) bool {
+		return in != part && in.Part != nil && !in.Resolving && max(in.Timestamp, in.Commit) <= part.Commit && shareKey(in.Writes, part.Writes)
+	})
 }
 
 // near is Find for a match that only an intent which shares a key with p can meet.
@@ -193,14 +215,15 @@ func (t *Table) Newest(key []byte) *wire.Row {
 	if newest == nil {
 		return nil
 	}
-	w := find(newest.Writes, key, nil)
-	return &wire.Row{Key: w.Key, Value: w.Value, Deleted: w.Deleted, Timestamp: newest.Timestamp}
+	return rowOf(find(newest.Writes, key, nil), newest.Timestamp)
 }
 
 // Unapplied returns, by key, the newest versions in flight among those that p looks up.
-func (t *Table) Unapplied(p *Plan) (rows map[string]*wire.Row) {
+func (t *Table) Unapplied(p *Plan) map[string]*wire.Row { return lookUpAll(p, t.Newest) }
+
+func lookUpAll(p *Plan, newest func(key []byte) *wire.Row) (rows map[string]*wire.Row) {
 	for _, lookup := range p.Lookups() {
-		if row := t.Newest(lookup.Start); row != nil {
+		if row := newest(lookup.Start); row != nil {
 			if rows == nil {
 				rows = map[string]*wire.Row{}
 			}

@@ -161,37 +161,3 @@ func closed(c <-chan struct{}) bool {
 		return false
 	}
 }
-
-func TestLockPassesInOrderOnReleaseOrExpiry(t *testing.T) {
-	var locks Locks
-	key := []byte("m")
-	require.Nil(t, locks.Acquire(key, 1, 0))
-	require.Nil(t, locks.Acquire([]byte("other"), 2, 0))
-	second, third := locks.Acquire(key, 2, 0), locks.Acquire(key, 3, 0)
-	locks.Release(key, 9, 0)
-	require.False(t, closed(second))
-
-	locks.Release(key, 1, 0)
-	require.True(t, closed(second))
-	require.False(t, closed(third))
-	require.NotNil(t, locks.Acquire(key, 3, LockTime-1))
-	require.Nil(t, locks.Acquire(key, 3, LockTime))
-
-	last := locks.Acquire(key, 4, LockTime)
-	locks.Clear()
-	require.True(t, closed(last))
-}
-
-func TestKeyIsHotWhileSeveralWait(t *testing.T) {
-	var locks Locks
-	key := []byte("k")
-	for owner, hot := range []bool{false, false, true} {
-		locks.Acquire(key, uint64(owner+1), 0)
-		require.Equal(t, hot, locks.Hot(key))
-	}
-	for owner, contended := range []bool{true, false, false} {
-		locks.Release(key, uint64(owner+1), 0)
-		require.Equal(t, contended, locks.Contended())
-		require.False(t, locks.Hot(key))
-	}
-}

@@ -28,7 +28,7 @@ type shard struct {
 	number   int
 	skew     time.Duration
 	mark     lease.Mark
-	intents  txn.Table
+	intents  *txn.Table
 	versions map[string][]*wire.Row
 	// logEnd is when the last proposal will apply.
 	logEnd time.Duration
@@ -51,7 +51,7 @@ func transactions(r *run) {
 	const count = 60
 	b := &bank{run: r}
 	for i := range 3 {
-		b.shards = append(b.shards, &shard{run: r, number: i, skew: r.upTo(time.Second >> r.IntN(12)), versions: map[string][]*wire.Row{}})
+		b.shards = append(b.shards, &shard{run: r, number: i, skew: r.upTo(time.Second >> r.IntN(12)), versions: map[string][]*wire.Row{}, intents: new(txn.Table)})
 	}
 	for range count {
 		r.after(r.upTo(time.Second), b.start)

@@ -1,0 +1,112 @@
+package kv
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/probe"
+)
+
+const (
+	// A batch keeps other clients from the key for so many commits, and begins none after batchTime.
+	maxBatch  = 64
+	batchTime = 5 * time.Millisecond
+	// batchPatience is how long a transaction waits for those before it, until it asks for the lock alone.
+	batchPatience = 100 * time.Millisecond
+)
+
+var lockHandedOver = probe.New("lock_handed_over_in_client")
+
+// batches has one client's transactions that begin with the same key take their turns back to back. The first
+// asks for the lock, and each hands it to the next together with what it wrote, so that a turn costs no round
+// trip. It does no I/O.
+type batches struct {
+	mu    sync.Mutex
+	byKey map[string]*batch
+}
+
+// batch belongs to the transaction whose turn it is.
+type batch struct {
+	key []byte
+	// until is when the lock should go back.
+	until time.Time
+
+	// The first few that wait are members: they began before the lock was asked for, so what the holder
+	// answered is fresh for them too (P5). The rest make later batches. Both are guarded by batches.mu.
+	waiting []chan *handover
+	members int
+}
+
+// handover is what a transaction gets from the one before it.
+type handover struct {
+	write     *wire.Write
+	lockOwner uint64
+	since     hlc.Timestamp
+	position  uint32
+	urgent    bool
+}
+
+// join waits for the caller's turn. Without a handover it must ask for the lock itself, and without a batch it
+// is on its own.
+func (bs *batches) join(ctx context.Context, key []byte) (*batch, *handover) {
+	bs.mu.Lock()
+	b := bs.byKey[string(key)]
+	if b == nil {
+		if b = (&batch{key: key}); bs.byKey == nil {
+			bs.byKey = map[string]*batch{}
+		}
+		bs.byKey[string(key)] = b
+		bs.mu.Unlock()
+		return b, nil
+	}
+	turn := make(chan *handover, 1)
+	b.waiting = append(b.waiting, turn)
+	bs.mu.Unlock()
+
+	patience := time.NewTimer(batchPatience)
+	defer patience.Stop()
+	select {
+	case from := <-turn:
+		return b, from
+	case <-patience.C:
+	case <-ctx.Done():
+	}
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	i := slices.Index(b.waiting, turn)
+	if i < 0 {
+		return b, <-turn
+	}
+	if b.waiting = slices.Delete(b.waiting, i, i+1); i < b.members {
+		b.members--
+	}
+	return nil, nil
+}
+
+// granted notes that the holder has given the batch the lock.
+func (b *batch) granted() { b.until = time.Now().Add(batchTime) }
+
+// leave ends the caller's turn, and reports whether the next transaction took the handover, which may be nil.
+func (bs *batches) leave(b *batch, offered *handover) (taken bool) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	if len(b.waiting) == 0 {
+		delete(bs.byKey, string(b.key))
+		return false
+	}
+	next := b.waiting[0]
+	b.waiting = b.waiting[1:]
+	if offered != nil && b.members > 0 && time.Now().Before(b.until) {
+		lockHandedOver.Hit()
+		b.members--
+		next <- offered
+		return true
+	}
+	b.members = min(len(b.waiting), maxBatch-1)
+	next <- nil
+	return false
+}

@@ -1,0 +1,202 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+)
+
+const (
+	// PrepareTime is how long a commit across ranges may keep others waiting while its parts are prepared. It
+	// also ends any circle of waiters that leads through another transaction's part.
+	PrepareTime = 5 * LockTime
+	// forgetTime is how much longer a commit stays in the queue if nobody waits behind it.
+	forgetTime = 5 * time.Second
+)
+
+// Queue orders the commits that have come to their anchor and given up their locks, but cannot be proposed
+// yet: those whose other ranges are preparing, and those that came later for the same keys. A commit waits
+// only for earlier ones. An early read sees the last one's write.
+//
+// The queue predicts and decides nothing. Each commit is evaluated in full when it leaves, so one that is
+// lost, or out of place, costs others a retry at most.
+type Queue struct {
+	byKey, byID index[*Queued]
+	sweep       time.Duration
+}
+
+// Queued is a commit in a Queue.
+type Queued struct {
+	ID *wire.TxnID
+	// Keys are those on which it keeps its place.
+	Keys [][]byte
+	// Writes are what it is expected to write in this range.
+	Writes []*command.Version
+	// Doubtful says that it is expected to fail instead.
+	Doubtful bool
+	// Crosses says that it has parts in other ranges, Blind that those read nothing, and Preparing that
+	// its coordinator has begun.
+	Crosses, Blind, Preparing bool
+	// Expires is the monotonic time from which others need not wait for it.
+	Expires time.Duration
+
+	gone signal
+}
+
+// Gone returns a channel that is closed when the commit leaves its queue.
+func (c *Queued) Gone() <-chan struct{} { return c.gone.wait() }
+
+// Empty reports whether no commit is queued.
+func (q *Queue) Empty() bool { return len(q.byID.items) == 0 }
+
+// Find returns a transaction's commit, or nil.
+func (q *Queue) Find(id *wire.TxnID) *Queued {
+	if q.Empty() {
+		return nil
+	}
+	for _, c := range q.byID.find(idHash(id)) {
+		if sameID(c.ID, id) {
+			return c
+		}
+	}
+	return nil
+}
+
+// Add puts a commit behind all others.
+func (q *Queue) Add(c *Queued) {
+	q.byID.add(idHash(c.ID), c)
+	for _, key := range c.Keys {
+		q.byKey.add(hashOf(key), c)
+	}
+}
+
+// Remove takes a commit out. If it did not do as expected, those behind it are expected to fail, so that
+// nobody builds on them any further.
+func (q *Queue) Remove(c *Queued, proposed bool) {
+	if proposed == c.Doubtful {
+		q.doubtBehind(c)
+	}
+	q.byID.remove(idHash(c.ID), c)
+	for _, key := range c.Keys {
+		q.byKey.remove(hashOf(key), c)
+	}
+	c.gone.fire()
+}
+
+func (q *Queue) doubtBehind(c *Queued) {
+	for _, key := range c.Keys {
+		line := q.byKey.findKey(key)
+		q.doubt(line[slices.Index(line, c)+1:])
+	}
+}
+
+func (q *Queue) doubt(commits []*Queued) {
+	for _, c := range commits {
+		if !c.Doubtful {
+			c.Doubtful = true
+			q.doubtBehind(c)
+		}
+	}
+}
+
+// Overtake notes writes that go ahead without having been queued.
+func (q *Queue) Overtake(writes []*command.Version) {
+	for i := 0; i < len(writes) && !q.Empty(); i++ {
+		q.doubt(q.byKey.findKey(writes[i].Key))
+	}
+}
+
+// Ahead returns a commit that must leave before c may be proposed, or nil.
+func (q *Queue) Ahead(c *Queued, now time.Duration) *Queued {
+	return q.ahead(c, now, func(*Queued) bool { return true })
+}
+
+// AheadOfPrepares returns a commit that must leave before c's parts are prepared, or nil. They might otherwise
+// lock keys that the earlier one needs. Blind writes under one anchor do not lock each other out.
+func (q *Queue) AheadOfPrepares(c *Queued, now time.Duration) *Queued {
+	return q.ahead(c, now, func(earlier *Queued) bool {
+		return earlier.Crosses && !(earlier.Blind && c.Blind && bytes.Equal(earlier.ID.Anchor, c.ID.Anchor))
+	})
+}
+
+func (q *Queue) ahead(c *Queued, now time.Duration, counts func(*Queued) bool) *Queued {
+	for _, key := range c.Keys {
+		if earlier := q.last(key, c, now, counts); earlier != nil {
+			return earlier
+		}
+	}
+	return nil
+}
+
+// last returns the last commit on key that counts, among those before c or, if that is nil, among all. It
+// removes the expired ones that it would have returned.
+func (q *Queue) last(key []byte, c *Queued, now time.Duration, counts func(*Queued) bool) *Queued {
+	for {
+		line := q.byKey.findKey(key)
+		i := len(line) - 1
+		if c != nil {
+			i = slices.Index(line, c) - 1
+		}
+		for i >= 0 && !counts(line[i]) {
+			i--
+		}
+		switch {
+		case i < 0:
+			return nil
+		case line[i].Expires > now:
+			return line[i]
+		}
+		q.Remove(line[i], false)
+	}
+}
+
+// Writer returns the last commit that may write key, or nil.
+func (q *Queue) Writer(key []byte, now time.Duration) *Queued {
+	return q.last(key, nil, now, func(c *Queued) bool { return find(c.Writes, key, nil) != nil })
+}
+
+// Newest returns the version that key is expected to have once the queue is through, or nil if that leaves
+// it as it is.
+func (q *Queue) Newest(key []byte, now time.Duration) *wire.Row {
+	c := q.last(key, nil, now, func(c *Queued) bool { return !c.Doubtful && find(c.Writes, key, nil) != nil })
+	if c == nil {
+		return nil
+	}
+	return rowOf(find(c.Writes, key, nil), 0)
+}
+
+// Len returns how many commits have a place on key.
+func (q *Queue) Len(key []byte) int { return len(q.byKey.findKey(key)) }
+
+// HasOlder reports whether a commit born before the given time has the first place on one of the keys written.
+func (q *Queue) HasOlder(writes []*command.Version, born hlc.Timestamp, now time.Duration) bool {
+	return !q.Empty() && slices.ContainsFunc(writes, func(w *command.Version) bool {
+		line := q.byKey.findKey(w.Key)
+		return len(line) > 0 && line[0].Expires > now && line[0].ID.Born < born
+	})
+}
+
+// Sweep removes, at most once a second, the commits that expired long ago.
+func (q *Queue) Sweep(now time.Duration) {
+	if now >= q.sweep && !q.Empty() {
+		q.sweep = now + time.Second
+		q.removeAll(func(c *Queued) bool { return c.Expires+forgetTime <= now })
+	}
+}
+
+// Clear wakes all waiters and forgets every commit.
+func (q *Queue) Clear() { q.removeAll(func(*Queued) bool { return true }) }
+
+func (q *Queue) removeAll(leave func(*Queued) bool) {
+	for _, commits := range q.byID.items {
+		for _, c := range slices.Clone(commits) {
+			if leave(c) {
+				q.Remove(c, false)
+			}
+		}
+	}
+}

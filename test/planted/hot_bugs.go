@@ -1,0 +1,71 @@
+package main
+
+const clientTests = "./internal/client/kv"
+
+var hotBugs = []bug{
+	{
+		"X2", "an attempt's record is removed although a part did not answer",
+		[]edit{{"internal/cluster/coordinate/attempt.go", "bool { return x.err != nil })", "bool { return false })"}},
+		"./internal/cluster/coordinate", "TestPartsFollowTheAnchorsDecision",
+	},
+	{
+		"X8", "a commit does not check its early read",
+		[]edit{{"internal/ranges/txn/plan.go", "return nil, Conflict(c.Key)", "continue"}},
+		storeTests, "TestChainFailsBehindALost",
+	},
+	{
+		"X8", "the client leaves its early read out of the commit",
+		[]edit{{"internal/client/kv/tx.go", "txn.Conditions = []*wire.Condition{tx.early}", "_ = txn"}},
+		clientTests, "TestRunThatSawAFailedWriteIsThrownAway",
+	},
+	{
+		"X8", "an error or panic leaves Update before the early read has committed",
+		[]edit{{"internal/client/kv/retry.go", "_ = tx.confirm()", "_ = tx"}},
+		clientTests, "TestRunThatSawAFailedWriteIsThrownAway",
+	},
+	{
+		"X8", "a scan does not wait for the early read before it",
+		[]edit{{"internal/client/kv/txscan.go", "tx.confirm()", "tx.err"}},
+		clientTests, "TestRunSeesOneStateAfterAnEarlyRead",
+	},
+	{
+		"X8", "a read is early although it is not the run's first",
+		[]edit{{"internal/client/kv/early.go", "|| !first ||", "|| !first && false ||"}},
+		clientTests, "TestNoOtherReadSeesAPendingWrite",
+	},
+	{
+		"X8", "every locking read is early",
+		[]edit{{"internal/ranges/holder/queue.go", "get.Early && get.Timestamp == 0", "get.Timestamp == 0"}},
+		clientTests, "TestNoOtherReadSeesAPendingWrite",
+	},
+	{
+		"X8", "a commit is decided against the writes that are only queued",
+		[]edit{{"internal/ranges/holder/commit.go", "if e.trial != nil && (", "if e.trial != nil && e.trial.Crosses && ("}},
+		storeTests, "TestChainFailsBehindALostWrite",
+	},
+	{
+		"X9", "parts on one key are written in the order in which they are resolved",
+		[]edit{{"internal/ranges/holder/part.go", "Before(in); earlier != nil", "Before(in); false"}},
+		storeTests, "TestPartsOnOneKeyAreWrittenInCommitOrder",
+	},
+	{
+		"X9", "a current read passes below a part that has committed",
+		[]edit{{"internal/ranges/holder/read.go", "in != nil && in.Commit == 0", "in != nil"}},
+		storeTests, "TestReadDoesNotPassBelowACommittedPart",
+	},
+	{
+		"X9", "parts under different anchors share a key",
+		[]edit{{"internal/ranges/txn/intent.go", "bytes.Equal(p.Anchor, in.Part.Id.GetAnchor()) &&", ""}},
+		"./internal/ranges/txn", "TestBlindPartsShareAKey",
+	},
+	{
+		"X10", "an owner of other locks waits for a younger one",
+		[]edit{{"internal/ranges/txn/locks.go", "case o.Claim.GetSeveral() &&", "case false &&"}},
+		"./internal/ranges/txn", "TestLocksNeverWaitInACircle",
+	},
+	{
+		"X10", "a run after a conflict takes no locks",
+		[]edit{{"internal/client/kv/retry.go", "return c != nil && (", "return false && ("}},
+		clientTests, "TestSlowTransactionDoesNotStarve",
+	},
+}
