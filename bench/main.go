@@ -82,6 +82,7 @@ func rootCommand() *cobra.Command {
 		{"handoff", "The latency of requests that meet a lease handoff", b.handoff},
 		{"lone", "One client's latency through the Go client, plain gRPC and the command line", b.lone},
 		{"tail", "The ledger mix alone, during backups and during imports", b.tail},
+		{"follow", "The delay and the CPU time of following all changes, under the ledger mix and with no writes", b.follow},
 		{"faults", "The simple mix while a node is killed, paused and cut off", b.faults},
 		{"overload", "Timely answers and refusals at the highest rate, and at twice that", b.overload},
 		{"idle", "The CPU and memory of idle nodes with 1,500 replicas", b.idle},
