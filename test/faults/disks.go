@@ -56,28 +56,46 @@ func (s *strike) loseDisk(harm func(m *member, reborn func(context.Context) erro
 	if err := s.awaitHealth(s.ctx); err != nil {
 		return err
 	}
+	lives, err := s.lives()
+	if err != nil {
+		return err
+	}
+	m := s.aim()
+	m.Kill()
+	if err := harm(m, s.reborn(m, lives[m])); err != nil {
+		return err
+	}
+	return s.awaitRebirth(m, lives[m])
+}
+
+// lives returns how often each member has started over.
+func (s *strike) lives() (map[*member]int, error) {
 	lives := map[*member]int{}
 	for _, m := range s.members {
 		if err := s.await(s.ctx, "the node list", func(ctx context.Context) (err error) {
 			lives[m], err = s.life(ctx, m)
 			return err
 		}); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	m := s.aim()
-	reborn := func(ctx context.Context) error {
+	return lives, nil
+}
+
+// reborn returns a check that a member has left a life behind.
+func (s *strike) reborn(m *member, former int) func(context.Context) error {
+	return func(ctx context.Context) error {
 		life, err := s.life(ctx, m)
-		if err == nil && life == lives[m] {
+		if err == nil && life == former {
 			err = fmt.Errorf("P9: %v is still in life %d", m, life)
 		}
 		return err
 	}
-	m.Kill()
-	if err := harm(m, reborn); err != nil {
-		return err
-	}
-	if err := s.await(s.ctx, "a new life", reborn); err != nil {
+}
+
+// awaitRebirth waits for a member's next life and a healthy status, and removes what it set aside.
+func (s *strike) awaitRebirth(m *member, former int) error {
+	if err := s.await(s.ctx, "a new life", s.reborn(m, former)); err != nil {
 		return err
 	}
 	if err := s.awaitHealth(s.ctx); err != nil {
@@ -99,8 +117,7 @@ func (s *strike) diskEmpty() error {
 // diskOld puts back a copy of the store from a few seconds before.
 func (s *strike) diskOld() error {
 	return s.loseDisk(func(m *member, _ func(context.Context) error) error {
-		old := m.store + ".old"
-		if err := errors.Join(os.CopyFS(old, os.DirFS(m.store)), m.Start()); err != nil {
+		if err := errors.Join(m.copyDisk(), m.Start()); err != nil {
 			return err
 		}
 		if err := s.awaitHealth(s.ctx); err != nil {
@@ -108,7 +125,7 @@ func (s *strike) diskOld() error {
 		}
 		s.wait(time.Second, 4*time.Second)
 		m.Kill()
-		return errors.Join(os.RemoveAll(m.store), os.Rename(old, m.store), m.Start())
+		return errors.Join(m.putDiskBack(), m.Start())
 	})
 }
 

@@ -65,3 +65,10 @@ func (m *member) readLog() ([]byte, error) {
 	m.logged = len(log)
 	return log, err
 }
+
+// copyDisk copies the store of a member that is down, and putDiskBack puts that copy in its place.
+func (m *member) copyDisk() error { return os.CopyFS(m.store+".old", os.DirFS(m.store)) }
+
+func (m *member) putDiskBack() error {
+	return errors.Join(os.RemoveAll(m.store), os.Rename(m.store+".old", m.store))
+}

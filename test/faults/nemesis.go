@@ -33,6 +33,8 @@ const (
 	alone
 	// testNode faults need the test node's clock, disk or named connections.
 	testNode
+	// ownRounds is for a fault that no record can span. The suite causes it between the other rounds.
+	ownRounds
 )
 
 func allFaults() []fault {
@@ -66,6 +68,8 @@ func allFaults() []fault {
 		{"disk-errors", (*strike).diskErrors, testNode},
 		{"disk-corrupt", (*strike).diskCorrupt, 0},
 		{"disk-old", (*strike).diskOld, 0},
+		{"disk-old-unseen", (*strike).diskOldUnseen, alone},
+		{rewindName, nil, ownRounds},
 		{"disk-empty", (*strike).diskEmpty, 0},
 		{"manifest", (*strike).manifest, alone},
 		{"lost-replies", (*strike).lostReplies, beside},
@@ -101,6 +105,7 @@ type nemesis struct {
 	decks   [2]deck
 	turn    sync.Mutex // held by faults that are beside or alone
 	moments map[load.Step]chan load.Moment
+	rewinds bool
 }
 
 func newNemesis(s *suite, c *cluster) (*nemesis, error) {
@@ -124,6 +129,10 @@ func newNemesis(s *suite, c *cluster) (*nemesis, error) {
 		faults = chosen
 	}
 	for _, f := range faults {
+		if f.traits&ownRounds != 0 {
+			n.rewinds = true
+			continue
+		}
 		d := &n.decks[f.traits&beside]
 		d.all = append(d.all, f)
 	}

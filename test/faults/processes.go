@@ -6,8 +6,7 @@ import (
 	"time"
 )
 
-// down kills members at once, and starts them again after a while.
-func (s *strike) down(members ...*member) (err error) {
+func killTogether(members ...*member) error {
 	for _, m := range members {
 		if err := m.Crashed(); err != nil {
 			return err
@@ -16,6 +15,21 @@ func (s *strike) down(members ...*member) (err error) {
 	}
 	for _, m := range members {
 		m.Kill()
+	}
+	return nil
+}
+
+func startAll(members ...*member) (err error) {
+	for _, m := range members {
+		err = errors.Join(err, m.Start())
+	}
+	return err
+}
+
+// down kills members at once, and starts them again after a while.
+func (s *strike) down(members ...*member) (err error) {
+	if err := killTogether(members...); err != nil {
+		return err
 	}
 	if !s.oneIn(3) {
 		s.last()

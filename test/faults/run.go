@@ -101,8 +101,13 @@ func (s *suite) rounds(ctx context.Context, endpoints []string, opts ...waybill.
 		}
 	}
 	for n, left := 1, s.duration; left > 0; n, left = n+1, left-s.round {
-		if err := s.runRound(ctx, n, min(left, s.round)); err != nil {
+		if err := s.runRound(ctx, n, s.faultsFor(min(left, s.round))); err != nil {
 			return fmt.Errorf("round %d: %w", n, err)
+		}
+		if s.nemesis != nil && s.nemesis.rewinds && !hasty(n) {
+			if err := s.rewindAfter(ctx, n); err != nil {
+				return fmt.Errorf("%s, after round %d: %w", rewindName, n, err)
+			}
 		}
 	}
 	return nil
@@ -148,7 +153,23 @@ func (s *suite) changeSettings(ctx context.Context, round int) error {
 	return nil
 }
 
-func (s *suite) runRound(ctx context.Context, round int, length time.Duration) error {
+// harm is what goes on beside a round's load. It returns once it has healed.
+type harm func(context.Context, *load.Load) error
+
+func (s *suite) faultsFor(length time.Duration) harm {
+	return func(ctx context.Context, l *load.Load) error {
+		if s.nemesis != nil {
+			return s.nemesis.run(ctx, l, length)
+		}
+		if s.badClocks {
+			l.Recorder().BadClocks()
+		}
+		pace.Sleep(ctx, length)
+		return nil
+	}
+}
+
+func (s *suite) runRound(ctx context.Context, round int, meanwhile harm) error {
 	l := s.newLoad(round)
 	preparing, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -156,7 +177,7 @@ func (s *suite) runRound(ctx context.Context, round int, length time.Duration) e
 		return err
 	}
 	s.log.Printf("round %d starts; its record's time is %v", round, l.Recorder().Time())
-	if err := s.underLoad(ctx, l, length); err != nil {
+	if err := underLoad(ctx, l, meanwhile); err != nil {
 		return err
 	}
 	settling, cancel := context.WithTimeout(ctx, patience)
@@ -178,21 +199,14 @@ func (s *suite) runRound(ctx context.Context, round int, length time.Duration) e
 }
 
 // underLoad runs the load until the last fault has healed.
-func (s *suite) underLoad(ctx context.Context, l *load.Load, length time.Duration) (err error) {
+func underLoad(ctx context.Context, l *load.Load, meanwhile harm) error {
 	loading, stop := context.WithCancel(ctx)
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
 		l.Run(loading)
 	}()
-	if s.nemesis != nil {
-		err = s.nemesis.run(ctx, l, length)
-	} else {
-		if s.badClocks {
-			l.Recorder().BadClocks()
-		}
-		pace.Sleep(ctx, length)
-	}
+	err := meanwhile(ctx, l)
 	stop()
 	<-stopped
 	return cmp.Or(ctx.Err(), err)

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/base/pace"
+)
+
+// markerKey lies outside every round's keys. It is written so that the fault is sure to put a write at stake.
+const markerKey = "faults/marker"
+
+// diskOldUnseen puts back an old disk that only one node can recognise, and keeps that node off for a while.
+// All the others were down when the two of them acknowledged the writes that the disk lacks.
+func (s *strike) diskOldUnseen() error {
+	if err := s.awaitHealth(s.ctx); err != nil {
+		return err
+	}
+	pace.Sleep(s.ctx, calm)
+	lives, err := s.lives()
+	if err != nil {
+		return err
+	}
+	var pair []*member
+	if err := s.await(s.ctx, "the marker's replicas", func(ctx context.Context) (err error) {
+		pair, err = s.twoReplicas(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
+	old, knows := pair[0], pair[1]
+	absent := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return slices.Contains(pair, m) })
+	s.logf("%v gets an old disk, and only %v can tell", old, knows)
+	if err := errors.Join(killTogether(append(absent, old)...), old.copyDisk(), old.Start()); err != nil {
+		return err
+	}
+	// This fails if the marker's range has just moved. The load's writes are at stake all the same.
+	value := fmt.Append(nil, s.Uint64())
+	brief, cancel := context.WithTimeout(s.ctx, 10*time.Second)
+	defer cancel()
+	_, unwritten := s.operator.Put(brief, []byte(markerKey), value)
+	s.logf("the marker was acknowledged: %t", unwritten == nil)
+	s.wait(time.Second, 3*time.Second)
+	if err := errors.Join(killTogether(pair...), old.putDiskBack(), startAll(append(absent, old)...)); err != nil {
+		return err
+	}
+	marker := func(ctx context.Context) error {
+		got, err := s.operator.Get(ctx, []byte(markerKey))
+		if unwritten == nil && (err == nil || errors.Is(err, waybill.ErrNotFound)) && string(got) != string(value) {
+			return fmt.Errorf("P1, P9: %s was acknowledged as %s, and now reads as %q", markerKey, value, got)
+		}
+		return nil
+	}
+	away, cancel := context.WithTimeout(s.ctx, s.between(4*time.Second, 8*time.Second))
+	defer cancel()
+	if err := marker(away); err != nil {
+		return err
+	}
+	<-away.Done()
+	if err := knows.Start(); err != nil {
+		return err
+	}
+	if err := s.awaitRebirth(old, lives[old]); err != nil {
+		return err
+	}
+	return marker(s.ctx)
+}
+
+// twoReplicas writes the marker, and picks two members that hold it.
+func (s *strike) twoReplicas(ctx context.Context) ([]*member, error) {
+	_, err := s.operator.Put(ctx, []byte(markerKey), []byte("old"))
+	for r, failure := range s.operator.Ranges(ctx, waybill.Prefix(markerKey)) {
+		if err = errors.Join(err, failure); err == nil && len(r.Replicas) >= 2 {
+			order := s.Perm(len(r.Replicas))
+			return []*member{s.byID(r.Replicas[order[0]]), s.byID(r.Replicas[order[1]])}, nil
+		}
+	}
+	return nil, errors.Join(err, errors.New("two replicas were not listed"))
+}
