@@ -77,6 +77,9 @@ func Run(seed uint64, r Reporter, logLevel slog.Level) {
 	var running sync.WaitGroup
 	running.Go(func() { w.load.Run(ctx) })
 	w.injectFaults(d.fork())
+	if last := d.fork(); last.oneIn(4) {
+		w.startOldDiskUnseen(last)
+	}
 	w.logf("all faults have ended")
 	time.Sleep(calmTime)
 	stop()
