@@ -50,6 +50,19 @@ The first guess showed real holes by reading, and they are closed too (edcdfee).
 could hold them all. A half-received copy from a lost sender kept its keys for three minutes. Now a view is pinned only once it has a turn, one peer
 gets at most half the turns, and a copy that has stalled for a second gives way to another of its keys.
 
+## A holder that can send but not receive
+
+Its requests for support still arrived, so its followers stayed bound. Its connections then timed out for want of answers, and the word that it had
+stepped down had no way out. Support ran for another period from there. Now a store whose requests have met with silence for 450 ms only probes that peer,
+and asks again as soon as it hears anything. Not asking at all would leave two stores waiting for each other after a short cut.
+
+The first version counted the silence from the last thing heard. Two stores that both take 750 ms over a sync would then only ever probe.
+
+| `faults --only failover-deaf --clients 8`, one minute on a busy machine | Failovers | Fastest, s | Slowest, s |
+|---|---|---|---|
+| Before | 8 | 3.14 | 3.53 |
+| With the first version | 9 | 2.15 | 2.50 |
+
 ## Wrong guesses
 
 - *A returning node takes leases before it has caught up.* No trace showed it. A handoff waits for the target's log, and
