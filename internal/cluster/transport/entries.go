@@ -30,16 +30,14 @@ const (
 	slowBytesPerSecond = 16 << 20
 )
 
-// withhold returns a message as it is sent. The sender keeps nothing for its peer, since its log has the entries.
+// withhold makes a message what is sent. The sender keeps nothing for its peer, since its log has the entries.
 func withhold(m *wire.RangeMessage) *wire.RangeMessage {
 	if len(m.Entries) == 0 || !isAppend(m) || m.Weight() < largeBytes {
 		return m
 	}
 	last := m.Entries[len(m.Entries)-1]
-	return &wire.RangeMessage{
-		Range: m.Range, From: m.From, To: m.To, Type: m.Type, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit, Urgent: m.Urgent,
-		Withheld: &wire.Withheld{LastIndex: last.Index, LastTerm: last.Term, Bytes: uint64(m.Weight())},
-	}
+	m.Withheld, m.Entries = &wire.Withheld{LastIndex: last.Index, LastTerm: last.Term, Bytes: uint64(m.Weight())}, nil
+	return m
 }
 
 func isAppend(m *wire.RangeMessage) bool {

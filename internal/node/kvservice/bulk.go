@@ -15,8 +15,12 @@ const loadedShare = 4
 var probeBulkYielded = probe.New("bulk_request_gave_way")
 
 // startBulk queues a page of an import, a backup or a collection that has been checked. Bulk has workers of its
-// own, so that neither it nor the clients can shut the other out. A block waits for the budget before it is fetched.
+// own, so that neither it nor the clients can shut the other out.
 func (s *Server) startBulk(req *wire.Request, done func(*wire.Response)) {
+	if req.ImportStep.GetOffer() != nil {
+		s.startOffer(req, done)
+		return
+	}
 	cost, arrived := admission.Cost{Calls: 1, Bytes: int64(len(req.ImportStep.GetBlock()))}, s.mono()
 	s.admission.Charge(admission.Bulk, cost)
 	s.bulk.add(func() {

@@ -29,6 +29,7 @@ import (
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/cluster/coordinate"
 	"github.com/tallowmere/waybill/internal/cluster/directory"
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
 const (
@@ -63,10 +64,13 @@ type Config struct {
 	// Router comes from route.NewNode.
 	Router *route.Router
 	// ClockOK reports whether the node's clock agrees with its peers' (T1). Nil means always.
-	ClockOK     func() bool
-	Logger      *slog.Logger
+	ClockOK func() bool
+	Logger  *slog.Logger
 	// Admission is the node's budget.
 	Admission *admission.Controller
+	// Fetch gets the blocks that ingests offer, for which Disk must have room.
+	Fetch wire.Fetcher
+	Disk  *diskspace.Disk
 	// Meter may be nil.
 	Meter Meter
 }
@@ -95,6 +99,7 @@ type Server struct {
 	desks         desks
 	admission     *admission.Controller
 	workers, bulk workers
+	offers        offers
 }
 
 // Start starts a server and attaches it to the router.
@@ -106,6 +111,7 @@ func Start(config Config) *Server {
 		tasks:       route.NewTasks(),
 		started:     time.Now(),
 		admission:   config.Admission,
+		offers:      offers{fetch: config.Fetch, disk: config.Disk, taking: map[uint64][]func(*wire.Response){}},
 	}
 	cores := runtime.GOMAXPROCS(0)
 	s.peekers.New = func() any { return &peeker{} }

@@ -8,7 +8,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
@@ -18,38 +17,19 @@ var probeOfferRepeated = probe.New("import_offer_repeated")
 // refuse them. So it keeps room for this many.
 const blocksPerOffer = 3
 
-// Offers is a Store that first fetches the block of an ingest that only offers one.
-type Offers struct {
-	Store
-	self      wire.StoreID
-	fetch     wire.Fetcher
-	admission *admission.Controller
-	disk      *diskspace.Disk
-	tasks     *route.Tasks
+// offers is the ingests whose blocks the node is to fetch.
+type offers struct {
+	fetch wire.Fetcher
+	disk  *diskspace.Disk
 
 	mu sync.Mutex
 	// taking has, for each offer that is being taken, the calls that wait for it.
 	taking map[uint64][]func(*wire.Response)
 }
 
-// FetchOffers returns store with the fetching of offers added.
-func FetchOffers(store Store, self wire.StoreID, fetch wire.Fetcher, c *admission.Controller, disk *diskspace.Disk) *Offers {
-	return &Offers{
-		Store: store, self: self, fetch: fetch, admission: c, disk: disk,
-		tasks: route.NewTasks(), taking: map[uint64][]func(*wire.Response){},
-	}
-}
-
-// Close ends the fetches.
-func (o *Offers) Close() { o.tasks.Close() }
-
-// Submit implements Store. A request that is repeated while its block is on its way shares the first one's answer.
-func (o *Offers) Submit(req *wire.Request, done func(*wire.Response)) {
-	offer := req.ImportStep.GetOffer()
-	if offer == nil {
-		o.Store.Submit(req, done)
-		return
-	}
+// startOffer serves an ingest that only offers its block. One that is repeated meanwhile shares the first one's answer.
+func (s *Server) startOffer(req *wire.Request, done func(*wire.Response)) {
+	o, offer := &s.offers, req.ImportStep.Offer
 	o.mu.Lock()
 	earlier := o.taking[offer.Id]
 	o.taking[offer.Id] = append(earlier, done)
@@ -67,40 +47,40 @@ func (o *Offers) Submit(req *wire.Request, done func(*wire.Response)) {
 			done(resp.CloneVT())
 		}
 	}
-	if !o.tasks.Go(func(ctx context.Context) { answerAll(o.take(ctx, req)) }) {
+	if !s.tasks.Go(func(ctx context.Context) { answerAll(s.takeOffer(ctx, req)) }) {
 		answerAll(wire.Failure(errNotServing))
 	}
 }
 
-// take holds room for the block, in memory and on disk, until the range has answered.
-func (o *Offers) take(ctx context.Context, req *wire.Request) *wire.Response {
-	if elsewhere := o.redirect(req); elsewhere != nil {
+// takeOffer holds room for the block, in memory and on disk, until the range has answered.
+func (s *Server) takeOffer(ctx context.Context, req *wire.Request) *wire.Response {
+	if elsewhere := s.redirect(req); elsewhere != nil {
 		return elsewhere
 	}
 	offer := req.ImportStep.Offer
-	cost := admission.Cost{Bytes: int64(offer.Bytes)}
-	if o.admission.Acquire(ctx, admission.Bulk, cost) != nil {
+	cost := admission.Cost{Calls: 1, Bytes: int64(offer.Bytes)}
+	if s.admission.Acquire(ctx, admission.Bulk, cost) != nil {
 		return wire.Failure(errNotServing)
 	}
-	defer o.admission.Release(admission.Bulk, cost)
-	release, err := o.disk.Reserve(ctx, blocksPerOffer*uint64(offer.Bytes), diskspace.NewData)
+	defer s.admission.Release(admission.Bulk, cost)
+	release, err := s.offers.disk.Reserve(ctx, blocksPerOffer*uint64(offer.Bytes), diskspace.NewData)
 	if err != nil {
 		return wire.Failure(err)
 	}
 	defer release()
-	if elsewhere := o.redirect(req); elsewhere != nil {
+	if elsewhere := s.redirect(req); elsewhere != nil {
 		return elsewhere
 	}
 	whole := req.CloneVT()
 	whole.ImportStep.Offer = nil
-	if whole.ImportStep.Block, err = o.block(ctx, offer); err == nil {
+	if whole.ImportStep.Block, err = s.fetchBlock(ctx, offer); err == nil {
 		err = checkImportStep(whole.ImportStep)
 	}
 	if err != nil {
 		return wire.Failure(err)
 	}
 	answered := make(chan *wire.Response, 1)
-	o.Store.Submit(whole, func(resp *wire.Response) { answered <- resp })
+	s.bulk.add(func() { s.submit(whole, 0, func(resp *wire.Response) { answered <- resp }) }, false)
 	select {
 	case resp := <-answered:
 		return resp
@@ -110,19 +90,19 @@ func (o *Offers) take(ctx context.Context, req *wire.Request) *wire.Response {
 }
 
 // redirect returns nil if the range's lease seems to be here.
-func (o *Offers) redirect(req *wire.Request) *wire.Response {
-	switch known := o.Lookup(req.Key, false); {
+func (s *Server) redirect(req *wire.Request) *wire.Response {
+	switch known := s.store.Lookup(req.Key, false); {
 	case known == nil:
 		return &wire.Response{Redirect: true}
-	case known.Holder != o.self:
+	case known.Holder != s.node.Self:
 		return &wire.Response{Redirect: true, Routes: []*wire.Route{known}}
 	}
 	return nil
 }
 
-func (o *Offers) block(ctx context.Context, offer *wire.Offer) ([]byte, error) {
+func (s *Server) fetchBlock(ctx context.Context, offer *wire.Offer) ([]byte, error) {
 	var block []byte
-	err := o.fetch(ctx, offer.Store, &wire.Fetch{Block: offer.Id}, func(piece []byte) error {
+	err := s.offers.fetch(ctx, offer.Store, &wire.Fetch{Block: offer.Id}, func(piece []byte) error {
 		if block == nil { // It takes no memory while it waits for its turn.
 			block = make([]byte, 0, offer.Bytes)
 		}
@@ -133,7 +113,7 @@ func (o *Offers) block(ctx context.Context, offer *wire.Offer) ([]byte, error) {
 	case ctx.Err() != nil:
 		return nil, errNotServing
 	case err != nil:
-		return nil, api.Errorf(api.Code_NOT_FOUND, "node %d cannot fetch rows from node %d: %v", wire.NodeOf(o.self), wire.NodeOf(offer.Store), err)
+		return nil, api.Errorf(api.Code_NOT_FOUND, "node %d cannot fetch rows from node %d: %v", wire.NodeOf(s.node.Self), wire.NodeOf(offer.Store), err)
 	case len(block) != int(offer.Bytes):
 		return nil, api.Errorf(api.Code_INTERNAL, "a block of %d bytes came with %d", offer.Bytes, len(block))
 	}

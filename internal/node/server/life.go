@@ -126,9 +126,8 @@ func (l *life) startRanges(n *Node) (err error) {
 		router.Close()
 		return err
 	}
-	offers := kvservice.FetchOffers(l.store, self, network.Fetch, l.admission, l.disk)
 	requests := kvservice.Start(kvservice.Config{
-		Store: offers, Router: router, ClockOK: l.liveness.ClockOK, Logger: l.log,
+		Store: l.store, Fetch: network.Fetch, Disk: l.disk, Router: router, ClockOK: l.liveness.ClockOK, Logger: l.log,
 		Meter: &l.meter, Admission: l.admission,
 	})
 	requests.Register(l.server)
@@ -138,7 +137,6 @@ func (l *life) startRanges(n *Node) (err error) {
 		// Each of these may be waiting for those before it, and none may outlast the store.
 		router.Close()
 		requests.Close()
-		offers.Close()
 		l.server.Stop()
 		l.store.Close()
 	})
