@@ -94,11 +94,11 @@ func TestRunbookAwaitedNode(t *testing.T) {
 		n.Kill()
 	}
 	require.NoError(t, d.Nodes[0].Start())
-	require.NoError(t, d.Nodes[1].Start())
-	d.run("until waybill status | grep 'waybill node abandon 3'; do sleep 0.2; done")
-	d.run(d.steps[0], "NODE=3")
+	require.NoError(t, d.Nodes[2].Start())
+	d.run("until waybill status | grep 'waybill node abandon 2'; do sleep 0.2; done")
+	d.run(d.steps[0], "NODE=2")
 	require.Equal(t, d.sum, d.run("waybill fingerprint"))
-	d.replace(3, d.Spares[0])
+	d.replace(2, d.Spares[0])
 	d.requireWhole()
 }
 

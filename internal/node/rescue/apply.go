@@ -135,11 +135,6 @@ func (s share) takeOver(_ context.Context, change Change) error {
 	}
 	// L9: no ceiling can be asked for, but the lost holder served no read later than now.
 	m.Progress.Floor, m.Progress.Released = max(m.Progress.Floor, s.now)+1, true
-	// B5: a chain may hold writes that this replica never got, so the next link must introduce the range.
-	m.State = m.State.WithImport(s.generation, func(imp *command.Import) {
-		imp.Enter(command.Import_FENCED, m.Progress.Floor)
-		imp.Stamp(change.Span, m.Progress.Floor)
-	})
 	m.State.Merge, m.State.FrozenFor = nil, 0
 	m.State.KnownFrom = m.Progress.Floor // X7: outcomes may be among the writes that it never got.
 	d := m.State.Range
