@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/test/faults/proxy"
+	"github.com/tallowmere/waybill/test/load"
 )
 
 // calm is how long a healthy cluster is left alone before a failover is timed. A node that has just
@@ -86,7 +87,7 @@ func (s *strike) timeFailover(lose func(*member) (heal func() error)) error {
 
 // probe deletes and reads a key that the load never uses. A restore's refusal is an answer too.
 func (s *strike) probe(ctx context.Context, r waybill.Range, began time.Time) error {
-	db, key := s.suite.dbs[1], []byte(max(string(r.Span.From), s.load.Prefix)+"\x00probe")
+	db, key := s.suite.dbs[1], []byte(max(string(r.Span.From), s.load.Prefix)+load.ProbeSuffix)
 	_, err := db.Delete(ctx, key)
 	written := time.Since(began)
 	if err == nil || errors.Is(err, waybill.ErrSpanBusy) {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"iter"
@@ -8,6 +9,9 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/test/history"
 )
+
+// ProbeSuffix ends the keys that others may delete among a Load's, unrecorded, to see that a range takes writes.
+const ProbeSuffix = "\x00probe"
 
 // follow reads the one feed of all keys for a while, through any handle, from where that was last resolved.
 func (c *client) follow(ctx context.Context) {
@@ -57,7 +61,9 @@ func (c *client) noteFeed(name string, s history.Span, since uint64, events iter
 			op.Feed = &history.Feed{Span: s, Since: since}
 		}
 		if err == nil && event.Resolved == 0 {
-			op.Feed.Rows = append(op.Feed.Rows, rowOf(event.Row))
+			if !event.Deleted || !bytes.HasSuffix(event.Key, []byte(ProbeSuffix)) {
+				op.Feed.Rows = append(op.Feed.Rows, rowOf(event.Row))
+			}
 			continue
 		}
 		if op.Feed.Resolved = uint64(event.Resolved); since == 0 {
