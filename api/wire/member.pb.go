@@ -537,10 +537,9 @@ func (x *Member) GetProtocol() uint32 {
 
 // Gossip is a part of one node's member table.
 type Gossip struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Cluster   uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Members   []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	Directory *Descriptor            `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Members []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// A place in the callee's sequence of changes, which starts again with each session. A request
 	// asks for the changes after it, and a response says how far it goes.
 	Session       uint64  `protobuf:"fixed64,4,opt,name=session,proto3" json:"session,omitempty"`
@@ -590,13 +589,6 @@ func (x *Gossip) GetCluster() uint64 {
 func (x *Gossip) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
-	}
-	return nil
-}
-
-func (x *Gossip) GetDirectory() *Descriptor {
-	if x != nil {
-		return x.Directory
 	}
 	return nil
 }
@@ -1034,7 +1026,7 @@ var File_api_wire_member_proto protoreflect.FileDescriptor
 
 const file_api_wire_member_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/wire/member.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"$\n" +
+	"\x15api/wire/member.proto\x12\fwaybill.wire\"$\n" +
 	"\fGaugeRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\";\n" +
 	"\rGaugeResponse\x12\x14\n" +
@@ -1080,14 +1072,13 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
-	"\bDRAINING\x10\x01\"\xee\x01\n" +
+	"\bDRAINING\x10\x01\"\xbc\x01\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12.\n" +
-	"\amembers\x18\x02 \x03(\v2\x14.waybill.wire.MemberR\amembers\x126\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x18.waybill.wire.DescriptorR\tdirectory\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\v2\x14.waybill.wire.MemberR\amembers\x12\x18\n" +
 	"\asession\x18\x04 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12,\n" +
-	"\x06policy\x18\x06 \x01(\v2\x14.waybill.wire.PolicyR\x06policy\"\x11\n" +
+	"\x06policy\x18\x06 \x01(\v2\x14.waybill.wire.PolicyR\x06policyJ\x04\b\x03\x10\x04\"\x11\n" +
 	"\x0fIdentifyRequest\"\xce\x01\n" +
 	"\x10IdentifyResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
@@ -1155,7 +1146,6 @@ var file_api_wire_member_proto_goTypes = []any{
 	(*Registration)(nil),     // 12: waybill.wire.Registration
 	(*Identity)(nil),         // 13: waybill.wire.Identity
 	nil,                      // 14: waybill.wire.Policy.SettingsEntry
-	(*Descriptor)(nil),       // 15: waybill.wire.Descriptor
 }
 var file_api_wire_member_proto_depIdxs = []int32{
 	14, // 0: waybill.wire.Policy.settings:type_name -> waybill.wire.Policy.SettingsEntry
@@ -1163,22 +1153,21 @@ var file_api_wire_member_proto_depIdxs = []int32{
 	0,  // 2: waybill.wire.Order.kind:type_name -> waybill.wire.Order.Kind
 	1,  // 3: waybill.wire.Member.state:type_name -> waybill.wire.Member.State
 	6,  // 4: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
-	15, // 5: waybill.wire.Gossip.directory:type_name -> waybill.wire.Descriptor
-	4,  // 6: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
-	7,  // 7: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
-	7,  // 8: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
-	8,  // 9: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
-	10, // 10: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
-	2,  // 11: waybill.wire.Upkeep.Gauge:input_type -> waybill.wire.GaugeRequest
-	7,  // 12: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
-	9,  // 13: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
-	11, // 14: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
-	3,  // 15: waybill.wire.Upkeep.Gauge:output_type -> waybill.wire.GaugeResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 5: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
+	7,  // 6: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
+	7,  // 7: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
+	8,  // 8: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
+	10, // 9: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
+	2,  // 10: waybill.wire.Upkeep.Gauge:input_type -> waybill.wire.GaugeRequest
+	7,  // 11: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
+	9,  // 12: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
+	11, // 13: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
+	3,  // 14: waybill.wire.Upkeep.Gauge:output_type -> waybill.wire.GaugeResponse
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_member_proto_init() }
@@ -1186,7 +1175,6 @@ func file_api_wire_member_proto_init() {
 	if File_api_wire_member_proto != nil {
 		return
 	}
-	file_api_wire_range_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -21,63 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Source says how far the node goes for an answer.
-type LookupRequest_Source int32
-
-const (
-	// Its replicas and its cache. If they do not know the key, as DIRECTORY.
-	LookupRequest_CACHE LookupRequest_Source = 0
-	// The directory too. If that does not know the key, as MEMBERS.
-	LookupRequest_DIRECTORY LookupRequest_Source = 1
-	// Every member's replicas too.
-	LookupRequest_MEMBERS LookupRequest_Source = 2
-	// Its own replicas alone.
-	LookupRequest_REPLICAS LookupRequest_Source = 3
-)
-
-// Enum value maps for LookupRequest_Source.
-var (
-	LookupRequest_Source_name = map[int32]string{
-		0: "CACHE",
-		1: "DIRECTORY",
-		2: "MEMBERS",
-		3: "REPLICAS",
-	}
-	LookupRequest_Source_value = map[string]int32{
-		"CACHE":     0,
-		"DIRECTORY": 1,
-		"MEMBERS":   2,
-		"REPLICAS":  3,
-	}
-)
-
-func (x LookupRequest_Source) Enum() *LookupRequest_Source {
-	p := new(LookupRequest_Source)
-	*p = x
-	return p
-}
-
-func (x LookupRequest_Source) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (LookupRequest_Source) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_wire_route_proto_enumTypes[0].Descriptor()
-}
-
-func (LookupRequest_Source) Type() protoreflect.EnumType {
-	return &file_api_wire_route_proto_enumTypes[0]
-}
-
-func (x LookupRequest_Source) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use LookupRequest_Source.Descriptor instead.
-func (LookupRequest_Source) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_route_proto_rawDescGZIP(), []int{2, 0}
-}
-
 // RequestBatch is whatever a router had queued for one node. It is one frame of a request stream,
 // on which the node speaks first, with an empty ResponseBatch.
 type RequestBatch struct {
@@ -271,16 +214,13 @@ func (x *ResponseBatch) GetCredit() uint32 {
 	return 0
 }
 
-// LookupRequest asks for the routes of consecutive ranges.
+// LookupRequest asks for the route that holds key or, in reverse, the keys just below it, with some of its
+// neighbours. If end is set, it asks for the first routes from key up to there.
 type LookupRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first route holds key or, in reverse, the keys just below it.
-	Key     []byte               `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Reverse bool                 `protobuf:"varint,2,opt,name=reverse,proto3" json:"reverse,omitempty"`
-	Limit   uint32               `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Source  LookupRequest_Source `protobuf:"varint,4,opt,name=source,proto3,enum=waybill.wire.LookupRequest_Source" json:"source,omitempty"`
-	// If set, and not in reverse, no routes are needed from this key on.
-	End           []byte `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Reverse       bool                   `protobuf:"varint,2,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	End           []byte                 `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,20 +269,6 @@ func (x *LookupRequest) GetReverse() bool {
 	return false
 }
 
-func (x *LookupRequest) GetLimit() uint32 {
-	if x != nil {
-		return x.Limit
-	}
-	return 0
-}
-
-func (x *LookupRequest) GetSource() LookupRequest_Source {
-	if x != nil {
-		return x.Source
-	}
-	return LookupRequest_CACHE
-}
-
 func (x *LookupRequest) GetEnd() []byte {
 	if x != nil {
 		return x.End
@@ -350,10 +276,12 @@ func (x *LookupRequest) GetEnd() []byte {
 	return nil
 }
 
-// LookupResponse has no routes if the node could not find the first.
 type LookupResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Routes        []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that the node knows, as package table encodes them.
+	Routes []byte `protobuf:"bytes,2,opt,name=routes,proto3" json:"routes,omitempty"`
+	// Where the rest of a span starts.
+	Resume        []byte `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,9 +316,16 @@ func (*LookupResponse) Descriptor() ([]byte, []int) {
 	return file_api_wire_route_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *LookupResponse) GetRoutes() []*Route {
+func (x *LookupResponse) GetRoutes() []byte {
 	if x != nil {
 		return x.Routes
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetResume() []byte {
+	if x != nil {
+		return x.Resume
 	}
 	return nil
 }
@@ -792,20 +727,14 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x05 \x01(\rR\x05store\x12\x14\n" +
 	"\x05found\x18\x06 \x03(\fR\x05found\x12\x16\n" +
-	"\x06credit\x18\a \x01(\rR\x06credit\"\xde\x01\n" +
+	"\x06credit\x18\a \x01(\rR\x06credit\"Y\n" +
 	"\rLookupRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
-	"\areverse\x18\x02 \x01(\bR\areverse\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\x12:\n" +
-	"\x06source\x18\x04 \x01(\x0e2\".waybill.wire.LookupRequest.SourceR\x06source\x12\x10\n" +
-	"\x03end\x18\x05 \x01(\fR\x03end\"=\n" +
-	"\x06Source\x12\t\n" +
-	"\x05CACHE\x10\x00\x12\r\n" +
-	"\tDIRECTORY\x10\x01\x12\v\n" +
-	"\aMEMBERS\x10\x02\x12\f\n" +
-	"\bREPLICAS\x10\x03\"=\n" +
-	"\x0eLookupResponse\x12+\n" +
-	"\x06routes\x18\x01 \x03(\v2\x13.waybill.wire.RouteR\x06routes\"]\n" +
+	"\areverse\x18\x02 \x01(\bR\areverse\x12\x10\n" +
+	"\x03end\x18\x05 \x01(\fR\x03endJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"F\n" +
+	"\x0eLookupResponse\x12\x16\n" +
+	"\x06routes\x18\x02 \x01(\fR\x06routes\x12\x16\n" +
+	"\x06resume\x18\x03 \x01(\fR\x06resumeJ\x04\b\x01\x10\x02\"]\n" +
 	"\rFollowRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
@@ -847,47 +776,42 @@ func file_api_wire_route_proto_rawDescGZIP() []byte {
 	return file_api_wire_route_proto_rawDescData
 }
 
-var file_api_wire_route_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_api_wire_route_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_wire_route_proto_goTypes = []any{
-	(LookupRequest_Source)(0),  // 0: waybill.wire.LookupRequest.Source
-	(*RequestBatch)(nil),       // 1: waybill.wire.RequestBatch
-	(*ResponseBatch)(nil),      // 2: waybill.wire.ResponseBatch
-	(*LookupRequest)(nil),      // 3: waybill.wire.LookupRequest
-	(*LookupResponse)(nil),     // 4: waybill.wire.LookupResponse
-	(*FollowRequest)(nil),      // 5: waybill.wire.FollowRequest
-	(*FollowResponse)(nil),     // 6: waybill.wire.FollowResponse
-	(*NodesRequest)(nil),       // 7: waybill.wire.NodesRequest
-	(*NodesResponse)(nil),      // 8: waybill.wire.NodesResponse
-	(*NowRequest)(nil),         // 9: waybill.wire.NowRequest
-	(*NowResponse)(nil),        // 10: waybill.wire.NowResponse
-	(*NodesResponse_Node)(nil), // 11: waybill.wire.NodesResponse.Node
-	(*Request)(nil),            // 12: waybill.wire.Request
-	(*Response)(nil),           // 13: waybill.wire.Response
-	(*Move)(nil),               // 14: waybill.wire.Move
-	(*Route)(nil),              // 15: waybill.wire.Route
+	(*RequestBatch)(nil),       // 0: waybill.wire.RequestBatch
+	(*ResponseBatch)(nil),      // 1: waybill.wire.ResponseBatch
+	(*LookupRequest)(nil),      // 2: waybill.wire.LookupRequest
+	(*LookupResponse)(nil),     // 3: waybill.wire.LookupResponse
+	(*FollowRequest)(nil),      // 4: waybill.wire.FollowRequest
+	(*FollowResponse)(nil),     // 5: waybill.wire.FollowResponse
+	(*NodesRequest)(nil),       // 6: waybill.wire.NodesRequest
+	(*NodesResponse)(nil),      // 7: waybill.wire.NodesResponse
+	(*NowRequest)(nil),         // 8: waybill.wire.NowRequest
+	(*NowResponse)(nil),        // 9: waybill.wire.NowResponse
+	(*NodesResponse_Node)(nil), // 10: waybill.wire.NodesResponse.Node
+	(*Request)(nil),            // 11: waybill.wire.Request
+	(*Response)(nil),           // 12: waybill.wire.Response
+	(*Move)(nil),               // 13: waybill.wire.Move
 }
 var file_api_wire_route_proto_depIdxs = []int32{
-	12, // 0: waybill.wire.RequestBatch.requests:type_name -> waybill.wire.Request
-	12, // 1: waybill.wire.RequestBatch.forwarded:type_name -> waybill.wire.Request
-	13, // 2: waybill.wire.ResponseBatch.responses:type_name -> waybill.wire.Response
-	14, // 3: waybill.wire.ResponseBatch.moves:type_name -> waybill.wire.Move
-	0,  // 4: waybill.wire.LookupRequest.source:type_name -> waybill.wire.LookupRequest.Source
-	15, // 5: waybill.wire.LookupResponse.routes:type_name -> waybill.wire.Route
-	11, // 6: waybill.wire.NodesResponse.nodes:type_name -> waybill.wire.NodesResponse.Node
-	3,  // 7: waybill.wire.Routing.Lookup:input_type -> waybill.wire.LookupRequest
-	5,  // 8: waybill.wire.Routing.Follow:input_type -> waybill.wire.FollowRequest
-	7,  // 9: waybill.wire.Routing.Nodes:input_type -> waybill.wire.NodesRequest
-	9,  // 10: waybill.wire.Routing.Now:input_type -> waybill.wire.NowRequest
-	4,  // 11: waybill.wire.Routing.Lookup:output_type -> waybill.wire.LookupResponse
-	6,  // 12: waybill.wire.Routing.Follow:output_type -> waybill.wire.FollowResponse
-	8,  // 13: waybill.wire.Routing.Nodes:output_type -> waybill.wire.NodesResponse
-	10, // 14: waybill.wire.Routing.Now:output_type -> waybill.wire.NowResponse
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	11, // 0: waybill.wire.RequestBatch.requests:type_name -> waybill.wire.Request
+	11, // 1: waybill.wire.RequestBatch.forwarded:type_name -> waybill.wire.Request
+	12, // 2: waybill.wire.ResponseBatch.responses:type_name -> waybill.wire.Response
+	13, // 3: waybill.wire.ResponseBatch.moves:type_name -> waybill.wire.Move
+	10, // 4: waybill.wire.NodesResponse.nodes:type_name -> waybill.wire.NodesResponse.Node
+	2,  // 5: waybill.wire.Routing.Lookup:input_type -> waybill.wire.LookupRequest
+	4,  // 6: waybill.wire.Routing.Follow:input_type -> waybill.wire.FollowRequest
+	6,  // 7: waybill.wire.Routing.Nodes:input_type -> waybill.wire.NodesRequest
+	8,  // 8: waybill.wire.Routing.Now:input_type -> waybill.wire.NowRequest
+	3,  // 9: waybill.wire.Routing.Lookup:output_type -> waybill.wire.LookupResponse
+	5,  // 10: waybill.wire.Routing.Follow:output_type -> waybill.wire.FollowResponse
+	7,  // 11: waybill.wire.Routing.Nodes:output_type -> waybill.wire.NodesResponse
+	9,  // 12: waybill.wire.Routing.Now:output_type -> waybill.wire.NowResponse
+	9,  // [9:13] is the sub-list for method output_type
+	5,  // [5:9] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_route_proto_init() }
@@ -902,14 +826,13 @@ func file_api_wire_route_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_route_proto_rawDesc), len(file_api_wire_route_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      0,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_api_wire_route_proto_goTypes,
 		DependencyIndexes: file_api_wire_route_proto_depIdxs,
-		EnumInfos:         file_api_wire_route_proto_enumTypes,
 		MessageInfos:      file_api_wire_route_proto_msgTypes,
 	}.Build()
 	File_api_wire_route_proto = out.File

@@ -23,7 +23,7 @@ func (db *DB) observe(ctx context.Context, spans ...span.Span) (hlc.Timestamp, e
 }
 
 func (db *DB) observeSpan(ctx context.Context, s span.Span) (hlc.Timestamp, error) {
-	pieces, err := cut(s, db.router.CachedRanges(ctx, s), maxObservedRanges+1)
+	pieces, err := cut(s, db.router.Ranges(ctx, s), maxObservedRanges+1)
 	if err != nil {
 		return 0, err
 	}

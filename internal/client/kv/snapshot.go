@@ -124,7 +124,7 @@ func (db *DB) refresh(ctx context.Context, read *wire.Span, refresh *wire.Refres
 		_, err := db.router.Do(ctx, &wire.Request{Key: read.Start, Refresh: refresh})
 		return err
 	}
-	pieces, err := cut(read.Span(), db.router.CachedRanges(ctx, read.Span()), noLimit)
+	pieces, err := cut(read.Span(), db.router.Ranges(ctx, read.Span()), noLimit)
 	if err == nil {
 		_, err = db.ask(ctx, pieces, func(span.Span) *wire.Request { return &wire.Request{Refresh: refresh} })
 	}

@@ -36,7 +36,7 @@ func (r *Router) Send(ctx context.Context, req *wire.Request) (resp *wire.Respon
 func (r *Router) Relay(ctx context.Context, req *wire.Request) *wire.Response {
 	c := call{router: r, req: req, result: &result{}, relay: true}
 	var resp *wire.Response
-	if c.route, c.cause = r.lookupOne(ctx, c.key(), req.Reverse()); c.route != nil {
+	if c.route, c.cause = r.locateOnce(ctx, c.key(), req.Reverse(), 0); c.route != nil {
 		resp = c.goRound(ctx)
 	}
 	switch {
@@ -103,8 +103,8 @@ func (c *call) run(ctx context.Context) (resp *wire.Response, err error) {
 		if r.ended(ctx) != nil || !c.pause(ctx) {
 			return nil, c.failure(ctx)
 		}
-		if cached := r.cache.find(c.key(), c.req.Reverse()); cached != nil {
-			c.hear(cached)
+		if cached := r.table.Find(c.key(), c.req.Reverse()); cached != nil {
+			c.route = cached // The table has all that the call has heard.
 		}
 	}
 }
@@ -198,7 +198,7 @@ func (c *call) served(h hop, resp *wire.Response) {
 	c.router.Learn(resp.Routes...)
 	// The node that passed it on knew better. Without a lookup, every later call would go the same way round.
 	if h.forward && c.strayed {
-		c.router.refresh(c.key(), c.req.Reverse(), wire.LookupRequest_DIRECTORY)
+		c.router.refresh(c.key(), c.req.Reverse(), true, 0)
 	}
 }
 

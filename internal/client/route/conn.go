@@ -70,12 +70,22 @@ func (c nodeConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method s
 	return conn.NewStream(ctx, desc, method, options...)
 }
 
-// askAny makes one call to the routing service of some node, and gives up if that node falls silent.
-func (r *Router) askAny(ctx context.Context, turn int, ask func(context.Context, wire.RoutingClient) error) error {
-	l, err := r.anyLink(turn)
-	if err != nil {
-		return err
+// askAny makes one call to the routing service of some node, and gives up if that node falls silent. In turn
+// zero that is the same node as before, if it answers, since each one asked takes a connection.
+func (r *Router) askAny(ctx context.Context, turn int, ask func(context.Context, wire.RoutingClient) error) (err error) {
+	l := r.asked.Load()
+	if l == nil || turn > 0 || l.up() == nil {
+		if l, err = r.anyLink(turn); err != nil {
+			return err
+		}
+		if turn == 0 {
+			r.asked.Store(l)
+		}
 	}
+	return l.ask(ctx, ask)
+}
+
+func (l *link) ask(ctx context.Context, ask func(context.Context, wire.RoutingClient) error) error {
 	s, err := l.await(ctx)
 	if err != nil {
 		return err

@@ -1,13 +1,15 @@
 package route
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tallowmere/waybill/api/wire"
 )
 
-// refreshRounds is how often a call that stays unserved doubts its route.
-const refreshRounds = 12
+// A call that stays unserved doubts its route every refreshRounds, and after each of the first lostLookups
+// rounds in which no store knew the range, since the news may still be on its way to the node that is asked.
+const refreshRounds, lostLookups = 12, 8
 
 // course decides where one call goes next. It does no I/O.
 //
@@ -97,8 +99,8 @@ func (c *course) hear(heard *wire.Route) {
 	}
 }
 
-// endRound starts the next round, and says whether and how far to look for a better route.
-func (c *course) endRound() (source wire.LookupRequest_Source, lookUp bool) {
+// endRound starts the next round, and says whether to look for a better route.
+func (c *course) endRound() (lookUp bool) {
 	if c.lost++; c.informant != 0 {
 		c.lost = 0
 	}
@@ -107,8 +109,32 @@ func (c *course) endRound() (source wire.LookupRequest_Source, lookUp bool) {
 	}
 	c.round++
 	c.asked, c.informant, c.forwarded, c.disowned = c.asked[:0], 0, false, false
-	if c.lost%refreshRounds == 4 || c.round%(4*refreshRounds) == 0 {
-		return wire.LookupRequest_MEMBERS, true
+	return c.lost > 0 && c.lost <= lostLookups || c.round%refreshRounds == 0
+}
+
+// holds reports whether the range holds key or, in reverse, the keys just below it.
+func holds(d *wire.Descriptor, key []byte, reverse bool) bool {
+	if reverse {
+		return bytes.Compare(d.GetStart(), key) < 0 && bytes.Compare(key, d.GetEnd()) <= 0
 	}
-	return wire.LookupRequest_DIRECTORY, c.lost == 1 || c.round%refreshRounds == 0
+	return bytes.Compare(d.GetStart(), key) <= 0 && bytes.Compare(key, d.GetEnd()) < 0
+}
+
+// newest combines two routes that overlap: the higher generation wins and, within a range, the
+// higher term. It returns known itself if heard adds nothing.
+func newest(known, heard *wire.Route) *wire.Route {
+	described, leased := known, known
+	if heard.Range.Generation > known.Range.Generation {
+		described = heard
+	}
+	if heard.Range.Id != known.Range.Id {
+		return described
+	}
+	if heard.Term > known.Term || heard.Term == known.Term && heard.Holder != 0 && heard.Holder != known.Holder {
+		leased = heard
+	}
+	if described == leased {
+		return described
+	}
+	return &wire.Route{Range: described.Range, Holder: leased.Holder, Term: leased.Term}
 }

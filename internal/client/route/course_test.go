@@ -55,13 +55,21 @@ func TestCourseOfOneRound(t *testing.T) {
 	}
 }
 
-func TestLostCourseAsksTheDirectoryThenTheMembers(t *testing.T) {
+func TestLostCourseLooksItsRouteUpAtOnceAndThenSeldom(t *testing.T) {
 	c := course{route: routeOf(1, "a", "z", 1, 1, 1)}
-	var sources []wire.LookupRequest_Source
-	for range refreshRounds - 1 {
-		if source, lookUp := c.endRound(); lookUp {
-			sources = append(sources, source)
+	var rounds []int
+	for range 2 * refreshRounds {
+		if c.endRound() {
+			rounds = append(rounds, c.round)
 		}
 	}
-	require.Equal(t, []wire.LookupRequest_Source{wire.LookupRequest_DIRECTORY, wire.LookupRequest_MEMBERS}, sources)
+	require.Equal(t, []int{1, 2, 3, 4, 5, 6, 7, 8, 12, 24}, rounds)
+}
+
+func routeOf(id uint64, start, end string, generation uint64, holder wire.StoreID, term uint64) *wire.Route {
+	desc := &wire.Descriptor{Id: id, Start: []byte(start), End: []byte(end), Generation: generation}
+	for store := range wire.StoreID(3) {
+		desc.Replicas = append(desc.Replicas, &wire.Replica{Store: store + 1})
+	}
+	return &wire.Route{Range: desc, Holder: holder, Term: term}
 }

@@ -142,7 +142,7 @@ func (l *link) errorf(format string, args ...any) *api.Error {
 func (l *link) hear(in *wire.ResponseBatch) {
 	l.clockOffset.Store(l.router.offsetOf(in.Clock))
 	if len(in.Moves) > 0 {
-		l.router.cache.move(in.Moves)
+		l.router.table.Move(in.Moves)
 	}
 }
 

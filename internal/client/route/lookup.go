@@ -2,53 +2,64 @@ package route
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
+	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/route/table"
 )
 
 const (
-	// Few lookups run at once. Each fetches its neighbours too, so most of the misses that queue
-	// behind them find their answer in the cache.
-	maxLookups     = 8
-	prefetch       = 128
-	rangesPage     = 512
+	// Each lookup fetches the key's neighbours too, so most of the misses that queue behind maxLookups find
+	// their answer in the table.
+	maxLookups     = 16
+	maxRefreshes   = 8
 	refreshTimeout = 5 * time.Second
+	// After so many rounds without an answer, what a node says counts for more than what the client knows.
+	replaceFrom = 4
+	// A client that has made fetchAfter lookups is more than a short command, and fetches all routes. It rests
+	// between pages, for at least fetchRest and restShare times as long as the last took, so that a crowd of
+	// new clients leaves the nodes time for their requests.
+	fetchAfter = 4
+	fetchRest  = 10 * time.Millisecond
+	restShare  = 2
 )
 
-// Learn puts routes in the cache, unless it has newer ones. They must not be changed afterwards.
+// lookups is how a client fills its table. A node's is kept whole by package directory.
+type lookups struct {
+	misses    chan struct{} // one slot for each lookup that calls wait for
+	refreshes chan struct{} // one slot for each lookup in the background
+	count     atomic.Int64
+}
+
+// Table returns the routes that the router knows.
+func (r *Router) Table() *table.Table { return r.table }
+
+// Learn takes in routes from a range's replicas, unless newer ones are known.
 func (r *Router) Learn(routes ...*wire.Route) {
 	if len(routes) > 0 {
-		r.cache.learn(routes...)
+		r.table.Learn(routes...)
 	}
 }
 
-// Cached returns the cached route for key or, in reverse, for the keys just below it, or else nil.
+// Cached returns the known route for key or, in reverse, for the keys just below it, or else nil.
 // Like every route that a Router returns, it is shared and must not be changed.
-func (r *Router) Cached(key []byte, reverse bool) *wire.Route { return r.cache.find(key, reverse) }
+func (r *Router) Cached(key []byte, reverse bool) *wire.Route { return r.table.Find(key, reverse) }
 
-// Around returns the cached routes that lie nearest to key, on either side.
-func (r *Router) Around(key []byte) []*wire.Route { return r.cache.around(key) }
-
-// Locate is Cached, except that it looks the key up if need be.
+// Locate is Cached, except that it looks the key up, or waits for news of it, if need be.
 func (r *Router) Locate(ctx context.Context, key []byte, reverse bool) (*wire.Route, error) {
-	if route := r.cache.find(key, reverse); route != nil {
+	if route := r.table.Find(key, reverse); route != nil {
 		return route, nil
 	}
-	return whileUnavailable(ctx, r, func(turn int) (*wire.Route, error) { return r.miss(ctx, key, reverse, turn) })
-}
-
-// lookupOne is Locate with a single try.
-func (r *Router) lookupOne(ctx context.Context, key []byte, reverse bool) (*wire.Route, error) {
-	if route := r.cache.find(key, reverse); route != nil {
-		return route, nil
-	}
-	return r.miss(ctx, key, reverse, 0)
+	return whileUnavailable(ctx, r, func(turn int) (*wire.Route, error) { return r.locateOnce(ctx, key, reverse, turn) })
 }
 
 // whileUnavailable calls try until it stops failing with UNAVAILABLE or ctx ends.
@@ -62,111 +73,108 @@ func whileUnavailable[T any](ctx context.Context, r *Router, try func(turn int) 
 		if cause == nil || ctx.Err() == nil {
 			cause = err
 		}
-		if r.ended(ctx) != nil || !Backoff(ctx, turn+1) {
+		if r.ended(ctx) != nil || !Soon.Wait(ctx, turn+1) {
 			return result, api.Errorf(api.Code_UNAVAILABLE, "%v (%v)", cause, r.ended(ctx))
 		}
 	}
 }
 
-func (r *Router) miss(ctx context.Context, key []byte, reverse bool, turn int) (*wire.Route, error) {
-	// The other lookups read the directory, so finding that must not queue behind them.
-	if bytes.Compare(key, keys.Directory.End) > 0 || !reverse && bytes.Equal(key, keys.Directory.End) {
-		select {
-		case r.misses <- struct{}{}:
-			defer func() { <-r.misses }()
-		case <-ctx.Done():
-			return nil, api.Errorf(api.Code_UNAVAILABLE, "no node has said which range holds the key")
-		}
-	}
-	if route := r.cache.find(key, reverse); route != nil {
-		return route, nil
-	}
-	routes, err := r.lookup(ctx, &wire.LookupRequest{Key: key, Reverse: reverse, Limit: prefetch}, turn)
-	if err != nil {
-		return nil, err
-	}
-	return routes[0], nil
-}
-
-// lookup asks one node, and returns at least one route or an error.
-func (r *Router) lookup(ctx context.Context, req *wire.LookupRequest, turn int) (routes []*wire.Route, err error) {
-	if !holds(&wire.Descriptor{Start: keys.All.Start, End: keys.All.End}, req.Key, req.Reverse) {
-		return nil, api.Errorf(api.Code_INVALID, "the key %q lies outside the key space", req.Key)
+func (r *Router) locateOnce(ctx context.Context, key []byte, reverse bool, turn int) (*wire.Route, error) {
+	if !holds(&wire.Descriptor{Start: keys.All.Start, End: keys.All.End}, key, reverse) {
+		return nil, api.Errorf(api.Code_INVALID, "the key %q lies outside the key space", key)
 	}
 	if r.node == nil {
-		err = r.askAny(ctx, turn, func(ctx context.Context, client wire.RoutingClient) error {
-			resp, err := client.Lookup(ctx, req)
-			routes = resp.GetRoutes()
-			return err
-		})
-	} else {
-		var local Local
-		if local, err = r.attached(); err == nil {
-			routes = local.Lookup(ctx, req)
+		if err := r.miss(ctx, key, reverse, turn); err != nil {
+			return nil, err
 		}
 	}
-	if err != nil {
-		return nil, err
+	if route := r.table.Find(key, reverse); route != nil {
+		return route, nil
 	}
-	if len(routes) == 0 || !holds(routes[0].Range, req.Key, req.Reverse) {
-		return nil, api.Errorf(api.Code_UNAVAILABLE, "no node that answers knows which range holds the key %q", keys.Bare(req.Key))
-	}
-	r.Learn(routes...)
-	return routes, nil
+	return nil, api.Errorf(api.Code_UNAVAILABLE, "no node that answers knows which range holds the key %q", keys.Bare(key))
 }
 
-// refresh looks a key up in the background, so that its call can go on asking replicas meanwhile.
-func (r *Router) refresh(key []byte, reverse bool, source wire.LookupRequest_Source) {
+func (r *Router) miss(ctx context.Context, key []byte, reverse bool, turn int) error {
 	select {
-	case r.refreshes <- struct{}{}:
+	case r.lookups.misses <- struct{}{}:
+		defer func() { <-r.lookups.misses }()
+	case <-ctx.Done():
+		return api.Errorf(api.Code_UNAVAILABLE, "no node has said which range holds the key")
+	}
+	if r.table.Find(key, reverse) != nil {
+		return nil
+	}
+	if r.lookups.count.Add(1) == fetchAfter {
+		r.tasks.Go(r.fetchAll)
+	}
+	return r.lookup(ctx, key, reverse, turn, r.table.Merge)
+}
+
+// lookup gives take one node's answer.
+func (r *Router) lookup(ctx context.Context, key []byte, reverse bool, turn int, take func([]byte) error) error {
+	return r.askAny(ctx, turn, func(ctx context.Context, client wire.RoutingClient) error {
+		resp, err := client.Lookup(ctx, &wire.LookupRequest{Key: key, Reverse: reverse})
+		return cmp.Or(err, take(resp.GetRoutes()))
+	})
+}
+
+// fetchAll gets every route of users' keys. Calls do not wait for it, but look up what it has not yet brought.
+func (r *Router) fetchAll(ctx context.Context) {
+	rest := keys.Txns.Start
+	fetchPage := func(ctx context.Context, client wire.RoutingClient) error {
+		resp, err := client.Lookup(ctx, &wire.LookupRequest{Key: rest, End: keys.Users.End})
+		if err != nil {
+			return err
+		}
+		rest = resp.Resume
+		return r.table.Merge(resp.Routes)
+	}
+	for range askAgain.Attempts(ctx) {
+		// Many clients may have been given one endpoint, so each takes its pages from a node of its own choice.
+		stores := r.Stores()
+		from := r.link(stores[rand.IntN(len(stores))])
+		for began := time.Now(); from.ask(ctx, fetchPage) == nil; began = time.Now() {
+			if len(rest) == 0 || !pace.Sleep(ctx, max(fetchRest, restShare*time.Since(began))) {
+				return
+			}
+		}
+	}
+}
+
+// refresh looks a key up in the background, so that its call can go on asking replicas meanwhile. If the
+// known route has been shown to be wrong, the answer replaces it even if it is older.
+func (r *Router) refresh(key []byte, reverse, wrong bool, turn int) {
+	if r.node != nil {
+		return
+	}
+	select {
+	case r.lookups.refreshes <- struct{}{}:
 	default:
 		return // the call will ask again
 	}
-	req := &wire.LookupRequest{Key: bytes.Clone(key), Reverse: reverse, Limit: prefetch, Source: source}
+	key = bytes.Clone(key)
+	take := r.table.Merge
+	if wrong {
+		take = r.table.Replace
+	}
 	r.tasks.Go(func(ctx context.Context) {
-		defer func() { <-r.refreshes }()
+		defer func() { <-r.lookups.refreshes }()
 		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()
-		_, _ = r.lookup(ctx, req, int(r.refreshTurn.Add(1))) // what it finds goes to the cache
+		_ = r.lookup(ctx, key, reverse, turn, take) // what it finds goes to the table
 	})
 }
 
-// Ranges yields, in key order, routes that cover the span. They come from the directory, a page at a
-// time, or from caches and replicas while that is unavailable. They are hints: a range may have split
+// Ranges yields, in key order, routes that cover the span. They are hints: a range may have split
 // since, and a route's holder may be out of date or missing. The sequence ends after an error.
 func (r *Router) Ranges(ctx context.Context, s span.Span) iter.Seq2[*wire.Route, error] {
-	return walk(s, func(key []byte) ([]*wire.Route, error) {
-		req := &wire.LookupRequest{Key: key, End: s.End, Limit: rangesPage, Source: wire.LookupRequest_DIRECTORY}
-		return whileUnavailable(ctx, r, func(turn int) ([]*wire.Route, error) { return r.lookup(ctx, req, turn) })
-	})
-}
-
-// CachedRanges is Ranges from the cache, with lookups only for what that lacks.
-func (r *Router) CachedRanges(ctx context.Context, s span.Span) iter.Seq2[*wire.Route, error] {
-	return walk(s, func(key []byte) ([]*wire.Route, error) {
-		route, err := r.Locate(ctx, key, false)
-		return []*wire.Route{route}, err
-	})
-}
-
-// walk yields pages of consecutive routes, each page from the key where the last one ended.
-func walk(s span.Span, page func(key []byte) ([]*wire.Route, error)) iter.Seq2[*wire.Route, error] {
 	return func(yield func(*wire.Route, error) bool) {
 		for rest := s; !rest.Empty(); {
-			routes, err := page(rest.Start)
-			if err != nil {
-				yield(nil, err)
+			route, err := r.Locate(ctx, rest.Start, false)
+			if !yield(route, err) || err != nil {
 				return
 			}
-			for _, route := range routes {
-				if rest.Empty() || !holds(route.Range, rest.Start, false) {
-					break
-				}
-				if !yield(route, nil) {
-					return
-				}
-				rest.Start = route.Range.End
-			}
+			rest.Start = route.Range.End
 		}
 	}
 }

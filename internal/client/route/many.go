@@ -7,12 +7,12 @@ import (
 	"github.com/tallowmere/waybill/internal/base/admission"
 )
 
-// TryReads sends reads all at once, without a goroutine for each, to the holders that the cache names.
+// TryReads sends reads all at once, without a goroutine for each, to the holders that the table names.
 // It makes one try, and returns nil in place of each response that did not succeed. Those are for Do.
 func (r *Router) TryReads(ctx context.Context, reads []*wire.Request) []*wire.Response {
 	sessions, waiters, bundles := make([]*session, len(reads)), make([]*waiter, len(reads)), map[*session][]*waiter{}
 	for i, req := range reads {
-		route := r.cache.find(req.Key, false)
+		route := r.table.Find(req.Key, false)
 		if route.GetHolder() == 0 || r.isSelf(route.Holder) {
 			continue
 		}

@@ -23,7 +23,7 @@ var probeOverdue = probe.New("request_overdue")
 func (r *Router) leaseLeft(ctx context.Context, route *wire.Route, store wire.StoreID) bool {
 	start := route.Range.Start
 	left := func() bool {
-		holder := r.cache.find(start, false).GetHolder()
+		holder := r.table.Find(start, false).GetHolder()
 		return holder != 0 && holder != store
 	}
 	if left() {

@@ -52,8 +52,8 @@ func (c *call) pause(ctx context.Context) bool {
 			return ctx.Err() == nil
 		}
 	}
-	if source, lookUp := c.endRound(); lookUp {
-		r.refresh(c.key(), c.req.Reverse(), source)
+	if c.endRound() {
+		r.refresh(c.key(), c.req.Reverse(), c.round >= replaceFrom, c.round-1)
 	}
 	switch {
 	case held:

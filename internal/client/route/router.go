@@ -1,8 +1,8 @@
 // Package route takes requests to the holders of ranges. Go clients and nodes use the same Router.
 //
 // A Router keeps one stream to each node that it talks to, and all its callers share those streams'
-// packets, which leave in rounds. It finds holders through a cache that lookups fill, and that redirects and the nodes'
-// news of lease moves correct. The cache is only a hint (R5): a wrong entry costs a round trip.
+// packets, which leave in rounds. It finds holders through a table of routes, which redirects and the nodes'
+// news of lease moves correct. The table is only a hint (R5): a wrong entry costs a round trip.
 //
 // Every request is safe to send again, so a call goes on through lease moves, splits and dead or
 // silent nodes until it is served or its context ends. It then fails with UNAVAILABLE, or with
@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/client/route/table"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -34,16 +35,14 @@ type Router struct {
 	roster  *roster     // nil in a node
 	local   atomic.Pointer[ownNode]
 
-	cache       *cache
-	scouts      scouts
-	misses      chan struct{} // one slot for each lookup that calls wait for
-	refreshes   chan struct{} // one slot for each lookup in the background
-	refreshTurn atomic.Uint32 // sends each of those to another node
-	waiters     sync.Pool
-	rounds      rounds
-	retries     retries
-	backlog     backlog
-	askAt       atomic.Int64 // when other replicas may next be asked about an overdue request
+	table   *table.Table
+	lookups lookups
+	scouts  scouts
+	waiters sync.Pool
+	rounds  rounds
+	retries retries
+	backlog backlog
+	askAt   atomic.Int64 // when other replicas may next be asked about an overdue request
 
 	started     time.Time
 	clockOffset atomic.Int64 // the cluster's time when the router started
@@ -51,7 +50,8 @@ type Router struct {
 
 	links   atomic.Pointer[map[wire.StoreID]*link] // replaced, never changed
 	linksMu sync.Mutex
-	used    chan struct{} // a link has taken a call
+	asked   atomic.Pointer[link] // the one that questions for any node went to last
+	used    chan struct{}        // a link has taken a call
 
 	tasks *Tasks
 }
@@ -61,8 +61,10 @@ type Members interface {
 	// Stores lists the stores that are members now, this one included.
 	Stores() []wire.StoreID
 	Address(wire.StoreID) (string, bool)
-	// DirectoryRange returns the newest known descriptor of the directory's range, or nil.
-	DirectoryRange() *wire.Descriptor
+	// Live reports whether a store has given a sign of life lately.
+	Live(wire.StoreID) bool
+	// Changed returns a channel that is closed when a member joins, leaves, moves or is heard again.
+	Changed() <-chan struct{}
 }
 
 // NodeConfig describes the node that a router runs in.
@@ -83,12 +85,9 @@ type Local interface {
 	Submit(req *wire.Request, done func(*wire.Response))
 	// Credit is told how much the router has in flight, and returns what it may have.
 	Credit(inFlight int) admission.Credit
-	Lookup(context.Context, *wire.LookupRequest) []*wire.Route
 	// Settled waits out the bound on clock offsets.
 	Settled(context.Context) (hlc.Timestamp, error)
 	NewRangeID(context.Context) (uint64, error)
-	// Publish returns once the directory has the descriptors, or newer ones.
-	Publish(context.Context, ...*wire.Descriptor) error
 }
 
 var (
@@ -98,16 +97,15 @@ var (
 
 func newRouter(options rpc.Options, node *NodeConfig) *Router {
 	r := &Router{
-		node:      node,
-		rpc:       options,
-		cache:     newCache(),
-		misses:    make(chan struct{}, maxLookups),
-		refreshes: make(chan struct{}, maxLookups),
-		used:      make(chan struct{}, 1),
-		started:   time.Now(),
-		rounds:    rounds{pacer: pace.New(narrowHold)},
-		scouts:    scouts{searches: map[uint64]*search{}},
-		tasks:     NewTasks(),
+		node:    node,
+		rpc:     options,
+		table:   table.New(),
+		lookups: lookups{misses: make(chan struct{}, maxLookups), refreshes: make(chan struct{}, maxRefreshes)},
+		used:    make(chan struct{}, 1),
+		started: time.Now(),
+		rounds:  rounds{pacer: pace.New(narrowHold)},
+		scouts:  scouts{searches: map[uint64]*search{}},
+		tasks:   NewTasks(),
 	}
 	r.waiters.New = func() any { return &waiter{replies: make(chan reply, 1)} }
 	r.retries.init()

@@ -86,7 +86,7 @@ func (r *Router) observe(ctx context.Context) hlc.Timestamp {
 		}
 		return nil
 	}
-	if t.spread(ctx, span.Span{Start: keys.Txns.Start, End: keys.Users.End}, observeParallel, r.CachedRanges) != nil {
+	if t.spread(ctx, span.Span{Start: keys.Txns.Start, End: keys.Users.End}, observeParallel, r.Ranges) != nil {
 		return 0
 	}
 	// A holder refuses reads that are too far ahead of its clock, so let the slowest one catch up.

@@ -26,7 +26,7 @@ type Try struct {
 // afterwards. What is left without a response is for Send.
 func (r *Router) TryAll(ctx context.Context, tries []*Try, serve func(*wire.Request, func(*wire.Response))) {
 	for _, t := range tries {
-		switch route := r.cache.find(t.Request.Key, false); {
+		switch route := r.table.Find(t.Request.Key, false); {
 		case route.GetHolder() == 0:
 		case r.isSelf(route.Holder):
 			t.local = make(chan *wire.Response, 1)

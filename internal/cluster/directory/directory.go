@@ -1,66 +1,106 @@
-// Package directory says which range holds a key, and hands out range IDs.
+// Package directory keeps a node's table of all routes up to date, and hands out range IDs.
 //
-// Descriptors are stored as rows in the first range, whose own descriptor is gossiped. The rows are
-// hints (R5): holders publish them some time after a change, and the highest generation wins. Any node
-// answers lookups, from its replicas, its router's cache, the rows and, where those fail, the other
-// members' replicas. Whatever it finds missing from the rows on the way, it publishes.
+// The directory is stored nowhere: each range's replicas are the truth about it. A node puts what its own
+// replicas say in its router's table, and follows the tables of three other nodes, so that every table soon has
+// every route. Any node then answers a lookup from memory. The routes are hints (R5).
 package directory
 
 import (
+	"context"
 	"log/slog"
-	"sync"
-	"sync/atomic"
+	"math/rand/v2"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/internal/client/route/table"
+)
+
+const (
+	// reviewEvery is how often a node goes through all its replicas, for what a holder did not live to tell.
+	reviewEvery = 5 * time.Second
+	// lookupBytes bounds the routes in an answer to a client, which others may have to wait behind.
+	lookupBytes = 64 << 10
 )
 
 // Store is the node's replicas.
 type Store interface {
 	// Lookup returns the route of a local replica, or nil.
 	Lookup(key []byte, reverse bool) *wire.Route
-	// Changed is signalled when TakeChanged has descriptors to publish.
+	// Routes returns those of all local replicas, in key order.
+	Routes() []*wire.Route
+	// Changed is signalled when TakeChanged or MovesSince has news.
 	Changed() <-chan struct{}
 	TakeChanged() []*wire.Descriptor
+	MovesSince(seq uint64) (moves []*wire.Move, next uint64)
 }
 
-// Directory is one node's access to the directory. It is safe for concurrent use.
+// Directory is one node's share in the directory. It is safe for concurrent use.
 type Directory struct {
-	store  Store
-	router *route.Router
-	node   *route.NodeConfig
-	logger *slog.Logger
-	tasks  *route.Tasks
-
-	// readFailed is when the rows last could not be read.
-	readFailed atomic.Pointer[time.Time]
-	surveys    chan struct{} // one slot for each survey of the members
-	surveyPace *rate.Limiter
-
-	mu          sync.Mutex
-	unpublished map[uint64]*publication // by range ID
-	wake        chan struct{}
+	store   Store
+	router  *route.Router
+	table   *table.Table
+	node    *route.NodeConfig
+	logger  *slog.Logger
+	tasks   *route.Tasks
+	session uint64
 
 	ids chan idBlock // holds the block while nobody is taking an ID from it
 }
 
-// Start begins to publish the store's descriptors, through the node's router.
+// Start begins to keep the table of a node's router up to date.
 func Start(store Store, router *route.Router, logger *slog.Logger) *Directory {
 	d := &Directory{
-		store: store, router: router, node: router.Node(), logger: logger, tasks: route.NewTasks(),
-		surveys:     make(chan struct{}, maxSurveys),
-		surveyPace:  rate.NewLimiter(surveyRate, surveyBurst),
-		unpublished: map[uint64]*publication{},
-		wake:        make(chan struct{}, 1),
-		ids:         make(chan idBlock, 1),
+		store: store, router: router, table: router.Table(), node: router.Node(), logger: logger, tasks: route.NewTasks(),
+		session: rand.Uint64() | 1, ids: make(chan idBlock, 1),
 	}
 	d.ids <- idBlock{}
-	d.tasks.Go(d.publishAll)
+	d.table.Overhear(store.Routes()...)
+	d.tasks.Go(d.watchStore)
+	d.tasks.Go(d.followPartners)
 	return d
 }
 
-// Close stops publishing. The next holders of this node's ranges publish what is left.
+// Close ends the directory's goroutines.
 func (d *Directory) Close() { d.tasks.Close() }
+
+func (d *Directory) watchStore(ctx context.Context) {
+	var moves []*wire.Move
+	var seq uint64
+	for review := time.After(pace.Coarse(reviewEvery)); ; {
+		select {
+		case <-d.store.Changed():
+			d.table.Learn(d.changedRoutes()...)
+			moves, seq = d.store.MovesSince(seq)
+			d.table.Move(moves)
+		case <-review:
+			d.table.Overhear(d.store.Routes()...)
+			review = time.After(pace.Coarse(reviewEvery))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// changedRoutes adds leases to the changed descriptors, which may be newer than those that the replicas show yet.
+func (d *Directory) changedRoutes() (routes []*wire.Route) {
+	for _, desc := range d.store.TakeChanged() {
+		route := &wire.Route{Range: desc}
+		if local := d.store.Lookup(desc.Start, false); local.GetRange().GetId() == desc.Id {
+			route.Holder, route.Term = local.Holder, local.Term
+		}
+		routes = append(routes, route)
+	}
+	return routes
+}
+
+// Lookup answers a client.
+func (d *Directory) Lookup(req *wire.LookupRequest) *wire.LookupResponse {
+	if len(req.End) > 0 {
+		routes, resume := d.table.Encode(req.Key, req.End, 0, lookupBytes)
+		return &wire.LookupResponse{Routes: routes, Resume: resume}
+	}
+	d.table.Overhear(d.store.Lookup(req.Key, req.Reverse))
+	return &wire.LookupResponse{Routes: d.table.EncodeAround(req.Key, req.Reverse)}
+}

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"math/rand/v2"
 	"strconv"
 
 	"github.com/tallowmere/waybill/api"
@@ -38,7 +39,8 @@ func (d *Directory) NewRangeID(ctx context.Context) (uint64, error) {
 // takeBlock returns an empty block if the counter's new value was lost with a reply.
 func (d *Directory) takeBlock(ctx context.Context, size uint64) (idBlock, error) {
 	add := &wire.Write{Key: keys.RangeCounter, Kind: wire.Write_ADD, Delta: int64(size)}
-	resp, err := d.transact(ctx, &wire.Txn{Writes: []*wire.Write{add}})
+	id := &wire.TxnID{Anchor: add.Key, Born: d.router.Time(), Nonce: rand.Uint64()}
+	resp, err := d.router.Commit(ctx, &wire.Commit{Id: id, Txn: &wire.Txn{Writes: []*wire.Write{add}}})
 	if api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
 		return idBlock{}, api.Errorf(api.Code_UNAVAILABLE, "taking a range ID: %v", err)
 	}

@@ -118,13 +118,13 @@ func requireLive(t *testing.T, observers, observed []*node, live bool) {
 func TestNewsReachesEveryNodeWithinASecond(t *testing.T) {
 	simulate(t, 24, func(t *testing.T, w *world, nodes []*node) {
 		joiner := w.start(99, "99", vfs.NewMem(), "7")
-		nodes[3].SetDirectoryRange(&wire.Descriptor{Generation: 5})
-		nodes[4].SetDirectoryRange(&wire.Descriptor{Generation: 4})
+		nodes[3].SetPolicy(&wire.Policy{Revision: 5})
+		nodes[4].SetPolicy(&wire.Policy{Revision: 4})
 		nodes[5].Update(func(m *wire.Member) { m.State = wire.Member_DRAINING })
 		time.Sleep(time.Second)
 		requireLive(t, nodes, []*node{joiner}, true)
 		for _, n := range append(nodes, joiner) {
-			require.EqualValues(t, 5, n.DirectoryRange().Generation, "R5: the highest generation wins")
+			require.EqualValues(t, 5, n.Policy().Revision, "the highest revision wins")
 			require.Equal(t, wire.Member_DRAINING, n.Node(6).State)
 		}
 	})
@@ -167,7 +167,7 @@ func TestHalvesFindEachOtherAfterAPartition(t *testing.T) {
 
 func TestClusterRestartsFromDiskWithOneNodeMovedAndOneDead(t *testing.T) {
 	simulate(t, 4, func(t *testing.T, w *world, old []*node) {
-		old[0].SetDirectoryRange(&wire.Descriptor{Generation: 3})
+		old[0].SetPolicy(&wire.Policy{Revision: 3})
 		time.Sleep(20 * time.Second)
 		for _, n := range old {
 			n.stop()
@@ -177,7 +177,7 @@ func TestClusterRestartsFromDiskWithOneNodeMovedAndOneDead(t *testing.T) {
 		requireLive(t, nodes, nodes, true)
 		requireLive(t, nodes, old[3:], false)
 		require.Equal(t, "moved", nodes[0].Node(3).Address)
-		require.EqualValues(t, 3, nodes[1].DirectoryRange().Generation)
+		require.EqualValues(t, 3, nodes[1].Policy().Revision)
 	})
 }
 

@@ -1,5 +1,5 @@
-// Package member keeps each node's view of who is in the cluster, of its policy, and of where the
-// directory range is. Everything in it is a hint that arrives by gossip: no safety rule rests on it.
+// Package member keeps each node's view of who is in the cluster, and of its policy.
+// Everything in it is a hint that arrives by gossip: no safety rule rests on it.
 //
 // A node alone writes its own record, and raises its version as a sign of life. Of two records of
 // one node, that of the later life wins, and then the higher version. Table holds the records and
@@ -32,14 +32,12 @@ type Table struct {
 	session    uint64
 	superseded chan struct{}
 
-	mu                sync.RWMutex
-	nodes             map[uint32]*entry
-	directory         *wire.Descriptor
-	directorySequence uint64
-	policy            *wire.Policy
-	policySequence    uint64
-	sequence          uint64 // counts changes, so that a peer can ask for those it lacks
-	changed           chan struct{}
+	mu             sync.RWMutex
+	nodes          map[uint32]*entry
+	policy         *wire.Policy
+	policySequence uint64
+	sequence       uint64 // counts changes, so that a peer can ask for those it lacks
+	changed        chan struct{}
 }
 
 type entry struct {
@@ -143,29 +141,6 @@ func (t *Table) beatPeriod() time.Duration {
 	return max(round, time.Duration(len(t.nodes))*5*time.Millisecond)
 }
 
-// DirectoryRange returns the newest known descriptor of the directory range, or nil.
-func (t *Table) DirectoryRange() *wire.Descriptor {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return t.directory
-}
-
-// SetDirectoryRange spreads a descriptor of the directory range, unless one as new is known.
-func (t *Table) SetDirectoryRange(d *wire.Descriptor) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.setDirectory(d)
-}
-
-func (t *Table) setDirectory(d *wire.Descriptor) {
-	if d == nil || (t.directory != nil && d.Generation <= t.directory.Generation) {
-		return
-	}
-	t.sequence++
-	t.directory, t.directorySequence = d, t.sequence
-	t.announce()
-}
-
 // Update edits a copy of this node's own record. A change of state spreads at once, and new counts
 // with the next sign of life. edit must not call the table.
 func (t *Table) Update(edit func(*wire.Member)) {
@@ -183,7 +158,7 @@ func (t *Table) Update(edit func(*wire.Member)) {
 }
 
 // Changed returns a channel that is closed at the next change of any member's life, address, zone
-// or state, of the policy or the directory range, and when a silent member is heard again.
+// or state, of the policy, and when a silent member is heard again.
 func (t *Table) Changed() <-chan struct{} {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
@@ -229,7 +204,6 @@ func (t *Table) outbid(version uint64) {
 func (t *Table) Merge(news *wire.Gossip) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.setDirectory(news.Directory)
 	t.setPolicy(news.Policy)
 	for _, m := range news.Members {
 		known := t.nodes[wire.NodeOf(m.Store)]
@@ -265,9 +239,6 @@ func (t *Table) Since(sequence uint64) *wire.Gossip {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	news := &wire.Gossip{Cluster: t.cluster, Session: t.session, Sequence: t.sequence}
-	if t.directorySequence > sequence {
-		news.Directory = t.directory
-	}
 	if t.policySequence > sequence {
 		news.Policy = t.policy
 	}

@@ -28,6 +28,7 @@ type scene struct {
 	ctx         context.Context
 	db          *kv.DB
 	first, heir *ingest.Protocol
+	firstDB     *kv.DB
 	id          uint64
 	prefix      string
 	span        span.Span
@@ -37,7 +38,7 @@ func newScene(t *testing.T, c *servertest.Cluster) *scene {
 	ctx, cancel := context.WithTimeout(t.Context(), servertest.Patience)
 	t.Cleanup(cancel)
 	limits := ingest.Limits{BlockBytes: 1000, MinSplitBytes: 1000}
-	s := &scene{T: t, ctx: ctx, db: c.KV(0), first: ingest.New(c.KV(1), limits), heir: ingest.New(c.KV(2), limits), id: api.NewJobID()}
+	s := &scene{T: t, ctx: ctx, db: c.KV(0), firstDB: c.KV(1), first: ingest.New(c.KV(1), limits), heir: ingest.New(c.KV(2), limits), id: api.NewJobID()}
 	s.prefix = fmt.Sprint(s.id)
 	s.span = span.Span{Start: s.key(0), End: s.key(rowCount)}
 	s.split(rowCount / 2)
@@ -329,7 +330,7 @@ func presplitAmongMany(s *scene) {
 	var samples []ingest.Sample
 	for i := range rowCount {
 		if i%2 == 0 {
-			s.split(i)
+			require.NoError(s, s.firstDB.Router().Split(s.ctx, s.key(i), true)) // Another node would hear of it a moment later.
 		}
 		samples = append(samples, ingest.Sample{Key: s.key(i), Bytes: 10_000})
 	}

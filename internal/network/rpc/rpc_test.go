@@ -25,7 +25,7 @@ func (service) Lookup(_ context.Context, req *wire.LookupRequest) (*wire.LookupR
 	if len(req.Key) == 0 {
 		return nil, fmt.Errorf("looking up: %w", api.Errorf(api.Code_SPAN_BUSY, "busy"))
 	}
-	return &wire.LookupResponse{Routes: []*wire.Route{{Range: &wire.Descriptor{Start: req.Key}}}}, nil
+	return &wire.LookupResponse{Routes: req.Key}, nil
 }
 
 func start(t *testing.T) (*rpc.Server, *grpc.ClientConn, string) {
@@ -64,7 +64,7 @@ func TestLargestTransactionFitsAMessage(t *testing.T) {
 	_, conn, _ := start(t)
 	resp, err := wire.NewRoutingClient(conn).Lookup(t.Context(), &wire.LookupRequest{Key: make([]byte, api.MaxTxnBytes)})
 	require.NoError(t, err)
-	require.Equal(t, api.MaxTxnBytes, len(resp.Routes[0].Range.Start))
+	require.Equal(t, api.MaxTxnBytes, len(resp.Routes))
 }
 
 func TestStockClientIsUnderstood(t *testing.T) {
@@ -75,5 +75,5 @@ func TestStockClientIsUnderstood(t *testing.T) {
 	ctx := metadata.AppendToOutgoingContext(t.Context(), "waybill-protocol", fmt.Sprintf("%d-%[1]d", protocol.Newest))
 	resp, err := wire.NewRoutingClient(conn).Lookup(ctx, &wire.LookupRequest{Key: []byte("k")})
 	require.NoError(t, err)
-	require.Equal(t, []byte("k"), resp.Routes[0].Range.Start)
+	require.Equal(t, []byte("k"), resp.Routes)
 }

@@ -163,6 +163,9 @@ func (s *Service) assessAfterFailover(ctx context.Context, p *wire.Policy, node 
 }
 
 func (d *departure) concerns(r *wire.Descriptor) bool {
+	if r.Id == 0 { // Any node that is away may have it.
+		return !d.own.GetLive()
+	}
 	return slices.ContainsFunc(r.Replicas, func(r *wire.Replica) bool { return wire.NodeOf(r.Store) == d.node })
 }
 

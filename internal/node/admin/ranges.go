@@ -61,10 +61,8 @@ type inquiry struct {
 
 // survey visits the ranges that overlap a span, in key order. An unavailable one has no holder.
 func (s *Service) survey(ctx context.Context, in span.Span, visit func(*wire.Route) error) error {
-	// A span within one range needs no more of the directory than any request does.
-	locating, cancel := context.WithTimeout(ctx, forlornTimeout)
-	known, _ := s.router.Locate(locating, in.Start, false)
-	if cancel(); known != nil && !in.Empty() && known.Range.Span().Covers(in) {
+	// A span within one range needs no queue of inquiries.
+	if known := s.router.Cached(in.Start, false); known != nil && !in.Empty() && known.Range.Span().Covers(in) {
 		if r := s.describeOr(ctx, in.Start, known.Range); r.Holder != 0 && r.Range.Span().Covers(in) {
 			return visit(r)
 		}
@@ -72,8 +70,8 @@ func (s *Service) survey(ctx context.Context, in span.Span, visit func(*wire.Rou
 	return s.surveySome(ctx, in, func(*wire.Descriptor) bool { return true }, visit)
 }
 
-// surveySome is survey, but asks only the ranges whose rows in the directory matter. The others are
-// visited as those rows have them, with no holder.
+// surveySome is survey, but asks only the ranges whose descriptors in the directory matter. The others are
+// visited as those have them, with no holder.
 func (s *Service) surveySome(ctx context.Context, in span.Span, matters func(*wire.Descriptor) bool, visit func(*wire.Route) error) error {
 	rest, inquiries := in, make(chan *inquiry, rangesAhead)
 	ctx, cancel := context.WithCancel(ctx)
@@ -108,11 +106,7 @@ func (s *Service) inquire(ctx context.Context, rest span.Span, matters func(*wir
 	asked.SetLimit(rangesAtOnce)
 	defer func() { _ = asked.Wait() }()
 	for !rest.Empty() {
-		hints, err := s.hints(ctx, rest)
-		if err != nil {
-			return err
-		}
-		for _, hint := range hints {
+		for _, hint := range s.hints(ctx, rest) {
 			q, key := &inquiry{hint: hint, done: make(chan struct{})}, rest.Start
 			if matters(hint) {
 				asked.Go(func() error {
@@ -135,20 +129,20 @@ func (s *Service) inquire(ctx context.Context, rest span.Span, matters func(*wir
 	return nil
 }
 
-// hints returns what the directory says of the first ranges in a span: at least one.
-func (s *Service) hints(ctx context.Context, in span.Span) (hints []*wire.Descriptor, err error) {
-	lookup, cancel := context.WithTimeout(ctx, 2*describeTimeout)
+// hints returns what the directory says of the first ranges in a span: at least one. After all nodes have
+// restarted, it has nothing on a range whose replicas are all away, and a descriptor with no ID stands for those.
+func (s *Service) hints(ctx context.Context, in span.Span) (hints []*wire.Descriptor) {
+	news, cancel := context.WithTimeout(ctx, forlornTimeout)
 	defer cancel()
-	for r, failure := range s.router.Ranges(lookup, in) {
-		if err = failure; err != nil || len(hints) == rangesAtOnce {
-			break
+	for !in.Empty() && len(hints) < rangesAtOnce {
+		known, _ := s.router.Locate(news, in.Start, false)
+		hint := known.GetRange()
+		if hint == nil {
+			hint = &wire.Descriptor{Start: in.Start, End: s.router.Table().GapEnd(in.Start, []byte{in.Start[0] + 1})}
 		}
-		hints = append(hints, r.Range)
+		hints, in.Start = append(hints, hint), hint.End
 	}
-	if len(hints) == 0 {
-		return nil, api.Errorf(api.Code_UNAVAILABLE, "the range at %q cannot be found: %v", keys.Bare(in.Start), err)
-	}
-	return hints, nil
+	return hints
 }
 
 // ListRanges implements api.Admin.

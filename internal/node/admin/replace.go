@@ -23,7 +23,7 @@ func (s *Service) CheckReplaceable(ctx context.Context, store wire.StoreID) erro
 		if heard := s.router.Cached(r.Range.Start, false); r.Holder == 0 && heard != nil {
 			r = heard // from the replicas that are left
 		}
-		if r.Range.ReplicaOn(store) != nil {
+		if r.Range.Id == 0 || r.Range.ReplicaOn(store) != nil {
 			ranges = append(ranges, r.Range)
 			for _, voter := range voters(r.Range) {
 				others[voter] = true

@@ -170,6 +170,9 @@ func awayOf(d *wire.Descriptor, live func(wire.StoreID) bool) (away []uint32, lo
 // whyUnavailable says why no node serves a range.
 func whyUnavailable(d *wire.Descriptor, live func(wire.StoreID) bool) string {
 	away, lost := awayOf(d, live)
+	if d.Id == 0 {
+		return "no node that is running has a replica of these keys"
+	}
 	if !lost {
 		return "most of its nodes are live, but none answers for it: check their load, clocks, disks and network"
 	}
@@ -195,7 +198,11 @@ func examples(ranges []*wire.Descriptor) string {
 		names = append(names, fmt.Sprintf("%d of the cluster's own", own))
 	}
 	for _, d := range users[:min(len(users), maxExamples)] {
-		names = append(names, fmt.Sprintf("range %d from %q", d.Id, keys.Bare(d.Start)))
+		name := fmt.Sprint("range ", d.Id)
+		if d.Id == 0 {
+			name = "the keys"
+		}
+		names = append(names, fmt.Sprintf("%s from %q", name, keys.Bare(d.Start)))
 	}
 	if len(users) > maxExamples {
 		names = append(names, "and others")

@@ -55,7 +55,14 @@ func (idealNode) Changed() <-chan struct{}                 { return nil }
 func (idealNode) TakeChanged() []*wire.Descriptor          { return nil }
 func (idealNode) Stores() []wire.StoreID                   { return []wire.StoreID{1} }
 func (n idealNode) Address(wire.StoreID) (string, bool)    { return n.address, true }
-func (idealNode) DirectoryRange() *wire.Descriptor         { return nil }
+func (idealNode) Live(wire.StoreID) bool                   { return true }
+
+func (n idealNode) Routes() (routes []*wire.Route) {
+	for i := range uint32(benchRanges) {
+		routes = append(routes, n.Lookup(benchKey(i), false))
+	}
+	return routes
+}
 
 func benchKey(i uint32) []byte { return keys.User(binary.BigEndian.AppendUint32(nil, i)) }
 

@@ -26,16 +26,23 @@ func (c *cluster) starts(r *route.Router) (starts []string) {
 	return starts
 }
 
-func (c *cluster) directoryRows() (n int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, row := range c.rows {
-		if keys.Directory.Contains(row.Key) {
-			n++
-		}
-	}
-	return n
+// tell has a range's holder announce its descriptor.
+func (c *cluster) tell(key []byte) {
+	route := c.route(key)
+	c.announce(route.Holder, route.Range)
 }
+
+func (c *cluster) announce(store wire.StoreID, desc *wire.Descriptor) {
+	s := c.nodes[store].store
+	c.mu.Lock()
+	s.changed = append(s.changed, desc)
+	c.mu.Unlock()
+	s.signal <- struct{}{}
+	time.Sleep(newsTime)
+}
+
+// newsTime is ample for a descriptor to reach every node.
+const newsTime = 200 * time.Millisecond
 
 func TestSplitsFromManyNodesAreListedEverywhere(t *testing.T) {
 	simulate(t, func(c *cluster) {
@@ -47,6 +54,7 @@ func TestSplitsFromManyNodesAreListedEverywhere(t *testing.T) {
 			splits.Go(func() error { return c.nodes[wire.StoreID(1+i%5)].router.Split(c.t.Context(), key(name), false) })
 		}
 		require.NoError(c.t, splits.Wait())
+		time.Sleep(newsTime)
 		require.Equal(c.t, want, c.starts(c.open(6)))
 		ids := map[uint64]bool{}
 		for _, route := range c.routes {
@@ -61,53 +69,42 @@ func TestHighestGenerationWins(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		old := c.route(key("a")).Range
 		require.NoError(c.t, c.nodes[1].router.Split(c.t.Context(), key("m"), false))
-		require.NoError(c.t, c.nodes[2].server.Publish(c.t.Context(), old))
+		c.announce(2, old)
 		require.Equal(c.t, []string{"", "m"}, c.starts(c.open(6)))
 	})
 }
 
-func TestChangedDescriptorsArePublishedOnceTheDirectoryServes(t *testing.T) {
+// R5: a range that has left all the stores that a client knows, and whose holder did not live to tell, is still found.
+func TestUntoldChangeIsFound(t *testing.T) {
 	simulate(t, func(c *cluster) {
-		c.place(keys.Directory.Start, 0)
-		store, desc := c.nodes[1].store, c.route(key("a")).Range
-		c.mu.Lock()
-		store.changed = []*wire.Descriptor{desc}
-		c.mu.Unlock()
-		store.signal <- struct{}{}
-		time.Sleep(time.Minute)
-		require.Zero(c.t, c.directoryRows())
-		c.place(keys.Directory.Start, 2)
-		time.Sleep(time.Second)
-		require.Equal(c.t, 1, c.directoryRows())
-	})
-}
-
-// R5: the directory is only a hint. A range that has left all the replicas in its row is still found,
-// and the row is put right.
-func TestStaleRowHeals(t *testing.T) {
-	simulate(t, func(c *cluster) {
-		require.NoError(c.t, c.nodes[1].server.Publish(c.t.Context(), c.route(key("a")).Range))
 		r := c.open(1)
 		c.mustGet(r, "z")
 		c.splitQuietly("m")
 		c.place(key("z"), 5, 5)
-		require.Less(c.t, c.mustGet(r, "z"), time.Second)
-		time.Sleep(time.Second)
-		listed, err := c.nodes[4].router.Locate(c.t.Context(), key("z"), false)
-		require.NoError(c.t, err)
-		require.Equal(c.t, c.route(key("z")).Range.Generation, listed.Range.Generation)
+		require.Less(c.t, c.mustGet(r, "z"), 7*time.Second)
+		time.Sleep(newsTime)
+		for _, n := range c.nodes {
+			require.Equal(c.t, c.route(key("z")).String(), n.router.Cached(key("z"), false).String())
+		}
 	})
 }
 
-func TestRangesAreFoundWithoutTheDirectory(t *testing.T) {
-	simulate(t, func(c *cluster) {
-		c.splitQuietly("g", "p")
-		c.place(key("h"), 4, 4, 5)
-		c.place(keys.Directory.Start, 0)
-		r := c.open(6)
-		require.Less(c.t, c.mustGet(r, "h"), 2*time.Second)
-		require.Equal(c.t, []string{"", "g", "p"}, c.starts(r))
-	})
+func TestRoutesSpreadWithoutAnyRangeOrNode(t *testing.T) {
+	for down := range wire.StoreID(3) {
+		simulate(t, func(c *cluster) {
+			for _, s := range []span.Span{keys.Directory, keys.Systems} {
+				c.place(s.Start, 0)
+			}
+			c.nodes[1+down].kill()
+			c.nodes[1+(down+1)%3].kill()
+			c.splitQuietly("g", "p")
+			c.place(key("h"), 4, 4, 5)
+			c.tell(key("h"))
+			r := c.open(6)
+			require.Less(c.t, c.mustGet(r, "h"), time.Millisecond)
+			require.Equal(c.t, []string{"", "g", "p"}, c.starts(r))
+		})
+	}
 }
 
 // P4: each row is returned once while ranges split and move under a scan.
@@ -170,10 +167,7 @@ func TestARouteThatOnlyWorksByForwardingIsReplaced(t *testing.T) {
 		r := c.open(6)
 		c.mustGet(r, "a")
 		c.place(key("a"), 6, 4, 5, 6)
-		require.NoError(c.t, c.nodes[6].server.Publish(c.t.Context(), c.route(key("a")).Range))
-		for _, n := range c.nodes {
-			n.router.Learn(c.route(key("a")))
-		}
+		c.tell(key("a"))
 		c.mustGet(r, "a")
 		time.Sleep(time.Second)
 		c.takeRequests()
@@ -189,7 +183,23 @@ func TestACutLeavesBothHalvesInTheCache(t *testing.T) {
 		require.NoError(c.t, r.Cut(c.t.Context(), key("m"), false))
 		for _, name := range []string{"a", "z"} {
 			want, got := c.route(key(name)).Range, r.Cached(key(name), false).GetRange()
-			require.Equal(c.t, want.String(), got.String())
+			require.Equal(c.t, want.Span(), got.Span())
+			require.Equal(c.t, want.Id, got.Id)
 		}
+	})
+}
+
+// All disks were put back, and the range has since gone on from an older generation, on other stores.
+func TestClientGivesUpARouteFromALostHistory(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		r := c.open(1)
+		r.Learn(&wire.Route{Holder: 5, Term: 9, Range: &wire.Descriptor{
+			Id: 77, Start: keys.Users.Start, End: keys.Users.End, Generation: 9, Replicas: replicasOn(4, 5, 6),
+		}})
+		for range 5 {
+			require.Less(c.t, c.mustGet(r, "a"), time.Second)
+			time.Sleep(time.Second)
+		}
+		require.Equal(c.t, c.route(key("a")).String(), r.Cached(key("a"), false).String())
 	})
 }

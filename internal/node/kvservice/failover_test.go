@@ -172,12 +172,13 @@ func TestRedirectsInACircleBackOff(t *testing.T) {
 func TestRepliesCarryLeaseMoves(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		c.splitQuietly("m")
+		c.tell(key("z"))
 		r := c.open(1)
 		c.mustGet(r, "a")
 		c.place(key("z"), 2)
 		moved := c.route(key("z"))
 		c.mu.Lock()
-		c.nodes[1].store.moves = []*wire.Move{{Range: moved.Range.Id, Holder: 2, Term: moved.Term}}
+		c.nodes[1].store.moves = []*wire.Move{{Range: moved.Range.Id, Start: moved.Range.Start, Holder: 2, Term: moved.Term}}
 		c.mu.Unlock()
 		c.mustGet(r, "a")
 		c.takeRequests()

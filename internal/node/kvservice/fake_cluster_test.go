@@ -84,7 +84,9 @@ func (c *cluster) Stores() (stores []wire.StoreID) {
 
 func (c *cluster) Address(store wire.StoreID) (string, bool) { return address(store), true }
 
-func (c *cluster) DirectoryRange() *wire.Descriptor { return c.route(keys.Directory.Start).Range }
+func (c *cluster) Live(wire.StoreID) bool { return true }
+
+func (c *cluster) Changed() <-chan struct{} { return nil }
 
 func (c *cluster) options(from wire.StoreID) rpc.Options {
 	return rpc.Options{Dial: func(ctx context.Context, addr string) (net.Conn, error) {

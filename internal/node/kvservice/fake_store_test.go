@@ -227,6 +227,12 @@ func (s *fakeStore) Lookup(key []byte, reverse bool) *wire.Route {
 	return s.replica(key, reverse)
 }
 
+func (s *fakeStore) Routes() []*wire.Route {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.routes), func(r *wire.Route) bool { return r.Range.ReplicaOn(s.id) == nil })
+}
+
 func (s *fakeStore) MovesSince(seq uint64) ([]*wire.Move, uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

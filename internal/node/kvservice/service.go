@@ -23,11 +23,15 @@ type routingService struct {
 	server *Server
 }
 
-func (r routingService) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.LookupResponse, error) {
+func (r routingService) Lookup(_ context.Context, req *wire.LookupRequest) (*wire.LookupResponse, error) {
 	if err := checkBound(req.Key); err != nil {
 		return nil, err
 	}
-	return &wire.LookupResponse{Routes: r.server.Lookup(ctx, req)}, nil
+	return r.server.Lookup(req), nil
+}
+
+func (r routingService) Follow(ctx context.Context, req *wire.FollowRequest) (*wire.FollowResponse, error) {
+	return r.server.Follow(ctx, req), nil
 }
 
 func (r routingService) Now(ctx context.Context, _ *wire.NowRequest) (*wire.NowResponse, error) {

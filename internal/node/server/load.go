@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
 const (
@@ -54,7 +53,7 @@ func (l *life) held() []*wire.Descriptor {
 	return held
 }
 
-// publish gives gossip the node's condition and its view of the directory range.
+// publish gives gossip the node's condition.
 func (l *life) publish() {
 	now := l.condition()
 	if l.diskFull(l.identity.Store) != now.DiskFull {
@@ -64,7 +63,6 @@ func (l *life) publish() {
 		m.ClockBad = now.ClockBad
 		m.DiskUsedBytes, m.DiskTotalBytes, m.DiskFull = now.DiskUsedBytes, now.DiskTotalBytes, now.DiskFull
 	})
-	l.members.SetDirectoryRange(l.store.Lookup(keys.Directory.Start, false).GetRange())
 	l.noteFullStores()
 }
 

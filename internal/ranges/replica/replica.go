@@ -174,7 +174,7 @@ func (r *Replica) setHint(hint lease.ID) {
 		return
 	}
 	if hint.Holder != 0 && hint.Holder != r.env.Store && hint.Term == r.election.ledTerm+1 && r.election.ledTerm != 0 {
-		r.env.Host.Moved(&wire.Move{Range: r.id.Range, Holder: hint.Holder, Term: hint.Term})
+		r.env.Host.Moved(&wire.Move{Range: r.id.Range, Start: r.desc().Start, Holder: hint.Holder, Term: hint.Term})
 	}
 	r.hint = hint
 	r.publish()

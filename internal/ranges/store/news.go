@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
 // keptMoves is how many lease moves a store remembers for its clients.
@@ -28,6 +29,7 @@ func (n *news) moved(m *wire.Move) {
 	defer n.mu.Unlock()
 	n.moves[n.moveCount.Load()%keptMoves] = m
 	n.moveCount.Add(1)
+	pace.Signal(n.signal)
 }
 
 func (n *news) changed(d *wire.Descriptor) {
@@ -37,10 +39,7 @@ func (n *news) changed(d *wire.Descriptor) {
 		n.descriptors = map[uint64]*wire.Descriptor{}
 	}
 	n.descriptors[d.Id] = d
-	select {
-	case n.signal <- struct{}{}:
-	default:
-	}
+	pace.Signal(n.signal)
 }
 
 // MovesSince returns the latest leases that left the store, and the value of seq for the next call.
@@ -58,7 +57,7 @@ func (s *Store) MovesSince(seq uint64) (moves []*wire.Move, next uint64) {
 	return moves, next
 }
 
-// Changed is signalled when TakeChanged has something to return.
+// Changed is signalled when TakeChanged or MovesSince has something to return.
 func (s *Store) Changed() <-chan struct{} { return s.news.signal }
 
 // TakeChanged returns the descriptors that should be put in the directory, once each.
@@ -68,4 +67,14 @@ func (s *Store) TakeChanged() []*wire.Descriptor {
 	descriptors := slices.Collect(maps.Values(s.news.descriptors))
 	s.news.descriptors = nil
 	return descriptors
+}
+
+// Routes returns what the store's replicas know of their ranges, in key order.
+func (s *Store) Routes() []*wire.Route {
+	replicas := s.index.all()
+	routes := make([]*wire.Route, len(replicas))
+	for i, r := range replicas {
+		routes[i] = r.Route()
+	}
+	return routes
 }

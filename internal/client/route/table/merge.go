@@ -1,0 +1,133 @@
+package table
+
+import (
+	"bytes"
+	"slices"
+)
+
+// change is one edit of a table, under its lock.
+type change struct {
+	sequence        uint64
+	trusted         trust
+	moved, reshaped bool
+}
+
+func (t *Table) begin(trusted trust) *change {
+	return &change{sequence: t.Sequence() + 1, trusted: trusted}
+}
+
+func (t *Table) end(c *change) {
+	if c.moved || c.reshaped {
+		t.any.note(c.sequence)
+	}
+	if c.reshaped {
+		t.reshaped.note(c.sequence)
+	}
+}
+
+func (c *change) setLease(p *page, i int, heard lease) {
+	r := &p.rows[i]
+	if known := lease(r.lease.Load()); known.or(heard, c.trusted) != known {
+		r.lease.Store(uint64(heard))
+		r.sequence.Store(c.sequence)
+		p.sequence.Store(c.sequence)
+		c.moved = true
+	}
+}
+
+// prefers reports whether news takes the place of a route with the given ID and generation.
+func (c *change) prefers(news *entry, id, generation uint64) bool {
+	return id == 0 || generation < news.generation || c.trusted == overriding
+}
+
+// merge takes in routes that are in key order and do not overlap. It overwrites the slice.
+func (t *Table) merge(news []entry, trusted trust) {
+	if len(news) == 0 {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	ps, c := *t.pages.Load(), t.begin(trusted)
+	newer := news[:0]
+	for _, e := range news {
+		wins := false
+		for p, i := range ps.overlapping(e.start, e.end) {
+			r := &p.rows[i]
+			if wins = wins || c.prefers(&e, r.id, r.generation); r.id == e.id {
+				c.setLease(p, i, e.lease)
+				e.lease = lease(r.lease.Load())
+			}
+		}
+		if e.sequence = c.sequence; wins {
+			newer = append(newer, e)
+		}
+	}
+	if c.reshaped = len(newer) > 0; c.reshaped {
+		t.pages.Store(new(c.apply(ps, newer)))
+	}
+	t.end(c)
+}
+
+// apply returns the pages with those replaced that the news touches.
+func (c *change) apply(ps pages, news []entry) pages {
+	next := make(pages, 0, len(ps)+len(news)/pageRoutes+1)
+	var merged []entry
+	for len(news) > 0 {
+		// A route must not be cut at a page's end, so pages that one spans are rebuilt together.
+		first := ps.search(news[0].start, false)
+		last, n := first, 0
+		for ; n < len(news) && after(ps[last].end, news[n].start, false); n++ {
+			last = ps.search(news[n].end, true)
+		}
+		merged = c.overlay(slices.Grow(merged[:0], n+pageRoutes+1), ps[first:last+1], news[:n])
+		next = append(next, ps[:first]...)
+		count := (len(merged) + pageRoutes - 1) / pageRoutes
+		for entries := range slices.Chunk(merged, (len(merged)+count-1)/count) {
+			next = append(next, newPage(entries))
+		}
+		ps, news = ps[last+1:], news[n:]
+	}
+	return append(next, ps...)
+}
+
+// overlay appends the pages' entries, with the news in place of each piece that it is newer than.
+func (c *change) overlay(merged []entry, ps pages, news []entry) []entry {
+	for _, p := range ps {
+		for i := range p.rows {
+			old := p.entry(i)
+			for at := old.start; after(old.end, at, false); {
+				for len(news) > 0 && after(at, news[0].end, true) {
+					news = news[1:]
+				}
+				piece, end := old, old.end
+				if len(news) > 0 && after(news[0].start, at, false) {
+					end = lesser(end, news[0].start)
+				} else if len(news) > 0 {
+					if end = lesser(end, news[0].end); c.prefers(&news[0], old.id, old.generation) {
+						piece = news[0]
+					}
+				}
+				piece.start, piece.end, at = at, end, end
+				merged = appendPiece(merged, piece)
+			}
+		}
+	}
+	return merged
+}
+
+func lesser(a, b []byte) []byte {
+	if bytes.Compare(a, b) < 0 {
+		return a
+	}
+	return b
+}
+
+// appendPiece joins the pieces of one route.
+func appendPiece(merged []entry, piece entry) []entry {
+	if n := len(merged); n > 0 && merged[n-1].id == piece.id && merged[n-1].generation == piece.generation {
+		last := &merged[n-1]
+		last.end, last.lease, last.sequence = piece.end, last.lease.or(piece.lease, hearsay), max(last.sequence, piece.sequence)
+		return merged
+	}
+	return append(merged, piece)
+}
