@@ -596,7 +596,9 @@ type Response struct {
 	// Get: the row is that of a commit which may yet fail, and has no timestamp. Nothing was read at timestamp.
 	Early bool `protobuf:"varint,35,opt,name=early,proto3" json:"early,omitempty"`
 	// Commit and Prepare: a key for which others contend. It would be the best anchor for the next transaction.
-	HotKey        []byte `protobuf:"bytes,36,opt,name=hot_key,json=hotKey,proto3" json:"hot_key,omitempty"`
+	HotKey []byte `protobuf:"bytes,36,opt,name=hot_key,json=hotKey,proto3" json:"hot_key,omitempty"`
+	// Get with a lock: how many microseconds the holder kept the request before it read.
+	QueuedUs      uint32 `protobuf:"varint,37,opt,name=queued_us,json=queuedUs,proto3" json:"queued_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +792,13 @@ func (x *Response) GetHotKey() []byte {
 		return x.HotKey
 	}
 	return nil
+}
+
+func (x *Response) GetQueuedUs() uint32 {
+	if x != nil {
+		return x.QueuedUs
+	}
+	return 0
 }
 
 // Row is one version of a key.
@@ -2805,7 +2814,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"merge_step\x18\x16 \x01(\v2\x17.waybill.wire.MergeStepR\tmergeStep\x12/\n" +
 	"\acollect\x18\x17 \x01(\v2\x15.waybill.wire.CollectR\acollect\x12-\n" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
-	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\xa5\x05\n" +
+	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\xc2\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -2833,7 +2842,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05bound\x18\x11 \x01(\fR\x05bound\x12\x1c\n" +
 	"\tcontended\x18\x1f \x01(\bR\tcontended\x12\x14\n" +
 	"\x05early\x18# \x01(\bR\x05early\x12\x17\n" +
-	"\ahot_key\x18$ \x01(\fR\x06hotKey\"}\n" +
+	"\ahot_key\x18$ \x01(\fR\x06hotKey\x12\x1b\n" +
+	"\tqueued_us\x18% \x01(\rR\bqueuedUs\"}\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +

@@ -44,6 +44,11 @@ var hotBugs = []bug{
 		storeTests, "TestChainFailsBehindALostWrite",
 	},
 	{
+		"X8", "a lock is handed to a transaction that began after the key was read",
+		[]edit{{"internal/client/kv/batch.go", "next.came.Before(b.readAfter) &&", ""}},
+		clientTests, "TestWhoGetsALockHandedOver",
+	},
+	{
 		"X9", "parts on one key are written in the order in which they are resolved",
 		[]edit{{"internal/ranges/holder/part.go", "Before(in); earlier != nil", "Before(in); false"}},
 		storeTests, "TestPartsOnOneKeyAreWrittenInCommitOrder",

@@ -32,13 +32,16 @@ type batches struct {
 // batch belongs to the transaction whose turn it is.
 type batch struct {
 	key []byte
-	// until is when the lock should go back.
-	until time.Time
+	// The holder read the key after readAfter, so its answer is fresh for every transaction that came before
+	// then (P5). Only those join the batch, and none once it is past until.
+	readAfter, until time.Time
+	// waiting is guarded by batches.mu.
+	waiting []*waiter
+}
 
-	// The first few that wait are members: they began before the lock was asked for, so what the holder
-	// answered is fresh for them too (P5). The rest make later batches. Both are guarded by batches.mu.
-	waiting []chan *handover
-	members int
+type waiter struct {
+	came time.Time
+	turn chan *handover
 }
 
 // handover is what a transaction gets from the one before it.
@@ -63,32 +66,33 @@ func (bs *batches) join(ctx context.Context, key []byte) (*batch, *handover) {
 		bs.mu.Unlock()
 		return b, nil
 	}
-	turn := make(chan *handover, 1)
-	b.waiting = append(b.waiting, turn)
+	w := &waiter{came: time.Now(), turn: make(chan *handover, 1)}
+	b.waiting = append(b.waiting, w)
 	bs.mu.Unlock()
 
 	patience := time.NewTimer(batchPatience)
 	defer patience.Stop()
 	select {
-	case from := <-turn:
+	case from := <-w.turn:
 		return b, from
 	case <-patience.C:
 	case <-ctx.Done():
 	}
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
-	i := slices.Index(b.waiting, turn)
+	i := slices.Index(b.waiting, w)
 	if i < 0 {
-		return b, <-turn
+		return b, <-w.turn
 	}
-	if b.waiting = slices.Delete(b.waiting, i, i+1); i < b.members {
-		b.members--
-	}
+	b.waiting = slices.Delete(b.waiting, i, i+1)
 	return nil, nil
 }
 
-// granted notes that the holder has given the batch the lock.
-func (b *batch) granted() { b.until = time.Now().Add(batchTime) }
+// granted notes that the holder has given the batch the lock, after keeping the request for some time.
+func (b *batch) granted(asked time.Time, queued time.Duration) {
+	const slack = 16 // for monotonic clocks that run at different rates
+	b.readAfter, b.until = asked.Add(queued-queued/slack), time.Now().Add(batchTime)
+}
 
 // leave ends the caller's turn, and reports whether the next transaction took the handover, which may be nil.
 func (bs *batches) leave(b *batch, offered *handover) (taken bool) {
@@ -100,13 +104,11 @@ func (bs *batches) leave(b *batch, offered *handover) (taken bool) {
 	}
 	next := b.waiting[0]
 	b.waiting = b.waiting[1:]
-	if offered != nil && b.members > 0 && time.Now().Before(b.until) {
+	if offered != nil && offered.position < maxBatch && next.came.Before(b.readAfter) && time.Now().Before(b.until) {
 		lockHandedOver.Hit()
-		b.members--
-		next <- offered
+		next.turn <- offered
 		return true
 	}
-	b.members = min(len(b.waiting), maxBatch-1)
-	next <- nil
+	next.turn <- nil
 	return false
 }

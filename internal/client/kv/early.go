@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -44,13 +45,14 @@ func (tx *Tx) readEarly(key []byte) (*wire.Row, error) {
 	tx.willLock(key)
 	req := tx.getRequest(key, 0, 0, true)
 	req.Get.Early = true
+	asked := time.Now()
 	resp, err := tx.db.router.Do(tx.ctx, req)
 	if err != nil {
 		tx.leaveBatch()
 		return nil, tx.lockFailed(err)
 	}
 	if tx.urgent = resp.Contended; tx.batch != nil {
-		tx.batch.granted()
+		tx.batch.granted(asked, time.Duration(resp.QueuedUs)*time.Microsecond)
 	}
 	if resp.Early {
 		return tx.sawEarly(rowOf(key, resp)), nil

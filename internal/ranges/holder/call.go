@@ -17,6 +17,8 @@ type Call struct {
 
 	// party is the call's standing among the range's transactions.
 	party txn.Party
+	// began is the monotonic time of its first try, and queued how much later a locking read took place.
+	began, queued time.Duration
 	// metWrite says that a commit has waited for a write in flight to a key that it read.
 	metWrite bool
 	// arrival is the range's mark when a current read first got this far.

@@ -24,9 +24,10 @@ func (h *Holder) identify(c *Call, id uint64, claim *wire.Claim) {
 	if c.party.ID != 0 {
 		return
 	}
+	c.began = h.env.Mono()
 	c.party.Owner = txn.Owner{ID: id, Claim: claim, Early: c.Request.Get.GetEarly()}
 	if ms := c.Request.TimeoutMs; ms != 0 {
-		c.party.Deadline = h.env.Mono() + time.Duration(ms)*time.Millisecond
+		c.party.Deadline = c.began + time.Duration(ms)*time.Millisecond
 	}
 }
 
@@ -51,7 +52,9 @@ func (h *Holder) lock(c *Call, now hlc.Timestamp) (hot bool, v verdict) {
 	if turn := h.txns.Locks.Acquire(key, c.party.Owner, mono); turn != nil {
 		return false, waitFor(Until(turn))
 	}
-	hot = h.txns.Locks.Hot(key)
+	if hot = h.txns.Locks.Hot(key); c.timestamp == 0 {
+		c.queued = mono - c.began
+	}
 	row, wait := h.txns.LockingRead(key, get.Early && get.Timestamp == 0 && !h.state.HasPromised(), mono)
 	switch {
 	case wait != nil:
@@ -59,7 +62,7 @@ func (h *Holder) lock(c *Call, now hlc.Timestamp) (hot bool, v verdict) {
 	case row != nil:
 		readEarly.Hit()
 		rows := []*wire.Row{{Value: row.Value, Deleted: row.Deleted}}
-		return hot, respond(&wire.Response{Early: true, Timestamp: h.mark.Present(now), Rows: rows, Contended: hot})
+		return hot, respond(&wire.Response{Early: true, Timestamp: h.mark.Present(now), Rows: rows, Contended: hot, QueuedUs: uint32(c.queued.Microseconds())})
 	}
 	return hot, verdict{}
 }

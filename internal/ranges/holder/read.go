@@ -176,7 +176,7 @@ func (h *Holder) get(c *Call) Wait {
 		row      wire.Row
 		rows     [1]*wire.Row
 	}{}
-	reply.response.Timestamp, reply.response.Contended = r.at, hot
+	reply.response.Timestamp, reply.response.Contended, reply.response.QueuedUs = r.at, hot, uint32(c.queued.Microseconds())
 	if e.Timestamp != 0 {
 		reply.row.Value, reply.row.Timestamp, reply.row.Deleted = e.Value, e.Timestamp, e.Deleted
 		reply.rows[0] = &reply.row

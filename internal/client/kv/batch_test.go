@@ -1,0 +1,50 @@
+package kv
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// P5, X8: the lock goes only to those for whom the holder's answer is fresh, and only for a short while.
+func TestWhoGetsALockHandedOver(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		// The second transaction comes 10 ms after the first has asked for the lock.
+		queued, used time.Duration
+		position     uint32
+		want         string
+	}{
+		"it came before the holder read": {queued: 20 * ms, want: "handed over"},
+		"it may have come after":         {queued: 10 * ms, want: "asks"},
+		"the batch has had its time":     {queued: 20 * ms, used: batchTime, want: "asks"},
+		"the batch is full":              {queued: 20 * ms, position: maxBatch, want: "asks"},
+		"the first is stuck":             {queued: 20 * ms, used: batchPatience, want: "alone"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var bs batches
+			key, asked, second := []byte("k"), time.Now(), make(chan string, 1)
+			first, _ := bs.join(t.Context(), key)
+			time.AfterFunc(10*ms, func() {
+				switch b, from := bs.join(t.Context(), key); {
+				case b == nil:
+					second <- "alone"
+				case from == nil:
+					bs.leave(b, nil)
+					second <- "asks"
+				default:
+					bs.leave(b, nil)
+					second <- "handed over"
+				}
+			})
+			time.Sleep(30 * ms)
+			first.granted(asked, c.queued)
+			time.Sleep(c.used)
+			require.Equal(t, c.want == "handed over", bs.leave(first, &handover{position: c.position}), name)
+			require.Equal(t, c.want, <-second, name)
+			require.Empty(t, bs.byKey)
+		})
+	}
+}
