@@ -38,6 +38,8 @@ type task struct {
 	saved *wire.ImportCheckpoint
 	// sorters are the stores that may have a pile.
 	sorters map[wire.StoreID]bool
+	// leave frees the place that enterRanges took, if it took one.
+	leave func()
 }
 
 func (r runner) Undo(ctx context.Context, h *job.Handle) error {
@@ -53,6 +55,7 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer t.leaveRanges()
 	result := t.saved.Ingested
 	if result == nil {
 		h.SetSoleCopy(streamed(t.spec) && !h.Inherited())
@@ -185,6 +188,9 @@ func onExisting(rule api.ImportSpec_OnExisting) (_ wire.ImportStep_OnExisting, k
 }
 
 func (t *task) ingest(ctx context.Context, have *stock) error {
+	if err := t.enterRanges(ctx, have); err != nil {
+		return err
+	}
 	if err := t.begin(ctx, have); err != nil {
 		return err
 	}

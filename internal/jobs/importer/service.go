@@ -61,10 +61,10 @@ type Config struct {
 type Service struct {
 	api.UnimplementedImportsServer
 	wire.UnimplementedImportWorkerServer
-	cfg          Config
-	scratch      *extsort.Scratch
-	piles        piles
-	sorts, parts *semaphore.Weighted
+	cfg                 Config
+	scratch             *extsort.Scratch
+	piles               piles
+	sorts, parts, small *semaphore.Weighted
 	// uploads maps a job's ID to its *upload, until the job takes it.
 	uploads sync.Map
 }
@@ -85,6 +85,7 @@ func New(cfg Config) *Service {
 	scratch.Disk = cfg.Disk
 	s := &Service{
 		cfg: cfg, scratch: scratch, piles: piles{scratch: scratch, byJob: map[uint64]*pile{}},
+		small: semaphore.NewWeighted(smallAtOnce),
 		sorts: semaphore.NewWeighted(sortsAtOnce), parts: semaphore.NewWeighted(int64(partsAtOnce())),
 	}
 	cfg.Jobs.Register(api.KindImport, runner{s})

@@ -54,12 +54,8 @@ func (t *task) cutParts(ctx context.Context, have *stock) ([]span.Span, error) {
 		}
 		ends = append(ends, r.Range.End)
 	}
-	var total uint64
-	for _, sample := range have.samples {
-		total += sample.Bytes
-	}
 	room, slots := uint64(t.scratch.RunBytes), uint64(max(len(router.Stores()), 1)*partsAtOnce())
-	return cut(have.span, ends, have.samples, min(max(total/(2*slots), room/8), room*3/4)), nil
+	return cut(have.span, ends, have.samples, min(max(have.bytes()/(2*slots), room/8), room*3/4)), nil
 }
 
 // cut returns parts of at most about size bytes. Where it can, it ends them with a range, which then takes its

@@ -61,6 +61,14 @@ func (s *stock) add(store wire.StoreID, pile *wire.Pile) {
 
 func (s *stock) complete() bool { return !slices.Contains(s.inputs, nil) }
 
+// bytes is what the rows take up in a sorter.
+func (s *stock) bytes() (total uint64) {
+	for _, sample := range s.samples {
+		total += sample.Bytes
+	}
+	return total
+}
+
 func (s *stock) checksums() (sums []uint32) {
 	for _, input := range s.inputs {
 		sums = append(sums, input.Checksum)

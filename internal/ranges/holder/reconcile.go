@@ -1,10 +1,13 @@
 package holder
 
 import (
+	"slices"
+
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
@@ -32,7 +35,7 @@ func (h *Holder) reconcile(c *Call) Wait {
 	}
 	imp := r.state.Import(step.Import)
 	contests, next, err := h.env.Engine.Contests(r.span, mvcc.ContestOptions{
-		Undecided: undecided(imp), Outcomes: r.state.Committed, StoredAbove: changesAbove(r.state, imp),
+		Undecided: undecided(imp), Outcomes: r.state.Committed, StoredAbove: changesAbove(r.state, imp, r.span),
 		MaxBytes: h.env.Engine.SmallBytes(), MaxScanned: h.env.PageScanned,
 	})
 	block, beaten := judge(imp, contests)
@@ -99,9 +102,9 @@ func undecided(imp *command.Import) mvcc.Undecided {
 	return mvcc.Undecided{Import: imp.Id, Positions: []hlc.Timestamp{imp.Closed, imp.Opened}}
 }
 
-// changesAbove returns a timestamp above which each key has a version if it has changed since the rule was
+// changesAbove returns a timestamp above which each key of s has a version if it has changed since the rule was
 // last applied to it.
-func changesAbove(state *command.State, imp *command.Import) hlc.Timestamp {
+func changesAbove(state *command.State, imp *command.Import, s span.Span) hlc.Timestamp {
 	since := imp.Opened
 	if imp.Promised() {
 		since = imp.Closed
@@ -109,7 +112,11 @@ func changesAbove(state *command.State, imp *command.Import) hlc.Timestamp {
 	if since < state.Oldest {
 		return 0 // A deletion may have been collected, which leaves no trace.
 	}
-	return state.StoredAbove(since)
+	// An import of other keys would only make each of this one's rows look changed.
+	rivals := command.State{Imports: slices.DeleteFunc(slices.Clone(state.Imports), func(other *command.Import) bool {
+		return len(other.Spans) > 0 && !slices.ContainsFunc(other.Covered(), s.Overlaps)
+	})}
+	return rivals.StoredAbove(since)
 }
 
 // judge returns the rows that must be stored again, or else one whose key is live, which fails the import.
