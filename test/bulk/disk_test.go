@@ -1,0 +1,73 @@
+package bulk
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+)
+
+// onSmallDisk returns a command that runs the rest of its arguments with a file system of its own at dir.
+func onSmallDisk(dir string, mib int) []string {
+	script := fmt.Sprintf(`mkdir -p "$0" && mount -t tmpfs -o size=%dm tmpfs "$0" && exec "$@"`, mib)
+	return []string{"unshare", "--user", "--map-root-user", "--mount", "sh", "-c", script, dir}
+}
+
+// startOnSmallDisks runs the program's own nodes, each on a disk of one of the sizes.
+func startOnSmallDisks(t *testing.T, mib ...int) *cluster {
+	probe := append(onSmallDisk(t.TempDir(), 1), "true")
+	if output, err := exec.Command(probe[0], probe[1:]...).CombinedOutput(); err != nil {
+		t.Skipf("this system gives a process no file system of its own: %v: %s", err, output)
+	}
+	return startClusterWith(t, len(mib), func(i int, store string) []string { return append(onSmallDisk(store, mib[i]), os.Args[0], "start") })
+}
+
+// requireRecovery checks that a job which found no room has left none of its rows, and has given the room back.
+func (c *cluster) requireRecovery(err error, prefix string) {
+	require.ErrorIs(c.t, err, waybill.ErrDiskFull)
+	c.t.Log(err)
+	c.requireRows(prefix, 0)
+	require.Eventually(c.t, func() bool {
+		_, err = c.ImportRows(c.ctx, randomRows("later/", 10_000_000), waybill.ImportOptions{})
+		return err == nil
+	}, time.Minute, time.Second)
+}
+
+func TestImportThatDoesNotFitIsRefused(t *testing.T) {
+	for name, size := range map[string]struct {
+		disks []int
+		bytes int
+	}{
+		"while it is sorted":   {[]int{200, 200, 200}, 250_000_000},
+		"on every node":        {[]int{300, 300, 300}, 180_000_000},
+		"on one node of three": {[]int{1000, 1000, 200}, 250_000_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startOnSmallDisks(t, size.disks...)
+			_, err := c.avoiding(2).ImportRows(c.ctx, randomRows("rows/", size.bytes), waybill.ImportOptions{})
+			c.requireRecovery(err, "rows/")
+		})
+	}
+}
+
+func TestRestoreThatDoesNotFitIsRefused(t *testing.T) {
+	const bytes = 80_000_000
+	c := startOnSmallDisks(t, 280, 280, 280)
+	url := c.backupURL()
+	_, err := c.ImportRows(c.ctx, randomRows("rows/", bytes), waybill.ImportOptions{})
+	require.NoError(t, err)
+	_, err = c.Backup(c.ctx, url, waybill.BackupOptions{})
+	require.NoError(t, err)
+	var prefix string
+	for copies := 0; err == nil; copies++ {
+		prefix = fmt.Sprintf("the copy %d/", copies)
+		_, err = c.Restore(c.ctx, url, waybill.RestoreOptions{AsOf: waybill.Latest, IntoPrefix: []byte(prefix)})
+	}
+	c.requireRecovery(err, prefix)
+	c.requireRows("rows/", bytes/rowBytes)
+}

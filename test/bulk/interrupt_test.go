@@ -1,0 +1,71 @@
+package bulk
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/programs/dev"
+)
+
+// importThrough starts imports whose input can be read only once, and interrupts a node that runs some of them
+// when they are half read. It returns the number of jobs that it took.
+func importThrough(t *testing.T, imports int, interrupt func(*dev.Process)) int {
+	c, bytes := startCluster(t, 3), sized(2_000_000, 30_000_000)
+	var group errgroup.Group
+	halfway, goOn := make(chan struct{}), make(chan struct{})
+	reached := sync.OnceFunc(func() { close(halfway) })
+	for i := range imports {
+		var reads int
+		input := func(yield func(waybill.Row, error) bool) {
+			if reads++; reads > 1 {
+				yield(waybill.Row{}, fmt.Errorf("input %d was read twice", i))
+				return
+			}
+			rows := 0
+			for row, err := range randomRows(fmt.Sprintf("rows/%d/", i), bytes) {
+				if rows++; rows == bytes/rowBytes/2 {
+					reached()
+					<-goOn
+				}
+				if !yield(row, err) {
+					return
+				}
+			}
+		}
+		group.Go(func() error {
+			_, err := c.ImportRows(c.ctx, input, waybill.ImportOptions{})
+			return err
+		})
+	}
+	<-halfway
+	time.Sleep(time.Second)
+	jobs, err := c.Jobs(c.ctx)
+	require.NoError(t, err)
+	owner := c.nodes[c.index(jobs[0].Node)]
+	close(goOn)
+	interrupt(owner)
+	require.NoError(t, group.Wait())
+	c.requireRows("rows/", imports*bytes/rowBytes)
+	jobs, err = c.Jobs(c.ctx)
+	require.NoError(t, err)
+	return len(jobs)
+}
+
+func TestPauseOfANodeFailsNoImport(t *testing.T) {
+	importThrough(t, 8, func(node *dev.Process) {
+		require.NoError(t, node.Pause())
+		time.Sleep(7 * time.Second)
+		require.NoError(t, node.Resume())
+	})
+}
+
+func TestNodeThatIsStoppedFailsNoImport(t *testing.T) {
+	const imports = 8
+	require.Greater(t, importThrough(t, imports, func(node *dev.Process) { node.Stop(patience) }), imports, "some had to start over")
+}

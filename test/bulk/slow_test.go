@@ -1,0 +1,101 @@
+package bulk
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/test/faults/proxy"
+)
+
+const linkBytesPerSecond = 4_000_000
+
+// overSlowLink runs work with one node behind a slow link, and checks how much that node was sent.
+func (c *cluster) overSlowLink(prefix string, bytes int, work func()) {
+	slow := len(c.nodes) - 1
+	link, began := c.network.Throttle(proxy.Party(slow), linkBytesPerSecond), time.Now()
+	defer func() {
+		c.t.Logf("after %v the slow node had received %d MB and sent %d MB", time.Since(began), link.In.Load()/1e6, link.Out.Load()/1e6)
+	}()
+	work()
+	c.t.Logf("%d MB took %v", bytes/1e6, time.Since(began))
+	replicas, ranges := 0, 0
+	for r, err := range c.Ranges(c.ctx, waybill.Prefix(prefix)) {
+		require.NoError(c.t, err)
+		ranges++
+		for _, number := range r.Replicas {
+			if c.index(number) == slow {
+				replicas++
+				// Only a replica that has caught up can take the lease.
+				require.Eventually(c.t, func() bool { return c.TransferLease(c.ctx, within(r, prefix), number) == nil }, patience, 100*time.Millisecond)
+			}
+		}
+	}
+	// Besides the rows of its own ranges, the node takes a share of the sorting.
+	needed := bytes*replicas/ranges + bytes/len(c.nodes)
+	c.t.Logf("it has %d of %d ranges, and needs about %d MB", replicas, ranges, needed/1e6)
+	require.Less(c.t, link.In.Load(), int64(needed*3/2))
+	c.requireMemoryBelow(memoryCapMiB)
+	c.network.Throttle(proxy.Party(slow), 1<<40)
+	c.requireRows(prefix, bytes/rowBytes)
+}
+
+func within(r waybill.Range, prefix string) []byte { return []byte(max(string(r.Span.From), prefix)) }
+
+// avoiding returns a client that cannot reach one node. Otherwise all its input might have to cross the slow link.
+func (c *cluster) avoiding(node int) *waybill.DB {
+	db, err := waybill.Open(c.ctx, c.endpoints, waybill.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		if address == c.endpoints[node] {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}))
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { db.Close() })
+	return db
+}
+
+func TestImportOverASlowLinkSendsEachByteOnce(t *testing.T) {
+	c, bytes := startCluster(t, sized(4, 12)), sized(48_000_000, 530_000_000)
+	others := c.avoiding(len(c.nodes) - 1)
+	c.overSlowLink("rows/", bytes, func() {
+		_, err := others.ImportRows(c.ctx, randomRows("rows/", bytes), waybill.ImportOptions{})
+		require.NoError(t, err)
+	})
+}
+
+func TestRestoreOverASlowLinkSendsEachByteOnce(t *testing.T) {
+	c, bytes := startCluster(t, sized(4, 12)), sized(48_000_000, 530_000_000)
+	url := c.backupURL()
+	_, err := c.ImportRows(c.ctx, randomRows("rows/", bytes), waybill.ImportOptions{})
+	require.NoError(t, err)
+	_, err = c.Backup(c.ctx, url, waybill.BackupOptions{})
+	require.NoError(t, err)
+	c.overSlowLink("the copy/", bytes, func() {
+		_, err := c.Restore(c.ctx, url, waybill.RestoreOptions{AsOf: waybill.Latest, IntoPrefix: []byte("the copy/")})
+		require.NoError(t, err)
+	})
+}
+
+func TestSlowFollowerHoldsUpNoImport(t *testing.T) {
+	c, bytes := startCluster(t, 3), sized(80_000_000, 530_000_000)
+	slow := len(c.nodes) - 1
+	nodes, err := c.Nodes(c.ctx)
+	require.NoError(t, err)
+	for _, n := range nodes {
+		if c.index(n.ID) == slow {
+			require.NoError(t, c.Drain(c.ctx, n.ID))
+		}
+	}
+	others, link := c.avoiding(slow), c.network.Throttle(proxy.Party(slow), linkBytesPerSecond)
+	began := time.Now()
+	_, err = others.ImportRows(c.ctx, randomRows("rows/", bytes), waybill.ImportOptions{})
+	require.NoError(t, err)
+	t.Logf("%d MB took %v, in which the follower got %d MB", bytes/1e6, time.Since(began), link.In.Load()/1e6)
+	require.Less(t, link.In.Load(), int64(bytes/2))
+	c.requireMemoryBelow(memoryCapMiB)
+}
