@@ -2,11 +2,14 @@ package apijson_test
 
 import (
 	"fmt"
+	"io"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -137,4 +140,58 @@ func FuzzReadTxn(f *testing.F) {
 		}
 		require.NotContains(t, req.Writes, (*api.TxnRequest_Write)(nil))
 	})
+}
+
+// A request of over 64 KiB is read in pieces, and must come out as it would have whole.
+func TestLargeRequestsReadLikeSmallOnes(t *testing.T) {
+	padded := func(text string) io.Reader {
+		return strings.NewReader("\uFEFF" + strings.Replace(text, "{", "{"+strings.Repeat(" ", 100<<10), 1))
+	}
+	want, err := apijson.ReadTxn(strings.NewReader(fullTxn))
+	require.NoError(t, err)
+	got, err := apijson.ReadTxn(padded(fullTxn))
+	require.NoError(t, err)
+	require.True(t, proto.Equal(want, got), got)
+
+	for text, cause := range map[string]string{
+		`{"if":[],"IF":[]}`:                  "twice",
+		`{"get":[{"key":"a","key":"b"}]}`:    "twice",
+		`{"els":[]}`:                         "unknown field",
+		`{"then":{}}`:                        "array",
+		`{"get":[{"key":"\ud800"}]}`:         "surrogate",
+		"{\"id\":\"\xff\"}":                  "UTF-8",
+		`{"get":[{"key":"a"}]`:               "not valid",
+		`{"get":[{"key":"a"} {"key":"b"}]}`:  "not valid",
+		`{"get":[{"key":"a"},]}`:             "not valid",
+		`{"get":null,"id":"a"} {"get":null}`: "more after",
+	} {
+		_, err := apijson.ReadTxn(padded(text))
+		require.ErrorContains(t, err, cause, text)
+		require.True(t, api.HasCode(err, api.Code_INVALID), text)
+	}
+
+	const rows = 20_000
+	var text strings.Builder
+	for i := range rows {
+		fmt.Fprintf(&text, `,{"key":"%d"}`, i)
+	}
+	got, err = apijson.ReadTxn(strings.NewReader(`{"get":[` + text.String()[1:] + `]}`))
+	require.NoError(t, err)
+	require.Len(t, got.Gets, rows)
+	for i, key := range got.Gets {
+		require.Equal(t, strconv.Itoa(i), string(key))
+	}
+}
+
+func TestOversizedRequestsAreNotReadToTheirEnd(t *testing.T) {
+	put := `{"put":{"key":"a","value":"` + strings.Repeat("v", 1000) + `"}},`
+	for _, text := range []string{
+		`{"then":[` + strings.Repeat(put, 30_000),
+		`{"then":[{"put":{"key":"a","value":"` + strings.Repeat("v", 30<<20),
+	} {
+		r := strings.NewReader(text)
+		_, err := apijson.ReadTxn(r)
+		require.ErrorContains(t, err, "limit")
+		require.Greater(t, r.Len(), 10<<20)
+	}
 }

@@ -12,8 +12,26 @@ import (
 	"github.com/tallowmere/waybill/api"
 )
 
-// maxRequestBytes leaves room for the largest transaction with every byte escaped.
-const maxRequestBytes = 8 * api.MaxTxnBytes
+// These leave room for the largest transaction, and the largest row, with every byte escaped.
+const (
+	maxRequestBytes = 8 * api.MaxTxnBytes
+	maxPieceBytes   = 8 * api.MaxValueBytes
+)
+
+var (
+	byteOrderMark = []byte("\uFEFF")
+
+	errNoObject  = invalid("the request must be a JSON object")
+	errMore      = invalid("the request has more after its one JSON object")
+	errLongPiece = invalid("the request has over %d bytes of JSON for one key; the limit is 4 KiB for a key and 1 MiB for a value", maxPieceBytes)
+)
+
+func notValid(err error) error {
+	if api.HasCode(err, api.Code_INVALID) {
+		return err
+	}
+	return invalid("the request is not valid: %s", strings.TrimPrefix(err.Error(), "json: "))
+}
 
 func invalid(format string, args ...any) error { return api.Errorf(api.Code_INVALID, format, args...) }
 
@@ -21,18 +39,18 @@ func invalid(format string, args ...any) error { return api.Errorf(api.Code_INVA
 // word, since that could be a condition or part of a key: misspelt and repeated fields, and strings
 // that are not text.
 func decode(r io.Reader, into any) error {
-	text, err := io.ReadAll(io.LimitReader(r, maxRequestBytes+1))
+	text, err := io.ReadAll(io.LimitReader(r, maxPieceBytes+1))
 	size := len(text)
-	text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\uFEFF")))
+	text = bytes.TrimSpace(bytes.TrimPrefix(text, byteOrderMark))
 	switch {
 	case err != nil:
 		return invalid("reading the request: %v", err)
-	case size > maxRequestBytes:
-		return invalid("the request is over the limit of %d bytes of JSON; a transaction holds at most 16 MiB", maxRequestBytes)
+	case size > maxPieceBytes:
+		return errLongPiece
 	case !utf8.Valid(text):
 		return invalid("the request is not UTF-8; put other bytes in key_base64 or value_base64")
 	case !bytes.HasPrefix(text, []byte("{")):
-		return invalid("the request must be a JSON object")
+		return errNoObject
 	case hasLoneSurrogate(text):
 		return invalid("the request has half of a surrogate pair; put what is not text in key_base64 or value_base64")
 	}
@@ -43,10 +61,10 @@ func decode(r io.Reader, into any) error {
 		return invalid("the request's field %q cannot be a JSON %s", wrong.Field[strings.LastIndexByte(wrong.Field, '.')+1:], wrong.Value)
 	}
 	if err != nil {
-		return invalid("the request is not valid: %s", strings.TrimPrefix(err.Error(), "json: "))
+		return notValid(err)
 	}
 	if decoder.InputOffset() != int64(len(text)) {
-		return invalid("the request has more after its one JSON object")
+		return errMore
 	}
 	tokens := json.NewDecoder(bytes.NewReader(text))
 	tokens.UseNumber()
@@ -77,10 +95,9 @@ func checkFieldsOnce(tokens *json.Decoder) error {
 				return err
 			}
 			name, _ := token.(string)
-			if name = strings.ToLower(name); seen[name] {
-				return invalid("the request has the field %q twice in one object", name)
+			if err := once(seen, name); err != nil {
+				return err
 			}
-			seen[name] = true
 		}
 		if err := checkFieldsOnce(tokens); err != nil {
 			return err
@@ -88,4 +105,12 @@ func checkFieldsOnce(tokens *json.Decoder) error {
 	}
 	_, err = tokens.Token()
 	return err
+}
+
+func once(seen map[string]bool, field string) error {
+	if field = strings.ToLower(field); seen[field] {
+		return invalid("the request has the field %q twice in one object", field)
+	}
+	seen[field] = true
+	return nil
 }

@@ -1,8 +1,10 @@
 package apijson
 
 import (
+	"cmp"
 	"encoding/json"
 	"io"
+	"slices"
 	"strconv"
 
 	"github.com/tallowmere/waybill/api"
@@ -35,7 +37,45 @@ type read struct {
 }
 
 // ReadTxn reads a one-shot transaction: {"id", "if", "then", "get", "read_timestamp", "reads"}.
+// It stops reading at the first mistake, or once the transaction is too large.
 func ReadTxn(r io.Reader) (*api.TxnRequest, error) {
+	req, size := &api.TxnRequest{}, 0
+	return req, inPieces(r, []string{"if", "then", "get", "reads"}, func(text io.Reader) error {
+		piece, err := readTxnPiece(text)
+		if err != nil {
+			return err
+		}
+		if size += rowBytes(piece); size > api.MaxTxnBytes {
+			return invalid("the transaction is over the limit of %d bytes (16 MiB); split it, or use an import", api.MaxTxnBytes)
+		}
+		req.Id, req.ReadTimestamp = cmp.Or(piece.Id, req.Id), cmp.Or(piece.ReadTimestamp, req.ReadTimestamp)
+		req.Conditions, req.Writes = append(req.Conditions, piece.Conditions...), append(req.Writes, piece.Writes...)
+		req.Gets, req.ReadKeys = append(req.Gets, piece.Gets...), append(req.ReadKeys, piece.ReadKeys...)
+		req.ReadSpans = append(req.ReadSpans, piece.ReadSpans...)
+		return nil
+	})
+}
+
+// rowBytes counts keys and values. A key counts as at least leastKeyBytes, since a transaction can be full of
+// shorter ones only by naming them again and again.
+func rowBytes(t *api.TxnRequest) (n int) {
+	const leastKeyBytes = 3
+	for _, c := range t.Conditions {
+		n += max(len(c.Key)+len(c.Value), leastKeyBytes)
+	}
+	for _, w := range t.Writes {
+		n += max(len(w.Key)+len(w.Value), leastKeyBytes)
+	}
+	for _, key := range slices.Concat(t.Gets, t.ReadKeys) {
+		n += max(len(key), leastKeyBytes)
+	}
+	for _, s := range t.ReadSpans {
+		n += max(len(s.From)+len(s.To), 2*leastKeyBytes)
+	}
+	return n
+}
+
+func readTxnPiece(r io.Reader) (*api.TxnRequest, error) {
 	var in struct {
 		ID            string      `json:"id"`
 		If            []condition `json:"if"`

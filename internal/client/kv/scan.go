@@ -24,6 +24,8 @@ type ScanOptions struct {
 	Reverse bool
 	// FreshRange makes the timestamp of a scan of the present fresh for all of its first range, as in FirstRead.
 	FreshRange bool
+	// Begun says that the scan goes on with an earlier one, and so is not new work.
+	Begun bool
 }
 
 // Page is some of a scan's rows, perhaps none, and the timestamp of its snapshot.
@@ -86,9 +88,7 @@ func (db *DB) yieldPages(ctx context.Context, c cursor, at hlc.Timestamp, yield 
 			yield(page, nil)
 			return
 		}
-		next := c.request(at, 0)
-		next.Begun = true
-		resp, err = db.pageDuring(ctx, next, func() bool { more = yield(page, nil); return more })
+		resp, err = db.pageDuring(ctx, c.request(at, 0), func() bool { more = yield(page, nil); return more })
 	}
 }
 
@@ -133,12 +133,12 @@ type cursor struct {
 	rest    span.Span
 	left    int // rows still wanted
 	reverse bool
-	// freshRange is that of ScanOptions.
-	freshRange bool
+	// freshRange and begun are those of ScanOptions.
+	freshRange, begun bool
 }
 
 func newCursor(s span.Span, o ScanOptions) (cursor, error) {
-	c := cursor{rest: s, left: o.Limit, reverse: o.Reverse, freshRange: o.FreshRange}
+	c := cursor{rest: s, left: o.Limit, reverse: o.Reverse, freshRange: o.FreshRange, begun: o.Begun}
 	if o.Limit < 0 {
 		return c, api.Errorf(api.Code_INVALID, "a scan's limit of %d is negative", o.Limit)
 	}
@@ -155,7 +155,7 @@ func (c *cursor) request(at, uncertainUntil hlc.Timestamp) *wire.Request {
 	if c.left < math.MaxInt32 {
 		scan.Limit = uint32(c.left)
 	}
-	return &wire.Request{Key: c.rest.Start, End: c.rest.End, Scan: scan, FreshRange: c.freshRange && at == 0}
+	return &wire.Request{Key: c.rest.Start, End: c.rest.End, Scan: scan, FreshRange: c.freshRange && at == 0, Begun: c.begun}
 }
 
 // upTo returns the part of the rest that the scan covers before it gets to bound.
@@ -169,6 +169,7 @@ func (c *cursor) upTo(bound []byte) span.Span {
 // pass moves past a page, and returns the keys that it covered.
 func (c *cursor) pass(resp *wire.Response) span.Span {
 	covered := c.rest
+	c.begun = true
 	switch {
 	case len(resp.Resume) == 0:
 		c.rest.Start = c.rest.End
