@@ -14,7 +14,7 @@ import (
 
 // These leave room for the largest transaction, and the largest row, with every byte escaped.
 const (
-	maxRequestBytes = 8 * api.MaxTxnBytes
+	MaxRequestBytes = 8 * api.MaxTxnBytes
 	maxPieceBytes   = 8 * api.MaxValueBytes
 )
 

@@ -59,8 +59,8 @@ type cutter struct {
 // Read keeps the decoder from gathering more than one piece can hold.
 func (c *cutter) Read(p []byte) (int, error) {
 	switch {
-	case c.read > maxRequestBytes:
-		return 0, invalid("the request is over the limit of %d bytes of JSON; a transaction holds at most 16 MiB", maxRequestBytes)
+	case c.read > MaxRequestBytes:
+		return 0, invalid("the request is over the limit of %d bytes of JSON; a transaction holds at most 16 MiB", MaxRequestBytes)
 	case c.read-c.tokens.InputOffset() > maxPieceBytes:
 		return 0, errLongPiece
 	}

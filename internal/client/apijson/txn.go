@@ -1,11 +1,12 @@
 package apijson
 
 import (
-	"cmp"
 	"encoding/json"
 	"io"
 	"slices"
 	"strconv"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill/api"
 )
@@ -39,21 +40,27 @@ type read struct {
 // ReadTxn reads a one-shot transaction: {"id", "if", "then", "get", "read_timestamp", "reads"}.
 // It stops reading at the first mistake, or once the transaction is too large.
 func ReadTxn(r io.Reader) (*api.TxnRequest, error) {
-	req, size := &api.TxnRequest{}, 0
-	return req, inPieces(r, []string{"if", "then", "get", "reads"}, func(text io.Reader) error {
-		piece, err := readTxnPiece(text)
-		if err != nil {
+	// Earlier pieces are kept encoded, which is far smaller, since the whole may yet be refused.
+	last, earlier, size := &api.TxnRequest{}, []byte(nil), 0
+	err := inPieces(r, []string{"if", "then", "get", "reads"}, func(text io.Reader) (err error) {
+		if earlier, err = (proto.MarshalOptions{}).MarshalAppend(earlier, last); err != nil {
 			return err
 		}
-		if size += rowBytes(piece); size > api.MaxTxnBytes {
+		if last, err = readTxnPiece(text); err != nil {
+			return err
+		}
+		if size += rowBytes(last); size > api.MaxTxnBytes {
 			return invalid("the transaction is over the limit of %d bytes (16 MiB); split it, or use an import", api.MaxTxnBytes)
 		}
-		req.Id, req.ReadTimestamp = cmp.Or(piece.Id, req.Id), cmp.Or(piece.ReadTimestamp, req.ReadTimestamp)
-		req.Conditions, req.Writes = append(req.Conditions, piece.Conditions...), append(req.Writes, piece.Writes...)
-		req.Gets, req.ReadKeys = append(req.Gets, piece.Gets...), append(req.ReadKeys, piece.ReadKeys...)
-		req.ReadSpans = append(req.ReadSpans, piece.ReadSpans...)
 		return nil
 	})
+	if err != nil || len(earlier) == 0 {
+		return last, err
+	}
+	req := &api.TxnRequest{}
+	err = proto.Unmarshal(earlier, req)
+	proto.Merge(req, last)
+	return req, err
 }
 
 // rowBytes counts keys and values. A key counts as at least leastKeyBytes, since a transaction can be full of

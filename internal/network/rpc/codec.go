@@ -29,7 +29,7 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer whole.Free()
 	switch m := v.(type) {
-	case Message:
+	case interface{ UnmarshalVT([]byte) error }:
 		return m.UnmarshalVT(whole.ReadOnlyData())
 	case proto.Message:
 		return proto.Unmarshal(whole.ReadOnlyData(), m)

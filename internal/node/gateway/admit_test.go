@@ -9,19 +9,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/admission"
 )
 
 func TestCallsPastTheLimitAreRefusedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, release := &service{}, make(chan struct{})
+		s, release := &service{budget: admission.NewController(admission.Cost{})}, make(chan struct{})
 		var calls sync.WaitGroup
-		for range maxCalls {
+		for range 4096 {
 			calls.Go(func() { assert.NoError(t, s.admit(func() error { <-release; return nil })) })
 		}
 		synctest.Wait()
 		_, err := s.Get(t.Context(), &api.GetRequest{Key: []byte("k")})
 		require.ErrorIs(t, err, errOverloaded)
-		require.ErrorIs(t, s.scan(t.Context(), &api.ScanRequest{}, nil), errOverloaded)
+		require.ErrorIs(t, s.scan(t.Context(), &api.ScanRequest{}, nil, nil), errOverloaded)
 		close(release)
 		calls.Wait()
 		require.NoError(t, s.admit(func() error { return nil }))

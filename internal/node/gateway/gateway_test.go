@@ -19,6 +19,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/node/gateway"
 	"github.com/tallowmere/waybill/internal/node/server"
@@ -90,7 +91,7 @@ type httpAPI struct {
 
 func startHTTP(t *testing.T, configure ...func(*server.Config)) httpAPI {
 	t.Parallel()
-	return httpAPI{t, gateway.Handler(servertest.Start(t, 1, configure...).KV(0))}
+	return httpAPI{t, gateway.Handler(servertest.Start(t, 1, configure...).KV(0), admission.NewController(admission.Cost{}))}
 }
 
 func (h httpAPI) post(path, body string, wantStatus int) *httptest.ResponseRecorder {
@@ -198,7 +199,7 @@ func TestFailureThatNamesTheLongestKeyKeepsItsCode(t *testing.T) {
 func TestReadsFromBeforeHistoryAreNoConflict(t *testing.T) {
 	t.Parallel()
 	db := servertest.Start(t, 1).KV(0)
-	h := httpAPI{t, gateway.Handler(db)}
+	h := httpAPI{t, gateway.Handler(db, admission.NewController(admission.Cost{}))}
 	readAt := h.field(h.post("/v1/get", `{"key":"a"}`, http.StatusNotFound), "read_timestamp")
 	later, err := db.Put(t.Context(), keys.User([]byte("b")), nil)
 	require.NoError(t, err)

@@ -13,55 +13,42 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
-const (
-	// defaultTimeout bounds a call that has no deadline, and each page of a scan.
-	defaultTimeout = 30 * time.Second
-	// maxMessageBytes keeps a scan's messages, even with one more row of the largest size, under the
-	// 4 MiB that gRPC libraries accept by default.
-	maxMessageBytes = 1 << 20
-	rowOverhead     = 24
-	// maxCalls bounds the calls in progress, each of which has a goroutine.
-	maxCalls = 4096
-)
+// defaultTimeout bounds a call that has no deadline, and each page of a scan.
+const defaultTimeout = 30 * time.Second
 
 type service struct {
 	api.UnimplementedKVServer
-	db           *kv.DB
-	calls, feeds atomic.Int64
+	db     *kv.DB
+	budget *admission.Controller
+	feeds  atomic.Int64
+	// undecoded is the bytes of the gRPC requests that wait for room, and stalled of the messages that wait for slow callers.
+	undecoded, stalled atomic.Int64
+	// admitted counts the times that bytes were.
+	admitted atomic.Int64
 }
 
-func newService(db *kv.DB) *service {
+func newService(db *kv.DB, budget *admission.Controller) *service {
 	own := kv.New(db.Router())
 	own.PageTimeout = defaultTimeout
-	return &service{db: own}
+	return &service{db: own, budget: budget}
 }
 
 // Register adds the KV service to a server.
-func Register(server grpc.ServiceRegistrar, db *kv.DB) { api.RegisterKVServer(server, newService(db)) }
-
-var errOverloaded = api.Errorf(api.Code_OVERLOADED, "the node has %d calls in progress, which is the limit; send fewer, or add nodes", maxCalls)
-
-// admit runs a call, unless too many are in progress.
-func (s *service) admit(call func() error) error {
-	defer s.calls.Add(-1)
-	if s.calls.Add(1) > maxCalls {
-		return errOverloaded
-	}
-	return call()
+func Register(server grpc.ServiceRegistrar, db *kv.DB, budget *admission.Controller) {
+	s := newService(db, budget)
+	server.RegisterService(s.admitting(api.KV_ServiceDesc), s)
 }
 
 // bounded is admit for a call with one answer, which also gets a deadline if it has none.
 func bounded[T any](ctx context.Context, s *service, call func(context.Context) (T, error)) (answer T, err error) {
-	if _, ok := ctx.Deadline(); !ok {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, defaultTimeout)
-		defer cancel()
-	}
+	ctx, cancel := withDeadline(ctx)
+	defer cancel()
 	err = s.admit(func() (err error) {
 		answer, err = call(ctx)
 		return err
@@ -88,39 +75,7 @@ func (s *service) read(ctx context.Context, key []byte, at hlc.Timestamp) (*wire
 }
 
 func (s *service) Scan(req *api.ScanRequest, stream grpc.ServerStreamingServer[api.ScanResponse]) error {
-	return s.scan(stream.Context(), req, stream.Send)
-}
-
-// scan calls send at least once, unless it fails first.
-func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api.ScanResponse) error) error {
-	return s.admit(func() error { return s.sendPages(ctx, req, send) })
-}
-
-func (s *service) sendPages(ctx context.Context, req *api.ScanRequest, send func(*api.ScanResponse) error) error {
-	span := keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo())
-	first := true
-	for page, err := range s.db.Pages(ctx, span, kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse, FreshRange: true}) {
-		if err != nil {
-			return err
-		}
-		for rest := page.Rows; first || len(rest) > 0; first = false {
-			rows := oneMessage(rest)
-			rest = rest[len(rows):]
-			if err := send(&api.ScanResponse{Rows: rows, ReadTimestamp: page.At}); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// oneMessage returns as many of the first rows as fit a message.
-func oneMessage(rows []*wire.Row) (public []*api.KeyValue) {
-	for size := 0; len(rows) > 0 && size < maxMessageBytes; rows = rows[1:] {
-		public = append(public, kv.PublicRow(rows[0]))
-		size += len(rows[0].Key) + len(rows[0].Value) + rowOverhead
-	}
-	return public
+	return s.scan(stream.Context(), req, stream.Send, nil)
 }
 
 func (s *service) Txn(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {

@@ -1,27 +1,34 @@
 package gateway
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
+// maxBodyBytes is as much of a body as is ever read.
+const maxBodyBytes = apijson.MaxRequestBytes
+
 // Handler returns the handler of the paths under /v1/.
-func Handler(db *kv.DB) http.Handler {
-	s := newService(db)
+func Handler(db *kv.DB, budget *admission.Controller) http.Handler {
+	s := newService(db, budget)
 	mux := http.NewServeMux()
-	mux.Handle("/v1/get", post(s.httpGet))
-	mux.Handle("/v1/scan", post(s.httpScan))
-	mux.Handle("/v1/changes", post(s.httpChanges))
-	mux.Handle("/v1/txn", post(s.httpTxn))
-	mux.Handle("/v1/txn/status", post(s.httpTxnStatus))
-	mux.Handle("/v1/now", post(s.httpNow))
+	mux.Handle("/v1/get", s.post(s.httpGet))
+	mux.Handle("/v1/scan", s.post(s.httpScan))
+	mux.Handle("/v1/changes", s.post(s.httpChanges))
+	mux.Handle("/v1/txn", s.post(s.httpTxn))
+	mux.Handle("/v1/txn/status", s.post(s.httpTxnStatus))
+	mux.Handle("/v1/now", s.post(s.httpNow))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		// Not not_found, which a client would take for an absent key.
 		reply(w, http.StatusBadRequest, apijson.Error(api.Errorf(api.Code_INVALID,
@@ -31,7 +38,7 @@ func Handler(db *kv.DB) http.Handler {
 }
 
 // post serves a call whose handler writes nothing if it fails.
-func post(handle func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+func (s *service) post(handle func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodPost {
 			w.Header().Set("Allow", http.MethodPost)
@@ -44,12 +51,23 @@ func post(handle func(http.ResponseWriter, *http.Request) error) http.HandlerFun
 			err = auth.CheckOrigin(r, "")
 		}
 		if err == nil {
-			err = handle(w, r)
+			err = s.serveAdmitted(w, r, handle)
 		}
 		if err != nil {
+			// Many callers read no answer until they have sent all, and would see only a broken connection.
+			_, _ = io.CopyN(io.Discard, r.Body, maxBodyBytes)
 			reply(w, httpStatus(err), apijson.Error(err))
 		}
 	}
+}
+
+func (s *service) serveAdmitted(w http.ResponseWriter, r *http.Request, handle func(http.ResponseWriter, *http.Request) error) error {
+	release, err := s.admitBody(w, r)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return handle(w, r)
 }
 
 func reply(w http.ResponseWriter, status int, body apijson.Object) {
@@ -110,7 +128,7 @@ func (s *service) httpScan(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	started := false
+	conn, started := http.NewResponseController(w), false
 	err = s.scan(r.Context(), req, func(resp *api.ScanResponse) error {
 		if !started {
 			started = true
@@ -118,13 +136,15 @@ func (s *service) httpScan(w http.ResponseWriter, r *http.Request) error {
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			w.Header().Set("Waybill-Read-Timestamp", strconv.FormatUint(resp.ReadTimestamp, 10))
 		}
+		var lines bytes.Buffer
 		for _, row := range resp.Rows {
-			if err := apijson.Write(w, apijson.Row(row.Key, row.Value)); err != nil {
-				return err
-			}
+			_ = apijson.Write(&lines, apijson.Row(row.Key, row.Value)) // a buffer takes all
 		}
-		return http.NewResponseController(w).Flush()
-	})
+		if _, err := lines.WriteTo(w); err != nil {
+			return err
+		}
+		return conn.Flush()
+	}, func() { _ = conn.SetWriteDeadline(time.Now()) })
 	if !started {
 		return err
 	}

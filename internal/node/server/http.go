@@ -47,7 +47,12 @@ func (n *Node) serveHTTP() {
 	}
 	server := &http.Server{
 		Handler: n.checkCluster(mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
-		ErrorLog:    slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateNew {
+				limitUnsent(conn)
+			}
+		},
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
 	}
 	listener := n.cfg.HTTP

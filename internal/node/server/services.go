@@ -21,9 +21,9 @@ import (
 
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
 func (l *life) startServices() {
-	gateway.Register(l.server, l.db)
+	gateway.Register(l.server, l.db, l.admission)
 	wire.RegisterFeedServer(l.server, feed.IdleServer{Find: l.store.Idle})
-	l.api = gateway.Handler(l.db)
+	l.api = gateway.Handler(l.db, l.admission)
 
 	jobs := job.New(job.Config{DB: l.db, Node: wire.NodeOf(l.identity.Store), Logger: l.log})
 	api.RegisterJobsServer(l.server, jobs)

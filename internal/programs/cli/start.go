@@ -53,7 +53,7 @@ A node with an empty store waits for 'waybill init', or joins the cluster that -
 	flags.StringVar(&f.advertise, "advertise", "", "the address `A` at which others reach this node (default --listen)")
 	flags.StringVar(&f.zone, "zone", "", "the failure zone `Z`; a range's replicas go to different zones")
 	flags.StringVar(&f.http, "http", "", "the address `A` for the console, /ready, /metrics and the JSON API (default none)")
-	flags.StringVar(&f.cache, "cache", humanize.IBytes(server.DefaultCacheBytes), "the `SIZE` of the data caches")
+	flags.StringVar(&f.cache, "cache", humanize.IBytes(defaultCacheBytes()), "the `SIZE` of the data caches")
 	flags.BoolVar(&f.insecure, "insecure", false, "listen beyond loopback without TLS or authentication")
 	flags.TextVar(&f.level, "log-level", slog.LevelInfo, "the least level to log: `debug|info|warn|error`")
 	cobra.CheckErr(cmd.MarkFlagRequired("store"))
@@ -68,6 +68,7 @@ func (f *startFlags) run(ctx context.Context, a *app) error {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.NumCPU() < leastThreads {
 		runtime.GOMAXPROCS(leastThreads)
 	}
+	cfg.Limits.Admission = limitHeap(cfg.Limits.CacheBytes)
 	if os.Getenv("GOGC") == "" {
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()

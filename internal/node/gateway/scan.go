@@ -1,0 +1,175 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
+)
+
+const (
+	// pagesBytes is what a scan holds while it reads: a page and the next one, each as a frame and as rows.
+	pagesBytes = 8 << 20
+	// A message takes no more rows once it has messageBytes.
+	messageBytes = 32 << 10
+	rowOverhead  = 24
+	// A caller who has not taken a message in slowAfter loses the rest of its page, which is read again later. One
+	// who has not in stallLimit loses its scan, but only if others need the room.
+	slowAfter  = 100 * time.Millisecond
+	stallLimit = 10 * time.Second
+)
+
+var (
+	probeSlowScan = probe.New("scan_dropped_page_for_a_slow_reader")
+
+	errStalled = api.Errorf(api.Code_OVERLOADED, "the scan was not read for %v, and the node needs its memory; go on from the last key, as of the same time", stallLimit)
+)
+
+// scan is one caller's scan. It holds pages only while the caller keeps up, and is otherwise just a position
+// and a timestamp. So scans that nobody reads cost little, and hold up nobody.
+type scan struct {
+	*service
+	rest    span.Span
+	options kv.ScanOptions // whose limit counts down
+	done    bool
+	// stride, unless zero, is the most rows to read at a time for a caller who has been slow.
+	stride int
+
+	send func(*api.ScanResponse) error
+	// abort makes a send fail. Without it, one fails when the scan returns.
+	abort func()
+}
+
+// scan calls send at least once, unless it fails first.
+func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api.ScanResponse) error, abort func()) error {
+	sc := &scan{
+		service: s, rest: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), send: send, abort: abort,
+		options: kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse, FreshRange: true},
+	}
+	return s.admit(func() error {
+		for !sc.done {
+			slow, err := sc.sendPages(ctx)
+			if slow != nil {
+				err = sc.await(ctx, slow)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// sending is a message on its way to the caller.
+type sending struct {
+	bytes int
+	sent  chan error
+}
+
+// sendPages goes on from the scan's position until it is done, the caller proves slow, or others wait for room.
+func (sc *scan) sendPages(ctx context.Context) (slow *sending, err error) {
+	release, err := sc.hold(ctx, pagesBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	options, read := sc.options, 0
+	strided := sc.stride > 0 && (options.Limit == 0 || sc.stride < options.Limit)
+	if strided {
+		options.Limit, sc.stride = sc.stride, min(4*sc.stride, 1<<30)
+	}
+	for page, err := range sc.db.Pages(ctx, sc.rest, options) {
+		if err != nil {
+			return nil, err
+		}
+		for rows := page.Rows; !sc.options.Begun || len(rows) > 0; {
+			resp, size := oneMessage(rows)
+			rows, resp.ReadTimestamp = rows[len(resp.Rows):], page.At
+			sc.pass(resp)
+			message := &sending{bytes: size, sent: make(chan error, 1)}
+			go func() { message.sent <- sc.send(resp) }()
+			select {
+			case err := <-message.sent:
+				if err != nil {
+					return nil, err
+				}
+			case <-time.After(slowAfter):
+				probeSlowScan.Hit()
+				sc.stride = 4 * max(len(resp.Rows), 1)
+				return message, nil
+			}
+		}
+		if read += len(page.Rows); len(page.Rows) > 0 && sc.othersWait() {
+			return nil, nil
+		}
+	}
+	sc.done = sc.done || !strided || read < options.Limit
+	return nil, nil
+}
+
+// pass moves the scan's position past a message.
+func (sc *scan) pass(resp *api.ScanResponse) {
+	sc.options.At, sc.options.Begun = resp.ReadTimestamp, true
+	if len(resp.Rows) == 0 {
+		return
+	}
+	if last := keys.User(resp.Rows[len(resp.Rows)-1].Key); sc.options.Reverse {
+		sc.rest.End = last
+	} else {
+		sc.rest.Start = span.Next(last)
+	}
+	if sc.options.Limit > 0 {
+		sc.options.Limit -= len(resp.Rows)
+		sc.done = sc.options.Limit == 0
+	}
+}
+
+func (sc *scan) othersWait() bool { return !sc.budget.HasRoom(admission.New, admission.Cost{Bytes: 1}) }
+
+// await waits for a slow caller to take a message.
+func (sc *scan) await(ctx context.Context, message *sending) error {
+	held := admission.Cost{Bytes: 2 * int64(message.bytes)} // as rows, and encoded
+	sc.budget.Charge(admission.New, held)
+	defer sc.budget.Release(admission.New, held)
+	sc.stalled.Add(held.Bytes)
+	defer sc.stalled.Add(-held.Bytes)
+	for {
+		var cause error
+		admitted := sc.admitted.Load()
+		select {
+		case err := <-message.sent:
+			return err
+		case <-ctx.Done():
+			cause = ctx.Err()
+		case <-time.After(stallLimit):
+			inTheWay := sc.admitted.Load() == admitted || sc.stalled.Load() > sc.budget.Limit().Bytes/2
+			if sc.budget.HasRoom(admission.New, callCost) && (!inTheWay || !sc.othersWait()) {
+				continue
+			}
+			cause = errStalled
+		}
+		if sc.abort != nil {
+			sc.abort()
+			<-message.sent
+		}
+		return cause
+	}
+}
+
+// oneMessage returns a copy of as many of the first rows as fit a message, which must not keep their page in memory.
+func oneMessage(rows []*wire.Row) (resp *api.ScanResponse, size int) {
+	for resp = (&api.ScanResponse{}); len(rows) > 0 && size < messageBytes; rows = rows[1:] {
+		row := kv.PublicRow(rows[0])
+		row.Key, row.Value = bytes.Clone(row.Key), bytes.Clone(row.Value)
+		resp.Rows = append(resp.Rows, row)
+		size += len(row.Key) + len(row.Value) + rowOverhead
+	}
+	return resp, size
+}
