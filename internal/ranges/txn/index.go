@@ -16,6 +16,8 @@ func hashOf(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
 // things may share a hash.
 type index[T comparable] struct {
 	items map[uint64][]T
+	// size is the map's length, which would take another cache miss to learn.
+	size  int
 	roomy bool
 }
 
@@ -23,7 +25,7 @@ func (x *index[T]) find(hash uint64) []T { return x.items[hash] }
 
 // findKey is find for a key's hash.
 func (x *index[T]) findKey(key []byte) []T {
-	if len(x.items) == 0 {
+	if x.size == 0 {
 		return nil
 	}
 	return x.items[hashOf(key)]
@@ -34,7 +36,8 @@ func (x *index[T]) add(hash uint64, item T) {
 		x.items = map[uint64][]T{}
 	}
 	x.items[hash] = append(x.items[hash], item)
-	x.roomy = x.roomy || len(x.items) > roomyIndex
+	x.size = len(x.items)
+	x.roomy = x.roomy || x.size > roomyIndex
 }
 
 func (x *index[T]) remove(hash uint64, item T) {
@@ -42,7 +45,8 @@ func (x *index[T]) remove(hash uint64, item T) {
 	case len(items) > 1:
 		x.items[hash] = without(items, item)
 	case len(items) == 1 && items[0] == item:
-		if delete(x.items, hash); x.roomy && len(x.items) == 0 {
+		delete(x.items, hash)
+		if x.size--; x.roomy && x.size == 0 {
 			*x = index[T]{}
 		}
 	}

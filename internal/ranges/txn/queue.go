@@ -51,7 +51,7 @@ type Queued struct {
 func (c *Queued) Gone() <-chan struct{} { return c.gone.wait() }
 
 // Empty reports whether no commit is queued.
-func (q *Queue) Empty() bool { return len(q.byID.items) == 0 }
+func (q *Queue) Empty() bool { return q.byID.size == 0 }
 
 // Find returns a transaction's commit, or nil.
 func (q *Queue) Find(id *wire.TxnID) *Queued {

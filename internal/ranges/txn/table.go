@@ -117,6 +117,9 @@ func first(intents []*Intent, match func(*Intent) bool) *Intent {
 
 // writers visits the intents that write in [start, end).
 func (t *Table) writers(start, end []byte, visit func(*Intent)) {
+	if t.Empty() {
+		return
+	}
 	lists := [2][]*Intent{t.all}
 	if len(end) == 0 {
 		lists = [2][]*Intent{t.byKey.findKey(start), t.wide}
