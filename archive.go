@@ -19,12 +19,14 @@ import (
 //
 // In its methods a time may be Latest, and a nil span means all keys that any of the chains has.
 type Archive struct {
-	location blob.Location
-	store    blob.Store
-	catalog  chain.Catalog
+	// pathOf gives the path of a file in the bucket or directory.
+	pathOf  func(name string) string
+	store   blob.Store
+	catalog chain.Catalog
 }
 
-// OpenArchive reads the manifests under an s3:// URL. Credentials come from the standard AWS sources,
+// OpenArchive reads the manifests under an s3:// URL, or in the directory that a file:// URL names. It fails
+// with ErrNotCovered if there is no backup. Credentials come from the standard AWS sources,
 // and an encrypted backup's keys from the file that WAYBILL_BACKUP_KEY_FILE names.
 func OpenArchive(ctx context.Context, url string) (*Archive, error) {
 	return openArchive(ctx, url, blob.Open)
@@ -40,25 +42,36 @@ func OpenArchiveWithCerts(ctx context.Context, url, certsDir string) (*Archive, 
 }
 
 func openArchive(ctx context.Context, url string, open blob.Opener) (*Archive, error) {
+	a, err := locateArchive(ctx, url, open)
+	if err != nil {
+		return nil, err
+	}
+	if a.catalog, err = archive.Load(ctx, a.store); err == nil && len(a.catalog) == 0 {
+		err = archive.Exists(ctx, a.store)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return a, nil
+}
+
+func locateArchive(ctx context.Context, url string, open blob.Opener) (*Archive, error) {
+	if blob.IsDirectory(url) {
+		store, err := archive.OpenDirectory(url, archive.KeyFile)
+		return &Archive{pathOf: func(name string) string { return name }, store: store}, err
+	}
 	location, err := blob.ParseURL(url)
 	if err != nil {
 		return nil, err
 	}
 	store, err := archive.Opener(open, archive.KeyFile)(ctx, url)
-	if err != nil {
-		return nil, err
-	}
-	catalog, err := archive.Load(ctx, store)
-	if err != nil {
-		return nil, err
-	}
-	return &Archive{location, store, catalog}, nil
+	return &Archive{pathOf: location.Key, store: store}, err
 }
 
 // Links returns the links, oldest first. Those at or after a chain's Damage are left out.
 func (a *Archive) Links() (links []Link) {
 	for _, link := range a.catalog.Links() {
-		links = append(links, newLink(link.Public(a.location.Key)))
+		links = append(links, newLink(link.Public(a.pathOf)))
 	}
 	return links
 }

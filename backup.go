@@ -10,7 +10,9 @@ import (
 type Link struct {
 	// Chains count from 1 under a URL. Link 0 of each is a full backup.
 	Chain, Link uint32
-	Start, End  Timestamp
+	// First is below Link if a compaction has joined the links from First to Link into this one.
+	First      uint32
+	Start, End Timestamp
 	// Bytes is the size of the link's objects.
 	Bytes uint64
 	Scope []Span
@@ -70,7 +72,7 @@ func newLink(l *api.BackupLink) Link {
 	return Link{
 		Chain: l.Chain, Link: l.Link, Start: Timestamp(l.Start), End: Timestamp(l.End), Bytes: l.Bytes,
 		Scope: newSpans(l.Scope), Introduced: newSpans(l.Introduced), Manifest: l.Manifest, Base: l.Base,
-		Head: l.Head, Reason: l.Reason,
+		First: l.First, Head: l.Head, Reason: l.Reason,
 	}
 }
 

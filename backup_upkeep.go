@@ -37,6 +37,8 @@ type BackupSchedule struct {
 	URL string
 	// A new chain starts once the last full backup is FullEvery old, or its chain cannot be continued.
 	Every, FullEvery time.Duration
+	// Keep, if not zero, has the schedule expire what only times older than this need.
+	Keep time.Duration
 	// Span is the keys that every link has, whatever other backups go to the URL. Nil is all keys.
 	Span *Span
 
@@ -46,14 +48,14 @@ type BackupSchedule struct {
 	// Covered is the end of the URL's newest link, or zero, and Overdue says that the next is long in coming.
 	Covered Timestamp
 	Overdue bool
-	// Err says why backups are failing, until one succeeds.
-	Err error
+	// Err says why backups are failing, until one succeeds, and UpkeepErr the same of compactions and expiries.
+	Err, UpkeepErr error
 }
 
 // SetBackupSchedule makes or replaces the schedule of a URL. Its first backup is due at once.
 func (db *DB) SetBackupSchedule(ctx context.Context, s BackupSchedule) (BackupSchedule, error) {
 	set, err := callBackups(ctx, db, api.BackupsClient.SetSchedule,
-		&api.BackupSchedule{Url: s.URL, Every: int64(s.Every), FullEvery: int64(s.FullEvery), Span: s.Span.message()})
+		&api.BackupSchedule{Url: s.URL, Every: int64(s.Every), FullEvery: int64(s.FullEvery), Keep: int64(s.Keep), Span: s.Span.message()})
 	if err != nil {
 		return BackupSchedule{}, err
 	}
@@ -78,9 +80,12 @@ func (db *DB) RemoveBackupSchedule(ctx context.Context, url string) (removed boo
 }
 
 func newSchedule(s *api.BackupSchedule) BackupSchedule {
-	schedule := BackupSchedule{URL: s.Url, Every: time.Duration(s.Every), FullEvery: time.Duration(s.FullEvery), Next: Timestamp(s.Next)}
+	schedule := BackupSchedule{URL: s.Url, Every: time.Duration(s.Every), FullEvery: time.Duration(s.FullEvery), Keep: time.Duration(s.Keep), Next: Timestamp(s.Next)}
 	if schedule.Covered, schedule.Overdue = Timestamp(s.Covered), s.Overdue; s.Failure != nil {
 		schedule.Err = s.Failure
+	}
+	if s.UpkeepFailure != nil {
+		schedule.UpkeepErr = s.UpkeepFailure
 	}
 	if s.Span != nil {
 		schedule.Span = &Span{From: s.Span.From, To: s.Span.To}
@@ -94,15 +99,17 @@ func newSchedule(s *api.BackupSchedule) BackupSchedule {
 // Compacted is the result of a compaction.
 type Compacted struct {
 	Chain uint32
-	// Merged is how many merged links were added, and Bytes their size.
+	// Merged is how many merged links were added, and Bytes their size together with that of joined ones.
 	Merged int
 	Bytes  uint64
 	// Reads is how many links, merged or not, a restore of the chain's end now reads.
 	Reads int
+	// Joined is how many links were joined into fewer.
+	Joined int
 }
 
-// CompactBackup adds merged links to the newest chain at a URL, which make restores read less. It
-// removes nothing, so every time stays restorable. If ctx ends first, the job goes on.
+// CompactBackup adds merged links to the newest chain at a URL, which make restores read less, and
+// joins links if it has more than 170. Every time stays restorable. If ctx ends first, the job goes on.
 func (db *DB) CompactBackup(ctx context.Context, url string) (Compacted, error) {
 	id, err := db.StartCompaction(ctx, url)
 	if err != nil {
@@ -122,7 +129,7 @@ func (db *DB) StartCompaction(ctx context.Context, url string) (JobID, error) {
 func (db *DB) WaitCompaction(ctx context.Context, id JobID, watch func(Job)) (Compacted, error) {
 	var r api.CompactionResult
 	err := db.jobResult(ctx, id, watch, &r)
-	return Compacted{r.Chain, int(r.Merged), r.Bytes, int(r.Reads)}, err
+	return Compacted{r.Chain, int(r.Merged), r.Bytes, int(r.Reads), int(r.Joined)}, err
 }
 
 // ExpireOptions say what an expiry keeps.

@@ -157,6 +157,11 @@ type Manifest struct {
 	Witnessed bool `protobuf:"varint,16,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	// In a full backup that was made because the chain before could not be continued, why not.
 	Reason string `protobuf:"bytes,17,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Only in a joined link, which has all versions of the links from first to the one of its number: their hashes,
+	// end to end, and when it was made.
+	First  uint32 `protobuf:"varint,18,opt,name=first,proto3" json:"first,omitempty"`
+	Joined []byte `protobuf:"bytes,19,opt,name=joined,proto3" json:"joined,omitempty"`
+	Made   uint64 `protobuf:"fixed64,20,opt,name=made,proto3" json:"made,omitempty"`
 	// If scope has the outcomes under callers' own IDs: none is missing that was stored after this time.
 	OwnIdsFrom uint64 `protobuf:"fixed64,30,opt,name=own_ids_from,json=ownIdsFrom,proto3" json:"own_ids_from,omitempty"`
 	// The time as of which the import ledger was read. The next link lists what has changed since.
@@ -312,6 +317,27 @@ func (x *Manifest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Manifest) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Manifest) GetJoined() []byte {
+	if x != nil {
+		return x.Joined
+	}
+	return nil
+}
+
+func (x *Manifest) GetMade() uint64 {
+	if x != nil {
+		return x.Made
+	}
+	return 0
 }
 
 func (x *Manifest) GetOwnIdsFrom() uint64 {
@@ -1061,7 +1087,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xb9\x04\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xfb\x04\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -1082,7 +1108,10 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\breplaces\x18\x0e \x01(\fR\breplaces\x12\x19\n" +
 	"\bfull_end\x18\x0f \x01(\x06R\afullEnd\x12\x1c\n" +
 	"\twitnessed\x18\x10 \x01(\bR\twitnessed\x12\x16\n" +
-	"\x06reason\x18\x11 \x01(\tR\x06reason\x12 \n" +
+	"\x06reason\x18\x11 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05first\x18\x12 \x01(\rR\x05first\x12\x16\n" +
+	"\x06joined\x18\x13 \x01(\fR\x06joined\x12\x12\n" +
+	"\x04made\x18\x14 \x01(\x06R\x04made\x12 \n" +
 	"\fown_ids_from\x18\x1e \x01(\x06R\n" +
 	"ownIdsFrom\x12 \n" +
 	"\fledger_as_of\x18\x1f \x01(\x06R\n" +

@@ -359,7 +359,9 @@ type CompactUnitRequest struct {
 	Span   *chainpb.Span `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
 	Plan   *chainpb.Plan `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
 	// The plan starts at link 0, so its deletions hide nothing further.
-	Bottom        bool `protobuf:"varint,5,opt,name=bottom,proto3" json:"bottom,omitempty"`
+	Bottom bool `protobuf:"varint,5,opt,name=bottom,proto3" json:"bottom,omitempty"`
+	// Keep every version.
+	Join          bool `protobuf:"varint,6,opt,name=join,proto3" json:"join,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +431,13 @@ func (x *CompactUnitRequest) GetBottom() bool {
 	return false
 }
 
+func (x *CompactUnitRequest) GetJoin() bool {
+	if x != nil {
+		return x.Join
+	}
+	return false
+}
+
 // CompactCheckpoint keeps a compaction, or an expiry that writes a base, with the chain that it began on.
 type CompactCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -491,8 +500,12 @@ type ScheduleRow struct {
 	// When the schedule was set.
 	Since uint64 `protobuf:"fixed64,3,opt,name=since,proto3" json:"since,omitempty"`
 	// While a regular full backup is made and its chain catches up: the chain before, and its latest backup.
-	InterimChain  uint32   `protobuf:"varint,4,opt,name=interim_chain,json=interimChain,proto3" json:"interim_chain,omitempty"`
-	Interim       *api.Job `protobuf:"bytes,5,opt,name=interim,proto3" json:"interim,omitempty"`
+	InterimChain uint32   `protobuf:"varint,4,opt,name=interim_chain,json=interimChain,proto3" json:"interim_chain,omitempty"`
+	Interim      *api.Job `protobuf:"bytes,5,opt,name=interim,proto3" json:"interim,omitempty"`
+	// The latest compaction or expiry, with its kind.
+	Upkeep *api.Job `protobuf:"bytes,6,opt,name=upkeep,proto3" json:"upkeep,omitempty"`
+	// The jobs before those, oldest first. Only so many keep their records.
+	Earlier       []uint64 `protobuf:"fixed64,7,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +571,20 @@ func (x *ScheduleRow) GetInterimChain() uint32 {
 func (x *ScheduleRow) GetInterim() *api.Job {
 	if x != nil {
 		return x.Interim
+	}
+	return nil
+}
+
+func (x *ScheduleRow) GetUpkeep() *api.Job {
+	if x != nil {
+		return x.Upkeep
+	}
+	return nil
+}
+
+func (x *ScheduleRow) GetEarlier() []uint64 {
+	if x != nil {
+		return x.Earlier
 	}
 	return nil
 }
@@ -976,7 +1003,9 @@ func (x *Protection) GetUrl() string {
 // CheckCursor is where the next backup goes on with checking its chain.
 type CheckCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The link whose objects are listed next. Of a large one, so many writers are done, and had so many bytes.
+	// The link whose objects are listed next. Of a large one, so many writers are done, and had so many bytes, as long
+	// as its manifest is this job's.
+	ListJob       uint64 `protobuf:"fixed64,6,opt,name=list_job,json=listJob,proto3" json:"list_job,omitempty"`
 	ListLink      uint32 `protobuf:"varint,1,opt,name=list_link,json=listLink,proto3" json:"list_link,omitempty"`
 	ListedWriters uint32 `protobuf:"varint,2,opt,name=listed_writers,json=listedWriters,proto3" json:"listed_writers,omitempty"`
 	ListedBytes   uint64 `protobuf:"varint,3,opt,name=listed_bytes,json=listedBytes,proto3" json:"listed_bytes,omitempty"`
@@ -1015,6 +1044,13 @@ func (x *CheckCursor) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CheckCursor.ProtoReflect.Descriptor instead.
 func (*CheckCursor) Descriptor() ([]byte, []int) {
 	return file_api_wire_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CheckCursor) GetListJob() uint64 {
+	if x != nil {
+		return x.ListJob
+	}
+	return 0
 }
 
 func (x *CheckCursor) GetListLink() uint32 {
@@ -1081,25 +1117,28 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"publishing\x18\x03 \x01(\bR\n" +
 	"publishing\x12\x14\n" +
 	"\x05renew\x18\x04 \x01(\bR\x05renew\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xa8\x01\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xbc\x01\n" +
 	"\x12CompactUnitRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12'\n" +
 	"\x04span\x18\x03 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12'\n" +
 	"\x04plan\x18\x04 \x01(\v2\x13.waybill.chain.PlanR\x04plan\x12\x16\n" +
-	"\x06bottom\x18\x05 \x01(\bR\x06bottom\"\xa9\x01\n" +
+	"\x06bottom\x18\x05 \x01(\bR\x06bottom\x12\x12\n" +
+	"\x04join\x18\x06 \x01(\bR\x04join\"\xa9\x01\n" +
 	"\x11CompactCheckpoint\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12C\n" +
 	"\x06staged\x18\x02 \x03(\v2+.waybill.wire.CompactCheckpoint.StagedEntryR\x06staged\x1a9\n" +
 	"\vStagedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc5\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x88\x02\n" +
 	"\vScheduleRow\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
 	"\bschedule\x18\x02 \x01(\v2\x1a.waybill.v1.BackupScheduleR\bschedule\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x06R\x05since\x12#\n" +
 	"\rinterim_chain\x18\x04 \x01(\rR\finterimChain\x12)\n" +
-	"\ainterim\x18\x05 \x01(\v2\x0f.waybill.v1.JobR\ainterim\"\xad\x01\n" +
+	"\ainterim\x18\x05 \x01(\v2\x0f.waybill.v1.JobR\ainterim\x12'\n" +
+	"\x06upkeep\x18\x06 \x01(\v2\x0f.waybill.v1.JobR\x06upkeep\x12\x18\n" +
+	"\aearlier\x18\a \x03(\x06R\aearlier\"\xad\x01\n" +
 	"\rExportReceipt\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x123\n" +
 	"\n" +
@@ -1137,8 +1176,9 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x06damage\x18\t \x01(\tR\x06damage\x12\x18\n" +
 	"\acovered\x18\n" +
 	" \x01(\x06R\acovered\x12\x10\n" +
-	"\x03url\x18\v \x01(\tR\x03url\"\xac\x01\n" +
-	"\vCheckCursor\x12\x1b\n" +
+	"\x03url\x18\v \x01(\tR\x03url\"\xc7\x01\n" +
+	"\vCheckCursor\x12\x19\n" +
+	"\blist_job\x18\x06 \x01(\x06R\alistJob\x12\x1b\n" +
 	"\tlist_link\x18\x01 \x01(\rR\blistLink\x12%\n" +
 	"\x0elisted_writers\x18\x02 \x01(\rR\rlistedWriters\x12!\n" +
 	"\flisted_bytes\x18\x03 \x01(\x04R\vlistedBytes\x12\x1b\n" +
@@ -1198,28 +1238,29 @@ var file_api_wire_backup_proto_depIdxs = []int32{
 	14, // 7: waybill.wire.CompactCheckpoint.staged:type_name -> waybill.wire.CompactCheckpoint.StagedEntry
 	18, // 8: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
 	19, // 9: waybill.wire.ScheduleRow.interim:type_name -> waybill.v1.Job
-	15, // 10: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
-	15, // 11: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
-	20, // 12: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
-	17, // 13: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
-	15, // 14: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
-	15, // 15: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
-	10, // 16: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
-	15, // 17: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
-	13, // 18: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
-	0,  // 19: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
-	5,  // 20: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
-	5,  // 21: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
-	9,  // 22: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
-	2,  // 23: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
-	2,  // 24: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
-	2,  // 25: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
-	10, // 26: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
-	23, // [23:27] is the sub-list for method output_type
-	19, // [19:23] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	19, // 10: waybill.wire.ScheduleRow.upkeep:type_name -> waybill.v1.Job
+	15, // 11: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
+	15, // 12: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
+	20, // 13: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
+	17, // 14: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
+	15, // 15: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
+	15, // 16: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
+	10, // 17: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
+	15, // 18: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
+	13, // 19: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
+	0,  // 20: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
+	5,  // 21: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
+	5,  // 22: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
+	9,  // 23: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
+	2,  // 24: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
+	2,  // 25: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
+	2,  // 26: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
+	10, // 27: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
+	24, // [24:28] is the sub-list for method output_type
+	20, // [20:24] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_backup_proto_init() }

@@ -4,6 +4,16 @@ const chainProperty = "TestSplitsPagesBackupTimesAndCompactionNeverChangeARestor
 
 var chainBugs = []bug{
 	{
+		"B12", "a joined link keeps only each key's last version",
+		[]edit{{"internal/jobs/backup/join.go", "req.Join = true", "req.Join = false"}},
+		"./internal/jobs/restore", "TestScheduleJoinsALongChainAndKeepsEveryMoment",
+	},
+	{
+		"B12", "links that were joined go while a job has pinned them",
+		[]edit{{"internal/backups/archive/join.go", "!inUse.holds(c.Number, l.Link)", "!inUse.holds(0, l.Link)"}},
+		"./internal/jobs/restore", "TestJoinedLinksStayForTheirReaders",
+	},
+	{
 		"B10", "a range vouches for a parent that it has no record of",
 		[]edit{{"internal/ranges/command/witness.go", "return w.End == end })", "return w.End <= end })"}},
 		"./internal/jobs/restore", "TestBackupStartsAfreshOnceAllDisksArePutBack",

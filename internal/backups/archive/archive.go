@@ -9,11 +9,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"maps"
-	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -33,105 +28,6 @@ const (
 	// attempts bounds how often a write whose fate is unknown, or a read that an expiry overtook, is made.
 	attempts = 3
 )
-
-// Load reads the manifests under a URL. Damage is recorded in the catalog, and is no error here.
-func Load(ctx context.Context, store blob.Store) (chain.Catalog, error) {
-	s, err := readShelf(ctx, store)
-	return s.catalog, err
-}
-
-// shelf is what a URL holds besides objects.
-type shelf struct {
-	catalog chain.Catalog
-	// files is the manifests, bases and head markers, by name.
-	files   map[string][]byte
-	expired []uint32
-	// unusable says what is wrong with the merged links that are left out.
-	unusable []error
-}
-
-func readShelf(ctx context.Context, store blob.Store) (shelf, error) {
-	// What shows that a link existed is written after it, and so is listed before it.
-	files, err := readAll(ctx, store, chain.MergedPrefix, chain.HeadsPrefix, chain.LinksPrefix)
-	if err != nil {
-		return shelf{}, err
-	}
-	// An expiry's base or marker precedes its deletions, so reading it last explains any of those that were seen.
-	if err := readBases(ctx, store, files); err != nil {
-		return shelf{}, err
-	}
-	s := shelf{files: files}
-	for object, err := range store.List(ctx, chain.ExpiredPrefix) {
-		if err != nil {
-			return shelf{}, fmt.Errorf("listing the backup: %w", err)
-		}
-		if number, ok := chain.NumberIn(object.Name, chain.ExpiredPrefix); ok {
-			s.expired = append(s.expired, number)
-		}
-	}
-	found := map[chain.ID]chain.Files{}
-	for name, file := range files {
-		id, ok := chain.ParseName(name)
-		if !ok {
-			id, ok = chain.LastMerged(name, file)
-		}
-		if ok && !slices.Contains(s.expired, id.Chain) {
-			found[id] = chain.Files{Manifest: files[id.ManifestName()], Head: files[id.HeadName()], Base: files[id.BaseName()]}
-		}
-	}
-	s.catalog = chain.Assemble(found)
-	for _, name := range slices.Sorted(maps.Keys(files)) {
-		number, ok := chain.NumberIn(name, chain.MergedPrefix)
-		if c := s.catalog.Find(number); ok && c != nil && files[name] != nil {
-			if err := c.AddMerged(name, files[name]); err != nil {
-				s.unusable = append(s.unusable, err)
-			}
-		}
-	}
-	return s, nil
-}
-
-// readBases adds the bases to files. One that is gone by the time it is read has given way to another.
-func readBases(ctx context.Context, store blob.Store, files map[string][]byte) error {
-	for attempt := 1; ; attempt++ {
-		bases, err := readAll(ctx, store, chain.BasesPrefix)
-		if err != nil {
-			return err
-		}
-		gone := slices.ContainsFunc(slices.Collect(maps.Values(bases)), func(file []byte) bool { return file == nil })
-		if !gone || attempt == attempts {
-			maps.Copy(files, bases)
-			return nil
-		}
-	}
-}
-
-// readAll reads the files under some prefixes. One that is gone by the time it is read is nil.
-func readAll(ctx context.Context, store blob.Store, prefixes ...string) (map[string][]byte, error) {
-	var names []string
-	for _, prefix := range prefixes {
-		for object, err := range store.List(ctx, prefix) {
-			if err != nil {
-				return nil, fmt.Errorf("listing the backup: %w", err)
-			}
-			names = append(names, object.Name)
-		}
-	}
-	var mu sync.Mutex
-	files := make(map[string][]byte, len(names))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelReads)
-	for _, name := range names {
-		group.Go(func() error {
-			file, err := get(ctx, store, name)
-			mu.Lock()
-			defer mu.Unlock()
-			files[name] = file
-			return err
-		})
-	}
-	return files, group.Wait()
-}
 
 // get returns a file, or nil if it is surely absent.
 func get(ctx context.Context, store blob.Store, name string) ([]byte, error) {

@@ -42,8 +42,8 @@ func Check(ctx context.Context, store blob.Store, c chain.Chain, at *wire.CheckC
 	var group errgroup.Group
 	group.Go(func() error {
 		return goAround(c, &at.ListLink, budget, func(l chain.Link, fresh bool, budget *int) (bool, error) {
-			if fresh {
-				at.ListedWriters, at.ListedBytes = 0, 0
+			if fresh || at.ListJob != l.Job {
+				at.ListJob, at.ListedWriters, at.ListedBytes = l.Job, 0, 0
 			}
 			return listLink(ctx, store, l, at, budget)
 		})
@@ -59,8 +59,8 @@ func Check(ctx context.Context, store blob.Store, c chain.Chain, at *wire.CheckC
 	return group.Wait()
 }
 
-// goAround calls step for the links from a number on, until one is left unfinished. Only for that link may
-// step go on from where it stopped, and not if the link has been replaced since.
+// goAround calls step for the links from a number on, until one is left unfinished. Only in the link of
+// that very number may step go on from where it stopped.
 func goAround(c chain.Chain, number *uint32, budget int, step func(l chain.Link, fresh bool, budget *int) (done bool, err error)) error {
 	first := max(slices.IndexFunc(c.Links, func(l chain.Link) bool { return l.Link >= *number }), 0)
 	for i := range c.Links {

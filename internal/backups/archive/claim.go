@@ -57,9 +57,22 @@ func checkOwner(file []byte, cluster string) error {
 	return chain.CheckOwner(owner.Cluster, cluster)
 }
 
+// SameFiles reports whether a file that is written to one store shows in another.
+func SameFiles(ctx context.Context, a, b blob.Store) bool {
+	name := probeName()
+	if a.Put(ctx, name, []byte{0}) != nil {
+		return false
+	}
+	_, err := b.Get(ctx, name)
+	_ = a.Delete(ctx, name) // Readers ignore it.
+	return err == nil
+}
+
+func probeName() string { return fmt.Sprintf("%s%016x", chain.ProbesPrefix, rand.Uint64()) }
+
 func raceWrites(ctx context.Context, store blob.Store) error {
 	for range raceRounds {
-		name := fmt.Sprintf("%s%016x", chain.ProbesPrefix, rand.Uint64())
+		name := probeName()
 		var winners atomic.Int32
 		var group errgroup.Group
 		for i := range racers {

@@ -1,11 +1,11 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
@@ -17,6 +17,8 @@ import (
 type Expiry struct {
 	// Before is the oldest time to keep.
 	Before, Now hlc.Timestamp
+	// BaseBefore, if not zero, spares the cost of a base in a chain whose first link did not end before it.
+	BaseBefore hlc.Timestamp
 	// Without Apply, nothing is changed.
 	Apply bool
 	// Settled reports whether all that a job will ever refer to shows in kept, the chains that stay.
@@ -63,7 +65,10 @@ func (x Expiry) Run(ctx context.Context, store blob.Store) (*Expired, error) {
 	}
 	if x.Apply {
 		c := result.Kept.Find(place.Chain)
-		if err := x.Rebase(c, place.Link, func(base *chainpb.Manifest) error { return x.check(c.Rebased(base)) }); err != nil {
+		if err := x.Rebase(c, place.Link, func(base *chainpb.Manifest) error { return x.check(c.Rebased(base)) }); api.HasCode(err, api.Code_DISK_FULL) {
+			return nil, fmt.Errorf("%d bytes were freed, but the early links of chain %d can only go once a copy of their last state is stored, "+
+				"which takes about as much as a full backup: %w", result.Bytes, c.Number, err)
+		} else if err != nil {
 			return nil, err
 		}
 		if _, err := x.pass(ctx, store, result); err != nil {
@@ -84,13 +89,13 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 	if err != nil {
 		return nil, err
 	}
-	s, err := readShelf(ctx, store)
+	s, err := readShelf(ctx, store, true)
 	if err != nil {
 		return nil, err
 	}
 	if len(s.catalog) == 0 && len(s.expired) == 0 {
-		if owner, err := get(ctx, store, chain.OwnerName); owner == nil {
-			return nil, cmp.Or(err, chain.NoBackup())
+		if err := Exists(ctx, store); err != nil {
+			return nil, err
 		}
 	}
 	marked, spared, err := x.mark(ctx, store, s.catalog, inUse)
@@ -98,7 +103,7 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 		return nil, err
 	}
 	var place *chain.ID
-	if id, ok := s.catalog.Without(slices.Concat(marked, spared)).Trimmable(x.Before); ok && inUse.holds(id.Chain, id.Link) {
+	if id, ok := s.catalog.Without(slices.Concat(marked, spared)).Trimmable(x.Before, x.BaseBefore); ok && inUse.holds(id.Chain, id.Link) {
 		spared = append(spared, id.Chain)
 	} else if ok {
 		place = &id
@@ -109,6 +114,9 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 		*c = c.Rebased(base)
 	}
 	result.Chains, result.InUse, result.Kept = append(result.Chains, marked...), spared, s.catalog.Without(marked)
+	if x.BaseBefore != 0 && len(spared) > 0 && len(marked) == 0 {
+		return place, nil // A schedule tries again soon, and need not list every object each time.
+	}
 	return place, x.remove(ctx, store, s.catalog, slices.Concat(s.expired, marked), result)
 }
 
@@ -128,12 +136,22 @@ func (x Expiry) mark(ctx context.Context, store blob.Store, catalog chain.Catalo
 			}
 		}
 		if marked = append(marked, number); x.Apply {
-			if _, err := create(ctx, store, chain.ExpiredName(number), chain.Seal(&chainpb.Expired{Jobs: catalog.Find(number).Jobs})); err != nil {
+			if err := markExpired(ctx, store, *catalog.Find(number)); err != nil {
 				return nil, nil, err
 			}
 		}
 	}
 	return marked, spared, nil
+}
+
+// markExpired goes without the marker on storage that is full, which servers say in several ways. The chain's
+// objects then go first, and make room. Until it is marked, its readers meet damage.
+func markExpired(ctx context.Context, store blob.Store, c chain.Chain) error {
+	_, err := create(ctx, store, chain.ExpiredName(c.Number), chain.Seal(&chainpb.Expired{Jobs: c.Jobs}))
+	if api.HasCode(err, api.Code_DISK_FULL) || api.HasCode(err, api.Code_REFUSED) || api.HasCode(err, api.Code_PERMISSION_DENIED) {
+		return nil
+	}
+	return err
 }
 
 // remove deletes the files of expired chains, and those that bases have replaced.
@@ -180,17 +198,22 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, catalog chain.Cata
 		}
 		return settled[job], err
 	})
-	for _, prefix := range []string{chain.HeadsPrefix, chain.LinksPrefix, chain.MergedPrefix, chain.BasesPrefix, chain.PinsPrefix} {
+	for _, number := range gone {
+		if c := catalog.Find(number); c != nil && x.Apply && err == nil {
+			err = markExpired(ctx, store, *c)
+		}
+	}
+	for _, prefix := range []string{chain.HeadsPrefix, chain.LinksPrefix, chain.MergedPrefix, chain.JoinedPrefix, chain.BasesPrefix, chain.PinsPrefix} {
 		if err != nil {
 			return err
 		}
 		err = result.remove(ctx, store, prefix, x.Apply, func(name string) (bool, error) {
-			number, ok := chain.NumberIn(name, prefix)
-			if !ok || prefix == chain.PinsPrefix {
+			f, ok := chain.ParseName(name)
+			if !ok {
 				return lapsed[name], nil
 			}
-			c := rebased.Find(number)
-			return slices.Contains(gone, number) || c != nil && c.Replaces(name), nil
+			c := rebased.Find(f.Chain)
+			return slices.Contains(gone, f.Chain) || c != nil && c.Replaces(name), nil
 		})
 	}
 	return err

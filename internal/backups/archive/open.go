@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
 )
 
@@ -31,6 +33,24 @@ func Opener(open blob.Opener, keys Keys) blob.Opener {
 		}
 		return store, nil
 	}
+}
+
+// OpenDirectory opens a file:// URL, for reading.
+func OpenDirectory(url string, keys Keys) (blob.Store, error) {
+	store, encrypted, err := blob.OpenDirectory(url)
+	if encrypted {
+		return newEncrypted(store, keys)
+	}
+	return store, err
+}
+
+// Exists fails unless a cluster has claimed a URL, as it does before its first backup there.
+func Exists(ctx context.Context, store blob.Store) error {
+	owner, err := get(ctx, store, chain.OwnerName)
+	if owner == nil {
+		return cmp.Or(err, chain.NoBackup())
+	}
+	return nil
 }
 
 // holdsBlocks tells objects from manifests, markers and other small files.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -56,12 +58,13 @@ func Pin(ctx context.Context, store blob.Store, job uint64, from chain.ID, now h
 // checkKept follows a pin. An expiry writes its base or marker and then looks for pins, so one of the two
 // sees the other.
 func checkKept(ctx context.Context, store blob.Store, from chain.ID) error {
-	for object, err := range store.List(ctx, chain.BasesPrefix) {
-		if err != nil {
-			return err
-		}
-		if id, ok := chain.ParseName(object.Name); ok && id.Chain == from.Chain && id.Link >= from.Link {
-			return api.Errorf(api.Code_ALREADY_EXISTS, "an expiry has just replaced %v and those before it", id)
+	bases, err := listFiles(ctx, store, chain.BasesPrefix)
+	if err != nil {
+		return err
+	}
+	for _, base := range bases {
+		if base.Chain == from.Chain && base.Last >= from.Link {
+			return api.Errorf(api.Code_ALREADY_EXISTS, "an expiry has just replaced %v and those before it", base.ID())
 		}
 	}
 	marker, err := get(ctx, store, chain.ExpiredName(from.Chain))
@@ -90,13 +93,23 @@ func (p pins) holdsAny(number uint32) bool { return p.holds(number, math.MaxUint
 
 // readPins also returns the names of the pins that have lapsed.
 func readPins(ctx context.Context, store blob.Store, now hlc.Timestamp) (inUse pins, lapsed map[string]bool, err error) {
-	files, err := readAll(ctx, store, chain.PinsPrefix)
+	var jobs []uint64
+	for object, err := range store.List(ctx, chain.PinsPrefix) {
+		if err != nil {
+			return nil, nil, fmt.Errorf("listing the backup: %w", err)
+		}
+		if job, _ := strconv.ParseUint(strings.TrimPrefix(object.Name, chain.PinsPrefix), 10, 64); pinName(job) == object.Name {
+			jobs = append(jobs, job)
+		}
+	}
+	files, err := readAll(ctx, store, jobs, pinName)
 	if err != nil {
 		return nil, nil, err
 	}
 	lapsed = map[string]bool{}
-	for name, file := range files {
+	for job, file := range files {
 		var pin chainpb.Pin
+		name := pinName(job)
 		switch err := chain.Unseal(file, &pin); {
 		case file == nil:
 		case err != nil:

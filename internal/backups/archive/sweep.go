@@ -55,7 +55,8 @@ func (s *Swept) remove(ctx context.Context, store blob.Store, prefix string, app
 	group.Go(func() error {
 		for object, err := range store.List(ctx, prefix) {
 			var goes bool
-			if err == nil {
+			// A folder's marker is no object.
+			if err == nil && blob.CheckName(object.Name) == nil {
 				goes, err = unused(object.Name)
 			}
 			if err = cmp.Or(err, ctx.Err()); err != nil {

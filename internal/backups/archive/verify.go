@@ -21,7 +21,10 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-const verifyUnitBytes = 64 << 20
+const (
+	verifyUnitBytes  = 64 << 20
+	maxVerifications = 8
+)
 
 // Report says how much Verify read.
 type Report struct {
@@ -35,11 +38,34 @@ type Report struct {
 // Verify reads back every byte that the backup under a URL refers to. It fails with DAMAGED, naming
 // each damaged link and file, or with whatever kept it from reading. It also fails unless the backup has
 // the links with the expected hashes.
-func Verify(ctx context.Context, store blob.Store, expected ...[]byte) (Report, error) {
-	s, err := readShelf(ctx, store)
-	if err != nil {
-		return Report{}, err
+func Verify(ctx context.Context, store blob.Store, expected ...[]byte) (report Report, failure error) {
+	v := verification{passed: map[string]uint64{}}
+	for range maxVerifications {
+		s, err := readShelf(ctx, store, false)
+		if err != nil {
+			return Report{}, err
+		}
+		// What a compaction or an expiry has replaced meanwhile is not damaged, and its successor must be read.
+		layout := chain.NewLayout(s.listed)
+		if failure != nil && !slices.ContainsFunc(v.damaged, func(f chain.File) bool { return !layout.Needs(f) }) {
+			break
+		}
+		if report, failure = v.run(ctx, store, s, expected); len(v.damaged) == 0 {
+			break
+		}
 	}
+	return report, failure
+}
+
+// verification remembers, by their manifests, the trees that have passed, with their numbers of versions, and those that
+// were damaged the last time.
+type verification struct {
+	passed  map[string]uint64
+	damaged []chain.File
+}
+
+func (v *verification) run(ctx context.Context, store blob.Store, s shelf, expected [][]byte) (Report, error) {
+	v.damaged = nil
 	owner, err := get(ctx, store, chain.OwnerName)
 	if err != nil {
 		return Report{}, err
@@ -67,12 +93,12 @@ func Verify(ctx context.Context, store blob.Store, expected ...[]byte) (Report, 
 				report.End, report.Head = l.End, l.Head()
 			}
 			report.Links, report.Bytes = report.Links+1, report.Bytes+l.Bytes
-			failures = append(failures, verifyMarker(l.ID().HeadName(), s.files[l.ID().HeadName()], &chainpb.Head{}))
-			trees = append(trees, tree{l.ID().String(), l.Root, []chain.Link{l}, listed})
+			failures = append(failures, verifyMarker(l.ID().HeadName(), s.files[l.ID().Head()], &chainpb.Head{}))
+			trees = append(trees, tree{l.ID().String(), l.Name(), l.Root, []chain.Link{l}, listed})
 		}
 		for _, m := range c.Merged {
 			report.Bytes += m.Bytes
-			trees = append(trees, tree{chain.MergedName(m), m.Root, c.In(chain.Run{First: m.First, Last: m.Last}), listed})
+			trees = append(trees, tree{chain.MergedName(m), chain.MergedName(m), m.Root, c.In(chain.Run{First: m.First, Last: m.Last}), listed})
 		}
 	}
 	versions, damage := make([]uint64, len(trees)), make([]error, len(trees))
@@ -80,6 +106,10 @@ func Verify(ctx context.Context, store blob.Store, expected ...[]byte) (Report, 
 	group.SetLimit(parallelReads)
 	readers := semaphore.NewWeighted(parallelReads)
 	for i, t := range trees {
+		if n, passed := v.passed[t.manifest]; passed {
+			versions[i] = n
+			continue
+		}
 		group.Go(func() (err error) {
 			if versions[i], err = t.verify(ctx, store, readers); err == nil {
 				return nil
@@ -93,8 +123,12 @@ func Verify(ctx context.Context, store blob.Store, expected ...[]byte) (Report, 
 	if err := group.Wait(); err != nil {
 		return Report{}, err
 	}
-	for _, n := range versions {
-		report.Versions += n
+	for i, t := range trees {
+		if report.Versions += versions[i]; damage[i] == nil {
+			v.passed[t.manifest] = versions[i]
+		} else if f, ok := chain.ParseName(t.manifest); ok {
+			v.damaged = append(v.damaged, f)
+		}
 	}
 	if err := errors.Join(append(failures, damage...)...); err != nil {
 		return report, api.Errorf(api.AsError(err).Code, "%s", strings.ReplaceAll(err.Error(), "\n", "; "))
@@ -115,9 +149,9 @@ func verifyMarker(name string, file []byte, m chain.Message) error {
 
 // tree is the blocks of a link, or of the merged link that stands in for several.
 type tree struct {
-	name  string
-	root  []*chainpb.Ref
-	links []chain.Link
+	name, manifest string
+	root           []*chainpb.Ref
+	links          []chain.Link
 	// listed has the first link of the chain whose ledger lists each import.
 	listed map[uint64]uint32
 }

@@ -30,6 +30,9 @@ type Location struct {
 // ParseURL parses s3://BUCKET/PATH[?endpoint=http[s]://HOST:PORT]...[&region=R][&encrypt=true].
 // Its errors never repeat the URL, which may hold a secret by mistake.
 func ParseURL(raw string) (Location, error) {
+	if IsDirectory(raw) {
+		return Location{}, badURL("file:// is for reading a backup without a cluster; for the nodes to reach a directory, run 'waybill blob serve --dir' on it")
+	}
 	u, err := url.Parse(raw)
 	if err != nil || u.Scheme != "s3" || u.Opaque != "" || u.Fragment != "" {
 		return Location{}, badURL("write it as s3://BUCKET/PATH, and add ?endpoint=http://HOST:PORT for a server other than Amazon's")

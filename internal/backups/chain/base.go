@@ -1,7 +1,7 @@
 package chain
 
 import (
-	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -9,10 +9,10 @@ import (
 )
 
 // Trimmable returns the place for a base that keeps every time from before on, in the oldest sound chain
-// in which it would replace two links or more.
-func (c Catalog) Trimmable(before hlc.Timestamp) (ID, bool) {
+// in which it would replace two links or more. Unless firstBefore is zero, the chain's first link must end before that.
+func (c Catalog) Trimmable(before, firstBefore hlc.Timestamp) (ID, bool) {
 	for _, chain := range c {
-		if chain.Damage != nil {
+		if chain.Damage != nil || firstBefore != 0 && chain.Links[0].End >= firstBefore {
 			continue
 		}
 		for _, l := range slices.Backward(chain.Links[1:]) {
@@ -33,21 +33,17 @@ func (c Chain) DraftBase(number uint32) (*chainpb.Manifest, *chainpb.Plan) {
 	}, c.plan(Run{0, number}, l.End, chainpb.Set(l.Scope))
 }
 
-// Everything returns a plan that reads all versions in the chain's own links.
-func (c Chain) Everything() *chainpb.Plan {
-	last := c.Last()
-	p := &chainpb.Plan{AsOf: last.End, Spans: last.Scope, Ledger: LedgerOf(c.Links)}
-	for _, l := range slices.Backward(c.Links) {
-		p.Layers = append(p.Layers, &chainpb.Layer{Start: l.Start, Spans: l.Scope, Root: l.Root})
-	}
-	return p
-}
-
 // Rebased returns the chain as it will be once it has a base.
 func (c Chain) Rebased(base *chainpb.Manifest) Chain {
 	next, number := c, base.Link
-	next.Links = append([]Link{{base, base.Replaces}}, c.In(Run{number + 1, c.Last().Link})...)
-	next.Merged, next.Replaced = nil, slices.Clone(c.Replaced)
+	next.Links = append([]Link{{base, base.Replaces}}, c.Links[c.index(number)+1:]...)
+	next.Merged, next.Replaced, next.Superseded = nil, slices.Clone(c.Replaced), maps.Clone(c.Superseded)
+	for f, writers := range c.Superseded {
+		if next.Replaces(f.Name()) {
+			next.Replaced = append(next.Replaced, writers...)
+			delete(next.Superseded, f)
+		}
+	}
 	for _, l := range c.In(Run{0, number}) {
 		next.Replaced = append(next.Replaced, l.Writers...)
 	}
@@ -72,16 +68,18 @@ func (c Chain) NextBase() ID {
 // Replaces reports whether the chain's base makes a file unneeded. The head marker of the base's own
 // place stays, so that the loss of a base that no link follows is seen.
 func (c Chain) Replaces(name string) bool {
-	if len(c.Links) == 0 || !c.Links[0].IsBase() {
+	f, ok := ParseName(name)
+	if !ok || f.Chain != c.Number || len(c.Links) == 0 || !c.Links[0].IsBase() {
 		return false
 	}
-	if id, ok := ParseName(name); ok {
-		base := c.Links[0].ID()
-		return id.Chain == c.Number && id.Link < base.Link || name == base.ManifestName()
+	switch base := c.Links[0].Link; f.Prefix {
+	case MergedPrefix:
+		return c.replacesRun(f.Run)
+	case LinksPrefix, JoinedPrefix:
+		return f.Last <= base
+	default:
+		return f.Prefix != ExpiredPrefix && f.Last < base
 	}
-	var m chainpb.Merged
-	_, err := fmt.Sscanf(name, MergedPrefix+"%d-%d-%d", &m.Chain, &m.First, &m.Last)
-	return err == nil && name == MergedName(&m) && m.Chain == c.Number && c.replacesRun(Run{m.First, m.Last})
 }
 
 // replacesRun spares a merged link of the whole chain that ends later, since that rests on no other.
@@ -90,8 +88,11 @@ func (c Chain) replacesRun(run Run) bool {
 	return base.IsBase() && (run.Last <= base.Link || 0 < run.First && run.First <= base.Link)
 }
 
-// Settles reports whether a merged link or base that arrived under a name would make no difference.
+// Settles reports whether a merged link, joined link or base that arrived under a name would make no difference.
 func (c Chain) Settles(name string) bool {
-	return c.Replaces(name) || len(c.Links) > 0 && c.Links[0].Name() == name ||
+	f, _ := ParseName(name)
+	_, joinedOver := c.JoinedOver(f)
+	last, found := c.over(f.Last)
+	return c.Replaces(name) || joinedOver || found && last.Name() == name ||
 		slices.ContainsFunc(c.Merged, func(m *chainpb.Merged) bool { return MergedName(m) == name })
 }

@@ -3,8 +3,7 @@ package chain
 import (
 	"bytes"
 	"cmp"
-	"fmt"
-	"maps"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -27,17 +26,21 @@ func (l Link) IsBase() bool { return len(l.Replaces) > 0 }
 
 // Name returns the name of l's manifest.
 func (l Link) Name() string {
-	if l.IsBase() {
+	switch {
+	case l.IsBase():
 		return l.ID().BaseName()
+	case l.IsJoined():
+		return File{JoinedPrefix, l.Chain, l.Run()}.Name()
+	default:
+		return l.ID().ManifestName()
 	}
-	return l.ID().ManifestName()
 }
 
 // Chain is a full backup and the links that follow it.
 type Chain struct {
 	Number uint32
 	// Links runs from link 0, or from the base, up to the first that is missing or wrong. It is empty
-	// only with Damage.
+	// only with Damage. A joined link has the number of the last that it stands for.
 	Links []Link
 	// Damage says why the chain had more links than Links, or is nil.
 	Damage error
@@ -47,6 +50,8 @@ type Chain struct {
 	Jobs []uint64
 	// Replaced is the writers of what the base has replaced, as far as its manifests are still there.
 	Replaced []string
+	// Superseded is the same for joined links, by the replaced manifest.
+	Superseded map[File][]string
 }
 
 // Last returns the newest of Links, which must not be empty.
@@ -55,116 +60,27 @@ func (c Chain) Last() Link { return c.Links[len(c.Links)-1] }
 // held returns the part of a run that has links of its own. One from link 0 starts at the base.
 func (c Chain) held(run Run) Run { return Run{max(run.First, c.Links[0].Link), run.Last} }
 
-// In returns the links of a run.
-func (c Chain) In(run Run) []Link {
-	first := c.Links[0].Link
-	return c.Links[c.held(run).First-first : run.Last+1-first]
+// index returns where in Links the link of a number is, or the one that has joined it.
+func (c Chain) index(number uint32) int {
+	i, _ := slices.BinarySearchFunc(c.Links, number, func(l Link, n uint32) int { return cmp.Compare(l.Link, n) })
+	return i
 }
 
-func (c Chain) link(number uint32) Link { return c.Links[number-c.Links[0].Link] }
+// In returns the links of a run.
+func (c Chain) In(run Run) []Link { return c.Links[c.index(run.First) : c.index(run.Last)+1] }
+
+func (c Chain) link(number uint32) Link { return c.Links[c.index(number)] }
+
+// over is link for any number. It returns a link without content for one that the chain does not have.
+func (c Chain) over(number uint32) (Link, bool) {
+	if i := c.index(number); i < len(c.Links) && c.Links[i].Run().First <= number {
+		return c.Links[i], true
+	}
+	return Link{Manifest: &chainpb.Manifest{}}, false
+}
 
 // Catalog is the chains under one URL, oldest first.
 type Catalog []Chain
-
-// Files are the contents of the files with a link's number. One that is surely absent is nil.
-type Files struct{ Manifest, Head, Base []byte }
-
-// Assemble checks the files found under a URL and puts their links in order.
-func Assemble(found map[ID]Files) Catalog {
-	ids := slices.SortedFunc(maps.Keys(found), func(a, b ID) int {
-		return cmp.Or(cmp.Compare(a.Chain, b.Chain), cmp.Compare(a.Link, b.Link))
-	})
-	firsts := map[uint32]uint32{}
-	for _, id := range ids {
-		if found[id].Base != nil {
-			firsts[id.Chain] = id.Link
-		}
-	}
-	var catalog Catalog
-	for _, id := range ids {
-		if len(catalog) == 0 || catalog[len(catalog)-1].Number != id.Chain {
-			catalog = append(catalog, Chain{Number: id.Chain})
-		}
-		c, files, first := &catalog[len(catalog)-1], found[id], firsts[id.Chain]
-		if id.Link < first {
-			c.noteReplaced(files.Manifest, files.Base)
-			continue
-		} else if files.Base != nil {
-			c.noteReplaced(files.Manifest)
-		}
-		link, err := decodeLink(id, files)
-		if err == nil {
-			c.Jobs = append(c.Jobs, link.Job)
-		}
-		if next := (ID{c.Number, first + uint32(len(c.Links))}); next != id {
-			id, err = next, damaged("is missing")
-		}
-		if c.Damage == nil {
-			c.extend(found, id, link, err)
-		}
-	}
-	return catalog
-}
-
-func (c *Chain) noteReplaced(manifests ...[]byte) {
-	for _, file := range manifests {
-		var m chainpb.Manifest
-		if Unseal(file, &m) == nil {
-			c.Jobs, c.Replaced = append(c.Jobs, m.Job), append(c.Replaced, m.Writers...)
-		}
-	}
-}
-
-// extend adds the next link, which some file shows to have existed, or records why it cannot.
-func (c *Chain) extend(found map[ID]Files, id ID, link Link, err error) {
-	if err == nil && len(c.Links) > 0 {
-		err = link.continues(c.Last())
-		// If no marker vouches for the parent, it may be the stranger of the two, as may its own parents.
-		if err != nil && vouchedHash(found[c.Last().ID()]) == nil {
-			c.Links = nil
-		}
-	}
-	if err != nil {
-		name := id.ManifestName()
-		if found[id].Base != nil {
-			name = id.BaseName()
-		}
-		c.Damage = fmt.Errorf("the manifest of %v (%s) %w", id, name, err)
-		return
-	}
-	c.Links = append(c.Links, link)
-}
-
-// vouchedHash returns the hash in a link's head marker. A damaged marker only shows that the link existed.
-func vouchedHash(files Files) []byte {
-	var head chainpb.Head
-	if Unseal(files.Head, &head) != nil {
-		return nil
-	}
-	return head.Manifest
-}
-
-func decodeLink(id ID, files Files) (Link, error) {
-	file, isBase := files.Manifest, files.Base != nil
-	if isBase {
-		file = files.Base
-	}
-	if file == nil {
-		return Link{}, damaged("is missing")
-	}
-	m := &chainpb.Manifest{}
-	if err := Unseal(file, m); err != nil {
-		return Link{}, err
-	}
-	link := Link{m, Hash(file)}
-	if isBase {
-		link.Hash = m.Replaces
-	}
-	if vouched := vouchedHash(files); link.ID() != id || link.IsBase() != isBase || vouched != nil && !bytes.Equal(vouched, link.Hash) {
-		return Link{}, damaged("is not the one that was published there")
-	}
-	return link, Check(m)
-}
 
 // Check reports whether a manifest makes sense by itself. Writers and readers both call it.
 func Check(m *chainpb.Manifest) error {
@@ -176,6 +92,8 @@ func Check(m *chainpb.Manifest) error {
 		return damaged("has an impossible scope")
 	case (m.Link == 0 || len(m.Replaces) > 0) && (len(m.Parent) > 0 || len(Minus(scope, introduced)) > 0):
 		return damaged("is not a full backup")
+	case len(m.Joined) > 0 && (m.First == 0 || m.First >= m.Link || len(m.Joined) != Run{m.First, m.Link}.Len()*sha256.Size):
+		return damaged("does not have the hashes of the links that it joins")
 	case !slices.IsSortedFunc(m.Ledger, compareOutcomes):
 		return damaged("has its import ledger out of order")
 	}
@@ -220,7 +138,7 @@ func (c Catalog) Damage() []error {
 // ByJob returns the link that a backup published.
 func (c Catalog) ByJob(job uint64) (Link, bool) {
 	for _, link := range c.Links() {
-		if link.Job == job && !link.IsBase() {
+		if link.Job == job && !link.IsBase() && !link.IsJoined() {
 			return link, true
 		}
 	}

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"crypto/sha256"
+	"maps"
 	"slices"
 	"testing"
 
@@ -18,6 +19,22 @@ func between(from, to string) span.Set { return span.Set{keys.UserSpan([]byte(fr
 
 // shelf is the files under a URL.
 type shelf map[ID]Files
+
+// Files are the contents of the files with a link's number. A manifest that is nil was listed, and is gone.
+type Files struct{ Manifest, Head, Base []byte }
+
+func Assemble(s shelf) Catalog {
+	contents := map[File][]byte{}
+	for id, files := range s {
+		for prefix, content := range map[string][]byte{LinksPrefix: files.Manifest, HeadsPrefix: files.Head, BasesPrefix: files.Base} {
+			if content != nil || prefix == LinksPrefix {
+				contents[File{prefix, id.Chain, Run{id.Link, id.Link}}] = content
+			}
+		}
+	}
+	catalog, _ := NewLayout(slices.Collect(maps.Keys(contents))).Assemble(contents)
+	return catalog
+}
 
 func (s shelf) add(t testing.TB, want span.Set, full bool, end hlc.Timestamp, edits ...func(*chainpb.Manifest)) {
 	m, err := Assemble(s).Draft("cluster", want, full)

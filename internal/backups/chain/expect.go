@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/hex"
 	"slices"
@@ -29,7 +28,7 @@ func (c Catalog) Expect(id ID, hash []byte) Catalog {
 	return c
 }
 
-// Holds reports whether a trusted link has the hash.
+// Holds reports whether a trusted link has the hash, or has joined one that had it.
 func (c Catalog) Holds(hash []byte) bool {
-	return slices.ContainsFunc(c.Links(), func(l Link) bool { return bytes.Equal(l.Hash, hash) })
+	return slices.ContainsFunc(c.Links(), func(l Link) bool { return l.has(hash) })
 }

@@ -54,10 +54,13 @@ func (c Catalog) Without(numbers []uint32) Catalog {
 }
 
 // Writers returns, sorted, what the names of all the objects in use start with, and of those that a job
-// may be using although a base has replaced them.
+// may be using although a base or a joined link has replaced them.
 func (c Catalog) Writers() (writers []string) {
 	for _, chain := range c {
 		writers = append(writers, chain.Replaced...)
+		for _, superseded := range chain.Superseded {
+			writers = append(writers, superseded...)
+		}
 		for _, l := range chain.Links {
 			writers = append(writers, l.Writers...)
 		}

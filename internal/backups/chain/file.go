@@ -35,6 +35,7 @@ const (
 	HeadsPrefix   = "heads/"
 	BasesPrefix   = "bases/"
 	MergedPrefix  = "merged/"
+	JoinedPrefix  = "joined/"
 	ExpiredPrefix = "expired/"
 	PinsPrefix    = "pins/"
 	ProbesPrefix  = "probes/"
@@ -70,24 +71,6 @@ func JobOf(name string) (job uint64, ok bool) {
 
 // ExpiredName returns the name of the marker that says that a chain was given up.
 func ExpiredName(chain uint32) string { return fmt.Sprintf("%s%06d", ExpiredPrefix, chain) }
-
-// NumberIn returns the chain of a manifest or marker whose name starts with prefix.
-func NumberIn(name, prefix string) (chain uint32, ok bool) {
-	_, err := fmt.Sscanf(name, prefix+"%d", &chain)
-	return chain, err == nil && strings.HasPrefix(name, fmt.Sprintf("%s%06d", prefix, chain))
-}
-
-// ParseName returns the link whose manifest, head marker or base has the name.
-func ParseName(name string) (ID, bool) {
-	for _, prefix := range []string{LinksPrefix, HeadsPrefix, BasesPrefix} {
-		var id ID
-		_, err := fmt.Sscanf(name, prefix+"%d-%d", &id.Chain, &id.Link)
-		if err == nil && (name == id.ManifestName() || name == id.HeadName() || name == id.BaseName()) {
-			return id, true
-		}
-	}
-	return ID{}, false
-}
 
 // Message is what a sealed file holds.
 type Message interface {

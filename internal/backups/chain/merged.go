@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -25,21 +24,16 @@ func (r Run) Len() int { return int(r.Last-r.First) + 1 }
 
 // MergedName returns the name of a merged link's manifest.
 func MergedName(m *chainpb.Merged) string {
-	return fmt.Sprintf("%s%06d-%06d-%06d.manifest", MergedPrefix, m.Chain, m.First, m.Last)
-}
-
-// LastMerged returns the last link that a sound merged link stands in for, which must thus have existed.
-func LastMerged(name string, file []byte) (ID, bool) {
-	var m chainpb.Merged
-	sound := strings.HasPrefix(name, MergedPrefix) && Unseal(file, &m) == nil && MergedName(&m) == name
-	return ID{m.Chain, m.Last}, sound
+	return File{MergedPrefix, m.Chain, Run{m.First, m.Last}}.Name()
 }
 
 // AddMerged lets plans use the merged link in a file, or says why they must not. It passes over one
-// that reaches beyond the trusted links, or that the base has replaced.
+// that reaches beyond the trusted links, or that the base or a joined link has replaced.
 func (c *Chain) AddMerged(name string, file []byte) error {
 	m := &chainpb.Merged{}
 	err := Unseal(file, m)
+	f, _ := ParseName(name)
+	_, joinedOver := c.JoinedOver(f)
 	switch {
 	case err != nil:
 	case MergedName(m) != name || m.Chain != c.Number || m.First >= m.Last:
@@ -48,12 +42,14 @@ func (c *Chain) AddMerged(name string, file []byte) error {
 		c.Jobs = append(c.Jobs, m.Job)
 	case c.Replaces(name):
 		c.Jobs, c.Replaced = append(c.Jobs, m.Job), append(c.Replaced, m.Writers...)
+	case joinedOver:
+		c.Jobs, c.Superseded[f] = append(c.Jobs, m.Job), m.Writers
 	case !bytes.Equal(m.Link, c.link(m.Last).Hash):
 		err = damaged("comes from another chain")
 	default:
 		c.Merged, c.Jobs = append(c.Merged, m), append(c.Jobs, m.Job)
 	}
-	if err != nil && !c.Replaces(name) {
+	if err != nil && !c.Replaces(name) && !joinedOver {
 		return fmt.Errorf("the merged link %s %w; no restore needs it, so it may be deleted", name, err)
 	}
 	return nil
@@ -63,26 +59,34 @@ func (c *Chain) AddMerged(name string, file []byte) error {
 type step struct {
 	Run
 	root []*chainpb.Ref
+	// links is how many of the chain's links it stands for.
+	links int
 }
 
 // route returns the cheapest way to read a run of links, newest step first. A merged link has lost the
 // times before its end, so it serves only from then on (B8).
 func (c Chain) route(run Run, asOf hlc.Timestamp) (steps []step) {
-	run = c.held(run)
-	// best[i] is the last step of the cheapest way through link First+i, and cost[i+1] is that way's cost.
-	best, cost := make([]step, run.Len()), make([]uint64, run.Len()+1)
-	costVia := func(s step) uint64 { return cost[s.First-run.First] + chainpb.Weight(s.root) + layerCost }
-	for i, l := range c.In(run) {
-		best[i] = step{Run{l.Link, l.Link}, l.Root}
-		for _, m := range c.Merged {
-			s := step{c.held(Run{m.First, m.Last}), m.Root}
-			if m.Last == l.Link && s.First >= run.First && l.End <= asOf && costVia(s) < costVia(best[i]) {
+	run, links := c.held(run), c.In(run)
+	mergedTo := map[uint32][]*chainpb.Merged{}
+	for _, m := range c.Merged {
+		mergedTo[m.Last] = append(mergedTo[m.Last], m)
+	}
+	// best[i] is the last step of the cheapest way through links[i], and cost[i+1] is that way's cost.
+	best, cost := make([]step, len(links)), make([]uint64, len(links)+1)
+	for i, l := range links {
+		costVia := func(s step) uint64 { return cost[i+1-s.links] + chainpb.Weight(s.root) + layerCost }
+		best[i] = step{l.Run(), l.Root, 1}
+		for _, m := range mergedTo[l.Link] {
+			merged := c.held(Run{m.First, m.Last})
+			// A plan tells merged links by their standing for several, which one no longer does once those are joined.
+			s := step{merged, m.Root, len(c.In(merged))}
+			if s.links > 1 && s.First >= run.First && l.End <= asOf && costVia(s) < costVia(best[i]) {
 				best[i] = s
 			}
 		}
 		cost[i+1] = costVia(best[i])
 	}
-	for i := len(best) - 1; i >= 0; i -= best[i].Len() {
+	for i := len(best) - 1; i >= 0; i -= best[i].links {
 		steps = append(steps, best[i])
 	}
 	return steps
@@ -116,7 +120,7 @@ func (c Chain) Compactions() (runs []Run) {
 	if len(above) > 0 && 2*increments >= chainpb.Weight(bottom.root) {
 		return c.addIfMissing(nil, Run{0, last})
 	}
-	loose := slices.IndexFunc(steps, func(s step) bool { return s.Len() > 1 || s.First == bottom.First })
+	loose := slices.IndexFunc(steps, func(s step) bool { return s.links > 1 || s.First == bottom.First })
 	if loose < 2 {
 		return nil
 	}
@@ -124,6 +128,11 @@ func (c Chain) Compactions() (runs []Run) {
 }
 
 func (c Chain) addIfMissing(runs []Run, run Run) []Run {
+	// A merged link takes whole links, and two at least.
+	first, last := c.link(run.First), c.link(run.Last)
+	if run.First > 0 && first.Run().First != run.First || last.Link != run.Last || first.Link == last.Link {
+		return runs
+	}
 	if c.replacesRun(run) || slices.ContainsFunc(c.Merged, func(m *chainpb.Merged) bool { return m.First == run.First && m.Last == run.Last }) {
 		return runs
 	}

@@ -107,7 +107,7 @@ func (c Chain) plan(run Run, asOf hlc.Timestamp, want span.Set) *chainpb.Plan {
 		AsOf: asOf, Spans: chainpb.Spans(want), Ledger: LedgerOf(c.In(Run{0, run.Last})), Chain: c.Number, Link: last.Hash, Layers: c.layers(steps, want),
 		Cluster: last.Cluster, OwnIdsFrom: last.OwnIdsFrom,
 	}
-	if len(steps) < c.held(run).Len() {
+	if len(steps) < len(c.In(run)) {
 		c.Merged = nil
 		p.Originals = c.layers(c.route(run, asOf), want)
 	}

@@ -27,7 +27,7 @@ func (l Link) Public(pathOf func(name string) string) *api.BackupLink {
 	return &api.BackupLink{
 		Chain: l.Chain, Link: l.Link, Start: l.Start, End: l.End, Bytes: l.Bytes,
 		Scope: bare(l.Scope), Introduced: bare(l.Introduced), Manifest: pathOf(l.Name()), Base: l.IsBase(),
-		Head: l.Head(), Reason: l.Reason, First: l.Link,
+		Head: l.Head(), Reason: l.Reason, First: l.Run().First,
 	}
 }
 

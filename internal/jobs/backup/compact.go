@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -40,9 +41,9 @@ func (c compactor) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err := m.settle(ctx); err != nil {
 		return nil, err
 	}
-	target, err := m.compact(ctx)
+	target, err := m.compact(ctx, req.JoinOnly)
 	if api.HasCode(err, api.Code_ALREADY_EXISTS) {
-		target, err = m.compact(ctx) // The chain got a base just as it was read.
+		target, err = m.compact(ctx, req.JoinOnly) // The chain got a base just as it was read.
 	}
 	if err != nil {
 		return nil, err
@@ -53,7 +54,15 @@ func (c compactor) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 			result.Merged, result.Bytes = result.Merged+1, result.Bytes+merged.Bytes
 		}
 	}
+	for _, l := range target.Links {
+		if l.Job == h.ID() {
+			result.Joined, result.Bytes = result.Joined+uint32(l.Run().Len()), result.Bytes+l.Bytes
+		}
+	}
 	m.tidyUp(ctx)
+	if err := m.prune(ctx); err != nil {
+		return nil, err
+	}
 	return result.MarshalVT()
 }
 
@@ -65,8 +74,9 @@ func (c compactor) Undo(ctx context.Context, h *job.Handle) error {
 	return nil
 }
 
-// compact adds merged links to the chain that was the newest when the job began, and returns it.
-func (m *merger) compact(ctx context.Context) (*chain.Chain, error) {
+// compact joins and merges links of the chain that was the newest when the job began, and returns it. A job that
+// only joins takes the newest that is too long.
+func (m *merger) compact(ctx context.Context, joinOnly bool) (*chain.Chain, error) {
 	catalog, err := archive.Load(ctx, m.store)
 	if err != nil {
 		return nil, err
@@ -74,6 +84,9 @@ func (m *merger) compact(ctx context.Context) (*chain.Chain, error) {
 	number := m.saved.Chain
 	if number == 0 && len(catalog) > 0 {
 		number = catalog[len(catalog)-1].Number
+		if long, ok := catalog.TooLong(m.Limits.maxLinks()); ok && joinOnly {
+			number = long
+		}
 	}
 	target := catalog.Find(number)
 	switch {
@@ -86,6 +99,9 @@ func (m *merger) compact(ctx context.Context) (*chain.Chain, error) {
 		return nil, err
 	}
 	return target, m.pinned(ctx, target, func() (err error) {
+		if err = m.join(ctx, target); err != nil || joinOnly {
+			return err
+		}
 		for runs := target.Compactions(); len(runs) > 0 && err == nil; runs = target.Compactions() {
 			err = m.mergeAll(ctx, target, runs)
 		}
@@ -104,7 +120,7 @@ func (m *merger) mergeAll(ctx context.Context, target *chain.Chain, runs []chain
 	for i, run := range runs {
 		group.Go(func() error {
 			merged, plan := target.DraftMerged(run)
-			err := m.write(ctx, merged, plan, func(int) {})
+			err := m.write(ctx, merged, plan, wire.BackupWorkerClient.CompactUnit, func(int) {})
 			if names[i] = chain.MergedName(merged); err == nil {
 				files[i], err = m.publish(ctx, names[i], merged)
 			}

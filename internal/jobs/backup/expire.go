@@ -57,7 +57,7 @@ func (e expirer) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 		return nil, err
 	}
 	x, err := archive.Expiry{
-		Before: req.Before, Now: began, Apply: req.Apply, Settled: e.settledAt(ctx, began),
+		Before: req.Before, BaseBefore: req.BaseBefore, Now: began, Apply: req.Apply, Settled: e.settledAt(ctx, began),
 		Check: func(c chain.Chain) error { return m.readBack(ctx, c) },
 		Rebase: func(c *chain.Chain, link uint32, check func(*chainpb.Manifest) error) error {
 			return m.rebase(ctx, c, link, check)
@@ -91,7 +91,7 @@ func (s *Service) CheckUnit(ctx context.Context, req *wire.CompactUnitRequest) (
 
 // readBack has the nodes read all of a chain's links.
 func (m *merger) readBack(ctx context.Context, c chain.Chain) error {
-	_, err := m.spread(ctx, &chainpb.Merged{}, c.Everything(), wire.BackupWorkerClient.CheckUnit, m.reporter(fmt.Sprintf("reading chain %d back", c.Number)))
+	_, err := m.spread(ctx, &chainpb.Merged{}, c.Versions(c.Links...), wire.BackupWorkerClient.CheckUnit, m.reporter(fmt.Sprintf("reading chain %d back", c.Number)))
 	m.handle.Report("deleting", 0, 0, "")
 	return err
 }
@@ -110,7 +110,7 @@ func (m *merger) rebase(ctx context.Context, target *chain.Chain, link uint32, c
 	base, plan := target.DraftBase(link)
 	err := m.pinned(ctx, target, func() error {
 		merged := &chainpb.Merged{}
-		if err := m.write(ctx, merged, plan, m.reporter(fmt.Sprintf("merging the links up to %d", link))); err != nil {
+		if err := m.write(ctx, merged, plan, wire.BackupWorkerClient.CompactUnit, m.reporter(fmt.Sprintf("merging the links up to %d", link))); err != nil {
 			return err
 		}
 		base.Job, base.Root, base.Bytes, base.Writers = merged.Job, merged.Root, merged.Bytes, merged.Writers

@@ -55,11 +55,15 @@ func (s *Service) Health(ctx context.Context) ([]*Health, error) {
 	defer asking.Wait()
 	byURL := map[string]*Health{}
 	for url, p := range chains {
+		location, err := blob.ParseURL(url)
+		if err != nil {
+			return nil, err
+		}
 		h := &Health{URL: url, End: max(p.End, p.Covered), Renewed: p.Reason}
 		if scope := chainpb.Set(p.Scope); len(chain.Minus(span.Set{keys.Users}, scope)) > 0 {
 			h.Only = chain.Describe(scope)
 		}
-		if byURL[url] = h; p.Damage != "" {
+		if byURL[identity(location)] = h; p.Damage != "" {
 			h.Damage = errors.New(p.Damage)
 		} else if len(p.Head) > 0 {
 			asking.Go(func() { h.Damage, h.Unchecked = s.findLastLink(ctx, p) })
@@ -70,11 +74,11 @@ func (s *Service) Health(ctx context.Context) ([]*Health, error) {
 		if err != nil {
 			return nil, err
 		}
-		url := location.Servers()[0].String()
-		if byURL[url] == nil {
-			byURL[url] = &Health{URL: url}
+		place := identity(location)
+		if byURL[place] == nil {
+			byURL[place] = &Health{URL: location.Servers()[0].String()}
 		}
-		byURL[url].Schedule = schedule
+		byURL[place].Schedule = schedule
 	}
 	var all []*Health
 	for _, url := range slices.Sorted(maps.Keys(byURL)) {

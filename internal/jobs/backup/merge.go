@@ -39,7 +39,7 @@ func (s *Service) asMerge(ctx context.Context, req *wire.CompactUnitRequest, wor
 	if err != nil {
 		return nil, err
 	}
-	return work(pacedSource{store, s.pacer}, store)
+	return work(pacedSource{store, s.mergePace}, store)
 }
 
 func compactUnit(ctx context.Context, from pack.Source, store blob.Store, limits pack.Limits, req *wire.CompactUnitRequest) (resp *wire.ExportSpansResponse, err error) {
@@ -47,7 +47,12 @@ func compactUnit(ctx context.Context, from pack.Source, store blob.Store, limits
 		receipt := &wire.ExportReceipt{Span: req.Span}
 		resp = &wire.ExportSpansResponse{Prefix: uniqueName(req.Prefix), Receipts: []*wire.ExportReceipt{receipt}}
 		w := pack.NewWriter(store, resp.Prefix, limits)
-		err := archive.Compact(ctx, from, plan, req.Bottom, w)
+		var err error
+		if req.Join {
+			err = archive.Join(ctx, from, plan, w)
+		} else {
+			err = archive.Compact(ctx, from, plan, req.Bottom, w)
+		}
 		if err == nil {
 			receipt.Refs, err = w.EndRun(ctx)
 		}
@@ -80,7 +85,7 @@ func completeMerged(ctx context.Context, m *chainpb.Merged, plan *chainpb.Plan, 
 	return err
 }
 
-// merger is one owner's work on a job that adds merged links, or a base, to one chain.
+// merger is one owner's work on a job that adds merged or joined links, or a base, to one chain.
 type merger struct {
 	Config
 	handle *job.Handle
@@ -154,9 +159,9 @@ func (m *merger) pinned(ctx context.Context, target *chain.Chain, work func() er
 }
 
 // write has the nodes store a merged link's objects, and completes its manifest.
-func (m *merger) write(ctx context.Context, merged *chainpb.Merged, plan *chainpb.Plan, finished func(of int)) error {
+func (m *merger) write(ctx context.Context, merged *chainpb.Merged, plan *chainpb.Plan, method unitMethod, finished func(of int)) error {
 	merged.Job = m.handle.ID()
-	calls, err := m.spread(ctx, merged, plan, wire.BackupWorkerClient.CompactUnit, finished)
+	calls, err := m.spread(ctx, merged, plan, method, finished)
 	if err != nil {
 		return err
 	}
@@ -213,7 +218,7 @@ func (m *merger) tidyUp(ctx context.Context) {
 		if err := m.save(ctx, func(*wire.CompactCheckpoint) {}); err != nil {
 			return nil, err
 		}
-		catalog, err := archive.Load(ctx, m.store)
+		catalog, err := archive.LoadAll(ctx, m.store)
 		return catalog.Writers(), errors.Join(append(catalog.Damage(), err)...)
 	})
 }

@@ -251,27 +251,51 @@ func (w *world) compact(t *rapid.T) {
 	c := rapid.SampledFrom(catalog).Draw(t, "chain")
 	runs := c.Compactions()
 	if bottom, last := c.Links[0].Link, c.Last().Link; last > bottom && rapid.Bool().Draw(t, "any run") {
-		first := rapid.Uint32Range(bottom, last-1).Draw(t, "first")
-		if runs = []chain.Run{{First: first, Last: rapid.Uint32Range(first+1, last).Draw(t, "last")}}; first == bottom {
+		first := rapid.IntRange(0, len(c.Links)-2).Draw(t, "first")
+		if runs = []chain.Run{{First: c.Links[first].Run().First, Last: rapid.SampledFrom(c.Links[first+1:]).Draw(t, "last").Link}}; first == 0 {
 			runs[0].First = 0
 		}
 	}
 	for _, run := range runs {
 		if m, plan := c.DraftMerged(run); !c.Settles(chain.MergedName(m)) {
-			w.merge(t, m, plan)
+			w.merge(t, m, plan, false)
 			require.NoError(t, w.store.Put(ctx, chain.MergedName(m), chain.Seal(m)))
 		}
 	}
 }
 
-func (w *world) merge(t *rapid.T, m *chainpb.Merged, plan *chainpb.Plan) {
+// join joins any run that introduces nothing after its first link, and may leave what that replaces.
+func (w *world) join(t *rapid.T) {
+	ctx := t.Context()
+	catalog, err := archive.Load(ctx, w.store)
+	if require.NoError(t, err); len(catalog) == 0 {
+		return
+	}
+	if c := rapid.SampledFrom(catalog).Draw(t, "chain"); len(c.Links) > 2 {
+		rest := c.Links[rapid.IntRange(1, len(c.Links)-2).Draw(t, "first"):]
+		n := 1
+		for most := rapid.IntRange(2, len(rest)).Draw(t, "links"); n < most && len(rest[n].Introduced) == 0; {
+			n++
+		}
+		if n > 1 {
+			joined, plan := c.DraftJoined(chain.Run{First: rest[0].Run().First, Last: rest[n-1].Link})
+			m := &chainpb.Merged{}
+			w.merge(t, m, plan, true)
+			joined.Job, joined.Root, joined.Bytes, joined.Writers, joined.Made = m.Job, m.Root, m.Bytes, m.Writers, w.now
+			require.NoError(t, w.store.Put(ctx, chain.Link{Manifest: joined}.Name(), chain.Seal(joined)))
+		}
+	}
+	require.NoError(t, archive.Prune(ctx, w.store, rapid.Uint64Range(0, w.now).Draw(t, "made by"), w.now))
+}
+
+func (w *world) merge(t *rapid.T, m *chainpb.Merged, plan *chainpb.Plan, join bool) {
 	ctx := t.Context()
 	m.Job = rand.Uint64()
 	requests, err := unitRequests(ctx, w.store, m, plan, rapid.Uint64Range(1, 300).Draw(t, "unit"))
 	require.NoError(t, err)
 	var calls []*wire.ExportSpansResponse
 	for _, req := range requests {
-		req.Plan = chain.Clip(plan, req.Span.Span())
+		req.Plan, req.Join = chain.Clip(plan, req.Span.Span()), join
 		call, err := compactUnit(ctx, w.store, w.store, drawPackLimits(t), req)
 		require.NoError(t, err)
 		calls = append(calls, call)
@@ -288,11 +312,11 @@ func (w *world) expire(t *rapid.T) {
 	x := archive.Expiry{
 		Before:  rapid.Uint64Range(0, w.now).Draw(t, "before"),
 		Settled: func(uint64, chain.Catalog, []uint32) (bool, error) { return false, nil },
-		Check:   func(c chain.Chain) error { return archive.ReadAll(ctx, w.store, c.Everything()) },
+		Check:   func(c chain.Chain) error { return archive.ReadAll(ctx, w.store, c.Versions(c.Links...)) },
 		Rebase: func(c *chain.Chain, link uint32, check func(*chainpb.Manifest) error) error {
 			base, plan := c.DraftBase(link)
 			m := &chainpb.Merged{}
-			w.merge(t, m, plan)
+			w.merge(t, m, plan, false)
 			base.Job, base.Root, base.Bytes, base.Writers = m.Job, m.Root, m.Bytes, m.Writers
 			require.NoError(t, check(base))
 			return w.store.Put(ctx, chain.ID{Chain: c.Number, Link: link}.BaseName(), chain.Seal(base))
@@ -306,6 +330,7 @@ func (w *world) expire(t *rapid.T) {
 	require.Equal(t, preview.Swept, result.Swept)
 	require.Equal(t, fmt.Sprint(preview.Kept.Windows(nil)), fmt.Sprint(result.Kept.Windows(nil)))
 
+	require.NoError(t, archive.Prune(ctx, w.store, w.now, w.now))
 	report, err := archive.Verify(ctx, w.store)
 	require.NoError(t, err)
 	for object, err := range w.store.List(ctx, chain.ObjectsPrefix) {
@@ -377,8 +402,8 @@ func (w *world) checkQueries(t *rapid.T, catalog chain.Catalog) {
 	}
 }
 
-// P7, B4, B6, B7, B8, B9: whatever the range bounds, the sizes of pages, blocks, objects and units, and the
-// times of backups, compactions and expiries, a chain gives the committed state at every time that it covers, and
+// P7, B4, B6, B7, B8, B9, B12: whatever the range bounds, the sizes of pages, blocks, objects and units, and the
+// times of backups, compactions, joins and expiries, a chain gives the committed state at every time that it covers, and
 // refuses others.
 func TestSplitsPagesBackupTimesAndCompactionNeverChangeARestore(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -387,7 +412,11 @@ func TestSplitsPagesBackupTimesAndCompactionNeverChangeARestore(t *testing.T) {
 			states: []map[string]string{{}}, history: map[string][]rows.Entry{},
 		}
 		defer w.Close()
-		t.Repeat(map[string]func(*rapid.T){"transact": w.transact, "ingest": w.ingest, "decide": w.decide, "back up": w.backUp, "compact": w.compact, "expire": w.expire})
+		t.Repeat(map[string]func(*rapid.T){
+			"transact": w.transact, "ingest": w.ingest, "decide": w.decide, "back up": w.backUp,
+			"back up twice": func(t *rapid.T) { w.backUp(t); w.transact(t); w.backUp(t) },
+			"compact":       w.compact, "join": w.join, "expire": w.expire,
+		})
 		w.backUp(t)
 		catalog, err := archive.Load(t.Context(), w.store)
 		require.NoError(t, err)

@@ -84,7 +84,11 @@ func (holds Holds) Limit(s span.Span, wanted hlc.Timestamp) hlc.Timestamp {
 
 // ReleaseBackup implements api.BackupsServer.
 func (s *Service) ReleaseBackup(ctx context.Context, req *api.ReleaseBackupRequest) (*api.ReleaseBackupResponse, error) {
-	released, err := s.deleteRow(ctx, protectionTable, req.Url)
+	location, err := blob.ParseURL(req.Url)
+	if err != nil {
+		return nil, err
+	}
+	released, err := deleteRow(ctx, s.cfg.DB, protectionTable, location)
 	return &api.ReleaseBackupResponse{Released: released}, err
 }
 
@@ -140,7 +144,7 @@ func readProtection(ctx context.Context, db *kv.DB, location blob.Location) (*wi
 }
 
 func editProtection(ctx context.Context, db *kv.DB, location blob.Location, edit func(old *wire.Protection) *wire.Protection) error {
-	return editRow(ctx, db, protectionTable, protectionVersion, location, func(old *wire.Protection, _ hlc.Timestamp) *wire.Protection { return edit(old) })
+	return editRow(ctx, db, protectionTable, protectionVersion, location, func(_ *kv.Tx, old *wire.Protection) (*wire.Protection, error) { return edit(old), nil })
 }
 
 // protect moves the URL's protection up to a link that has been published.

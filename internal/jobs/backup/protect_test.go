@@ -35,8 +35,7 @@ func TestHoldsCoverTheirOwnKeysForSevenDaysAtMost(t *testing.T) {
 }
 
 func TestScheduleKeepsItsRhythmThroughRetriesAndOutages(t *testing.T) {
-	schedule := &api.BackupSchedule{Next: 100, Every: 10}
 	for now, want := range map[hlc.Timestamp]hlc.Timestamp{95: 100, 100: 110, 103: 110, 147: 150} {
-		require.Equal(t, want, nextDue(schedule, now))
+		require.Equal(t, want, nextDue(100, 10, now))
 	}
 }

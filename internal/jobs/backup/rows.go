@@ -1,11 +1,12 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob"
-	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
@@ -17,44 +18,67 @@ type storedRow[T any] interface {
 	MarshalVT() ([]byte, error)
 }
 
-// rowKey returns the key of a URL's row in a system table.
-func rowKey(table string, location blob.Location) []byte {
-	return keys.System(table, []byte(location.Servers()[0].String()))
+// findRow returns a URL's row of a system table, or NOT_FOUND, and the key for it. A row's key has the URL as it was
+// first spelt. Any further rows, which the first release made for other spellings, are deleted if tidy is set.
+func findRow(tx *kv.Tx, table string, location blob.Location, tidy bool) (key []byte, found *wire.Row, err error) {
+	rows := keys.Table(table)
+	var others [][]byte
+	for row, err := range tx.Scan(rows, kv.ScanOptions{}) {
+		if err != nil {
+			return nil, nil, err
+		}
+		switch spelt, err := blob.ParseURL(string(row.Key[len(rows.Start):])); {
+		case err != nil || identity(spelt) != identity(location):
+		case found == nil:
+			found = row.CloneVT()
+		case tidy:
+			others = append(others, bytes.Clone(row.Key))
+		}
+	}
+	for _, other := range others {
+		if err := tx.Delete(other); err != nil {
+			return nil, nil, err
+		}
+	}
+	if found == nil {
+		return keys.System(table, []byte(location.Servers()[0].String())), nil, api.Errorf(api.Code_NOT_FOUND, "the URL has no row")
+	}
+	return found.Key, found, nil
 }
 
 // readRow returns a URL's row of a system table, or nil.
-func readRow[T any, M systable.Message[T]](ctx context.Context, db *kv.DB, table string, version uint32, location blob.Location) (*T, error) {
-	row, err := db.Get(ctx, rowKey(table, location), 0)
-	return systable.Decode[T, M](row, err, version)
+func readRow[T any, M storedRow[T]](ctx context.Context, db *kv.DB, table string, version uint32, location blob.Location) (stored *T, err error) {
+	_, err = db.View(ctx, func(tx *kv.Tx) error {
+		_, row, err := findRow(tx, table, location, false)
+		stored, err = systable.Decode[T, M](row, err, version)
+		return err
+	})
+	return stored, err
 }
 
 // editRow replaces a URL's row of a system table, or its absence, with what edit returns, unless that is nil.
-func editRow[T any, M storedRow[T]](ctx context.Context, db *kv.DB, table string, version uint32, location blob.Location, edit func(old *T, now hlc.Timestamp) *T) error {
-	key := rowKey(table, location)
+func editRow[T any, M storedRow[T]](ctx context.Context, db *kv.DB, table string, version uint32, location blob.Location, edit func(tx *kv.Tx, old *T) (*T, error)) error {
 	_, err := db.Update(ctx, func(tx *kv.Tx) error {
-		row, err := tx.Get(key)
+		key, row, err := findRow(tx, table, location, true)
 		old, err := systable.Decode[T, M](row, err, version)
 		if err != nil {
 			return err
 		}
-		if edited := edit(old, tx.ReadTimestamp()); edited != nil {
-			return systable.Put(tx, key, M(edited))
+		edited, err := edit(tx, old)
+		if edited == nil || err != nil {
+			return err
 		}
-		return nil
+		return systable.Put(tx, key, M(edited))
 	})
 	return err
 }
 
 // deleteRow removes a URL's row from a system table, and reports whether it was there.
-func (s *Service) deleteRow(ctx context.Context, table, url string) (found bool, err error) {
-	location, err := blob.ParseURL(url)
-	if err != nil {
-		return false, err
-	}
-	_, err = s.cfg.DB.Update(ctx, func(tx *kv.Tx) error {
-		_, err := tx.Get(rowKey(table, location))
+func deleteRow(ctx context.Context, db *kv.DB, table string, location blob.Location) (found bool, err error) {
+	_, err = db.Update(ctx, func(tx *kv.Tx) error {
+		key, _, err := findRow(tx, table, location, true)
 		if found = err == nil; found {
-			return tx.Delete(rowKey(table, location))
+			return tx.Delete(key)
 		} else if api.HasCode(err, api.Code_NOT_FOUND) {
 			return nil
 		}

@@ -66,7 +66,15 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err := archive.CanClaim(ctx, run.store, r.Cluster); err != nil {
 		return nil, err
 	}
-	link, err := run.claimAndAddLink(ctx)
+	catalog, err := run.load(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// An expiry must start even if this backup fails, as on storage that is full.
+	if err := run.planUpkeep(ctx, catalog); err != nil {
+		return nil, err
+	}
+	link, err := run.claimAndAddLink(ctx, catalog)
 	if api.HasCode(err, api.Code_NOT_COVERED) && run.saved.Draft.GetLink() > 0 {
 		err = fmt.Errorf("the cluster no longer has the history since the chain's last link, which it keeps for seven days at most "+
 			"and not after `backup release`, so start a new chain with --full: %w", err)
@@ -82,7 +90,7 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 }
 
 // claimAndAddLink tests the server beside the exports, since only the manifest depends on that.
-func (r *run) claimAndAddLink(ctx context.Context) (link chain.Link, err error) {
+func (r *run) claimAndAddLink(ctx context.Context, catalog chain.Catalog) (link chain.Link, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	claimed := make(chan struct{})
 	group.Go(func() error {
@@ -93,9 +101,12 @@ func (r *run) claimAndAddLink(ctx context.Context) (link chain.Link, err error) 
 		return err
 	})
 	group.Go(func() (err error) {
-		link, err = r.addLink(ctx, claimed)
+		link, err = r.addLink(ctx, catalog, claimed)
 		for drafts := 1; drafts < maxDrafts && r.startsOver(err); drafts++ {
-			link, err = r.addLink(ctx, claimed)
+			if catalog, err = r.load(ctx); err != nil {
+				return err
+			}
+			link, err = r.addLink(ctx, catalog, claimed)
 		}
 		return err
 	})
@@ -124,14 +135,14 @@ func (r *run) startsOver(err error) bool {
 	return true
 }
 
-// addLink fails with ALREADY_EXISTS if another backup extends the chain first.
-func (r *run) addLink(ctx context.Context, claimed <-chan struct{}) (chain.Link, error) {
+func (r *run) load(ctx context.Context) (catalog chain.Catalog, err error) {
 	r.handle.Report("reading the chain", 0, 0, "")
-	catalog, published, err := load(ctx, r.DB, r.store, r.location)
-	if err != nil {
-		return chain.Link{}, err
-	}
-	r.published = published
+	catalog, r.published, err = load(ctx, r.DB, r.store, r.location)
+	return catalog, err
+}
+
+// addLink fails with ALREADY_EXISTS if another backup extends the chain first.
+func (r *run) addLink(ctx context.Context, catalog chain.Catalog, claimed <-chan struct{}) (chain.Link, error) {
 	if link, ok := catalog.ByJob(r.handle.ID()); ok {
 		return link, archive.Mark(ctx, r.store, link)
 	}
@@ -192,7 +203,7 @@ func (r runner) Undo(lasting context.Context, h *job.Handle) error {
 	}
 	// Disks that are put back may bring back a checkpoint from before the job published its link. Waiting for a
 	// server that is down would gain nothing: a link that appears after its job has failed is as good as any other.
-	catalog, err := archive.Load(ctx, run.store)
+	catalog, err := archive.LoadAll(ctx, run.store)
 	switch _, published := catalog.ByJob(h.ID()); {
 	case published:
 		return job.ErrTookEffect

@@ -36,20 +36,28 @@ func (s *Service) SetSchedule(ctx context.Context, req *api.BackupSchedule) (*ap
 	if err := s.checkSchedule(ctx, req); err != nil {
 		return nil, err
 	}
-	set := &api.BackupSchedule{Url: location.String(), Every: req.Every, FullEvery: req.FullEvery, Span: req.Span}
-	return set, s.editSchedule(ctx, location, func(row *wire.ScheduleRow, now hlc.Timestamp) *wire.ScheduleRow {
+	if _, err := s.removeAliases(ctx, location); err != nil {
+		return nil, err
+	}
+	set := &api.BackupSchedule{Url: location.String(), Every: req.Every, FullEvery: req.FullEvery, Keep: req.Keep, Span: req.Span}
+	return set, editRow(ctx, s.cfg.DB, scheduleTable, scheduleVersion, location, func(tx *kv.Tx, row *wire.ScheduleRow) (*wire.ScheduleRow, error) {
+		now := tx.ReadTimestamp()
 		row = cmp.Or(row, &wire.ScheduleRow{Version: scheduleVersion})
 		set.Next, set.Last, set.Failure = now, row.Schedule.GetLast(), row.Schedule.GetFailure()
 		row.Schedule, row.Since = set, now
-		return row
+		return row, nil
 	})
 }
 
-// checkSchedule refuses a schedule whose every backup would fail. A server that is down may come back.
+// checkSchedule refuses a schedule whose every backup would fail. A server that is down may come back, and on one
+// that is full the schedule may make room.
 func (s *Service) checkSchedule(ctx context.Context, req *api.BackupSchedule) error {
 	if every := time.Duration(req.Every); every < minEvery || every > maxEvery || req.FullEvery <= 0 {
 		return api.Errorf(api.Code_INVALID, "backups must be from a second to a year apart, and full ones some time apart, not %v and %v",
 			every, time.Duration(req.FullEvery))
+	}
+	if req.Keep < 0 {
+		return api.Errorf(api.Code_INVALID, "the time to keep backups for cannot be negative")
 	}
 	if _, err := chain.Wanted(req.Span); err != nil {
 		return err
@@ -60,7 +68,7 @@ func (s *Service) checkSchedule(ctx context.Context, req *api.BackupSchedule) er
 	if err == nil {
 		err = archive.Claim(ctx, store, s.cfg.Cluster)
 	}
-	if api.HasCode(err, api.Code_UNAVAILABLE) {
+	if api.HasCode(err, api.Code_UNAVAILABLE) || api.HasCode(err, api.Code_DISK_FULL) {
 		return nil
 	}
 	return err
@@ -68,7 +76,14 @@ func (s *Service) checkSchedule(ctx context.Context, req *api.BackupSchedule) er
 
 // RemoveSchedule implements api.BackupsServer.
 func (s *Service) RemoveSchedule(ctx context.Context, req *api.RemoveScheduleRequest) (*api.RemoveScheduleResponse, error) {
-	removed, err := s.deleteRow(ctx, scheduleTable, req.Url)
+	location, err := blob.ParseURL(req.Url)
+	if err != nil {
+		return nil, err
+	}
+	removed, err := deleteRow(ctx, s.cfg.DB, scheduleTable, location)
+	if err == nil && !removed {
+		removed, err = s.removeAliases(ctx, location)
+	}
 	return &api.RemoveScheduleResponse{Removed: removed}, err
 }
 
@@ -105,9 +120,10 @@ func (s *Service) schedules(ctx context.Context) (rows []*wire.ScheduleRow, now 
 			return nil, 0, err
 		}
 		schedule := row.Schedule
-		if err := cmp.Or(s.lookUp(ctx, &schedule.Last), s.lookUp(ctx, &row.Interim)); err != nil {
+		if err := cmp.Or(s.cfg.lookUp(ctx, &schedule.Last), s.cfg.lookUp(ctx, &row.Interim), s.cfg.lookUp(ctx, &row.Upkeep)); err != nil {
 			return nil, 0, err
 		}
+		schedule.UpkeepFailure = failureAfter(row.Upkeep, schedule.UpkeepFailure)
 		if schedule.Failure = failureAfter(schedule.Last, schedule.Failure); schedule.Last.GetState() == api.Job_FAILED {
 			schedule.Next = min(schedule.Next, hlc.Add(schedule.Last.Finished, retryAfter))
 		}
@@ -120,11 +136,11 @@ func (s *Service) schedules(ctx context.Context) (rows []*wire.ScheduleRow, now 
 }
 
 // lookUp fills in a job of which a row has only the ID. It stays so until the job is submitted.
-func (s *Service) lookUp(ctx context.Context, j **api.Job) error {
+func (c Config) lookUp(ctx context.Context, j **api.Job) error {
 	if *j == nil {
 		return nil
 	}
-	found, err := s.cfg.Jobs.Get(ctx, (*j).Id)
+	found, err := c.Jobs.Get(ctx, (*j).Id)
 	if err == nil {
 		*j = found
 	} else if api.HasCode(err, api.Code_NOT_FOUND) {
@@ -148,8 +164,4 @@ func failureAfter(latest *api.Job, before *api.Error) *api.Error {
 // scopeOf returns the keys that all of a schedule's links have.
 func scopeOf(schedule *api.BackupSchedule) *api.BackupSpan {
 	return cmp.Or(schedule.Span, &api.BackupSpan{})
-}
-
-func (s *Service) editSchedule(ctx context.Context, location blob.Location, edit func(*wire.ScheduleRow, hlc.Timestamp) *wire.ScheduleRow) error {
-	return editRow(ctx, s.cfg.DB, scheduleTable, scheduleVersion, location, edit)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
@@ -21,30 +22,46 @@ const (
 	// lookEvery is how often the whole cluster, whatever its size, reads the schedules.
 	lookEvery  = 500 * time.Millisecond
 	lookWithin = 10 * time.Second
+	// A node that looks within wakeWithin of when a backup is due looks again just then. Few nodes do, and nearly always one.
+	wakeWithin = 6 * lookEvery
+	// keptJobs is how many of a schedule's earlier jobs keep their records.
+	keptJobs = 32
+	// A schedule whose interval lies between these is continuous: see [interval].
+	minContinuous, maxContinuous = 5 * time.Second, time.Minute
 )
 
 // RunSchedules starts jobs as they fall due, until ctx ends. Every node runs it. The first to note a job's ID
 // in the schedule has decided that job, and any node then submits it, which happens once.
 func (s *Service) RunSchedules(ctx context.Context) {
-	for {
+	for due := wakeWithin; ; {
 		mean := lookEvery * time.Duration(max(len(s.cfg.DB.Router().Stores()), 1))
-		if !pace.Sleep(ctx, mean/2+rand.N(mean)) {
+		wait := mean/2 + rand.N(mean)
+		if due < wakeWithin {
+			wait = min(wait, due)
+		}
+		if !pace.Sleep(ctx, wait) {
 			return
 		}
-		if err := s.startDue(ctx); err != nil {
+		var err error
+		if due, err = s.startDue(ctx); err != nil {
 			s.cfg.Logger.Debug("the backup schedules are out of reach", "error", err)
 		}
 	}
 }
 
-func (s *Service) startDue(ctx context.Context) error {
+// startDue also returns how soon another backup will be due, or wakeWithin if that is sooner.
+func (s *Service) startDue(ctx context.Context) (due time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, lookWithin)
 	defer cancel()
 	rows, now, err := s.schedules(ctx)
+	due = wakeWithin
 	for _, row := range rows {
-		err = errors.Join(err, s.advance(ctx, row, now))
+		if next := row.Schedule.Next; next > now {
+			due = min(due, time.Duration(next-now))
+		}
+		err = errors.Join(err, s.startUpkeep(ctx, row, now), s.advance(ctx, row, now))
 	}
-	return err
+	return due, err
 }
 
 // advance starts a schedule's next backup if that is due.
@@ -52,7 +69,7 @@ func (s *Service) advance(ctx context.Context, seen *wire.ScheduleRow, now hlc.T
 	if now >= seen.Schedule.Next {
 		edit, err := s.nextBackup(ctx, seen)
 		if edit != nil {
-			seen, err = s.decide(ctx, seen, edit)
+			seen, err = s.cfg.decide(ctx, seen, edit)
 		}
 		if err != nil || seen == nil {
 			return err
@@ -82,7 +99,7 @@ func (s *Service) nextBackup(ctx context.Context, seen *wire.ScheduleRow) (func(
 		onTime := last.GetState() == api.Job_SUCCEEDED && last.Finished-last.Created < uint64(seen.Schedule.Every)
 		return func(row *wire.ScheduleRow, now hlc.Timestamp) {
 			row.Schedule.Last, row.Schedule.Failure = &api.Job{Id: api.NewJobID()}, seen.Schedule.Failure
-			if row.Schedule.Next = nextDue(row.Schedule, now); onTime {
+			if row.Schedule.Next = nextDue(row.Schedule.Next, interval(row.Schedule, last), now); onTime {
 				row.InterimChain, row.Interim = 0, nil
 			}
 		}, nil
@@ -100,45 +117,62 @@ func (s *Service) nextBackup(ctx context.Context, seen *wire.ScheduleRow) (func(
 		return nil, nil
 	}
 	return func(row *wire.ScheduleRow, now hlc.Timestamp) {
-		row.InterimChain, row.Interim, row.Schedule.Next = before, &api.Job{Id: api.NewJobID()}, nextDue(row.Schedule, now)
+		row.InterimChain, row.Interim, row.Schedule.Next = before, &api.Job{Id: api.NewJobID()}, nextDue(row.Schedule.Next, interval(row.Schedule, seen.Interim), now)
 	}, nil
 }
 
 // decide edits a schedule's row and returns it, with the jobs that were seen. It returns nil if another node
 // has started a job since.
-func (s *Service) decide(ctx context.Context, seen *wire.ScheduleRow, edit func(*wire.ScheduleRow, hlc.Timestamp)) (decided *wire.ScheduleRow, err error) {
+func (c Config) decide(ctx context.Context, seen *wire.ScheduleRow, edit func(*wire.ScheduleRow, hlc.Timestamp)) (decided *wire.ScheduleRow, err error) {
 	location, err := blob.ParseURL(seen.Schedule.Url)
 	if err != nil {
 		return nil, err
 	}
-	err = s.editSchedule(ctx, location, func(row *wire.ScheduleRow, now hlc.Timestamp) *wire.ScheduleRow {
-		if decided = nil; row != nil && slices.EqualFunc(jobsOf(row), jobsOf(seen), sameJob) {
-			edit(row, now)
-			decided = row.CloneVT()
-			return row
+	err = editRow(ctx, c.DB, scheduleTable, scheduleVersion, location, func(tx *kv.Tx, row *wire.ScheduleRow) (*wire.ScheduleRow, error) {
+		if decided = nil; row == nil || !slices.EqualFunc(jobsOf(row), jobsOf(seen), sameJob) {
+			return nil, nil
 		}
-		return nil
+		edit(row, tx.ReadTimestamp())
+		decided = row.CloneVT()
+		for i, before := range jobsOf(seen) {
+			if after := jobsOf(decided)[i]; sameJob(before, after) {
+				*after = *before
+			} else if *before != nil {
+				row.Earlier = append(row.Earlier, (*before).Id)
+			}
+		}
+		for ; len(row.Earlier) > keptJobs; row.Earlier = row.Earlier[1:] {
+			if err := job.Forget(tx, row.Earlier[0]); err != nil {
+				return nil, err
+			}
+		}
+		return row, nil
 	})
-	if err != nil || decided == nil {
-		return nil, err
-	}
-	for i, j := range jobsOf(decided) {
-		if known := jobsOf(seen)[i]; sameJob(j, known) {
-			*j = *known
-		}
-	}
-	return decided, nil
+	return decided, err
 }
 
-func jobsOf(row *wire.ScheduleRow) []**api.Job { return []**api.Job{&row.Schedule.Last, &row.Interim} }
+func jobsOf(row *wire.ScheduleRow) []**api.Job {
+	return []**api.Job{&row.Schedule.Last, &row.Interim, &row.Upkeep}
+}
 
 func sameJob(a, b **api.Job) bool { return (*a).GetId() == (*b).GetId() }
 
-// nextDue returns the time after a backup that starts now. It keeps the schedule's rhythm: a retry does
-// not move it, and the backups that an outage missed are not made up for.
-func nextDue(schedule *api.BackupSchedule, now hlc.Timestamp) hlc.Timestamp {
-	if every := uint64(schedule.Every); now >= schedule.Next {
-		return now + every - (now-schedule.Next)%every
+// interval returns the time between a schedule's backups. A commit is safe only once its link is published, so a
+// continuous schedule starts each backup early, by twice what the last one took. No commit then waits for longer
+// than the schedule says.
+func interval(schedule *api.BackupSchedule, last *api.Job) time.Duration {
+	every := time.Duration(schedule.Every)
+	if every < minContinuous || every > maxContinuous {
+		return every
 	}
-	return schedule.Next
+	return every - min(max(2*time.Duration(last.GetFinished()-last.GetCreated()), every/10), every/2)
+}
+
+// nextDue returns the time after a backup that starts now, and was due at a time. It keeps the schedule's rhythm: a
+// retry does not move it, and the backups that an outage missed are not made up for.
+func nextDue(due hlc.Timestamp, interval time.Duration, now hlc.Timestamp) hlc.Timestamp {
+	if every := uint64(interval); now >= due {
+		return now + every - (now-due)%every
+	}
+	return due
 }

@@ -46,7 +46,15 @@ type Limits struct {
 	SaveEvery time.Duration
 	// CheckBytes is the most that one backup checks of its chain. The default is 256 MiB.
 	CheckBytes int
+	// MaxLinks is how many links a chain may have before some are joined, and KeepJoined how long those then stay
+	// for readers that have opened them. The defaults are 170 and an hour.
+	MaxLinks   int
+	KeepJoined time.Duration
 }
+
+func (l Limits) maxLinks() int { return cmp.Or(l.MaxLinks, chain.MaxLinks) }
+
+func (l Limits) keepJoined() time.Duration { return cmp.Or(l.KeepJoined, time.Hour) }
 
 func (l Limits) checkBytes() int { return cmp.Or(l.CheckBytes, 256<<20) }
 
@@ -76,7 +84,7 @@ type Config struct {
 	// Blobs opens backup URLs: see archive.Opener.
 	Blobs  blob.Opener
 	Limits Limits
-	// Idle is how long the node has served no client. While it serves some, exports and merges read Rate
+	// Idle is how long the node has served no client. While it serves some, exports and merges each read Rate
 	// bytes a second for each core.
 	Idle   func() time.Duration
 	Rate   func() uint64
@@ -91,13 +99,14 @@ type Service struct {
 	cfg Config
 	// slots bounds the node's exports, and merges its compactions.
 	slots, merges *semaphore.Weighted
-	pacer         *pace.Throttle
+	// Exports are paced apart from merges, whose large reads they would otherwise wait behind.
+	exportPace, mergePace *pace.Throttle
 }
 
 // New returns the service, and registers its runners with cfg.Jobs.
 func New(cfg Config) *Service {
 	s := &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.exports())), merges: semaphore.NewWeighted(mergesPerNode)}
-	s.pacer = pace.NewThrottle(cfg.Idle, cfg.Rate)
+	s.exportPace, s.mergePace = pace.NewThrottle(cfg.Idle, cfg.Rate), pace.NewThrottle(cfg.Idle, cfg.Rate)
 	cfg.Jobs.Register(kind, runner{cfg})
 	cfg.Jobs.Register(compactionKind, compactor{cfg})
 	cfg.Jobs.Register(expiryKind, expirer{cfg})
@@ -144,5 +153,5 @@ func (s *Service) ExportSpans(ctx context.Context, req *wire.ExportSpansRequest)
 	if err != nil {
 		return nil, err
 	}
-	return exportSpans(ctx, pacedRanges{s.cfg.DB.Router(), s.pacer}, store, s.cfg.Limits, req)
+	return exportSpans(ctx, pacedRanges{s.cfg.DB.Router(), s.exportPace}, store, s.cfg.Limits, req)
 }

@@ -100,7 +100,7 @@ func (r *run) lastWitnessed(catalog chain.Catalog) (end hlc.Timestamp, scope spa
 // every import that the other ranges had to wait for.
 func (r *run) witness(ctx context.Context, draft *chainpb.Manifest, end, parentEnd hlc.Timestamp, parentScope span.Set) (diverged bool, err error) {
 	url := fnv.New64a()
-	url.Write([]byte(r.location.Servers()[0].String()))
+	url.Write([]byte(identity(r.location)))
 	scope := chainpb.Set(draft.Scope)
 	added := chain.Minus(scope, parentScope)
 	for _, s := range slices.Concat(chain.Minus(scope, added), added, span.Set{keys.Systems}) {

@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"bytes"
 	"context"
 
 	"github.com/tallowmere/waybill/api"
@@ -165,7 +164,7 @@ func (r *run) plan(ctx context.Context, catalog chain.Catalog) (*chainpb.Plan, e
 	case !r.planned():
 		r.saved = &wire.RestoreCheckpoint{AsOf: plan.AsOf, Spans: plan.Spans, Plan: plan.Link}
 		return plan, r.save(ctx, r.saved)
-	case !bytes.Equal(plan.Link, r.saved.Plan):
+	case !catalog.Holds(r.saved.Plan):
 		return nil, api.Errorf(api.Code_REFUSED, "the backup's links changed during the restore: run it again")
 	}
 	return plan, nil

@@ -20,7 +20,8 @@ func backupCommands(a *app) []*cobra.Command {
 
 A URL is s3://BUCKET/PATH, with ?endpoint=http[s]://HOST:PORT for servers other than Amazon's.
 Repeating endpoint stripes it over several servers. Credentials come from the standard AWS sources.
-With encrypt=true it is encrypted, under the key in the file that WAYBILL_BACKUP_KEY_FILE names.`,
+With encrypt=true it is encrypted, under the key in the file that WAYBILL_BACKUP_KEY_FILE names.
+A copy in a directory is listed, verified and queried as file:///PATH.`,
 	}
 	backup.AddCommand(backupCreateCommand(a), backupListCommand(a), backupWindowsCommand(a), backupVerifyCommand(a))
 	backup.AddCommand(archiveCommands(a)...)
@@ -70,7 +71,7 @@ func backupListCommand(a *app) *cobra.Command {
 		RunE: a.archive(func(_ context.Context, archive *waybill.Archive, _ []string) error {
 			table := a.table("CHAIN", "LINK", "START", "END", "BYTES", "INTRODUCED")
 			for _, l := range archive.Links() {
-				if err := table.row(linkObject(l), l.Chain, l.Link, showTime(l.Start), showTime(l.End), l.Bytes, showSpans(l.Introduced)); err != nil {
+				if err := table.row(linkObject(l), l.Chain, either(l.First == l.Link, "", fmt.Sprint(l.First, "-"))+fmt.Sprint(l.Link), showTime(l.Start), showTime(l.End), l.Bytes, showSpans(l.Introduced)); err != nil {
 					return err
 				}
 			}
@@ -117,7 +118,7 @@ func (a *app) explainListing(archive *waybill.Archive) {
 	if damage := archive.Damage(); damage != nil {
 		a.logf("warning: %v", damage)
 	} else if len(archive.Links()) == 0 {
-		a.logf("there is no backup at this URL")
+		a.logf("a cluster has claimed this URL, but has finished no backup there")
 	}
 }
 
@@ -147,7 +148,7 @@ func (a *app) printDetached(id waybill.JobID, err error) error {
 func linkObject(l waybill.Link) apijson.Object {
 	return apijson.Object{}.With("chain", l.Chain).With("link", l.Link).Time("start", uint64(l.Start)).Time("end", uint64(l.End)).
 		With("bytes", l.Bytes).With("introduced", spanObjects(l.Introduced)).With("scope", spanObjects(l.Scope)).With("manifest", l.Manifest).With("base", l.Base).
-		With("head", l.Head).With("reason", l.Reason)
+		With("first", l.First).With("head", l.Head).With("reason", l.Reason)
 }
 
 func spanObjects(spans []waybill.Span) []apijson.Object {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -26,19 +27,24 @@ func scheduleSetCommand(a *app) *cobra.Command {
 		Short: "Make or replace a URL's schedule",
 		Long: `Back up to a URL now and then regularly. Every link has the keys of the span, by default all. A new chain
 starts when the full backup is old enough or its chain cannot be continued. A failed backup is tried again within
-a minute, and "waybill status" is unhealthy until one succeeds.`,
+a minute, and "waybill status" is unhealthy until one succeeds.
+
+With --every 10s, a lost cluster loses at most 10 s of commits. The schedule joins the links of a long chain, and
+with --keep it expires older times.`,
 		Example: "  waybill backup schedule set s3://backups/ledger --every 1h --full-every 168h",
 		Args:    cobra.ExactArgs(1),
 	}
 	keys, every, fullEvery := addOptionalSpanFlags(cmd), time.Hour, 168*time.Hour
 	cmd.Flags().Var((*positiveDuration)(&every), "every", "the time between backups")
 	cmd.Flags().Var((*positiveDuration)(&fullEvery), "full-every", "the time between full backups")
+	var keep time.Duration
+	cmd.Flags().Var((*positiveDuration)(&keep), "keep", "expire what only times older than this need (default: keep everything)")
 	cmd.RunE = a.request(changing(func(ctx context.Context, db *waybill.DB, args []string) error {
-		s, err := db.SetBackupSchedule(ctx, waybill.BackupSchedule{URL: args[0], Every: every, FullEvery: fullEvery, Span: keys()})
+		s, err := db.SetBackupSchedule(ctx, waybill.BackupSchedule{URL: args[0], Every: every, FullEvery: fullEvery, Keep: keep, Span: keys()})
 		if err != nil {
 			return err
 		}
-		return a.print(scheduleObject(s), "backing up to %s every %v, in full every %v, starting now", s.URL, s.Every, s.FullEvery)
+		return a.print(scheduleObject(s), "backing up to %s every %v, in full every %v, starting now; keeping %s", s.URL, s.Every, s.FullEvery, showKeep(s))
 	}))
 	return cmd
 }
@@ -54,7 +60,7 @@ func scheduleListCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			table := a.table("URL", "EVERY", "FULL EVERY", "NEXT", "LAST")
+			table := a.table("URL", "EVERY", "FULL EVERY", "KEEP", "NEXT", "LAST")
 			for _, s := range schedules {
 				last := "none"
 				if s.Last != nil {
@@ -64,7 +70,10 @@ func scheduleListCommand(a *app) *cobra.Command {
 						last += "; the one before failed: " + s.Err.Error()
 					}
 				}
-				if err := table.row(scheduleObject(s), s.URL, s.Every, s.FullEvery, hlc.Format(uint64(s.Next)), last); err != nil {
+				if s.UpkeepErr != nil {
+					last += "; compaction or expiry failed: " + s.UpkeepErr.Error()
+				}
+				if err := table.row(scheduleObject(s), s.URL, s.Every, s.FullEvery, showKeep(s), hlc.Format(uint64(s.Next)), last); err != nil {
 					return err
 				}
 			}
@@ -73,13 +82,20 @@ func scheduleListCommand(a *app) *cobra.Command {
 	}
 }
 
+func showKeep(s waybill.BackupSchedule) string {
+	return either(s.Keep == 0, "everything", s.Keep.String())
+}
+
 func scheduleObject(s waybill.BackupSchedule) apijson.Object {
 	o := apijson.Object{}.With("url", s.URL).With("every", s.Every.String()).With("full_every", s.FullEvery.String()).With("next", s.Next)
 	if o = o.With("overdue", s.Overdue); s.Covered != 0 {
 		o = o.With("covered", s.Covered)
 	}
-	if s.Err != nil {
-		o = o.With("error", s.Err.Error())
+	if s.Keep != 0 {
+		o = o.With("keep", s.Keep.String())
+	}
+	if err := cmp.Or(s.Err, s.UpkeepErr); err != nil {
+		o = o.With("error", err.Error())
 	}
 	if s.Span != nil {
 		o = o.With("span", apijson.Span(s.Span.From, s.Span.To))
@@ -130,7 +146,7 @@ func backupCompactCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "compact URL",
 		Short:   "Add merged links, so that restores read less",
-		Long:    "Add merged links to the newest chain. Nothing is removed, so every time stays restorable.",
+		Long:    "Add merged links to the newest chain, and join its links if it has more than 170. Every time stays restorable.",
 		Example: "  waybill backup compact s3://backups/ledger",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -145,8 +161,9 @@ func backupCompactCommand(a *app) *cobra.Command {
 		if done(); err != nil {
 			return err
 		}
-		return a.print(apijson.Object{}.With("job", id).With("chain", c.Chain).With("merged", c.Merged).With("bytes", c.Bytes).With("reads", c.Reads),
-			"merged links added to chain %d: %d (%d bytes); links that a restore of its end reads: %d", c.Chain, c.Merged, c.Bytes, c.Reads)
+		return a.print(apijson.Object{}.With("job", id).With("chain", c.Chain).With("merged", c.Merged).With("bytes", c.Bytes).With("reads", c.Reads).With("joined", c.Joined),
+			"merged links added to chain %d: %d (%d bytes); links that a restore of its end reads: %d%s", c.Chain, c.Merged, c.Bytes, c.Reads,
+			either(c.Joined == 0, "", fmt.Sprintf("; links joined: %d", c.Joined)))
 	})
 	return cmd
 }

@@ -25,10 +25,20 @@ const chainKeys = 8
 // cleared when the link was made: links from either side of a clear must never be merged.
 type shelf struct {
 	*run
-	files  map[chain.ID]chain.Files
+	files  map[chain.File][]byte
 	clears [chainKeys]int
 	saw    map[hlc.Timestamp][chainKeys]int
 	links  []*chainpb.Manifest
+}
+
+func (s *shelf) catalog() chain.Catalog {
+	catalog, _ := chain.NewLayout(slices.Collect(maps.Keys(s.files))).Assemble(s.files)
+	return catalog
+}
+
+func manifestOf(id chain.ID) chain.File {
+	f, _ := chain.ParseName(id.ManifestName())
+	return f
 }
 
 func chainKey(n int) []byte { return keys.User([]byte{byte('a' + n)}) }
@@ -40,14 +50,14 @@ func (s *shelf) someKeys() (from, to int, set span.Set) {
 }
 
 func chains(r *run) {
-	s := &shelf{run: r, files: map[chain.ID]chain.Files{}, saw: map[hlc.Timestamp][chainKeys]int{}}
+	s := &shelf{run: r, files: map[chain.File][]byte{}, saw: map[hlc.Timestamp][chainKeys]int{}}
 	for range 1 + r.IntN(12) {
 		s.addLink()
 	}
 	s.checkPlans(true)
 	lost := s.links[r.IntN(len(s.links))]
 	id := chain.ID{Chain: lost.Chain, Link: lost.Link}
-	s.files[id] = chain.Files{Head: s.files[id].Head}
+	delete(s.files, manifestOf(id))
 	s.links = slices.DeleteFunc(s.links, func(m *chainpb.Manifest) bool { return m.Chain == id.Chain && m.Link >= id.Link })
 	r.note("manifest lost", id)
 	s.checkPlans(false)
@@ -65,7 +75,7 @@ func (s *shelf) addLink() {
 		}
 		s.note("introduced", chain.Describe(cleared))
 	}
-	m, err := chain.Assemble(maps.Clone(s.files)).Draft("cluster", want, s.oneIn(6))
+	m, err := s.catalog().Draft("cluster", want, s.oneIn(6))
 	if s.check(err == nil, "%v", err); m.Link == 0 {
 		s.note("new chain", m.Chain)
 	}
@@ -73,12 +83,13 @@ func (s *shelf) addLink() {
 	m.Introduced = chainpb.Spans(chain.Union(chainpb.Set(m.Introduced), chain.Minus(cleared, outside)))
 	m.End = m.Start + 1 + s.Uint64N(3)
 	file := chain.Seal(m)
-	s.files[chain.ID{Chain: m.Chain, Link: m.Link}] = chain.Files{Manifest: file, Head: chain.Seal(&chainpb.Head{Manifest: chain.Hash(file)})}
+	id := chain.ID{Chain: m.Chain, Link: m.Link}
+	s.files[manifestOf(id)], s.files[id.Head()] = file, chain.Seal(&chainpb.Head{Manifest: chain.Hash(file)})
 	s.saw[m.Start], s.links = s.clears, append(s.links, m)
 }
 
 func (s *shelf) checkPlans(intact bool) {
-	catalog := chain.Assemble(s.files)
+	catalog := s.catalog()
 	s.check(intact == (catalog.Damage() == nil), "damage: %v", catalog.Damage())
 	for at := range hlc.Timestamp(40) {
 		from, to, want := s.someKeys()

@@ -1,0 +1,92 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/rows"
+)
+
+// Join gives w every version of a plan.
+func Join(ctx context.Context, src pack.Source, plan *chainpb.Plan, w *pack.Writer) error {
+	var failure error
+	err := merge(ctx, src, plan, func(e *rows.Entry, _ hlc.Timestamp) bool {
+		failure = w.Add(ctx, *e)
+		return failure == nil
+	})
+	return cmp.Or(err, failure)
+}
+
+// Prune deletes what the joined links that were made by some time have replaced, unless a job has pinned it (B12).
+// Readers that cannot pin have had since then to finish. It can be stopped and run again at any point.
+func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp) error {
+	inUse, _, err := readPins(ctx, store, now)
+	if err != nil {
+		return err
+	}
+	s, err := readShelf(ctx, store, true)
+	if err != nil {
+		return err
+	}
+	for _, c := range s.catalog {
+		unneeded := map[uint32][]chain.File{}
+		for _, f := range s.listed {
+			if l, ok := c.JoinedOver(f); ok && l.Made <= madeBy && !inUse.holds(c.Number, l.Link) {
+				unneeded[l.Link] = append(unneeded[l.Link], f)
+			}
+		}
+		for _, l := range c.Links {
+			if err := prune(ctx, store, l, unneeded[l.Link], c.Superseded); err != nil {
+				return fmt.Errorf("deleting what %s has replaced: %w", l.Name(), err)
+			}
+		}
+	}
+	return nil
+}
+
+func prune(ctx context.Context, store blob.Store, joined chain.Link, files []chain.File, writersOf map[chain.File][]string) error {
+	if len(files) == 0 {
+		return nil
+	}
+	if _, err := listLink(ctx, store, joined, &wire.CheckCursor{}, new(math.MaxInt)); err != nil {
+		return err
+	}
+	var writers []string
+	jobs := map[uint64]bool{}
+	for _, f := range files {
+		for _, writer := range writersOf[f] {
+			job, _ := chain.JobOf(writer)
+			writers, jobs[job] = append(writers, writer), true
+		}
+	}
+	slices.Sort(writers)
+	// Objects go first, since only a replaced manifest says which of them were its own.
+	err := inParallel(ctx, slices.Collect(maps.Keys(jobs)), func(ctx context.Context, job uint64) error {
+		return new(Swept).remove(ctx, store, chain.DataPrefix(job), true, func(name string) (bool, error) { return madeBy(writers, name), nil })
+	})
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, files, func(ctx context.Context, f chain.File) error { return store.Delete(ctx, f.Name()) })
+}
+
+func inParallel[T any](ctx context.Context, all []T, do func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelReads)
+	for _, one := range all {
+		group.Go(func() error { return do(ctx, one) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,97 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+)
+
+// Load reads the manifests under a URL that readers go by. Damage is recorded in the catalog, and is no
+// error here.
+func Load(ctx context.Context, store blob.Store) (chain.Catalog, error) {
+	s, err := readShelf(ctx, store, false)
+	return s.catalog, err
+}
+
+// LoadAll is Load for one who will delete objects. It also reads the manifests that others have replaced.
+func LoadAll(ctx context.Context, store blob.Store) (chain.Catalog, error) {
+	s, err := readShelf(ctx, store, true)
+	return s.catalog, err
+}
+
+// shelf is what a URL holds besides objects.
+type shelf struct {
+	catalog chain.Catalog
+	listed  []chain.File
+	// files is the contents of those that were read.
+	files   map[chain.File][]byte
+	expired []uint32
+	// unusable says what is wrong with the merged links that are left out.
+	unusable []error
+}
+
+func readShelf(ctx context.Context, store blob.Store, all bool) (s shelf, err error) {
+	var layout chain.Layout
+	// A needed file that is gone by the time it is read has given way to one that was not listed yet.
+	for range attempts {
+		if s.listed, err = listFiles(ctx, store, chain.ListPrefixes...); err != nil {
+			return shelf{}, err
+		}
+		layout = chain.NewLayout(s.listed)
+		wanted := slices.DeleteFunc(slices.Clone(s.listed), func(f chain.File) bool {
+			return !layout.Needs(f) && (!all || f.Prefix == chain.HeadsPrefix || layout.Expired(f.Chain))
+		})
+		if s.files, err = readAll(ctx, store, wanted, chain.File.Name); err != nil {
+			return shelf{}, err
+		}
+		if !slices.ContainsFunc(wanted, func(f chain.File) bool { return s.files[f] == nil && layout.Needs(f) }) {
+			break
+		}
+	}
+	for _, f := range s.listed {
+		if f.Prefix == chain.ExpiredPrefix {
+			s.expired = append(s.expired, f.Chain)
+		}
+	}
+	s.catalog, s.unusable = layout.Assemble(s.files)
+	return s, nil
+}
+
+// listFiles passes over other names than those of manifests and markers.
+func listFiles(ctx context.Context, store blob.Store, prefixes ...string) (files []chain.File, err error) {
+	for _, prefix := range prefixes {
+		for object, err := range store.List(ctx, prefix) {
+			if err != nil {
+				return nil, fmt.Errorf("listing the backup: %w", err)
+			}
+			if f, ok := chain.ParseName(object.Name); ok {
+				files = append(files, f)
+			}
+		}
+	}
+	return files, nil
+}
+
+// readAll reads some files at once. One that is gone is nil.
+func readAll[K comparable](ctx context.Context, store blob.Store, wanted []K, name func(K) string) (map[K][]byte, error) {
+	var mu sync.Mutex
+	files := make(map[K][]byte, len(wanted))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelReads)
+	for _, key := range wanted {
+		group.Go(func() error {
+			file, err := get(ctx, store, name(key))
+			mu.Lock()
+			defer mu.Unlock()
+			files[key] = file
+			return err
+		})
+	}
+	return files, group.Wait()
+}

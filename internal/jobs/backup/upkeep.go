@@ -1,0 +1,91 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/client/systable"
+)
+
+// upkeepGap is how many of a schedule's intervals, but retryAfter at most, lie between its compactions and expiries.
+const upkeepGap = 4
+
+// planUpkeep has the schedule start a compaction or an expiry beside its backups, if one is needed. A scheduled
+// backup does so because it has read the chains anyway.
+func (r *run) planUpkeep(ctx context.Context, catalog chain.Catalog) error {
+	if !r.scheduled() {
+		return nil
+	}
+	seen, err := readRow[wire.ScheduleRow](ctx, r.DB, scheduleTable, scheduleVersion, r.location)
+	if seen == nil {
+		return err
+	}
+	if err := r.lookUp(ctx, &seen.Upkeep); err != nil || busy(seen.Upkeep) {
+		return err
+	}
+	now, err := systable.Now(ctx, r.DB)
+	if err != nil || now < hlc.Add(seen.Upkeep.GetFinished(), min(upkeepGap*time.Duration(seen.Schedule.Every), retryAfter)) {
+		return err
+	}
+	kind := neededUpkeep(catalog, r.Limits.maxLinks(), seen, now)
+	if kind == "" && seen.Upkeep == nil {
+		return nil
+	}
+	_, err = r.decide(ctx, seen, func(row *wire.ScheduleRow, _ hlc.Timestamp) {
+		if row.Upkeep, row.Schedule.UpkeepFailure = nil, nil; kind != "" {
+			row.Upkeep, row.Schedule.UpkeepFailure = &api.Job{Id: api.NewJobID(), Kind: kind}, failureAfter(seen.Upkeep, seen.Schedule.UpkeepFailure)
+		}
+	})
+	return err
+}
+
+// neededUpkeep returns the kind of job to start, if any. One that has failed may have left work that the catalog
+// does not show. If both kinds are needed, they alternate.
+func neededUpkeep(catalog chain.Catalog, maxLinks int, row *wire.ScheduleRow, now hlc.Timestamp) string {
+	last, failed := row.Upkeep.GetKind(), row.Upkeep.GetState() == api.Job_FAILED
+	_, compact := catalog.TooLong(maxLinks)
+	compact = compact || failed && last == compactionKind
+	expire := false
+	if row.Schedule.Keep > 0 {
+		req := scheduledExpiry(row.Schedule, now)
+		_, trimmable := catalog.Trimmable(req.Before, req.BaseBefore)
+		expire = trimmable || len(catalog.Expirable(req.Before)) > 0 || failed && last == expiryKind
+	}
+	switch {
+	case expire && (!compact || last != expiryKind):
+		return expiryKind
+	case compact:
+		return compactionKind
+	default:
+		return ""
+	}
+}
+
+// scheduledExpiry drops a chain as soon as it may. A base costs as much as a full backup, so it waits until the
+// chain is twice as long as it must be.
+func scheduledExpiry(schedule *api.BackupSchedule, now hlc.Timestamp) *api.StartExpiryRequest {
+	before := hlc.Add(now, -time.Duration(schedule.Keep))
+	return &api.StartExpiryRequest{Url: schedule.Url, Apply: true, Before: before, BaseBefore: max(hlc.Add(before, -time.Duration(schedule.Keep)), 1)}
+}
+
+// startUpkeep submits the job that a row has decided on.
+func (s *Service) startUpkeep(ctx context.Context, row *wire.ScheduleRow, now hlc.Timestamp) (err error) {
+	switch j := row.Upkeep; {
+	case !unsubmitted(j):
+	case j.Kind == compactionKind:
+		_, err = s.StartCompaction(ctx, &api.StartCompactionRequest{Job: j.Id, Url: row.Schedule.Url, JoinOnly: true})
+	case row.Schedule.Keep > 0:
+		req := scheduledExpiry(row.Schedule, now)
+		req.Job = j.Id
+		if _, err = s.StartExpiry(ctx, req); api.HasCode(err, api.Code_ID_REUSED) {
+			return nil // Another node has submitted it, with its own time.
+		}
+	default:
+		_, err = s.cfg.decide(ctx, row, func(row *wire.ScheduleRow, _ hlc.Timestamp) { row.Upkeep = nil })
+	}
+	return err
+}
