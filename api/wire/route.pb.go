@@ -130,7 +130,9 @@ type ResponseBatch struct {
 	// version's, little-endian in 8 bytes each, a byte that is 1 for a deletion, and then the value.
 	Found [][]byte `protobuf:"bytes,6,rep,name=found,proto3" json:"found,omitempty"`
 	// Unless zero, the router's new credit, as package admission defines it.
-	Credit        uint32 `protobuf:"varint,7,opt,name=credit,proto3" json:"credit,omitempty"`
+	Credit uint32 `protobuf:"varint,7,opt,name=credit,proto3" json:"credit,omitempty"`
+	// How many microseconds the node would like between the router's batches, if its callers do not wait for each other.
+	GapUs         uint32 `protobuf:"varint,15,opt,name=gap_us,json=gapUs,proto3" json:"gap_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,13 @@ func (x *ResponseBatch) GetFound() [][]byte {
 func (x *ResponseBatch) GetCredit() uint32 {
 	if x != nil {
 		return x.Credit
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetGapUs() uint32 {
+	if x != nil {
+		return x.GapUs
 	}
 	return 0
 }
@@ -719,7 +728,7 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\x04ping\x18\x03 \x01(\bR\x04ping\x12\x12\n" +
 	"\x04gets\x18\x04 \x03(\fR\x04gets\x12\x16\n" +
 	"\x06steady\x18\x05 \x01(\bR\x06steady\x12\x1b\n" +
-	"\tin_flight\x18\x06 \x01(\rR\binFlight\"\xe3\x01\n" +
+	"\tin_flight\x18\x06 \x01(\rR\binFlight\"\xfa\x01\n" +
 	"\rResponseBatch\x124\n" +
 	"\tresponses\x18\x01 \x03(\v2\x16.waybill.wire.ResponseR\tresponses\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12(\n" +
@@ -727,7 +736,8 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x05 \x01(\rR\x05store\x12\x14\n" +
 	"\x05found\x18\x06 \x03(\fR\x05found\x12\x16\n" +
-	"\x06credit\x18\a \x01(\rR\x06credit\"Y\n" +
+	"\x06credit\x18\a \x01(\rR\x06credit\x12\x15\n" +
+	"\x06gap_us\x18\x0f \x01(\rR\x05gapUs\"Y\n" +
 	"\rLookupRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\areverse\x18\x02 \x01(\bR\areverse\x12\x10\n" +

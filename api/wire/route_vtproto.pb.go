@@ -72,6 +72,7 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	r.Cluster = m.Cluster
 	r.Store = m.Store
 	r.Credit = m.Credit
+	r.GapUs = m.GapUs
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*Response, len(rhs))
 		for k, v := range rhs {
@@ -428,6 +429,11 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GapUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapUs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Credit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Credit))
@@ -996,6 +1002,9 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	}
 	if m.Credit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Credit))
+	}
+	if m.GapUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GapUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1581,6 +1590,25 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Credit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapUs", wireType)
+			}
+			m.GapUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2987,6 +3015,25 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Credit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapUs", wireType)
+			}
+			m.GapUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -73,6 +73,21 @@ func (p *Pacer) Hold(until <-chan struct{}) {
 	}
 }
 
+// Pause lets the queue grow for a time after the last batch, unless it fills up. It reports whether
+// anything came meanwhile, and the whole time has passed. The next Wait holds nothing back.
+func (p *Pacer) Pause(gap time.Duration) bool {
+	p.fill.Store(int64(p.full))
+	defer p.fill.Store(0)
+	p.timer.Reset(gap - time.Since(p.lastSent))
+	defer p.timer.Stop()
+	select {
+	case <-p.ripe:
+		return false
+	case <-p.timer.C:
+		return len(p.queued) > 0
+	}
+}
+
 // Taken is told how much the sender is about to take. It must then take all that has been added.
 func (p *Pacer) Taken(length int) {
 	drain(p.queued)

@@ -21,10 +21,14 @@ const (
 //
 // They all send together, since only the router as a whole can tell that it is busy: among a hundred
 // nodes none ever has a crowd of its own, and callers that come straight back go to other nodes than before.
+// A busy node with many routers also asks for a gap between rounds, since only it can see them all.
 type rounds struct {
 	pacer  *pace.Pacer
 	queued atomic.Int64 // calls since the last round
-	wide   atomic.Bool
+	// lastAdded is when the last one came.
+	lastAdded atomic.Int64
+	// steady says that another round will follow within a few milliseconds.
+	steady atomic.Bool
 
 	mu  sync.Mutex
 	due []*session
@@ -37,14 +41,16 @@ func (r *rounds) add(s *session, first bool) {
 		r.due = append(r.due, s)
 		r.mu.Unlock()
 	}
+	r.lastAdded.Store(int64(s.link.router.mono()))
 	r.pacer.Added(int(r.queued.Add(1)))
 }
 
 func (r *rounds) run(ctx context.Context) {
 	var due []*session
+	var gaps pace.Gaps
 	for last := 0; r.pacer.Wait(ctx.Done()); {
 		// A node with time to spare answers so quickly that the pacer alone would never see a crowd.
-		if s := r.first(); last < pace.Crowd && s != nil && s.unanswered() >= pace.Crowd {
+		if s := r.first(); last < pace.Crowd && !r.steady.Load() && s != nil && s.unanswered() >= pace.Crowd {
 			r.pacer.Hold(s.answered)
 		}
 		r.pacer.Taken(int(r.queued.Load()))
@@ -53,13 +59,24 @@ func (r *rounds) run(ctx context.Context) {
 		due, r.due = r.due, due[:0]
 		r.mu.Unlock()
 		hold, wide := narrowHold, len(due) >= wideRound
-		if r.wide.Store(wide); wide {
+		if wide {
 			hold = wideHold
 		}
+		var gap, now time.Duration
+		for _, s := range due {
+			gap, now = max(gap, time.Duration(s.gap.Load())), s.link.router.mono()
+		}
+		if !gaps.Worthwhile(now) {
+			gap = 0
+		}
+		r.steady.Store(wide || gap > 0)
 		for _, s := range due {
 			s.flush()
 		}
 		r.pacer.Share(len(due), hold)
+		if gap > 0 && r.pacer.Pause(gap) {
+			gaps.Left(now, time.Duration(r.lastAdded.Load()), due[0].link.router.mono())
+		}
 		clear(due)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -29,6 +30,7 @@ type session struct {
 	heard    atomic.Bool   // since the last tick
 	silent   atomic.Bool
 	ping     atomic.Bool
+	gap      atomic.Int64 // what the node last asked for
 
 	// queueMu is the only lock that callers take. It is taken after mu.
 	queueMu sync.Mutex
@@ -196,7 +198,7 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 		}
 	}
 	// Calls that mostly read keep coming while a few commits wait, but writers may all be waiting.
-	if gets > 1 && 2*gets > len(taken) && s.link.router.rounds.wide.Load() {
+	if gets > 1 && 2*gets > len(taken) && s.link.router.rounds.steady.Load() {
 		f.Bytes = wire.AppendSteady(f.Bytes)
 	}
 	if ping {
@@ -225,13 +227,14 @@ func (s *session) receive() error {
 		if err != nil {
 			return err
 		}
-		news.Moves, news.Credit = nil, 0
+		news.Moves, news.Credit, news.GapUs = nil, 0, 0
 		if answers, err = wire.SplitAnswers(answers[:0], frame, news); err != nil {
 			return err
 		}
 		s.heard.Store(true)
 		s.silent.Store(false)
 		s.link.hear(news)
+		s.gap.Store(int64(time.Duration(news.GapUs) * time.Microsecond))
 		waiters = s.claim(answers, admission.Credit(news.Credit), waiters[:0])
 		for i, w := range waiters {
 			if w != nil {

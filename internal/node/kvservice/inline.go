@@ -9,10 +9,10 @@ import (
 
 const (
 	// A stream's reader serves a job of up to inlineRequests itself.
-	inlineRequests = 16
-	// After one that took over inlineTime, it leaves them to the workers for inlinePause, since the disk
+	inlineRequests = 32
+	// After one that took over inlineTime for each request, it leaves them to the workers for inlinePause, since the disk
 	// can take several reads at once.
-	inlineTime  = 500 * time.Microsecond
+	inlineTime  = 250 * time.Microsecond
 	inlinePause = 20 * time.Millisecond
 )
 
@@ -79,7 +79,7 @@ func (st *stream) serveInline(j *job) (served, reading bool) {
 	j.run()
 	reading = j.reading.Swap(false)
 	desk.Store(nil)
-	if now := s.mono(); now-j.arrived > inlineTime {
+	if now := s.mono(); now-j.arrived > inlineTime*time.Duration(1+len(j.requests)) {
 		st.inlineFrom.Store(int64(now + inlinePause))
 	}
 	return true, reading

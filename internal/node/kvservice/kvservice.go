@@ -96,6 +96,7 @@ type Server struct {
 	started     time.Time
 
 	peekers       sync.Pool
+	gaps          gapMeter
 	desks         desks
 	admission     *admission.Controller
 	workers, bulk workers

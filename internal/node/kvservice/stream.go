@@ -36,6 +36,7 @@ type stream struct {
 
 	// readingSince is not zero while the reader takes in a large frame.
 	readingSince time.Duration
+	gapPeriod    int64
 
 	// writing has a token while the sender or the reader writes, and guards what they write with. Simulated
 	// time would stand still while a mutex was waited for.
@@ -113,7 +114,9 @@ func (st *stream) read(into *wire.RequestBatch) (held share, err error) {
 // takeBatch reports whether its goroutine is still the stream's reader.
 func (st *stream) takeBatch(in *wire.RequestBatch, frame share) (reading bool) {
 	st.server.admission.NoteUse(in.InFlight)
-	st.out.expect(len(in.Gets)+len(in.Requests)+len(in.Forwarded), in.Steady)
+	requests := len(in.Gets) + len(in.Requests) + len(in.Forwarded)
+	st.server.gaps.note(st.server.mono(), &st.gapPeriod, requests)
+	st.out.expect(requests, in.Steady)
 	if in.Ping {
 		st.pinged.Store(true)
 	}
@@ -268,7 +271,7 @@ func (st *stream) write() {
 	}
 	for _, f := range st.frames {
 		size, news := f.Size(), &st.news
-		news.Clock = s.node.Clock.Now()
+		news.Clock, news.GapUs = s.node.Clock.Now(), uint32(s.gaps.wanted().Microseconds())
 		news.Moves, st.moveSeq = s.store.MovesSince(st.moveSeq)
 		if news.Credit = 0; st.granted != s.admission.Credit() {
 			st.granted = s.admission.Credit()

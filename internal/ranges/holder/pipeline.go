@@ -86,9 +86,9 @@ func (h *Holder) propose(p *proposal) verdict {
 		h.newest = max(h.newest, p.command.Timestamp)
 	}
 	log.waiting, log.bytes = append(log.waiting, p), log.bytes+p.size
-	// Other requests wait for a contended key's write, a pause and a handoff.
+	// Other requests wait for a contended key's write and a pause.
 	switch {
-	case h.txns.Locks.Contended() || log.pause != nil || h.stopped:
+	case h.txns.Locks.Contended() || log.pause != nil:
 		h.hurry()
 	case !p.idle:
 		h.flush()

@@ -218,6 +218,10 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 		c.Done(&wire.Response{Redirect: true, Routes: []*wire.Route{v.route}})
 		return holder.Wait{}
 	}
+	if v.route.Holder == r.env.Store && c.Request.TransferLease == nil && !r.Urgent() {
+		// A handoff keeps to the beat until somebody waits for it.
+		r.wake(true)
+	}
 	if v.retired {
 		// The keys are about to be found under another replica.
 		wait.For = time.Millisecond
