@@ -47,8 +47,9 @@ type ImportOptions struct {
 	// Watch is shown the running job about twice a second.
 	Watch func(Job)
 
-	// Repeatable says that the iterator given to [DB.ImportRows] yields all its rows each time. The
-	// import then starts over if its node is lost, where it would fail with [ErrUnavailable].
+	// Repeatable says that the iterator given to [DB.ImportRows] yields all its rows each time, so that the
+	// import can start over if its node is lost. Otherwise the rows are kept in a temporary file for that. If they
+	// exceed 1 GiB they are not, and the loss fails the import with [ErrUnavailable].
 	Repeatable bool
 
 	// KeyTemplate makes each key of [DB.ImportFiles] from a record's fields, as in "shipment/{id}",
