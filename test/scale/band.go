@@ -91,22 +91,19 @@ func (f *fleet) watchBand(ctx context.Context) error {
 	return nil
 }
 
-// burst moves leases faster than the ledger does, each range's among its replicas.
-func (f *fleet) burst(ctx context.Context) error {
+// mover returns a function that moves a lease, each range's among its replicas in turn.
+func (f *fleet) mover(ctx context.Context, done *atomic.Int64) (func(context.Context) error, error) {
 	var ranges []waybill.Range
 	for r, err := range f.db.Ranges(ctx, waybill.Span{}) {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		ranges = append(ranges, r)
 	}
 	ranges = ranges[1:]
 	rand.Shuffle(len(ranges), func(i, j int) { ranges[i], ranges[j] = ranges[j], ranges[i] })
-	before := f.cpuSeconds(ctx)
-	moving, stop := context.WithCancel(ctx)
-	defer time.AfterFunc(burstTime, stop).Stop()
-	var started, done atomic.Int64
-	err := paced(moving, 1.1*burstRate, func(ctx context.Context) error {
+	var started atomic.Int64
+	return func(ctx context.Context) error {
 		n := int(started.Add(1) - 1)
 		r, round := ranges[n%len(ranges)], n/len(ranges)
 		err := f.db.TransferLease(ctx, r.Span.From, r.Replicas[(slices.Index(r.Replicas, r.Leaseholder)+round+1)%len(r.Replicas)])
@@ -114,7 +111,20 @@ func (f *fleet) burst(ctx context.Context) error {
 			done.Add(1)
 		}
 		return err
-	})
+	}, nil
+}
+
+// burst moves leases faster than the ledger does.
+func (f *fleet) burst(ctx context.Context) error {
+	var done atomic.Int64
+	move, err := f.mover(ctx, &done)
+	if err != nil {
+		return err
+	}
+	before := f.cpuSeconds(ctx)
+	moving, stop := context.WithCancel(ctx)
+	defer time.AfterFunc(burstTime, stop).Stop()
+	err = paced(moving, 1.1*burstRate, move)
 	moves := float64(done.Load())
 	f.logf("moved %.0f leases a second for %v, each for %.0f µs of the nodes' CPU; machine load %s",
 		moves/burstTime.Seconds(), burstTime, 1e6*(f.cpuSeconds(ctx)-before)/moves, machineLoad())

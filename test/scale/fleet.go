@@ -136,7 +136,7 @@ func (f *fleet) level(ctx context.Context) error {
 func (f *fleet) split(ctx context.Context) error {
 	keys, began := make([][]byte, f.ranges), time.Now()
 	for i := range keys {
-		keys[i] = fmt.Appendf(nil, "empty/%06d", i)
+		keys[i] = splitKey(i)
 	}
 	err := f.db.Split(ctx, keys...)
 	f.logf("made %d ranges in %.1f s", f.ranges, time.Since(began).Seconds())
@@ -149,3 +149,5 @@ func (f *fleet) stay(ctx context.Context) error {
 	<-ctx.Done()
 	return nil
 }
+
+func splitKey(i int) []byte { return fmt.Appendf(nil, "empty/%06d", i) }

@@ -24,6 +24,7 @@ import (
 // options describe a run.
 type options struct {
 	nodes, ranges, port int
+	clients             int
 	rate, moves, band   float64
 	duration            time.Duration
 	dir, cache, steps   string
@@ -39,14 +40,15 @@ func main() {
 	var o options
 	flag.IntVar(&o.nodes, "nodes", 30, "how many nodes to start, from 3 up")
 	flag.IntVar(&o.ranges, "ranges", 15000, "how many ranges the ledger has")
-	flag.Float64Var(&o.rate, "rate", 5000, "the ledger's requests a second")
-	flag.Float64Var(&o.moves, "lease-moves", 500, "lease moves a second during the ledger")
+	flag.Float64Var(&o.rate, "rate", 5000, "the ledger's or the crowd's requests a second")
+	flag.IntVar(&o.clients, "clients", 96, "how many new clients the crowd has")
+	flag.Float64Var(&o.moves, "lease-moves", 500, "lease moves a second during the ledger and the crowd")
 	flag.Float64Var(&o.band, "band-rate", 20000, "reads a second of the hot band")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "how long the ledger runs, at least")
 	flag.StringVar(&o.dir, "dir", "", "a directory for stores and logs, which is kept (default temporary)")
 	flag.StringVar(&o.cache, "cache", "16MiB", "each node's --cache")
 	flag.StringVar(&o.memory, "memory", "", "each node's GOMEMLIMIT, such as 400MiB, where many must share the machine's memory")
-	flag.StringVar(&o.steps, "steps", "ledger,level,band,idle", "which of split, ledger, level, band, burst, storm, idle and stay to run, as `A,B`")
+	flag.StringVar(&o.steps, "steps", "ledger,level,band,idle", "which of split, ledger, level, band, burst, crowd, storm, idle and stay to run, as `A,B`")
 	flag.StringVar(&o.stormCPUs, "storm-cpus", "", "the cores that the nodes keep from the storm on, as for taskset (default all)")
 	flag.IntVar(&o.port, "port", 0, "use ports from this one up (default free ones)")
 	flag.Parse()
@@ -66,7 +68,7 @@ func run(ctx context.Context, o options) error {
 	f := &fleet{options: o, began: time.Now()}
 	steps := map[string]func(context.Context) error{
 		"split": f.split, "ledger": f.ledger, "level": f.level, "band": f.hotBand, "burst": f.burst, "idle": f.idle,
-		"storm": f.storm, "stay": f.stay,
+		"storm": f.storm, "crowd": f.crowd, "stay": f.stay,
 	}
 	names := strings.Split(o.steps, ",")
 	if i := slices.IndexFunc(names, func(name string) bool { return steps[name] == nil }); i >= 0 {

@@ -11,6 +11,7 @@ import (
 
 var (
 	probeForwarded  = probe.New("request_forwarded")
+	probeRedirected = probe.New("request_redirected")
 	probeOverloaded = probe.New("request_met_overload")
 )
 
@@ -114,7 +115,7 @@ func (c *call) goRound(ctx context.Context) *wire.Response {
 	r := c.router
 	c.first, c.refused = int(rand.Uint32()>>16), false
 	for r.ended(ctx) == nil {
-		h, ok := c.next(r.reachable)
+		h, ok := c.nextHop()
 		if !ok {
 			break
 		}
@@ -139,6 +140,16 @@ func (c *call) goRound(ctx context.Context) *wire.Response {
 		}
 	}
 	return nil
+}
+
+// nextHop follows the course, except that the first try goes by the grid if there is one.
+func (c *call) nextHop() (hop, bool) {
+	if !c.relay && !c.forwarded && c.round == 0 && len(c.asked) == 0 {
+		if corner := c.router.via(c.route.Holder, c.req); corner != 0 {
+			return hop{store: corner, forward: true}, true
+		}
+	}
+	return c.next(c.router.reachable)
 }
 
 // take makes one hop, and returns nil if that brought no answer.
@@ -179,6 +190,7 @@ func (c *call) take(ctx context.Context, h hop) *wire.Response {
 }
 
 func (c *call) follow(h hop, routes []*wire.Route) {
+	probeRedirected.Hit()
 	c.router.Learn(routes...)
 	var heard *wire.Route
 	for _, route := range routes {

@@ -38,15 +38,16 @@ func (r *Router) AnyConn(ctx context.Context) (grpc.ClientConnInterface, error) 
 	}
 }
 
-// nodeConn makes each call on its link's current connection.
+// nodeConn makes each call on the current connection to its link's store.
 type nodeConn struct{ link *link }
 
 func (c nodeConn) current(ctx context.Context) (*grpc.ClientConn, error) {
 	for tries := 1; ; tries++ {
-		s, err := c.link.await(ctx)
-		if err == nil {
-			s.use()
+		s, err := c.link.router.link(c.link.store).await(ctx)
+		if err == nil && s.use() {
 			return s.conn, nil
+		} else if err == nil {
+			err = s.link.errorf("is being connected to again")
 		}
 		if tries == connTries || !Backoff(ctx, tries) {
 			return nil, err

@@ -35,6 +35,7 @@ type link struct {
 	session     atomic.Pointer[session] // nil while there is none
 	lastErr     atomic.Pointer[api.Error]
 	refused     atomic.Bool // lastErr is the node's refusal, as of another version's stream
+	retired     atomic.Bool // it went unused, and the router has forgotten it
 	clockOffset atomic.Int64
 	wanted      chan struct{}
 	tried       chan struct{} // closed when the first connection is made, fails or is overdue
@@ -60,6 +61,16 @@ func (r *Router) link(store wire.StoreID) *link {
 		l.markTried()
 	}
 	return l
+}
+
+// forget has the next call to a retired link's store make a new link.
+func (r *Router) forget(l *link) {
+	r.linksMu.Lock()
+	defer r.linksMu.Unlock()
+	if links := maps.Clone(*r.links.Load()); links[l.store] == l {
+		delete(links, l.store)
+		r.links.Store(&links)
+	}
 }
 
 // reachable reports whether the store answers, or has not been tried yet.
@@ -159,7 +170,7 @@ func (l *link) run(ctx context.Context) {
 			turn = -1
 		}
 		l.markTried()
-		if !pace.Sleep(ctx, reconnectEvery) {
+		if l.retired.Load() || !pace.Sleep(ctx, reconnectEvery) {
 			return
 		}
 		select {

@@ -50,6 +50,7 @@ type Router struct {
 
 	links   atomic.Pointer[map[wire.StoreID]*link] // replaced, never changed
 	linksMu sync.Mutex
+	grid    atomic.Pointer[grid] // nil unless the router is a node's, in a large cluster
 	asked   atomic.Pointer[link] // the one that questions for any node went to last
 	used    chan struct{}        // a link has taken a call
 
@@ -75,6 +76,8 @@ type NodeConfig struct {
 	Clock   *hlc.Clock
 	Members Members
 	RPC     rpc.Options
+	// DirectPeers is how many other nodes there may be before requests go by a grid. Zero means the default.
+	DirectPeers int
 	// OtherAddresses, if set, returns addresses that are the cluster's, though no member may have them.
 	OtherAddresses func() []string
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/connectivity"
+
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
@@ -22,6 +24,8 @@ const (
 	idleTicks   = 20
 	unusedTicks = 300
 	rareTicks   = 200
+	// A node closes one that has had none for retireTicks, so that asking every node once costs nothing for long.
+	retireTicks = 600
 	sweepTicks  = 5
 	// A read that has waited for a lock for lockTicks costs its node nothing, and gives its credit back.
 	lockTicks = 2
@@ -53,6 +57,10 @@ func (r *Router) watchLinks(ctx context.Context) {
 		for _, l := range *r.links.Load() {
 			if s := l.session.Load(); s != nil {
 				waiting, dead := s.tick(passed)
+				if r.node != nil && !waiting && s.retire() {
+					r.forget(l)
+					dead = true
+				}
 				if dead {
 					s.stream.Close() // and with it the session
 				}
@@ -120,11 +128,22 @@ func (s *session) pingEvery() int {
 	return idleTicks
 }
 
-// use notes a call on the session's gRPC connection.
-func (s *session) use() {
+// retire reports whether the session has gone unused for so long that it is to be closed.
+func (s *session) retire() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unused > retireTicks && s.conn.GetState() == connectivity.Idle {
+		s.link.retired.Store(true)
+	}
+	return s.link.retired.Load()
+}
+
+// use notes a call on the session's gRPC connection, and reports false if it is too late for that.
+func (s *session) use() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unused = 0
+	return !s.link.retired.Load()
 }
 
 func (s *session) tickCredit(order admission.Order) admission.Flow {

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tallowmere/waybill/api"
@@ -21,7 +22,7 @@ type Try struct {
 	result  result
 }
 
-// TryAll is for a node's router, and for requests that use no credit. It sends each request once to the holder that the cache names, and waits for
+// TryAll is for a node's router, and for requests that use no credit. It sends each request once to the holder that the table names, and waits for
 // them all on the caller's goroutine, which also gives those for its own node to serve. They must not change
 // afterwards. What is left without a response is for Send.
 func (r *Router) TryAll(ctx context.Context, tries []*Try, serve func(*wire.Request, func(*wire.Response))) {
@@ -56,10 +57,11 @@ func (r *Router) TryAll(ctx context.Context, tries []*Try, serve func(*wire.Requ
 }
 
 func (r *Router) start(ctx context.Context, t *Try, route *wire.Route) {
-	if t.session = r.link(route.Holder).up(); t.session == nil {
+	corner := r.via(route.Holder, t.Request)
+	if t.session = r.link(cmp.Or(corner, route.Holder)).up(); t.session == nil {
 		return
 	}
-	t.waiter = r.newCopy(ctx, t.Request, false, admission.Urgent)
+	t.waiter = r.newCopy(ctx, t.Request, corner != 0, admission.Urgent)
 	if t.waiter.to = (destination{route, route.Holder}); t.Request.Urgent {
 		t.session.hurry(t.waiter)
 	} else {

@@ -56,6 +56,7 @@ func (d *Directory) followPartners(ctx context.Context) {
 	for members := d.node.Members; ; {
 		changed := members.Changed()
 		others := slices.DeleteFunc(members.Stores(), func(s wire.StoreID) bool { return s == d.node.Self || !members.Live(s) })
+		d.router.SetPeers(others)
 		wanted := partners(d.node.Self, others, func(s wire.StoreID) bool { return known[s] != nil && known[s].failing.Load() })
 		for store, p := range known {
 			if p.stop != nil && !slices.Contains(wanted, store) {

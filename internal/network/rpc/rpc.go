@@ -32,6 +32,9 @@ const (
 	connWindow   = 32 << 20
 	bufferBytes  = 64 << 10
 
+	// A gRPC connection with no call for idleTimeout is closed, and made again for the next.
+	idleTimeout = 30 * time.Second
+
 	keepaliveEvery   = 10 * time.Second
 	keepaliveTimeout = 10 * time.Second
 )
@@ -64,7 +67,7 @@ func Dial(addr string, o Options) (*grpc.ClientConn, error) {
 		grpc.WithTransportCredentials(o.credentials()),
 		grpc.WithNoProxy(),
 		grpc.WithDisableServiceConfig(),
-		grpc.WithIdleTimeout(0),
+		grpc.WithIdleTimeout(idleTimeout),
 		grpc.WithStaticStreamWindowSize(streamWindow),
 		grpc.WithStaticConnWindowSize(connWindow),
 		grpc.WithReadBufferSize(bufferBytes),

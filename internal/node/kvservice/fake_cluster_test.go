@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +39,9 @@ type cluster struct {
 
 	netMu   sync.Mutex
 	stalled map[[2]wire.StoreID]chan struct{} // by dialler and listener; closed on healing
+	// conns counts the open connections by dialler, and clientBytes what clients have read.
+	conns       [nodeCount + 1]atomic.Int64
+	clientBytes atomic.Int64
 }
 
 type node struct {
@@ -49,14 +53,18 @@ type node struct {
 	kill     func()
 }
 
-func simulate(t *testing.T, test func(*cluster)) {
+func simulate(t *testing.T, test func(*cluster), options ...func(*route.NodeConfig)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{ranges: newRanges(), t: t, nodes: map[wire.StoreID]*node{}, stalled: map[[2]wire.StoreID]chan struct{}{}}
 		for _, id := range c.Stores() {
 			c.nodes[id] = &node{store: &fakeStore{ranges: c.ranges, id: id, signal: make(chan struct{}, 1)}, listener: newPipeListener()}
 		}
 		for id, n := range c.nodes {
-			n.router = route.NewNode(route.NodeConfig{Cluster: "test", Self: id, Clock: hlc.NewClock(time.Now), Members: c, RPC: c.options(id)})
+			config := route.NodeConfig{Cluster: "test", Self: id, Clock: hlc.NewClock(time.Now), Members: c, RPC: c.options(id)}
+			for _, option := range options {
+				option(&config)
+			}
+			n.router = route.NewNode(config)
 			n.budget = admission.NewController(admission.Cost{Calls: maxInFlight, Bytes: budgetBytes})
 			n.server = kvservice.Start(kvservice.Config{Store: n.store, Router: n.router, Admission: n.budget})
 			rpcServer := rpc.NewServer(rpc.Options{})
@@ -93,6 +101,9 @@ func (c *cluster) options(from wire.StoreID) rpc.Options {
 		for to, n := range c.nodes {
 			if address(to) == addr {
 				conn, err := n.listener.dial(ctx)
+				if err == nil {
+					c.conns[from].Add(1)
+				}
 				return &stallingConn{Conn: conn, cluster: c, pair: [2]wire.StoreID{from, to}, closed: make(chan struct{})}, err
 			}
 		}
@@ -150,6 +161,9 @@ type stallingConn struct {
 
 func (s *stallingConn) Read(p []byte) (int, error) {
 	n, err := s.Conn.Read(p)
+	if s.pair[0] == client {
+		s.cluster.clientBytes.Add(int64(n))
+	}
 	s.cluster.netMu.Lock()
 	healed := s.cluster.stalled[s.pair]
 	s.cluster.netMu.Unlock()
@@ -164,7 +178,10 @@ func (s *stallingConn) Read(p []byte) (int, error) {
 }
 
 func (s *stallingConn) Close() error {
-	s.once.Do(func() { close(s.closed) })
+	s.once.Do(func() {
+		close(s.closed)
+		s.cluster.conns[s.pair[0]].Add(-1)
+	})
 	return s.Conn.Close()
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"sort"
 	"strconv"
 	"sync"
 	"time"
@@ -43,12 +44,14 @@ func replicasOn(stores ...wire.StoreID) (replicas []*wire.Replica) {
 
 // find returns -1 outside the key space.
 func (w *ranges) find(key []byte, reverse bool) int {
-	return slices.IndexFunc(w.routes, func(r *wire.Route) bool {
-		if reverse {
-			return bytes.Compare(r.Range.Start, key) < 0 && bytes.Compare(key, r.Range.End) <= 0
-		}
-		return r.Range.Span().Contains(key)
+	i := sort.Search(len(w.routes), func(i int) bool {
+		order := bytes.Compare(key, w.routes[i].Range.End)
+		return order < 0 || reverse && order == 0
 	})
+	if i == len(w.routes) || bytes.Compare(key, keys.All.Start) < 0 || reverse && bytes.Equal(key, keys.All.Start) {
+		return -1
+	}
+	return i
 }
 
 func (w *ranges) split(key []byte, id uint64) {

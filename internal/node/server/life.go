@@ -114,7 +114,7 @@ func (l *life) startRanges(n *Node) (err error) {
 	l.onClose(l.liveness.Close)
 	router := route.NewNode(route.NodeConfig{
 		Cluster: admin.ClusterName(l.identity.Cluster), Self: self, Clock: n.clock, Members: l.members, RPC: l.cfg.rpcOptions(),
-		OtherAddresses: l.otherAddresses,
+		OtherAddresses: l.otherAddresses, DirectPeers: l.cfg.Limits.DirectPeers,
 	})
 	l.store, err = store.Open(store.Config{
 		ID: self, Engine: l.storage.engine, Log: l.storage.raft, Clock: n.clock, Liveness: l.liveness,
