@@ -99,3 +99,29 @@ the promises 15 s before the job aborts. A successor that finds the note skips t
   samples. The other differences were changes of content, which is stored as it is written.
 
 Lines that end in a bare carriage return are refused with the cause, not read.
+
+## Past imports
+
+The list of past imports grew in three places, and a fourth problem hid in it: a range forgot an aborted import's fence once its history had passed, so
+a paused owner's late begin reserved the span again with no job left to cancel.
+
+| Where | Was | Is |
+|---|---|---|
+| Each commit | Scanned the whole ledger for a rival | Locks one row, which lists only those that are committing |
+| Each manifest | Had the whole ledger | Has the entries written since its parent read the ledger. Link 0 and bases have all, so a chain still knows every import that it has rows of, and B7 is unchanged |
+| Each range | Kept every import that had committed over its keys | Keeps those of its history, and up to 64 more |
+| A forgotten fence | Nothing | One time for all forgotten imports, against which a begin is checked (I5) |
+
+A range needs an import's commit timestamp for as long as one of its rows lives. We weighed three ways to drop it:
+
+| Option | Verdict |
+|---|---|
+| Take a mark that the range does not know for a committed one | No rewrite, but the row would report the wrong timestamp, and any slip in clearing would show an aborted row |
+| Rewrite the rows as plain versions at the commit timestamp | Loses which import wrote them, and that timestamp may be another import's position |
+| Write the commit timestamp into each row, in place, during collection | Chosen. An unknown mark stays hidden |
+
+That writes each imported row once more, so it happens only in ranges that know more than 64 imports. A restore of 40 TB followed by a few imports is never rewritten.
+
+The begin's time and the fence's both come from the ledger's row, so I5 needs no clock. A new import that is refused only because it was slow reads the ledger again and goes on.
+
+The ledger itself, and a full backup's manifest, still have one entry of some tens of bytes for each import ever run. `backup imports` lists from those.

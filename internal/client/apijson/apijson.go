@@ -81,7 +81,18 @@ func newEncoder(w io.Writer) *json.Encoder {
 }
 
 // Write writes v as one line of JSON.
-func Write(w io.Writer, v any) error { return newEncoder(w).Encode(v) }
+func Write(w io.Writer, v any) error {
+	o, ok := v.(Object)
+	if !ok {
+		return newEncoder(w).Encode(v)
+	}
+	// An encoder would parse the object again, which is half the cost of a long listing.
+	line, err := o.MarshalJSON()
+	if err == nil {
+		_, err = w.Write(append(line, '\n'))
+	}
+	return err
+}
 
 // Row is a line of a scan.
 func Row(key, value []byte) Object { return make(Object, 0, 3).Bytes("key", key).Bytes("value", value) }

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -15,17 +16,17 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-// A feed reads ahead in so many ranges, and holds one page of each. A page may overrun by a value.
+// A feed reads ahead in some ranges, and holds one page of each. A page may overrun by a value.
 const (
-	rangesAhead = 64
-	pageBytes   = 128 << 10
+	PageBytes    = 128 << 10
+	defaultAhead = 128
 )
 
 var probeBusyKey = probe.New("feed_key_outgrew_page")
 
 type page struct {
-	versions []rows.Entry
-	err      error
+	block []byte
+	err   error
 }
 
 // export yields the period's versions among some keys, in key order and each key's oldest first.
@@ -35,7 +36,7 @@ func (f *reader) export(ctx context.Context, keys span.Set) iter.Seq2[[]rows.Ent
 		defer workers.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		ahead := make(chan chan page, rangesAhead)
+		ahead := make(chan chan page, cmp.Or(f.Ahead, defaultAhead))
 		var failure error
 		workers.Go(func() {
 			defer close(ahead)
@@ -46,7 +47,7 @@ func (f *reader) export(ctx context.Context, keys span.Set) iter.Seq2[[]rows.Ent
 				}
 				workers.Go(func() {
 					defer close(pages)
-					if err := f.exportPiece(ctx, piece, func(v []rows.Entry) bool { return send(ctx, pages, page{versions: v}) }); err != nil {
+					if err := f.exportPiece(ctx, piece, func(block []byte) bool { return send(ctx, pages, page{block: block}) }); err != nil {
 						send(ctx, pages, page{err: err})
 					}
 				})
@@ -55,7 +56,7 @@ func (f *reader) export(ctx context.Context, keys span.Set) iter.Seq2[[]rows.Ent
 		})
 		for pages := range ahead {
 			for p := range pages {
-				if !yield(p.versions, p.err) || p.err != nil {
+				if versions, err := p.oldestFirst(); !yield(versions, err) || err != nil {
 					return
 				}
 			}
@@ -104,22 +105,21 @@ func (f *reader) eachRange(ctx context.Context, keys span.Set, visit func(span.S
 }
 
 // exportPiece follows resume keys through a span, however many ranges it has become.
-func (f *reader) exportPiece(ctx context.Context, rest span.Span, give func([]rows.Entry) bool) error {
+func (f *reader) exportPiece(ctx context.Context, rest span.Span, give func(block []byte) bool) error {
 	for !rest.Empty() {
-		resp, versions, err := f.exportPage(ctx, rest, f.Since, f.Until)
+		resp, err := f.exportPage(ctx, rest, f.Since, f.Until)
 		switch {
 		case err != nil:
 			return err
 		case resp.ResumeBelow != 0:
-			before := slices.DeleteFunc(versions, func(v rows.Entry) bool { return bytes.Equal(v.Key, resp.Resume) })
-			if len(before) > 0 && !give(before) {
+			if before, _ := cutKey(resp.Block, resp.Resume); len(before) > 0 && !give(before) {
 				return nil
 			}
 			if more, err := f.exportKey(ctx, resp.Resume, give); !more {
 				return err
 			}
 			rest.Start = span.Next(resp.Resume)
-		case len(versions) > 0 && !give(versions) || len(resp.Resume) == 0:
+		case len(resp.Block) > 0 && !give(resp.Block) || len(resp.Resume) == 0:
 			return nil
 		default:
 			rest.Start = resp.Resume
@@ -130,18 +130,21 @@ func (f *reader) exportPiece(ctx context.Context, rest span.Span, give func([]ro
 
 // exportKey gives the versions of a key that outgrow a page. An export starts with the newest, so it cuts the
 // period until each part fits, and reads those again from the oldest.
-func (f *reader) exportKey(ctx context.Context, key []byte, give func([]rows.Entry) bool) (more bool, err error) {
+func (f *reader) exportKey(ctx context.Context, key []byte, give func(block []byte) bool) (more bool, err error) {
 	probeBusyKey.Hit()
 	since, ends := f.Since, []hlc.Timestamp{f.Until}
 	for len(ends) > 0 {
 		until := ends[len(ends)-1]
-		resp, versions, err := f.exportPage(ctx, span.Key(key), since, until)
-		switch {
-		case err != nil:
+		resp, err := f.exportPage(ctx, span.Key(key), since, until)
+		if err != nil {
 			return false, err
-		case resp.ResumeBelow != 0 && len(versions) > 0 && versions[0].Timestamp-1 > since:
-			ends = append(ends, versions[0].Timestamp-1)
-		case len(versions) > 0 && !give(versions):
+		}
+		switch _, oldest := cutKey(resp.Block, key); {
+		case resp.ResumeBelow != 0 && oldest == 0:
+			return false, api.Errorf(api.Code_INTERNAL, "an export stopped among the versions of %q, and gave none", key)
+		case resp.ResumeBelow != 0 && oldest > since+1:
+			ends = append(ends, oldest-1)
+		case len(resp.Block) > 0 && !give(resp.Block):
 			return false, nil
 		default:
 			since, ends = until, ends[:len(ends)-1]
@@ -150,23 +153,35 @@ func (f *reader) exportKey(ctx context.Context, key []byte, give func([]rows.Ent
 	return true, nil
 }
 
-func (f *reader) exportPage(ctx context.Context, s span.Span, since, until hlc.Timestamp) (*wire.Response, []rows.Entry, error) {
-	resp, err := f.do(ctx, &wire.Request{Key: s.Start, End: s.End, Export: &wire.Export{Start: since, End: until, ChangesOnly: true, MaxBytes: pageBytes}})
-	if err != nil {
-		return nil, nil, err
-	}
-	var versions []rows.Entry
-	for e, err := range rows.All(resp.Block) {
+func (f *reader) exportPage(ctx context.Context, s span.Span, since, until hlc.Timestamp) (*wire.Response, error) {
+	return f.do(ctx, &wire.Request{Key: s.Start, End: s.End, Export: &wire.Export{Start: since, End: until, ChangesOnly: true, MaxBytes: PageBytes}})
+}
+
+// cutKey returns a block without its last key, and that key's oldest timestamp in it. Damage stays in the block.
+func cutKey(block, key []byte) (before []byte, oldest hlc.Timestamp) {
+	before = block
+	for rest := block; len(rest) > 0; {
+		e, after, err := rows.Cut(rest)
 		if err != nil {
-			return nil, nil, err
+			return block, 0
+		}
+		if bytes.Equal(e.Key, key) {
+			before, oldest = block[:min(len(before), len(block)-len(rest))], e.Timestamp
+		}
+		rest = after
+	}
+	return before, oldest
+}
+
+// oldestFirst unpacks a page, and turns each key's versions round. An ingest that was sent again can leave an
+// import's row twice.
+func (p page) oldestFirst() (versions []rows.Entry, err error) {
+	for e, err := range rows.All(p.block) {
+		if err != nil {
+			return nil, err
 		}
 		versions = append(versions, e)
 	}
-	return resp, oldestFirst(versions), nil
-}
-
-// oldestFirst turns each key's versions round. An ingest that was sent again can leave an import's row twice.
-func oldestFirst(versions []rows.Entry) []rows.Entry {
 	for rest := versions; len(rest) > 0; {
 		n := 1
 		for n < len(rest) && bytes.Equal(rest[n].Key, rest[0].Key) {
@@ -175,5 +190,5 @@ func oldestFirst(versions []rows.Entry) []rows.Entry {
 		slices.Reverse(rest[:n])
 		rest = rest[n:]
 	}
-	return slices.CompactFunc(versions, func(a, b rows.Entry) bool { return a.Timestamp == b.Timestamp && bytes.Equal(a.Key, b.Key) })
+	return slices.CompactFunc(versions, func(a, b rows.Entry) bool { return a.Timestamp == b.Timestamp && bytes.Equal(a.Key, b.Key) }), p.err
 }

@@ -34,6 +34,8 @@ type Options struct {
 	// A zero Until is the present. With Follow there is no end, and a zero Since is the present.
 	Since, Until hlc.Timestamp
 	Follow       bool
+	// Ahead, unless zero, is how many ranges to read at once.
+	Ahead int
 }
 
 // Batch is some versions, each key's oldest first, or else word that all up to Resolved have been given.

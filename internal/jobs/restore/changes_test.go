@@ -101,6 +101,15 @@ func TestBackupGivesTheClustersChangesAndImports(t *testing.T) {
 		{Job: committed, State: waybill.ImportCommitted, Timestamp: at, Rows: new(uint64(10))},
 		{Job: undecided, State: waybill.ImportUndecided, Rows: new(uint64(1))},
 	}, imports)
+	restored, err := s.db.Restore(t.Context(), s.url, waybill.RestoreOptions{AsOf: at, IntoPrefix: []byte("copy/")})
+	require.NoError(t, err)
+	s.link(waybill.BackupOptions{})
+	imports, err = s.open().Imports()
+	require.NoError(t, err)
+	require.Equal(t, waybill.ArchivedImport{
+		Job: restored.Job, State: waybill.ImportCommitted, Timestamp: restored.Timestamp, Rows: &restored.Rows, Restore: true,
+	}, imports[2])
+
 	var writers []waybill.JobID
 	for row, err := range archive.History(t.Context(), waybill.Latest, []byte("k004")) {
 		require.NoError(t, err)

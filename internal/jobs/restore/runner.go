@@ -50,6 +50,9 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	result := &api.RestoreResult{AsOf: run.saved.AsOf, Rows: sum.Rows, Fingerprint: sum.String()}
 	if !run.req.DryRun {
 		h.Report(api.PhaseCommitting, 0, 0, "")
+		if err := r.Protocol.Staged(ctx, h.ID(), sum.Rows); err != nil {
+			return nil, err
+		}
 		committed, err := r.Protocol.Commit(ctx, h.ID())
 		if err != nil {
 			return nil, err

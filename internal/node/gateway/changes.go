@@ -9,13 +9,18 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/client/feed"
 )
 
-// maxFeeds bounds the feeds that a node reads for its callers. Each may hold 8 MiB of pages.
-const maxFeeds = 64
+const (
+	// maxFeeds bounds the feeds that a node reads for its callers, and feedAhead the pages that each holds.
+	maxFeeds, feedAhead = 64, 16
+	// A feed's pages fill up while it waits for its caller. The one in hand is also there as versions, and encoded.
+	feedBytes = (feedAhead + 8) * feed.PageBytes
+)
 
 var errManyFeeds = api.Errorf(api.Code_OVERLOADED, "the node is giving changes to %d callers, which is the limit; ask another node, or use the Go client", maxFeeds)
 
@@ -28,7 +33,13 @@ func (s *service) changes(ctx context.Context, req *api.ChangesRequest, send fun
 	if s.feeds.Add(1) > maxFeeds {
 		return errManyFeeds
 	}
-	options := feed.Options{Span: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), Since: req.Since, Until: req.Until, Follow: req.Follow}
+	return s.admit(func() error { return s.sendChanges(ctx, req, send) })
+}
+
+func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send func(*api.ChangesResponse) error) error {
+	options := feed.Options{
+		Span: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), Since: req.Since, Until: req.Until, Follow: req.Follow, Ahead: feedAhead,
+	}
 	for batch, err := range feed.Read(ctx, s.db, options) {
 		if err != nil {
 			return err
@@ -37,7 +48,9 @@ func (s *service) changes(ctx context.Context, req *api.ChangesRequest, send fun
 		for _, v := range batch.Versions {
 			resp.Versions = append(resp.Versions, &api.Version{Key: keys.Bare(v.Key), Value: v.Value, Timestamp: v.Timestamp, Deleted: v.Deleted, Import: v.Import})
 		}
-		if err := send(resp); err != nil {
+		s.budget.Charge(admission.New, admission.Cost{Bytes: feedBytes})
+		err := send(resp)
+		if s.budget.Release(admission.New, admission.Cost{Bytes: feedBytes}); err != nil {
 			return err
 		}
 	}

@@ -3,11 +3,15 @@ package gateway_test
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
@@ -44,4 +48,17 @@ func TestPlainStubFollowsChanges(t *testing.T) {
 	}
 	require.NoError(t, err)
 	require.Equal(t, committed.Timestamp, resp.Versions[0].Timestamp)
+}
+
+func TestFeedIsChargedToTheBudgetWhileItSends(t *testing.T) {
+	budget := admission.NewController(admission.Cost{})
+	handler, db, names := startWithRows(t, 3000, budget)
+	first, err := db.Get(t.Context(), keys.User([]byte(names[0])), 0)
+	require.NoError(t, err)
+	var held int64
+	w := hookedWriter{httptest.NewRecorder(), func() { held = max(held, budget.Usage()[admission.New].Held.Bytes) }}
+	handler.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/v1/changes", strings.NewReader(fmt.Sprintf(`{"since":"%d"}`, first.Timestamp-1))))
+	require.Equal(t, len(names)+2, strings.Count(w.Body.String(), "\n"))
+	require.True(t, 0 < held && held < 4<<20, held)
+	require.Zero(t, budget.Usage())
 }
