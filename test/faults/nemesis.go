@@ -69,6 +69,7 @@ func allFaults() []fault {
 		{"disk-corrupt", (*strike).diskCorrupt, 0},
 		{"disk-old", (*strike).diskOld, 0},
 		{"disk-old-unseen", (*strike).diskOldUnseen, alone},
+		{rewindName, nil, ownRounds},
 		{"disk-empty", (*strike).diskEmpty, 0},
 		{"manifest", (*strike).manifest, alone},
 		{"lost-replies", (*strike).lostReplies, beside},
