@@ -173,6 +173,9 @@ func whyUnavailable(d *wire.Descriptor, live func(wire.StoreID) bool) string {
 	if d.Id == 0 {
 		return "no node that is running has a replica of these keys"
 	}
+	if !lost && len(away) > 0 {
+		return fmt.Sprintf("most of its nodes are live, but after a restart they may wait for node %d: see 'waybill status'", away[0])
+	}
 	if !lost {
 		return "most of its nodes are live, but none answers for it: check their load, clocks, disks and network"
 	}
