@@ -169,7 +169,9 @@ type ExportSpansResponse struct {
 	// The size of the objects.
 	Bytes uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// As in the request.
-	Prefix        string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The imports whose rows were exported, each with its commit timestamp.
+	Imports       map[uint64]uint64 `protobuf:"bytes,4,rep,name=imports,proto3" json:"imports,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *ExportSpansResponse) GetPrefix() string {
 		return x.Prefix
 	}
 	return ""
+}
+
+func (x *ExportSpansResponse) GetImports() map[uint64]uint64 {
+	if x != nil {
+		return x.Imports
+	}
+	return nil
 }
 
 // ExportProgress is a file among a running backup's objects, from which a new owner goes on.
@@ -505,9 +514,11 @@ type ScheduleRow struct {
 	// The latest compaction or expiry, with its kind.
 	Upkeep *api.Job `protobuf:"bytes,6,opt,name=upkeep,proto3" json:"upkeep,omitempty"`
 	// The jobs before those, oldest first. Only so many keep their records.
-	Earlier       []uint64 `protobuf:"fixed64,7,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Earlier []uint64 `protobuf:"fixed64,7,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`
+	// When all the URL's chains were last found to have nothing to expire.
+	NothingToExpire uint64 `protobuf:"fixed64,8,opt,name=nothing_to_expire,json=nothingToExpire,proto3" json:"nothing_to_expire,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ScheduleRow) Reset() {
@@ -587,6 +598,13 @@ func (x *ScheduleRow) GetEarlier() []uint64 {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *ScheduleRow) GetNothingToExpire() uint64 {
+	if x != nil {
+		return x.NothingToExpire
+	}
+	return 0
 }
 
 // ExportReceipt holds all of a span, or says where that is stored. A span with no versions has one too.
@@ -1103,11 +1121,15 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\n" +
 	"ExportSpan\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12\x1c\n" +
-	"\tintroduce\x18\x02 \x01(\bR\tintroduce\"|\n" +
+	"\tintroduce\x18\x02 \x01(\bR\tintroduce\"\x82\x02\n" +
 	"\x13ExportSpansResponse\x127\n" +
 	"\breceipts\x18\x01 \x03(\v2\x1b.waybill.wire.ExportReceiptR\breceipts\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"I\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12H\n" +
+	"\aimports\x18\x04 \x03(\v2..waybill.wire.ExportSpansResponse.ImportsEntryR\aimports\x1a:\n" +
+	"\fImportsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"I\n" +
 	"\x0eExportProgress\x127\n" +
 	"\x05calls\x18\x01 \x03(\v2!.waybill.wire.ExportSpansResponseR\x05calls\"\xa7\x01\n" +
 	"\x10BackupCheckpoint\x12-\n" +
@@ -1130,7 +1152,7 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x06staged\x18\x02 \x03(\v2+.waybill.wire.CompactCheckpoint.StagedEntryR\x06staged\x1a9\n" +
 	"\vStagedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x88\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb4\x02\n" +
 	"\vScheduleRow\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
 	"\bschedule\x18\x02 \x01(\v2\x1a.waybill.v1.BackupScheduleR\bschedule\x12\x14\n" +
@@ -1138,7 +1160,8 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\rinterim_chain\x18\x04 \x01(\rR\finterimChain\x12)\n" +
 	"\ainterim\x18\x05 \x01(\v2\x0f.waybill.v1.JobR\ainterim\x12'\n" +
 	"\x06upkeep\x18\x06 \x01(\v2\x0f.waybill.v1.JobR\x06upkeep\x12\x18\n" +
-	"\aearlier\x18\a \x03(\x06R\aearlier\"\xad\x01\n" +
+	"\aearlier\x18\a \x03(\x06R\aearlier\x12*\n" +
+	"\x11nothing_to_expire\x18\b \x01(\x06R\x0fnothingToExpire\"\xad\x01\n" +
 	"\rExportReceipt\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x123\n" +
 	"\n" +
@@ -1203,7 +1226,7 @@ func file_api_wire_backup_proto_rawDescGZIP() []byte {
 	return file_api_wire_backup_proto_rawDescData
 }
 
-var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_wire_backup_proto_goTypes = []any{
 	(*ExportSpansRequest)(nil),  // 0: waybill.wire.ExportSpansRequest
 	(*ExportSpan)(nil),          // 1: waybill.wire.ExportSpan
@@ -1219,48 +1242,50 @@ var file_api_wire_backup_proto_goTypes = []any{
 	(*RestoreCheckpoint)(nil),   // 11: waybill.wire.RestoreCheckpoint
 	(*Protection)(nil),          // 12: waybill.wire.Protection
 	(*CheckCursor)(nil),         // 13: waybill.wire.CheckCursor
-	nil,                         // 14: waybill.wire.CompactCheckpoint.StagedEntry
-	(*chainpb.Span)(nil),        // 15: waybill.chain.Span
-	(*chainpb.Manifest)(nil),    // 16: waybill.chain.Manifest
-	(*chainpb.Plan)(nil),        // 17: waybill.chain.Plan
-	(*api.BackupSchedule)(nil),  // 18: waybill.v1.BackupSchedule
-	(*api.Job)(nil),             // 19: waybill.v1.Job
-	(*chainpb.Ref)(nil),         // 20: waybill.chain.Ref
+	nil,                         // 14: waybill.wire.ExportSpansResponse.ImportsEntry
+	nil,                         // 15: waybill.wire.CompactCheckpoint.StagedEntry
+	(*chainpb.Span)(nil),        // 16: waybill.chain.Span
+	(*chainpb.Manifest)(nil),    // 17: waybill.chain.Manifest
+	(*chainpb.Plan)(nil),        // 18: waybill.chain.Plan
+	(*api.BackupSchedule)(nil),  // 19: waybill.v1.BackupSchedule
+	(*api.Job)(nil),             // 20: waybill.v1.Job
+	(*chainpb.Ref)(nil),         // 21: waybill.chain.Ref
 }
 var file_api_wire_backup_proto_depIdxs = []int32{
 	1,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
-	15, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
+	16, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
 	8,  // 2: waybill.wire.ExportSpansResponse.receipts:type_name -> waybill.wire.ExportReceipt
-	2,  // 3: waybill.wire.ExportProgress.calls:type_name -> waybill.wire.ExportSpansResponse
-	16, // 4: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
-	15, // 5: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
-	17, // 6: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
-	14, // 7: waybill.wire.CompactCheckpoint.staged:type_name -> waybill.wire.CompactCheckpoint.StagedEntry
-	18, // 8: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
-	19, // 9: waybill.wire.ScheduleRow.interim:type_name -> waybill.v1.Job
-	19, // 10: waybill.wire.ScheduleRow.upkeep:type_name -> waybill.v1.Job
-	15, // 11: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
-	15, // 12: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
-	20, // 13: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
-	17, // 14: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
-	15, // 15: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
-	15, // 16: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
-	10, // 17: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
-	15, // 18: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
-	13, // 19: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
-	0,  // 20: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
-	5,  // 21: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
-	5,  // 22: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
-	9,  // 23: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
-	2,  // 24: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
-	2,  // 25: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
-	2,  // 26: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
-	10, // 27: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
-	24, // [24:28] is the sub-list for method output_type
-	20, // [20:24] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 3: waybill.wire.ExportSpansResponse.imports:type_name -> waybill.wire.ExportSpansResponse.ImportsEntry
+	2,  // 4: waybill.wire.ExportProgress.calls:type_name -> waybill.wire.ExportSpansResponse
+	17, // 5: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
+	16, // 6: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
+	18, // 7: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
+	15, // 8: waybill.wire.CompactCheckpoint.staged:type_name -> waybill.wire.CompactCheckpoint.StagedEntry
+	19, // 9: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
+	20, // 10: waybill.wire.ScheduleRow.interim:type_name -> waybill.v1.Job
+	20, // 11: waybill.wire.ScheduleRow.upkeep:type_name -> waybill.v1.Job
+	16, // 12: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
+	16, // 13: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
+	21, // 14: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
+	18, // 15: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
+	16, // 16: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
+	16, // 17: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
+	10, // 18: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
+	16, // 19: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
+	13, // 20: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
+	0,  // 21: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
+	5,  // 22: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
+	5,  // 23: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
+	9,  // 24: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
+	2,  // 25: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
+	2,  // 26: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
+	2,  // 27: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
+	10, // 28: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
+	25, // [25:29] is the sub-list for method output_type
+	21, // [21:25] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_backup_proto_init() }
@@ -1274,7 +1299,7 @@ func file_api_wire_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_backup_proto_rawDesc), len(file_api_wire_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -15,7 +15,12 @@ import (
 // Load reads the manifests under a URL that readers go by. Damage is recorded in the catalog, and is no
 // error here.
 func Load(ctx context.Context, store blob.Store) (chain.Catalog, error) {
-	s, err := readShelf(ctx, store, false)
+	return LoadFrom(ctx, store, 0)
+}
+
+// LoadFrom is Load for the chains from a number on.
+func LoadFrom(ctx context.Context, store blob.Store, first uint32) (chain.Catalog, error) {
+	s, err := readChains(ctx, store, first, false)
 	return s.catalog, err
 }
 
@@ -36,13 +41,18 @@ type shelf struct {
 	unusable []error
 }
 
-func readShelf(ctx context.Context, store blob.Store, all bool) (s shelf, err error) {
+func readShelf(ctx context.Context, store blob.Store, all bool) (shelf, error) {
+	return readChains(ctx, store, 0, all)
+}
+
+func readChains(ctx context.Context, store blob.Store, first uint32, all bool) (s shelf, err error) {
 	var layout chain.Layout
 	// A needed file that is gone by the time it is read has given way to one that was not listed yet.
 	for range attempts {
 		if s.listed, err = listFiles(ctx, store, chain.ListPrefixes...); err != nil {
 			return shelf{}, err
 		}
+		s.listed = slices.DeleteFunc(s.listed, func(f chain.File) bool { return f.Chain < first })
 		layout = chain.NewLayout(s.listed)
 		wanted := slices.DeleteFunc(slices.Clone(s.listed), func(f chain.File) bool {
 			return !layout.Needs(f) && (!all || f.Prefix == chain.HeadsPrefix || layout.Expired(f.Chain))

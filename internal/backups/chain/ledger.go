@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -29,8 +30,24 @@ func LedgerOf(links []Link) Ledger {
 	for _, l := range slices.Backward(links) {
 		ledger = append(ledger, l.Ledger...)
 	}
+	return firstOfEach(ledger)
+}
+
+// firstOfEach puts entries in order, and keeps the first of each import.
+func firstOfEach(ledger Ledger) Ledger {
 	slices.SortStableFunc(ledger, compareOutcomes)
 	return slices.CompactFunc(ledger, func(a, b *chainpb.Outcome) bool { return a.Import == b.Import })
+}
+
+// Completed returns a link's entries with the commits of the imports whose rows it has, wherever neither they nor the
+// entries before it say so. The ranges show those rows even if the cluster's own tables have been put back.
+func (l Ledger) Completed(before Ledger, met map[uint64]hlc.Timestamp) Ledger {
+	known, missing := firstOfEach(slices.Concat(l, before)), maps.Clone(met)
+	maps.DeleteFunc(missing, func(id uint64, at hlc.Timestamp) bool {
+		appeared, err := known.VisibleFrom(rows.Entry{Import: id})
+		return err == nil && appeared == at
+	})
+	return firstOfEach(slices.Concat(NewLedger(missing), l))
 }
 
 func compareOutcomes(a, b *chainpb.Outcome) int { return cmp.Compare(a.Import, b.Import) }

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/dispatch"
 )
@@ -32,7 +33,7 @@ type attempt struct {
 }
 
 // write stores what earlier owners left undone of the link's objects, and returns its manifest.
-func (r *run) write(ctx context.Context) (*chainpb.Manifest, error) {
+func (r *run) write(ctx context.Context, catalog chain.Catalog) (*chainpb.Manifest, error) {
 	a := &attempt{r, r.saved.Draft.CloneVT(), newProgress(r.store, r.saved.Prefix, r.Limits.saveEvery())}
 	if err := a.progress.recover(ctx); err != nil {
 		return nil, err
@@ -49,6 +50,18 @@ func (r *run) write(ctx context.Context) (*chainpb.Manifest, error) {
 	if a.link.Ledger, a.link.LedgerAsOf, err = a.Protocol.Outcomes(ctx, a.link.LedgerAsOf); err != nil {
 		return nil, err
 	}
+	if err := a.witnessLedger(ctx, catalog, a.link); err != nil {
+		return nil, err
+	}
+	met := map[uint64]hlc.Timestamp{}
+	for _, call := range a.progress.calls {
+		maps.Copy(met, call.Imports)
+	}
+	var before chain.Ledger
+	if c := catalog.Find(a.link.Chain); c != nil {
+		before = chain.LedgerOf(c.Links)
+	}
+	a.link.Ledger = chain.Ledger(a.link.Ledger).Completed(before, met)
 	return a.link, complete(ctx, a.link, a.progress.calls, a.store, uniqueName(r.saved.Prefix+"index-"), a.Limits.Pack)
 }
 

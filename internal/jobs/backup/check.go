@@ -35,7 +35,7 @@ func (r *run) check(ctx context.Context, c chain.Chain, now hlc.Timestamp) error
 		}
 		return ctx.Err()
 	}
-	catalog, err := archive.Load(ctx, r.store)
+	catalog, err := archive.LoadFrom(ctx, r.store, c.Number)
 	if err != nil {
 		return err
 	}

@@ -147,7 +147,11 @@ func samePlace(a, b *chainpb.Manifest) bool {
 // overtaken fails with ALREADY_EXISTS if a link has come since a catalog was read. The backup that made it
 // has then given up the history, or the proof, that a draft from that catalog needed.
 func (r *run) overtaken(ctx context.Context, seen chain.Catalog) error {
-	catalog, err := archive.Load(ctx, r.store)
+	var first uint32
+	if len(seen) > 0 {
+		first = seen[0].Number
+	}
+	catalog, err := archive.LoadFrom(ctx, r.store, first)
 	if err != nil {
 		return err
 	}

@@ -26,13 +26,13 @@ type ranges interface {
 // exportSpans copies spans to objects. It gives receipts only once the last object is stored.
 func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits, req *wire.ExportSpansRequest) (*wire.ExportSpansResponse, error) {
 	w := pack.NewWriter(to, req.Prefix, limits.Pack)
-	resp := &wire.ExportSpansResponse{Prefix: req.Prefix}
+	resp := &wire.ExportSpansResponse{Prefix: req.Prefix, Imports: map[uint64]hlc.Timestamp{}}
 	room := int(req.InlineBytes)
 	for _, s := range req.Spans {
 		c := cursor{rest: s.Span.Span(), introduce: s.Introduce, page: &wire.Export{
 			Start: req.Start, End: req.End, Witnessed: true, MaxBytes: uint32(limits.pageBytes()), MaxScanned: uint32(limits.pageScanned()),
 		}}
-		out := &spill{w: w, room: room}
+		out := &spill{w: w, room: room, imports: resp.Imports}
 		if err := c.copy(ctx, from, out); err != nil {
 			return nil, fmt.Errorf("exporting %s: %w", chain.Describe(span.Set{s.Span.Span()}), blameClocks(err, req.Start))
 		}
@@ -63,6 +63,8 @@ type spill struct {
 	w      *pack.Writer
 	room   int
 	inline []byte
+	// imports gets those that the versions come from.
+	imports map[uint64]hlc.Timestamp
 }
 
 func (s *spill) add(ctx context.Context, e rows.Entry) error {
@@ -86,6 +88,9 @@ func (s *spill) addPage(ctx context.Context, page []byte, covered span.Span) err
 		}
 		if !covered.Contains(e.Key) {
 			return api.Errorf(api.Code_INTERNAL, "a page for %v holds the key %q", covered, e.Key)
+		}
+		if e.Import != 0 {
+			s.imports[e.Import] = e.Timestamp
 		}
 		if err := s.add(ctx, e); err != nil {
 			return err

@@ -30,7 +30,7 @@ func (m *merger) join(ctx context.Context, target *chain.Chain) error {
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		catalog, err := archive.Load(ctx, m.store)
+		catalog, err := archive.LoadFrom(ctx, m.store, target.Number)
 		if err != nil {
 			return err
 		}

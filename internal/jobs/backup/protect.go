@@ -122,21 +122,20 @@ func Load(ctx context.Context, db *kv.DB, store blob.Store, url string) (chain.C
 	if err != nil {
 		return nil, err
 	}
-	catalog, _, err := load(ctx, db, store, location)
-	return catalog, err
-}
-
-// load reads the record first, since that is written after the link.
-func load(ctx context.Context, db *kv.DB, store blob.Store, location blob.Location) (chain.Catalog, *wire.Protection, error) {
+	// The record is written after the link, and so is read before it.
 	p, err := readProtection(ctx, db, location)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	catalog, err := archive.Load(ctx, store)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return catalog.Expect(chain.ID{Chain: p.GetChain(), Link: p.GetLink()}, p.GetHead()), p, nil
+	return expect(catalog, p), nil
+}
+
+func expect(catalog chain.Catalog, p *wire.Protection) chain.Catalog {
+	return catalog.Expect(chain.ID{Chain: p.GetChain(), Link: p.GetLink()}, p.GetHead())
 }
 
 func readProtection(ctx context.Context, db *kv.DB, location blob.Location) (*wire.Protection, error) {

@@ -137,8 +137,19 @@ func (r *run) startsOver(err error) bool {
 
 func (r *run) load(ctx context.Context) (catalog chain.Catalog, err error) {
 	r.handle.Report("reading the chain", 0, 0, "")
-	catalog, r.published, err = load(ctx, r.DB, r.store, r.location)
-	return catalog, err
+	if r.published, err = readProtection(ctx, r.DB, r.location); err != nil {
+		return nil, err
+	}
+	// Older chains have no say unless the one to extend is damaged, and a URL may hold years of them.
+	for _, first := range []uint32{cmp.Or(r.req.Chain, r.published.GetChain()), 0} {
+		if catalog, err = archive.LoadFrom(ctx, r.store, first); err != nil {
+			return nil, err
+		}
+		if catalog = expect(catalog, r.published); first == 0 || len(catalog) > 0 && len(catalog.Damage()) == 0 {
+			break
+		}
+	}
+	return catalog, nil
 }
 
 // addLink fails with ALREADY_EXISTS if another backup extends the chain first.
@@ -158,7 +169,7 @@ func (r *run) addLink(ctx context.Context, catalog chain.Catalog, claimed <-chan
 	if err != nil {
 		return chain.Link{}, err
 	}
-	manifest, err := r.write(ctx)
+	manifest, err := r.write(ctx, catalog)
 	if api.HasCode(err, api.Code_NOT_COVERED) {
 		err = cmp.Or(r.overtaken(ctx, catalog), err)
 	}

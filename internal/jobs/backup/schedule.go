@@ -44,7 +44,7 @@ func (s *Service) SetSchedule(ctx context.Context, req *api.BackupSchedule) (*ap
 		now := tx.ReadTimestamp()
 		row = cmp.Or(row, &wire.ScheduleRow{Version: scheduleVersion})
 		set.Next, set.Last, set.Failure = now, row.Schedule.GetLast(), row.Schedule.GetFailure()
-		row.Schedule, row.Since = set, now
+		row.Schedule, row.Since, row.NothingToExpire = set, now, 0
 		return row, nil
 	})
 }

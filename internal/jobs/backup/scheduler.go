@@ -165,7 +165,7 @@ func interval(schedule *api.BackupSchedule, last *api.Job) time.Duration {
 	if every < minContinuous || every > maxContinuous {
 		return every
 	}
-	return every - min(max(2*time.Duration(last.GetFinished()-last.GetCreated()), every/10), every/2)
+	return every - min(max(2*time.Duration(last.GetFinished()-last.GetCreated()), every/5), every/2)
 }
 
 // nextDue returns the time after a backup that starts now, and was due at a time. It keeps the schedule's rhythm: a

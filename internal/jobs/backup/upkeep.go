@@ -6,16 +6,21 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/client/systable"
 )
 
-// upkeepGap is how many of a schedule's intervals, but retryAfter at most, lie between its compactions and expiries.
-const upkeepGap = 4
+const (
+	// upkeepGap is how many of a schedule's intervals, but retryAfter at most, lie between its compactions and expiries.
+	upkeepGap = 4
+	// looksPerKeep is how often all chains are read, to find what can expire, in the time for which they are kept.
+	looksPerKeep = 256
+)
 
 // planUpkeep has the schedule start a compaction or an expiry beside its backups, if one is needed. A scheduled
-// backup does so because it has read the chains anyway.
+// backup does so because it has read the chain anyway.
 func (r *run) planUpkeep(ctx context.Context, catalog chain.Catalog) error {
 	if !r.scheduled() {
 		return nil
@@ -31,38 +36,40 @@ func (r *run) planUpkeep(ctx context.Context, catalog chain.Catalog) error {
 	if err != nil || now < hlc.Add(seen.Upkeep.GetFinished(), min(upkeepGap*time.Duration(seen.Schedule.Every), retryAfter)) {
 		return err
 	}
-	kind := neededUpkeep(catalog, r.Limits.maxLinks(), seen, now)
-	if kind == "" && seen.Upkeep == nil {
+	_, compact := catalog.TooLong(r.Limits.maxLinks())
+	last, failed := seen.Upkeep.GetKind(), seen.Upkeep.GetState() == api.Job_FAILED
+	// A job that has failed may have left work that the chains do not show.
+	compact, expire := compact || failed && last == compactionKind, seen.Schedule.Keep > 0 && failed && last == expiryKind
+	looked := !expire && seen.Schedule.Keep > 0 && now >= hlc.Add(seen.NothingToExpire, time.Duration(seen.Schedule.Keep)/looksPerKeep)
+	if looked {
+		if expire, err = r.canExpire(ctx, scheduledExpiry(seen.Schedule, now)); err != nil {
+			return err
+		}
+	}
+	var next *api.Job
+	switch {
+	case expire && (!compact || last != expiryKind): // If both are needed, they alternate.
+		next = &api.Job{Id: api.NewJobID(), Kind: expiryKind}
+	case compact:
+		next = &api.Job{Id: api.NewJobID(), Kind: compactionKind}
+	case !looked && seen.Upkeep == nil:
 		return nil
 	}
 	_, err = r.decide(ctx, seen, func(row *wire.ScheduleRow, _ hlc.Timestamp) {
-		if row.Upkeep, row.Schedule.UpkeepFailure = nil, nil; kind != "" {
-			row.Upkeep, row.Schedule.UpkeepFailure = &api.Job{Id: api.NewJobID(), Kind: kind}, failureAfter(seen.Upkeep, seen.Schedule.UpkeepFailure)
+		if row.Upkeep, row.Schedule.UpkeepFailure = next, nil; next != nil {
+			row.Schedule.UpkeepFailure = failureAfter(seen.Upkeep, seen.Schedule.UpkeepFailure)
+		}
+		if looked && !expire {
+			row.NothingToExpire = now
 		}
 	})
 	return err
 }
 
-// neededUpkeep returns the kind of job to start, if any. One that has failed may have left work that the catalog
-// does not show. If both kinds are needed, they alternate.
-func neededUpkeep(catalog chain.Catalog, maxLinks int, row *wire.ScheduleRow, now hlc.Timestamp) string {
-	last, failed := row.Upkeep.GetKind(), row.Upkeep.GetState() == api.Job_FAILED
-	_, compact := catalog.TooLong(maxLinks)
-	compact = compact || failed && last == compactionKind
-	expire := false
-	if row.Schedule.Keep > 0 {
-		req := scheduledExpiry(row.Schedule, now)
-		_, trimmable := catalog.Trimmable(req.Before, req.BaseBefore)
-		expire = trimmable || len(catalog.Expirable(req.Before)) > 0 || failed && last == expiryKind
-	}
-	switch {
-	case expire && (!compact || last != expiryKind):
-		return expiryKind
-	case compact:
-		return compactionKind
-	default:
-		return ""
-	}
+func (r *run) canExpire(ctx context.Context, req *api.StartExpiryRequest) (bool, error) {
+	catalog, err := archive.Load(ctx, r.store)
+	_, trimmable := catalog.Trimmable(req.Before, req.BaseBefore)
+	return trimmable || len(catalog.Expirable(req.Before)) > 0, err
 }
 
 // scheduledExpiry drops a chain as soon as it may. A base costs as much as a full backup, so it waits until the

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"slices"
@@ -48,16 +49,13 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Catalog, draft *cha
 	}
 	end := max(now, draft.Start+1, parentEnd+1)
 	r.handle.Report("recording the link in its ranges", 0, 0, "")
-	diverged, err := r.witness(ctx, draft, end, parentEnd, parentScope)
+	diverged, err := r.witness(ctx, &wire.Witness{End: end, Parent: parentEnd, Chain: draft.Chain}, scope, parentScope)
 	if err != nil {
 		return err
 	}
 	if diverged {
-		if err := r.overtaken(ctx, catalog); err != nil {
+		if err := r.whyDiverged(ctx, catalog); draft.Link > 0 || !errors.Is(err, errDiverged) {
 			return err
-		}
-		if probeDiverged.Hit(); draft.Link > 0 {
-			return errDiverged
 		}
 		// Each time has one state, and nobody may take the new chain's history for the sequel of the old one's.
 		draft.Start, draft.Reason = max(draft.Start, parentEnd+1), reasonDiverged
@@ -95,16 +93,34 @@ func (r *run) lastWitnessed(catalog chain.Catalog) (end hlc.Timestamp, scope spa
 	return end, scope
 }
 
-// witness has a link recorded by the ranges of its scope, and reports whether any of those in the parent's
-// scope lacks the parent's record (B10). The cluster's own tables come last: they then have the outcome of
-// every import that the other ranges had to wait for.
-func (r *run) witness(ctx context.Context, draft *chainpb.Manifest, end, parentEnd hlc.Timestamp, parentScope span.Set) (diverged bool, err error) {
+// whyDiverged returns errDiverged unless a rival has made the ranges drop the parent's record.
+func (r *run) whyDiverged(ctx context.Context, catalog chain.Catalog) error {
+	if err := r.overtaken(ctx, catalog); err != nil {
+		return err
+	}
+	probeDiverged.Hit()
+	return errDiverged
+}
+
+// witnessLedger has a link witnessed by the cluster's own tables, once its copy of the import ledger has been read.
+// An incremental's copy has only what is new, and so needs the proof as much as its versions do.
+func (r *run) witnessLedger(ctx context.Context, catalog chain.Catalog, link *chainpb.Manifest) error {
+	tables := span.Set{keys.Systems}
+	diverged, err := r.witness(ctx, &wire.Witness{End: link.End, Parent: link.Start, Chain: link.Chain}, tables, tables)
+	if err == nil && diverged && link.Link > 0 {
+		return r.whyDiverged(ctx, catalog)
+	}
+	return err
+}
+
+// witness has a link recorded by the ranges of a scope, and reports whether any of those in the parent's scope
+// lacks the parent's record (B10).
+func (r *run) witness(ctx context.Context, link *wire.Witness, scope, parentScope span.Set) (diverged bool, err error) {
 	url := fnv.New64a()
 	url.Write([]byte(identity(r.location)))
-	scope := chainpb.Set(draft.Scope)
+	link.Url = url.Sum64()
 	added := chain.Minus(scope, parentScope)
-	for _, s := range slices.Concat(chain.Minus(scope, added), added, span.Set{keys.Systems}) {
-		link := &wire.Witness{End: end, Parent: parentEnd, Url: url.Sum64(), Chain: draft.Chain}
+	for _, s := range slices.Concat(chain.Minus(scope, added), added) {
 		err := r.DB.Router().Each(ctx, s, observeAtOnce, func(s span.Span) *wire.Request {
 			return &wire.Request{Key: s.Start, End: s.End, Witness: link}
 		}, func(_ span.Span, resp *wire.Response) error {
@@ -112,7 +128,7 @@ func (r *run) witness(ctx context.Context, draft *chainpb.Manifest, end, parentE
 			return nil
 		})
 		if err != nil {
-			return false, blameClocks(err, end)
+			return false, blameClocks(err, link.End)
 		}
 	}
 	return diverged, nil

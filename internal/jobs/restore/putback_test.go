@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/crashfs"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
 // copies is what some nodes' disks held at one moment, and the rows then.
@@ -112,7 +114,9 @@ func TestBackupThatRanWhenTheDisksWereCopiedKeepsItsLink(t *testing.T) {
 	c := seeded(t, 1)
 	c.backUp()
 	c.write(numbered("k/", 100, 1, "second"))
-	exporting := c.gate(1, func(call blobtest.Call) bool { return call.Op == blobtest.OpPut && strings.HasSuffix(call.Name, ".pack") })
+	exporting := c.gate(1, func(call blobtest.Call) bool {
+		return call.Op == blobtest.OpPut && strings.HasSuffix(call.Name, ".pack")
+	})
 	id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
 	require.NoError(t, err)
 	exporting.await(t)
@@ -195,4 +199,23 @@ func TestSplitsAndMergesKeepTheProofOfEachChain(t *testing.T) {
 		}
 	}
 	require.Equal(t, chain.ID{Chain: 1, Link: 1}, backUp(t.Context(), narrow, nil))
+}
+
+// The cluster's own tables may be older than a range, as after `recover`.
+func TestBackupHasTheRowsOfAnImportThatTheLedgerHasLost(t *testing.T) {
+	c := seeded(t, 1)
+	imported := numbered("m/", 20, 1, "imported")
+	_, err := c.db.CommitImport(t.Context(), c.hold(imported))
+	require.NoError(t, err)
+	maps.Copy(c.record, imported)
+	_, err = c.KV(0).Update(t.Context(), func(tx *kv.Tx) (err error) {
+		for row, failure := range c.KV(0).Scan(t.Context(), keys.Table("import"), kv.ScanOptions{}) {
+			require.NoError(t, failure)
+			err = errors.Join(err, tx.Delete(row.Key))
+		}
+		return err
+	})
+	require.NoError(t, err)
+	c.backUp()
+	c.requireLatest()
 }

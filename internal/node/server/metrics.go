@@ -127,7 +127,7 @@ func (s scrape) ranges(l *life) {
 func (s scrape) backups(ctx context.Context, l *life) error {
 	chains, err := backup.Protections(ctx, l.db)
 	for url, chain := range chains {
-		age := max(hlc.Time(l.db.Router().Time()).Sub(hlc.Time(chain.End)), 0)
+		age := max(hlc.Time(l.db.Router().Time()).Sub(hlc.Time(max(chain.End, chain.Covered))), 0)
 		s.gauge("backup_age_seconds", "Time since the last moment that the backup can restore.", age.Seconds(), "url", url)
 	}
 	return err
