@@ -36,4 +36,5 @@ oldest timestamp until each part fits, so such a key is read twice and memory st
 - The count of ranges that turns the bulk question on came from the client's cache. A node that holds both halves of a split sends no redirect,
   so the cache showed one range for ever. A planted bug that no test caught gave it away.
 - The fault suite's first run with the feed failed: it gave deletions that the record lacked. They were real, made by the failover probes. No other check could see them.
-- We expected the export to be the cost of catching up. It was the JSON encoder, which parsed each line a second time.
+- Catching up is bound by printing, not by the export. The JSON encoder parsed each line a second time. Without that, the command's CPU time for
+  1.4 M versions fell from 6.9-8.0 s to 4.9-5.7 s, in three alternating runs on a busy machine.

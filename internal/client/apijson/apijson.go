@@ -86,7 +86,7 @@ func Write(w io.Writer, v any) error {
 	if !ok {
 		return newEncoder(w).Encode(v)
 	}
-	// An encoder would parse the object again, which is half the cost of a long listing.
+	// An encoder would parse the object again, which is a third of the cost of a long listing.
 	line, err := o.MarshalJSON()
 	if err == nil {
 		_, err = w.Write(append(line, '\n'))
