@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -47,21 +48,23 @@ func (db *DB) runImport(ctx context.Context, spec *api.ImportSpec, opts ImportOp
 	}
 }
 
-func startImport(ctx context.Context, conn grpc.ClientConnInterface, id uint64, spec *api.ImportSpec) (api.Imports_RunImportClient, *api.Job, error) {
+func startImport(ctx context.Context, conn grpc.ClientConnInterface, id uint64, spec *api.ImportSpec) (api.Imports_RunImportClient, error) {
 	stream, err := api.NewImportsClient(conn).RunImport(ctx)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	// If the request cannot be sent, Recv says why.
 	_ = stream.Send(&api.RunImportRequest{Start: &api.RunImportRequest_Start{Job: id, Spec: spec, AwaitRoom: true}})
-	j, err := stream.Recv()
-	return stream, j, err
+	return stream, nil
 }
 
 func (db *DB) importBlobs(ctx context.Context, spec *api.ImportSpec, opts ImportOptions) (j *api.Job, err error) {
 	id := api.NewJobID()
-	if err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		_, j, err = startImport(ctx, conn, id, spec)
+	if err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		stream, err := startImport(ctx, conn, id, spec)
+		if err == nil {
+			j, err = stream.Recv()
+		}
 		return err
 	}); err != nil {
 		return nil, unknownIfUnanswered(JobID(id), err)
@@ -81,6 +84,25 @@ func (db *DB) nodeForStream(ctx context.Context, try int) (grpc.ClientConnInterf
 	return db.router.AnyConn(ctx)
 }
 
+// startStream starts a job whose stream lasts as long as ctx. It gives up with try, unless the node has answered by
+// then: that one may be writing the job, which would be left behind to fail.
+func startStream(ctx, try context.Context, conn grpc.ClientConnInterface, id uint64, spec *api.ImportSpec) (api.Imports_RunImportClient, error) {
+	const submitWithin = 15 * time.Second
+	ctx, abandon := context.WithCancel(ctx)
+	keep := context.AfterFunc(try, abandon)
+	stream, err := startImport(ctx, conn, id, spec)
+	if err != nil {
+		return nil, err
+	}
+	_, _ = stream.Header() // Recv reports any failure.
+	overdue := time.AfterFunc(submitWithin, abandon)
+	inTime := keep()
+	if _, err = stream.Recv(); !overdue.Stop() || !inTime {
+		return nil, api.Errorf(api.Code_UNAVAILABLE, "the node did not start the import in time")
+	}
+	return stream, err
+}
+
 // importStream sends the rows while it follows the job, which alone knows how the import ended.
 func (db *DB) importStream(ctx context.Context, spec *api.ImportSpec, opts ImportOptions, produce produceRows) (*api.Job, error) {
 	sending, stopSending := context.WithCancel(ctx)
@@ -88,13 +110,8 @@ func (db *DB) importStream(ctx context.Context, spec *api.ImportSpec, opts Impor
 	up := new(upload)
 	var id uint64
 	if err := db.callNodes(ctx, db.nodeForStream, func(try context.Context, conn grpc.ClientConnInterface) (err error) {
-		// The stream outlives this try only if it has started in time. A job left behind gets no rows.
-		streamCtx, abandon := context.WithCancel(sending)
-		keep := context.AfterFunc(try, abandon)
 		id = api.NewJobID()
-		if up.stream, _, err = startImport(streamCtx, conn, id, spec); err == nil && !keep() {
-			return try.Err()
-		}
+		up.stream, err = startStream(sending, try, conn, id, spec)
 		return err
 	}); err != nil {
 		return nil, err

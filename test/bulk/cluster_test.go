@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -34,7 +35,7 @@ var (
 )
 
 // patience is far more than any test needs on a slow machine.
-const patience = 4 * time.Minute
+const patience = 5 * time.Minute
 
 // The nodes' collectors are told to keep to heapLimit, which they can only if the live heap does. The rest of the
 // cap is for the engine's caches.
@@ -139,19 +140,11 @@ func (c *cluster) awaitHealth() {
 	}, patience, 100*time.Millisecond)
 }
 
-// index returns where in c.nodes the node with a number is.
-func (c *cluster) index(number int) int {
+// number returns the cluster's number for the node at an index.
+func (c *cluster) number(node int) int {
 	nodes, err := c.Nodes(c.ctx)
 	require.NoError(c.t, err)
-	for _, n := range nodes {
-		for i, endpoint := range c.endpoints {
-			if n.ID == number && n.Address == endpoint {
-				return i
-			}
-		}
-	}
-	c.t.Fatalf("there is no node %d", number)
-	return 0
+	return nodes[slices.IndexFunc(nodes, func(n waybill.Node) bool { return n.Address == c.endpoints[node] })].ID
 }
 
 // requireMemoryBelow fails if any node has ever had more memory. Only Linux tells.

@@ -47,9 +47,12 @@ func importThrough(t *testing.T, imports int, interrupt func(*dev.Process)) int 
 	time.Sleep(time.Second)
 	jobs, err := c.Jobs(c.ctx)
 	require.NoError(t, err)
-	owner := c.nodes[c.index(jobs[0].Node)]
+	owner := 0
+	for c.number(owner) != jobs[0].Node {
+		owner++
+	}
 	close(goOn)
-	interrupt(owner)
+	interrupt(c.nodes[owner])
 	require.NoError(t, group.Wait())
 	c.requireRows("rows/", imports*bytes/rowBytes)
 	jobs, err = c.Jobs(c.ctx)

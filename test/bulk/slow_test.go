@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,18 +24,7 @@ func (c *cluster) overSlowLink(prefix string, bytes int, work func()) {
 	}()
 	work()
 	c.t.Logf("%d MB took %v", bytes/1e6, time.Since(began))
-	replicas, ranges := 0, 0
-	for r, err := range c.Ranges(c.ctx, waybill.Prefix(prefix)) {
-		require.NoError(c.t, err)
-		ranges++
-		for _, number := range r.Replicas {
-			if c.index(number) == slow {
-				replicas++
-				// Only a replica that has caught up can take the lease.
-				require.Eventually(c.t, func() bool { return c.TransferLease(c.ctx, within(r, prefix), number) == nil }, patience, 100*time.Millisecond)
-			}
-		}
-	}
+	replicas, ranges := c.awaitCatchUp(slow, prefix)
 	// Besides the rows of its own ranges, the node takes a share of the sorting.
 	needed := bytes*replicas/ranges + bytes/len(c.nodes)
 	c.t.Logf("it has %d of %d ranges, and needs about %d MB", replicas, ranges, needed/1e6)
@@ -44,7 +34,20 @@ func (c *cluster) overSlowLink(prefix string, bytes int, work func()) {
 	c.requireRows(prefix, bytes/rowBytes)
 }
 
-func within(r waybill.Range, prefix string) []byte { return []byte(max(string(r.Span.From), prefix)) }
+// awaitCatchUp waits until a node has all of its replicas of some keys, and counts those and the keys' ranges.
+func (c *cluster) awaitCatchUp(node int, prefix string) (replicas, ranges int) {
+	number := c.number(node)
+	for r, err := range c.Ranges(c.ctx, waybill.Prefix(prefix)) {
+		require.NoError(c.t, err)
+		if ranges++; slices.Contains(r.Replicas, number) {
+			replicas++
+			// Only a replica that has caught up can take the lease.
+			key := []byte(max(string(r.Span.From), prefix))
+			require.Eventually(c.t, func() bool { return c.TransferLease(c.ctx, key, number) == nil }, patience, 100*time.Millisecond)
+		}
+	}
+	return replicas, ranges
+}
 
 // avoiding returns a client that cannot reach one node. Otherwise all its input might have to cross the slow link.
 func (c *cluster) avoiding(node int) *waybill.DB {
@@ -82,20 +85,20 @@ func TestRestoreOverASlowLinkSendsEachByteOnce(t *testing.T) {
 }
 
 func TestSlowFollowerHoldsUpNoImport(t *testing.T) {
-	c, bytes := startCluster(t, 3), sized(80_000_000, 530_000_000)
+	c, bytes := startCluster(t, 3), sized(80_000_000, 640_000_000)
 	slow := len(c.nodes) - 1
-	nodes, err := c.Nodes(c.ctx)
-	require.NoError(t, err)
-	for _, n := range nodes {
-		if c.index(n.ID) == slow {
-			require.NoError(t, c.Drain(c.ctx, n.ID))
-		}
-	}
+	require.NoError(t, c.Drain(c.ctx, c.number(slow)))
 	others, link := c.avoiding(slow), c.network.Throttle(proxy.Party(slow), linkBytesPerSecond)
 	began := time.Now()
-	_, err = others.ImportRows(c.ctx, randomRows("rows/", bytes), waybill.ImportOptions{})
+	_, err := others.ImportRows(c.ctx, randomRows("rows/", bytes), waybill.ImportOptions{})
 	require.NoError(t, err)
 	t.Logf("%d MB took %v, in which the follower got %d MB", bytes/1e6, time.Since(began), link.In.Load()/1e6)
 	require.Less(t, link.In.Load(), int64(bytes/2))
+	if *large { // The logs no longer reach back, so part of this is copies of ranges.
+		require.NoError(t, c.Undrain(c.ctx, c.number(slow)))
+		c.awaitCatchUp(slow, "rows/")
+		t.Logf("it had caught up after %v and %d MB", time.Since(began), link.In.Load()/1e6)
+		require.Less(t, link.In.Load(), int64(bytes*5/4))
+	}
 	c.requireMemoryBelow(memoryCapMiB)
 }

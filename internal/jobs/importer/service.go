@@ -114,6 +114,10 @@ func (s *Service) RunImport(stream api.Imports_RunImportServer) error {
 		return err
 	}
 	defer s.uploads.CompareAndDelete(id, up)
+	// This tells the caller that the node reaches the table of jobs, and is worth waiting for.
+	if err := stream.SendHeader(nil); err != nil {
+		return err
+	}
 	started, err := s.submit(stream, id, spec)
 	for room := up.room; err == nil; {
 		select {

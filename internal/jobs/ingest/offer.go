@@ -21,8 +21,8 @@ var reoffering = retry.Policy{First: 20 * time.Millisecond, Max: time.Second, Pa
 // offers is the blocks that holders may fetch from this node, by ID.
 type offers struct{ sync.Map }
 
-// OfferBlocks, called before use, makes Writers keep large blocks until their holders fetch them from the source
-// that it returns. The request is then small, and can be redirected, repeated or relayed like any other.
+// OfferBlocks makes Writers keep large blocks until their holders fetch them from the source that it returns. The
+// request is then small, and can be redirected, repeated or relayed like any other. Call it before use.
 func (p *Protocol) OfferBlocks() wire.FetchSource {
 	p.offers = &offers{}
 	return func(req *wire.Fetch, send func([]byte) error) error {

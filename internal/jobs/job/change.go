@@ -66,6 +66,14 @@ func (t *table) writeChanges() {
 func (t *table) write(batch []*change) (taken int) {
 	ctx, cancel := context.WithTimeout(t.ctx, batchWithin)
 	defer cancel()
+	// The records are read at once, so a job's second change waits for the next transaction.
+	var recordKeys [][]byte
+	for i, c := range batch {
+		if slices.ContainsFunc(batch[:i], func(earlier *change) bool { return earlier.id == c.id }) {
+			break
+		}
+		recordKeys = append(recordKeys, recordKey(c.id))
+	}
 	_, err := t.db.Update(ctx, func(tx *kv.Tx) error {
 		row, err := tx.GetForUpdate(rosterKey())
 		roster, err := systable.Decode[wire.JobRoster](row, err, formatVersion)
@@ -75,18 +83,14 @@ func (t *table) write(batch []*change) (taken int) {
 		if roster == nil {
 			roster = &wire.JobRoster{Version: formatVersion}
 		}
+		records, err := tx.GetMany(recordKeys)
+		if err != nil {
+			return err
+		}
 		bytes := 0
-		for taken = 0; taken < len(batch) && bytes < batchBytes; taken++ {
+		for taken = 0; taken < len(records) && bytes < batchBytes; taken++ {
 			c := batch[taken]
-			row, err := tx.Get(recordKey(c.id))
-			if err != nil && !api.HasCode(err, api.Code_NOT_FOUND) {
-				return err
-			}
-			record, err := systable.Decode[wire.JobRecord](row, err, formatVersion)
-			if c.state, c.err = nil, err; err == nil {
-				c.state, c.err = c.apply(tx, roster, record)
-			}
-			if c.err == nil {
+			if c.state, c.err = c.apply(tx, roster, records[taken]); c.err == nil {
 				bytes += c.state.record.SizeVT()
 			}
 		}
@@ -105,7 +109,13 @@ func (t *table) write(batch []*change) (taken int) {
 }
 
 // apply leaves the roster as it was if it fails.
-func (c *change) apply(tx *kv.Tx, roster *wire.JobRoster, record *wire.JobRecord) (*state, error) {
+func (c *change) apply(tx *kv.Tx, roster *wire.JobRoster, row *wire.Row) (_ *state, err error) {
+	var record *wire.JobRecord
+	if !row.Deleted {
+		if record, err = systable.Unmarshal[wire.JobRecord](row.Value, formatVersion); err != nil {
+			return nil, err
+		}
+	}
 	was := claimIndex(roster, c.id)
 	s := &state{now: tx.ReadTimestamp(), record: record, claim: claimOf(roster, c.id).CloneVT()}
 	if err := c.edit(tx, s); err != nil {

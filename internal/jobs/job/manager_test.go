@@ -3,6 +3,7 @@ package job_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -167,4 +168,32 @@ func TestNodeWithItsClockAheadClaimsNoJobForLong(t *testing.T) {
 	heir := manager(t, c, runner{run: func(context.Context, *job.Handle) ([]byte, error) { return nil, nil }})
 	heir.Start()
 	require.Equal(t, api.Job_SUCCEEDED, await(t, heir, id).State)
+}
+
+func TestChangesThatShareATransactionKeepTheirOwnOutcomes(t *testing.T) {
+	t.Parallel()
+	m := manager(t, servertest.Start(t, 1), runner{
+		run:  func(context.Context, *job.Handle) ([]byte, error) { return nil, job.Hold(time.Hour) },
+		undo: func() error { return nil },
+	})
+	const jobs, limit = 300, 256
+	var started, refused, reused atomic.Int32
+	var calls sync.WaitGroup
+	for i := range uint64(2 * jobs) {
+		calls.Go(func() {
+			switch _, err := m.Submit(t.Context(), job.Request{ID: 1 + i/2, Kind: kind, Spec: []byte{byte(i % 2)}}); {
+			case err == nil:
+				started.Add(1)
+			case api.HasCode(err, api.Code_ID_REUSED):
+				reused.Add(1)
+			case api.HasCode(err, api.Code_OVERLOADED):
+				refused.Add(1)
+			}
+		})
+	}
+	calls.Wait()
+	require.Equal(t, []int32{limit, limit, 2 * (jobs - limit)}, []int32{started.Load(), reused.Load(), refused.Load()})
+	unfinished, err := m.Unfinished(t.Context())
+	require.NoError(t, err)
+	require.Len(t, unfinished, limit)
 }
