@@ -103,7 +103,8 @@ func (f *fleet) send(ctx context.Context, db *waybill.DB, began time.Time, secon
 }
 
 func (f *fleet) request(ctx context.Context, db *waybill.DB, writes bool) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, crowdTimeout)
+	// With one parent that can be cancelled, the requests of all clients would queue for its lock.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), crowdTimeout)
 	defer cancel()
 	key := func() []byte { return splitKey(rand.IntN(f.ranges)) }
 	if writes {

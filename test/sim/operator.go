@@ -62,7 +62,7 @@ func (o operator) someKey() []byte {
 	if key := o.lastKey.Load(); key != nil && !o.dice.oneIn(5) {
 		return keys.User([]byte(*key))
 	}
-	return oneOf(o.dice, keys.Directory.Start, keys.Systems.Start, keys.System("k", nil), keys.Txns.Start, keys.Txn("any"))
+	return oneOf(o.dice, keys.Vacant.Start, keys.Systems.Start, keys.System("k", nil), keys.Txns.Start, keys.Txn("any"))
 }
 
 func describe(ctx context.Context, router *route.Router, key []byte) (*wire.Descriptor, error) {

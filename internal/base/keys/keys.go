@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	directoryTag = iota + 1
+	vacantTag = iota + 1
 	systemTag
 	txnTag
 	userTag
@@ -18,8 +18,8 @@ const (
 
 // The four parts of the key space. A new cluster has one range for each, numbered in this order.
 var (
-	// Directory holds the ranges' descriptors. It is range 1 and never splits.
-	Directory = span.Prefix([]byte{directoryTag})
+	// Vacant is where the first release kept the ranges' descriptors.
+	Vacant = span.Prefix([]byte{vacantTag})
 	// Systems holds the cluster's own tables, such as members and jobs.
 	Systems = span.Prefix([]byte{systemTag})
 	// Txns holds the outcomes of transactions that callers named themselves, one row each.
@@ -32,7 +32,7 @@ var (
 var BackedUp = span.Span{Start: Txns.Start, End: Users.End}
 
 // All is the whole key space.
-var All = span.Span{Start: Directory.Start, End: Users.End}
+var All = span.Span{Start: Vacant.Start, End: Users.End}
 
 // The counters of range IDs and of node numbers, each a decimal number.
 var (

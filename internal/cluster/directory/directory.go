@@ -19,7 +19,8 @@ import (
 
 const (
 	// reviewEvery is how often a node goes through all its replicas, for what a holder did not live to tell.
-	reviewEvery = 5 * time.Second
+	// It does so sooner after its start, while they are applying their logs.
+	reviewEvery, firstReview = 5 * time.Second, 100 * time.Millisecond
 	// lookupBytes bounds the routes in an answer to a client, which others may have to wait behind.
 	lookupBytes = 64 << 10
 )
@@ -68,7 +69,8 @@ func (d *Directory) Close() { d.tasks.Close() }
 func (d *Directory) watchStore(ctx context.Context) {
 	var moves []*wire.Move
 	var seq uint64
-	for review := time.After(pace.Coarse(reviewEvery)); ; {
+	pause := firstReview
+	for review := time.After(pause); ; {
 		select {
 		case <-d.store.Changed():
 			d.table.Learn(d.changedRoutes()...)
@@ -76,7 +78,8 @@ func (d *Directory) watchStore(ctx context.Context) {
 			d.table.Move(moves)
 		case <-review:
 			d.table.Overhear(d.store.Routes()...)
-			review = time.After(pace.Coarse(reviewEvery))
+			pause = min(2*pause, reviewEvery)
+			review = time.After(pace.Coarse(pause))
 		case <-ctx.Done():
 			return
 		}

@@ -59,8 +59,6 @@ func checkNodeOperation(req *wire.Request) error {
 		return cmp.Or(checkSpan(req.Key, req.End), checkImportStep(req.ImportStep))
 	case req.Split != nil && req.Split.Range < keys.FirstFreeRangeID:
 		return invalid("a split cannot use the range ID %d", req.Split.Range)
-	case req.Split != nil && keys.Directory.Contains(req.Key):
-		return invalid("the directory's range never splits")
 	case req.Split != nil && keys.Users.Contains(req.Key) && len(req.Key) > 1:
 		return cmp.Or(checkKey(req.Key), checkNoEnd(req))
 	case req.TransferLease != nil && req.TransferLease.Store == 0:

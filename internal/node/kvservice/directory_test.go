@@ -92,7 +92,7 @@ func TestUntoldChangeIsFound(t *testing.T) {
 func TestRoutesSpreadWithoutAnyRangeOrNode(t *testing.T) {
 	for down := range wire.StoreID(3) {
 		simulate(t, func(c *cluster) {
-			for _, s := range []span.Span{keys.Directory, keys.Systems} {
+			for _, s := range []span.Span{keys.Vacant, keys.Systems} {
 				c.place(s.Start, 0)
 			}
 			c.nodes[1+down].kill()

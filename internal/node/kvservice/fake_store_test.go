@@ -28,7 +28,7 @@ type ranges struct {
 
 func newRanges() *ranges {
 	w := &ranges{rows: map[string]*wire.Row{}, outcomes: map[string]*wire.Response{}}
-	for i, s := range []span.Span{keys.Directory, keys.Systems, keys.Txns, keys.Users} {
+	for i, s := range []span.Span{keys.Vacant, keys.Systems, keys.Txns, keys.Users} {
 		desc := &wire.Descriptor{Id: uint64(i + 1), Start: s.Start, End: s.End, Generation: 1, Replicas: replicasOn(1, 2, 3)}
 		w.routes = append(w.routes, &wire.Route{Range: desc, Holder: 1, Term: 1})
 	}

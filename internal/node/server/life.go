@@ -90,7 +90,7 @@ func startLife(n *Node, identity *wire.Identity) (*life, error) {
 	})
 	wire.RegisterMembersServer(l.server, gossip)
 	l.publish()
-	l.background(gossip.Run, l.keepPublishing, l.register, l.raiseClusterVersion)
+	l.background(gossip.Run, l.keepPublishing, l.register, l.raiseClusterVersion, l.clearVacantRange)
 	return l, nil
 }
 

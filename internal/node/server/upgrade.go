@@ -7,7 +7,9 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
 )
@@ -63,6 +65,27 @@ func (l *life) raiseClusterVersion(ctx context.Context) {
 			l.log.Warn("cannot raise the cluster version", "error", err)
 		} else if raised := l.members.ClusterVersion(); raised > version {
 			l.log.Info("every node has been upgraded", "cluster_version", raised)
+		}
+	}
+}
+
+// clearVacantRange deletes the rows of the first release's directory, if this store has a replica of their range.
+func (l *life) clearVacantRange(ctx context.Context) {
+	for l.store.Lookup(keys.Vacant.Start, false) != nil {
+		found := false
+		_, err := l.db.Update(ctx, func(tx *kv.Tx) error {
+			for row, err := range tx.Scan(keys.Vacant, kv.ScanOptions{Limit: 1000}) {
+				if found = true; err == nil {
+					err = tx.Delete(row.Key)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err == nil && !found || !pace.Sleep(ctx, time.Second) {
+			return
 		}
 	}
 }

@@ -284,10 +284,10 @@ func TestOperatorsLeasesRestBeforeTheyAreBalanced(t *testing.T) {
 	})
 }
 
-func TestLargeRangeIsSplitButNeverTheDirectory(t *testing.T) {
+func TestLargeRangeIsSplitButNeverTheVacantOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(1, 1)
-		w.add(keys.Directory, 1)
+		w.add(keys.Vacant, 1)
 		slices.Reverse(w.ranges)
 		w.size = 512 << 20
 		w.start(t)

@@ -30,7 +30,7 @@ const (
 	sampledAtOnce = 16
 )
 
-func (u *usage) splittable() bool { return u.Held && !keys.Directory.Contains(u.desc().Start) }
+func (u *usage) splittable() bool { return u.Held && !keys.Vacant.Contains(u.desc().Start) }
 
 // splitLarge halves the ranges held here that are above the size limit.
 func (k *Keeper) splitLarge(ctx context.Context) {

@@ -50,7 +50,7 @@ func (h *Holder) split(c *Call, _ hlc.Timestamp) verdict {
 	if bytes.Equal(key, d.Start) {
 		return h.reconfigure(func(d *wire.Descriptor) { d.Pinned = true })
 	}
-	if keys.Directory.Contains(key) || req.Range < keys.FirstFreeRangeID {
+	if req.Range < keys.FirstFreeRangeID {
 		return refuse(api.Errorf(api.Code_INVALID, "range %d cannot be split into range %d", d.Id, req.Range))
 	}
 	if req.Generation < h.state.Merged {

@@ -21,7 +21,7 @@ var format = mvcc.Local{Name: []byte("replica-format"), Value: []byte{2}}
 // covers no time before now.
 func Bootstrap(e *mvcc.Engine, id wire.StoreID, now hlc.Timestamp) error {
 	locals := []mvcc.Local{format}
-	for i, s := range []span.Span{keys.Directory, keys.Systems, keys.Txns, keys.Users} {
+	for i, s := range []span.Span{keys.Vacant, keys.Systems, keys.Txns, keys.Users} {
 		state := &command.State{Oldest: now, Range: &wire.Descriptor{
 			Id: uint64(i + 1), Start: s.Start, End: s.End, Generation: 1, Pinned: true,
 			Replicas: []*wire.Replica{{Store: id, Serial: 1}}, NextSerial: 2,

@@ -21,6 +21,9 @@ func (t *Table) Encode(start, end []byte, since uint64, maxBytes int) (data, res
 		end = limit
 	}
 	var w encoder
+	if since == 0 {
+		w.data = make([]byte, 0, maxBytes+maxBytes/16)
+	}
 	ps := *t.pages.Load()
 	for _, p := range ps[ps.search(start, false):] {
 		if after(p.start, end, true) {
@@ -86,7 +89,8 @@ func (t *Table) Merge(data []byte) error { return t.decode(data, hearsay) }
 func (t *Table) Replace(data []byte) error { return t.decode(data, overriding) }
 
 func (t *Table) decode(data []byte, trusted trust) error {
-	news := make([]entry, 0, min(len(data)/16, mergeAtOnce))
+	news, giveBack := borrow(mergeAtOnce)
+	defer giveBack()
 	var last entry
 	for in, first := (decoder{data: data}), true; len(in.data) > 0; first = false {
 		e := entry{start: in.bytes(), id: in.number()}

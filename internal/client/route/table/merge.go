@@ -3,7 +3,20 @@ package table
 import (
 	"bytes"
 	"slices"
+	"sync"
 )
+
+var spareEntries = sync.Pool{New: func() any { return new([]entry) }}
+
+// borrow returns room for entries, which would otherwise be most of the garbage that a merge makes.
+func borrow(size int) (entries []entry, giveBack func()) {
+	spare := spareEntries.Get().(*[]entry)
+	*spare = slices.Grow((*spare)[:0], size)[:size]
+	return (*spare)[:0], func() {
+		clear(*spare)
+		spareEntries.Put(spare)
+	}
+}
 
 // change is one edit of a table, under its lock.
 type change struct {
@@ -71,7 +84,8 @@ func (t *Table) merge(news []entry, trusted trust) {
 // apply returns the pages with those replaced that the news touches.
 func (c *change) apply(ps pages, news []entry) pages {
 	next := make(pages, 0, len(ps)+len(news)/pageRoutes+1)
-	var merged []entry
+	merged, giveBack := borrow(len(news) + 2*pageRoutes)
+	defer giveBack()
 	for len(news) > 0 {
 		// A route must not be cut at a page's end, so pages that one spans are rebuilt together.
 		first := ps.search(news[0].start, false)
@@ -79,7 +93,7 @@ func (c *change) apply(ps pages, news []entry) pages {
 		for ; n < len(news) && after(ps[last].end, news[n].start, false); n++ {
 			last = ps.search(news[n].end, true)
 		}
-		merged = c.overlay(slices.Grow(merged[:0], n+pageRoutes+1), ps[first:last+1], news[:n])
+		merged = c.overlay(merged[:0], ps[first:last+1], news[:n])
 		next = append(next, ps[:first]...)
 		count := (len(merged) + pageRoutes - 1) / pageRoutes
 		for entries := range slices.Chunk(merged, (len(merged)+count-1)/count) {

@@ -79,7 +79,7 @@ func Run(t *testing.T, n int, test func(*Cluster)) {
 		for _, n := range c.nodes {
 			c.start(n, n.id == 1)
 		}
-		for _, key := range [][]byte{keys.Directory.Start, keys.Systems.Start, keys.Txns.Start, keys.Users.Start} {
+		for _, key := range [][]byte{keys.Vacant.Start, keys.Systems.Start, keys.Txns.Start, keys.Users.Start} {
 			for id := wire.StoreID(2); int(id) <= min(n, 3); id++ {
 				c.changeReplicas(key, id, 0)
 			}
