@@ -31,11 +31,6 @@ func (a *attempt) run(ctx context.Context) *wire.Response {
 		return wire.Failure(err)
 	}
 	a.cutting = parts
-	// A caller's own ID, and a transaction with results, still commit at the anchor last.
-	parallel := a.commit.Id.Born != 0 && a.rows == 0 && len(a.others) > 0
-	if parallel {
-		a.others = append(a.others, a.anchor)
-	}
 	prepares := make([]*exchange, len(a.others))
 	for i, p := range a.others {
 		p.req, prepares[i] = &wire.Request{Key: p.key, Prepare: &wire.Prepare{Id: a.commit.Id, Attempt: a.id, Txn: p.txn}}, &p.exchange
@@ -52,13 +47,6 @@ func (a *attempt) run(ctx context.Context) *wire.Response {
 		}
 	}
 	switch {
-	case prepared && parallel:
-		// The transaction has committed, since all its parts are durable. Nothing here yet finishes one whose
-		// coordinator is lost: that would have to ask every range, and bar the attempt at one that has no part.
-		for _, p := range a.others {
-			a.committed = max(a.committed, p.resp.Timestamp)
-		}
-		return &wire.Response{Timestamp: a.committed}
 	case prepared:
 		return a.decide(ctx)
 	case failure == nil:

@@ -108,13 +108,6 @@ func (h *Holder) vote(c *Call, plan *txn.Plan) verdict {
 		}
 		h.identifyCommit(c, req.Id, plan.Txn)
 		mono := h.env.Mono()
-		if queued := h.txns.Queue.Find(req.Id); queued != nil {
-			if ahead := h.txns.Queue.Ahead(queued, mono); ahead != nil {
-				return waitFor(Until(ahead.Gone()))
-			}
-			e, v = h.enter(c, plan, nil, nil, now)
-			return v
-		}
 		contested := h.txns.Contested(&c.party, plan, mono)
 		if contested == nil && h.txns.Queue.HasOlder(plan.Writes, req.Attempt.Priority, mono) {
 			attemptYielded.Hit()
@@ -136,9 +129,7 @@ func (h *Holder) vote(c *Call, plan *txn.Plan) verdict {
 		}
 		record := command.PartRecord(part)
 		record.Value = command.Encode(part)
-		if !h.dequeue(req.Id, true) {
-			h.txns.Queue.Overtake(plan.Writes)
-		}
+		h.txns.Queue.Overtake(plan.Writes)
 		defer h.hurryFor(c.Request.Urgent)
 		return h.propose(&proposal{
 			command: &command.Command{Timestamp: part.Vote, Fresh: true, Records: []*command.Record{record}},
@@ -177,13 +168,6 @@ func (h *Holder) resolve(c *Call, _ hlc.Timestamp) verdict {
 			return waitFor(Until(earlier.Changed()))
 		}
 		cmd.Timestamp, cmd.Writes = req.Timestamp, in.Writes
-		if id := in.Part.Id; id.Born != 0 && h.state.Range.Span().Contains(id.Anchor) {
-			outcome := &command.Outcome{Timestamp: req.Timestamp}
-			cmd.Records = append(cmd.Records, command.OutcomeRecord(id).With(outcome), command.AttemptRecord(id, in.Part.Attempt).With(outcome))
-			cmd.Born = id.Born
-			h.births.Add(id)
-			in.Gone() // Readers wait for the anchor's keys, so its resolution is not kept back.
-		}
 	} else if req.Timestamp != 0 {
 		// A commit is at or above every vote it counted, so this part came from a delayed copy of a
 		// prepare, after the real one was resolved.
