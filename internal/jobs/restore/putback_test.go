@@ -219,3 +219,18 @@ func TestBackupHasTheRowsOfAnImportThatTheLedgerHasLost(t *testing.T) {
 	c.backUp()
 	c.requireLatest()
 }
+
+func TestBackupMayOutlastTheHistoryOfTheClustersOwnTables(t *testing.T) {
+	c := seeded(t, 1)
+	exporting := c.gate(1, calls(blobtest.OpPut, "data/", false))
+	id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
+	require.NoError(t, err)
+	exporting.await(t)
+	collect := &wire.Collect{Oldest: uint64(c.now("").at)}
+	_, err = c.KV(0).Router().Do(t.Context(), &wire.Request{Key: keys.Systems.Start, End: keys.Systems.End, Collect: collect})
+	require.NoError(t, err)
+	exporting.open()
+	link, err := c.db.WaitBackup(t.Context(), id, nil)
+	require.NoError(t, err)
+	require.Less(t, uint64(link.End), collect.Oldest, "it did not have to start over")
+}

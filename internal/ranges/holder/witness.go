@@ -15,7 +15,8 @@ func (h *Holder) witness(c *Call, now hlc.Timestamp) verdict {
 	if link.End == 0 || len(req.End) == 0 {
 		return refuse(api.Errorf(api.Code_INVALID, "a link to witness needs a span and an end"))
 	}
-	r, v := h.pick(c, now, link.End, 0)
+	// The record needs no history, and that of the cluster's own tables may be shorter than a backup takes.
+	r, v := h.pick(c, now, max(link.End, h.state.Oldest), 0)
 	if v.stops() {
 		return v
 	}
