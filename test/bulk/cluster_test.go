@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -163,11 +164,17 @@ func (c *cluster) requireMemoryBelow(mib int) {
 	}
 }
 
-// backupURL starts a blob server, which no proxy slows.
-func (c *cluster) backupURL() string {
+// backupURL starts a blob server, which no link slows. It answers 503 to the requests that refuse picks, if that is set.
+func (c *cluster) backupURL(refuse func(*http.Request) bool) string {
 	handler, err := blobserver.Open(c.t.TempDir(), slog.New(slog.DiscardHandler))
 	require.NoError(c.t, err)
-	server := httptest.NewServer(handler)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if refuse != nil && refuse(r) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			handler.ServeHTTP(w, r)
+		}
+	}))
 	c.t.Cleanup(server.Close)
 	return "s3://backups/bulk?endpoint=" + server.URL
 }

@@ -58,7 +58,7 @@ func TestImportThatDoesNotFitIsRefused(t *testing.T) {
 func TestRestoreThatDoesNotFitIsRefused(t *testing.T) {
 	const bytes = 80_000_000
 	c := startOnSmallDisks(t, 280, 280, 280)
-	url := c.backupURL()
+	url := c.backupURL(nil)
 	_, err := c.ImportRows(c.ctx, randomRows("rows/", bytes), waybill.ImportOptions{})
 	require.NoError(t, err)
 	_, err = c.Backup(c.ctx, url, waybill.BackupOptions{})

@@ -73,7 +73,7 @@ func TestImportOverASlowLinkSendsEachByteOnce(t *testing.T) {
 
 func TestRestoreOverASlowLinkSendsEachByteOnce(t *testing.T) {
 	c, bytes := startCluster(t, sized(4, 12)), sized(48_000_000, 530_000_000)
-	url := c.backupURL()
+	url := c.backupURL(nil)
 	_, err := c.ImportRows(c.ctx, randomRows("rows/", bytes), waybill.ImportOptions{})
 	require.NoError(t, err)
 	_, err = c.Backup(c.ctx, url, waybill.BackupOptions{})
