@@ -264,6 +264,13 @@ func (b *bench) contended(ctx context.Context) error {
 				return h.advance(ctx, db, (*waybill.Tx).Get, true, 0)
 			}},
 			{"one-row-locked", []int{16, 1024}, h.post},
+			{"and-a-read", []int{16, 1024}, func(ctx context.Context, db *waybill.DB) error {
+				return h.advance(ctx, db, func(tx *waybill.Tx, key []byte) ([]byte, error) {
+					value, err := tx.GetForUpdate(key)
+					_, other := tx.Get(h.header(1))
+					return value, errors.Join(err, other)
+				}, false, 0)
+			}},
 			{"pairs", []int{8, 1024}, pair(h, (*waybill.Tx).Get)},
 			{"pairs-locked", []int{8, 1024}, pair(h, (*waybill.Tx).GetForUpdate)},
 		} {

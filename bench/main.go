@@ -84,6 +84,7 @@ func rootCommand() *cobra.Command {
 		{"tail", "The ledger mix alone, during backups and during imports", b.tail},
 		{"follow", "The delay and the CPU time of following all changes, under the ledger mix and with no writes", b.follow},
 		{"faults", "The simple mix while a node is killed, paused and cut off", b.faults},
+		{"recovery", "How soon the ledger mix's transactions are timely again after a node is killed", b.recovery},
 		{"overload", "Timely answers and refusals at the highest rate, and at twice that", b.overload},
 		{"idle", "The CPU and memory of idle nodes with 1,500 replicas", b.idle},
 	} {

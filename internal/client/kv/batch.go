@@ -94,6 +94,13 @@ func (b *batch) granted(asked time.Time, queued time.Duration) {
 	b.readAfter, b.until = asked.Add(queued-queued/slack), time.Now().Add(batchTime)
 }
 
+// crowded reports whether several transactions wait behind the caller.
+func (bs *batches) crowded(b *batch) bool {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	return len(b.waiting) > 1
+}
+
 // leave ends the caller's turn, and reports whether the next transaction took the handover, which may be nil.
 func (bs *batches) leave(b *batch, offered *handover) (taken bool) {
 	bs.mu.Lock()

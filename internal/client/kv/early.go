@@ -100,7 +100,8 @@ func (tx *Tx) confirm() error {
 // leaveBatch lets the client's other transactions on the key go on without this one.
 func (tx *Tx) leaveBatch() {
 	if b := tx.batch; b != nil {
-		tx.batch = nil
+		// The holder sees only one of them at a time, so it cannot tell how hot the key is.
+		tx.batch, tx.urgent = nil, tx.urgent || tx.db.batches.crowded(b)
 		tx.db.batches.leave(b, nil)
 	}
 }

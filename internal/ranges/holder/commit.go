@@ -80,8 +80,9 @@ func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 			cmd := &command.Command{Timestamp: ts, Writes: plan.Writes, Records: []*command.Record{command.OutcomeRecord(req.Id).With(outcome)}}
 			if req.Attempt != nil {
 				cmd.Records = append(cmd.Records, command.AttemptRecord(req.Id, req.Attempt).With(&command.Outcome{Timestamp: ts, Parts: req.Parts}))
-				defer h.hurryFor(c.Request.Urgent)
 			}
+			// Those who queue for its keys are likely to read as it did, and so to wait until it is durable.
+			defer h.hurryFor(c.Request.Urgent && plan.EarlyKey() == nil)
 			return h.store(c, req.Id, cmd, &wire.Response{Timestamp: ts, Rows: results})
 		case req.Id.Born == 0 && api.HasCode(err, api.Code_CONDITION_FAILED):
 			// A caller's own ID keeps its first outcome, even this one.
