@@ -8,4 +8,6 @@ plugins:
     opt: paths=source_relative
   - local: protoc-gen-go-vtproto
     out: .
-    opt: paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone
+    opt:
+      - paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+pool
+      - pool=github.com/tallowmere/waybill/internal/ranges/command.Command

@@ -21,6 +21,9 @@ import (
 // lingerTime is how long a stream whose handler has failed waits for the other end to hear why.
 const lingerTime = time.Second
 
+// callWorkers keep their stacks from one gRPC call to the next. Growing a new one costs more than a small call.
+const callWorkers = 8
+
 // Server serves gRPC and streams on the same listeners, with the same TLS.
 type Server struct {
 	*grpc.Server
@@ -54,6 +57,7 @@ func NewServer(o Options, extra ...grpc.ServerOption) *Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveEvery, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),
+		grpc.NumStreamWorkers(callWorkers),
 		grpc.UnaryInterceptor(classifyHandler),
 		grpc.StreamInterceptor(classifyStreamHandler),
 		grpc.ChainUnaryInterceptor(s.checkCall),

@@ -13,6 +13,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 )
 
 const (
@@ -229,7 +230,7 @@ func (m *Command) CloneVT() *Command {
 	if m == nil {
 		return (*Command)(nil)
 	}
-	r := new(Command)
+	r := CommandFromVTPool()
 	r.Sequence = m.Sequence
 	r.Timestamp = m.Timestamp
 	r.Fresh = m.Fresh
@@ -1844,6 +1845,38 @@ func (m *Part) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_Command = sync.Pool{
+	New: func() interface{} {
+		return &Command{}
+	},
+}
+
+func (m *Command) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Writes {
+			mm.Reset()
+		}
+		f0 := m.Writes[:0]
+		for _, mm := range m.Records {
+			mm.Reset()
+		}
+		f1 := m.Records[:0]
+		f2 := m.Table[:0]
+		m.Reset()
+		m.Writes = f0
+		m.Records = f1
+		m.Table = f2
+	}
+}
+func (m *Command) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Command.Put(m)
+	}
+}
+func CommandFromVTPool() *Command {
+	return vtprotoPool_Command.Get().(*Command)
+}
 func (m *State) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3622,7 +3655,14 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Writes = append(m.Writes, &Version{})
+			if len(m.Writes) == cap(m.Writes) {
+				m.Writes = append(m.Writes, &Version{})
+			} else {
+				m.Writes = m.Writes[:len(m.Writes)+1]
+				if m.Writes[len(m.Writes)-1] == nil {
+					m.Writes[len(m.Writes)-1] = &Version{}
+				}
+			}
 			if err := m.Writes[len(m.Writes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3656,7 +3696,14 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Records = append(m.Records, &Record{})
+			if len(m.Records) == cap(m.Records) {
+				m.Records = append(m.Records, &Record{})
+			} else {
+				m.Records = m.Records[:len(m.Records)+1]
+				if m.Records[len(m.Records)-1] == nil {
+					m.Records[len(m.Records)-1] = &Record{}
+				}
+			}
 			if err := m.Records[len(m.Records)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -6450,7 +6497,14 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Writes = append(m.Writes, &Version{})
+			if len(m.Writes) == cap(m.Writes) {
+				m.Writes = append(m.Writes, &Version{})
+			} else {
+				m.Writes = m.Writes[:len(m.Writes)+1]
+				if m.Writes[len(m.Writes)-1] == nil {
+					m.Writes[len(m.Writes)-1] = &Version{}
+				}
+			}
 			if err := m.Writes[len(m.Writes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -6484,7 +6538,14 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Records = append(m.Records, &Record{})
+			if len(m.Records) == cap(m.Records) {
+				m.Records = append(m.Records, &Record{})
+			} else {
+				m.Records = m.Records[:len(m.Records)+1]
+				if m.Records[len(m.Records)-1] == nil {
+					m.Records[len(m.Records)-1] = &Record{}
+				}
+			}
 			if err := m.Records[len(m.Records)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

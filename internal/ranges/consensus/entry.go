@@ -26,7 +26,7 @@ func encode(c *command.Command, current *wire.Descriptor) *wire.Entry {
 var commandSchema = protocol.SchemaOf(&command.Command{})
 
 // Decode returns an entry's command, or nil for a new leader's empty entry. It fails with REFUSED if
-// this program does not know all of the command (U2).
+// this program does not know all of the command (U2). A command that nothing refers to any more may go back to its pool.
 func Decode(e *raftpb.Entry) (*command.Command, error) {
 	data := e.Data
 	if e.GetType() == raftpb.EntryConfChangeV2 {
@@ -42,7 +42,7 @@ func Decode(e *raftpb.Entry) (*command.Command, error) {
 	if err := commandSchema.Check(data); err != nil {
 		return nil, err
 	}
-	c := &command.Command{}
+	c := command.CommandFromVTPool()
 	if err := c.UnmarshalVTUnsafe(data); err != nil {
 		return nil, err
 	}

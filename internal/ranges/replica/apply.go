@@ -137,7 +137,9 @@ func (r *Replica) Applied() bool {
 		r.traffic.entries.Add(uint64(n))
 		r.committed = slices.Delete(r.committed, 0, n)
 		for _, staged := range r.staged {
-			r.announce(staged)
+			if r.announce(staged); staged.command != nil && !staged.command.Slow() {
+				staged.command.ReturnToVTPool()
+			}
 		}
 		r.staged = slices.Delete(r.staged, 0, n)
 	}
