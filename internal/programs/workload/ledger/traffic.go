@@ -88,6 +88,11 @@ func (t *Traffic) Stop() Result {
 // schedule draws from the whole run's requests and keeps this share's, so a share with popular
 // shipments sends more than the others.
 func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
+	// A context of its own keeps the requests of other lanes off its lock.
+	ctx, cancel := context.WithCancel(ctx)
+	var requests sync.WaitGroup
+	defer cancel()
+	defer requests.Wait()
 	inFlight := make(chan struct{}, requestsPerLane)
 	var due time.Duration
 	// After the stop, the schedule is played to its end even if ctx is over, so that no miss is lost.
@@ -107,7 +112,7 @@ func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
 		}
 		c := client{Ledger: ln.ledger, store: ln.ledger.clients[random.IntN(len(ln.ledger.clients))]}
 		inFlight <- struct{}{}
-		ln.running.Go(func() {
+		requests.Go(func() {
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
 			ln.count(r, c.do(ctx, r))
