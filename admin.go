@@ -2,12 +2,10 @@ package waybill
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
@@ -73,7 +71,7 @@ func Init(ctx context.Context, endpoints []string, opts ...Option) (cluster stri
 // whileUnavailable repeats a call until it gets an answer or ctx ends.
 func whileUnavailable(ctx context.Context, call func() error) error {
 	var last error
-	for {
+	for range route.Soon.Attempts(ctx) {
 		err := call()
 		if !api.HasCode(err, api.Code_UNAVAILABLE) {
 			return err
@@ -81,10 +79,8 @@ func whileUnavailable(ctx context.Context, call func() error) error {
 		if last == nil || ctx.Err() == nil {
 			last = err // It says more than that time ran out.
 		}
-		if !pace.Sleep(ctx, 50*time.Millisecond) {
-			return last
-		}
 	}
+	return last
 }
 
 // administer makes a call that is safe to repeat, on whichever node answers.

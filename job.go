@@ -225,7 +225,7 @@ func (db *DB) callNodes(ctx context.Context, node func(context.Context, int) (gr
 		if !api.HasCode(err, api.Code_UNAVAILABLE) && !api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
 			return api.AsError(err)
 		}
-		if db.router.Closed() || !route.Backoff(ctx, try+1) {
+		if db.router.Closed() || !route.Soon.Wait(ctx, try+1) {
 			return api.Errorf(api.Code_UNAVAILABLE, "no node answered: %v", api.AsError(err))
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/retry"
 )
 
 // Node is one member of a cluster.
@@ -113,7 +113,7 @@ func (db *DB) order(ctx context.Context, node int, order api.OrderNodeRequest_Or
 		return err
 	}
 	remaining := "the cluster has not said how far it is"
-	for pause := 20 * time.Millisecond; ; pause = min(2*pause, 2*time.Second) {
+	for range (retry.Policy{First: 25 * time.Millisecond, Max: 2 * time.Second}).Attempts(ctx) {
 		err := db.administer(ctx, func(admin api.AdminClient) error {
 			resp, err := admin.CheckOrder(ctx, req)
 			if err == nil {
@@ -127,8 +127,6 @@ func (db *DB) order(ctx context.Context, node int, order api.OrderNodeRequest_Or
 		if progress != nil {
 			progress(remaining)
 		}
-		if !pace.Sleep(ctx, pause) {
-			return api.Errorf(api.Code_OUTCOME_UNKNOWN, "node %d has its order, but is not done: %s", node, remaining)
-		}
 	}
+	return api.Errorf(api.Code_OUTCOME_UNKNOWN, "node %d has its order, but is not done: %s", node, remaining)
 }

@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -50,9 +51,9 @@ func (c *cluster) post(path string, body io.Reader) (status int, answer string) 
 	return resp.StatusCode, string(text)
 }
 
-// list returns a request of about size bytes, with one list.
-func list(name string, size int, item func(i int) string) []byte {
-	body := fmt.Appendf(nil, `{"%s":[%s`, name, item(0))
+// writes returns a transaction of about size bytes.
+func writes(size int, item func(i int) string) []byte {
+	body := fmt.Appendf(nil, `{"then":[%s`, item(0))
 	for i := 1; len(body) < size; i++ {
 		body = append(append(body, ','), item(i)...)
 	}
@@ -63,12 +64,12 @@ func TestHugeBodiesAreRefusedWithinTheCap(t *testing.T) {
 	c := startCapped(t)
 	const size = 120 << 20
 	for name, body := range map[string]func() []byte{
-		"empty writes": func() []byte { return list("then", size, func(int) string { return "{}" }) },
+		"empty writes": func() []byte { return writes(size, func(int) string { return "{}" }) },
 		"small rows": func() []byte {
-			return list("then", size, func(i int) string { return fmt.Sprintf(`{"put":{"key":"k%09d","value":"v"}}`, i) })
+			return writes(size, func(i int) string { return fmt.Sprintf(`{"put":{"key":"k%09d","value":"v"}}`, i) })
 		},
 		"one value": func() []byte {
-			return list("then", 0, func(int) string { return `{"put":{"key":"k","value":"` + strings.Repeat("v", size) + `"}}` })
+			return writes(0, func(int) string { return `{"put":{"key":"k","value":"` + strings.Repeat("v", size) + `"}}` })
 		},
 	} {
 		status, answer := c.post("/v1/txn", bytes.NewReader(body()))
@@ -91,7 +92,7 @@ func TestManyLargeTransactionsAllCommitWithinTheCap(t *testing.T) {
 			assert.NoError(t, err)
 		})
 		calls.Go(func() {
-			status, answer := c.post("/v1/txn", bytes.NewReader(list("then", rows*len(value), func(row int) string {
+			status, answer := c.post("/v1/txn", bytes.NewReader(writes(rows*len(value), func(row int) string {
 				return fmt.Sprintf(`{"put":{"key":"http/%d/%d","value":"%s"}}`, i, row, value)
 			})))
 			assert.Equal(t, http.StatusOK, status, answer)
@@ -181,7 +182,7 @@ func TestUnreadGRPCScansStayWithinTheCapAndCanBeReadLater(t *testing.T) {
 	c.requireServing()
 
 	left := scannedRows
-	for resp, err := scans[0].Recv(); err != io.EOF; resp, err = scans[0].Recv() {
+	for resp, err := scans[0].Recv(); !errors.Is(err, io.EOF); resp, err = scans[0].Recv() {
 		require.NoError(t, err)
 		for _, row := range resp.Rows {
 			left--

@@ -3,25 +3,25 @@ package kv
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 const (
-	firstBackoff = 500 * time.Microsecond
-	maxBackoff   = 250 * time.Millisecond
 	// settleAfter is how many snapshots in a row may be lost before the next one relies on clocks.
 	settleAfter = 4
 	// earlyRuns is how many runs may read early. Later ones depend on no other transaction's luck.
 	earlyRuns = 3
 )
+
+// afterConflict has no budget: a conflict means that another transaction has committed.
+var afterConflict = retry.Policy{First: 300 * time.Microsecond, Max: 200 * time.Millisecond}
 
 var (
 	ranAgain        = probe.New("txn_ran_again")
@@ -50,6 +50,9 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 		since = db.router.Time()
 	}
 	for tries, early := 1, !readOnly; ; tries++ {
+		if err := db.router.AdmitTransaction(); err != nil {
+			return 0, err
+		}
 		tx := db.Begin(ctx)
 		tx.readOnly, tx.mayReadEarly, tx.contested = readOnly, early, hot
 		tx.claim.Since, tx.claim.Conflicts = since, uint32(tries-1)
@@ -149,7 +152,7 @@ func (tx *Tx) freshen(wanted span.Set, settle bool) error {
 
 // backOff waits for a random time that grows with tries. If ctx ends first it returns cause.
 func backOff(ctx context.Context, tries int, cause error) error {
-	if pace.Sleep(ctx, rand.N(min(firstBackoff<<min(tries-1, 16), maxBackoff))) {
+	if afterConflict.Wait(ctx, tries) {
 		return nil
 	}
 	return fmt.Errorf("%w; gave up after %d tries: %w", cause, tries, ctx.Err())

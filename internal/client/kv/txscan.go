@@ -70,6 +70,7 @@ func (s *txScan) next(yield func(*wire.Row, error) bool) error {
 func (s *txScan) fetch() (*wire.Response, error) {
 	for s.tx.err == nil {
 		wanted := wire.NewSpan(s.rest)
+		s.begun = s.tx.snapshot.at != 0
 		vouched := s.fresh.Overlaps(s.rest)
 		resp, bound, err := s.tx.read(wanted, vouched || s.tx.snapshot.isFresh(wanted), s.request)
 		if err != nil {

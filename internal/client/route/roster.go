@@ -74,7 +74,7 @@ func (r *Router) watchEndpoint(ctx context.Context, endpoint string, answered bo
 			}
 		default:
 			failures++
-			Backoff(ctx, failures+4)
+			askAgain.Wait(ctx, failures)
 		}
 		list, err := askEndpoint(ctx, endpoint, r.rpc)
 		if answered = err == nil && list.Cluster == r.cluster; answered {

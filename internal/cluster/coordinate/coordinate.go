@@ -147,7 +147,7 @@ func (t *transaction) run(ctx, lifetime context.Context, done func(*wire.Respons
 			return
 		}
 		probeRetried.Hit()
-		if !route.Backoff(ctx, failures) {
+		if !route.Soon.Wait(ctx, failures) {
 			done(errContended())
 			return
 		}

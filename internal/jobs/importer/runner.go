@@ -8,8 +8,8 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -148,7 +148,7 @@ func (t *task) load(ctx context.Context) (*api.ImportResult, error) {
 			return nil, api.Errorf(api.Code_UNAVAILABLE,
 				"nodes keep losing their share of the sorted input (%v); run the import again once `waybill status` is healthy", lost)
 		}
-		if !pace.Sleep(ctx, time.Duration(setbacks)*setbackPause) {
+		if setbacks > 0 && !(retry.Policy{First: setbackPause, Max: maxSetbacks * setbackPause}).Wait(ctx, setbacks) {
 			return nil, ctx.Err()
 		}
 	}

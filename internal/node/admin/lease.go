@@ -34,8 +34,8 @@ func (s *Service) TransferLease(ctx context.Context, req *api.TransferLeaseReque
 	case !s.answers(ctx, target.Store):
 		return nil, api.Errorf(api.Code_REFUSED, "node %d is not live", req.Node)
 	}
-	for range transferTries {
-		if err = s.transfer(ctx, key, target); !api.HasCode(err, api.Code_REFUSED) || !pace.Sleep(ctx, pollTime) {
+	for failures := range tryAgain.Attempts(ctx) {
+		if err = s.transfer(ctx, key, target); !api.HasCode(err, api.Code_REFUSED) || failures+1 == transferTries {
 			break
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 )
 
@@ -21,6 +22,9 @@ const (
 	// pollTime separates looks at a change that is under way.
 	pollTime = 50 * time.Millisecond
 )
+
+// tryAgain is for a step that failed because a range was changing.
+var tryAgain = retry.Policy{First: pollTime, Max: 2 * pollTime}
 
 // CPUSeconds returns the CPU time that this process has used.
 func CPUSeconds() float64 {

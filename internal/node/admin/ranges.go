@@ -12,7 +12,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -165,15 +164,12 @@ func (s *Service) ListRanges(req *api.ListRangesRequest, stream grpc.ServerStrea
 
 // AwaitReplicas returns once every range is served and has settled on that many voters.
 func (s *Service) AwaitReplicas(ctx context.Context, want int) error {
-	for {
-		err := s.survey(ctx, keys.All, func(r *wire.Route) error {
+	return tryAgain.Do(ctx, nil, func() error {
+		return s.survey(ctx, keys.All, func(r *wire.Route) error {
 			if have := len(voters(r.Range)); r.Holder == 0 || have < want || have != len(r.Range.Replicas) {
 				return api.Errorf(api.Code_UNAVAILABLE, "range %d has %d of %d replicas", r.Range.Id, have, want)
 			}
 			return nil
 		})
-		if err == nil || !pace.Sleep(ctx, pollTime) {
-			return err
-		}
-	}
+	})
 }

@@ -137,7 +137,7 @@ func (e *encoded) UnmarshalVT(data []byte) error {
 	if len(data) > smallBytes {
 		release, err := e.admit(data)
 		if e.refusal = err; err != nil {
-			return nil // the codec would make an internal error of it
+			return nil //nolint:nilerr // gRPC would answer with an internal error
 		}
 		e.release = release
 	}

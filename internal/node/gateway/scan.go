@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -157,7 +158,7 @@ func (sc *scan) await(ctx context.Context, message *sending) error {
 		}
 		if sc.abort != nil {
 			sc.abort()
-			<-message.sent
+			cause = cmp.Or(cause, <-message.sent)
 		}
 		return cause
 	}

@@ -40,18 +40,10 @@ func (c *cluster) throttle(store wire.StoreID, cost time.Duration) {
 	})
 }
 
-// ask sends one request on a stream, and returns its response.
-func (c *cluster) ask(stream rawStream, req *wire.Request) *wire.Response {
-	require.NoError(c.t, stream.Send(&wire.RequestBatch{Requests: []*wire.Request{req}}))
-	in, err := stream.Recv()
-	require.NoError(c.t, err)
-	return in.Responses[0]
-}
-
-// keep makes a store keep its answers for one key, without holding up a worker.
-func (c *cluster) keep(store wire.StoreID, name string) (release func()) {
+// keep makes node 1 keep its answers for one key, without holding up a worker.
+func (c *cluster) keep(name string) (release func()) {
 	released := make(chan struct{})
-	c.intercept(store, func(req *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+	c.intercept(1, func(req *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
 		if string(req.Key) != string(key(name)) {
 			done(serve())
 			return
@@ -71,7 +63,7 @@ func (c *cluster) requireBudgetIsFree() {
 func TestRequestsPastTheBudgetWaitAndAreSentOnce(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		const clients, each = 20, 25
-		release := c.keep(1, "a")
+		release := c.keep("a")
 		var calls sync.WaitGroup
 		for range clients {
 			r := c.open(1)
@@ -94,7 +86,7 @@ func TestRequestsPastTheBudgetWaitAndAreSentOnce(t *testing.T) {
 
 func TestCommitThatNeverHadCreditAppliedNothing(t *testing.T) {
 	simulate(t, func(c *cluster) {
-		r, release := c.open(1), c.keep(1, "a")
+		r, release := c.open(1), c.keep("a")
 		var calls sync.WaitGroup
 		for range 1000 {
 			calls.Go(func() { c.mustGet(r, "a") })
@@ -231,7 +223,7 @@ func TestCallsThatPileUpInAFailoverAreNotFailed(t *testing.T) {
 
 func TestFullBudgetHoldsNewWorkButNotWhatHasBegun(t *testing.T) {
 	simulate(t, func(c *cluster) {
-		release, slow := c.keep(1, "slow"), &wire.RequestBatch{}
+		release, slow := c.keep("slow"), &wire.RequestBatch{}
 		for range maxInFlight {
 			slow.Requests = append(slow.Requests, get("slow"))
 		}
@@ -255,7 +247,7 @@ func TestFullBudgetHoldsNewWorkButNotWhatHasBegun(t *testing.T) {
 func TestLargeCommitsAreNotReadUntilThereIsRoom(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		const clients = 60
-		release := c.keep(1, "a")
+		release := c.keep("a")
 		var calls sync.WaitGroup
 		for i := range uint64(clients) {
 			r, commit := c.open(1), increment("a", i+1)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/placement/balance"
 )
 
@@ -18,8 +18,9 @@ const (
 	// maxRefusals bounds the steps that may fail because a range changed meanwhile, and maxSteps all of them.
 	maxRefusals = 20
 	maxSteps    = 400
-	retryPause  = 50 * time.Millisecond
 )
+
+var lookAgain = retry.Policy{First: 50 * time.Millisecond, Max: 80 * time.Millisecond}
 
 // Router sends requests to ranges' holders.
 type Router interface {
@@ -30,7 +31,7 @@ type Router interface {
 // pursue sends the requests that next returns until it is done. A nil request means to look again later.
 func pursue(ctx context.Context, router Router, next func() (req *wire.Request, done bool, err error)) error {
 	refusals := 0
-	for range maxSteps {
+	for step := range maxSteps {
 		req, done, err := next()
 		if done || err != nil {
 			return err
@@ -43,7 +44,7 @@ func pursue(ctx context.Context, router Router, next func() (req *wire.Request, 
 				return err
 			}
 		}
-		pace.Sleep(ctx, retryPause)
+		lookAgain.Wait(ctx, step)
 	}
 	return api.Errorf(api.Code_REFUSED, "the ranges keep changing their replicas; try again once they have settled")
 }

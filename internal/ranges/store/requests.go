@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/ranges/holder"
+	"github.com/tallowmere/waybill/internal/ranges/replica"
 )
 
 // How long a request is held before it is sent back to its router.
@@ -83,6 +84,8 @@ func (s *Store) hold(c *holder.Call, wait holder.Wait) {
 	began := time.Now()
 	timer := time.NewTimer(wait.For)
 	defer timer.Stop()
+	watch := leaseWatch{store: s}
+	defer watch.end()
 	for ; wait.Pending(); wait = s.try(c) {
 		if time.Since(began) > holdLimit(c.Request, wait) {
 			s.sendBack(c, wait)
@@ -92,9 +95,14 @@ func (s *Store) hold(c *holder.Call, wait holder.Wait) {
 		if wait.For >= time.Millisecond {
 			wait.For = max(wait.For, min(time.Since(began)/4, longestPoll))
 		}
+		watched := watch.join(c, wait)
+		if watched != nil {
+			wait.For = unservedHoldTime - time.Since(began) + time.Millisecond
+		}
 		timer.Reset(wait.For)
 		select {
 		case <-wait.On:
+		case <-watched:
 		case <-timer.C:
 		}
 		// A prepare that outlived its coordinator's wait would lock its keys until it counts as abandoned.
@@ -102,6 +110,39 @@ func (s *Store) hold(c *holder.Call, wait holder.Wait) {
 			s.sendBack(c, wait)
 			return
 		}
+	}
+}
+
+// leaseWatch has just one of the calls that wait for a range to be served poll it, however many they are.
+type leaseWatch struct {
+	store *Store
+	// While this call is the one: its range, and what the others wait for.
+	of    *replica.Replica
+	ended chan struct{}
+}
+
+// join returns nil if the call must look for itself.
+func (w *leaseWatch) join(c *holder.Call, wait holder.Wait) <-chan struct{} {
+	if !wait.Unserved {
+		w.end()
+		return nil
+	}
+	if w.ended != nil {
+		return nil
+	}
+	r, own := w.store.index.find(routingKey(c.Request)), make(chan struct{})
+	if other, watched := w.store.watches.LoadOrStore(r, own); watched {
+		return other.(chan struct{})
+	}
+	w.of, w.ended = r, own
+	return nil
+}
+
+func (w *leaseWatch) end() {
+	if w.ended != nil {
+		w.store.watches.Delete(w.of)
+		close(w.ended)
+		w.of, w.ended = nil, nil
 	}
 }
 

@@ -70,6 +70,8 @@ type Store struct {
 	early   earlyMessages
 	news    news
 	horizon horizon
+	// watches has, for each replica that calls wait to be served by, what ends when the first of them stops waiting.
+	watches sync.Map
 	// stirred is set by every request and turn of a loop.
 	stirred atomic.Bool
 	// lost sums the nanoseconds by which the loops' ticks were late.
