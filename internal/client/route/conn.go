@@ -32,7 +32,7 @@ func (r *Router) AnyConn(ctx context.Context) (grpc.ClientConnInterface, error) 
 		if err == nil {
 			return nodeConn{l}, nil
 		}
-		if r.ended(ctx) != nil || !Backoff(ctx, turn+1) {
+		if r.ended(ctx) != nil || !Soon.Wait(ctx, turn+1) {
 			return nil, err
 		}
 	}
@@ -49,7 +49,7 @@ func (c nodeConn) current(ctx context.Context) (*grpc.ClientConn, error) {
 		} else if err == nil {
 			err = s.link.errorf("is being connected to again")
 		}
-		if tries == connTries || !Backoff(ctx, tries) {
+		if tries == connTries || !Soon.Wait(ctx, tries) {
 			return nil, err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -24,9 +25,10 @@ const (
 	firstConnectWait = silentTicks * tickEvery
 	connectTimeout   = 3 * time.Second
 	// enoughLinks is how many nodes that answer a router needs before it stops trying others at random.
-	enoughLinks    = 32
-	reconnectEvery = 50 * time.Millisecond
+	enoughLinks = 32
 )
+
+var reconnect = retry.Policy{First: 50 * time.Millisecond, Max: 150 * time.Millisecond}
 
 // link is a router's way to one store. It connects again for as long as calls ask for it.
 type link struct {
@@ -170,7 +172,7 @@ func (l *link) run(ctx context.Context) {
 			turn = -1
 		}
 		l.markTried()
-		if l.retired.Load() || !pace.Sleep(ctx, reconnectEvery) {
+		if l.retired.Load() || !reconnect.Wait(ctx, turn+1) {
 			return
 		}
 		select {

@@ -41,9 +41,3 @@ func (t *Tasks) Close() {
 	t.mu.Unlock()
 	t.running.Wait()
 }
-
-// Backoff pauses after a number of failures in a row: for about a millisecond after the first, and
-// never for over a tenth of a second. It returns false if ctx has ended.
-func Backoff(ctx context.Context, failures int) bool {
-	return Soon.Wait(ctx, failures)
-}

@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
-	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
@@ -166,16 +166,15 @@ func (l *life) close() error {
 }
 
 func (l *life) register(ctx context.Context) {
-	for {
+	for range (retry.Policy{First: time.Second, Max: 2 * time.Second}).Attempts(ctx) {
 		err := enrol.Register(ctx, l.db, l.identity.Store, l.cfg.Advertise)
 		if err == nil {
 			close(l.registered)
 			return
 		}
-		if !pace.Sleep(ctx, time.Second) {
-			return
+		if ctx.Err() == nil {
+			l.log.Warn("cannot record this node's address", "error", err)
 		}
-		l.log.Warn("cannot record this node's address", "error", err)
 	}
 }
 
