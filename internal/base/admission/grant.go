@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,25 +28,7 @@ type grantor struct {
 }
 
 // Credit returns what each sender is granted now.
-func (g *grantor) Credit() Credit {
-	if Refusing {
-		return MaxCredit
-	}
-	return Credit(g.credit.Load())
-}
-
-// Refusing turns on the other design, for comparison: senders are not limited, and the regulator instead sets
-// how many commits may be in progress before new work is refused.
-var Refusing = os.Getenv("WAYBILL_REFUSE") != ""
-
-// Refuses reports whether new work is to be refused.
-func (g *grantor) Refuses() bool {
-	pending := g.meters[Commits].pending.Load()
-	if uint32(pending) > g.busiest.Load() {
-		g.busiest.Store(uint32(pending))
-	}
-	return pending >= max(int64(g.credit.Load()/uint32(OneCall)), 16)
-}
+func (g *grantor) Credit() Credit { return Credit(g.credit.Load()) }
 
 // AddSender counts one more sender, until remove is called.
 func (g *grantor) AddSender() (remove func()) {
@@ -56,9 +37,6 @@ func (g *grantor) AddSender() (remove func()) {
 }
 
 func (g *grantor) addSenders(n int) {
-	if Refusing {
-		return
-	}
 	g.mu.Lock()
 	g.regulator.addSenders(n)
 	g.credit.Store(uint32(g.regulator.credit()))
@@ -68,7 +46,7 @@ func (g *grantor) addSenders(n int) {
 
 // NoteUse is told how many calls a sender has in flight.
 func (g *grantor) NoteUse(calls uint32) {
-	if !Refusing && calls > g.busiest.Load() {
+	if calls > g.busiest.Load() {
 		g.busiest.Store(calls) // a race loses one report of many
 		g.keepTime()
 	}

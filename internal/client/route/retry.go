@@ -2,7 +2,6 @@ package route
 
 import (
 	"context"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -61,8 +60,6 @@ func (c *call) pause(ctx context.Context) bool {
 		return Soon.Wait(ctx, 1) // the holder has kept it for a long time, so this is no retry to be paid for
 	case c.scouting != nil:
 		return r.retries.unserved.Wait(ctx, int(c.scouting.rounds.Add(1)))
-	case c.refused && os.Getenv("WAYBILL_REFUSE") == "fail":
-		return false
 	case c.refused:
 		defer r.retries.refusedCalls.Add(-1)
 		return r.retries.refusedCalls.Add(1) <= maxRefused && r.retries.refused.Wait(ctx, c.round)

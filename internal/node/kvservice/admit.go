@@ -1,10 +1,8 @@
 package kvservice
 
 import (
-	"slices"
 	"time"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/probe"
@@ -25,8 +23,6 @@ const (
 	// A stream is not read while it has more requests unanswered than any credit allows.
 	maxOwed = 8 * int64(admission.MaxCredit/admission.OneCall)
 )
-
-var errRefused = api.Errorf(api.Code_OVERLOADED, "the node is overloaded")
 
 var probeQueued = probe.New("request_waited_for_budget")
 
@@ -124,15 +120,6 @@ func (st *stream) noteProgress() {
 
 // admit charges a batch, and returns as a job what may start now, or nil. New work that finds no room starts later.
 func (st *stream) admit(requests []*wire.Request) *job {
-	if admission.Refusing && st.fromClient {
-		requests = slices.DeleteFunc(requests, func(req *wire.Request) bool {
-			if !req.Begins() || !st.server.admission.Refuses() {
-				return false
-			}
-			st.respond(req.Id, false, share{}, &wire.Response{Error: errRefused})
-			return true
-		})
-	}
 	if len(requests) == 0 {
 		return nil
 	}
