@@ -13,8 +13,8 @@ These were reasoned, not measured.
 | Scan a table of unfinished jobs | Grows with its deletions and renewals until they are collected |
 | **One row that lists unfinished jobs** | One point read |
 
-The row also carries progress, so a node renews and reports all its jobs in one transaction a second,
-and a large checkpoint is not rewritten for a progress bar. The price is that all changes to jobs queue
+At first the row also carried progress, so a node renewed and reported all its jobs in one transaction a second,
+and a large checkpoint was not rewritten for a progress bar. The price is that all changes to jobs queue
 on one key, and a limit of 256 unfinished jobs.
 
 Each node reads the roster at random gaps around (nodes ÷ 4) seconds, so the cluster reads it four times
@@ -22,6 +22,22 @@ a second at any size. Naming a few watchers would have needed a rule for when th
 
 With real processes, a job whose node was stopped with SIGSTOP was adopted and undone within 5.1 s of its
 creation, of which 3 s is the claim.
+
+## Claims left the roster
+
+With 200 imports at once, renewals queued for the roster behind 400 submissions and endings, and claims lapsed while their owners
+lived. A node now renews, and reports progress, in a row that only it writes. Adoption reads that row in its transaction. All the changes that wait on
+one node share a transaction, so the roster's queue is no longer than the cluster is large.
+
+| Not built | Why |
+|---|---|
+| A row for each claim | The scan grows with every job that ended in the last 25 hours |
+| Asking the owner | One that cannot reach the tables would keep its jobs for ever |
+
+If the tables themselves were away, all claims lapse together. So a node that sees one about to lapse looks again a second later.
+
+An heir can only fail an import whose input was streamed to the owner, so such a claim lasts 20 s. The caller then starts over. For a pipe it
+could not, and it now keeps the rows in a temporary file. Handing the sorted rows to a peer at SIGTERM would not have moved the stream, nor helped with a crash.
 
 ## Whose clock
 
