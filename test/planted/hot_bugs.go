@@ -9,6 +9,16 @@ var hotBugs = []bug{
 		"./internal/cluster/coordinate", "TestPartsFollowTheAnchorsDecision",
 	},
 	{
+		"X4", "a caller's own ID is told of a conflict that is only expected",
+		[]edit{{"internal/ranges/holder/queue.go", "	if id.Born == 0 {", "	if false {"}},
+		storeTests, "TestOwnIDConflictsOnlyWithWhatHasCommitted",
+	},
+	{
+		"X4", "a caller's own ID conflicts with a write that is then lost",
+		[]edit{{"internal/ranges/holder/evaluate.go", "in != nil && in.Durable &&", "in != nil &&"}},
+		storeTests, "TestOwnIDConflictsOnlyWithWhatHasCommitted",
+	},
+	{
 		"X8", "a commit does not check its early read",
 		[]edit{{"internal/ranges/txn/plan.go", "return nil, Conflict(c.Key)", "continue"}},
 		storeTests, "TestChainFailsBehindALost",

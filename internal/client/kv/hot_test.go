@@ -225,6 +225,7 @@ func TestSlowTransactionDoesNotStarve(t *testing.T) {
 		func() {
 			_, _ = f.Update(ctx, func(tx *waybill.Tx) error { return errors.Join(add(tx, tx.Get, "z", 1), add(tx, tx.Get, "a", 1)) })
 		},
+		func() { _, _ = f.Exec(ctx, waybill.NewTxn().Add([]byte("a"), 1).WithID(fmt.Sprint(rand.Uint64()))) },
 		func() {
 			if tx := f.Begin(ctx); add(tx, tx.Get, "a", 1) == nil {
 				_, _ = tx.Commit()

@@ -19,8 +19,8 @@ type Call struct {
 	party txn.Party
 	// began is the monotonic time of its first try, and queued how much later a locking read took place.
 	began, queued time.Duration
-	// metWrite says that a commit has waited for a write in flight to a key that it read.
-	metWrite bool
+	// overtaker is the last write in flight that a commit has waited for, because it read one of its keys.
+	overtaker *txn.Intent
 	// arrival is the range's mark when a current read first got this far.
 	arrival hlc.Timestamp
 	// timestamp is the one that a current read has settled on.

@@ -38,6 +38,10 @@ type evaluation struct {
 // enter makes a plan wait until nothing under way stands against it, unless it is already known to conflict
 // on the contested key. It runs under mu.
 func (h *Holder) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contested []byte, now hlc.Timestamp) (evaluation, verdict) {
+	// A hot key always has a write in flight, so a doomed commit cannot wait until there is none.
+	if in := c.overtaker; contested == nil && in != nil && in.Durable && in.Timestamp > plan.Txn.ReadTimestamp {
+		contested = in.Overwrites(plan)
+	}
 	e := evaluation{plan: plan, state: h.state, version: h.version.Load(), written: h.written, contested: contested}
 	if contested != nil {
 		return e, verdict{}
@@ -55,15 +59,16 @@ func (h *Holder) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contested
 	case in == nil:
 		e.unapplied = h.txns.Intents.Unapplied(plan)
 		return e, h.room()
-	case in.Part == nil && (plan.Txn.Claim != nil || c.metWrite):
-		// A hot key always has a write in flight. One wait lets a caller that cannot queue read a newer version.
+	case in.Part == nil && plan.Txn.Claim != nil:
 		e.contested = in.Overwrites(plan)
 		return e, verdict{}
 	case txn.Yields(attempt, in):
 		attemptYielded.Hit()
 		return e, respond(&wire.Response{Yielded: true})
 	default:
-		if c.metWrite = c.metWrite || in.Part == nil; in.Part != nil {
+		if in.Part == nil {
+			c.overtaker = in
+		} else {
 			h.txns.NoteAwaited(in.Overwrites(plan))
 		}
 		return e, waitFor(Until(in.Gone()))

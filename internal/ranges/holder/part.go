@@ -107,13 +107,7 @@ func (h *Holder) vote(c *Call, plan *txn.Plan) verdict {
 			return h.crossesRanges()
 		}
 		h.identifyCommit(c, req.Id, plan.Txn)
-		mono := h.env.Mono()
-		contested := h.txns.Contested(&c.party, plan, mono)
-		if contested == nil && h.txns.Queue.HasOlder(plan.Writes, req.Attempt.Priority, mono) {
-			attemptYielded.Hit()
-			return respond(&wire.Response{Yielded: true})
-		}
-		e, v = h.enter(c, plan, req.Attempt, contested, now)
+		e, v = h.enter(c, plan, req.Attempt, h.contested(c, req.Id, plan), now)
 		return v
 	}); v.stops() {
 		return v
@@ -122,6 +116,10 @@ func (h *Holder) vote(c *Call, plan *txn.Plan) verdict {
 	return h.leave(c, e, func(c *Call, now hlc.Timestamp) verdict {
 		if err != nil {
 			return h.report(c, e, err)
+		}
+		if h.txns.GivesWay(plan, req.Attempt.Priority, h.env.Mono()) {
+			attemptYielded.Hit()
+			return respond(&wire.Response{Yielded: true})
 		}
 		part := &command.Part{
 			Key: key, Id: req.Id, Attempt: req.Attempt, Vote: h.mark.Next(now),

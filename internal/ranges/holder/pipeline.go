@@ -191,12 +191,10 @@ func (h *Holder) Applied(quorum func() lease.Quorum) (err error) {
 	if p == log.exclusive {
 		log.exclusive, log.pause = nil, nil
 	}
-	switch in := p.intent; {
-	case in == nil:
-	case in.Part != nil && p.command.Fresh:
-		in.Durable = true
-	default:
-		h.txns.Intents.Delete(in)
+	if in := p.intent; in != nil {
+		if in.Durable = true; in.Part == nil || !p.command.Fresh {
+			h.txns.Intents.Delete(in)
+		}
 	}
 	if state := p.command.State; state != nil {
 		if p.command.Absorb != 0 && !h.stopped {

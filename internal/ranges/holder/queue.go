@@ -99,7 +99,7 @@ func (h *Holder) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evaluati
 	if turn := h.txns.AwaitLocks(&c.party, plan, mono); turn != nil {
 		return e, waitFor(Until(turn))
 	}
-	e, v = h.enter(c, plan, nil, h.txns.Contested(&c.party, plan, mono), now)
+	e, v = h.enter(c, plan, nil, h.contested(c, req.Id, plan), now)
 	if v.stops() || !crosses && h.txns.Queue.Empty() {
 		return e, v
 	}
@@ -108,6 +108,16 @@ func (h *Holder) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evaluati
 		e.expected = h.txns.Expected(plan, mono)
 	}
 	return e, v
+}
+
+// contested returns a key on which a transaction is better off failing now, or nil. That is a guess, and another
+// copy of the transaction might still commit. The router bars the copies of a generated ID before it reports
+// a conflict, but a caller that repeats its own ID takes one as proof that none can commit (X4).
+func (h *Holder) contested(c *Call, id *wire.TxnID, plan *txn.Plan) []byte {
+	if id.Born == 0 {
+		return nil
+	}
+	return h.txns.Contested(&c.party, plan, h.env.Mono())
 }
 
 // enqueue ends a trial.

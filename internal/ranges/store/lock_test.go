@@ -270,3 +270,41 @@ func TestDoomedTransactionPreparesNothing(t *testing.T) {
 		doomed()
 	})
 }
+
+// X4: a caller that repeats its own ID runs its function again after a conflict, so no copy may commit after one.
+func TestOwnIDConflictsOnlyWithWhatHasCommitted(t *testing.T) {
+	for name, contend := range map[string]func(*Cluster) (undo func()){
+		"a lock": func(c *Cluster) func() {
+			lock := lockingGet("a", 7, false)
+			lock.Get.Claim = &wire.Claim{Since: 1, Conflicts: 1}
+			c.Must(lock)
+			return func() { time.Sleep(txn.LockTime) }
+		},
+		"a queued commit": func(c *Cluster) func() {
+			startLink(c, "1", true)
+			return func() { time.Sleep(txn.PrepareTime) }
+		},
+		"a write that is lost": func(c *Cluster) func() {
+			c.Cut(1, true)
+			c.Start(1, Put("a", "lost"))
+			return func() {}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 3, func(c *Cluster) {
+				startChains(c)
+				readAt := c.Must(Get("a", 0)).Timestamp
+				undo := contend(c)
+				now := uint64(time.Now().UnixNano())
+				prepare := &wire.Request{Key: Key("a"), Prepare: &wire.Prepare{
+					Id: &wire.TxnID{Anchor: Key("own")}, Attempt: &wire.Attempt{Nonce: 1, Born: now, Priority: now},
+					Txn: &wire.Txn{ReadTimestamp: readAt, Reads: []*wire.Span{{Start: Key("a")}}, Writes: []*wire.Write{{Key: Key("a")}}},
+				}}
+				first := <-c.Start(1, prepare)
+				require.True(t, first.Yielded || first.Redirect, "%v", first)
+				undo()
+				require.NotZero(t, c.Must(prepare).Timestamp)
+			})
+		})
+	}
+}

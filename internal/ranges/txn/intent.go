@@ -21,7 +21,7 @@ type Intent struct {
 	Decides *wire.TxnID
 
 	Part *command.Part
-	// Durable says that the part's record has applied, and Resolving that its removal is proposed.
+	// Durable says that its command has applied, and Resolving that a part's removal is proposed.
 	Durable, Resolving bool
 	// Due is the monotonic time from which the part counts as abandoned, if it is in anybody's way.
 	Due time.Duration

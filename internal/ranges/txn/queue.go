@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
@@ -171,14 +170,6 @@ func (q *Queue) Newest(key []byte, now time.Duration) *wire.Row {
 
 // Len returns how many commits have a place on key.
 func (q *Queue) Len(key []byte) int { return len(q.byKey.findKey(key)) }
-
-// HasOlder reports whether a commit born before the given time has the first place on one of the keys written.
-func (q *Queue) HasOlder(writes []*command.Version, born hlc.Timestamp, now time.Duration) bool {
-	return !q.Empty() && slices.ContainsFunc(writes, func(w *command.Version) bool {
-		line := q.byKey.findKey(w.Key)
-		return len(line) > 0 && line[0].Expires > now && line[0].ID.Born < born
-	})
-}
 
 // Sweep removes, at most once a second, the commits that expired long ago.
 func (q *Queue) Sweep(now time.Duration) {

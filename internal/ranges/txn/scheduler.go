@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
@@ -104,6 +105,21 @@ func (s *Scheduler) Contested(a *Party, p *Plan, now time.Duration) []byte {
 		}
 	}
 	return nil
+}
+
+// GivesWay reports whether an attempt that began at the given time should be made again later, rather than have
+// its part spoil an older transaction: one that is queued, or that has a lock and has lost before.
+func (s *Scheduler) GivesWay(p *Plan, began hlc.Timestamp, now time.Duration) bool {
+	if s.Locks.Empty() && s.Queue.Empty() {
+		return false
+	}
+	return slices.ContainsFunc(p.Writes, func(w *command.Version) bool {
+		if line := s.Queue.byKey.findKey(w.Key); len(line) > 0 && line[0].Expires > now && line[0].ID.Born < began {
+			return true
+		}
+		rival, _ := s.Locks.OwnerOf(w.Key, now)
+		return p.Txn.LockOwner == 0 && rival.Claim.GetConflicts() > 0 && rival.Claim.Since < began
+	})
 }
 
 // ownerIn leaves out the claim that was made up for a commit that came without one.
