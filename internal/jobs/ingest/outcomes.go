@@ -73,10 +73,12 @@ func (o outcomes) add(value []byte, written hlc.Timestamp) error {
 		return err
 	}
 	outcome := &chainpb.Outcome{Import: entry.Id, Committed: entry.Timestamp, Restore: entry.OnExisting == wire.ImportStep_RESERVE}
-	if entry.Outcome == wire.ImportEntry_ABORTED {
+	switch entry.Outcome {
+	case wire.ImportEntry_ABORTED:
 		outcome.Aborted = &written
-	} else if entry.Outcome == wire.ImportEntry_UNDECIDED {
+	case wire.ImportEntry_UNDECIDED:
 		outcome.Aborted = new(uint64)
+	default:
 	}
 	// How many rows a committed import skipped is known a little later.
 	if counting := entry.Timestamp != 0 && entry.OnExisting == wire.ImportStep_SKIP && !entry.Counted; entry.Rows != nil && !counting {

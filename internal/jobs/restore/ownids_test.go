@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
@@ -125,4 +128,41 @@ func TestLargestOutcomeIsBackedUp(t *testing.T) {
 	first := lost.exec(read)
 	next.restore(waybill.RestoreOptions{AsOf: lost.backUp().End})
 	require.Equal(t, first.Timestamp, next.exec(read).Timestamp)
+}
+
+// Clients that could not be kept away repeat their payments all through the restore and its commit.
+func TestRepeatsDuringARestoreApplyNothing(t *testing.T) {
+	t.Parallel()
+	blobs := blobtest.NewFaulty(blobtest.NewMemory().Open)
+	lost, next := start(t, 1, blobs), start(t, 3, blobs)
+	var payments []waybill.Result
+	for i := range 16 {
+		payments = append(payments, lost.exec(pay(fmt.Sprint("invoice-", i))))
+	}
+	lost.backUp()
+	reserved := func() bool {
+		_, err := next.db.Delete(t.Context(), []byte("probe"))
+		return errors.Is(err, waybill.ErrSpanBusy)
+	}
+	reading := next.gate(1, func(call blobtest.Call) bool { return call.Op == blobtest.OpGetRange && reserved() })
+	job, err := next.db.StartRestore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: waybill.Latest})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return next.status(payments[0].ID).State == waybill.TxnUnknown }, time.Minute, time.Millisecond)
+
+	var clients errgroup.Group
+	for _, first := range payments {
+		clients.Go(func() error {
+			for {
+				again, err := next.db.Exec(t.Context(), pay(first.ID))
+				if !errors.Is(err, waybill.ErrSpanBusy) {
+					assert.Equal(t, first, again)
+					return err
+				}
+			}
+		})
+	}
+	reading.open()
+	_, err = next.db.WaitRestore(t.Context(), job, nil)
+	require.NoError(t, errors.Join(err, clients.Wait()))
+	require.Equal(t, state{"paid": "1600"}, next.scan(""))
 }

@@ -38,7 +38,7 @@ func importedKey(id uint64) string { return fmt.Sprintf("h%03d", id) }
 func TestRangeForgetsPastImportsAndKeepsTheirRows(t *testing.T) {
 	const imports, held, skipped = 150, 500, 501
 	load := []wire.ImportStep_Step{wire.ImportStep_BEGIN, wire.ImportStep_INGEST}
-	commit := append(load[:2:2], wire.ImportStep_RECONCILE, wire.ImportStep_PROMISE, wire.ImportStep_COMMIT)
+	commit := []wire.ImportStep_Step{load[0], load[1], wire.ImportStep_RECONCILE, wire.ImportStep_PROMISE, wire.ImportStep_COMMIT}
 	Run(t, 3, func(c *Cluster) {
 		importRow(c, held, wire.ImportStep_REPLACE, load...)
 		c.Must(Put(importedKey(skipped), "there before"))
