@@ -30,7 +30,7 @@ type Fetch struct {
 	// A block of an import's rows, as ImportStep.offer named it.
 	Block uint64 `protobuf:"fixed64,2,opt,name=block,proto3" json:"block,omitempty"`
 	// Sorted rows of an import. Each frame of the answer is one of package extsort's.
-	Sorted *ReadPileRequest `protobuf:"bytes,3,opt,name=sorted,proto3" json:"sorted,omitempty"`
+	Sorted *ReadRunSetRequest `protobuf:"bytes,3,opt,name=sorted,proto3" json:"sorted,omitempty"`
 	// The asker's disk is too full for more rows.
 	DiskFull      bool `protobuf:"varint,4,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -81,7 +81,7 @@ func (x *Fetch) GetBlock() uint64 {
 	return 0
 }
 
-func (x *Fetch) GetSorted() *ReadPileRequest {
+func (x *Fetch) GetSorted() *ReadRunSetRequest {
 	if x != nil {
 		return x.Sorted
 	}
@@ -99,11 +99,11 @@ var File_api_wire_fetch_proto protoreflect.FileDescriptor
 
 const file_api_wire_fetch_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/wire/fetch.proto\x12\fwaybill.wire\x1a\x15api/wire/import.proto\x1a\x16api/wire/message.proto\"\xa7\x01\n" +
+	"\x14api/wire/fetch.proto\x12\fwaybill.wire\x1a\x15api/wire/import.proto\x1a\x16api/wire/message.proto\"\xa9\x01\n" +
 	"\x05Fetch\x124\n" +
 	"\aentries\x18\x01 \x01(\v2\x1a.waybill.wire.RangeMessageR\aentries\x12\x14\n" +
-	"\x05block\x18\x02 \x01(\x06R\x05block\x125\n" +
-	"\x06sorted\x18\x03 \x01(\v2\x1d.waybill.wire.ReadPileRequestR\x06sorted\x12\x1b\n" +
+	"\x05block\x18\x02 \x01(\x06R\x05block\x127\n" +
+	"\x06sorted\x18\x03 \x01(\v2\x1f.waybill.wire.ReadRunSetRequestR\x06sorted\x12\x1b\n" +
 	"\tdisk_full\x18\x04 \x01(\bR\bdiskFullB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
@@ -120,13 +120,13 @@ func file_api_wire_fetch_proto_rawDescGZIP() []byte {
 
 var file_api_wire_fetch_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_api_wire_fetch_proto_goTypes = []any{
-	(*Fetch)(nil),           // 0: waybill.wire.Fetch
-	(*RangeMessage)(nil),    // 1: waybill.wire.RangeMessage
-	(*ReadPileRequest)(nil), // 2: waybill.wire.ReadPileRequest
+	(*Fetch)(nil),             // 0: waybill.wire.Fetch
+	(*RangeMessage)(nil),      // 1: waybill.wire.RangeMessage
+	(*ReadRunSetRequest)(nil), // 2: waybill.wire.ReadRunSetRequest
 }
 var file_api_wire_fetch_proto_depIdxs = []int32{
 	1, // 0: waybill.wire.Fetch.entries:type_name -> waybill.wire.RangeMessage
-	2, // 1: waybill.wire.Fetch.sorted:type_name -> waybill.wire.ReadPileRequest
+	2, // 1: waybill.wire.Fetch.sorted:type_name -> waybill.wire.ReadRunSetRequest
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name

@@ -238,7 +238,7 @@ func (m *Fetch) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Sorted == nil {
-				m.Sorted = &ReadPileRequest{}
+				m.Sorted = &ReadRunSetRequest{}
 			}
 			if err := m.Sorted.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -391,7 +391,7 @@ func (m *Fetch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Sorted == nil {
-				m.Sorted = &ReadPileRequest{}
+				m.Sorted = &ReadRunSetRequest{}
 			}
 			if err := m.Sorted.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err

@@ -145,29 +145,29 @@ func (x *SortProgress) GetStore() uint32 {
 	return 0
 }
 
-type SurveyPileRequest struct {
+type DescribeRunSetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
-	// How many piles the job may have. Each one's share of the samples, and of the runs, follows from it.
-	Piles         uint32 `protobuf:"varint,2,opt,name=piles,proto3" json:"piles,omitempty"`
+	// How many run sets the job may have. Each one's share of the samples, and of the runs, follows from it.
+	RunSets       uint32 `protobuf:"varint,2,opt,name=run_sets,json=runSets,proto3" json:"run_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SurveyPileRequest) Reset() {
-	*x = SurveyPileRequest{}
+func (x *DescribeRunSetRequest) Reset() {
+	*x = DescribeRunSetRequest{}
 	mi := &file_api_wire_import_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SurveyPileRequest) String() string {
+func (x *DescribeRunSetRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SurveyPileRequest) ProtoMessage() {}
+func (*DescribeRunSetRequest) ProtoMessage() {}
 
-func (x *SurveyPileRequest) ProtoReflect() protoreflect.Message {
+func (x *DescribeRunSetRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_import_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -179,50 +179,50 @@ func (x *SurveyPileRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SurveyPileRequest.ProtoReflect.Descriptor instead.
-func (*SurveyPileRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use DescribeRunSetRequest.ProtoReflect.Descriptor instead.
+func (*DescribeRunSetRequest) Descriptor() ([]byte, []int) {
 	return file_api_wire_import_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *SurveyPileRequest) GetJob() uint64 {
+func (x *DescribeRunSetRequest) GetJob() uint64 {
 	if x != nil {
 		return x.Job
 	}
 	return 0
 }
 
-func (x *SurveyPileRequest) GetPiles() uint32 {
+func (x *DescribeRunSetRequest) GetRunSets() uint32 {
 	if x != nil {
-		return x.Piles
+		return x.RunSets
 	}
 	return 0
 }
 
-// Pile describes one node's sorted rows.
-type Pile struct {
+// RunSet describes one node's sorted rows.
+type RunSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Differs from that of any earlier pile, which may have held another version of an input.
-	Id            uint64         `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Inputs        []*Pile_Input  `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
-	Samples       []*Pile_Sample `protobuf:"bytes,3,rep,name=samples,proto3" json:"samples,omitempty"`
+	// Differs from that of any earlier run set, which may have held another version of an input.
+	Id            uint64           `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Inputs        []*RunSet_Input  `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Samples       []*RunSet_Sample `protobuf:"bytes,3,rep,name=samples,proto3" json:"samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Pile) Reset() {
-	*x = Pile{}
+func (x *RunSet) Reset() {
+	*x = RunSet{}
 	mi := &file_api_wire_import_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pile) String() string {
+func (x *RunSet) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pile) ProtoMessage() {}
+func (*RunSet) ProtoMessage() {}
 
-func (x *Pile) ProtoReflect() protoreflect.Message {
+func (x *RunSet) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_import_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -234,56 +234,56 @@ func (x *Pile) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pile.ProtoReflect.Descriptor instead.
-func (*Pile) Descriptor() ([]byte, []int) {
+// Deprecated: Use RunSet.ProtoReflect.Descriptor instead.
+func (*RunSet) Descriptor() ([]byte, []int) {
 	return file_api_wire_import_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Pile) GetId() uint64 {
+func (x *RunSet) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *Pile) GetInputs() []*Pile_Input {
+func (x *RunSet) GetInputs() []*RunSet_Input {
 	if x != nil {
 		return x.Inputs
 	}
 	return nil
 }
 
-func (x *Pile) GetSamples() []*Pile_Sample {
+func (x *RunSet) GetSamples() []*RunSet_Sample {
 	if x != nil {
 		return x.Samples
 	}
 	return nil
 }
 
-// ReadPileRequest fetches a pile's rows in a span, in no order.
-type ReadPileRequest struct {
+// ReadRunSetRequest fetches a run set's rows in a span, in no order.
+type ReadRunSetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
-	Pile          uint64                 `protobuf:"fixed64,2,opt,name=pile,proto3" json:"pile,omitempty"`
+	RunSet        uint64                 `protobuf:"fixed64,2,opt,name=run_set,json=runSet,proto3" json:"run_set,omitempty"`
 	Span          *Span                  `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReadPileRequest) Reset() {
-	*x = ReadPileRequest{}
+func (x *ReadRunSetRequest) Reset() {
+	*x = ReadRunSetRequest{}
 	mi := &file_api_wire_import_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReadPileRequest) String() string {
+func (x *ReadRunSetRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReadPileRequest) ProtoMessage() {}
+func (*ReadRunSetRequest) ProtoMessage() {}
 
-func (x *ReadPileRequest) ProtoReflect() protoreflect.Message {
+func (x *ReadRunSetRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_import_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -295,57 +295,57 @@ func (x *ReadPileRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReadPileRequest.ProtoReflect.Descriptor instead.
-func (*ReadPileRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReadRunSetRequest.ProtoReflect.Descriptor instead.
+func (*ReadRunSetRequest) Descriptor() ([]byte, []int) {
 	return file_api_wire_import_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *ReadPileRequest) GetJob() uint64 {
+func (x *ReadRunSetRequest) GetJob() uint64 {
 	if x != nil {
 		return x.Job
 	}
 	return 0
 }
 
-func (x *ReadPileRequest) GetPile() uint64 {
+func (x *ReadRunSetRequest) GetRunSet() uint64 {
 	if x != nil {
-		return x.Pile
+		return x.RunSet
 	}
 	return 0
 }
 
-func (x *ReadPileRequest) GetSpan() *Span {
+func (x *ReadRunSetRequest) GetSpan() *Span {
 	if x != nil {
 		return x.Span
 	}
 	return nil
 }
 
-type IngestPartRequest struct {
-	state   protoimpl.MessageState      `protogen:"open.v1"`
-	Job     uint64                      `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
-	Span    *Span                       `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
-	Sources []*IngestPartRequest_Source `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
+type IngestPartitionRequest struct {
+	state   protoimpl.MessageState           `protogen:"open.v1"`
+	Job     uint64                           `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	Span    *Span                            `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	Sources []*IngestPartitionRequest_Source `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
 	// The import's rules. Its inputs are left out.
 	Rules         *api.ImportSpec `protobuf:"bytes,4,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *IngestPartRequest) Reset() {
-	*x = IngestPartRequest{}
+func (x *IngestPartitionRequest) Reset() {
+	*x = IngestPartitionRequest{}
 	mi := &file_api_wire_import_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *IngestPartRequest) String() string {
+func (x *IngestPartitionRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*IngestPartRequest) ProtoMessage() {}
+func (*IngestPartitionRequest) ProtoMessage() {}
 
-func (x *IngestPartRequest) ProtoReflect() protoreflect.Message {
+func (x *IngestPartitionRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_import_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -357,64 +357,64 @@ func (x *IngestPartRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use IngestPartRequest.ProtoReflect.Descriptor instead.
-func (*IngestPartRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use IngestPartitionRequest.ProtoReflect.Descriptor instead.
+func (*IngestPartitionRequest) Descriptor() ([]byte, []int) {
 	return file_api_wire_import_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *IngestPartRequest) GetJob() uint64 {
+func (x *IngestPartitionRequest) GetJob() uint64 {
 	if x != nil {
 		return x.Job
 	}
 	return 0
 }
 
-func (x *IngestPartRequest) GetSpan() *Span {
+func (x *IngestPartitionRequest) GetSpan() *Span {
 	if x != nil {
 		return x.Span
 	}
 	return nil
 }
 
-func (x *IngestPartRequest) GetSources() []*IngestPartRequest_Source {
+func (x *IngestPartitionRequest) GetSources() []*IngestPartitionRequest_Source {
 	if x != nil {
 		return x.Sources
 	}
 	return nil
 }
 
-func (x *IngestPartRequest) GetRules() *api.ImportSpec {
+func (x *IngestPartitionRequest) GetRules() *api.ImportSpec {
 	if x != nil {
 		return x.Rules
 	}
 	return nil
 }
 
-// IngestPartResponse has one of its fields.
-type IngestPartResponse struct {
-	state  protoimpl.MessageState    `protogen:"open.v1"`
-	Result *api.ImportResult         `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
-	Clash  *IngestPartResponse_Clash `protobuf:"bytes,2,opt,name=clash,proto3" json:"clash,omitempty"`
+// IngestPartitionResponse has one of its fields.
+type IngestPartitionResponse struct {
+	state  protoimpl.MessageState         `protogen:"open.v1"`
+	Result *api.ImportResult              `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	Clash  *IngestPartitionResponse_Clash `protobuf:"bytes,2,opt,name=clash,proto3" json:"clash,omitempty"`
 	// Why a source could not be read.
 	Lost          string `protobuf:"bytes,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *IngestPartResponse) Reset() {
-	*x = IngestPartResponse{}
+func (x *IngestPartitionResponse) Reset() {
+	*x = IngestPartitionResponse{}
 	mi := &file_api_wire_import_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *IngestPartResponse) String() string {
+func (x *IngestPartitionResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*IngestPartResponse) ProtoMessage() {}
+func (*IngestPartitionResponse) ProtoMessage() {}
 
-func (x *IngestPartResponse) ProtoReflect() protoreflect.Message {
+func (x *IngestPartitionResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_import_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -426,34 +426,34 @@ func (x *IngestPartResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use IngestPartResponse.ProtoReflect.Descriptor instead.
-func (*IngestPartResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use IngestPartitionResponse.ProtoReflect.Descriptor instead.
+func (*IngestPartitionResponse) Descriptor() ([]byte, []int) {
 	return file_api_wire_import_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *IngestPartResponse) GetResult() *api.ImportResult {
+func (x *IngestPartitionResponse) GetResult() *api.ImportResult {
 	if x != nil {
 		return x.Result
 	}
 	return nil
 }
 
-func (x *IngestPartResponse) GetClash() *IngestPartResponse_Clash {
+func (x *IngestPartitionResponse) GetClash() *IngestPartitionResponse_Clash {
 	if x != nil {
 		return x.Clash
 	}
 	return nil
 }
 
-func (x *IngestPartResponse) GetLost() string {
+func (x *IngestPartitionResponse) GetLost() string {
 	if x != nil {
 		return x.Lost
 	}
 	return ""
 }
 
-// Input is one input that the pile holds in full.
-type Pile_Input struct {
+// Input is one input that the run set holds in full.
+type RunSet_Input struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Rows  uint64                 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
@@ -465,20 +465,20 @@ type Pile_Input struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Pile_Input) Reset() {
-	*x = Pile_Input{}
+func (x *RunSet_Input) Reset() {
+	*x = RunSet_Input{}
 	mi := &file_api_wire_import_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pile_Input) String() string {
+func (x *RunSet_Input) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pile_Input) ProtoMessage() {}
+func (*RunSet_Input) ProtoMessage() {}
 
-func (x *Pile_Input) ProtoReflect() protoreflect.Message {
+func (x *RunSet_Input) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_import_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -490,33 +490,33 @@ func (x *Pile_Input) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pile_Input.ProtoReflect.Descriptor instead.
-func (*Pile_Input) Descriptor() ([]byte, []int) {
+// Deprecated: Use RunSet_Input.ProtoReflect.Descriptor instead.
+func (*RunSet_Input) Descriptor() ([]byte, []int) {
 	return file_api_wire_import_proto_rawDescGZIP(), []int{3, 0}
 }
 
-func (x *Pile_Input) GetIndex() uint32 {
+func (x *RunSet_Input) GetIndex() uint32 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *Pile_Input) GetRows() uint64 {
+func (x *RunSet_Input) GetRows() uint64 {
 	if x != nil {
 		return x.Rows
 	}
 	return 0
 }
 
-func (x *Pile_Input) GetChecksum() uint32 {
+func (x *RunSet_Input) GetChecksum() uint32 {
 	if x != nil {
 		return x.Checksum
 	}
 	return 0
 }
 
-func (x *Pile_Input) GetSpan() *Span {
+func (x *RunSet_Input) GetSpan() *Span {
 	if x != nil {
 		return x.Span
 	}
@@ -524,7 +524,7 @@ func (x *Pile_Input) GetSpan() *Span {
 }
 
 // Sample is a key that stands for so many bytes of rows.
-type Pile_Sample struct {
+type RunSet_Sample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Bytes         uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
@@ -532,20 +532,20 @@ type Pile_Sample struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Pile_Sample) Reset() {
-	*x = Pile_Sample{}
+func (x *RunSet_Sample) Reset() {
+	*x = RunSet_Sample{}
 	mi := &file_api_wire_import_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pile_Sample) String() string {
+func (x *RunSet_Sample) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pile_Sample) ProtoMessage() {}
+func (*RunSet_Sample) ProtoMessage() {}
 
-func (x *Pile_Sample) ProtoReflect() protoreflect.Message {
+func (x *RunSet_Sample) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_import_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -557,49 +557,49 @@ func (x *Pile_Sample) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pile_Sample.ProtoReflect.Descriptor instead.
-func (*Pile_Sample) Descriptor() ([]byte, []int) {
+// Deprecated: Use RunSet_Sample.ProtoReflect.Descriptor instead.
+func (*RunSet_Sample) Descriptor() ([]byte, []int) {
 	return file_api_wire_import_proto_rawDescGZIP(), []int{3, 1}
 }
 
-func (x *Pile_Sample) GetKey() []byte {
+func (x *RunSet_Sample) GetKey() []byte {
 	if x != nil {
 		return x.Key
 	}
 	return nil
 }
 
-func (x *Pile_Sample) GetBytes() uint64 {
+func (x *RunSet_Sample) GetBytes() uint64 {
 	if x != nil {
 		return x.Bytes
 	}
 	return 0
 }
 
-// Source is a pile, and the inputs to take from it. Every input has one source.
-type IngestPartRequest_Source struct {
+// Source is a run set, and the inputs to take from it. Every input has one source.
+type IngestPartitionRequest_Source struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	Pile          uint64                 `protobuf:"fixed64,2,opt,name=pile,proto3" json:"pile,omitempty"`
+	RunSet        uint64                 `protobuf:"fixed64,2,opt,name=run_set,json=runSet,proto3" json:"run_set,omitempty"`
 	Inputs        []uint32               `protobuf:"varint,3,rep,packed,name=inputs,proto3" json:"inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *IngestPartRequest_Source) Reset() {
-	*x = IngestPartRequest_Source{}
+func (x *IngestPartitionRequest_Source) Reset() {
+	*x = IngestPartitionRequest_Source{}
 	mi := &file_api_wire_import_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *IngestPartRequest_Source) String() string {
+func (x *IngestPartitionRequest_Source) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*IngestPartRequest_Source) ProtoMessage() {}
+func (*IngestPartitionRequest_Source) ProtoMessage() {}
 
-func (x *IngestPartRequest_Source) ProtoReflect() protoreflect.Message {
+func (x *IngestPartitionRequest_Source) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_import_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -611,26 +611,26 @@ func (x *IngestPartRequest_Source) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use IngestPartRequest_Source.ProtoReflect.Descriptor instead.
-func (*IngestPartRequest_Source) Descriptor() ([]byte, []int) {
+// Deprecated: Use IngestPartitionRequest_Source.ProtoReflect.Descriptor instead.
+func (*IngestPartitionRequest_Source) Descriptor() ([]byte, []int) {
 	return file_api_wire_import_proto_rawDescGZIP(), []int{5, 0}
 }
 
-func (x *IngestPartRequest_Source) GetStore() uint32 {
+func (x *IngestPartitionRequest_Source) GetStore() uint32 {
 	if x != nil {
 		return x.Store
 	}
 	return 0
 }
 
-func (x *IngestPartRequest_Source) GetPile() uint64 {
+func (x *IngestPartitionRequest_Source) GetRunSet() uint64 {
 	if x != nil {
-		return x.Pile
+		return x.RunSet
 	}
 	return 0
 }
 
-func (x *IngestPartRequest_Source) GetInputs() []uint32 {
+func (x *IngestPartitionRequest_Source) GetInputs() []uint32 {
 	if x != nil {
 		return x.Inputs
 	}
@@ -638,7 +638,7 @@ func (x *IngestPartRequest_Source) GetInputs() []uint32 {
 }
 
 // Clash is a row that fails the import.
-type IngestPartResponse_Clash struct {
+type IngestPartitionResponse_Clash struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Key    []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Origin uint64                 `protobuf:"varint,2,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -648,20 +648,20 @@ type IngestPartResponse_Clash struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *IngestPartResponse_Clash) Reset() {
-	*x = IngestPartResponse_Clash{}
+func (x *IngestPartitionResponse_Clash) Reset() {
+	*x = IngestPartitionResponse_Clash{}
 	mi := &file_api_wire_import_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *IngestPartResponse_Clash) String() string {
+func (x *IngestPartitionResponse_Clash) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*IngestPartResponse_Clash) ProtoMessage() {}
+func (*IngestPartitionResponse_Clash) ProtoMessage() {}
 
-func (x *IngestPartResponse_Clash) ProtoReflect() protoreflect.Message {
+func (x *IngestPartitionResponse_Clash) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_import_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -673,26 +673,26 @@ func (x *IngestPartResponse_Clash) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use IngestPartResponse_Clash.ProtoReflect.Descriptor instead.
-func (*IngestPartResponse_Clash) Descriptor() ([]byte, []int) {
+// Deprecated: Use IngestPartitionResponse_Clash.ProtoReflect.Descriptor instead.
+func (*IngestPartitionResponse_Clash) Descriptor() ([]byte, []int) {
 	return file_api_wire_import_proto_rawDescGZIP(), []int{6, 0}
 }
 
-func (x *IngestPartResponse_Clash) GetKey() []byte {
+func (x *IngestPartitionResponse_Clash) GetKey() []byte {
 	if x != nil {
 		return x.Key
 	}
 	return nil
 }
 
-func (x *IngestPartResponse_Clash) GetOrigin() uint64 {
+func (x *IngestPartitionResponse_Clash) GetOrigin() uint64 {
 	if x != nil {
 		return x.Origin
 	}
 	return 0
 }
 
-func (x *IngestPartResponse_Clash) GetRepeats() uint64 {
+func (x *IngestPartitionResponse_Clash) GetRepeats() uint64 {
 	if x != nil {
 		return x.Repeats
 	}
@@ -711,14 +711,14 @@ const file_api_wire_import_proto_rawDesc = "" +
 	"\x06format\x18\x04 \x01(\v2\x18.waybill.v1.ImportFormatR\x06format\"8\n" +
 	"\fSortProgress\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x14\n" +
-	"\x05store\x18\x02 \x01(\rR\x05store\";\n" +
-	"\x11SurveyPileRequest\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
-	"\x05piles\x18\x02 \x01(\rR\x05piles\"\xa6\x02\n" +
-	"\x04Pile\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x120\n" +
-	"\x06inputs\x18\x02 \x03(\v2\x18.waybill.wire.Pile.InputR\x06inputs\x123\n" +
-	"\asamples\x18\x03 \x03(\v2\x19.waybill.wire.Pile.SampleR\asamples\x1au\n" +
+	"\x05store\x18\x02 \x01(\rR\x05store\"D\n" +
+	"\x15DescribeRunSetRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x19\n" +
+	"\brun_sets\x18\x02 \x01(\rR\arunSets\"\xac\x02\n" +
+	"\x06RunSet\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
+	"\x06inputs\x18\x02 \x03(\v2\x1a.waybill.wire.RunSet.InputR\x06inputs\x125\n" +
+	"\asamples\x18\x03 \x03(\v2\x1b.waybill.wire.RunSet.SampleR\asamples\x1au\n" +
 	"\x05Input\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x1a\n" +
@@ -726,34 +726,32 @@ const file_api_wire_import_proto_rawDesc = "" +
 	"\x04span\x18\x04 \x01(\v2\x12.waybill.wire.SpanR\x04span\x1a0\n" +
 	"\x06Sample\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"_\n" +
-	"\x0fReadPileRequest\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x12\n" +
-	"\x04pile\x18\x02 \x01(\x06R\x04pile\x12&\n" +
-	"\x04span\x18\x03 \x01(\v2\x12.waybill.wire.SpanR\x04span\"\x89\x02\n" +
-	"\x11IngestPartRequest\x12\x10\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"f\n" +
+	"\x11ReadRunSetRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x17\n" +
+	"\arun_set\x18\x02 \x01(\x06R\x06runSet\x12&\n" +
+	"\x04span\x18\x03 \x01(\v2\x12.waybill.wire.SpanR\x04span\"\x98\x02\n" +
+	"\x16IngestPartitionRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12&\n" +
-	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12@\n" +
-	"\asources\x18\x03 \x03(\v2&.waybill.wire.IngestPartRequest.SourceR\asources\x12,\n" +
-	"\x05rules\x18\x04 \x01(\v2\x16.waybill.v1.ImportSpecR\x05rules\x1aJ\n" +
+	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12E\n" +
+	"\asources\x18\x03 \x03(\v2+.waybill.wire.IngestPartitionRequest.SourceR\asources\x12,\n" +
+	"\x05rules\x18\x04 \x01(\v2\x16.waybill.v1.ImportSpecR\x05rules\x1aO\n" +
 	"\x06Source\x12\x14\n" +
-	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +
-	"\x04pile\x18\x02 \x01(\x06R\x04pile\x12\x16\n" +
-	"\x06inputs\x18\x03 \x03(\rR\x06inputs\"\xe5\x01\n" +
-	"\x12IngestPartResponse\x120\n" +
-	"\x06result\x18\x01 \x01(\v2\x18.waybill.v1.ImportResultR\x06result\x12<\n" +
-	"\x05clash\x18\x02 \x01(\v2&.waybill.wire.IngestPartResponse.ClashR\x05clash\x12\x12\n" +
+	"\x05store\x18\x01 \x01(\rR\x05store\x12\x17\n" +
+	"\arun_set\x18\x02 \x01(\x06R\x06runSet\x12\x16\n" +
+	"\x06inputs\x18\x03 \x03(\rR\x06inputs\"\xef\x01\n" +
+	"\x17IngestPartitionResponse\x120\n" +
+	"\x06result\x18\x01 \x01(\v2\x18.waybill.v1.ImportResultR\x06result\x12A\n" +
+	"\x05clash\x18\x02 \x01(\v2+.waybill.wire.IngestPartitionResponse.ClashR\x05clash\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\tR\x04lost\x1aK\n" +
 	"\x05Clash\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\x04R\x06origin\x12\x18\n" +
-	"\arepeats\x18\x03 \x01(\x04R\arepeats2\xeb\x01\n" +
+	"\arepeats\x18\x03 \x01(\x04R\arepeats2\x84\x02\n" +
 	"\fImportWorker\x12G\n" +
-	"\bSortBlob\x12\x1d.waybill.wire.SortBlobRequest\x1a\x1a.waybill.wire.SortProgress0\x01\x12A\n" +
-	"\n" +
-	"SurveyPile\x12\x1f.waybill.wire.SurveyPileRequest\x1a\x12.waybill.wire.Pile\x12O\n" +
-	"\n" +
-	"IngestPart\x12\x1f.waybill.wire.IngestPartRequest\x1a .waybill.wire.IngestPartResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\bSortBlob\x12\x1d.waybill.wire.SortBlobRequest\x1a\x1a.waybill.wire.SortProgress0\x01\x12K\n" +
+	"\x0eDescribeRunSet\x12#.waybill.wire.DescribeRunSetRequest\x1a\x14.waybill.wire.RunSet\x12^\n" +
+	"\x0fIngestPartition\x12$.waybill.wire.IngestPartitionRequest\x1a%.waybill.wire.IngestPartitionResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_import_proto_rawDescOnce sync.Once
@@ -769,39 +767,39 @@ func file_api_wire_import_proto_rawDescGZIP() []byte {
 
 var file_api_wire_import_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_wire_import_proto_goTypes = []any{
-	(*SortBlobRequest)(nil),          // 0: waybill.wire.SortBlobRequest
-	(*SortProgress)(nil),             // 1: waybill.wire.SortProgress
-	(*SurveyPileRequest)(nil),        // 2: waybill.wire.SurveyPileRequest
-	(*Pile)(nil),                     // 3: waybill.wire.Pile
-	(*ReadPileRequest)(nil),          // 4: waybill.wire.ReadPileRequest
-	(*IngestPartRequest)(nil),        // 5: waybill.wire.IngestPartRequest
-	(*IngestPartResponse)(nil),       // 6: waybill.wire.IngestPartResponse
-	(*Pile_Input)(nil),               // 7: waybill.wire.Pile.Input
-	(*Pile_Sample)(nil),              // 8: waybill.wire.Pile.Sample
-	(*IngestPartRequest_Source)(nil), // 9: waybill.wire.IngestPartRequest.Source
-	(*IngestPartResponse_Clash)(nil), // 10: waybill.wire.IngestPartResponse.Clash
-	(*api.ImportFormat)(nil),         // 11: waybill.v1.ImportFormat
-	(*Span)(nil),                     // 12: waybill.wire.Span
-	(*api.ImportSpec)(nil),           // 13: waybill.v1.ImportSpec
-	(*api.ImportResult)(nil),         // 14: waybill.v1.ImportResult
+	(*SortBlobRequest)(nil),               // 0: waybill.wire.SortBlobRequest
+	(*SortProgress)(nil),                  // 1: waybill.wire.SortProgress
+	(*DescribeRunSetRequest)(nil),         // 2: waybill.wire.DescribeRunSetRequest
+	(*RunSet)(nil),                        // 3: waybill.wire.RunSet
+	(*ReadRunSetRequest)(nil),             // 4: waybill.wire.ReadRunSetRequest
+	(*IngestPartitionRequest)(nil),        // 5: waybill.wire.IngestPartitionRequest
+	(*IngestPartitionResponse)(nil),       // 6: waybill.wire.IngestPartitionResponse
+	(*RunSet_Input)(nil),                  // 7: waybill.wire.RunSet.Input
+	(*RunSet_Sample)(nil),                 // 8: waybill.wire.RunSet.Sample
+	(*IngestPartitionRequest_Source)(nil), // 9: waybill.wire.IngestPartitionRequest.Source
+	(*IngestPartitionResponse_Clash)(nil), // 10: waybill.wire.IngestPartitionResponse.Clash
+	(*api.ImportFormat)(nil),              // 11: waybill.v1.ImportFormat
+	(*Span)(nil),                          // 12: waybill.wire.Span
+	(*api.ImportSpec)(nil),                // 13: waybill.v1.ImportSpec
+	(*api.ImportResult)(nil),              // 14: waybill.v1.ImportResult
 }
 var file_api_wire_import_proto_depIdxs = []int32{
 	11, // 0: waybill.wire.SortBlobRequest.format:type_name -> waybill.v1.ImportFormat
-	7,  // 1: waybill.wire.Pile.inputs:type_name -> waybill.wire.Pile.Input
-	8,  // 2: waybill.wire.Pile.samples:type_name -> waybill.wire.Pile.Sample
-	12, // 3: waybill.wire.ReadPileRequest.span:type_name -> waybill.wire.Span
-	12, // 4: waybill.wire.IngestPartRequest.span:type_name -> waybill.wire.Span
-	9,  // 5: waybill.wire.IngestPartRequest.sources:type_name -> waybill.wire.IngestPartRequest.Source
-	13, // 6: waybill.wire.IngestPartRequest.rules:type_name -> waybill.v1.ImportSpec
-	14, // 7: waybill.wire.IngestPartResponse.result:type_name -> waybill.v1.ImportResult
-	10, // 8: waybill.wire.IngestPartResponse.clash:type_name -> waybill.wire.IngestPartResponse.Clash
-	12, // 9: waybill.wire.Pile.Input.span:type_name -> waybill.wire.Span
+	7,  // 1: waybill.wire.RunSet.inputs:type_name -> waybill.wire.RunSet.Input
+	8,  // 2: waybill.wire.RunSet.samples:type_name -> waybill.wire.RunSet.Sample
+	12, // 3: waybill.wire.ReadRunSetRequest.span:type_name -> waybill.wire.Span
+	12, // 4: waybill.wire.IngestPartitionRequest.span:type_name -> waybill.wire.Span
+	9,  // 5: waybill.wire.IngestPartitionRequest.sources:type_name -> waybill.wire.IngestPartitionRequest.Source
+	13, // 6: waybill.wire.IngestPartitionRequest.rules:type_name -> waybill.v1.ImportSpec
+	14, // 7: waybill.wire.IngestPartitionResponse.result:type_name -> waybill.v1.ImportResult
+	10, // 8: waybill.wire.IngestPartitionResponse.clash:type_name -> waybill.wire.IngestPartitionResponse.Clash
+	12, // 9: waybill.wire.RunSet.Input.span:type_name -> waybill.wire.Span
 	0,  // 10: waybill.wire.ImportWorker.SortBlob:input_type -> waybill.wire.SortBlobRequest
-	2,  // 11: waybill.wire.ImportWorker.SurveyPile:input_type -> waybill.wire.SurveyPileRequest
-	5,  // 12: waybill.wire.ImportWorker.IngestPart:input_type -> waybill.wire.IngestPartRequest
+	2,  // 11: waybill.wire.ImportWorker.DescribeRunSet:input_type -> waybill.wire.DescribeRunSetRequest
+	5,  // 12: waybill.wire.ImportWorker.IngestPartition:input_type -> waybill.wire.IngestPartitionRequest
 	1,  // 13: waybill.wire.ImportWorker.SortBlob:output_type -> waybill.wire.SortProgress
-	3,  // 14: waybill.wire.ImportWorker.SurveyPile:output_type -> waybill.wire.Pile
-	6,  // 15: waybill.wire.ImportWorker.IngestPart:output_type -> waybill.wire.IngestPartResponse
+	3,  // 14: waybill.wire.ImportWorker.DescribeRunSet:output_type -> waybill.wire.RunSet
+	6,  // 15: waybill.wire.ImportWorker.IngestPartition:output_type -> waybill.wire.IngestPartitionResponse
 	13, // [13:16] is the sub-list for method output_type
 	10, // [10:13] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name

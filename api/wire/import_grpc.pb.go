@@ -19,9 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ImportWorker_SortBlob_FullMethodName   = "/waybill.wire.ImportWorker/SortBlob"
-	ImportWorker_SurveyPile_FullMethodName = "/waybill.wire.ImportWorker/SurveyPile"
-	ImportWorker_IngestPart_FullMethodName = "/waybill.wire.ImportWorker/IngestPart"
+	ImportWorker_SortBlob_FullMethodName        = "/waybill.wire.ImportWorker/SortBlob"
+	ImportWorker_DescribeRunSet_FullMethodName  = "/waybill.wire.ImportWorker/DescribeRunSet"
+	ImportWorker_IngestPartition_FullMethodName = "/waybill.wire.ImportWorker/IngestPartition"
 )
 
 // ImportWorkerClient is the client API for ImportWorker service.
@@ -29,14 +29,14 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // ImportWorker does part of an import for the node that runs the job. Each node keeps the inputs that it has
-// sorted for a job in one pile, until the job stops running or the node restarts.
+// sorted for a job in one run set, until the job stops running or the node restarts.
 type ImportWorkerClient interface {
-	// SortBlob adds an input to the node's pile, unless that has it. It tells of its progress meanwhile.
+	// SortBlob adds an input to the node's run set, unless that has it. It tells of its progress meanwhile.
 	SortBlob(ctx context.Context, in *SortBlobRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SortProgress], error)
-	// SurveyPile readies the node's pile for reading, and describes it. It fails with NOT_FOUND if there is none.
-	SurveyPile(ctx context.Context, in *SurveyPileRequest, opts ...grpc.CallOption) (*Pile, error)
-	// IngestPart gathers a span's rows from all piles, and ingests them. Doing it again does no harm.
-	IngestPart(ctx context.Context, in *IngestPartRequest, opts ...grpc.CallOption) (*IngestPartResponse, error)
+	// DescribeRunSet readies the node's run set for reading, and describes it. It fails with NOT_FOUND if there is none.
+	DescribeRunSet(ctx context.Context, in *DescribeRunSetRequest, opts ...grpc.CallOption) (*RunSet, error)
+	// IngestPartition gathers a span's rows from all run sets, and ingests them. Doing it again does no harm.
+	IngestPartition(ctx context.Context, in *IngestPartitionRequest, opts ...grpc.CallOption) (*IngestPartitionResponse, error)
 }
 
 type importWorkerClient struct {
@@ -66,20 +66,20 @@ func (c *importWorkerClient) SortBlob(ctx context.Context, in *SortBlobRequest, 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ImportWorker_SortBlobClient = grpc.ServerStreamingClient[SortProgress]
 
-func (c *importWorkerClient) SurveyPile(ctx context.Context, in *SurveyPileRequest, opts ...grpc.CallOption) (*Pile, error) {
+func (c *importWorkerClient) DescribeRunSet(ctx context.Context, in *DescribeRunSetRequest, opts ...grpc.CallOption) (*RunSet, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Pile)
-	err := c.cc.Invoke(ctx, ImportWorker_SurveyPile_FullMethodName, in, out, cOpts...)
+	out := new(RunSet)
+	err := c.cc.Invoke(ctx, ImportWorker_DescribeRunSet_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *importWorkerClient) IngestPart(ctx context.Context, in *IngestPartRequest, opts ...grpc.CallOption) (*IngestPartResponse, error) {
+func (c *importWorkerClient) IngestPartition(ctx context.Context, in *IngestPartitionRequest, opts ...grpc.CallOption) (*IngestPartitionResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(IngestPartResponse)
-	err := c.cc.Invoke(ctx, ImportWorker_IngestPart_FullMethodName, in, out, cOpts...)
+	out := new(IngestPartitionResponse)
+	err := c.cc.Invoke(ctx, ImportWorker_IngestPartition_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -91,14 +91,14 @@ func (c *importWorkerClient) IngestPart(ctx context.Context, in *IngestPartReque
 // for forward compatibility.
 //
 // ImportWorker does part of an import for the node that runs the job. Each node keeps the inputs that it has
-// sorted for a job in one pile, until the job stops running or the node restarts.
+// sorted for a job in one run set, until the job stops running or the node restarts.
 type ImportWorkerServer interface {
-	// SortBlob adds an input to the node's pile, unless that has it. It tells of its progress meanwhile.
+	// SortBlob adds an input to the node's run set, unless that has it. It tells of its progress meanwhile.
 	SortBlob(*SortBlobRequest, grpc.ServerStreamingServer[SortProgress]) error
-	// SurveyPile readies the node's pile for reading, and describes it. It fails with NOT_FOUND if there is none.
-	SurveyPile(context.Context, *SurveyPileRequest) (*Pile, error)
-	// IngestPart gathers a span's rows from all piles, and ingests them. Doing it again does no harm.
-	IngestPart(context.Context, *IngestPartRequest) (*IngestPartResponse, error)
+	// DescribeRunSet readies the node's run set for reading, and describes it. It fails with NOT_FOUND if there is none.
+	DescribeRunSet(context.Context, *DescribeRunSetRequest) (*RunSet, error)
+	// IngestPartition gathers a span's rows from all run sets, and ingests them. Doing it again does no harm.
+	IngestPartition(context.Context, *IngestPartitionRequest) (*IngestPartitionResponse, error)
 	mustEmbedUnimplementedImportWorkerServer()
 }
 
@@ -112,11 +112,11 @@ type UnimplementedImportWorkerServer struct{}
 func (UnimplementedImportWorkerServer) SortBlob(*SortBlobRequest, grpc.ServerStreamingServer[SortProgress]) error {
 	return status.Error(codes.Unimplemented, "method SortBlob not implemented")
 }
-func (UnimplementedImportWorkerServer) SurveyPile(context.Context, *SurveyPileRequest) (*Pile, error) {
-	return nil, status.Error(codes.Unimplemented, "method SurveyPile not implemented")
+func (UnimplementedImportWorkerServer) DescribeRunSet(context.Context, *DescribeRunSetRequest) (*RunSet, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeRunSet not implemented")
 }
-func (UnimplementedImportWorkerServer) IngestPart(context.Context, *IngestPartRequest) (*IngestPartResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method IngestPart not implemented")
+func (UnimplementedImportWorkerServer) IngestPartition(context.Context, *IngestPartitionRequest) (*IngestPartitionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method IngestPartition not implemented")
 }
 func (UnimplementedImportWorkerServer) mustEmbedUnimplementedImportWorkerServer() {}
 func (UnimplementedImportWorkerServer) testEmbeddedByValue()                      {}
@@ -150,38 +150,38 @@ func _ImportWorker_SortBlob_Handler(srv interface{}, stream grpc.ServerStream) e
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ImportWorker_SortBlobServer = grpc.ServerStreamingServer[SortProgress]
 
-func _ImportWorker_SurveyPile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(SurveyPileRequest)
+func _ImportWorker_DescribeRunSet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DescribeRunSetRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ImportWorkerServer).SurveyPile(ctx, in)
+		return srv.(ImportWorkerServer).DescribeRunSet(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ImportWorker_SurveyPile_FullMethodName,
+		FullMethod: ImportWorker_DescribeRunSet_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ImportWorkerServer).SurveyPile(ctx, req.(*SurveyPileRequest))
+		return srv.(ImportWorkerServer).DescribeRunSet(ctx, req.(*DescribeRunSetRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ImportWorker_IngestPart_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(IngestPartRequest)
+func _ImportWorker_IngestPartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(IngestPartitionRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ImportWorkerServer).IngestPart(ctx, in)
+		return srv.(ImportWorkerServer).IngestPartition(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ImportWorker_IngestPart_FullMethodName,
+		FullMethod: ImportWorker_IngestPartition_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ImportWorkerServer).IngestPart(ctx, req.(*IngestPartRequest))
+		return srv.(ImportWorkerServer).IngestPartition(ctx, req.(*IngestPartitionRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -194,12 +194,12 @@ var ImportWorker_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*ImportWorkerServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
-			MethodName: "SurveyPile",
-			Handler:    _ImportWorker_SurveyPile_Handler,
+			MethodName: "DescribeRunSet",
+			Handler:    _ImportWorker_DescribeRunSet_Handler,
 		},
 		{
-			MethodName: "IngestPart",
-			Handler:    _ImportWorker_IngestPart_Handler,
+			MethodName: "IngestPartition",
+			Handler:    _ImportWorker_IngestPartition_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

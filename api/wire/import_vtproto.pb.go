@@ -66,13 +66,13 @@ func (m *SortProgress) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *SurveyPileRequest) CloneVT() *SurveyPileRequest {
+func (m *DescribeRunSetRequest) CloneVT() *DescribeRunSetRequest {
 	if m == nil {
-		return (*SurveyPileRequest)(nil)
+		return (*DescribeRunSetRequest)(nil)
 	}
-	r := new(SurveyPileRequest)
+	r := new(DescribeRunSetRequest)
 	r.Job = m.Job
-	r.Piles = m.Piles
+	r.RunSets = m.RunSets
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -80,15 +80,15 @@ func (m *SurveyPileRequest) CloneVT() *SurveyPileRequest {
 	return r
 }
 
-func (m *SurveyPileRequest) CloneMessageVT() proto.Message {
+func (m *DescribeRunSetRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Pile_Input) CloneVT() *Pile_Input {
+func (m *RunSet_Input) CloneVT() *RunSet_Input {
 	if m == nil {
-		return (*Pile_Input)(nil)
+		return (*RunSet_Input)(nil)
 	}
-	r := new(Pile_Input)
+	r := new(RunSet_Input)
 	r.Index = m.Index
 	r.Rows = m.Rows
 	r.Checksum = m.Checksum
@@ -100,15 +100,15 @@ func (m *Pile_Input) CloneVT() *Pile_Input {
 	return r
 }
 
-func (m *Pile_Input) CloneMessageVT() proto.Message {
+func (m *RunSet_Input) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Pile_Sample) CloneVT() *Pile_Sample {
+func (m *RunSet_Sample) CloneVT() *RunSet_Sample {
 	if m == nil {
-		return (*Pile_Sample)(nil)
+		return (*RunSet_Sample)(nil)
 	}
-	r := new(Pile_Sample)
+	r := new(RunSet_Sample)
 	r.Bytes = m.Bytes
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -122,25 +122,25 @@ func (m *Pile_Sample) CloneVT() *Pile_Sample {
 	return r
 }
 
-func (m *Pile_Sample) CloneMessageVT() proto.Message {
+func (m *RunSet_Sample) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Pile) CloneVT() *Pile {
+func (m *RunSet) CloneVT() *RunSet {
 	if m == nil {
-		return (*Pile)(nil)
+		return (*RunSet)(nil)
 	}
-	r := new(Pile)
+	r := new(RunSet)
 	r.Id = m.Id
 	if rhs := m.Inputs; rhs != nil {
-		tmpContainer := make([]*Pile_Input, len(rhs))
+		tmpContainer := make([]*RunSet_Input, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Inputs = tmpContainer
 	}
 	if rhs := m.Samples; rhs != nil {
-		tmpContainer := make([]*Pile_Sample, len(rhs))
+		tmpContainer := make([]*RunSet_Sample, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -153,17 +153,17 @@ func (m *Pile) CloneVT() *Pile {
 	return r
 }
 
-func (m *Pile) CloneMessageVT() proto.Message {
+func (m *RunSet) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ReadPileRequest) CloneVT() *ReadPileRequest {
+func (m *ReadRunSetRequest) CloneVT() *ReadRunSetRequest {
 	if m == nil {
-		return (*ReadPileRequest)(nil)
+		return (*ReadRunSetRequest)(nil)
 	}
-	r := new(ReadPileRequest)
+	r := new(ReadRunSetRequest)
 	r.Job = m.Job
-	r.Pile = m.Pile
+	r.RunSet = m.RunSet
 	r.Span = m.Span.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -172,17 +172,17 @@ func (m *ReadPileRequest) CloneVT() *ReadPileRequest {
 	return r
 }
 
-func (m *ReadPileRequest) CloneMessageVT() proto.Message {
+func (m *ReadRunSetRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *IngestPartRequest_Source) CloneVT() *IngestPartRequest_Source {
+func (m *IngestPartitionRequest_Source) CloneVT() *IngestPartitionRequest_Source {
 	if m == nil {
-		return (*IngestPartRequest_Source)(nil)
+		return (*IngestPartitionRequest_Source)(nil)
 	}
-	r := new(IngestPartRequest_Source)
+	r := new(IngestPartitionRequest_Source)
 	r.Store = m.Store
-	r.Pile = m.Pile
+	r.RunSet = m.RunSet
 	if rhs := m.Inputs; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -195,19 +195,19 @@ func (m *IngestPartRequest_Source) CloneVT() *IngestPartRequest_Source {
 	return r
 }
 
-func (m *IngestPartRequest_Source) CloneMessageVT() proto.Message {
+func (m *IngestPartitionRequest_Source) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *IngestPartRequest) CloneVT() *IngestPartRequest {
+func (m *IngestPartitionRequest) CloneVT() *IngestPartitionRequest {
 	if m == nil {
-		return (*IngestPartRequest)(nil)
+		return (*IngestPartitionRequest)(nil)
 	}
-	r := new(IngestPartRequest)
+	r := new(IngestPartitionRequest)
 	r.Job = m.Job
 	r.Span = m.Span.CloneVT()
 	if rhs := m.Sources; rhs != nil {
-		tmpContainer := make([]*IngestPartRequest_Source, len(rhs))
+		tmpContainer := make([]*IngestPartitionRequest_Source, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -227,15 +227,15 @@ func (m *IngestPartRequest) CloneVT() *IngestPartRequest {
 	return r
 }
 
-func (m *IngestPartRequest) CloneMessageVT() proto.Message {
+func (m *IngestPartitionRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *IngestPartResponse_Clash) CloneVT() *IngestPartResponse_Clash {
+func (m *IngestPartitionResponse_Clash) CloneVT() *IngestPartitionResponse_Clash {
 	if m == nil {
-		return (*IngestPartResponse_Clash)(nil)
+		return (*IngestPartitionResponse_Clash)(nil)
 	}
-	r := new(IngestPartResponse_Clash)
+	r := new(IngestPartitionResponse_Clash)
 	r.Origin = m.Origin
 	r.Repeats = m.Repeats
 	if rhs := m.Key; rhs != nil {
@@ -250,15 +250,15 @@ func (m *IngestPartResponse_Clash) CloneVT() *IngestPartResponse_Clash {
 	return r
 }
 
-func (m *IngestPartResponse_Clash) CloneMessageVT() proto.Message {
+func (m *IngestPartitionResponse_Clash) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *IngestPartResponse) CloneVT() *IngestPartResponse {
+func (m *IngestPartitionResponse) CloneVT() *IngestPartitionResponse {
 	if m == nil {
-		return (*IngestPartResponse)(nil)
+		return (*IngestPartitionResponse)(nil)
 	}
-	r := new(IngestPartResponse)
+	r := new(IngestPartitionResponse)
 	r.Clash = m.Clash.CloneVT()
 	r.Lost = m.Lost
 	if rhs := m.Result; rhs != nil {
@@ -275,7 +275,7 @@ func (m *IngestPartResponse) CloneVT() *IngestPartResponse {
 	return r
 }
 
-func (m *IngestPartResponse) CloneMessageVT() proto.Message {
+func (m *IngestPartitionResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -395,7 +395,7 @@ func (m *SortProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *SurveyPileRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *DescribeRunSetRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -408,12 +408,12 @@ func (m *SurveyPileRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *SurveyPileRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *DescribeRunSetRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *SurveyPileRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *DescribeRunSetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -425,8 +425,8 @@ func (m *SurveyPileRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Piles != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Piles))
+	if m.RunSets != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunSets))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -439,7 +439,7 @@ func (m *SurveyPileRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Pile_Input) MarshalVT() (dAtA []byte, err error) {
+func (m *RunSet_Input) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -452,12 +452,12 @@ func (m *Pile_Input) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Pile_Input) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RunSet_Input) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Pile_Input) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RunSet_Input) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -498,7 +498,7 @@ func (m *Pile_Input) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Pile_Sample) MarshalVT() (dAtA []byte, err error) {
+func (m *RunSet_Sample) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -511,12 +511,12 @@ func (m *Pile_Sample) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Pile_Sample) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RunSet_Sample) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Pile_Sample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RunSet_Sample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -543,7 +543,7 @@ func (m *Pile_Sample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Pile) MarshalVT() (dAtA []byte, err error) {
+func (m *RunSet) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -556,12 +556,12 @@ func (m *Pile) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Pile) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RunSet) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Pile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RunSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -606,7 +606,7 @@ func (m *Pile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ReadPileRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *ReadRunSetRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -619,12 +619,12 @@ func (m *ReadPileRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ReadPileRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ReadRunSetRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReadPileRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ReadRunSetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -646,9 +646,9 @@ func (m *ReadPileRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if m.Pile != 0 {
+	if m.RunSet != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Pile))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunSet))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -661,7 +661,7 @@ func (m *ReadPileRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *IngestPartRequest_Source) MarshalVT() (dAtA []byte, err error) {
+func (m *IngestPartitionRequest_Source) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -674,12 +674,12 @@ func (m *IngestPartRequest_Source) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *IngestPartRequest_Source) MarshalToVT(dAtA []byte) (int, error) {
+func (m *IngestPartitionRequest_Source) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *IngestPartRequest_Source) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *IngestPartitionRequest_Source) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -711,9 +711,9 @@ func (m *IngestPartRequest_Source) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i--
 		dAtA[i] = 0x1a
 	}
-	if m.Pile != 0 {
+	if m.RunSet != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Pile))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunSet))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -725,7 +725,7 @@ func (m *IngestPartRequest_Source) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	return len(dAtA) - i, nil
 }
 
-func (m *IngestPartRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *IngestPartitionRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -738,12 +738,12 @@ func (m *IngestPartRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *IngestPartRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *IngestPartitionRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *IngestPartRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *IngestPartitionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -808,7 +808,7 @@ func (m *IngestPartRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *IngestPartResponse_Clash) MarshalVT() (dAtA []byte, err error) {
+func (m *IngestPartitionResponse_Clash) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -821,12 +821,12 @@ func (m *IngestPartResponse_Clash) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *IngestPartResponse_Clash) MarshalToVT(dAtA []byte) (int, error) {
+func (m *IngestPartitionResponse_Clash) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *IngestPartResponse_Clash) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *IngestPartitionResponse_Clash) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -858,7 +858,7 @@ func (m *IngestPartResponse_Clash) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	return len(dAtA) - i, nil
 }
 
-func (m *IngestPartResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *IngestPartitionResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -871,12 +871,12 @@ func (m *IngestPartResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *IngestPartResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *IngestPartitionResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *IngestPartResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *IngestPartitionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -976,7 +976,7 @@ func (m *SortProgress) SizeVT() (n int) {
 	return n
 }
 
-func (m *SurveyPileRequest) SizeVT() (n int) {
+func (m *DescribeRunSetRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -985,14 +985,14 @@ func (m *SurveyPileRequest) SizeVT() (n int) {
 	if m.Job != 0 {
 		n += 9
 	}
-	if m.Piles != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Piles))
+	if m.RunSets != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunSets))
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Pile_Input) SizeVT() (n int) {
+func (m *RunSet_Input) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1015,7 +1015,7 @@ func (m *Pile_Input) SizeVT() (n int) {
 	return n
 }
 
-func (m *Pile_Sample) SizeVT() (n int) {
+func (m *RunSet_Sample) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1032,7 +1032,7 @@ func (m *Pile_Sample) SizeVT() (n int) {
 	return n
 }
 
-func (m *Pile) SizeVT() (n int) {
+func (m *RunSet) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1057,7 +1057,7 @@ func (m *Pile) SizeVT() (n int) {
 	return n
 }
 
-func (m *ReadPileRequest) SizeVT() (n int) {
+func (m *ReadRunSetRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1066,7 +1066,7 @@ func (m *ReadPileRequest) SizeVT() (n int) {
 	if m.Job != 0 {
 		n += 9
 	}
-	if m.Pile != 0 {
+	if m.RunSet != 0 {
 		n += 9
 	}
 	if m.Span != nil {
@@ -1077,7 +1077,7 @@ func (m *ReadPileRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *IngestPartRequest_Source) SizeVT() (n int) {
+func (m *IngestPartitionRequest_Source) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1086,7 +1086,7 @@ func (m *IngestPartRequest_Source) SizeVT() (n int) {
 	if m.Store != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Store))
 	}
-	if m.Pile != 0 {
+	if m.RunSet != 0 {
 		n += 9
 	}
 	if len(m.Inputs) > 0 {
@@ -1100,7 +1100,7 @@ func (m *IngestPartRequest_Source) SizeVT() (n int) {
 	return n
 }
 
-func (m *IngestPartRequest) SizeVT() (n int) {
+func (m *IngestPartitionRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1133,7 +1133,7 @@ func (m *IngestPartRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *IngestPartResponse_Clash) SizeVT() (n int) {
+func (m *IngestPartitionResponse_Clash) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1153,7 +1153,7 @@ func (m *IngestPartResponse_Clash) SizeVT() (n int) {
 	return n
 }
 
-func (m *IngestPartResponse) SizeVT() (n int) {
+func (m *IngestPartitionResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1426,7 +1426,7 @@ func (m *SortProgress) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *SurveyPileRequest) UnmarshalVT(dAtA []byte) error {
+func (m *DescribeRunSetRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1449,10 +1449,10 @@ func (m *SurveyPileRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: SurveyPileRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: DescribeRunSetRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SurveyPileRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: DescribeRunSetRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1467,9 +1467,9 @@ func (m *SurveyPileRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Piles", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RunSets", wireType)
 			}
-			m.Piles = 0
+			m.RunSets = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1479,7 +1479,7 @@ func (m *SurveyPileRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Piles |= uint32(b&0x7F) << shift
+				m.RunSets |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1506,7 +1506,7 @@ func (m *SurveyPileRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Pile_Input) UnmarshalVT(dAtA []byte) error {
+func (m *RunSet_Input) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1529,10 +1529,10 @@ func (m *Pile_Input) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Pile_Input: wiretype end group for non-group")
+			return fmt.Errorf("proto: RunSet_Input: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Pile_Input: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RunSet_Input: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1641,7 +1641,7 @@ func (m *Pile_Input) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Pile_Sample) UnmarshalVT(dAtA []byte) error {
+func (m *RunSet_Sample) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1664,10 +1664,10 @@ func (m *Pile_Sample) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Pile_Sample: wiretype end group for non-group")
+			return fmt.Errorf("proto: RunSet_Sample: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Pile_Sample: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RunSet_Sample: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1745,7 +1745,7 @@ func (m *Pile_Sample) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Pile) UnmarshalVT(dAtA []byte) error {
+func (m *RunSet) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1768,10 +1768,10 @@ func (m *Pile) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Pile: wiretype end group for non-group")
+			return fmt.Errorf("proto: RunSet: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Pile: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RunSet: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1813,7 +1813,7 @@ func (m *Pile) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Inputs = append(m.Inputs, &Pile_Input{})
+			m.Inputs = append(m.Inputs, &RunSet_Input{})
 			if err := m.Inputs[len(m.Inputs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1847,7 +1847,7 @@ func (m *Pile) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Samples = append(m.Samples, &Pile_Sample{})
+			m.Samples = append(m.Samples, &RunSet_Sample{})
 			if err := m.Samples[len(m.Samples)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1874,7 +1874,7 @@ func (m *Pile) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReadPileRequest) UnmarshalVT(dAtA []byte) error {
+func (m *ReadRunSetRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1897,10 +1897,10 @@ func (m *ReadPileRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReadPileRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReadRunSetRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReadPileRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReadRunSetRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1915,13 +1915,13 @@ func (m *ReadPileRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pile", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RunSet", wireType)
 			}
-			m.Pile = 0
+			m.RunSet = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Pile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.RunSet = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 2 {
@@ -1981,7 +1981,7 @@ func (m *ReadPileRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *IngestPartRequest_Source) UnmarshalVT(dAtA []byte) error {
+func (m *IngestPartitionRequest_Source) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2004,10 +2004,10 @@ func (m *IngestPartRequest_Source) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: IngestPartRequest_Source: wiretype end group for non-group")
+			return fmt.Errorf("proto: IngestPartitionRequest_Source: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: IngestPartRequest_Source: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: IngestPartitionRequest_Source: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2031,13 +2031,13 @@ func (m *IngestPartRequest_Source) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pile", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RunSet", wireType)
 			}
-			m.Pile = 0
+			m.RunSet = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Pile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.RunSet = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType == 0 {
@@ -2137,7 +2137,7 @@ func (m *IngestPartRequest_Source) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *IngestPartRequest) UnmarshalVT(dAtA []byte) error {
+func (m *IngestPartitionRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2160,10 +2160,10 @@ func (m *IngestPartRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: IngestPartRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: IngestPartitionRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: IngestPartRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: IngestPartitionRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2241,7 +2241,7 @@ func (m *IngestPartRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Sources = append(m.Sources, &IngestPartRequest_Source{})
+			m.Sources = append(m.Sources, &IngestPartitionRequest_Source{})
 			if err := m.Sources[len(m.Sources)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2312,7 +2312,7 @@ func (m *IngestPartRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *IngestPartResponse_Clash) UnmarshalVT(dAtA []byte) error {
+func (m *IngestPartitionResponse_Clash) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2335,10 +2335,10 @@ func (m *IngestPartResponse_Clash) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: IngestPartResponse_Clash: wiretype end group for non-group")
+			return fmt.Errorf("proto: IngestPartitionResponse_Clash: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: IngestPartResponse_Clash: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: IngestPartitionResponse_Clash: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2435,7 +2435,7 @@ func (m *IngestPartResponse_Clash) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *IngestPartResponse) UnmarshalVT(dAtA []byte) error {
+func (m *IngestPartitionResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2458,10 +2458,10 @@ func (m *IngestPartResponse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: IngestPartResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: IngestPartitionResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: IngestPartResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: IngestPartitionResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2538,7 +2538,7 @@ func (m *IngestPartResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Clash == nil {
-				m.Clash = &IngestPartResponse_Clash{}
+				m.Clash = &IngestPartitionResponse_Clash{}
 			}
 			if err := m.Clash.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -2847,7 +2847,7 @@ func (m *SortProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *SurveyPileRequest) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *DescribeRunSetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2870,10 +2870,10 @@ func (m *SurveyPileRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: SurveyPileRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: DescribeRunSetRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SurveyPileRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: DescribeRunSetRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2888,9 +2888,9 @@ func (m *SurveyPileRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Piles", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RunSets", wireType)
 			}
-			m.Piles = 0
+			m.RunSets = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2900,7 +2900,7 @@ func (m *SurveyPileRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Piles |= uint32(b&0x7F) << shift
+				m.RunSets |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2927,7 +2927,7 @@ func (m *SurveyPileRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Pile_Input) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RunSet_Input) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2950,10 +2950,10 @@ func (m *Pile_Input) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Pile_Input: wiretype end group for non-group")
+			return fmt.Errorf("proto: RunSet_Input: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Pile_Input: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RunSet_Input: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3062,7 +3062,7 @@ func (m *Pile_Input) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Pile_Sample) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RunSet_Sample) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3085,10 +3085,10 @@ func (m *Pile_Sample) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Pile_Sample: wiretype end group for non-group")
+			return fmt.Errorf("proto: RunSet_Sample: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Pile_Sample: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RunSet_Sample: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3163,7 +3163,7 @@ func (m *Pile_Sample) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Pile) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RunSet) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3186,10 +3186,10 @@ func (m *Pile) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Pile: wiretype end group for non-group")
+			return fmt.Errorf("proto: RunSet: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Pile: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RunSet: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3231,7 +3231,7 @@ func (m *Pile) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Inputs = append(m.Inputs, &Pile_Input{})
+			m.Inputs = append(m.Inputs, &RunSet_Input{})
 			if err := m.Inputs[len(m.Inputs)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3265,7 +3265,7 @@ func (m *Pile) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Samples = append(m.Samples, &Pile_Sample{})
+			m.Samples = append(m.Samples, &RunSet_Sample{})
 			if err := m.Samples[len(m.Samples)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3292,7 +3292,7 @@ func (m *Pile) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReadPileRequest) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ReadRunSetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3315,10 +3315,10 @@ func (m *ReadPileRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReadPileRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReadRunSetRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReadPileRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReadRunSetRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3333,13 +3333,13 @@ func (m *ReadPileRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pile", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RunSet", wireType)
 			}
-			m.Pile = 0
+			m.RunSet = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Pile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.RunSet = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 2 {
@@ -3399,7 +3399,7 @@ func (m *ReadPileRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *IngestPartRequest_Source) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *IngestPartitionRequest_Source) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3422,10 +3422,10 @@ func (m *IngestPartRequest_Source) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: IngestPartRequest_Source: wiretype end group for non-group")
+			return fmt.Errorf("proto: IngestPartitionRequest_Source: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: IngestPartRequest_Source: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: IngestPartitionRequest_Source: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3449,13 +3449,13 @@ func (m *IngestPartRequest_Source) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pile", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RunSet", wireType)
 			}
-			m.Pile = 0
+			m.RunSet = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Pile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.RunSet = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType == 0 {
@@ -3555,7 +3555,7 @@ func (m *IngestPartRequest_Source) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *IngestPartRequest) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *IngestPartitionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3578,10 +3578,10 @@ func (m *IngestPartRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: IngestPartRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: IngestPartitionRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: IngestPartRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: IngestPartitionRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3659,7 +3659,7 @@ func (m *IngestPartRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Sources = append(m.Sources, &IngestPartRequest_Source{})
+			m.Sources = append(m.Sources, &IngestPartitionRequest_Source{})
 			if err := m.Sources[len(m.Sources)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3730,7 +3730,7 @@ func (m *IngestPartRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *IngestPartResponse_Clash) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *IngestPartitionResponse_Clash) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3753,10 +3753,10 @@ func (m *IngestPartResponse_Clash) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: IngestPartResponse_Clash: wiretype end group for non-group")
+			return fmt.Errorf("proto: IngestPartitionResponse_Clash: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: IngestPartResponse_Clash: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: IngestPartitionResponse_Clash: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3850,7 +3850,7 @@ func (m *IngestPartResponse_Clash) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *IngestPartResponse) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *IngestPartitionResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3873,10 +3873,10 @@ func (m *IngestPartResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: IngestPartResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: IngestPartitionResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: IngestPartResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: IngestPartitionResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3953,7 +3953,7 @@ func (m *IngestPartResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Clash == nil {
-				m.Clash = &IngestPartResponse_Clash{}
+				m.Clash = &IngestPartitionResponse_Clash{}
 			}
 			if err := m.Clash.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err

@@ -24,7 +24,7 @@ func (s *Service) SortBlob(req *wire.SortBlobRequest, stream wire.ImportWorker_S
 	if err != nil {
 		return err
 	}
-	input := &wire.Pile_Input{Index: req.Input}
+	input := &wire.RunSet_Input{Index: req.Input}
 	untold, told := uint64(0), time.Now()
 	tell := func() {
 		_ = stream.Send(&wire.SortProgress{Rows: untold, Store: s.self()}) // A broken stream ends its context, and so the sort.
@@ -32,7 +32,7 @@ func (s *Service) SortBlob(req *wire.SortBlobRequest, stream wire.ImportWorker_S
 	}
 	defer tell()
 	return s.sort(stream.Context(), req.Job, &intake{
-		inputs: map[uint32]*wire.Pile_Input{req.Input: input},
+		inputs: map[uint32]*wire.RunSet_Input{req.Input: input},
 		name:   func(uint32) string { return req.Url },
 		read: func(ctx context.Context, emit emitFunc) error {
 			object, err := openObject(ctx, s.cfg.Blobs, req.Url)

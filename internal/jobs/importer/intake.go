@@ -26,14 +26,14 @@ type emitFunc = func(*api.ImportRows) error
 // intake is inputs that one node reads and sorts together: a blob, or all that a caller streams.
 type intake struct {
 	// inputs, by index, are filled in as their rows come.
-	inputs map[uint32]*wire.Pile_Input
+	inputs map[uint32]*wire.RunSet_Input
 	name   func(input uint32) string
 	read   func(context.Context, emitFunc) error
 	// progress is told of each further number of rows.
 	progress func(rows uint64)
 }
 
-// sort adds all of an intake to the job's pile, or nothing of it.
+// sort adds all of an intake to the job's run set, or nothing of it.
 func (s *Service) sort(ctx context.Context, job uint64, in *intake) error {
 	if err := s.sorts.Acquire(ctx, 1); err != nil {
 		return err
@@ -70,7 +70,7 @@ func (s *Service) sort(ctx context.Context, job uint64, in *intake) error {
 	if err := sorter.Spill(); err != nil {
 		return err
 	}
-	return s.piles.open(job).take(sorter, in.inputs)
+	return s.runSets.open(job).take(sorter, in.inputs)
 }
 
 // add gives the sorter a batch's rows, with tagged keys.
@@ -94,7 +94,7 @@ func (in *intake) add(sorter *extsort.Sorter, batch *api.ImportRows) error {
 	})
 }
 
-func count(input *wire.Pile_Input, key []byte) {
+func count(input *wire.RunSet_Input, key []byte) {
 	if input.Rows++; input.Rows == 1 {
 		input.Span = &wire.Span{Start: bytes.Clone(key)}
 	}

@@ -26,7 +26,7 @@ func placeOf(spec *api.ImportSpec, origin uint64) string {
 }
 
 // explain returns the error for a row that fails the import.
-func explain(spec *api.ImportSpec, clash *wire.IngestPartResponse_Clash) error {
+func explain(spec *api.ImportSpec, clash *wire.IngestPartitionResponse_Clash) error {
 	place, key := placeOf(spec, clash.Origin), keys.Bare(clash.Key)
 	if clash.Repeats == 0 {
 		return api.Errorf(api.Code_ALREADY_EXISTS, "%s: key %q already exists; pass --on-existing skip or replace to go on", place, key)

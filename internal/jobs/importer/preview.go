@@ -11,8 +11,8 @@ import (
 	"github.com/tallowmere/waybill/internal/jobs/importer/extsort"
 )
 
-// preview finds what ingesting would do now, by walking the part beside its span's live rows.
-func (p *part) preview(ctx context.Context, result *api.ImportResult) error {
+// preview finds what ingesting would do now, by walking the partition beside its span's live rows.
+func (p *partition) preview(ctx context.Context, result *api.ImportResult) error {
 	nextLive, stop := iter.Pull2(p.cfg.DB.Scan(ctx, p.Span.Span(), kv.ScanOptions{}))
 	defer stop()
 	var live *wire.Row
@@ -29,7 +29,7 @@ func (p *part) preview(ctx context.Context, result *api.ImportResult) error {
 		case p.Rules.OnExisting == api.ImportSpec_EXISTING_SKIP:
 			result.Skipped++
 		default:
-			return clashError{&wire.IngestPartResponse_Clash{Key: live.Key, Origin: p.origin(row)}}
+			return clashError{&wire.IngestPartitionResponse_Clash{Key: live.Key, Origin: p.origin(row)}}
 		}
 		return nil
 	})

@@ -19,7 +19,7 @@ const (
 	checkpointVersion = 2
 	// holdLimit is how long an import may stay undecided.
 	holdLimit = 24 * time.Hour
-	// An import fails once it has lost sorted rows so many times with no part done in between.
+	// An import fails once it has lost sorted rows so many times with no partition done in between.
 	maxSetbacks  = 10
 	setbackPause = 250 * time.Millisecond
 )
@@ -36,7 +36,7 @@ type task struct {
 	spec *api.ImportSpec
 	// saved is the job's checkpoint, and what is still to be saved in it.
 	saved *wire.ImportCheckpoint
-	// sorters are the stores that may have a pile.
+	// sorters are the stores that may have a run set.
 	sorters map[wire.StoreID]bool
 	// leave frees the place that enterRanges took, if it took one.
 	leave func()
@@ -123,7 +123,7 @@ func (t *task) commit(ctx context.Context, ingested *api.ImportResult) (_ *api.I
 		committed, err = t.cfg.Protocol.Commit(ctx, t.job.ID())
 	}
 	if exists, ok := errors.AsType[*ingest.ExistsError](err); ok {
-		return nil, explain(t.spec, &wire.IngestPartResponse_Clash{Key: exists.Key, Origin: exists.Origin})
+		return nil, explain(t.spec, &wire.IngestPartitionResponse_Clash{Key: exists.Key, Origin: exists.Origin})
 	}
 	return &api.ImportResult{
 		Rows: ingested.Rows + ingested.Skipped - committed.Skipped, Skipped: committed.Skipped,
@@ -155,10 +155,10 @@ func (t *task) load(ctx context.Context) (*api.ImportResult, error) {
 }
 
 func (t *task) attempt(ctx context.Context) error {
-	have, err := t.survey(ctx)
+	have, err := t.takeInventory(ctx)
 	if err == nil && !have.complete() {
 		if err = t.sortMissing(ctx, have); err == nil {
-			have, err = t.survey(ctx)
+			have, err = t.takeInventory(ctx)
 		}
 	}
 	switch {
@@ -187,14 +187,14 @@ func onExisting(rule api.ImportSpec_OnExisting) (_ wire.ImportStep_OnExisting, k
 	return step, known
 }
 
-func (t *task) ingest(ctx context.Context, have *stock) error {
+func (t *task) ingest(ctx context.Context, have *inventory) error {
 	if err := t.enterRanges(ctx, have); err != nil {
 		return err
 	}
 	if err := t.begin(ctx, have); err != nil {
 		return err
 	}
-	if err := t.ingestParts(ctx, have); err != nil {
+	if err := t.ingestPartitions(ctx, have); err != nil {
 		return err
 	}
 	if sum := t.saved.SoFar; accounted(sum) != have.rows {
@@ -205,7 +205,7 @@ func (t *task) ingest(ctx context.Context, have *stock) error {
 }
 
 // begin settles which version of the input counts, and readies the ranges for it, unless they have taken some.
-func (t *task) begin(ctx context.Context, have *stock) error {
+func (t *task) begin(ctx context.Context, have *inventory) error {
 	t.saved.Checksums = have.checksums()
 	if t.spec.DryRun || len(t.saved.Done) > 0 {
 		return nil

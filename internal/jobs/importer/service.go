@@ -1,10 +1,10 @@
 // Package importer is the import job and its service.
 //
 // A job first has all of its input sorted: each blob by any node, and the caller's stream by its own. Only
-// then does it touch a range, so input that does not parse changes nothing. It cuts the keys into parts, and
+// then does it touch a range, so input that does not parse changes nothing. It cuts the keys into partitions, and
 // for each some node gathers the rows from all who sorted, settles duplicates, and ingests through package ingest.
 //
-// If a node is lost, only the blobs that it had sorted are read again, and only unfinished parts are ingested.
+// If a node is lost, only the blobs that it had sorted are read again, and only unfinished partitions are ingested.
 // A job whose streamed input is lost fails.
 package importer
 
@@ -32,10 +32,10 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
-// sortsAtOnce and partsAtOnce bound the memory that a node gives to imports. Further ones wait.
+// sortsAtOnce and partitionsAtOnce bound the memory that a node gives to imports. Further ones wait.
 const sortsAtOnce = 4
 
-func partsAtOnce() int { return min(max(runtime.GOMAXPROCS(0)/2, 2), 6) }
+func partitionsAtOnce() int { return min(max(runtime.GOMAXPROCS(0)/2, 2), 6) }
 
 // blobsAtOnce is how many files one import has each node read. One keeps about four cores busy.
 func blobsAtOnce() int { return min(max(runtime.GOMAXPROCS(0)/4, 1), sortsAtOnce-1) }
@@ -61,10 +61,10 @@ type Config struct {
 type Service struct {
 	api.UnimplementedImportsServer
 	wire.UnimplementedImportWorkerServer
-	cfg                 Config
-	scratch             *extsort.Scratch
-	piles               piles
-	sorts, parts, small *semaphore.Weighted
+	cfg                      Config
+	scratch                  *extsort.Scratch
+	runSets                  runSets
+	sorts, partitions, small *semaphore.Weighted
 	// uploads maps a job's ID to its *upload, until the job takes it.
 	uploads sync.Map
 }
@@ -84,9 +84,9 @@ func New(cfg Config) *Service {
 	scratch := extsort.NewScratch(cfg.FS, cfg.Dir, cfg.Sort)
 	scratch.Disk = cfg.Disk
 	s := &Service{
-		cfg: cfg, scratch: scratch, piles: piles{scratch: scratch, byJob: map[uint64]*pile{}},
+		cfg: cfg, scratch: scratch, runSets: runSets{scratch: scratch, byJob: map[uint64]*runSet{}},
 		small: semaphore.NewWeighted(smallAtOnce),
-		sorts: semaphore.NewWeighted(sortsAtOnce), parts: semaphore.NewWeighted(int64(partsAtOnce())),
+		sorts: semaphore.NewWeighted(sortsAtOnce), partitions: semaphore.NewWeighted(int64(partitionsAtOnce())),
 	}
 	cfg.Jobs.Register(api.KindImport, runner{s})
 	return s

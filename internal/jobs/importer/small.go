@@ -17,7 +17,7 @@ const (
 )
 
 // enterRanges waits until the import may begin, and leaveRanges lets the next one.
-func (t *task) enterRanges(ctx context.Context, have *stock) error {
+func (t *task) enterRanges(ctx context.Context, have *inventory) error {
 	if t.leave != nil || t.spec.DryRun || have.bytes() > smallBytes {
 		return nil
 	}

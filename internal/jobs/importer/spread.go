@@ -19,10 +19,10 @@ import (
 
 const saveEvery = time.Second
 
-// ingestParts has the nodes ingest the keys that are not done yet. Progress is kept as keys, so it holds
-// however a later attempt cuts its parts.
-func (t *task) ingestParts(ctx context.Context, have *stock) error {
-	parts, err := t.cutParts(ctx, have)
+// ingestPartitions has the nodes ingest the keys that are not done yet. Progress is kept as keys, so it holds
+// however a later attempt cuts its partitions.
+func (t *task) ingestPartitions(ctx context.Context, have *inventory) error {
+	partitions, err := t.cutPartitions(ctx, have)
 	if err != nil {
 		return err
 	}
@@ -33,19 +33,19 @@ func (t *task) ingestParts(ctx context.Context, have *stock) error {
 	p.report()
 	rules := &api.ImportSpec{OnExisting: t.spec.OnExisting, OnDuplicate: t.spec.OnDuplicate, DryRun: t.spec.DryRun}
 	var tasks []dispatch.Task
-	for _, part := range parts {
-		for _, gap := range p.done.Gaps(part) {
-			req := &wire.IngestPartRequest{Job: t.job.ID(), Span: wire.NewSpan(gap), Sources: have.sources, Rules: rules}
+	for _, partition := range partitions {
+		for _, gap := range p.done.Gaps(partition) {
+			req := &wire.IngestPartitionRequest{Job: t.job.ID(), Span: wire.NewSpan(gap), Sources: have.sources, Rules: rules}
 			tasks = append(tasks, dispatch.Task{Do: func(ctx context.Context, conn grpc.ClientConnInterface) error {
 				return p.ingest(ctx, conn, req)
 			}})
 		}
 	}
-	return t.spread(ctx, dispatch.Limits{PerNode: partsAtOnce(), SlowStart: true}, tasks)
+	return t.spread(ctx, dispatch.Limits{PerNode: partitionsAtOnce(), SlowStart: true}, tasks)
 }
 
-// cutParts tiles the import's span with parts that keep all nodes busy, and that each fit in a sorter's memory.
-func (t *task) cutParts(ctx context.Context, have *stock) ([]span.Span, error) {
+// cutPartitions tiles the import's span with partitions that keep all nodes busy, and that each fit in a sorter's memory.
+func (t *task) cutPartitions(ctx context.Context, have *inventory) ([]span.Span, error) {
 	router := t.cfg.DB.Router()
 	var ends [][]byte
 	for r, err := range router.Ranges(ctx, have.span) {
@@ -54,13 +54,13 @@ func (t *task) cutParts(ctx context.Context, have *stock) ([]span.Span, error) {
 		}
 		ends = append(ends, r.Range.End)
 	}
-	room, slots := uint64(t.scratch.RunBytes), uint64(max(len(router.Stores()), 1)*partsAtOnce())
+	room, slots := uint64(t.scratch.RunBytes), uint64(max(len(router.Stores()), 1)*partitionsAtOnce())
 	return cut(have.span, ends, have.samples, min(max(have.bytes()/(2*slots), room/8), room*3/4)), nil
 }
 
-// cut returns parts of at most about size bytes. Where it can, it ends them with a range, which then takes its
+// cut returns partitions of at most about size bytes. Where it can, it ends them with a range, which then takes its
 // rows in fewer pieces.
-func cut(rest span.Span, rangeEnds [][]byte, samples []ingest.Sample, size uint64) (parts []span.Span) {
+func cut(rest span.Span, rangeEnds [][]byte, samples []ingest.Sample, size uint64) (partitions []span.Span) {
 	var filled uint64
 	for _, sample := range samples {
 		var end []byte
@@ -73,14 +73,14 @@ func cut(rest span.Span, rangeEnds [][]byte, samples []ingest.Sample, size uint6
 			}
 		}
 		if rest.Contains(end) && !bytes.Equal(end, rest.Start) {
-			parts, rest.Start, filled = append(parts, span.Span{Start: rest.Start, End: end}), end, 0
+			partitions, rest.Start, filled = append(partitions, span.Span{Start: rest.Start, End: end}), end, 0
 		}
 		filled += sample.Bytes
 	}
-	return append(parts, rest)
+	return append(partitions, rest)
 }
 
-// progress adds finished parts to a task's checkpoint.
+// progress adds finished partitions to a task's checkpoint.
 type progress struct {
 	*task
 	total uint64
@@ -101,11 +101,11 @@ func (p *progress) report() {
 // accounted returns how many rows of the input a result stands for.
 func accounted(r *api.ImportResult) uint64 { return r.GetRows() + r.GetSkipped() + r.GetDuplicates() }
 
-func (p *progress) ingest(ctx context.Context, conn grpc.ClientConnInterface, req *wire.IngestPartRequest) error {
-	resp, err := wire.NewImportWorkerClient(conn).IngestPart(ctx, req)
+func (p *progress) ingest(ctx context.Context, conn grpc.ClientConnInterface, req *wire.IngestPartitionRequest) error {
+	resp, err := wire.NewImportWorkerClient(conn).IngestPartition(ctx, req)
 	if resp.GetLost() != "" {
-		// The pile may be out of that node's reach alone.
-		resp, err = p.IngestPart(ctx, req)
+		// The run set may be out of that node's reach alone.
+		resp, err = p.IngestPartition(ctx, req)
 	}
 	switch {
 	case err != nil:
@@ -120,13 +120,13 @@ func (p *progress) ingest(ctx context.Context, conn grpc.ClientConnInterface, re
 	return nil
 }
 
-// finish counts a part.
-func (p *progress) finish(part span.Span, result *api.ImportResult) {
+// finish counts a partition.
+func (p *progress) finish(partition span.Span, result *api.ImportResult) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	sum := p.saved.SoFar
 	sum.Rows, sum.Skipped, sum.Duplicates = sum.Rows+result.GetRows(), sum.Skipped+result.GetSkipped(), sum.Duplicates+result.GetDuplicates()
-	p.done, p.saved.Done = span.NewSet(append(slices.Clone(p.done), part)...), nil
+	p.done, p.saved.Done = span.NewSet(append(slices.Clone(p.done), partition)...), nil
 	for _, s := range p.done {
 		p.saved.Done = append(p.saved.Done, wire.NewSpan(s))
 	}

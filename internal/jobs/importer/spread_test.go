@@ -64,7 +64,7 @@ func (fs slowScratch) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 	return fs.FS.Open(name, options...)
 }
 
-// midway is an import of many blobs, some of whose parts are ingested.
+// midway is an import of many blobs, some of whose partitions are ingested.
 type midway struct {
 	*env
 	job       waybill.Job
@@ -129,7 +129,7 @@ func TestLostNodeCostsOnlyTheFilesThatItSorted(t *testing.T) {
 func TestDamagedScratchIsSortedAgain(t *testing.T) {
 	m := startMidway(t)
 	for _, name := range m.scratch(1) {
-		// Every part reads the sorted inputs. A part's own files are read once, and damage to them fails the import.
+		// Every partition reads the sorted inputs. A partition's own files are read once, and damage to them fails the import.
 		name = servertest.Dir + "/sort/" + name
 		if again, _ := m.opened.Load(scratchFile{m.cluster.Disk(1), name}); again != true {
 			continue

@@ -9,7 +9,7 @@ import (
 )
 
 // sortUpload sorts the caller's stream, and ends it.
-func (t *task) sortUpload(ctx context.Context, inputs map[uint32]*wire.Pile_Input, progress func(uint64)) error {
+func (t *task) sortUpload(ctx context.Context, inputs map[uint32]*wire.RunSet_Input, progress func(uint64)) error {
 	found, ok := t.uploads.LoadAndDelete(t.job.ID())
 	if !ok {
 		return api.Errorf(api.Code_UNAVAILABLE, "the import's input was lost with its connection or its node, and nothing was imported; run it again")

@@ -151,7 +151,7 @@ func (m *Manager) launch(s *state) {
 	h.inherited = s.record.Job.Created != s.now
 	h.record.Store(s.record)
 	m.owned[h.token] = h
-	t := turn{h, runner, m.log.With("job", strconv.FormatUint(h.id, 10), "kind", s.claim.Kind)}
+	t := execution{h, runner, m.log.With("job", strconv.FormatUint(h.id, 10), "kind", s.claim.Kind)}
 	m.tasks.Go(func() {
 		t.drive(ctx)
 		m.mu.Lock()

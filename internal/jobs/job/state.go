@@ -10,7 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
 
-// owner identifies one node's one turn at a job.
+// owner identifies one node's one execution of a job.
 type owner struct {
 	node  uint32
 	token uint64

@@ -37,7 +37,7 @@ func (l *life) startServices() {
 	l.network.ServeRows(protocol.OfferBlocks(), imports.SendSorted)
 	api.RegisterImportsServer(l.server, imports)
 	wire.RegisterImportWorkerServer(l.server, imports)
-	l.background(imports.SweepPiles)
+	l.background(imports.SweepRunSets)
 	archives := archive.Opener(l.cfg.Blobs, l.cfg.BackupKeys)
 	backups := backup.New(backup.Config{
 		Cluster: admin.ClusterName(l.identity.Cluster), DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: archives,

@@ -1,7 +1,7 @@
 // Package extsort sorts more rows than fit in memory.
 //
 // Rows gather in a buffer. Workers sort full buffers and write them to files as runs of compressed,
-// checksummed frames. A [Sorter] merges its runs as the result is read, or leaves them to a [Pile], from
+// checksummed frames. A [Sorter] merges its runs as the result is read, or leaves them to a [RunSet], from
 // which other sorters take one span each. The files are scratch: they are never synced, and no later
 // process reads them.
 package extsort
@@ -101,7 +101,7 @@ func (s *Sorter) Add(row Row) error {
 	return s.makeRoom()
 }
 
-// AddFrame adds those rows of a frame from [Pile.Frames] whose order is wanted.
+// AddFrame adds those rows of a frame from [RunSet.Frames] whose order is wanted.
 func (s *Sorter) AddFrame(packed []byte, wanted func(order uint64) bool) error {
 	if err := s.filling.addFrame(packed, wanted); err != nil {
 		return err
@@ -131,7 +131,7 @@ func (s *Sorter) startRun() {
 	s.filling = s.scratch.buffers.Get().(*buffer)
 }
 
-// Spill ends the input, and puts all of it in files, for [Pile.Take].
+// Spill ends the input, and puts all of it in files, for [RunSet.Take].
 func (s *Sorter) Spill() error {
 	if len(s.filling.slots) > 0 {
 		s.startRun()
@@ -159,7 +159,7 @@ func (s *Sorter) Sorted(take func(*Row) error) (err error) {
 	return drain(m, take)
 }
 
-// Close waits for the workers, and removes the files that no pile has taken.
+// Close waits for the workers, and removes the files that no run set has taken.
 func (s *Sorter) Close() {
 	_ = s.workers.Wait() // An earlier call has reported any error that matters.
 	removeRuns(s.runs)

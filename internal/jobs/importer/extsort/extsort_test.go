@@ -28,8 +28,8 @@ func list(s *Sorter) (all []string, err error) {
 	return all, err
 }
 
-// listSpan sorts a span of a pile, as a node does with a part of an import.
-func listSpan(ctx context.Context, p *Pile, s span.Span, wanted func(uint64) bool) ([]string, error) {
+// listSpan sorts a span of a run set, as a node does with a part of an import.
+func listSpan(ctx context.Context, p *RunSet, s span.Span, wanted func(uint64) bool) ([]string, error) {
 	sorter := p.scratch.NewSorter(ctx)
 	defer sorter.Close()
 	if err := p.Frames(s, func(packed []byte) error { return sorter.AddFrame(packed, wanted) }); err != nil {
@@ -50,7 +50,7 @@ func TestLimitsNeverChangeTheResult(t *testing.T) {
 			RunBytes: rapid.OneOf(rapid.IntRange(1, 1000), rapid.IntRange(1, 30_000)).Draw(rt, "run"),
 			Workers:  rapid.IntRange(1, 3).Draw(rt, "workers"), FanIn: rapid.IntRange(2, 5).Draw(rt, "fan-in"),
 		})
-		whole, pile, prefix := scratch.NewSorter(t.Context()), scratch.NewPile(), keys.Draw(rt, "prefix")
+		whole, runSet, prefix := scratch.NewSorter(t.Context()), scratch.NewRunSet(), keys.Draw(rt, "prefix")
 		var rows []*Row
 		for _, input := range rapid.SliceOfN(rapid.SliceOfN(keys, 0, 30), 0, 4).Draw(rt, "inputs") {
 			s := scratch.NewSorter(t.Context())
@@ -59,7 +59,7 @@ func TestLimitsNeverChangeTheResult(t *testing.T) {
 				require.NoError(rt, errors.Join(s.Add(row), whole.Add(row)))
 				rows = append(rows, &row)
 			}
-			require.NoError(rt, errors.Join(s.Spill(), pile.Take(s)))
+			require.NoError(rt, errors.Join(s.Spill(), runSet.Take(s)))
 			s.Close()
 		}
 		slices.SortFunc(rows, compareRows)
@@ -75,18 +75,18 @@ func TestLimitsNeverChangeTheResult(t *testing.T) {
 		require.NoError(rt, err)
 		require.Equal(rt, want(everything, always), got)
 
-		require.NoError(rt, pile.Reduce(t.Context(), rapid.IntRange(1, 6).Draw(rt, "most")))
+		require.NoError(rt, runSet.Reduce(t.Context(), rapid.IntRange(1, 6).Draw(rt, "most")))
 		s := span.Span{Start: slices.Concat(prefix, keys.Draw(rt, "from")), End: slices.Concat(prefix, keys.Draw(rt, "to"))}
 		for _, s := range []span.Span{everything, s} {
 			odd := func(order uint64) bool { return order%2 == 1 }
 			for _, wanted := range []func(uint64) bool{always, odd} {
-				got, err := listSpan(t.Context(), pile, s, wanted)
+				got, err := listSpan(t.Context(), runSet, s, wanted)
 				require.NoError(rt, err)
 				require.Equal(rt, want(s, wanted), got)
 			}
 		}
 		whole.Close()
-		pile.Close()
+		runSet.Close()
 		left, _ := fs.List("sort")
 		require.Empty(rt, left)
 	})
@@ -130,9 +130,9 @@ func FuzzDamagedRunIsNeverTakenForAShorterOne(f *testing.F) {
 		s := NewScratch(fs, "sort", Limits{RunBytes: 1000}).NewSorter(t.Context())
 		defer s.Close()
 		require.NoError(t, fill(s, rows, 10))
-		pile := s.scratch.NewPile()
-		require.NoError(t, pile.Take(s))
-		want, err := listSpan(t.Context(), pile, everything, always)
+		runSet := s.scratch.NewRunSet()
+		require.NoError(t, runSet.Take(s))
+		want, err := listSpan(t.Context(), runSet, everything, always)
 		require.NoError(t, err)
 
 		data, err := fs.UnsafeGetFileDataBuffer("sort/1")
@@ -148,20 +148,20 @@ func FuzzDamagedRunIsNeverTakenForAShorterOne(f *testing.F) {
 		require.NoError(t, file.Close())
 
 		require.Len(t, want, rows)
-		_, err = listSpan(t.Context(), pile, everything, always)
+		_, err = listSpan(t.Context(), runSet, everything, always)
 		require.True(t, api.HasCode(err, api.Code_DAMAGED), err)
-		require.True(t, api.HasCode(pile.Reduce(t.Context(), 1), api.Code_DAMAGED))
+		require.True(t, api.HasCode(runSet.Reduce(t.Context(), 1), api.Code_DAMAGED))
 	})
 }
 
 func TestSamplesFollowTheData(t *testing.T) {
 	const rows, valueBytes = 100_000, 100
 	scratch := NewScratch(vfs.NewMem(), "sort", Limits{RunBytes: 256 << 10})
-	s, pile := scratch.NewSorter(t.Context()), scratch.NewPile()
+	s, runSet := scratch.NewSorter(t.Context()), scratch.NewRunSet()
 	defer s.Close()
-	require.NoError(t, errors.Join(fill(s, rows, valueBytes), pile.Take(s)))
+	require.NoError(t, errors.Join(fill(s, rows, valueBytes), runSet.Take(s)))
 	var total, firstFifth uint64
-	for _, sample := range pile.Samples() {
+	for _, sample := range runSet.Samples() {
 		if total += sample.Bytes; string(sample.Key) < fmt.Sprintf("shipment/%012d", 1<<30/5) {
 			firstFifth += sample.Bytes
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestInterleavedPartsStartEverywhereAndLeaveFewGaps(t *testing.T) {
+func TestInterleavedPartitionsStartEverywhereAndLeaveFewGaps(t *testing.T) {
 	for _, n := range []int{0, 1, lanes - 1, lanes + 1, 10 * lanes, 10*lanes + 7} {
 		var list []int
 		for i := range n {

@@ -18,13 +18,13 @@ import (
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 )
 
-// pilesAtOnce is how many piles a part reads at the same time.
-const pilesAtOnce = 8
+// runSetsAtOnce is how many run sets a partition reads at the same time.
+const runSetsAtOnce = 8
 
-// part is one node's work on one span of an import.
-type part struct {
+// partition is one node's work on one span of an import.
+type partition struct {
 	*Service
-	*wire.IngestPartRequest
+	*wire.IngestPartitionRequest
 	// inputs is how many the import has.
 	inputs uint64
 
@@ -33,22 +33,24 @@ type part struct {
 }
 
 // clashError is a row that fails the import. Only the job knows the names of the files.
-type clashError struct{ *wire.IngestPartResponse_Clash }
+type clashError struct {
+	*wire.IngestPartitionResponse_Clash
+}
 
 func (e clashError) Error() string { return fmt.Sprintf("key %q clashes", e.Key) }
 
-// lostError says that a pile is out of reach, so that its inputs may have to be read again.
+// lostError says that a run set is out of reach, so that its inputs may have to be read again.
 type lostError struct{ cause string }
 
 func (e lostError) Error() string { return e.cause }
 
-// IngestPart implements wire.ImportWorkerServer.
-func (s *Service) IngestPart(ctx context.Context, req *wire.IngestPartRequest) (*wire.IngestPartResponse, error) {
-	if err := s.parts.Acquire(ctx, 1); err != nil {
+// IngestPartition implements wire.ImportWorkerServer.
+func (s *Service) IngestPartition(ctx context.Context, req *wire.IngestPartitionRequest) (*wire.IngestPartitionResponse, error) {
+	if err := s.partitions.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.parts.Release(1)
-	p := &part{Service: s, IngestPartRequest: req, sorter: s.scratch.NewSorter(ctx)}
+	defer s.partitions.Release(1)
+	p := &partition{Service: s, IngestPartitionRequest: req, sorter: s.scratch.NewSorter(ctx)}
 	defer p.sorter.Close()
 	for _, source := range req.Sources {
 		p.inputs += uint64(len(source.Inputs))
@@ -62,32 +64,32 @@ func (s *Service) IngestPart(ctx context.Context, req *wire.IngestPartRequest) (
 		err = work(ctx, result)
 	}
 	if lost, ok := errors.AsType[lostError](err); ok && ctx.Err() == nil {
-		return &wire.IngestPartResponse{Lost: lost.cause}, nil
+		return &wire.IngestPartitionResponse{Lost: lost.cause}, nil
 	}
 	if clash, ok := errors.AsType[clashError](err); ok {
-		return &wire.IngestPartResponse{Clash: clash.IngestPartResponse_Clash}, nil
+		return &wire.IngestPartitionResponse{Clash: clash.IngestPartitionResponse_Clash}, nil
 	}
-	return &wire.IngestPartResponse{Result: result}, err
+	return &wire.IngestPartitionResponse{Result: result}, err
 }
 
-func (p *part) gather(ctx context.Context) error {
+func (p *partition) gather(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(pilesAtOnce)
-	// Parts that start together must not all begin with the same node.
+	group.SetLimit(runSetsAtOnce)
+	// Partitions that start together must not all begin with the same node.
 	for _, i := range rand.Perm(len(p.Sources)) {
 		group.Go(func() error { return p.gatherFrom(ctx, p.Sources[i]) })
 	}
 	return group.Wait()
 }
 
-func (p *part) gatherFrom(ctx context.Context, source *wire.IngestPartRequest_Source) error {
-	// An input that was sorted twice is in two piles.
+func (p *partition) gatherFrom(ctx context.Context, source *wire.IngestPartitionRequest_Source) error {
+	// An input that was sorted twice is in two run sets.
 	wanted := make([]bool, p.inputs)
 	for _, input := range source.Inputs {
 		wanted[input] = true
 	}
 	var sortErr error
-	req := &wire.ReadPileRequest{Job: p.Job, Pile: source.Pile, Span: p.Span}
+	req := &wire.ReadRunSetRequest{Job: p.Job, RunSet: source.RunSet, Span: p.Span}
 	err := p.cfg.Fetch(ctx, source.Store, &wire.Fetch{Sorted: req}, func(frame []byte) error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -116,7 +118,7 @@ func each[T any](receive func() (T, error), take func(T) error) error {
 	}
 }
 
-func (p *part) ingest(ctx context.Context, result *api.ImportResult) error {
+func (p *partition) ingest(ctx context.Context, result *api.ImportResult) error {
 	w := p.cfg.Protocol.NewWriter(ctx, p.Job, nil)
 	err := p.distinct(result, func(row *extsort.Row) error {
 		if p.Rules.OnExisting != api.ImportSpec_EXISTING_FAIL {
@@ -127,15 +129,15 @@ func (p *part) ingest(ctx context.Context, result *api.ImportResult) error {
 	counts, closeErr := w.Close()
 	result.Rows, result.Skipped, err = counts.Written, counts.Skipped, cmp.Or(err, closeErr)
 	if exists, ok := errors.AsType[*ingest.ExistsError](err); ok {
-		return clashError{&wire.IngestPartResponse_Clash{Key: exists.Key, Origin: exists.Origin}}
+		return clashError{&wire.IngestPartitionResponse_Clash{Key: exists.Key, Origin: exists.Origin}}
 	}
 	return err
 }
 
-func (p *part) origin(row *extsort.Row) uint64 { return originOf(row.Order, p.inputs) }
+func (p *partition) origin(row *extsort.Row) uint64 { return originOf(row.Order, p.inputs) }
 
 // distinct calls take in key order with the one row of each key that counts, and counts the others.
-func (p *part) distinct(result *api.ImportResult, take func(*extsort.Row) error) error {
+func (p *partition) distinct(result *api.ImportResult, take func(*extsort.Row) error) error {
 	var kept extsort.Row
 	err := p.sorter.Sorted(func(row *extsort.Row) error {
 		if bytes.Equal(row.Key, kept.Key) {
@@ -144,7 +146,7 @@ func (p *part) distinct(result *api.ImportResult, take func(*extsort.Row) error)
 			case api.ImportSpec_DUPLICATE_FIRST:
 				return nil
 			case api.ImportSpec_DUPLICATE_FAIL:
-				return clashError{&wire.IngestPartResponse_Clash{Key: kept.Key, Origin: p.origin(row), Repeats: p.origin(&kept)}}
+				return clashError{&wire.IngestPartitionResponse_Clash{Key: kept.Key, Origin: p.origin(row), Repeats: p.origin(&kept)}}
 			}
 		} else if kept.Key != nil {
 			if err := take(&kept); err != nil {

@@ -11,8 +11,8 @@ import (
 	"github.com/tallowmere/waybill/internal/base/retry"
 )
 
-// turn is one node's time as a job's owner.
-type turn struct {
+// execution is one node's time as a job's owner.
+type execution struct {
 	*Handle
 	runner Runner
 	log    *slog.Logger
@@ -31,7 +31,7 @@ func (h *Handle) heed(c *wire.JobRoster_Claim) {
 }
 
 // drive takes the job on until it is finished, held or no longer this node's.
-func (t turn) drive(ctx context.Context) {
+func (t execution) drive(ctx context.Context) {
 	defer t.disown()
 	t.log.Info("job running")
 	for ctx.Err() == nil {
@@ -51,7 +51,7 @@ func (t turn) drive(ctx context.Context) {
 }
 
 // run calls the runner and records what came of it. An error means that it must be called again.
-func (t turn) run(ctx context.Context) error {
+func (t execution) run(ctx context.Context) error {
 	result, err := t.runUntilInterrupted(ctx)
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -68,7 +68,7 @@ func (t turn) run(ctx context.Context) error {
 	return t.change(ctx, func(s *state) { s.fail(err) })
 }
 
-func (t turn) runUntilInterrupted(ctx context.Context) ([]byte, error) {
+func (t execution) runUntilInterrupted(ctx context.Context) ([]byte, error) {
 	ctx, cancel := context.WithCancel(retry.LongWork(ctx))
 	defer cancel()
 	if !t.record.Load().Irrevocable {
@@ -83,7 +83,7 @@ func (t turn) runUntilInterrupted(ctx context.Context) ([]byte, error) {
 	return t.runner.Run(ctx, t.Handle)
 }
 
-func (t turn) undo(ctx context.Context) error {
+func (t execution) undo(ctx context.Context) error {
 	t.Report("undoing", 0, 0, "")
 	switch err := t.runner.Undo(ctx, t.Handle); {
 	case err == nil:

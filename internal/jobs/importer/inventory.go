@@ -19,11 +19,11 @@ import (
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 )
 
-// stock is what the nodes have sorted of an import's input.
-type stock struct {
+// inventory is what the nodes have sorted of an import's input.
+type inventory struct {
 	// inputs, by index, are nil where no node has them.
-	inputs  []*wire.Pile_Input
-	sources []*wire.IngestPartRequest_Source
+	inputs  []*wire.RunSet_Input
+	sources []*wire.IngestPartitionRequest_Source
 	// samples are in key order.
 	samples []ingest.Sample
 	rows    uint64
@@ -31,10 +31,10 @@ type stock struct {
 	span span.Span
 }
 
-// add takes from a pile the inputs that no earlier one had.
-func (s *stock) add(store wire.StoreID, pile *wire.Pile) {
-	source := &wire.IngestPartRequest_Source{Store: store, Pile: pile.Id}
-	for _, input := range pile.Inputs {
+// add takes from a run set the inputs that no earlier one had.
+func (s *inventory) add(store wire.StoreID, runSet *wire.RunSet) {
+	source := &wire.IngestPartitionRequest_Source{Store: store, RunSet: runSet.Id}
+	for _, input := range runSet.Inputs {
 		if s.inputs[input.Index] != nil {
 			continue
 		}
@@ -54,36 +54,36 @@ func (s *stock) add(store wire.StoreID, pile *wire.Pile) {
 		return
 	}
 	s.sources = append(s.sources, source)
-	for _, sample := range pile.Samples {
+	for _, sample := range runSet.Samples {
 		s.samples = append(s.samples, ingest.Sample{Key: sample.Key, Bytes: sample.Bytes})
 	}
 }
 
-func (s *stock) complete() bool { return !slices.Contains(s.inputs, nil) }
+func (s *inventory) complete() bool { return !slices.Contains(s.inputs, nil) }
 
 // bytes is what the rows take up in a sorter.
-func (s *stock) bytes() (total uint64) {
+func (s *inventory) bytes() (total uint64) {
 	for _, sample := range s.samples {
 		total += sample.Bytes
 	}
 	return total
 }
 
-func (s *stock) checksums() (sums []uint32) {
+func (s *inventory) checksums() (sums []uint32) {
 	for _, input := range s.inputs {
 		sums = append(sums, input.Checksum)
 	}
 	return sums
 }
 
-// survey asks the nodes that may have piles what is in them. One that does not answer has nothing.
-func (t *task) survey(ctx context.Context) (*stock, error) {
+// takeInventory asks the nodes that may have run sets what is in them. One that does not answer has nothing.
+func (t *task) takeInventory(ctx context.Context) (*inventory, error) {
 	stores := slices.Sorted(maps.Keys(t.sorters))
-	found := make([]*wire.Pile, len(stores))
+	found := make([]*wire.RunSet, len(stores))
 	var group errgroup.Group
 	for i, store := range stores {
 		group.Go(func() (err error) {
-			found[i], err = t.surveyOne(ctx, store, &wire.SurveyPileRequest{Job: t.job.ID(), Piles: uint32(len(stores))})
+			found[i], err = t.describeOne(ctx, store, &wire.DescribeRunSetRequest{Job: t.job.ID(), RunSets: uint32(len(stores))})
 			if api.HasCode(err, api.Code_NOT_FOUND) || api.HasCode(err, api.Code_UNAVAILABLE) || api.HasCode(err, api.Code_DAMAGED) {
 				return ctx.Err()
 			}
@@ -93,42 +93,42 @@ func (t *task) survey(ctx context.Context) (*stock, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	s := &stock{inputs: make([]*wire.Pile_Input, len(t.spec.Inputs))}
-	for i, pile := range found {
-		if pile == nil {
+	s := &inventory{inputs: make([]*wire.RunSet_Input, len(t.spec.Inputs))}
+	for i, runSet := range found {
+		if runSet == nil {
 			delete(t.sorters, stores[i])
 		} else {
-			s.add(stores[i], pile)
+			s.add(stores[i], runSet)
 		}
 	}
 	slices.SortFunc(s.samples, func(a, b ingest.Sample) int { return bytes.Compare(a.Key, b.Key) })
 	return s, nil
 }
 
-func (t *task) surveyOne(ctx context.Context, store wire.StoreID, req *wire.SurveyPileRequest) (*wire.Pile, error) {
+func (t *task) describeOne(ctx context.Context, store wire.StoreID, req *wire.DescribeRunSetRequest) (*wire.RunSet, error) {
 	if store == t.self() {
-		return t.SurveyPile(ctx, req)
+		return t.DescribeRunSet(ctx, req)
 	}
 	conn, err := t.cfg.DB.Router().Conn(ctx, store)
 	if err != nil {
 		return nil, err
 	}
-	return wire.NewImportWorkerClient(conn).SurveyPile(ctx, req)
+	return wire.NewImportWorkerClient(conn).DescribeRunSet(ctx, req)
 }
 
-// sortMissing has the inputs that are not in stock sorted: streamed ones here, and blobs on any node.
-func (t *task) sortMissing(ctx context.Context, have *stock) error {
+// sortMissing has the inputs that are not in the inventory sorted: streamed ones here, and blobs on any node.
+func (t *task) sortMissing(ctx context.Context, have *inventory) error {
 	var rows atomic.Uint64
 	progress := func(more uint64) { t.job.Report(api.PhaseReading, have.rows+rows.Add(more), 0, "rows") }
 	var mu sync.Mutex // guards t.sorters
 	var tasks []dispatch.Task
-	streams := map[uint32]*wire.Pile_Input{}
+	streams := map[uint32]*wire.RunSet_Input{}
 	for i, in := range t.spec.Inputs {
 		if have.inputs[i] != nil {
 			continue
 		}
 		if in.Streamed {
-			streams[uint32(i)], t.sorters[t.self()] = &wire.Pile_Input{Index: uint32(i)}, true
+			streams[uint32(i)], t.sorters[t.self()] = &wire.RunSet_Input{Index: uint32(i)}, true
 			continue
 		}
 		req := &wire.SortBlobRequest{Job: t.job.ID(), Input: uint32(i), Url: in.Name, Format: t.spec.Format}
@@ -177,11 +177,11 @@ func (t *task) spread(ctx context.Context, limits dispatch.Limits, tasks []dispa
 	return dispatch.Run(ctx, t.cfg.DB.Router(), limits, interleave(tasks))
 }
 
-// lanes bounds the stretches of finished parts that a checkpoint must list.
+// lanes bounds the stretches of finished partitions that a checkpoint must list.
 const lanes = 256
 
 // interleave cuts a list into lanes, and takes from each in turn. Neighbouring ranges often share their stores,
-// so parts in key order would keep a few stores busy at a time.
+// so partitions in key order would keep a few stores busy at a time.
 func interleave[T any](list []T) (mixed []T) {
 	length := (len(list) + lanes - 1) / lanes
 	order := rand.Perm(lanes)

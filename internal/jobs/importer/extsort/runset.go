@@ -10,8 +10,8 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-// Pile keeps the rows of finished sorts, so that they can be read by span. It is safe for concurrent use.
-type Pile struct {
+// RunSet keeps the rows of finished sorts, so that they can be read by span. It is safe for concurrent use.
+type RunSet struct {
 	scratch *Scratch
 
 	mu     sync.RWMutex
@@ -21,11 +21,11 @@ type Pile struct {
 
 var errClosed = api.Errorf(api.Code_UNAVAILABLE, "the sorted rows were discarded")
 
-// NewPile returns an empty pile.
-func (s *Scratch) NewPile() *Pile { return &Pile{scratch: s} }
+// NewRunSet returns an empty run set.
+func (s *Scratch) NewRunSet() *RunSet { return &RunSet{scratch: s} }
 
-// Take moves the rows of a sorter that has spilled into the pile.
-func (p *Pile) Take(s *Sorter) error {
+// Take moves the rows of a sorter that has spilled into the run set.
+func (p *RunSet) Take(s *Sorter) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {
@@ -36,8 +36,8 @@ func (p *Pile) Take(s *Sorter) error {
 }
 
 // Reduce merges runs until at most so many are left, since reading a span costs a frame or two of each.
-// If it fails, the pile still has all its rows.
-func (p *Pile) Reduce(ctx context.Context, most int) (err error) {
+// If it fails, the run set still has all its rows.
+func (p *RunSet) Reduce(ctx context.Context, most int) (err error) {
 	most = min(most, p.scratch.FanIn)
 	p.mu.RLock()
 	few := len(p.runs) <= most
@@ -57,8 +57,8 @@ type Sample struct {
 	Bytes uint64
 }
 
-// Samples returns keys from all over the pile, in order.
-func (p *Pile) Samples() (samples []Sample) {
+// Samples returns keys from all over the run set, in order.
+func (p *RunSet) Samples() (samples []Sample) {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
 	for _, r := range p.runs {
@@ -71,7 +71,7 @@ func (p *Pile) Samples() (samples []Sample) {
 }
 
 // Frames hands over the rows in s, in no order, packed for [Sorter.AddFrame]. It fails with DAMAGED if a file is.
-func (p *Pile) Frames(s span.Span, take func(packed []byte) error) error {
+func (p *RunSet) Frames(s span.Span, take func(packed []byte) error) error {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
 	if p.closed {
@@ -86,7 +86,7 @@ func (p *Pile) Frames(s span.Span, take func(packed []byte) error) error {
 }
 
 // Close waits for readers, and removes the files.
-func (p *Pile) Close() {
+func (p *RunSet) Close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	removeRuns(p.runs)
