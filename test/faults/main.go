@@ -34,9 +34,10 @@ type options struct {
 	// endpoints, http and backupURL name a cluster whose faults come from outside.
 	endpoints, http, backupURL string
 	badClocks                  bool
-	// wide and flood add to the load.
-	wide  bool
-	flood int
+	// These add to the load.
+	wide                  bool
+	flood, moves, handles int
+	continuous            bool
 }
 
 func main() {
@@ -59,6 +60,9 @@ func main() {
 	flag.BoolVar(&o.badClocks, "bad-clocks", false, "with --endpoints, excuse what is promised only for good clocks")
 	flag.BoolVar(&o.wide, "wide", false, "add the rest of the public interface to the load")
 	flag.IntVar(&o.flood, "flood", 0, "with --wide, have this many callers come at once about every minute")
+	flag.IntVar(&o.moves, "moves", 0, "ask for this many more lease moves a second")
+	flag.IntVar(&o.handles, "handles", 4, "how many connections to the cluster the clients share, from 4 up")
+	flag.BoolVar(&o.continuous, "continuous", false, "back up on a schedule, and so often that links are joined")
 	flag.Parse()
 	if flag.NArg() > 0 || o.nodes < 3 || o.nodes > 30 || o.duration <= 0 || o.round <= 0 {
 		flag.Usage()

@@ -16,6 +16,8 @@ import (
 
 const (
 	rewindName = "disks-back"
+	// rewindRounds is added to the numbers of its rounds.
+	rewindRounds = 1000
 	// rewindStage is how long the load runs before the copy, after it, and after each further backup.
 	rewindStage = 3 * time.Second
 )
@@ -37,7 +39,7 @@ type rewind struct {
 func (s *suite) rewindAfter(ctx context.Context, round int) error {
 	s.totals.addFault(rewindName)
 	r := &rewind{suite: s}
-	if err := s.runRound(ctx, 1000+round, r.copyDisks); err != nil {
+	if err := s.runRound(ctx, rewindRounds+round, r.copyDisks); err != nil {
 		return err
 	}
 	s.log.Printf("  %s: putting all disks back", rewindName)
@@ -53,7 +55,7 @@ func (s *suite) rewindAfter(ctx context.Context, round int) error {
 		return err
 	}
 	delete(s.earlier, r.first.Prefix)
-	return s.runRound(ctx, 2000+round, r.continueBackups)
+	return s.runRound(ctx, 2*rewindRounds+round, r.continueBackups)
 }
 
 func (r *rewind) copyDisks(ctx context.Context, l *load.Load) error {

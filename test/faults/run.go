@@ -80,7 +80,7 @@ func (s *suite) runOutside(ctx context.Context) error {
 func (s *suite) rounds(ctx context.Context, endpoints []string, opts ...waybill.Option) error {
 	opening, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for range 5 {
+	for range 1 + max(s.handles, 4) {
 		db, err := waybill.Open(opening, endpoints, opts...)
 		if err != nil {
 			return err
@@ -116,7 +116,9 @@ func (s *suite) rounds(ctx context.Context, endpoints []string, opts ...waybill.
 func (s *suite) newLoad(round int) *load.Load {
 	config := load.Config{
 		DBs: s.dbs[1:], Watcher: s.dbs[0], Seed: s.seed<<16 + uint64(round), Prefix: fmt.Sprintf("faults/%d/%03d/", s.seed, round),
-		Clients: s.clients, Pause: s.pause, Nodes: s.nodes, OpenArchive: waybill.OpenArchive,
+		Clients: s.clients, Pause: s.pause, Nodes: s.nodes, OpenArchive: waybill.OpenArchive, Moves: s.moves,
+		// Disks that are put back would bring a schedule back.
+		Continuous: s.continuous && s.backupURL != "" && round < rewindRounds,
 	}
 	if hasty(round) {
 		config.History = hastyHistory

@@ -188,6 +188,7 @@ func (c *checker) checkVersions(op *Op) {
 			v := t[n-1]
 			switch {
 			case len(rows) > 0 && rows[0].Timestamp == v.at && v.meets(rows[0]):
+				c.checkWriter(op, rows[0], v)
 				rows = rows[1:]
 			case len(rows) > 0 && rows[0].Timestamp >= v.at:
 				n = 0

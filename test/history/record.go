@@ -154,6 +154,8 @@ type Row struct {
 	Timestamp uint64 `json:",omitempty"`
 	// Absent is used only in conditions and lists of versions.
 	Absent bool `json:",omitempty"`
+	// Job is, in a list of versions, the import or restore that wrote it.
+	Job string `json:",omitempty"`
 }
 
 // Verb is a way to change a key.

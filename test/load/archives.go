@@ -14,7 +14,7 @@ func (c *client) expire(ctx context.Context) {
 	ctx, cancel := c.job(ctx)
 	defer cancel()
 	before := c.coveredTime()
-	if before == 0 {
+	if before == 0 || c.Continuous && !c.joined.Load() { // An expiry would keep the chain too short to be joined.
 		return
 	}
 	op := c.recorder.Begin(history.Expiry, "expire-links")
@@ -130,7 +130,7 @@ func (c *client) archiveHistory(ctx context.Context, archive *waybill.Archive, o
 		if err != nil {
 			return err
 		}
-		read.Rows = append(read.Rows, rowOf(row))
+		read.Rows = append(read.Rows, versionOf(row))
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -12,13 +12,17 @@ import (
 func (c *client) backUp(ctx context.Context) {
 	ctx, cancel := c.job(ctx)
 	defer cancel()
-	_ = c.addLink(ctx, c.oneIn(15)) // the record has the error
+	_ = c.addLink(ctx, c.oneIn(15) && !c.Continuous) // the record has the error
 }
 
 func (c *client) addLink(ctx context.Context, full bool) error {
 	op := c.recorder.Begin(history.Backup, "backup")
 	c.Before(Moment{Step: Manifest, Key: c.key(c.anyArea())})
 	link, err := c.db.Backup(ctx, c.BackupURL, waybill.BackupOptions{Span: new(spanOf(c.keys.data())), Full: full})
+	if link.Reason != "" {
+		op.Name = "backup-new-chain"
+	}
+	link.Start = c.startOfCover(link)
 	op.ReadAt, op.TxnID = uint64(link.Start), link.Manifest
 	if c.end(op, link.End, err); err == nil {
 		c.mu.Lock()

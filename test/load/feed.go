@@ -27,8 +27,36 @@ func (c *client) finishFeed(ctx context.Context) error {
 		if c.resolved == 0 {
 			return nil
 		}
-		return c.resumeFeed("changes", c.db.Changes(ctx, spanOf(c.keys.all()), waybill.Timestamp(c.resolved), 0))
+		op := c.recorder.Begin(history.Now, "changes-end")
+		err := c.resumeFeed("changes", c.db.Changes(ctx, spanOf(c.keys.all()), waybill.Timestamp(c.resolved), 0))
+		c.end(op, waybill.Timestamp(c.resolved), err)
+		return err
 	})
+}
+
+// readPeriod reads the changes of a few keys, between two times or up to the present.
+func (c *client) readPeriod(ctx context.Context) {
+	ctx, cancel := c.call(ctx)
+	defer cancel()
+	a, b, s := c.someTime(), c.someTime(), c.span([...]area{bulk(), c.anyArea()}[c.IntN(2)])
+	switch {
+	case a == b:
+	case c.oneIn(2):
+		c.readChanges("period", s, min(a, b), max(a, b), c.db.Changes(ctx, spanOf(s), waybill.Timestamp(min(a, b)), waybill.Timestamp(max(a, b))))
+	default:
+		op := c.recorder.Begin(history.Now, "changes-end")
+		end, err := c.noteFeed("recent", s, a, c.db.Changes(ctx, spanOf(s), waybill.Timestamp(a), 0))
+		c.end(op, waybill.Timestamp(end), err)
+	}
+}
+
+// readChanges records a feed that must end at until, or with an error.
+func (c *client) readChanges(name string, s history.Span, since, until uint64, events iter.Seq2[waybill.Event, error]) {
+	if end, err := c.noteFeed(name, s, since, events); err == nil && end != until {
+		op := c.recorder.Begin(history.Changes, name)
+		op.Feed = &history.Feed{Span: s, Since: end}
+		c.end(op, 0, nil) // A period that succeeds without being resolved is a violation.
+	}
 }
 
 func (c *client) resumeFeed(name string, events iter.Seq2[waybill.Event, error]) (err error) {
@@ -62,7 +90,7 @@ func (c *client) noteFeed(name string, s history.Span, since uint64, events iter
 		}
 		if err == nil && event.Resolved == 0 {
 			if !event.Deleted || !bytes.HasSuffix(event.Key, []byte(ProbeSuffix)) {
-				op.Feed.Rows = append(op.Feed.Rows, rowOf(event.Row))
+				op.Feed.Rows = append(op.Feed.Rows, versionOf(event.Row))
 			}
 			continue
 		}
@@ -73,6 +101,9 @@ func (c *client) noteFeed(name string, s history.Span, since uint64, events iter
 			return since, err
 		}
 		since, op = uint64(event.Resolved), nil
+	}
+	if op != nil {
+		c.end(op, 0, nil)
 	}
 	return since, nil
 }

@@ -38,16 +38,7 @@ func (c *client) takeTurn(ctx context.Context, list string, index []string) {
 	ctx, die := c.call(ctx)
 	defer die()
 	plan := c.IntN(16)
-	c.transact("turn", func(fn func(*waybill.Tx) error) (at waybill.Timestamp, err error) {
-		defer func() {
-			if p := recover(); p == any(errChangedMind) {
-				err = errChangedMind
-			} else if p != nil {
-				panic(p)
-			}
-		}()
-		return c.db.Update(ctx, fn)
-	}, func(r run) error {
+	c.transact("turn", func(fn func(*waybill.Tx) error) (waybill.Timestamp, error) { return c.updateOrPanic(ctx, fn) }, func(r run) error {
 		value, err := r.getEarly(list)
 		if err != nil {
 			return err
@@ -76,6 +67,18 @@ func (c *client) takeTurn(ctx context.Context, list string, index []string) {
 		r.Shuffle(len(r.op.Writes), func(i, j int) { r.op.Writes[i], r.op.Writes[j] = r.op.Writes[j], r.op.Writes[i] })
 		return nil
 	})
+}
+
+// updateOrPanic turns the function's own panic into its own error.
+func (c *client) updateOrPanic(ctx context.Context, fn func(*waybill.Tx) error) (at waybill.Timestamp, err error) {
+	defer func() {
+		if p := recover(); p == any(errChangedMind) {
+			err = errChangedMind
+		} else if p != nil {
+			panic(p)
+		}
+	}()
+	return c.db.Update(ctx, fn)
 }
 
 // getEarly makes the one kind of read that may see a write which is not yet durable.

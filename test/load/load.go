@@ -44,6 +44,10 @@ type Config struct {
 	History time.Duration
 	// Before is called just before each Moment, from any goroutine. It should return at once.
 	Before func(Moment)
+	// Moves is how many more lease moves to ask for each second.
+	Moves int
+	// Continuous puts the backups on a schedule, and adds links so fast that it must join them. It needs OpenArchive.
+	Continuous bool
 	// Wide, if set, adds more kinds of call.
 	Wide *Wide
 }
@@ -85,6 +89,8 @@ type Load struct {
 	appends, newest atomic.Uint64
 	// shelved counts the imports of files.
 	shelved atomic.Uint64
+	// joined is set once a joined link has been seen.
+	joined atomic.Bool
 	// resolved is how far the change feed has come. One goroutine at a time uses it.
 	resolved uint64
 
@@ -118,6 +124,11 @@ func (l *Load) Recorder() *history.Recorder { return l.recorder }
 
 // Prepare spreads the keys over several ranges.
 func (l *Load) Prepare(ctx context.Context) error {
+	if l.Continuous {
+		if err := l.setSchedule(ctx); err != nil {
+			return err
+		}
+	}
 	return l.DBs[0].Split(ctx, l.keys.bounds()...)
 }
 
@@ -159,6 +170,15 @@ func (l *Load) Run(ctx context.Context) {
 	}
 	repeat(8*l.Pause, (*client).contend)
 	repeat(l.Pause, (*client).follow)
+	repeat(16*l.Pause, (*client).dependOn)
+	repeat(l.JobPause/2, (*client).readPeriod)
+	if l.Continuous {
+		repeat(l.JobPause/20, (*client).backUp)
+		repeat(l.JobPause, (*client).useJoined)
+	}
+	if l.Moves > 0 {
+		wg.Go(func() { l.client(next).moveLeases(ctx) })
+	}
 	wg.Wait()
 }
 

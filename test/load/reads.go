@@ -115,6 +115,15 @@ func rowOf(row waybill.Row) history.Row {
 	return history.Row{Key: string(row.Key), Value: string(row.Value), Timestamp: uint64(row.Timestamp), Absent: row.Deleted}
 }
 
+// versionOf is rowOf for a history or a feed, which also name the job that wrote a version.
+func versionOf(row waybill.Row) history.Row {
+	version := rowOf(row)
+	if row.Import != 0 {
+		version.Job = row.Import.String()
+	}
+	return version
+}
+
 // scanning is a scan that is about to be made.
 type scanning struct {
 	history.Span

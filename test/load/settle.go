@@ -87,6 +87,7 @@ func (l *Load) Settle(ctx context.Context) error {
 		name string
 		do   func(context.Context) error
 	}{
+		{"end the schedule", c.removeSchedule},
 		{"settle outcomes", func(ctx context.Context) error { return c.settleAll(ctx, false) }},
 		{"finish jobs", c.finishJobs},
 		{"settle outcomes", func(ctx context.Context) error { return c.settleAll(ctx, true) }},
@@ -200,7 +201,10 @@ func (c *client) verifyBackup(ctx context.Context) error {
 	if err == nil {
 		_, err = archive.Verify(ctx)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return c.listImports(archive)
 }
 
 func (c *client) scanAll(ctx context.Context, s history.Span, at uint64) error {
@@ -259,7 +263,7 @@ func (c *client) versions(ctx context.Context, key string) error {
 			c.end(op, 0, err)
 			return err
 		}
-		read.Rows = append(read.Rows, rowOf(row))
+		read.Rows = append(read.Rows, versionOf(row))
 	}
 	// No write is under way, so the present includes every commit.
 	op.ReadAt, op.Reads = ^uint64(0), []history.Read{read}

@@ -17,11 +17,17 @@ import (
 type Stub struct {
 	api.KVClient
 	Name string
+	// Feeds says that it can read changes.
+	Feeds bool
 }
 
 // callStub makes one call through any node, as a client in another language would.
 func (c *client) callStub(ctx context.Context) {
 	stub := c.Wide.Stubs[c.IntN(len(c.Wide.Stubs))]
+	if stub.Feeds && c.oneIn(40) {
+		c.stubChanges(ctx, stub)
+		return
+	}
 	[...]func(context.Context, Stub){c.stubGetOnly, c.stubScan, c.stubUpdate}[c.IntN(3)](ctx, stub)
 }
 
@@ -63,6 +69,33 @@ func (c *client) stubScan(ctx context.Context, stub Stub) {
 			yield(waybill.Row{}, stubError(err, waybill.ErrUnavailable))
 		}
 	}))
+}
+
+// stubChanges has a node read a period's changes.
+func (c *client) stubChanges(ctx context.Context, stub Stub) {
+	s, since, until := c.span(c.anyArea()), c.someTime(), c.newest.Load()
+	if since == 0 || since >= until {
+		return
+	}
+	c.readChanges(stub.Name+"-changes", s, since, until, func(yield func(waybill.Event, error) bool) {
+		stream, err := stub.Changes(ctx, &api.ChangesRequest{Span: &api.KeySpan{From: []byte(s.From), To: []byte(s.To)}, Since: since, Until: until})
+		for err == nil {
+			var page *api.ChangesResponse
+			page, err = stream.Recv()
+			for _, v := range page.GetVersions() {
+				row := waybill.Row{Key: v.Key, Value: v.Value, Timestamp: waybill.Timestamp(v.Timestamp), Deleted: v.Deleted, Import: waybill.JobID(v.Import)}
+				if !yield(waybill.Event{Row: row}, nil) {
+					return
+				}
+			}
+			if page.GetResolved() != 0 && !yield(waybill.Event{Resolved: waybill.Timestamp(page.Resolved)}, nil) {
+				return
+			}
+		}
+		if !errors.Is(err, io.EOF) {
+			yield(waybill.Event{}, stubError(err, waybill.ErrUnavailable))
+		}
+	})
 }
 
 // stubUpdate is an interactive transaction as docs/api.md has it. A lost answer is had from another node.

@@ -98,6 +98,8 @@ func Run(args []string) (err error) {
 			LogCacheBytes: 256 << 10, PageBytes: 1 << 10, PageScanned: 2000,
 		}
 	}
+	// Links are joined early, and those replaced go once no call that opened them can be running.
+	cfg.Limits.Backup.MaxLinks, cfg.Limits.Backup.KeepJoined = 20, time.Minute
 	if err := m.reload(); err != nil {
 		return err
 	}
