@@ -51,3 +51,35 @@ it also covers every assertion that any other test changed or lost.
 | A snapshot's test helper has another signature (edcdfee), and two planted bugs fit the source again (ede240a) | As strict: no assertion changed, and both bugs are caught |
 | The test of damaged scratch files spares those that are read only once (cc66344) | **Narrower.** Damage to a part's own files fails the import, which P8 allows, but this test no longer meets it. It still demands that some input is read again, and the exact rows |
 | The rest | They add faults, traffic or checks, or change none. The 3 s limit on a failover has not moved |
+
+## Since the first release
+
+This covers every line that a test lost or changed since e96c8f4, read from the diff and not from its authors' notes. Moved
+packages, new names and new signatures are left out. "Unlisted" marks a change that its author had not put up for review.
+
+| Change | Verdict |
+|---|---|
+| A run that read early and was thrown away is left out of `replay`, `cycle` and `linearizable` (7b8d0b3; unlisted) | Right, by the new rule for early reads, and as strict: `early` judges those runs, and six corrupted records test it. Only a first `GetForUpdate` in `Update` is excused. The workload asked for the read timestamp after every other read, which waits, so it could not have seen one of those come early. It now also makes them without asking |
+| Two restarted nodes of three wait for `node abandon` (5baed4d) | Right, and stricter: the wait and the node's name are now required, before the old checks |
+| A range whose move nobody announced is found within 7 s, not 1 s (fc656e9) | **Looser**, and so is the product. It needs a range that has left every store that the client knows, and a holder that died before telling. The limit for a lost holder is 3 s, so this is a gap in that promise |
+| Splits are listed everywhere after 200 ms, not at once; a cut's halves are compared without their generations; a test presplits at the node that imports (fc656e9) | **Looser**, and so is the product: other nodes hear a moment later. On five real nodes under heavy load, a list through another node straight afterwards missed none of 60 splits and one of 60 lease moves. Only lists are affected, never rows |
+| The tests of the directory's rows and of the old cache of routes are gone (fc656e9) | Right: they went with their code. The table's tests keep each of the cache's three, and add merges |
+| The tests of the client's gates and of when it sheds are gone (8bbb76d; unlisted) | They went with their code. The test of twice the load keeps its limits, and `test/overload` adds real processes. The times after which a client sheds had no successor in that commit |
+| A request past the bound waits, where it was refused (8bbb76d; unlisted) | Right, by the rule that the receiver grants credit. As strict: each is sent once, begun work passes new work, and the budget must end empty |
+| The transport's test that small messages pass bulk is gone (a5d7314; unlisted) | Right: large entries no longer queue there. `TestOnlyARangesOwnAppendsWaitForItsLargeOnes` has both of its halves |
+| A lock passes to the oldest waiter, not the first (7c453ad; unlisted) | Right, and there are more cases. `TestLockOutlastsASlowCommitAcrossRangesButNotALostOne` stays |
+| The workload locks keys in transactions of several lists too (unlisted); `backup changes` is one of six queries of a backup; the faults are aimed at hot keys too | More kinds, so each old one has a slightly smaller share. No check changed |
+| The feed's record drops deletions of the failover probes' keys (4833fd2) | Right: they are made outside the record. Only deletions with that suffix go, so a row under one would still fail |
+| The generator of fixtures is gone, and the fixture's clock is set ten minutes after its making, not an hour (27c3115; unlisted) | Right: the old fixture is unchanged to the byte, and one made by the release is added. With no generator, none can be made anew |
+| A released chain is succeeded by a full backup (2ab2035) | As strict: one unbroken window is required, and then the old check of the next link |
+| A schedule in a test names its span; a test waits for a job's phase, not its first object; a backup's own check is kept out of a restore's count of reads (2ab2035) | As strict: no assertion changed. A schedule with no span now means all keys, which is a change for users |
+| The model of chains draws runs by position, and joins links (66deaad) | Stricter |
+| An adopted backup's test first commits under an own ID (c7d1a61) | As strict: it only gives the first export something to store |
+| Versions moved to the stream's preface; `init` founds nothing while a listed node is silent (d0146e6, 3564dbf) | As strict for the first, stricter for the second: both errors are now named. A stock gRPC client of an *internal* service must now send a header |
+| The fuzz test of states accepts `refused` beside `damaged` | Right: unknown fields are refused on purpose, and any other error still fails |
+| The console's test required an old reading during a slow check (287d13a) | Right: it demanded the bug |
+| Files with bare carriage returns, or an unnamed column of row numbers, are read, not refused (0c02281) | Right: each has a case that compares its rows with a clean file's, and unnamed text is still refused |
+| The test of metrics skips the one that needs TLS (f555888); the blob server's tests name a loopback host; the browser scrolls before a click | As strict: the metric and the check of hosts have tests of their own |
+| The ledger's requests each have a goroutine, up to 16,384 a lane, with no spare heap, and write in random order (a1325de; unlisted) | Harder on the product. No check of an answer and no limit changed |
+| Five planted bugs' edits fit the source again (unlisted) | None was removed |
+| The 3 s limit on a failover; the suite's patience, seeds and lengths | Unchanged |
