@@ -141,7 +141,11 @@ func (r *run) load(ctx context.Context) (catalog chain.Catalog, err error) {
 		return nil, err
 	}
 	// Older chains have no say unless the one to extend is damaged, and a URL may hold years of them.
-	for _, first := range []uint32{cmp.Or(r.req.Chain, r.published.GetChain()), 0} {
+	oldest := cmp.Or(r.req.Chain, r.published.GetChain())
+	if r.saved.Draft != nil {
+		oldest = min(oldest, r.saved.Draft.Chain) // This job's manifest, or a rival's, may have taken its place there.
+	}
+	for _, first := range []uint32{oldest, 0} {
 		if catalog, err = archive.LoadFrom(ctx, r.store, first); err != nil {
 			return nil, err
 		}
