@@ -27,7 +27,9 @@ the hour, so a wall clock that jumps ahead forgets nothing early.
 
 This cannot be done for a commit across ranges. A range that is unavailable for two hours may hold a prepared
 part, and would be told that a forgotten attempt had aborted. So such a commit also stores a record for its
-attempt, which is removed only after each part has answered that it is resolved.
+attempt, which is removed only after each part has answered that it is resolved. At first that was asked an hour later,
+at a request for each part and a deletion for each attempt, which no benchmark of a minute ever showed. Now the coordinator reports
+it at once, and the deletion goes with the range's next entry. The hourly pass is left with the attempts whose lease moved meanwhile.
 
 A caller's own ID has no birth time. Its outcome is kept for 25 hours, and then removed one by one.
 

@@ -41,7 +41,7 @@ func (db *DB) FirstRead(ctx context.Context, key []byte) (*wire.Row, hlc.Timesta
 	if err := checkKey(key); err != nil {
 		return nil, 0, err
 	}
-	req := getRequest(key, 0, 0, 0)
+	req := getRequest(key, 0, 0)
 	req.FreshRange = true
 	resp, err := db.router.Do(ctx, req)
 	if err != nil {
@@ -58,12 +58,12 @@ func (db *DB) Find(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Foun
 	return db.router.Get(ctx, key, at)
 }
 
-func getRequest(key []byte, at, uncertainUntil hlc.Timestamp, lockOwner uint64) *wire.Request {
+func getRequest(key []byte, at, uncertainUntil hlc.Timestamp) *wire.Request {
 	both := &struct { // one allocation
 		req wire.Request
 		get wire.Get
 	}{}
-	both.get.Timestamp, both.get.UncertainUntil, both.get.LockOwner = at, uncertainUntil, lockOwner
+	both.get.Timestamp, both.get.UncertainUntil = at, uncertainUntil
 	both.req.Key, both.req.Get = key, &both.get
 	return &both.req
 }
@@ -125,7 +125,7 @@ func (db *DB) GetMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([
 func (db *DB) readAll(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([]*wire.Row, []*wire.Response, error) {
 	reads := make([]*wire.Request, len(wanted))
 	for i, key := range wanted {
-		reads[i] = getRequest(key, at, 0, 0)
+		reads[i] = getRequest(key, at, 0)
 	}
 	responses, err := db.doReads(ctx, reads)
 	if err != nil {

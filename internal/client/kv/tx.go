@@ -126,7 +126,7 @@ func (tx *Tx) uncertainUntil(read *wire.Span, lock bool) hlc.Timestamp {
 }
 
 func (tx *Tx) getRequest(key []byte, at, uncertainUntil hlc.Timestamp, lock bool) *wire.Request {
-	req := getRequest(key, at, uncertainUntil, 0)
+	req := getRequest(key, at, uncertainUntil)
 	if req.Urgent, req.Begun = tx.urgent, tx.snapshot.at != 0; lock {
 		req.Get.LockOwner, req.Get.Claim = tx.lockOwner, &tx.claim
 	}

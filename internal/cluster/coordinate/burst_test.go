@@ -28,13 +28,16 @@ func TestBurstOfCommitsAcrossRanges(t *testing.T) {
 	sent := 0
 	burst := func(n int) time.Duration {
 		var group errgroup.Group
-		began := cpuTime(t)
+		began, start := cpuTime(t), make(chan struct{})
 		for i := sent; i < sent+n; i++ {
+			txn := waybill.NewTxn().Add(fmt.Appendf(nil, "a%d", i), 1).Add(fmt.Appendf(nil, "z%d", i), 1)
 			group.Go(func() error {
-				_, err := db.Exec(ctx, waybill.NewTxn().Add(fmt.Appendf(nil, "a%d", i), 1).Add(fmt.Appendf(nil, "z%d", i), 1))
+				<-start
+				_, err := db.Exec(ctx, txn)
 				return err
 			})
 		}
+		close(start)
 		require.NoError(t, group.Wait())
 		sent += n
 		return cpuTime(t) - began
@@ -50,7 +53,7 @@ func TestBurstOfCommitsAcrossRanges(t *testing.T) {
 		apart += burst(few)
 	}
 	t.Logf("%d commits took %v of CPU at once, and %v in bursts of %d", many, together, apart, few)
-	require.Less(t, together, 4*apart)
+	require.Less(t, together, 2*apart)
 
 	rows := 0
 	for row, err := range db.Scan(ctx, waybill.Span{}) {

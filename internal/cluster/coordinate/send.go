@@ -36,21 +36,20 @@ func (t *transaction) sendAll(ctx context.Context, all ...*exchange) {
 	if len(all) == 0 {
 		return
 	}
-	send := func(x *exchange) error {
+	send := func(x *exchange) {
 		doubt := x.doubt
 		x.resp, x.doubt, x.err = t.router.Send(ctx, x.req)
 		if doubt && !x.doubt && x.req.Commit != nil && api.HasCode(x.err, api.Code_UNAVAILABLE) {
 			x.err = api.Errorf(api.Code_OUTCOME_UNKNOWN, "the transaction may or may not have committed: %v", x.err)
 		}
 		x.doubt = x.doubt || doubt
-		return nil
 	}
 	var group errgroup.Group
 	group.SetLimit(maxParallel)
 	for _, x := range all[1:] {
-		group.Go(func() error { return send(x) })
+		group.Go(func() error { send(x); return nil })
 	}
-	_ = send(all[0])
+	send(all[0])
 	_ = group.Wait()
 }
 

@@ -15,8 +15,9 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
 
-func lockingGet(key string, owner uint64, early bool) *wire.Request {
-	req := Get(key, 0)
+// lockingGet reads "a".
+func lockingGet(owner uint64, early bool) *wire.Request {
+	req := Get("a", 0)
 	req.Get.LockOwner, req.Get.Early = owner, early
 	return req
 }
@@ -24,13 +25,13 @@ func lockingGet(key string, owner uint64, early bool) *wire.Request {
 func TestLockOutlastsASlowCommitAcrossRangesButNotALostOne(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
 		c.Split("k")
-		read := c.Must(lockingGet("a", 1, false))
+		read := c.Must(lockingGet(1, false))
 		require.True(t, (<-c.Start(1, Commit(&wire.Txn{
 			ReadTimestamp: read.Timestamp, Reads: []*wire.Span{{Start: Key("a")}}, LockOwner: 1,
 			Writes: []*wire.Write{{Key: Key("a")}, {Key: Key("z")}},
 		}))).CrossesRanges)
 		began := time.Now()
-		c.Must(lockingGet("a", 2, false))
+		c.Must(lockingGet(2, false))
 		require.Greater(t, time.Since(began), 4*txn.LockTime)
 		require.Less(t, time.Since(began), time.Second)
 	})
@@ -49,7 +50,7 @@ type link struct {
 // startLink sends the commit to the first store. If it crosses, it also puts its name under "z", in another range.
 func startLink(c *Cluster, name string, crosses bool) *link {
 	owner, now := rand.Uint64()|1, uint64(time.Now().UnixNano())
-	read := <-c.Start(1, lockingGet("a", owner, true))
+	read := <-c.Start(1, lockingGet(owner, true))
 	require.NoError(c.T, read.Err())
 	t := &wire.Txn{
 		LockOwner: owner, Conditions: []*wire.Condition{{Key: Key("a"), Value: []byte(Value(read)), Early: true}},
@@ -97,7 +98,7 @@ func TestChainCommitsInOrderBehindAPrepare(t *testing.T) {
 		first, second, third := startLink(c, "1", true), startLink(c, "2", false), startLink(c, "3", true)
 		require.Equal(t, "0", Value(c.Must(Get("a", 0))))
 		require.Less(t, time.Since(began), time.Millisecond)
-		settled := c.Start(1, lockingGet("a", 9, false))
+		settled := c.Start(1, lockingGet(9, false))
 
 		third.prepare()
 		last := c.Start(1, third.decision())
@@ -130,7 +131,7 @@ func TestChainFailsBehindALostWrite(t *testing.T) {
 				require.Zero(t, (<-second.answer).Timestamp)
 				requireCode(c, api.Code_CONFLICT, second.whole)
 				requireCode(c, api.Code_CONFLICT, third.decision())
-				require.Equal(t, "0", Value(c.Must(lockingGet("a", 9, true))))
+				require.Equal(t, "0", Value(c.Must(lockingGet(9, true))))
 				require.Equal(t, "0", Value(c.Must(Get("z", 0))))
 			})
 		})
@@ -275,7 +276,7 @@ func TestDoomedTransactionPreparesNothing(t *testing.T) {
 func TestOwnIDConflictsOnlyWithWhatHasCommitted(t *testing.T) {
 	for name, contend := range map[string]func(*Cluster) (undo func()){
 		"a lock": func(c *Cluster) func() {
-			lock := lockingGet("a", 7, false)
+			lock := lockingGet(7, false)
 			lock.Get.Claim = &wire.Claim{Since: 1, Conflicts: 1}
 			c.Must(lock)
 			return func() { time.Sleep(txn.LockTime) }

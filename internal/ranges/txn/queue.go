@@ -118,7 +118,8 @@ func (q *Queue) Ahead(c *Queued, now time.Duration) *Queued {
 // lock keys that the earlier one needs. Blind writes under one anchor do not lock each other out.
 func (q *Queue) AheadOfPrepares(c *Queued, now time.Duration) *Queued {
 	return q.ahead(c, now, func(earlier *Queued) bool {
-		return earlier.Crosses && !(earlier.Blind && c.Blind && bytes.Equal(earlier.ID.Anchor, c.ID.Anchor))
+		shares := earlier.Blind && c.Blind && bytes.Equal(earlier.ID.Anchor, c.ID.Anchor)
+		return earlier.Crosses && !shares
 	})
 }
 
