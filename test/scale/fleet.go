@@ -138,8 +138,9 @@ func (f *fleet) split(ctx context.Context) error {
 	for i := range keys {
 		keys[i] = splitKey(i)
 	}
+	before := f.processCPU()
 	err := f.db.Split(ctx, keys...)
-	f.logf("made %d ranges in %.1f s", f.ranges, time.Since(began).Seconds())
+	f.logf("made %d ranges in %.1f s, with %.0f s of the nodes' CPU", f.ranges, time.Since(began).Seconds(), f.processCPU()-before)
 	return err
 }
 

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
@@ -18,10 +20,12 @@ const (
 	// An old holder redirects anyway, so those are worth no packet of their own.
 	idleHold = 10 * time.Second
 	moveHold = 250 * time.Millisecond
-	// followRest lets a burst of splits gather between two calls.
-	followRest    = 20 * time.Millisecond
-	followTimeout = idleHold + 5*time.Second
-	followBytes   = 256 << 10
+	// followRest lets a burst of splits gather between two calls. If it goes on, there are only followRate a second,
+	// since a call costs more than many routes.
+	followRest              = 20 * time.Millisecond
+	followRate, followBurst = 5, 10
+	followTimeout           = idleHold + 5*time.Second
+	followBytes             = 256 << 10
 )
 
 var followAgain = retry.Policy{First: 20 * time.Millisecond, Max: time.Second}
@@ -124,6 +128,7 @@ func (d *Directory) follow(ctx context.Context, p *partner, note func(error)) er
 		return err
 	}
 	defer conn.Close()
+	passes := rate.NewLimiter(followRate, followBurst)
 	for client := wire.NewRoutingClient(conn); ; {
 		call, cancel := context.WithTimeout(ctx, followTimeout)
 		resp, err := client.Follow(call, p.next)
@@ -134,7 +139,7 @@ func (d *Directory) follow(ctx context.Context, p *partner, note func(error)) er
 			return err
 		}
 		if note(nil); p.advance(resp) {
-			pace.Sleep(ctx, followRest)
+			pace.Sleep(ctx, max(followRest, passes.Reserve().Delay()))
 		}
 	}
 }
