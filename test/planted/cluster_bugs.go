@@ -2,6 +2,16 @@ package main
 
 var clusterBugs = []bug{
 	{
+		"R5", "a route of an older generation replaces a newer one",
+		[]edit{{"internal/client/route/table/merge.go", "generation < news.generation", "generation != news.generation"}},
+		"./internal/client/route/table", "TestTablesConvergeOnTheNewestRoutes",
+	},
+	{
+		"R5", "only the holder tells of a new descriptor",
+		[]edit{{"internal/ranges/replica/apply.go", "if d.Settled() || !d.Span().Equal(old.Span()) {", "if own {"}},
+		"./internal/ranges/store", "TestFollowersTellOfANewDescriptor",
+	},
+	{
 		"U1", "programs with no protocol version in common accept each other",
 		[]edit{{"internal/base/protocol/protocol.go", "caller.Oldest <= node.Newest && node.Oldest <= caller.Newest", "true"}},
 		"./internal/node/server", "TestProgramsWithNoVersionInCommonRefuseEachOther",

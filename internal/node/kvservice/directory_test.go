@@ -74,19 +74,28 @@ func TestHighestGenerationWins(t *testing.T) {
 	})
 }
 
-// R5: a range that has left all the stores that a client knows, and whose holder did not live to tell, is still found.
-func TestUntoldChangeIsFound(t *testing.T) {
-	simulate(t, func(c *cluster) {
-		r := c.open(1)
-		c.mustGet(r, "z")
-		c.splitQuietly("m")
-		c.place(key("z"), 5, 5)
-		require.Less(c.t, c.mustGet(r, "z"), 7*time.Second)
-		time.Sleep(newsTime)
-		for _, n := range c.nodes {
-			require.Equal(c.t, c.route(key("z")).String(), n.router.Cached(key("z"), false).String())
-		}
-	})
+// R5: a range that has left all the stores that a client knows is found within a second if any replica
+// tells, and otherwise at the next review.
+func TestRangeThatLeftAllKnownStoresIsFound(t *testing.T) {
+	for told, limit := range map[bool]time.Duration{true: time.Second, false: 7 * time.Second} {
+		simulate(t, func(c *cluster) {
+			r := c.open(1)
+			time.Sleep(time.Minute)
+			c.mustGet(r, "z")
+			c.splitQuietly("m")
+			c.place(key("z"), 5, 4, 5)
+			began := time.Now()
+			if told {
+				c.announce(4, c.route(key("z")).Range)
+			}
+			c.mustGet(r, "z")
+			require.Less(c.t, time.Since(began), limit)
+			time.Sleep(newsTime)
+			for _, n := range c.nodes {
+				require.Equal(c.t, c.route(key("z")).String(), n.router.Cached(key("z"), false).String())
+			}
+		})
+	}
 }
 
 func TestRoutesSpreadWithoutAnyRangeOrNode(t *testing.T) {

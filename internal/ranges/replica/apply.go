@@ -207,8 +207,8 @@ func (r *Replica) reshape(old *wire.Descriptor, c *command.Command, own bool) {
 	if own {
 		r.holderApplied()
 	}
-	// The steps of a replica change would be three quarters of the directory's writes.
-	if own && (d.Settled() || !d.Span().Equal(old.Span())) {
+	// Every replica tells, since the holder may not live to. The steps of a replica change would be three quarters of the news.
+	if d.Settled() || !d.Span().Equal(old.Span()) {
 		r.env.Host.Publish(d)
 	}
 	r.publish()
