@@ -19,6 +19,10 @@ import (
 // most of the list, and if they are not.
 const majorityWait, minorityWait = 100 * time.Millisecond, time.Second
 
+// Of a longer list, only firstEndpoints are asked unless they have settled nothing after restAfter. Every caller with
+// that list asks the same ones, so that they all come to the same cluster.
+const firstEndpoints, restAfter = 5, 200 * time.Millisecond
+
 var askAgain = retry.Policy{First: 20 * time.Millisecond, Max: 250 * time.Millisecond}
 
 // memberList is one endpoint's answer, or else its error.
@@ -82,15 +86,24 @@ func findCluster(ctx context.Context, endpoints []string, options rpc.Options) (
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	replies := make(chan memberList)
-	for _, endpoint := range p.endpoints {
-		wg.Go(func() { p.keepAsking(ctx, endpoint, replies) })
+	ask := func(endpoints []string) {
+		p.endpoints = append(p.endpoints, endpoints...)
+		for _, endpoint := range endpoints {
+			wg.Go(func() { p.keepAsking(ctx, endpoint, replies) })
+		}
 	}
+	sorted := slices.Compact(slices.Sorted(slices.Values(endpoints)))
+	first := min(len(sorted), firstEndpoints)
+	ask(sorted[:first])
+	askRest := time.After(atMostHalf(ctx, restAfter))
 	var due <-chan time.Time
 	var dueAt time.Time
 	for overdue := false; ; {
 		select {
 		case reply := <-replies:
 			p.replies[reply.endpoint] = reply
+		case <-askRest:
+			ask(sorted[first:])
 		case <-due:
 			overdue = true
 		case <-ctx.Done():
@@ -99,6 +112,7 @@ func findCluster(ctx context.Context, endpoints []string, options rpc.Options) (
 		var lists []memberList
 		switch lists, err = p.judge(ctx); {
 		case api.HasCode(err, api.Code_UNAVAILABLE):
+		case err != nil && p.expected != "" && len(p.endpoints) < len(sorted): // It may be among the rest.
 		case err != nil || p.expected != "" || overdue || len(p.replies) == len(p.endpoints):
 			return lists, err
 		default:
@@ -115,7 +129,8 @@ func findCluster(ctx context.Context, endpoints []string, options rpc.Options) (
 
 // poll is what a list of endpoints has said so far.
 type poll struct {
-	endpoints []string
+	listed    []string
+	endpoints []string // those that are being asked
 	expected  string
 	options   rpc.Options
 	replies   map[string]memberList
@@ -126,13 +141,10 @@ func newPoll(endpoints []string, options rpc.Options) (*poll, error) {
 	if len(endpoints) == 0 {
 		return nil, api.Errorf(api.Code_INVALID, "no endpoints were given; name at least one node as HOST:PORT")
 	}
-	p := &poll{options: options, replies: map[string]memberList{}, aliases: map[string][]string{}}
+	p := &poll{listed: endpoints, options: options, replies: map[string]memberList{}, aliases: map[string][]string{}}
 	for _, endpoint := range endpoints {
 		if _, _, err := net.SplitHostPort(endpoint); err != nil && options.Dial == nil {
 			return nil, api.Errorf(api.Code_INVALID, "the endpoint %q is not of the form HOST:PORT", endpoint)
-		}
-		if !slices.Contains(p.endpoints, endpoint) {
-			p.endpoints = append(p.endpoints, endpoint)
 		}
 	}
 	id, err := clusterid.Parse(options.Cluster)
@@ -181,7 +193,7 @@ func (p *poll) judge(ctx context.Context) (lists []memberList, err error) {
 	case err != nil:
 		return nil, err
 	case cluster == "":
-		return nil, noAnswer(p.endpoints, failure.err)
+		return nil, noAnswer(p.listed, failure.err)
 	}
 	for _, reply := range p.replies {
 		if reply.GetCluster() == cluster {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -50,35 +51,37 @@ func Open(ctx context.Context, endpoints []string, options rpc.Options) (*Router
 		r.Close()
 		return nil, api.Errorf(api.Code_REFUSED, "%v", err)
 	}
-	for _, endpoint := range endpoints {
-		answered := slices.ContainsFunc(lists, func(list memberList) bool { return list.endpoint == endpoint })
-		r.tasks.Go(func(ctx context.Context) { r.watchEndpoint(ctx, endpoint, answered) })
-	}
+	r.tasks.Go(func(ctx context.Context) { r.watchEndpoints(ctx, endpoints) })
 	r.tasks.Go(r.watchRoster)
 	return r, nil
 }
 
-// watchEndpoint finds out who is at an endpoint, and does so again whenever no node answers.
-func (r *Router) watchEndpoint(ctx context.Context, endpoint string, answered bool) {
-	for failures := 0; ctx.Err() == nil; {
-		switch {
-		case answered:
-			for failures = 0; pace.Sleep(ctx, rosterAtMost) && r.connected(); {
+// watchEndpoints finds out who is at the endpoints that are no member's own address, and asks them all
+// whenever no node answers, since the members may have moved.
+func (r *Router) watchEndpoints(ctx context.Context, endpoints []string) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	busy := make([]atomic.Bool, len(endpoints))
+	ask := func(skip map[string]bool) {
+		for i, endpoint := range endpoints {
+			if skip[endpoint] || busy[i].Swap(true) {
 				continue
 			}
-		case r.connected():
-			for range rosterEvery / rosterAtMost {
-				if !pace.Sleep(ctx, rosterAtMost) || !r.connected() {
-					break
+			calls.Go(func() {
+				defer busy[i].Store(false)
+				if list, err := askEndpoint(ctx, endpoint, r.rpc); err == nil && list.Cluster == r.cluster {
+					r.roster.note(list, endpoint)
 				}
-			}
-		default:
-			failures++
-			askAgain.Wait(ctx, failures)
+			})
 		}
-		list, err := askEndpoint(ctx, endpoint, r.rpc)
-		if answered = err == nil && list.Cluster == r.cluster; answered {
-			r.roster.note(list, endpoint)
+	}
+	for next, pause := time.Now(), time.Duration(0); pace.Sleep(ctx, pause); {
+		if pause = rosterAtMost; !r.connected() {
+			ask(nil)
+			pause = askAgain.Max
+		} else if !time.Now().Before(next) {
+			ask(r.roster.addresses())
+			next = time.Now().Add(rosterEvery)
 		}
 	}
 }
@@ -126,6 +129,19 @@ func (ro *roster) note(list *wire.NodesResponse, endpoint string) {
 	if endpoint != "" {
 		ro.seeds[list.Store] = endpoint
 	}
+}
+
+// addresses returns those at which it is known which store is there.
+func (ro *roster) addresses() map[string]bool {
+	ro.mu.Lock()
+	defer ro.mu.Unlock()
+	known := map[string]bool{}
+	for _, stores := range []map[wire.StoreID]string{ro.advertised, ro.seeds} {
+		for _, address := range stores {
+			known[address] = true
+		}
+	}
+	return known
 }
 
 func (ro *roster) stores() []wire.StoreID {

@@ -1,8 +1,11 @@
 package kvservice_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -130,4 +133,32 @@ func TestInALargeClusterRequestsGoByTheGrid(t *testing.T) {
 		}
 		require.Equal(c.t, "2", c.value("a"))
 	}, func(config *route.NodeConfig) { config.DirectPeers = 4 })
+}
+
+func TestOfALongListOnlySomeEndpointsAreAskedUnlessTheyAreDown(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		var endpoints []string
+		for _, store := range c.Stores() {
+			endpoints = append(endpoints, address(store))
+		}
+		var lastAsked atomic.Bool
+		options := c.options(client)
+		dial := options.Dial
+		options.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			lastAsked.CompareAndSwap(false, addr == address(nodeCount))
+			return dial(ctx, addr)
+		}
+		r, err := route.Open(c.within(time.Second), endpoints, options)
+		require.NoError(c.t, err)
+		time.Sleep(time.Minute)
+		r.Close()
+		require.False(c.t, lastAsked.Load())
+
+		for store := range wire.StoreID(nodeCount - 1) {
+			c.nodes[store+1].kill()
+		}
+		r, err = route.Open(c.within(time.Second), endpoints, options)
+		require.NoError(c.t, err)
+		r.Close()
+	})
 }
