@@ -25,6 +25,7 @@ func TestSlice(t *testing.T) {
 	}, t.Output())
 	require.NoError(t, err)
 	require.NotEmpty(t, totals.faults)
+	require.NotEmpty(t, totals.recoveries)
 	for _, call := range []string{"put ok", "append ok", "scan ok", "backup ok", "restore ok", "versions ok"} {
 		require.Positive(t, totals.calls[call], call)
 	}
@@ -56,5 +57,13 @@ func TestASlowFailoverFailsTheRun(t *testing.T) {
 	totals := newTotals()
 	totals.failovers["failover-kill"] = []time.Duration{time.Second, 3100 * time.Millisecond}
 	require.ErrorContains(t, totals.checkFailovers(3*time.Second), "3.1s")
+	require.NoError(t, totals.checkFailovers(0))
+}
+
+func TestASlowRecoveryFailsTheRun(t *testing.T) {
+	totals := newTotals()
+	totals.addRecovery("kill-all", 6*time.Second)
+	totals.addRecovery("pause", 0)
+	require.ErrorContains(t, totals.checkFailovers(3*time.Second), "after kill-all")
 	require.NoError(t, totals.checkFailovers(0))
 }

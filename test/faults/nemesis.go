@@ -102,6 +102,7 @@ func (d *deck) deal() (fault, *rand.Rand) {
 type nemesis struct {
 	*cluster
 	suite   *suite
+	steady  steady
 	decks   [2]deck
 	turn    sync.Mutex // held by faults that are beside or alone
 	moments map[load.Step]chan load.Moment
@@ -149,6 +150,11 @@ func (n *nemesis) notice(m load.Moment) {
 
 // run causes faults for a time, and returns once the cluster is healthy again.
 func (n *nemesis) run(ctx context.Context, l *load.Load, length time.Duration) error {
+	sending, stop := context.WithCancel(ctx)
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	defer stop()
+	sender.Go(func() { n.steady.run(sending, l) })
 	end := time.Now().Add(length)
 	group, failing := errgroup.WithContext(ctx)
 	for i := range n.decks {
@@ -163,7 +169,7 @@ func (n *nemesis) run(ctx context.Context, l *load.Load, length time.Duration) e
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return n.awaitHealth(ctx)
+	return n.awaitRecovery(ctx, "the round's last faults", false)
 }
 
 // strike is one use of a fault.
@@ -188,9 +194,9 @@ func (s *strike) run() error {
 		for _, m := range s.members {
 			err = errors.Join(err, m.Crashed())
 		}
-		// Otherwise the next fault meets a cluster that is still recovering.
+		// Otherwise the next fault meets a cluster that is still recovering, and the next check is for both.
 		if err == nil && s.oneIn(2) {
-			err = s.awaitHealth(s.ctx)
+			err = s.awaitRecovery(s.ctx, s.name, s.traits&alone != 0)
 		}
 	}
 	if err != nil {

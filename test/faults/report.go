@@ -22,6 +22,9 @@ type totals struct {
 	calls, faults map[string]int
 	// failovers has, by fault, how long the slowest range took each time.
 	failovers map[string][]time.Duration
+	// recoveries has how long the old rate took to come back, each time that was checked, and slowest after which fault.
+	recoveries []time.Duration
+	slowest    string
 	// messages has an example of each error code.
 	messages map[string]string
 }
@@ -47,7 +50,19 @@ func (t *totals) addFault(name string) {
 	t.faults[name]++
 }
 
+func (t *totals) addRecovery(fault string, took time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.recoveries = append(t.recoveries, took); took == slices.Max(t.recoveries) {
+		t.slowest = fault
+	}
+}
+
+// checkFailovers also checks the recoveries, unless the run has no time limits.
 func (t *totals) checkFailovers(limit time.Duration) (err error) {
+	if limit > 0 && len(t.recoveries) > 0 && slices.Max(t.recoveries) > recoveryLimit {
+		err = fmt.Errorf("P10: after %s the old rate took %v to come back, and the limit is %v", t.slowest, slices.Max(t.recoveries), recoveryLimit)
+	}
 	for name, times := range t.failovers {
 		if worst := slices.Max(times); limit > 0 && worst > limit {
 			err = errors.Join(err, fmt.Errorf("%s: a range took %v to serve again, and the limit is %v", name, worst, limit))
@@ -63,6 +78,10 @@ func (t *totals) print(out io.Writer) {
 		fmt.Fprintf(out, "  %s, from %.200s\n", code, t.messages[code])
 	}
 	printCounts(out, "Faults", t.faults)
+	if len(t.recoveries) > 0 {
+		fmt.Fprintf(out, "The old rate was back within %v of a healthy status in all of %d checks; the slowest was after %s\n",
+			slices.Max(t.recoveries), len(t.recoveries), t.slowest)
+	}
 	for _, name := range slices.Sorted(maps.Keys(t.failovers)) {
 		times := slices.Sorted(slices.Values(t.failovers[name]))
 		fmt.Fprintf(out, "%s: all the holder's ranges served after %v at the median and %v at worst, of %d\n",

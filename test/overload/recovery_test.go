@@ -14,6 +14,8 @@ const (
 	recoverySeconds = 5
 	judgedSeconds   = 3
 	burstSeconds    = 10
+	// Clients take this long to tell overload from a burst.
+	onsetSeconds = 3
 	// Rates may fall this short, since the machine's other work can change between two of them.
 	slack = 0.7
 )
@@ -31,10 +33,11 @@ func requireRecovery(t *testing.T, disturb func(b *bank, capacity int)) *bank {
 		disturb(b, capacity)
 		after = b.hold(usual, recoverySeconds+judgedSeconds) + recoverySeconds
 	})
-	oldReads, oldTxns := b.promptRate(before, judgedSeconds)
-	reads, txns := b.promptRate(after, judgedSeconds)
-	assert.GreaterOrEqual(t, float64(reads), slack*float64(oldReads), "reads a second, from second %d", after)
-	assert.GreaterOrEqual(t, float64(txns), slack*float64(oldTxns), "transactions a second, from second %d", after)
+	old, now := b.ratesOf(before, judgedSeconds), b.ratesOf(after, judgedSeconds)
+	t.Logf("before: %v", old)
+	t.Logf("after: %v", now)
+	assert.Greater(t, float64(now.reads), slack*float64(old.reads), "reads a second, from second %d", after)
+	assert.Greater(t, float64(now.txns), slack*float64(old.txns), "transactions a second, from second %d", after)
 	return b
 }
 
@@ -44,9 +47,9 @@ func TestThreeTimesTheLoadKeepsGoodputAndMemoryAndLeavesNoTrace(t *testing.T) {
 		peak, memory = capacity, b.peakMiB()
 		burst = b.hold(3*capacity, burstSeconds)
 	})
-	reads, txns := b.promptRate(burst+1, burstSeconds-1)
-	t.Logf("goodput in the burst: %d reads and %d transactions a second; largest node %d MiB, and %d before", reads, txns, b.peakMiB(), memory)
-	assert.Greater(t, float64(txns), slack*0.8**txnShare*float64(peak), "transactions a second in the burst")
+	during := b.ratesOf(burst+onsetSeconds, burstSeconds-onsetSeconds)
+	t.Logf("during: %v; largest node %d MiB, and %d before", during, b.peakMiB(), memory)
+	assert.Greater(t, float64(during.txns), slack*0.8**txnShare*float64(peak), "transactions a second in the burst")
 	assert.Less(t, b.peakMiB(), memory+256)
 }
 

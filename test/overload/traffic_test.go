@@ -206,10 +206,18 @@ func (b *bank) hold(rate, seconds int) (first int) {
 	return first
 }
 
-// promptRate returns the reads and transactions a second that were answered promptly, of those due in some seconds.
-func (b *bank) promptRate(first, seconds int) (reads, txns int) {
-	for _, s := range b.seconds[first : first+seconds] {
-		reads, txns = reads+s.reads.within(prompt), txns+s.txns.within(prompt)
+// rates are answers a second.
+type rates struct{ reads, txns, timelyReads, timelyTxns, failed int }
+
+func (r rates) String() string {
+	return fmt.Sprintf("%d reads and %d transactions prompt, %d and %d timely, %d failed", r.reads, r.txns, r.timelyReads, r.timelyTxns, r.failed)
+}
+
+// ratesOf returns what came of the calls that fell due in some seconds.
+func (b *bank) ratesOf(first, n int) (r rates) {
+	for _, s := range b.seconds[first : first+n] {
+		r.reads, r.txns, r.failed = r.reads+s.reads.within(prompt), r.txns+s.txns.within(prompt), r.failed+s.reads.failed+s.txns.failed
+		r.timelyReads, r.timelyTxns = r.timelyReads+s.reads.within(ledger.ReadLimit), r.timelyTxns+s.txns.within(ledger.TxnLimit)
 	}
-	return reads / seconds, txns / seconds
+	return rates{r.reads / n, r.txns / n, r.timelyReads / n, r.timelyTxns / n, r.failed / n}
 }
