@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
 // workers is how many a server has.
@@ -400,5 +401,69 @@ func TestBulkGivesWayToClientsButGoesOn(t *testing.T) {
 		cancel()
 		calls.Wait()
 		time.Sleep(time.Second)
+	})
+}
+
+func TestSlowRequestIsSentOnce(t *testing.T) {
+	for _, own := range []bool{false, true} {
+		simulate(t, func(c *cluster) {
+			r := c.nodes[1].router
+			if !own {
+				r = c.open(1)
+			}
+			var copies atomic.Int64
+			c.intercept(1, func(_ *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+				copies.Add(1)
+				time.AfterFunc(20*time.Second, func() { done(serve()) })
+			})
+			c.mustGet(r, "a")
+			require.EqualValues(c.t, 1, copies.Load())
+		})
+	}
+}
+
+// A transaction asks for credit where it first reads, which here is not the node that cannot keep up.
+func TestTransactionsThatPileUpAtTheirCommitsAreNotBegun(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const perSecond = 1000
+		c.splitQuietly("m")
+		c.place(key("z"), 2)
+		c.throttle(2, time.Second/perSecond)
+		c.intercept(1, func(req *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+			if req.Get == nil {
+				done(serve())
+				return
+			}
+			done(&wire.Response{Timestamp: 1, Rows: []*wire.Row{{Timestamp: 1}}})
+		})
+		db := kv.New(c.open(1))
+		var calls sync.WaitGroup
+		var waiting, committed atomic.Int64
+		offer := func(perMilli int, d time.Duration) {
+			committed.Store(0)
+			for range d / time.Millisecond {
+				for range perMilli {
+					waiting.Add(1)
+					calls.Go(func() {
+						defer waiting.Add(-1)
+						_, err := db.Update(c.t.Context(), func(tx *kv.Tx) error {
+							if _, err := tx.Get(key("a")); err != nil {
+								return err
+							}
+							return tx.Put(key("z"), nil)
+						})
+						if err == nil {
+							committed.Add(1)
+						}
+					})
+				}
+				time.Sleep(time.Millisecond)
+			}
+		}
+		offer(3, 10*time.Second)
+		offer(3, 10*time.Second)
+		assert.Greater(c.t, committed.Load(), int64(10*perSecond*8/10))
+		assert.Less(c.t, waiting.Load(), int64(6*perSecond), "of an excess of 40 seconds' worth")
+		calls.Wait()
 	})
 }

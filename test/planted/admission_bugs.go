@@ -1,0 +1,26 @@
+package main
+
+const requestTests = "./internal/node/kvservice"
+
+var admissionBugs = []bug{
+	{
+		"A1", "a sender ignores its credit",
+		[]edit{{"internal/base/admission/window.go", "w.inFlight*int(OneCall) >= int(w.credit)", "false"}},
+		"./internal/base/admission", "TestThreeTimesTheLoadIsServedInTimeAndLeavesNoTrace",
+	},
+	{
+		"A2", "the commit of a begun transaction waits behind new work",
+		[]edit{{"internal/node/kvservice/admit.go", "st.fromClient && req.Begins()", "st.fromClient"}},
+		requestTests, "TestFullBudgetHoldsNewWorkButNotWhatHasBegun",
+	},
+	{
+		"A3", "a client's frame is read before there is room for it",
+		[]edit{{"internal/node/kvservice/admit.go", "case !st.fromClient:", "case true:"}},
+		requestTests, "TestLargeCommitsAreNotReadUntilThereIsRoom",
+	},
+	{
+		"A4", "a slow request is sent again",
+		[]edit{{"internal/client/route/overdue.go", "return holder != 0 && holder != store", "return holder != 0"}},
+		requestTests, "TestSlowRequestIsSentOnce",
+	},
+}
