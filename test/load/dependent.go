@@ -87,23 +87,31 @@ func (c *client) beginEarly(ctx context.Context, first, second string) {
 		if err != nil {
 			return err
 		}
-		switch r.IntN(8) {
-		case 0:
-			err = r.getWith(r.tx.GetForUpdate, second)
-		case 1:
-			err = r.getWith(r.tx.Get, second)
-		case 2:
-			err = r.getMany([]string{second}, r.oneIn(2))
-		case 3:
-			s := r.someScan(registers())
-			err = s.note(r.op, r.tx.Scan(spanOf(s.Span), s.options()...))
+		if r.oneIn(2) {
+			err = r.readOn(second)
 		}
-		r.op.Early = len(r.op.Reads) == 1
 		if err != nil && !r.oneIn(2) {
 			return err
 		}
 		return r.appendToAll()
 	})
+}
+
+// readOn follows an early read with one of any kind. If that succeeds, the run is held to the commits.
+func (r run) readOn(key string) (err error) {
+	switch r.IntN(4) {
+	case 0:
+		err = r.getWith(r.tx.GetForUpdate, key)
+	case 1:
+		err = r.getWith(r.tx.Get, key)
+	case 2:
+		err = r.getMany([]string{key}, r.oneIn(2))
+	default:
+		s := r.someScan(registers())
+		err = s.note(r.op, r.tx.Scan(spanOf(s.Span), s.options()...))
+	}
+	r.op.Early = len(r.op.Reads) == 1
+	return err
 }
 
 // updateAndLookAgain reads the key once an Update has returned of its own accord. What the run saw must be there by then.

@@ -58,6 +58,10 @@ func (c *client) takeTurn(ctx context.Context, list string, index []string) {
 			if _, err := r.get(index[0], r.oneIn(2)); err != nil {
 				return err
 			}
+		case 8, 9:
+			if err := r.readOn(index[0]); err != nil {
+				return err
+			}
 		}
 		r.op.Writes = []history.Write{{Verb: history.Append, Key: list, Value: value + strconv.Itoa(r.op.ID) + history.Separator}}
 		r.appends.Add(1)
