@@ -21,7 +21,7 @@ const (
 )
 
 // overload prints how each second of traffic went, at each of --rates or else at the highest rate and at
-// twice that. Goodput is the answers that came within the latency limits, counted from when they fell due.
+// three times that. Goodput is the answers that came within the latency limits, counted from when they fell due.
 func (b *bench) overload(ctx context.Context) error {
 	w, err := b.StartWaybill(ctx, false)
 	if err != nil {
@@ -36,7 +36,7 @@ func (b *bench) overload(ctx context.Context) error {
 	m := &meter{name: "waybill", system: w, ledger: l}
 	if len(b.rates) == 0 {
 		peak := m.highest(ctx, trialTime).offered
-		b.rates = []float64{peak, 2 * peak}
+		b.rates = []float64{peak, 3 * peak}
 	}
 	for _, rate := range b.rates {
 		p := m.run(ctx, rate, b.duration+onsetSeconds*time.Second)

@@ -9,12 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const capacity = 10
+
 // model is senders and one node, a millisecond at a time. The node serves capacity calls in each, in order of
 // arrival, and answers after delay more.
 type model struct {
 	rand            *rand.Rand
 	now             time.Duration
-	capacity        int
 	delay           time.Duration
 	regulator       regulator
 	meter           meter
@@ -44,8 +45,8 @@ type tally struct {
 	longest                             time.Duration
 }
 
-func newModel(senders, capacity int, delay time.Duration) *model {
-	m := &model{rand: rand.New(rand.NewPCG(1, 2)), capacity: capacity, delay: delay, regulator: newRegulator(1024)}
+func newModel(senders int, delay time.Duration) *model {
+	m := &model{rand: rand.New(rand.NewPCG(1, 2)), delay: delay, regulator: newRegulator(1024)}
 	m.regulator.addSenders(senders)
 	for range senders {
 		m.senders = append(m.senders, &sender{Window: NewWindow[*call](m.regulator.credit(), func() time.Duration { return m.now })})
@@ -82,7 +83,7 @@ func (m *model) run(d time.Duration, perMilli int) tally {
 		for range perMilli {
 			m.call(m.senders[m.rand.IntN(len(m.senders))], Fresh)
 		}
-		for range min(m.capacity, len(m.queue)) {
+		for range min(capacity, len(m.queue)) {
 			m.queue[0].answers = m.now + m.delay
 			m.answered, m.queue = append(m.answered, m.queue[0]), m.queue[1:]
 		}
@@ -145,7 +146,7 @@ func (m *model) tick() {
 
 func TestThreeTimesTheLoadIsServedInTimeAndLeavesNoTrace(t *testing.T) {
 	for _, senders := range []int{1, 10, 200} {
-		m := newModel(senders, 10, 4*time.Millisecond)
+		m := newModel(senders, 4*time.Millisecond)
 		before := m.run(2*time.Second, 6)
 		assert.Equal(t, before.served, before.timely, senders)
 		m.run(4*time.Second, 30)
@@ -161,7 +162,7 @@ func TestThreeTimesTheLoadIsServedInTimeAndLeavesNoTrace(t *testing.T) {
 
 func TestCallersThatWaitForTheirAnswersOnlySlowDown(t *testing.T) {
 	for _, senders := range []int{1, 16} {
-		m := newModel(senders, 10, 4*time.Millisecond)
+		m := newModel(senders, 4*time.Millisecond)
 		m.again = true
 		failed := m.run(time.Millisecond, 20_000).failed + m.run(20*time.Second, 0).failed
 		settled := m.run(10*time.Second, 0)
@@ -172,7 +173,7 @@ func TestCallersThatWaitForTheirAnswersOnlySlowDown(t *testing.T) {
 }
 
 func TestCallersThatComeStraightBackDoNotKeepSheddingGoing(t *testing.T) {
-	m := newModel(1, 10, 4*time.Millisecond)
+	m := newModel(1, 4*time.Millisecond)
 	m.again = true
 	require.NotZero(t, m.run(4*time.Second, 2).failed, "a number of callers that keeps growing is overload")
 	m.run(35*time.Second, 0)
@@ -180,7 +181,7 @@ func TestCallersThatComeStraightBackDoNotKeepSheddingGoing(t *testing.T) {
 }
 
 func TestBacklogOfAnOutageFailsNoCallAndDelaysNoLaterOne(t *testing.T) {
-	m := newModel(20, 10, 4*time.Millisecond)
+	m := newModel(20, 4*time.Millisecond)
 	const backlog = 60_000
 	for i := range backlog {
 		m.call(m.senders[i%len(m.senders)], Retried)
@@ -194,7 +195,7 @@ func TestBacklogOfAnOutageFailsNoCallAndDelaysNoLaterOne(t *testing.T) {
 }
 
 func TestSlownessThatIsNoQueueCostsNoThroughputForLong(t *testing.T) {
-	m := newModel(10, 10, 2*time.Millisecond)
+	m := newModel(10, 2*time.Millisecond)
 	m.run(2*time.Second, 6)
 	m.delay = 80 * time.Millisecond
 	m.run(5*time.Second, 6)
