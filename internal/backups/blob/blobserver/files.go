@@ -61,6 +61,17 @@ func (f *files) put(name string, body io.Reader, ifAbsent bool) error {
 	if err := f.write(temporary, body); err != nil {
 		return err
 	}
+	// The deletion of a neighbour may take the directory away just after it was made.
+	err := f.place(temporary, name, ifAbsent)
+	for tries := 1; tries < maxPlacings && errors.Is(err, fs.ErrNotExist); tries++ {
+		err = f.place(temporary, name, ifAbsent)
+	}
+	return err
+}
+
+const maxPlacings = 100
+
+func (f *files) place(temporary, name string, ifAbsent bool) error {
 	if err := f.makeDirectory(path.Dir(name)); err != nil {
 		return err
 	}
@@ -170,6 +181,12 @@ func (f *files) remove(name string) error {
 	})
 	if isAbsent(err) {
 		return nil
+	}
+	// A continuous backup would leave thousands of empty directories a day. One that is not empty stays.
+	if dir := path.Dir(name); err == nil && strings.Contains(dir, "/") {
+		if info, failure := f.root.Lstat(dir); failure == nil && info.IsDir() {
+			_ = f.root.Remove(dir + "/")
+		}
 	}
 	return err
 }

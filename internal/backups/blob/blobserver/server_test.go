@@ -15,9 +15,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"testing/iotest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
@@ -221,4 +223,23 @@ func BenchmarkPutsWhileReading(b *testing.B) {
 			require.Equal(b, http.StatusPartialContent, send(s, "GET", name, nil, "Range", "bytes=0-99").Code)
 		}
 	})
+}
+
+func TestDirectoryGoesWithItsLastObjectAndFailsNoWriteBesideIt(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir)
+	var writers sync.WaitGroup
+	for _, name := range []string{"/bucket/job/a", "/bucket/job/b", "/bucket/job/c"} {
+		writers.Go(func() {
+			for range 40 {
+				assert.Equal(t, http.StatusOK, send(s, "PUT", name, strings.NewReader("x")).Code)
+				assert.Equal(t, http.StatusOK, send(s, "GET", name, nil).Code)
+				assert.Equal(t, http.StatusOK, send(s, "GET", "/bucket?list-type=2", nil).Code)
+				assert.Equal(t, http.StatusNoContent, send(s, "DELETE", name, nil).Code)
+			}
+		})
+	}
+	writers.Wait()
+	require.NoDirExists(t, filepath.Join(dir, "bucket", "job"))
+	require.DirExists(t, filepath.Join(dir, "bucket"))
 }
