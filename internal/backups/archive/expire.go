@@ -89,7 +89,7 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 	if err != nil {
 		return nil, err
 	}
-	s, err := readShelf(ctx, store, true)
+	s, err := readInventory(ctx, store, true)
 	if err != nil {
 		return nil, err
 	}

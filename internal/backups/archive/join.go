@@ -36,7 +36,7 @@ func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp) err
 	if err != nil {
 		return err
 	}
-	s, err := readShelf(ctx, store, true)
+	s, err := readInventory(ctx, store, true)
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ type Report struct {
 func Verify(ctx context.Context, store blob.Store, expected ...[]byte) (report Report, failure error) {
 	v := verification{passed: map[string]uint64{}}
 	for range maxVerifications {
-		s, err := readShelf(ctx, store, false)
+		s, err := readInventory(ctx, store, false)
 		if err != nil {
 			return Report{}, err
 		}
@@ -64,7 +64,7 @@ type verification struct {
 	damaged []chain.File
 }
 
-func (v *verification) run(ctx context.Context, store blob.Store, s shelf, expected [][]byte) (Report, error) {
+func (v *verification) run(ctx context.Context, store blob.Store, s inventory, expected [][]byte) (Report, error) {
 	v.damaged = nil
 	owner, err := get(ctx, store, chain.OwnerName)
 	if err != nil {

@@ -92,14 +92,14 @@ type merger struct {
 	url    string
 	store  blob.Store
 
-	// turn guards saved. It is held while that is being stored, so it is no mutex.
-	turn  chan struct{}
-	saved wire.CompactCheckpoint
+	// saving guards saved. It is held while that is being stored, so it is no mutex.
+	saving chan struct{}
+	saved  wire.CompactCheckpoint
 }
 
 func (c Config) openMerger(ctx context.Context, h *job.Handle, url string) (*merger, error) {
 	store, err := c.Blobs(ctx, url)
-	m := &merger{Config: c, handle: h, url: url, store: store, turn: make(chan struct{}, 1), saved: wire.CompactCheckpoint{Staged: map[string]string{}}}
+	m := &merger{Config: c, handle: h, url: url, store: store, saving: make(chan struct{}, 1), saved: wire.CompactCheckpoint{Staged: map[string]string{}}}
 	return m, errors.Join(err, m.saved.UnmarshalVT(h.Checkpoint()))
 }
 
@@ -131,8 +131,8 @@ func (c Config) undoMerger(ctx context.Context, h *job.Handle, url string) {
 
 // save edits the checkpoint. It fails for an owner that was replaced.
 func (m *merger) save(ctx context.Context, edit func(*wire.CompactCheckpoint)) error {
-	m.turn <- struct{}{}
-	defer func() { <-m.turn }()
+	m.saving <- struct{}{}
+	defer func() { <-m.saving }()
 	edit(&m.saved)
 	encoded, err := m.saved.MarshalVT()
 	if err != nil {
@@ -205,8 +205,8 @@ func (m *merger) publish(ctx context.Context, name string, manifest chain.Messag
 	if file == nil {
 		return nil, cmp.Or(err, error(api.Errorf(api.Code_DAMAGED, "%s is gone, although it was just stored", staged)))
 	}
-	m.turn <- struct{}{}
-	defer func() { <-m.turn }()
+	m.saving <- struct{}{}
+	defer func() { <-m.saving }()
 	delete(m.saved.Staged, name)
 	return file, nil
 }

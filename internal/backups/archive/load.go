@@ -26,12 +26,12 @@ func LoadFrom(ctx context.Context, store blob.Store, first uint32) (chain.Catalo
 
 // LoadAll is Load for one who will delete objects. It also reads the manifests that others have replaced.
 func LoadAll(ctx context.Context, store blob.Store) (chain.Catalog, error) {
-	s, err := readShelf(ctx, store, true)
+	s, err := readInventory(ctx, store, true)
 	return s.catalog, err
 }
 
-// shelf is what a URL holds besides objects.
-type shelf struct {
+// inventory is what a URL holds besides objects.
+type inventory struct {
 	catalog chain.Catalog
 	listed  []chain.File
 	// files is the contents of those that were read.
@@ -41,16 +41,16 @@ type shelf struct {
 	unusable []error
 }
 
-func readShelf(ctx context.Context, store blob.Store, all bool) (shelf, error) {
+func readInventory(ctx context.Context, store blob.Store, all bool) (inventory, error) {
 	return readChains(ctx, store, 0, all)
 }
 
-func readChains(ctx context.Context, store blob.Store, first uint32, all bool) (s shelf, err error) {
+func readChains(ctx context.Context, store blob.Store, first uint32, all bool) (s inventory, err error) {
 	var layout chain.Layout
 	// A needed file that is gone by the time it is read has given way to one that was not listed yet.
 	for range attempts {
 		if s.listed, err = listFiles(ctx, store, chain.ListPrefixes...); err != nil {
-			return shelf{}, err
+			return inventory{}, err
 		}
 		s.listed = slices.DeleteFunc(s.listed, func(f chain.File) bool { return f.Chain < first })
 		layout = chain.NewLayout(s.listed)
@@ -58,7 +58,7 @@ func readChains(ctx context.Context, store blob.Store, first uint32, all bool) (
 			return !layout.Needs(f) && (!all || f.Prefix == chain.HeadsPrefix || layout.Expired(f.Chain))
 		})
 		if s.files, err = readAll(ctx, store, wanted, chain.File.Name); err != nil {
-			return shelf{}, err
+			return inventory{}, err
 		}
 		if !slices.ContainsFunc(wanted, func(f chain.File) bool { return s.files[f] == nil && layout.Needs(f) }) {
 			break
