@@ -38,7 +38,7 @@ func (a *Archive) Imports() ([]ArchivedImport, error) {
 		return nil, err
 	}
 	var imports []ArchivedImport
-	for _, o := range chain.LedgerOf(a.catalog.Links()) {
+	for _, o := range chain.StatusesOf(a.catalog.Links()) {
 		imp := ArchivedImport{Job: JobID(o.Import), Timestamp: Timestamp(max(o.Committed, o.GetAborted())), Rows: o.Rows, Restore: o.Restore}
 		switch {
 		case o.Committed != 0:

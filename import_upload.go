@@ -146,10 +146,10 @@ func (u *upload) run(ctx context.Context, produce produceRows) error {
 		return nil //nolint:nilerr // The job reports why it never had room for the rows.
 	}
 	end := new(api.RunImportRequest_End)
-	turn := make(chan struct{}, 1) // A stream takes one sender at a time.
+	sending := make(chan struct{}, 1) // A stream takes one sender at a time.
 	err := produce(ctx, func(batch *api.ImportRows) error {
-		turn <- struct{}{}
-		defer func() { <-turn }()
+		sending <- struct{}{}
+		defer func() { <-sending }()
 		end.Rows += uint64(len(batch.Lines))
 		if u.stream.Send(&api.RunImportRequest{Rows: batch}) != nil {
 			return errStreamBroke

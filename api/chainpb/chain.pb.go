@@ -164,7 +164,7 @@ type Manifest struct {
 	Made   uint64 `protobuf:"fixed64,20,opt,name=made,proto3" json:"made,omitempty"`
 	// If scope has the outcomes under callers' own IDs: none is missing that was stored after this time.
 	OwnIdsFrom uint64 `protobuf:"fixed64,30,opt,name=own_ids_from,json=ownIdsFrom,proto3" json:"own_ids_from,omitempty"`
-	// The time as of which the import ledger was read. The next link lists what has changed since.
+	// The time as of which the import status table was read. The next link lists what has changed since.
 	LedgerAsOf    uint64 `protobuf:"fixed64,31,opt,name=ledger_as_of,json=ledgerAsOf,proto3" json:"ledger_as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -566,7 +566,7 @@ func (x *Pin) GetLink() uint32 {
 	return 0
 }
 
-// Outcome is one import's entry in the ledger.
+// Outcome is one import's entry in the status table.
 type Outcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Import uint64                 `protobuf:"fixed64,1,opt,name=import,proto3" json:"import,omitempty"`

@@ -290,7 +290,7 @@ func (x *JobOwner) GetRunning() []*JobOwner_Running {
 	return nil
 }
 
-// ImportEntry is a row of the import ledger.
+// ImportEntry is a row of the import status table.
 type ImportEntry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`

@@ -319,7 +319,7 @@ func (x *SupportAnswer) GetOldDisks() []uint32 {
 // Lineage lists a disk's recent earlier incarnations, oldest first.
 type Lineage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Ends  []*LogMark             `protobuf:"bytes,1,rep,name=ends,proto3" json:"ends,omitempty"`
+	Ends  []*LogPosition         `protobuf:"bytes,1,rep,name=ends,proto3" json:"ends,omitempty"`
 	// The disk's LivenessNote.ticks when the last of them ended.
 	Ticks         uint64 `protobuf:"varint,2,opt,name=ticks,proto3" json:"ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -356,7 +356,7 @@ func (*Lineage) Descriptor() ([]byte, []int) {
 	return file_api_wire_liveness_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Lineage) GetEnds() []*LogMark {
+func (x *Lineage) GetEnds() []*LogPosition {
 	if x != nil {
 		return x.Ends
 	}
@@ -370,8 +370,8 @@ func (x *Lineage) GetTicks() uint64 {
 	return 0
 }
 
-// LogMark is a position that a store's log reached in one incarnation.
-type LogMark struct {
+// LogPosition is a position that a store's log reached in one incarnation.
+type LogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
@@ -379,20 +379,20 @@ type LogMark struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LogMark) Reset() {
-	*x = LogMark{}
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
 	mi := &file_api_wire_liveness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LogMark) String() string {
+func (x *LogPosition) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LogMark) ProtoMessage() {}
+func (*LogPosition) ProtoMessage() {}
 
-func (x *LogMark) ProtoReflect() protoreflect.Message {
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_liveness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -404,19 +404,19 @@ func (x *LogMark) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LogMark.ProtoReflect.Descriptor instead.
-func (*LogMark) Descriptor() ([]byte, []int) {
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
 	return file_api_wire_liveness_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *LogMark) GetIncarnation() uint64 {
+func (x *LogPosition) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *LogMark) GetPosition() uint64 {
+func (x *LogPosition) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
 	}
@@ -432,8 +432,8 @@ type LivenessNote struct {
 	// No ceiling that this store ever granted is higher.
 	Bound uint64 `protobuf:"fixed64,4,opt,name=bound,proto3" json:"bound,omitempty"`
 	// The store shared ranges with others.
-	Accompanied bool        `protobuf:"varint,5,opt,name=accompanied,proto3" json:"accompanied,omitempty"`
-	Peers       []*PeerMark `protobuf:"bytes,6,rep,name=peers,proto3" json:"peers,omitempty"`
+	Accompanied bool            `protobuf:"varint,5,opt,name=accompanied,proto3" json:"accompanied,omitempty"`
+	Peers       []*PeerPosition `protobuf:"bytes,6,rep,name=peers,proto3" json:"peers,omitempty"`
 	// How many ticks the disk has seen, in all its incarnations.
 	Ticks uint64 `protobuf:"varint,7,opt,name=ticks,proto3" json:"ticks,omitempty"`
 	// The count of starts of the last incarnation in which all the store's replicas were vouched for.
@@ -507,7 +507,7 @@ func (x *LivenessNote) GetAccompanied() bool {
 	return false
 }
 
-func (x *LivenessNote) GetPeers() []*PeerMark {
+func (x *LivenessNote) GetPeers() []*PeerPosition {
 	if x != nil {
 		return x.Peers
 	}
@@ -528,8 +528,8 @@ func (x *LivenessNote) GetVouched() uint64 {
 	return 0
 }
 
-// PeerMark is the furthest that a peer's log is known to have reached.
-type PeerMark struct {
+// PeerPosition is the furthest that a peer's log is known to have reached.
+type PeerPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -538,20 +538,20 @@ type PeerMark struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PeerMark) Reset() {
-	*x = PeerMark{}
+func (x *PeerPosition) Reset() {
+	*x = PeerPosition{}
 	mi := &file_api_wire_liveness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PeerMark) String() string {
+func (x *PeerPosition) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PeerMark) ProtoMessage() {}
+func (*PeerPosition) ProtoMessage() {}
 
-func (x *PeerMark) ProtoReflect() protoreflect.Message {
+func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_liveness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -563,26 +563,26 @@ func (x *PeerMark) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PeerMark.ProtoReflect.Descriptor instead.
-func (*PeerMark) Descriptor() ([]byte, []int) {
+// Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
+func (*PeerPosition) Descriptor() ([]byte, []int) {
 	return file_api_wire_liveness_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *PeerMark) GetStore() uint32 {
+func (x *PeerPosition) GetStore() uint32 {
 	if x != nil {
 		return x.Store
 	}
 	return 0
 }
 
-func (x *PeerMark) GetIncarnation() uint64 {
+func (x *PeerPosition) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *PeerMark) GetPosition() uint64 {
+func (x *PeerPosition) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
 	}
@@ -617,23 +617,23 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\x05stale\x18\x06 \x01(\bR\x05stale\x12\x12\n" +
 	"\x04held\x18\a \x01(\x03R\x04held\x12#\n" +
 	"\rwatched_since\x18\b \x01(\x04R\fwatchedSince\x12\x1b\n" +
-	"\told_disks\x18\t \x03(\rR\boldDisks\"J\n" +
-	"\aLineage\x12)\n" +
-	"\x04ends\x18\x01 \x03(\v2\x15.waybill.wire.LogMarkR\x04ends\x12\x14\n" +
-	"\x05ticks\x18\x02 \x01(\x04R\x05ticks\"G\n" +
-	"\aLogMark\x12 \n" +
+	"\told_disks\x18\t \x03(\rR\boldDisks\"N\n" +
+	"\aLineage\x12-\n" +
+	"\x04ends\x18\x01 \x03(\v2\x19.waybill.wire.LogPositionR\x04ends\x12\x14\n" +
+	"\x05ticks\x18\x02 \x01(\x04R\x05ticks\"K\n" +
+	"\vLogPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x91\x02\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x95\x02\n" +
 	"\fLivenessNote\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12/\n" +
 	"\alineage\x18\x03 \x01(\v2\x15.waybill.wire.LineageR\alineage\x12\x14\n" +
 	"\x05bound\x18\x04 \x01(\x06R\x05bound\x12 \n" +
-	"\vaccompanied\x18\x05 \x01(\bR\vaccompanied\x12,\n" +
-	"\x05peers\x18\x06 \x03(\v2\x16.waybill.wire.PeerMarkR\x05peers\x12\x14\n" +
+	"\vaccompanied\x18\x05 \x01(\bR\vaccompanied\x120\n" +
+	"\x05peers\x18\x06 \x03(\v2\x1a.waybill.wire.PeerPositionR\x05peers\x12\x14\n" +
 	"\x05ticks\x18\a \x01(\x04R\x05ticks\x12\x18\n" +
-	"\avouched\x18\b \x01(\x04R\avouched\"^\n" +
-	"\bPeerMark\x12\x14\n" +
+	"\avouched\x18\b \x01(\x04R\avouched\"b\n" +
+	"\fPeerPosition\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bpositionB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
@@ -656,17 +656,17 @@ var file_api_wire_liveness_proto_goTypes = []any{
 	(*SupportRequest)(nil), // 1: waybill.wire.SupportRequest
 	(*SupportAnswer)(nil),  // 2: waybill.wire.SupportAnswer
 	(*Lineage)(nil),        // 3: waybill.wire.Lineage
-	(*LogMark)(nil),        // 4: waybill.wire.LogMark
+	(*LogPosition)(nil),    // 4: waybill.wire.LogPosition
 	(*LivenessNote)(nil),   // 5: waybill.wire.LivenessNote
-	(*PeerMark)(nil),       // 6: waybill.wire.PeerMark
+	(*PeerPosition)(nil),   // 6: waybill.wire.PeerPosition
 }
 var file_api_wire_liveness_proto_depIdxs = []int32{
 	1, // 0: waybill.wire.Heartbeat.request:type_name -> waybill.wire.SupportRequest
 	2, // 1: waybill.wire.Heartbeat.answer:type_name -> waybill.wire.SupportAnswer
 	3, // 2: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
-	4, // 3: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogMark
+	4, // 3: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
 	3, // 4: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
-	6, // 5: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerMark
+	6, // 5: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name

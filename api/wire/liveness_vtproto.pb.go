@@ -100,7 +100,7 @@ func (m *Lineage) CloneVT() *Lineage {
 	r := new(Lineage)
 	r.Ticks = m.Ticks
 	if rhs := m.Ends; rhs != nil {
-		tmpContainer := make([]*LogMark, len(rhs))
+		tmpContainer := make([]*LogPosition, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -117,11 +117,11 @@ func (m *Lineage) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *LogMark) CloneVT() *LogMark {
+func (m *LogPosition) CloneVT() *LogPosition {
 	if m == nil {
-		return (*LogMark)(nil)
+		return (*LogPosition)(nil)
 	}
-	r := new(LogMark)
+	r := new(LogPosition)
 	r.Incarnation = m.Incarnation
 	r.Position = m.Position
 	if len(m.unknownFields) > 0 {
@@ -131,7 +131,7 @@ func (m *LogMark) CloneVT() *LogMark {
 	return r
 }
 
-func (m *LogMark) CloneMessageVT() proto.Message {
+func (m *LogPosition) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -148,7 +148,7 @@ func (m *LivenessNote) CloneVT() *LivenessNote {
 	r.Ticks = m.Ticks
 	r.Vouched = m.Vouched
 	if rhs := m.Peers; rhs != nil {
-		tmpContainer := make([]*PeerMark, len(rhs))
+		tmpContainer := make([]*PeerPosition, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -165,11 +165,11 @@ func (m *LivenessNote) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *PeerMark) CloneVT() *PeerMark {
+func (m *PeerPosition) CloneVT() *PeerPosition {
 	if m == nil {
-		return (*PeerMark)(nil)
+		return (*PeerPosition)(nil)
 	}
-	r := new(PeerMark)
+	r := new(PeerPosition)
 	r.Store = m.Store
 	r.Incarnation = m.Incarnation
 	r.Position = m.Position
@@ -180,7 +180,7 @@ func (m *PeerMark) CloneVT() *PeerMark {
 	return r
 }
 
-func (m *PeerMark) CloneMessageVT() proto.Message {
+func (m *PeerPosition) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -498,7 +498,7 @@ func (m *Lineage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *LogMark) MarshalVT() (dAtA []byte, err error) {
+func (m *LogPosition) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -511,12 +511,12 @@ func (m *LogMark) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *LogMark) MarshalToVT(dAtA []byte) (int, error) {
+func (m *LogPosition) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *LogMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *LogPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -634,7 +634,7 @@ func (m *LivenessNote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *PeerMark) MarshalVT() (dAtA []byte, err error) {
+func (m *PeerPosition) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -647,12 +647,12 @@ func (m *PeerMark) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *PeerMark) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PeerPosition) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *PeerMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PeerPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -802,7 +802,7 @@ func (m *Lineage) SizeVT() (n int) {
 	return n
 }
 
-func (m *LogMark) SizeVT() (n int) {
+func (m *LogPosition) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -856,7 +856,7 @@ func (m *LivenessNote) SizeVT() (n int) {
 	return n
 }
 
-func (m *PeerMark) SizeVT() (n int) {
+func (m *PeerPosition) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1553,7 +1553,7 @@ func (m *Lineage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Ends = append(m.Ends, &LogMark{})
+			m.Ends = append(m.Ends, &LogPosition{})
 			if err := m.Ends[len(m.Ends)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1599,7 +1599,7 @@ func (m *Lineage) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *LogMark) UnmarshalVT(dAtA []byte) error {
+func (m *LogPosition) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1622,10 +1622,10 @@ func (m *LogMark) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: LogMark: wiretype end group for non-group")
+			return fmt.Errorf("proto: LogPosition: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: LogMark: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LogPosition: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1832,7 +1832,7 @@ func (m *LivenessNote) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Peers = append(m.Peers, &PeerMark{})
+			m.Peers = append(m.Peers, &PeerPosition{})
 			if err := m.Peers[len(m.Peers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1897,7 +1897,7 @@ func (m *LivenessNote) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *PeerMark) UnmarshalVT(dAtA []byte) error {
+func (m *PeerPosition) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1920,10 +1920,10 @@ func (m *PeerMark) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: PeerMark: wiretype end group for non-group")
+			return fmt.Errorf("proto: PeerPosition: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: PeerMark: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PeerPosition: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2674,7 +2674,7 @@ func (m *Lineage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Ends = append(m.Ends, &LogMark{})
+			m.Ends = append(m.Ends, &LogPosition{})
 			if err := m.Ends[len(m.Ends)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2720,7 +2720,7 @@ func (m *Lineage) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *LogMark) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *LogPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2743,10 +2743,10 @@ func (m *LogMark) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: LogMark: wiretype end group for non-group")
+			return fmt.Errorf("proto: LogPosition: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: LogMark: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LogPosition: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2953,7 +2953,7 @@ func (m *LivenessNote) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Peers = append(m.Peers, &PeerMark{})
+			m.Peers = append(m.Peers, &PeerPosition{})
 			if err := m.Peers[len(m.Peers)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3018,7 +3018,7 @@ func (m *LivenessNote) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *PeerMark) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *PeerPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3041,10 +3041,10 @@ func (m *PeerMark) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: PeerMark: wiretype end group for non-group")
+			return fmt.Errorf("proto: PeerPosition: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: PeerMark: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PeerPosition: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -4,10 +4,10 @@ const abortedRowsTest = "TestOldLinksNeverReplayAnAbortedImportsRows"
 
 // These are failures that bite at scale. Each guard against aborted rows is removed by itself.
 var (
-	restoreIgnoresLedger = bug{
-		"B7", "a restore does not consult the import ledger",
-		[]edit{{"internal/backups/chain/ledger.go", "cmp.Or(l[i].Committed, hlc.Max)", "cmp.Or(l[i].Committed, e.Timestamp)"}},
-		"./internal/jobs/restore", abortedRowsTest + "/the_ledger_alone",
+	restoreIgnoresStatuses = bug{
+		"B7", "a restore does not consult the import status table",
+		[]edit{{"internal/backups/chain/statuses.go", "cmp.Or(l[i].Committed, hlc.Max)", "cmp.Or(l[i].Committed, e.Timestamp)"}},
+		"./internal/jobs/restore", abortedRowsTest + "/the_status_table_alone",
 	}
 	restoreIgnoresIntroductions = bug{
 		"B7", "a restore reads links from before a span's introduction",
@@ -22,7 +22,7 @@ var (
 )
 
 var importBugs = []bug{
-	restoreIgnoresLedger,
+	restoreIgnoresStatuses,
 	restoreIgnoresIntroductions,
 	rowLostBesideTombstones,
 	{

@@ -17,7 +17,7 @@ func TestEveryBugStillFitsTheSource(t *testing.T) {
 
 // The command tries all bugs. These few are worth their compile time in every run of the tests.
 func TestFailuresThatBiteAtScaleAreCaught(t *testing.T) {
-	for _, b := range []bug{successorWritesBeneathRead, restoreIgnoresLedger, restoreIgnoresIntroductions, rowLostBesideTombstones} {
+	for _, b := range []bug{successorWritesBeneathRead, restoreIgnoresStatuses, restoreIgnoresIntroductions, rowLostBesideTombstones} {
 		t.Run(b.name, func(t *testing.T) {
 			output, err := b.try()
 			require.NoError(t, err, output)

@@ -79,11 +79,11 @@ func Publish(ctx context.Context, store blob.Store, m *chainpb.Manifest) (chain.
 		probeLostRace.Hit()
 		return link, api.Errorf(api.Code_ALREADY_EXISTS, "another backup published %v first", link.ID())
 	}
-	return link, Mark(ctx, store, link)
+	return link, WriteHead(ctx, store, link)
 }
 
-// Mark stores a published link's head marker, without which the loss of its manifest could go unseen.
-func Mark(ctx context.Context, store blob.Store, link chain.Link) error {
+// WriteHead stores a published link's head marker, without which the loss of its manifest could go unseen.
+func WriteHead(ctx context.Context, store blob.Store, link chain.Link) error {
 	_, err := create(ctx, store, link.ID().HeadName(), chain.Seal(&chainpb.Head{Manifest: link.Hash}))
 	return err
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // A server that looks for the name and then writes lets several racers win in most rounds.
-const raceRounds, racers = 3, 8
+const races, racers = 3, 8
 
 // Claim makes a URL the cluster's own, unless it is another's. It refuses a server without an atomic
 // put-if-absent, on which racing backups could replace each other's manifests.
@@ -71,7 +71,7 @@ func SameFiles(ctx context.Context, a, b blob.Store) bool {
 func probeName() string { return fmt.Sprintf("%s%016x", chain.ProbesPrefix, rand.Uint64()) }
 
 func raceWrites(ctx context.Context, store blob.Store) error {
-	for range raceRounds {
+	for range races {
 		name := probeName()
 		var winners atomic.Int32
 		var group errgroup.Group

@@ -208,7 +208,7 @@ func TestClaimRefusesAnotherClustersURLAndAServerWithoutPutIfAbsent(t *testing.T
 }
 
 // B7.
-func TestRowOfAnImportThatTheLedgerLacksIsDamage(t *testing.T) {
+func TestRowOfAnImportWithNoStatusIsDamage(t *testing.T) {
 	store, row := s3test.Start(t).Store(), put("a", 5, "imported")
 	row.Import = 7
 	publish(t, store, draft(t, store, tiny, 10, row))

@@ -98,12 +98,12 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 			return nil, err
 		}
 	}
-	marked, spared, err := x.mark(ctx, store, s.catalog, inUse)
+	givenUp, spared, err := x.giveUp(ctx, store, s.catalog, inUse)
 	if err != nil {
 		return nil, err
 	}
 	var place *chain.ID
-	if id, ok := s.catalog.Without(slices.Concat(marked, spared)).Trimmable(x.Before, x.BaseBefore); ok && inUse.holds(id.Chain, id.Link) {
+	if id, ok := s.catalog.Without(slices.Concat(givenUp, spared)).Trimmable(x.Before, x.BaseBefore); ok && inUse.holds(id.Chain, id.Link) {
 		spared = append(spared, id.Chain)
 	} else if ok {
 		place = &id
@@ -113,15 +113,15 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 		base, _ := c.DraftBase(place.Link)
 		*c = c.Rebased(base)
 	}
-	result.Chains, result.InUse, result.Kept = append(result.Chains, marked...), spared, s.catalog.Without(marked)
-	if x.BaseBefore != 0 && len(spared) > 0 && len(marked) == 0 {
+	result.Chains, result.InUse, result.Kept = append(result.Chains, givenUp...), spared, s.catalog.Without(givenUp)
+	if x.BaseBefore != 0 && len(spared) > 0 && len(givenUp) == 0 {
 		return place, nil // A schedule tries again soon, and need not list every object each time.
 	}
-	return place, x.remove(ctx, store, s.catalog, slices.Concat(s.expired, marked), result)
+	return place, x.remove(ctx, store, s.catalog, slices.Concat(s.expired, givenUp), result)
 }
 
-// mark gives up the chains that are old enough and not in use. From then on no reader sees them.
-func (x Expiry) mark(ctx context.Context, store blob.Store, catalog chain.Catalog, inUse pins) (marked, spared []uint32, err error) {
+// giveUp gives up the chains that are old enough and not in use. From then on no reader sees them.
+func (x Expiry) giveUp(ctx context.Context, store blob.Store, catalog chain.Catalog, inUse pins) (givenUp, spared []uint32, err error) {
 	old := catalog.Expirable(x.Before)
 	kept := catalog.Without(old)
 	for _, number := range old {
@@ -135,18 +135,18 @@ func (x Expiry) mark(ctx context.Context, store blob.Store, catalog chain.Catalo
 				return nil, nil, err
 			}
 		}
-		if marked = append(marked, number); x.Apply {
-			if err := markExpired(ctx, store, *catalog.Find(number)); err != nil {
+		if givenUp = append(givenUp, number); x.Apply {
+			if err := writeExpiredMarker(ctx, store, *catalog.Find(number)); err != nil {
 				return nil, nil, err
 			}
 		}
 	}
-	return marked, spared, nil
+	return givenUp, spared, nil
 }
 
-// markExpired goes without the marker on storage that is full, which servers say in several ways. The chain's
+// writeExpiredMarker goes without the marker on storage that is full, which servers say in several ways. The chain's
 // objects then go first, and make room. Until it is marked, its readers meet damage.
-func markExpired(ctx context.Context, store blob.Store, c chain.Chain) error {
+func writeExpiredMarker(ctx context.Context, store blob.Store, c chain.Chain) error {
 	_, err := create(ctx, store, chain.ExpiredName(c.Number), chain.Seal(&chainpb.Expired{Jobs: c.Jobs}))
 	if api.HasCode(err, api.Code_DISK_FULL) || api.HasCode(err, api.Code_REFUSED) || api.HasCode(err, api.Code_PERMISSION_DENIED) {
 		return nil
@@ -200,7 +200,7 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, catalog chain.Cata
 	})
 	for _, number := range gone {
 		if c := catalog.Find(number); c != nil && x.Apply && err == nil {
-			err = markExpired(ctx, store, *c)
+			err = writeExpiredMarker(ctx, store, *c)
 		}
 	}
 	for _, prefix := range []string{chain.HeadsPrefix, chain.LinksPrefix, chain.MergedPrefix, chain.JoinedPrefix, chain.BasesPrefix, chain.PinsPrefix} {

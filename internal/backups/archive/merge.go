@@ -29,7 +29,7 @@ const (
 var probeFellBack = probe.New("merged_link_damaged")
 
 // State yields, in key order, the rows that are live at the plan's time. Their timestamps say when
-// they appeared, and they carry no import's mark. A row is valid until the next. It ends after an error.
+// they appeared, and they carry no import's tag. A row is valid until the next. It ends after an error.
 func State(ctx context.Context, src pack.Source, plan *chainpb.Plan) iter.Seq2[rows.Entry, error] {
 	return func(yield func(rows.Entry, error) bool) {
 		var decided []byte
@@ -117,10 +117,10 @@ func merge(ctx context.Context, src pack.Source, plan *chainpb.Plan, visit func(
 		}
 	}
 	// Layers cover separate times and the newest comes first, which is how the tournament breaks ties.
-	ledger, order := chain.Ledger(plan.Ledger), newTournament(firsts, sharedBytes(plan.Layers))
+	statuses, order := chain.Statuses(plan.Ledger), newTournament(firsts, sharedBytes(plan.Layers))
 	for i, more := order.winner(); more; i, more = order.winner() {
 		r := readers[i]
-		appeared, err := ledger.VisibleFrom(r.Entry)
+		appeared, err := statuses.VisibleFrom(r.Entry)
 		if err != nil || !visit(&r.Entry, appeared) {
 			return err
 		}

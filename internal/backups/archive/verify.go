@@ -152,11 +152,11 @@ type tree struct {
 	name, manifest string
 	root           []*chainpb.Ref
 	links          []chain.Link
-	// listed has the first link of the chain whose ledger lists each import.
+	// listed has the first link of the chain whose status table lists each import.
 	listed map[uint64]uint32
 }
 
-// verify reads a large tree in parts, each of which takes one of readers.
+// verify reads a large tree in pieces, each of which takes one of readers.
 func (t tree) verify(ctx context.Context, src pack.Source, readers *semaphore.Weighted) (uint64, error) {
 	scope := t.links[len(t.links)-1].Scope
 	plan := &chainpb.Plan{Spans: scope, Layers: []*chainpb.Layer{{Spans: scope, Root: t.root}}}
@@ -176,7 +176,7 @@ func (t tree) verify(ctx context.Context, src pack.Source, readers *semaphore.We
 		}
 		group.Go(func() error {
 			defer readers.Release(1)
-			versions, err := t.verifyPart(ctx, src, chainpb.Set(chain.Clip(plan, unit.Span).Spans), introduced)
+			versions, err := t.verifyPiece(ctx, src, chainpb.Set(chain.Clip(plan, unit.Span).Spans), introduced)
 			total.Add(versions)
 			return err
 		})
@@ -185,14 +185,14 @@ func (t tree) verify(ctx context.Context, src pack.Source, readers *semaphore.We
 	return total.Load(), err
 }
 
-func (t tree) verifyPart(ctx context.Context, src pack.Source, part, introduced span.Set) (versions uint64, err error) {
+func (t tree) verifyPiece(ctx context.Context, src pack.Source, part, introduced span.Set) (versions uint64, err error) {
 	first, last := t.links[0], t.links[len(t.links)-1]
 	r := pack.NewReader(ctx, src, t.root, part, maxBatchBytes)
 	defer r.Close()
 	for ; r.Next(); versions++ {
 		e := r.Entry
 		if link, known := t.listed[e.Import]; e.Import != 0 && (!known || link > last.Link) {
-			return versions, api.Errorf(api.Code_DAMAGED, "it holds rows of import %d, which the import ledger does not list", e.Import)
+			return versions, api.Errorf(api.Code_DAMAGED, "it holds rows of import %d, which the import status table does not list", e.Import)
 		}
 		if e.Timestamp > last.End || e.Timestamp <= first.Start && !chain.Holds(introduced, e.Key) {
 			return versions, api.Errorf(api.Code_DAMAGED, "it holds a version from %d, outside its own times", e.Timestamp)

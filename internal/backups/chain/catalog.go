@@ -95,7 +95,7 @@ func Check(m *chainpb.Manifest) error {
 	case len(m.Joined) > 0 && (m.First == 0 || m.First >= m.Link || len(m.Joined) != Run{m.First, m.Link}.Len()*sha256.Size):
 		return damaged("does not have the hashes of the links that it joins")
 	case !slices.IsSortedFunc(m.Ledger, compareOutcomes):
-		return damaged("has its import ledger out of order")
+		return damaged("has its import status table out of order")
 	}
 	return nil
 }

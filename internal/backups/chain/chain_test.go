@@ -17,7 +17,7 @@ import (
 
 func between(from, to string) span.Set { return span.Set{keys.UserSpan([]byte(from), []byte(to))} }
 
-// shelf is the files under a URL.
+// listing is the files under a URL.
 type shelf map[ID]Files
 
 // Files are the contents of the files with a link's number. A manifest that is nil was listed, and is gone.
@@ -161,7 +161,7 @@ func FuzzManifest(f *testing.F) {
 	s := shelf{}
 	s.add(f, between("a", "m"), false, 10)
 	s.add(f, between("k", ""), false, 20, func(m *chainpb.Manifest) {
-		m.Ledger, m.Root = NewLedger(map[uint64]hlc.Timestamp{1: 0, 2: 15}), []*chainpb.Ref{{Start: keys.Users.Start, End: keys.Users.End}}
+		m.Ledger, m.Root = NewStatuses(map[uint64]hlc.Timestamp{1: 0, 2: 15}), []*chainpb.Ref{{Start: keys.Users.Start, End: keys.Users.End}}
 	})
 	for _, files := range s {
 		f.Add(files.Manifest[headerSize:len(files.Manifest)-sha256.Size], uint64(15))

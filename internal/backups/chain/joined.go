@@ -85,7 +85,7 @@ func (c Catalog) TooLong(limit int) (number uint32, ok bool) {
 func (c Chain) DraftJoined(run Run) (*chainpb.Manifest, *chainpb.Plan) {
 	links := c.In(run)
 	first, m := links[0], links[len(links)-1].CloneVT()
-	m.First, m.Parent, m.Start, m.Introduced, m.Ledger = run.First, first.Parent, first.Start, first.Introduced, LedgerOf(links)
+	m.First, m.Parent, m.Start, m.Introduced, m.Ledger = run.First, first.Parent, first.Start, first.Introduced, StatusesOf(links)
 	m.Joined, m.Root, m.Bytes, m.Writers = nil, nil, 0, nil
 	for _, l := range links {
 		m.Joined = append(m.Joined, l.hashes()...)
@@ -96,7 +96,7 @@ func (c Chain) DraftJoined(run Run) (*chainpb.Manifest, *chainpb.Plan) {
 // Versions returns a plan that reads all versions in some of the chain's links.
 func (c Chain) Versions(links ...Link) *chainpb.Plan {
 	last := links[len(links)-1]
-	p := &chainpb.Plan{AsOf: last.End, Spans: last.Scope, Ledger: LedgerOf(c.In(Run{0, last.Link}))}
+	p := &chainpb.Plan{AsOf: last.End, Spans: last.Scope, Ledger: StatusesOf(c.In(Run{0, last.Link}))}
 	for _, l := range slices.Backward(links) {
 		p.Layers = append(p.Layers, &chainpb.Layer{Start: l.Start, Spans: l.Scope, Root: l.Root})
 	}

@@ -31,18 +31,18 @@ func (c Catalog) Periods(since, until hlc.Timestamp, want span.Set) ([]Period, e
 		return []Period{{since, &chainpb.Plan{AsOf: until}}}, nil
 	}
 	var periods []Period
-	ledgers := map[uint32]Ledger{}
+	statusLists := map[uint32]Statuses{}
 	for since < until {
 		chain, number, ok := c.covering(since+1, want)
 		if !ok || chain.link(number).Start > since {
 			return nil, c.refusal(api.Code_NOT_COVERED, want, "the backup has a gap after "+describeTime(since))
 		}
-		if _, known := ledgers[chain.Number]; !known {
-			ledgers[chain.Number] = LedgerOf(chain.Links)
+		if _, known := statusLists[chain.Number]; !known {
+			statusLists[chain.Number] = StatusesOf(chain.Links)
 		}
 		link := chain.link(number)
 		plan := &chainpb.Plan{
-			AsOf: min(link.End, until), Spans: last.Spans, Ledger: ledgers[chain.Number],
+			AsOf: min(link.End, until), Spans: last.Spans, Ledger: statusLists[chain.Number],
 			Layers: []*chainpb.Layer{{Start: link.Start, Spans: last.Spans, Root: link.Root}},
 		}
 		periods, since = append(periods, Period{since, plan}), plan.AsOf

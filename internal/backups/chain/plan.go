@@ -104,7 +104,7 @@ func (c Catalog) covering(asOf hlc.Timestamp, want span.Set) (found Chain, link 
 func (c Chain) plan(run Run, asOf hlc.Timestamp, want span.Set) *chainpb.Plan {
 	last, steps := c.link(run.Last), c.route(run, asOf)
 	p := &chainpb.Plan{
-		AsOf: asOf, Spans: chainpb.Spans(want), Ledger: LedgerOf(c.In(Run{0, run.Last})), Chain: c.Number, Link: last.Hash, Layers: c.layers(steps, want),
+		AsOf: asOf, Spans: chainpb.Spans(want), Ledger: StatusesOf(c.In(Run{0, run.Last})), Chain: c.Number, Link: last.Hash, Layers: c.layers(steps, want),
 		Cluster: last.Cluster, OwnIdsFrom: last.OwnIdsFrom,
 	}
 	if len(steps) < len(c.In(run)) {

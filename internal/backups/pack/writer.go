@@ -31,7 +31,7 @@ func (l Limits) withDefaults() Limits {
 	return Limits{cmp.Or(l.BlockBytes, 64<<10), cmp.Or(l.ObjectBytes, 4<<20), max(cmp.Or(l.IndexRefs, 256), 2)}
 }
 
-// maxEntryBytes bounds one version with its lengths, timestamp and mark.
+// maxEntryBytes bounds one version with its lengths, timestamp and tag.
 const maxEntryBytes = api.MaxKeyBytes + api.MaxValueBytes + 64
 
 // BufferBytes returns the most that a Writer holds: an object, and a block before and after compression.

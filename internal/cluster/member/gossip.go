@@ -18,8 +18,8 @@ import (
 const (
 	// partners is how many peers a node calls. About as many call it.
 	partners = 2
-	// round is the time between two exchanges with a partner when nothing is urgent.
-	round = 500 * time.Millisecond
+	// exchangeInterval is the time between two exchanges with a partner when nothing is urgent.
+	exchangeInterval = 500 * time.Millisecond
 	// breath is the least time between them, in which a burst of changes gathers.
 	breath = 20 * time.Millisecond
 	// tenure is how long a partner is kept, so that no accident of choice lasts.
@@ -89,7 +89,7 @@ func (g *Gossip) keepPartner(ctx context.Context) {
 		changed := g.cfg.Table.Changed()
 		live, silent := g.addresses()
 		if !g.call(ctx, live, tenure+rand.N(tenure)) && !g.call(ctx, silent, 0) {
-			wait(ctx, round, changed)
+			wait(ctx, exchangeInterval, changed)
 		}
 		wait(ctx, breath, nil)
 	}
@@ -101,7 +101,7 @@ func (g *Gossip) seek(ctx context.Context) {
 		if live, silent := g.addresses(); len(silent) > 0 || len(live) == 0 {
 			g.call(ctx, append(silent, g.cfg.Seeds...), 0)
 		}
-		wait(ctx, round, nil)
+		wait(ctx, exchangeInterval, nil)
 	}
 }
 
@@ -147,7 +147,7 @@ func (g *Gossip) call(ctx context.Context, addresses []string, period time.Durat
 			return true
 		}
 		wait(ctx, breath, nil)
-		wait(ctx, round-breath, changed)
+		wait(ctx, exchangeInterval-breath, changed)
 	}
 }
 

@@ -133,16 +133,16 @@ func TestNewsReachesEveryNodeWithinASecond(t *testing.T) {
 func TestWorkGrowsNoFasterThanTheMemberList(t *testing.T) {
 	for _, size := range []int{6, 24} {
 		simulate(t, size, func(t *testing.T, _ *world, nodes []*node) {
-			const rounds = 8
+			const exchanges = 8
 			var records int64
 			for _, n := range nodes {
 				n.records.Store(0)
 			}
-			time.Sleep(rounds * round)
+			time.Sleep(exchanges * exchangeInterval)
 			for _, n := range nodes {
 				records += n.records.Load()
 			}
-			require.LessOrEqual(t, records/int64(size*rounds), int64((partners+1)*size))
+			require.LessOrEqual(t, records/int64(size*exchanges), int64((partners+1)*size))
 		})
 	}
 }

@@ -133,12 +133,12 @@ func (t *Table) Live(store wire.StoreID) bool {
 
 func (t *Table) live(e *entry) bool {
 	hops := time.Duration(bits.Len(uint(len(t.nodes))))
-	return e.record.Store == t.self || time.Since(e.heard) < time.Second+2*t.beatPeriod()+hops*round
+	return e.record.Store == t.self || time.Since(e.heard) < time.Second+2*t.beatPeriod()+hops*exchangeInterval
 }
 
 // beatPeriod grows with the cluster, which caps the records that a node takes in at 200 a second.
 func (t *Table) beatPeriod() time.Duration {
-	return max(round, time.Duration(len(t.nodes))*5*time.Millisecond)
+	return max(exchangeInterval, time.Duration(len(t.nodes))*5*time.Millisecond)
 }
 
 // Update edits a copy of this node's own record. A change of state spreads at once, and new counts

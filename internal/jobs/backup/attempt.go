@@ -44,24 +44,24 @@ func (r *run) write(ctx context.Context, catalog chain.Catalog) (*chainpb.Manife
 	if err := a.noteOwnIDs(ctx, a.link); err != nil {
 		return nil, err
 	}
-	// Only now does the ledger list every import that the exports met, and every commit at or below the
+	// Only now does the status table list every import that the exports met, and every commit at or below the
 	// link's end: such a commit may be recorded after that end, but the exports waited for it (B1).
 	var err error
 	if a.link.Ledger, a.link.LedgerAsOf, err = a.Protocol.Outcomes(ctx, a.link.LedgerAsOf); err != nil {
 		return nil, err
 	}
-	if err := a.witnessLedger(ctx, catalog, a.link); err != nil {
+	if err := a.witnessStatuses(ctx, catalog, a.link); err != nil {
 		return nil, err
 	}
 	met := map[uint64]hlc.Timestamp{}
 	for _, call := range a.progress.calls {
 		maps.Copy(met, call.Imports)
 	}
-	var before chain.Ledger
+	var before chain.Statuses
 	if c := catalog.Find(a.link.Chain); c != nil {
-		before = chain.LedgerOf(c.Links)
+		before = chain.StatusesOf(c.Links)
 	}
-	a.link.Ledger = chain.Ledger(a.link.Ledger).Completed(before, met)
+	a.link.Ledger = chain.Statuses(a.link.Ledger).Completed(before, met)
 	return a.link, complete(ctx, a.link, a.progress.calls, a.store, uniqueName(r.saved.Prefix+"index-"), a.Limits.Pack)
 }
 

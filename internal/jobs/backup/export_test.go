@@ -174,7 +174,7 @@ func TestIntroductionInsideAnOldBlockSupersedesOnlyItsOwnKeys(t *testing.T) {
 	}
 	addLink(t, from, store, Limits{}, everything, false, 1, nil, nil)
 	from.cleared[2] = 2
-	link := addLink(t, from, store, Limits{}, nil, false, 3, chain.Ledger{}, nil)
+	link := addLink(t, from, store, Limits{}, nil, false, 3, chain.Statuses{}, nil)
 	require.True(t, bytes.Equal(link.Introduced[0].Start, key(2)) && bytes.Equal(link.Introduced[0].End, key(3)))
 	require.Equal(t, want, stateAt(t, store, 3))
 }

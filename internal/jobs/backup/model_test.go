@@ -82,13 +82,13 @@ func (s *source) Do(_ context.Context, req *wire.Request) (*wire.Response, error
 }
 
 // addLink does what a job does. Two workers take turns, changing at each of cuts.
-func addLink(t require.TestingT, from ranges, to blob.Store, limits Limits, want span.Set, full bool, end hlc.Timestamp, ledger chain.Ledger, cuts []int) chain.Link {
+func addLink(t require.TestingT, from ranges, to blob.Store, limits Limits, want span.Set, full bool, end hlc.Timestamp, statuses chain.Statuses, cuts []int) chain.Link {
 	ctx := context.Background()
 	catalog, err := archive.Load(ctx, to)
 	require.NoError(t, err)
 	draft, err := catalog.Draft("cluster", want, full)
 	require.NoError(t, err)
-	draft.Job, draft.End, draft.Ledger = rand.Uint64(), end, ledger
+	draft.Job, draft.End, draft.Ledger = rand.Uint64(), end, statuses
 	prefix := chain.DataPrefix(draft.Job)
 	var shares [2][]*wire.ExportSpan
 	worker := 0
@@ -231,7 +231,7 @@ func (w *world) backUp(t *rapid.T) {
 		want = span.Set{between(drawSpan(t))}
 	}
 	full := rapid.IntRange(0, 7).Draw(t, "full") == 7
-	w.links = append(w.links, addLink(t, w.source, w.store, limits, want, full, w.now, chain.NewLedger(w.outcomes), drawBounds(t)))
+	w.links = append(w.links, addLink(t, w.source, w.store, limits, want, full, w.now, chain.NewStatuses(w.outcomes), drawBounds(t)))
 }
 
 func drawPackLimits(t *rapid.T) pack.Limits {

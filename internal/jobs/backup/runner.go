@@ -159,7 +159,7 @@ func (r *run) load(ctx context.Context) (catalog chain.Catalog, err error) {
 // addLink fails with ALREADY_EXISTS if another backup extends the chain first.
 func (r *run) addLink(ctx context.Context, catalog chain.Catalog, claimed <-chan struct{}) (chain.Link, error) {
 	if link, ok := catalog.ByJob(r.handle.ID()); ok {
-		return link, archive.Mark(ctx, r.store, link)
+		return link, archive.WriteHead(ctx, r.store, link)
 	}
 	now, err := systable.Now(ctx, r.DB)
 	if err != nil {

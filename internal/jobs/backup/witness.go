@@ -102,9 +102,9 @@ func (r *run) whyDiverged(ctx context.Context, catalog chain.Catalog) error {
 	return errDiverged
 }
 
-// witnessLedger has a link witnessed by the cluster's own tables, once its copy of the import ledger has been read.
+// witnessStatuses has a link witnessed by the cluster's own tables, once its copy of the import status table has been read.
 // An incremental's copy has only what is new, and so needs the proof as much as its versions do.
-func (r *run) witnessLedger(ctx context.Context, catalog chain.Catalog, link *chainpb.Manifest) error {
+func (r *run) witnessStatuses(ctx context.Context, catalog chain.Catalog, link *chainpb.Manifest) error {
 	tables := span.Set{keys.Systems}
 	diverged, err := r.witness(ctx, &wire.Witness{End: link.End, Parent: link.Start, Chain: link.Chain}, tables, tables)
 	if err == nil && diverged && link.Link > 0 {

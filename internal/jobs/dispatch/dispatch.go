@@ -110,10 +110,10 @@ type run struct {
 	stores   []wire.StoreID
 	patience time.Duration
 
-	mu     sync.Mutex
-	queues map[wire.StoreID][]Task // by Near
-	failed map[wire.StoreID]time.Time
-	turn   int
+	mu       sync.Mutex
+	queues   map[wire.StoreID][]Task // by Near
+	failed   map[wire.StoreID]time.Time
+	rotation int
 }
 
 // take returns a store's next task: one near it, or else one that is near nobody.
@@ -164,8 +164,8 @@ func (r *run) choose(near wire.StoreID) wire.StoreID {
 		if time.Since(r.failed[best]) > shunFor {
 			break
 		}
-		r.turn++
-		if other := r.stores[r.turn%len(r.stores)]; r.failed[other].Before(r.failed[best]) {
+		r.rotation++
+		if other := r.stores[r.rotation%len(r.stores)]; r.failed[other].Before(r.failed[best]) {
 			best = other
 		}
 	}

@@ -21,10 +21,10 @@ func (p *Protocol) Hidden(ctx context.Context, id uint64, s span.Span) (uint64, 
 }
 
 func (p *Protocol) Decide(ctx context.Context, id uint64, outcome wire.ImportEntry_Outcome, at hlc.Timestamp) error {
-	_, err := p.ledger.decide(ctx, id, outcome, at)
+	_, err := p.statuses.decide(ctx, id, outcome, at)
 	return err
 }
 
 func (p *Protocol) Open(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting) (hlc.Timestamp, error) {
-	return p.ledger.open(ctx, id, s, rule)
+	return p.statuses.open(ctx, id, s, rule)
 }

@@ -24,7 +24,7 @@ func (s *scene) collect() {
 	}, func(span.Span, *wire.Response) error { return nil }))
 }
 
-// A restore's owner is paused between the ledger and the ranges. Its heir aborts the job, history moves on,
+// A restore's owner is paused between the status table and the ranges. Its heir aborts the job, history moves on,
 // and the owner's BEGIN then arrives (I5).
 func TestBeginIsRefusedAfterItsFenceIsForgotten(t *testing.T) {
 	s := newScene(t, servertest.Start(t, 3))

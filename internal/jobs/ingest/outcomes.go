@@ -17,10 +17,10 @@ import (
 	"github.com/tallowmere/waybill/internal/client/systable"
 )
 
-// Outcomes returns, in order of ID, the ledger's entries that have changed after a time, as they are now. It also
+// Outcomes returns, in order of ID, the status table's entries that have changed after a time, as they are now. It also
 // returns the time of that reading, from which a later call goes on.
 func (p *Protocol) Outcomes(ctx context.Context, since hlc.Timestamp) (_ []*chainpb.Outcome, asOf hlc.Timestamp, err error) {
-	table, asOf := keys.Table(ledgerTable), since
+	table, asOf := keys.Table(statusTableName), since
 	err = p.router.Each(ctx, table, 1, func(span.Span) *wire.Request { return &wire.Request{Observe: &wire.Observe{}} },
 		func(_ span.Span, resp *wire.Response) error {
 			asOf = max(asOf, resp.Timestamp)
@@ -31,11 +31,11 @@ func (p *Protocol) Outcomes(ctx context.Context, since hlc.Timestamp) (_ []*chai
 	}
 	found := outcomes{}
 	if since != 0 {
-		err = found.addChanges(ctx, p.ledger.db, feed.Options{Span: table, Since: since, Until: asOf})
+		err = found.addChanges(ctx, p.statuses.db, feed.Options{Span: table, Since: since, Until: asOf})
 	}
 	// The cluster keeps its own tables' history for an hour at most.
 	if since == 0 || api.HasCode(err, api.Code_NOT_COVERED) {
-		err = found.addScan(ctx, p.ledger.db, table, since, asOf)
+		err = found.addScan(ctx, p.statuses.db, table, since, asOf)
 	}
 	return slices.SortedFunc(maps.Values(found), func(a, b *chainpb.Outcome) int { return cmp.Compare(a.Import, b.Import) }), asOf, err
 }
@@ -68,7 +68,7 @@ func (o outcomes) addScan(ctx context.Context, db *kv.DB, table span.Span, since
 
 // add takes a version of an entry. The one that aborts an import is its last.
 func (o outcomes) add(value []byte, written hlc.Timestamp) error {
-	entry, err := systable.Unmarshal[wire.ImportEntry](value, ledgerVersion)
+	entry, err := systable.Unmarshal[wire.ImportEntry](value, statusVersion)
 	if err != nil {
 		return err
 	}

@@ -87,7 +87,7 @@ func (p *Protocol) emptyPieces(ctx context.Context, cuts [][]byte, end []byte) (
 	return cuts[:max(n-1, 0)], nil
 }
 
-// splitPoints cuts one range's samples into parts of about share bytes.
+// splitPoints cuts one range's samples into pieces of about share bytes.
 func splitPoints(samples []Sample, share uint64) (points [][]byte) {
 	var filled uint64
 	for _, s := range samples {

@@ -1,8 +1,8 @@
 // Package ingest adds many rows to a span as one transaction. Imports and restores both use it.
 //
-// Begin names the span, Writers add hidden rows that are marked with the import's ID, and Commit or
+// Begin names the span, Writers add hidden rows that are tagged with the import's ID, and Commit or
 // Abort decides. Transactions and other imports go on in the span throughout. The decision is one
-// compare-and-set in the import ledger. Whoever finds an import decided drives the ranges to that
+// compare-and-set in the import status table. Whoever finds an import decided drives the ranges to that
 // outcome, so any node may repeat any step at any time, and no two can disagree.
 //
 // All keys and spans carry their key-space tag.
@@ -38,8 +38,8 @@ var (
 	probeQueued       = probe.New("import_commit_waited_for_rival")
 )
 
-// turnPoll is how often a commit looks whether its rival has been decided.
-const turnPoll = 100 * time.Millisecond
+// rivalPoll is how often a commit looks whether its rival has been decided.
+const rivalPoll = 100 * time.Millisecond
 
 // Limits bounds a node's ingestion. A zero field means its default.
 type Limits struct {
@@ -47,8 +47,8 @@ type Limits struct {
 	BlockBytes int
 	// InFlightBytes bounds the blocks that all Writers together have under way.
 	InFlightBytes int
-	// GentleParts bounds the requests that they have under way among live rows. Each has a 32nd of a block.
-	GentleParts int
+	// GentleRequests bounds the requests that they have under way among live rows. Each has a 32nd of a block.
+	GentleRequests int
 	// MinSplitBytes and MaxSplitBytes bound how much Presplit leaves for one range.
 	MinSplitBytes, MaxSplitBytes uint64
 	// PromiseWithin is how long requests may wait for a commit that some range does not answer.
@@ -62,7 +62,7 @@ type Protocol struct {
 	// Throttle, if it is set before use, paces whatever no request waits for.
 	Throttle *pace.Throttle
 
-	ledger           ledger
+	statuses         statusTable
 	router           *route.Router
 	limits           Limits
 	inFlight, gentle *semaphore.Weighted
@@ -74,13 +74,13 @@ type Protocol struct {
 func New(db *kv.DB, limits Limits) *Protocol {
 	limits.BlockBytes = cmp.Or(limits.BlockBytes, 4<<20)
 	limits.InFlightBytes = cmp.Or(limits.InFlightBytes, 16*limits.BlockBytes)
-	limits.GentleParts = cmp.Or(limits.GentleParts, 4)
+	limits.GentleRequests = cmp.Or(limits.GentleRequests, 4)
 	limits.MinSplitBytes = cmp.Or(limits.MinSplitBytes, 8<<20)
 	limits.MaxSplitBytes = cmp.Or(limits.MaxSplitBytes, 256<<20)
 	limits.PromiseWithin = cmp.Or(limits.PromiseWithin, 15*time.Second)
 	return &Protocol{
-		ledger: ledger{db}, router: db.Router(), limits: limits,
-		inFlight: semaphore.NewWeighted(int64(limits.InFlightBytes)), gentle: semaphore.NewWeighted(int64(limits.GentleParts)),
+		statuses: statusTable{db}, router: db.Router(), limits: limits,
+		inFlight: semaphore.NewWeighted(int64(limits.InFlightBytes)), gentle: semaphore.NewWeighted(int64(limits.GentleRequests)),
 	}
 }
 
@@ -89,8 +89,8 @@ func New(db *kv.DB, limits Limits) *Protocol {
 // are always replaced. After any failure, call Abort.
 func (p *Protocol) Begin(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting) error {
 	for {
-		// The ledger comes first, so that Abort knows of every range that the import may have reached.
-		undecidedAt, err := p.ledger.open(ctx, id, s, rule)
+		// The status table comes first, so that Abort knows of every range that the import may have reached.
+		undecidedAt, err := p.statuses.open(ctx, id, s, rule)
 		if err != nil {
 			return err
 		}
@@ -101,11 +101,11 @@ func (p *Protocol) Begin(ctx context.Context, id uint64, s span.Span, rule wire.
 		if err = begin(keys.Users, rule); err == nil {
 			err = begin(keys.Txns, wire.ImportStep_REPLACE)
 		}
-		// A range has forgotten some import that was decided since, so the ledger must say that it was not this one (I5).
+		// A range has forgotten some import that was decided since, so the status table must say that it was not this one (I5).
 		if !api.HasCode(err, api.Code_CONFLICT) {
 			return err
 		}
-		if !pace.Sleep(ctx, turnPoll) {
+		if !pace.Sleep(ctx, rivalPoll) {
 			return api.AsError(ctx.Err())
 		}
 	}
@@ -113,7 +113,7 @@ func (p *Protocol) Begin(ctx context.Context, id uint64, s span.Span, rule wire.
 
 // Staged notes how many rows the import's Writers took in all, for the backups to list.
 func (p *Protocol) Staged(ctx context.Context, id, rows uint64) error {
-	_, err := p.ledger.whileUndecided(ctx, id, func(e *wire.ImportEntry) { e.Rows = &rows })
+	_, err := p.statuses.whileUndecided(ctx, id, func(e *wire.ImportEntry) { e.Rows = &rows })
 	return err
 }
 
@@ -128,7 +128,7 @@ type Committed struct {
 // closed without error. It fails with ABORTED if the import was aborted, and with an ExistsError if its
 // rule says so. After any failure requests may be waiting, so call Abort or Commit again.
 func (p *Protocol) Commit(ctx context.Context, id uint64) (Committed, error) {
-	entry, err := p.takeTurn(ctx, id)
+	entry, err := p.awaitRivals(ctx, id)
 	if err != nil {
 		return Committed{}, err
 	}
@@ -137,7 +137,7 @@ func (p *Protocol) Commit(ctx context.Context, id uint64) (Committed, error) {
 		if err != nil {
 			return Committed{}, err
 		}
-		if entry, err = p.ledger.decide(ctx, id, wire.ImportEntry_COMMITTED, at); err != nil {
+		if entry, err = p.statuses.decide(ctx, id, wire.ImportEntry_COMMITTED, at); err != nil {
 			return Committed{}, err
 		}
 	}
@@ -150,15 +150,15 @@ func (p *Protocol) Commit(ctx context.Context, id uint64) (Committed, error) {
 	return Committed{At: entry.Timestamp, Skipped: entry.Skipped}, nil
 }
 
-// takeTurn waits until the import is decided, or no other that overlaps it is committing.
-func (p *Protocol) takeTurn(ctx context.Context, id uint64) (*wire.ImportEntry, error) {
+// awaitRivals waits until the import is decided, or no other that overlaps it is committing.
+func (p *Protocol) awaitRivals(ctx context.Context, id uint64) (*wire.ImportEntry, error) {
 	for {
-		entry, err := p.ledger.lock(ctx, id)
+		entry, err := p.statuses.lock(ctx, id)
 		if err != nil || entry.Committing || entry.Outcome != wire.ImportEntry_UNDECIDED {
 			return entry, err
 		}
 		probeQueued.Hit()
-		if !pace.Sleep(ctx, turnPoll) {
+		if !pace.Sleep(ctx, rivalPoll) {
 			return nil, api.AsError(ctx.Err())
 		}
 	}
@@ -167,7 +167,7 @@ func (p *Protocol) takeTurn(ctx context.Context, id uint64) (*wire.ImportEntry, 
 // Abort makes sure that none of the import's rows ever shows, and returns once they are physically
 // gone (I1). It also bars an import that has not begun.
 func (p *Protocol) Abort(ctx context.Context, id uint64) error {
-	entry, err := p.ledger.decide(ctx, id, wire.ImportEntry_ABORTED, 0)
+	entry, err := p.statuses.decide(ctx, id, wire.ImportEntry_ABORTED, 0)
 	if err != nil {
 		return err
 	}
@@ -199,7 +199,7 @@ func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Ti
 			return 0, err
 		}
 		// If it was aborted meanwhile, the caller's decision finds that out.
-		if entry, err := p.ledger.whileUndecided(ctx, id, func(e *wire.ImportEntry) { e.Promising = true }); err != nil || !entry.Promising {
+		if entry, err := p.statuses.whileUndecided(ctx, id, func(e *wire.ImportEntry) { e.Promising = true }); err != nil || !entry.Promising {
 			return 0, err
 		}
 	}
@@ -218,7 +218,7 @@ func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Ti
 // finish takes every range to a decided entry's outcome, and returns the entry as it then stands.
 func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire.ImportEntry, err error) {
 	id, s := entry.Id, spanOf(entry)
-	decided, err := p.ledger.decidedBy(ctx, id)
+	decided, err := p.statuses.decidedBy(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -248,7 +248,7 @@ func (p *Protocol) count(ctx context.Context, entry *wire.ImportEntry) (*wire.Im
 	if err != nil {
 		return nil, err
 	}
-	return p.ledger.update(ctx, entry.Id,
+	return p.statuses.update(ctx, entry.Id,
 		func(e *wire.ImportEntry) bool { return !e.Counted },
 		func(e *wire.ImportEntry) { e.Counted, e.Skipped = true, sum.skipped })
 }

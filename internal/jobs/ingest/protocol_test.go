@@ -115,10 +115,10 @@ func (s *scene) requireAborted() {
 }
 
 func (s *scene) requireOutcome(at hlc.Timestamp) {
-	ledger, _, err := s.heir.Outcomes(s.ctx, 0)
+	statusTable, _, err := s.heir.Outcomes(s.ctx, 0)
 	require.NoError(s, err)
 	outcomes := map[uint64]hlc.Timestamp{}
-	for _, outcome := range ledger {
+	for _, outcome := range statusTable {
 		outcomes[outcome.Import] = outcome.Committed
 	}
 	require.Contains(s, outcomes, s.id)

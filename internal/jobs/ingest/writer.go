@@ -165,10 +165,10 @@ func (w *Writer) flush() error {
 	return nil
 }
 
-// send ingests a block, in several parts if its range has split or has live rows.
+// send ingests a block, in several pieces if its range has split or has live rows.
 func (w *Writer) send(block, end []byte, heard func()) error {
 	for gently := w.amongLive.Load(); len(block) > 0; {
-		resp, covered, err := w.sendPart(block, end, gently)
+		resp, covered, err := w.sendPiece(block, end, gently)
 		if err != nil {
 			return err
 		}
@@ -196,8 +196,8 @@ func (w *Writer) send(block, end []byte, heard func()) error {
 	return nil
 }
 
-// sendPart offers a block that ends at end or, gently, its first few rows. It returns where the offer ended.
-func (w *Writer) sendPart(block, end []byte, gently bool) (*wire.Response, []byte, error) {
+// sendPiece offers a block that ends at end or, gently, its first few rows. It returns where the offer ended.
+func (w *Writer) sendPiece(block, end []byte, gently bool) (*wire.Response, []byte, error) {
 	first, _, err := rows.Cut(block)
 	if err != nil {
 		return nil, nil, err

@@ -68,7 +68,7 @@ func requireIntroduced(t *testing.T, link waybill.Link, rows state) {
 
 // P6, B4, B5, B7. An abort leaves no deletions for a later link to hold, so a link that held the import's
 // rows would revive them. Three guards stand against that: no link holds them, the span is introduced
-// again, and the ledger hides them. The test leaves each guard by itself, and then none, to show that the
+// again, and the status table hides them. The test leaves each guard by itself, and then none, to show that the
 // check finds the rows.
 func TestOldLinksNeverReplayAnAbortedImportsRows(t *testing.T) {
 	t.Parallel()
@@ -109,7 +109,7 @@ func TestOldLinksNeverReplayAnAbortedImportsRows(t *testing.T) {
 			m.Introduced = nil
 		}
 	}
-	ledgerSaysCommitted := func(m *chainpb.Manifest) {
+	statusSaysCommitted := func(m *chainpb.Manifest) {
 		for _, outcome := range m.Ledger {
 			outcome.Committed = uint64(during[0].at)
 		}
@@ -120,11 +120,11 @@ func TestOldLinksNeverReplayAnAbortedImportsRows(t *testing.T) {
 		exact, leaking []moment
 	}{
 		{"all guards", chainURL, slices.Concat(early, during, late), nil},
-		{"the export alone", source.doctor("s3://test/export", noIntroductions, ledgerSaysCommitted), slices.Concat(during, late), nil},
-		{"the ledger alone", source.doctor("s3://test/ledger", undecidedRows, noIntroductions), slices.Concat(during, late), nil},
-		// No link up to a time during the import knows of the abort, so there only the ledger can help.
-		{"introduction alone", source.doctor("s3://test/introduction", undecidedRows, ledgerSaysCommitted), late, during},
-		{"no guard", source.doctor("s3://test/none", undecidedRows, noIntroductions, ledgerSaysCommitted), early, slices.Concat(during, late)},
+		{"the export alone", source.doctor("s3://test/export", noIntroductions, statusSaysCommitted), slices.Concat(during, late), nil},
+		{"the status table alone", source.doctor("s3://test/ledger", undecidedRows, noIntroductions), slices.Concat(during, late), nil},
+		// No link up to a time during the import knows of the abort, so there only the status table can help.
+		{"introduction alone", source.doctor("s3://test/introduction", undecidedRows, statusSaysCommitted), late, during},
+		{"no guard", source.doctor("s3://test/none", undecidedRows, noIntroductions, statusSaysCommitted), early, slices.Concat(during, late)},
 	} {
 		t.Run(chain.name, func(t *testing.T) {
 			t.Parallel()
@@ -162,9 +162,9 @@ func TestSecondImportBeforeTheNextLinkHidesNoAbortAndLosesNoRow(t *testing.T) {
 	c.requireRestores(append(moments, c.at("at the commit", at))...)
 }
 
-// A restored row carries no mark of the import that first wrote it, so a second chain needs no outcome
+// A restored row carries no tag of the import that first wrote it, so a second chain needs no outcome
 // from the first cluster.
-func TestRestoreOfARestoreHasNoStaleImportMarks(t *testing.T) {
+func TestRestoreOfARestoreHasNoStaleImportTags(t *testing.T) {
 	t.Parallel()
 	source := start(t, 1, s3test.Start(t))
 	rows := numbered("m/", 20, 2, "imported")

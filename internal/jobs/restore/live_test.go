@@ -39,7 +39,7 @@ func (c *cluster) requireChainMatchesCluster(times ...waybill.Timestamp) {
 	}
 }
 
-// B1: the ranges have voted before the backup picks its end, and the ledger is set only after that.
+// B1: the ranges have voted before the backup picks its end, and the status table is set only after that.
 func TestCommitRecordedAfterTheLinksEndStillCounts(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, s3test.Start(t))

@@ -202,7 +202,7 @@ func TestSplitsAndMergesKeepTheProofOfEachChain(t *testing.T) {
 }
 
 // The cluster's own tables may be older than a range, as after `recover`.
-func TestBackupHasTheRowsOfAnImportThatTheLedgerHasLost(t *testing.T) {
+func TestBackupHasTheRowsOfAnImportWhoseStatusIsLost(t *testing.T) {
 	c := seeded(t, 1)
 	imported := numbered("m/", 20, 1, "imported")
 	_, err := c.db.CommitImport(t.Context(), c.hold(imported))

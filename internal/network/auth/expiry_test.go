@@ -14,7 +14,7 @@ func TestAuthorityMayEndBeforeItsCertificates(t *testing.T) {
 	require.NoError(t, writePair(dir, AuthorityName, &x509.Certificate{
 		Subject: pkix.Name{CommonName: "old"}, NotAfter: end, IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
 	}, nil))
-	_, err := Issue(dir, dir, Subject{Role: Node, Life: 365 * 24 * time.Hour})
+	_, err := Issue(dir, dir, Subject{Role: Node, Lifetime: 365 * 24 * time.Hour})
 	require.NoError(t, err)
 	certs, err := Load(dir, NodeName)
 	require.NoError(t, err)
@@ -26,7 +26,7 @@ func TestAuthorityMayEndBeforeItsCertificates(t *testing.T) {
 
 func TestRenewedPeerIsForgotten(t *testing.T) {
 	dir := t.TempDir()
-	_, err := Issue(dir, dir, Subject{Role: Node, Life: time.Hour})
+	_, err := Issue(dir, dir, Subject{Role: Node, Lifetime: time.Hour})
 	require.NoError(t, err)
 	certs, err := Load(dir, NodeName)
 	require.NoError(t, err)

@@ -18,15 +18,15 @@ import (
 	"github.com/tallowmere/waybill/api"
 )
 
-const authorityLife = 10 * 365 * 24 * time.Hour
+const authorityLifetime = 10 * 365 * 24 * time.Hour
 
 // Subject describes a certificate to be made.
 type Subject struct {
 	Name string
 	Role Role
 	// Hosts are a server's names and addresses, for callers that check them, such as browsers.
-	Hosts []string
-	Life  time.Duration
+	Hosts    []string
+	Lifetime time.Duration
 }
 
 // Issue writes a certificate and its key to the directory out, with a copy of the trusted authorities, and
@@ -38,7 +38,7 @@ func Issue(dir, out string, s Subject) (string, error) {
 	}
 	name, template := ClientName, &x509.Certificate{
 		Subject:  pkix.Name{CommonName: s.Name, OrganizationalUnit: []string{s.Role.String()}},
-		NotAfter: time.Now().Add(s.Life), KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+		NotAfter: time.Now().Add(s.Lifetime), KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	switch s.Role {
 	case Node:
@@ -68,7 +68,7 @@ func openAuthority(dir string) (tls.Certificate, error) {
 	_, noKey := os.Stat(filepath.Join(dir, AuthorityName+".key"))
 	if errors.Is(noCert, fs.ErrNotExist) && errors.Is(noKey, fs.ErrNotExist) {
 		template := &x509.Certificate{
-			Subject: pkix.Name{CommonName: "Waybill authority " + rand.Text()[:8]}, NotAfter: time.Now().Add(authorityLife),
+			Subject: pkix.Name{CommonName: "Waybill authority " + rand.Text()[:8]}, NotAfter: time.Now().Add(authorityLifetime),
 			IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
 		}
 		if err := writePair(dir, AuthorityName, template, nil); err != nil {

@@ -81,7 +81,7 @@ func TestStreamCarriesFramesOfAnySizeAndItsHandlersError(t *testing.T) {
 
 func TestStreamsAndGRPCShareAListenerAndItsTLS(t *testing.T) {
 	dir := t.TempDir()
-	_, err := auth.Issue(dir, dir, auth.Subject{Name: "node", Role: auth.Node, Life: time.Hour})
+	_, err := auth.Issue(dir, dir, auth.Subject{Name: "node", Role: auth.Node, Lifetime: time.Hour})
 	require.NoError(t, err)
 	certs, err := auth.Load(dir, auth.NodeName)
 	require.NoError(t, err)

@@ -142,10 +142,10 @@ func (s *Service) assess(ctx context.Context, p *wire.Policy, node uint32, kind 
 		}
 	}
 	// The directory says which ranges to ask. It is only a hint, so all are asked before none is said to be left.
-	if err := s.surveySome(ctx, keys.All, d.concerns, d.add); err != nil || len(d.left) > 0 {
+	if err := s.visitSomeRanges(ctx, keys.All, d.concerns, d.add); err != nil || len(d.left) > 0 {
 		return d, err
 	}
-	return d, s.survey(ctx, keys.All, d.add)
+	return d, s.visitRanges(ctx, keys.All, d.add)
 }
 
 // assessAfterFailover is assess, but looks again if ranges are unserved, since they may be electing holders.

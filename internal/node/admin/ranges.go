@@ -20,7 +20,7 @@ const (
 	describeTimeout = 4 * time.Second
 	// forlornTimeout is for a range most of whose nodes are silent.
 	forlornTimeout = time.Second
-	// A survey asks rangesAtOnce ranges at a time, and goes on asking up to rangesAhead past one that is slow.
+	// visitRanges asks rangesAtOnce ranges at a time, and goes on asking up to rangesAhead past one that is slow.
 	rangesAtOnce = 2048
 	rangesAhead  = 32 << 10
 )
@@ -58,20 +58,20 @@ type inquiry struct {
 	done  chan struct{}
 }
 
-// survey visits the ranges that overlap a span, in key order. An unavailable one has no holder.
-func (s *Service) survey(ctx context.Context, in span.Span, visit func(*wire.Route) error) error {
+// visitRanges visits the ranges that overlap a span, in key order. An unavailable one has no holder.
+func (s *Service) visitRanges(ctx context.Context, in span.Span, visit func(*wire.Route) error) error {
 	// A span within one range needs no queue of inquiries.
 	if known := s.router.Cached(in.Start, false); known != nil && !in.Empty() && known.Range.Span().Covers(in) {
 		if r := s.describeOr(ctx, in.Start, known.Range); r.Holder != 0 && r.Range.Span().Covers(in) {
 			return visit(r)
 		}
 	}
-	return s.surveySome(ctx, in, func(*wire.Descriptor) bool { return true }, visit)
+	return s.visitSomeRanges(ctx, in, func(*wire.Descriptor) bool { return true }, visit)
 }
 
-// surveySome is survey, but asks only the ranges whose descriptors in the directory matter. The others are
+// visitSomeRanges is visitRanges, but asks only the ranges whose descriptors in the directory matter. The others are
 // visited as those have them, with no holder.
-func (s *Service) surveySome(ctx context.Context, in span.Span, matters func(*wire.Descriptor) bool, visit func(*wire.Route) error) error {
+func (s *Service) visitSomeRanges(ctx context.Context, in span.Span, matters func(*wire.Descriptor) bool, visit func(*wire.Route) error) error {
 	rest, inquiries := in, make(chan *inquiry, rangesAhead)
 	ctx, cancel := context.WithCancel(ctx)
 	var asking errgroup.Group
@@ -146,7 +146,7 @@ func (s *Service) hints(ctx context.Context, in span.Span) (hints []*wire.Descri
 
 // ListRanges implements api.Admin.
 func (s *Service) ListRanges(req *api.ListRangesRequest, stream grpc.ServerStreamingServer[api.Range]) error {
-	return s.survey(stream.Context(), keys.UserSpan(req.From, req.To), func(r *wire.Route) error {
+	return s.visitRanges(stream.Context(), keys.UserSpan(req.From, req.To), func(r *wire.Route) error {
 		if req.OnlyUnavailable && r.Holder != 0 {
 			return nil
 		}
@@ -165,7 +165,7 @@ func (s *Service) ListRanges(req *api.ListRangesRequest, stream grpc.ServerStrea
 // AwaitReplicas returns once every range is served and has settled on that many voters.
 func (s *Service) AwaitReplicas(ctx context.Context, want int) error {
 	return tryAgain.Do(ctx, nil, func() error {
-		return s.survey(ctx, keys.All, func(r *wire.Route) error {
+		return s.visitRanges(ctx, keys.All, func(r *wire.Route) error {
 			if have := len(voters(r.Range)); r.Holder == 0 || have < want || have != len(r.Range.Replicas) {
 				return api.Errorf(api.Code_UNAVAILABLE, "range %d has %d of %d replicas", r.Range.Id, have, want)
 			}

@@ -19,7 +19,7 @@ func (s *Service) CheckReplaceable(ctx context.Context, store wire.StoreID) erro
 	var ranges []*wire.Descriptor
 	others := map[wire.StoreID]bool{}
 	// Every range is asked, since the directory may not know yet that one has come to the store.
-	err := s.survey(ctx, keys.All, func(r *wire.Route) error {
+	err := s.visitRanges(ctx, keys.All, func(r *wire.Route) error {
 		if heard := s.router.Cached(r.Range.Start, false); r.Holder == 0 && heard != nil {
 			r = heard // from the replicas that are left
 		}

@@ -43,7 +43,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 			f.backups, f.tablesErr = s.cfg.Backups(ctx)
 		}
 	})
-	f.rangesErr = s.survey(ctx, keys.All, func(r *wire.Route) error {
+	f.rangesErr = s.visitRanges(ctx, keys.All, func(r *wire.Route) error {
 		f.ranges = append(f.ranges, r)
 		return nil
 	})

@@ -163,7 +163,7 @@ func TestTimeline(t *testing.T) {
 	ch := chain.Chain{Number: 1, Links: []chain.Link{
 		{Manifest: &chainpb.Manifest{Start: 0, End: 2 * hour, Scope: some, Introduced: some}},
 		{Manifest: &chainpb.Manifest{Link: 1, Start: 2 * hour, End: 5 * hour, Scope: all, Introduced: all}},
-		{Manifest: &chainpb.Manifest{Link: 2, Start: 5 * hour, End: 8 * hour, Scope: all, Ledger: chain.Ledger{{Import: 1}, {Import: 2, Committed: 7 * hour}}}},
+		{Manifest: &chainpb.Manifest{Link: 2, Start: 5 * hour, End: 8 * hour, Scope: all, Ledger: chain.Statuses{{Import: 1}, {Import: 2, Committed: 7 * hour}}}},
 	}}
 	cfg := broken()
 	cfg.Older = older([]*wire.JobRecord{
@@ -178,9 +178,9 @@ func TestTimeline(t *testing.T) {
 	jobs := (&Console{cfg: cfg}).findJobs(t.Context(), 0, 0, listedJobs, jobRow.loadsRows).Jobs
 	var got []string
 	for _, row := range newTimeline(ch, jobs, 10*hour, true).Rows {
-		for _, m := range row.Marks {
+		for _, m := range row.Bars {
 			if m.Class == "aborted" {
-				require.Len(t, row.Marks, 1, "nothing may be drawn over it")
+				require.Len(t, row.Bars, 1, "nothing may be drawn over it")
 			}
 			got = append(got, fmt.Sprintf("%s %.0f+%.0f", m.Class, (m.X-axisLeft+markerWidth)/100, m.Width/100))
 		}
@@ -206,9 +206,9 @@ func TestManyLinksMakeASmallPage(t *testing.T) {
 		ch.Links = append(ch.Links, chain.Link{Manifest: &chainpb.Manifest{Link: uint32(i), Start: i * step, End: (i + 1) * step, Scope: all}})
 	}
 	drawn := newTimeline(ch, nil, 0, false)
-	marks := drawn.links()
-	require.Less(t, len(marks), 300)
-	require.Contains(t, marks[len(marks)-1].Title, "to 59999,")
+	bars := drawn.links()
+	require.Less(t, len(bars), 300)
+	require.Contains(t, bars[len(bars)-1].Title, "to 59999,")
 }
 
 func TestSchedulesShowTheirLastError(t *testing.T) {

@@ -14,9 +14,9 @@ import (
 const (
 	axisLeft, axisWidth = 90.0, 1000.0
 	axisSteps           = 5
-	// minMark keeps a moment visible, and markerWidth sets it off from a period.
-	minMark, markerWidth = 4.0, 5.0
-	listedLinks          = 200
+	// minBar keeps a moment visible, and markerWidth sets it off from a period.
+	minBar, markerWidth = 4.0, 5.0
+	listedLinks         = 200
 )
 
 // timeline draws one chain. It has no rows if damage has left the chain no link.
@@ -33,10 +33,10 @@ type timeline struct {
 type timelineRow struct {
 	Label string
 	Y     int
-	Marks []mark
+	Bars  []bar
 }
 
-type mark struct {
+type bar struct {
 	X, Width     float64
 	Class, Title string
 }
@@ -76,71 +76,71 @@ func (t *timeline) x(at hlc.Timestamp) float64 {
 	return axisLeft + axisWidth*float64(min(max(at, t.start), t.end)-t.start)/float64(t.end-t.start)
 }
 
-func (t *timeline) period(from, to hlc.Timestamp, class, what string) mark {
+func (t *timeline) period(from, to hlc.Timestamp, class, what string) bar {
 	title := fmt.Sprintf("%s, %s to %s", what, hlc.Format(from), hlc.Format(to))
-	return mark{t.x(from), max(t.x(to)-t.x(from), minMark), class, title}
+	return bar{t.x(from), max(t.x(to)-t.x(from), minBar), class, title}
 }
 
-func (t *timeline) moment(at hlc.Timestamp, class, what string) mark {
-	return mark{t.x(at) - markerWidth/2, markerWidth, class, what + " at " + hlc.Format(at)}
+func (t *timeline) moment(at hlc.Timestamp, class, what string) bar {
+	return bar{t.x(at) - markerWidth/2, markerWidth, class, what + " at " + hlc.Format(at)}
 }
 
-func (t *timeline) windows() (marks []mark) {
+func (t *timeline) windows() (bars []bar) {
 	whole := chain.Catalog{t.Chain}.Windows(nil)[0]
 	if t.start < whole.Start {
-		marks = append(marks, t.period(t.start, whole.Start, "partial", "Restorable for some of the chain's keys"))
+		bars = append(bars, t.period(t.start, whole.Start, "partial", "Restorable for some of the chain's keys"))
 	}
-	marks = append(marks, t.period(whole.Start, whole.End, "window", "Restorable"))
+	bars = append(bars, t.period(whole.Start, whole.End, "window", "Restorable"))
 	if whole.End < t.end {
-		marks = append(marks, t.period(whole.End, t.end, "uncovered", "Not backed up yet"))
+		bars = append(bars, t.period(whole.End, t.end, "uncovered", "Not backed up yet"))
 	}
-	return marks
+	return bars
 }
 
 // links draws a run of incremental links as one while that is too narrow to see.
-func (t *timeline) links() (marks []mark) {
+func (t *timeline) links() (bars []bar) {
 	for i := 0; i < len(t.Links); i++ {
 		first, class := t.Links[i], "link"
 		if isFull(first) {
 			class = "full"
 		}
 		name, size := fmt.Sprint("Link ", first.Link), first.Bytes
-		for !isFull(first) && i+1 < len(t.Links) && !isFull(t.Links[i+1]) && t.x(t.Links[i+1].End)-t.x(first.Start) < minMark {
+		for !isFull(first) && i+1 < len(t.Links) && !isFull(t.Links[i+1]) && t.x(t.Links[i+1].End)-t.x(first.Start) < minBar {
 			i++
 			name, size = fmt.Sprintf("Links %d to %d", first.Link, t.Links[i].Link), size+t.Links[i].Bytes
 		}
-		marks = append(marks, t.period(first.Start, t.Links[i].End, class, name+", "+humanize.IBytes(size)))
+		bars = append(bars, t.period(first.Start, t.Links[i].End, class, name+", "+humanize.IBytes(size)))
 	}
-	return marks
+	return bars
 }
 
 func isFull(l chain.Link) bool { return l.Link == 0 || l.IsBase() }
 
-func (t *timeline) introductions() (marks []mark) {
+func (t *timeline) introductions() (bars []bar) {
 	for _, l := range t.Links {
 		if len(l.Introduced) > 0 {
-			marks = append(marks, t.moment(l.Start, "introduced", fmt.Sprintf("Link %d introduces %s", l.Link, showSpans(l.Introduced))))
+			bars = append(bars, t.moment(l.Start, "introduced", fmt.Sprintf("Link %d introduces %s", l.Link, showSpans(l.Introduced))))
 		}
 	}
-	return marks
+	return bars
 }
 
 // imports shows how long each import or restore with an outcome ran, from its job.
-func (t *timeline) imports(imports []jobRow, outcome string, now hlc.Timestamp) (marks []mark) {
+func (t *timeline) imports(imports []jobRow, outcome string, now hlc.Timestamp) (bars []bar) {
 	for _, j := range slices.Backward(imports) {
 		if end := j.end(now); j.Outcome() == outcome && j.Created <= t.end && end >= t.start {
-			marks = append(marks, t.period(j.Created, end, outcome, fmt.Sprintf("The %s %d (%s)", j.Kind, j.Id, outcome)))
+			bars = append(bars, t.period(j.Created, end, outcome, fmt.Sprintf("The %s %d (%s)", j.Kind, j.Id, outcome)))
 		}
 	}
-	return marks
+	return bars
 }
 
-// commits shows when imports' rows appeared, from the chain's own ledger.
-func (t *timeline) commits() (marks []mark) {
-	for _, outcome := range chain.LedgerOf(t.Links) {
+// commits shows when imports' rows appeared, from the chain's own status table.
+func (t *timeline) commits() (bars []bar) {
+	for _, outcome := range chain.StatusesOf(t.Links) {
 		if t.start < outcome.Committed && outcome.Committed <= t.end {
-			marks = append(marks, t.moment(outcome.Committed, "commit", fmt.Sprintf("Job %d committed", outcome.Import)))
+			bars = append(bars, t.moment(outcome.Committed, "commit", fmt.Sprintf("Job %d committed", outcome.Import)))
 		}
 	}
-	return marks
+	return bars
 }

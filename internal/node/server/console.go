@@ -22,7 +22,7 @@ import (
 )
 
 // startConsole starts the node's record of its traffic, which any node's console may ask for, and its own console.
-func (l *life) startConsole(keeper *maintenance.Keeper, backups *backup.Service, archives blob.Opener) {
+func (l *life) startConsole(keeper *maintenance.Maintainer, backups *backup.Service, archives blob.Opener) {
 	watcher := monitor.New(monitor.Config{
 		Meter: &l.meter, Router: l.db.Router(), Members: l.members, Ranges: l.store.Ranges, Usage: keeper.Usage,
 	})

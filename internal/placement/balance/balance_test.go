@@ -199,8 +199,8 @@ func TestDealtRangesNeedNoReplicaMoves(t *testing.T) {
 	}
 }
 
-// One round of a node with 1,500 replicas, in clusters of different sizes.
-func BenchmarkRound(b *testing.B) {
+// One plan of a node with 1,500 replicas, in clusters of different sizes.
+func BenchmarkPlan(b *testing.B) {
 	for _, nodes := range []int{12, 120, 999} {
 		var stores []Store
 		for i := range nodes {

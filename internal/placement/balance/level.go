@@ -48,7 +48,7 @@ func (c *candidate) givable() bool { return !c.taken && !c.Held && c.healthy() &
 func (c *candidate) lendable() bool { return !c.taken && c.Held && !c.Placed && !c.Fresh }
 
 // giveReplicas levels replicas among the stores of this cell that could stand in for each other.
-func (r *round) giveReplicas() {
+func (r *planning) giveReplicas() {
 	tries := maxTries
 	for i := 0; i < len(r.idle) && tries > 0 && r.mayMoveReplica(); i++ {
 		c := &r.idle[i]
@@ -76,7 +76,7 @@ func (r *round) giveReplicas() {
 }
 
 // giveLeases levels leases within this cell.
-func (r *round) giveLeases() {
+func (r *planning) giveLeases() {
 	peers := filter(r.self.cell.stores, (*store).takesLeases)
 	leases := func(s *store) int { return s.Leases }
 	l := levelOf(peers, leases)
@@ -104,7 +104,7 @@ func (r *round) giveLeases() {
 }
 
 // leaseFor returns a range whose lease this store could give to another, or nil.
-func (r *round) leaseFor(to *store) *candidate {
+func (r *planning) leaseFor(to *store) *candidate {
 	for i := range r.idle {
 		if c := &r.idle[i]; c.lendable() && slices.Contains(c.voters, to) && r.cluster.load.fits(c.Load, r.loadOn(to)) {
 			return c
@@ -114,7 +114,7 @@ func (r *round) leaseFor(to *store) *candidate {
 }
 
 // passRanges levels cells, by moving the first replica of some ranges to a lighter cell.
-func (r *round) passRanges() {
+func (r *planning) passRanges() {
 	own, l := r.self.cell, level{mean: r.cluster.all.mean, lowest: math.Inf(1), tolerance: cellTolerance}
 	for _, c := range r.cluster.cells {
 		if c.open >= Replicas {

@@ -17,7 +17,7 @@ const (
 	pacedLoad  = 20
 	pacedMoves = 5
 	pacedGifts = 16
-	// maxTries is how many ranges a store that has a surplus but nowhere to put it looks at in a round.
+	// maxTries is how many ranges a store that has a surplus but nowhere to put it looks at in one plan.
 	maxTries = 8 * maxReplicaMoves
 	// failureRest is how long a range is left alone after a move of it failed.
 	failureRest = 500 * time.Millisecond
@@ -98,7 +98,7 @@ func NewPlanner(self wire.StoreID, rand *rand.Rand) *Planner {
 // Plan returns the moves to start now. Each must be reported to Done. A store that is strained, or whose
 // ranges are electing holders, makes only the moves that cannot wait.
 func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range, strained bool) []Move {
-	r := p.newRound(now, c, ranges)
+	r := p.newPlanning(now, c, ranges)
 	if r.self.cell == nil {
 		return nil
 	}

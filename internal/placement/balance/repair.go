@@ -6,14 +6,14 @@ import (
 )
 
 // drain hands every lease away while this store is draining.
-func (r *round) drain() {
+func (r *planning) drain() {
 	if r.self.Draining {
 		r.eachHeld(func(c *candidate) { r.handOver(c, "this node is draining") })
 	}
 }
 
 // handOver gives the lease to another voter, at home if possible.
-func (r *round) handOver(c *candidate, why string) {
+func (r *planning) handOver(c *candidate, why string) {
 	others := filter(c.voters, func(s *store) bool { return s != r.self && s.takesLeases() })
 	if atHome := filter(others, func(s *store) bool { return s.cell == c.home }); len(atHome) > 0 {
 		others = atHome
@@ -24,7 +24,7 @@ func (r *round) handOver(c *candidate, why string) {
 }
 
 // repair brings a range to Replicas voters, none of them gone or leaving.
-func (r *round) repair(c *candidate) {
+func (r *planning) repair(c *candidate) {
 	if !r.mayMoveReplica() {
 		return
 	}
@@ -49,7 +49,7 @@ func (r *round) repair(c *candidate) {
 }
 
 // leastNeeded returns the follower to do without: a silent or leaving one, or else one that shares its zone.
-func (r *round) leastNeeded(c *candidate) *store {
+func (r *planning) leastNeeded(c *candidate) *store {
 	excess := func(s *store) int {
 		if !s.Live || s.Gone || s.Leaving {
 			return len(c.voters) + 1
@@ -62,7 +62,7 @@ func (r *round) leastNeeded(c *candidate) *store {
 }
 
 // bestPlace returns a store to join the voters that are kept. Zones count for more than cells.
-func (r *round) bestPlace(c *candidate, kept []*store) *store {
+func (r *planning) bestPlace(c *candidate, kept []*store) *store {
 	for sharing := range len(kept) + 1 {
 		for _, among := range []*cell{c.home, &r.cluster.all} {
 			if to := r.placeIn(among, c, kept, sharing); to != nil {
@@ -75,7 +75,7 @@ func (r *round) bestPlace(c *candidate, kept []*store) *store {
 
 // placeIn returns a store of the cell that can take a replica, and shares its zone with no more than
 // that many of the voters that are kept.
-func (r *round) placeIn(among *cell, c *candidate, kept []*store, sharing int) *store {
+func (r *planning) placeIn(among *cell, c *candidate, kept []*store, sharing int) *store {
 	if among == nil {
 		return nil
 	}
@@ -85,7 +85,7 @@ func (r *round) placeIn(among *cell, c *candidate, kept []*store, sharing int) *
 }
 
 // drawLight picks any of the stores, favouring those with low counts.
-func (r *round) drawLight(stores []*store, count func(*store) int) *store {
+func (r *planning) drawLight(stores []*store, count func(*store) int) *store {
 	most := 0
 	for _, s := range stores {
 		most = max(most, count(s))
@@ -103,7 +103,7 @@ func (c *candidate) atHome() bool {
 }
 
 // tidy spreads a healthy range over more zones, or brings a replica to its home cell.
-func (r *round) tidy(c *candidate) {
+func (r *planning) tidy(c *candidate) {
 	if !r.mayMoveReplica() || !c.healthy() {
 		return
 	}
@@ -129,7 +129,7 @@ func (r *round) tidy(c *candidate) {
 }
 
 // replacement returns a store of the cell that can take over from a voter with no loss of zones.
-func (r *round) replacement(among *cell, c *candidate, from *store) *store {
+func (r *planning) replacement(among *cell, c *candidate, from *store) *store {
 	kept := without(c.voters, from)
 	return r.placeIn(among, c, kept, inZone(kept, from.Zone))
 }

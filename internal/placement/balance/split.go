@@ -9,8 +9,8 @@ const (
 	// finestShare is the part of a store's mean load, as a divisor, that one range may always carry.
 	// Smaller pieces would not level the stores any better, and would batch their writes less well.
 	finestShare = 8
-	// maxParts is how many pieces a range is cut into at once.
-	maxParts = 8
+	// maxPieces is how many pieces a range is cut into at once.
+	maxPieces = 8
 	// leastSample is the fewest keys that a split can be chosen from.
 	leastSample = 16
 )
@@ -31,7 +31,7 @@ func Cuts(sample [][]byte, overload float64) (cuts [][]byte, tail bool) {
 		return sample[len(sample)-1:], true
 	}
 	sorted := slices.SortedFunc(slices.Values(sample), bytes.Compare)
-	share, least := len(sorted)/min(int(overload)+1, maxParts), len(sorted)/10
+	share, least := len(sorted)/min(int(overload)+1, maxPieces), len(sorted)/10
 	for begin, i := 0, 0; len(sorted)-i >= least; {
 		same := 1
 		for i+same < len(sorted) && bytes.Equal(sorted[i], sorted[i+same]) {

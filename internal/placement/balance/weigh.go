@@ -57,7 +57,7 @@ func (s scale) lack(weight, receiver, giver float64) float64 {
 }
 
 // heaviest returns the idle ranges that are heavy and that ok accepts, heaviest first.
-func (r *round) heaviest(s scale, weight func(*candidate) float64, ok func(*candidate) bool) (heavy []*candidate) {
+func (r *planning) heaviest(s scale, weight func(*candidate) float64, ok func(*candidate) bool) (heavy []*candidate) {
 	for i := range r.idle {
 		if c := &r.idle[i]; s.heavy(weight(c)) && ok(c) {
 			heavy = append(heavy, c)
@@ -68,7 +68,7 @@ func (r *round) heaviest(s scale, weight func(*candidate) float64, ok func(*cand
 }
 
 // outlets returns the stores that this one may shed weight to: its cell's, unless that is heavy as a whole.
-func (r *round) outlets(s scale, weight func(*store) float64) []*store {
+func (r *planning) outlets(s scale, weight func(*store) float64) []*store {
 	own, total := filter(r.self.cell.stores, (*store).takesReplicas), 0.0
 	for _, peer := range own {
 		total += weight(peer)
@@ -81,7 +81,7 @@ func (r *round) outlets(s scale, weight func(*store) float64) []*store {
 
 // shedLoad moves busy leases off this store, once it has been too busy for longer than gossip takes to
 // show whether all the others are too.
-func (r *round) shedLoad() {
+func (r *planning) shedLoad() {
 	s := r.cluster.load
 	if !s.over(r.load, r.busySince != 0 && r.shedding) {
 		r.busySince, r.shedding = 0, false
@@ -107,7 +107,7 @@ func (r *round) shedLoad() {
 }
 
 // sendAway moves a lease to a store that has to get a replica first.
-func (r *round) sendAway(c *candidate, outlets []*store, lack func(*store) float64) {
+func (r *planning) sendAway(c *candidate, outlets []*store, lack func(*store) float64) {
 	to := draw(r.rand, filter(outlets, func(s *store) bool { return !slices.Contains(c.voters, s) }), lack)
 	if to == nil {
 		return
@@ -130,7 +130,7 @@ func (r *round) sendAway(c *candidate, outlets []*store, lack func(*store) float
 }
 
 // shedBytes moves large replicas off this store.
-func (r *round) shedBytes() {
+func (r *planning) shedBytes() {
 	if r.cluster.bytes.over(r.bytes, false) {
 		r.shedReplicas(r.cluster.bytes, &r.bytes, r.bytesOn, func(c *candidate) float64 { return c.Bytes }, (*candidate).givable, "bytes")
 	}
@@ -138,7 +138,7 @@ func (r *round) shedBytes() {
 
 // shedWrites moves the replicas of much-written ranges off this store. No lease move would help, since
 // followers do most of what the holder does.
-func (r *round) shedWrites() {
+func (r *planning) shedWrites() {
 	s := r.cluster.writes
 	if !s.over(r.writes, r.writingSince != 0) {
 		r.writingSince = 0
@@ -151,12 +151,12 @@ func (r *round) shedWrites() {
 }
 
 // busyWriting reports whether a range's writes would be felt in a cell that took it whole.
-func (r *round) busyWriting(c *candidate) bool {
+func (r *planning) busyWriting(c *candidate) bool {
 	return r.cluster.writes.heavy(c.Writes) && c.Writes > r.cluster.writes.slack/100
 }
 
 // shedReplicas gives the heaviest replicas away, for as long as this store's own weight is too much.
-func (r *round) shedReplicas(s scale, own *float64, on func(*store) float64, weight func(*candidate) float64, ok func(*candidate) bool, what string) {
+func (r *planning) shedReplicas(s scale, own *float64, on func(*store) float64, weight func(*candidate) float64, ok func(*candidate) bool, what string) {
 	if !r.mayMoveReplica() {
 		return
 	}

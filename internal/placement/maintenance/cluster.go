@@ -17,13 +17,13 @@ type silence struct {
 }
 
 // Places returns where new ranges should go.
-func (k *Keeper) Places() splitmerge.Places {
+func (k *Maintainer) Places() splitmerge.Places {
 	cluster, _ := k.cluster()
 	return cluster
 }
 
 // cluster returns the member table as the planner sees it, and how many stores are live.
-func (k *Keeper) cluster() (_ *balance.Cluster, live int) {
+func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 	policy, settings := k.Members.Policy(), k.settings()
 	k.silence.mu.Lock()
 	defer k.silence.mu.Unlock()

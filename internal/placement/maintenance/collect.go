@@ -18,15 +18,15 @@ const (
 	stepShare = 4
 	// systemHistory is the most that is kept of the cluster's own tables, which are read only at present.
 	systemHistory = time.Hour
-	// roundTime is how long one reading of the settings and the holds is used.
-	roundTime = time.Minute
+	// cycleTime is how long one reading of the settings and the holds is used.
+	cycleTime = time.Minute
 	// idleShare is how much longer than a page took the collector rests after it.
 	idleShare = 3
 )
 
 // collector removes the versions that have passed out of the history, from one range at a time.
 type collector struct {
-	*Keeper
+	*Maintainer
 	// rest is the time before which the cluster's tables are not read again.
 	rest time.Time
 }
@@ -58,7 +58,7 @@ func (c cutoff) due(u *usage) hlc.Timestamp {
 	return oldest
 }
 
-func (c *collector) round(ctx context.Context) {
+func (c *collector) runCycle(ctx context.Context) {
 	began := time.Now()
 	if began.Before(c.rest) {
 		return
@@ -68,14 +68,14 @@ func (c *collector) round(ctx context.Context) {
 	if len(due) == 0 {
 		return
 	}
-	c.rest = began.Add(min(limit.history/stepShare, roundTime))
+	c.rest = began.Add(min(limit.history/stepShare, cycleTime))
 	if err := c.confirm(ctx, &limit); err != nil {
 		c.failed(ctx, "collected", due[0].desc(), err)
 		return
 	}
 	slices.SortFunc(due, func(a, b usage) int { return cmp.Compare(a.History.Collected, b.History.Collected) })
 	for _, u := range due {
-		if oldest := limit.due(&u); oldest != 0 && time.Since(began) < roundTime && c.stillHeld(u.desc()) {
+		if oldest := limit.due(&u); oldest != 0 && time.Since(began) < cycleTime && c.stillHeld(u.desc()) {
 			c.failed(ctx, "collected", u.desc(), c.collect(ctx, u.desc(), oldest))
 		}
 	}

@@ -3,7 +3,7 @@
 // operator could send.
 //
 // It keeps nothing on disk. A range finishes or undoes a change whose asker went away, and the next
-// round plans afresh from what it sees.
+// cycle plans afresh from what it sees.
 package maintenance
 
 import (
@@ -95,8 +95,8 @@ const (
 	stepTimeout = 30 * time.Second
 )
 
-// Keeper does one node's upkeep. It serves wire.Upkeep.
-type Keeper struct {
+// Maintainer does one node's upkeep. It serves wire.Upkeep.
+type Maintainer struct {
 	wire.UnimplementedUpkeepServer
 	Config
 	meter   meter
@@ -104,19 +104,19 @@ type Keeper struct {
 }
 
 // New returns a keeper that does nothing until it runs.
-func New(c Config) *Keeper {
+func New(c Config) *Maintainer {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	return &Keeper{Config: c}
+	return &Maintainer{Config: c}
 }
 
 // Run works until ctx ends, and returns once all that it started has stopped.
-func (k *Keeper) Run(ctx context.Context) {
+func (k *Maintainer) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	measured := make(chan struct{}, 1)
 	due := []chan struct{}{measured}
 	loops.Go(func() { newMover(k).run(ctx, measured) })
 	// The chores are apart, since each may wait for a range that is away.
-	for _, chore := range []func(context.Context){k.splitLarge, k.splitBusy, k.mergeQuiet, (&collector{Keeper: k}).round} {
+	for _, chore := range []func(context.Context){k.splitLarge, k.splitBusy, k.mergeQuiet, (&collector{Maintainer: k}).runCycle} {
 		signal := make(chan struct{}, 1)
 		due = append(due, signal)
 		loops.Go(func() { upon(ctx, signal, chore) })
@@ -128,7 +128,7 @@ func (k *Keeper) Run(ctx context.Context) {
 
 // keepMeasuring measures the replicas, and then says that the chores are due. A walk over all replicas
 // is most of what an idle node does, so it is rare unless one has stirred.
-func (k *Keeper) keepMeasuring(ctx context.Context, due []chan struct{}) {
+func (k *Maintainer) keepMeasuring(ctx context.Context, due []chan struct{}) {
 	k.measure(ctx)
 	stirred, measured := time.Now(), time.Now()
 	pace.Every(ctx, period, func() {
@@ -157,10 +157,10 @@ func upon(ctx context.Context, signal <-chan struct{}, chore func(context.Contex
 	}
 }
 
-func (k *Keeper) settings() policy.Values { return k.Defaults.With(k.Members.Policy()) }
+func (k *Maintainer) settings() policy.Values { return k.Defaults.With(k.Members.Policy()) }
 
 // spreadPolicy makes up for a node that changed the policy and died before it told another.
-func (k *Keeper) spreadPolicy(ctx context.Context) {
+func (k *Maintainer) spreadPolicy(ctx context.Context) {
 	if k.Store.Lookup(policy.Key(), false).GetHolder() != k.Members.Self() {
 		return
 	}
@@ -171,20 +171,20 @@ func (k *Keeper) spreadPolicy(ctx context.Context) {
 	}
 }
 
-func (k *Keeper) ask(ctx context.Context, timeout time.Duration, req *wire.Request) (*wire.Response, error) {
+func (k *Maintainer) ask(ctx context.Context, timeout time.Duration, req *wire.Request) (*wire.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return k.Router.Do(ctx, req)
 }
 
 // stillHeld reports whether a range that was measured a moment ago is held here with the same bounds.
-func (k *Keeper) stillHeld(d *wire.Descriptor) bool {
+func (k *Maintainer) stillHeld(d *wire.Descriptor) bool {
 	now := k.Store.Lookup(d.Start, false)
 	return now.GetHolder() == k.Members.Self() && now.Range.Span().Equal(d.Span())
 }
 
 // failed logs a chore's error, unless the node is stopping.
-func (k *Keeper) failed(ctx context.Context, chore string, d *wire.Descriptor, err error) {
+func (k *Maintainer) failed(ctx context.Context, chore string, d *wire.Descriptor, err error) {
 	if err != nil && ctx.Err() == nil {
 		k.Logger.Warn("a range could not be "+chore+"; it will be tried again", "range", d.Id, "error", err)
 	}

@@ -31,7 +31,7 @@ func (u *usage) mergeable(after time.Duration) bool {
 }
 
 // Gauge implements wire.Upkeep.
-func (k *Keeper) Gauge(_ context.Context, req *wire.GaugeRequest) (*wire.GaugeResponse, error) {
+func (k *Maintainer) Gauge(_ context.Context, req *wire.GaugeRequest) (*wire.GaugeResponse, error) {
 	u := k.meter.get(req.Range)
 	if !u.mergeable(k.settings().MergeAfter) {
 		return &wire.GaugeResponse{}, nil
@@ -46,7 +46,7 @@ func (k *Keeper) Gauge(_ context.Context, req *wire.GaugeRequest) (*wire.GaugeRe
 }
 
 // mergeQuiet has some small, quiet ranges held here taken over by their left neighbours.
-func (k *Keeper) mergeQuiet(ctx context.Context) {
+func (k *Maintainer) mergeQuiet(ctx context.Context) {
 	settings, now := k.settings(), time.Now()
 	room := settings.RangeSize / mergedShare
 	small := k.meter.pick(func(u *usage) bool {
@@ -65,7 +65,7 @@ func (k *Keeper) mergeQuiet(ctx context.Context) {
 	}
 }
 
-func (k *Keeper) mergeLeft(ctx context.Context, d *wire.Descriptor, room uint64) error {
+func (k *Maintainer) mergeLeft(ctx context.Context, d *wire.Descriptor, room uint64) error {
 	bytes, err := k.Engine.Size(d.Span())
 	if err != nil || !k.stillHeld(d) {
 		return errors.Join(err, errStayApart)
@@ -85,7 +85,7 @@ func (k *Keeper) mergeLeft(ctx context.Context, d *wire.Descriptor, room uint64)
 }
 
 // steady reports whether all of a range's replicas are on stores that may keep them and take more.
-func (k *Keeper) steady(d *wire.Descriptor) bool {
+func (k *Maintainer) steady(d *wire.Descriptor) bool {
 	policy, everyone := k.Members.Policy(), k.Members.Everyone()
 	steady := slices.DeleteFunc(everyone, func(m *wire.Member) bool {
 		return d.ReplicaOn(m.Store) == nil || !k.Members.Live(m.Store) || member.Draining(policy, m) || m.DiskFull
@@ -93,7 +93,7 @@ func (k *Keeper) steady(d *wire.Descriptor) bool {
 	return len(steady) == len(d.Replicas) && len(steady) <= balance.Replicas
 }
 
-func (k *Keeper) gauge(ctx context.Context, r *wire.Route) (*wire.GaugeResponse, error) {
+func (k *Maintainer) gauge(ctx context.Context, r *wire.Route) (*wire.GaugeResponse, error) {
 	req := &wire.GaugeRequest{Range: r.Range.Id}
 	if r.Holder == k.Members.Self() {
 		return k.Gauge(ctx, req)

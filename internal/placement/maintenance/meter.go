@@ -159,7 +159,7 @@ func (u *usage) read(now time.Time, elapsed time.Duration, load, splitLoad float
 }
 
 // measure takes the replicas' loads and some of their sizes, and gives gossip the sums.
-func (k *Keeper) measure(ctx context.Context) {
+func (k *Maintainer) measure(ctx context.Context) {
 	cluster, _ := k.cluster()
 	latest := k.meter.take(k.Store.Ranges(), cluster.SplitLoad())
 	k.flushForSizes()
@@ -180,7 +180,7 @@ func (k *Keeper) measure(ctx context.Context) {
 	})
 }
 
-func (k *Keeper) flushForSizes() {
+func (k *Maintainer) flushForSizes() {
 	m := &k.meter
 	if k.settings().RangeSize >= flushedBelow || time.Since(m.flushed) < flushPeriod {
 		return
@@ -198,7 +198,7 @@ func (k *Keeper) flushForSizes() {
 	}
 }
 
-func (k *Keeper) takeSizes(ctx context.Context) {
+func (k *Maintainer) takeSizes(ctx context.Context) {
 	now := time.Now()
 	due := k.meter.pick(func(u *usage) bool {
 		age := now.Sub(u.sized)

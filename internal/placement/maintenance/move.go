@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	// busyPeriod is how soon a round follows the end of a move, and retryPeriod how soon it follows
+	// busyPeriod is how soon a cycle follows the end of a move, and retryPeriod how soon it follows
 	// one in which a range lacked replicas that it could have had.
 	busyPeriod  = 20 * time.Millisecond
 	retryPeriod = 100 * time.Millisecond
 
-	// restShare is how much longer than a round took the mover rests after it, since it reads every replica.
+	// restShare is how much longer than a cycle took the mover rests after it, since it reads every replica.
 	restShare = 25
 
 	// placedRest is how long a lease stays where an operator put it.
@@ -36,7 +36,7 @@ const (
 
 // mover runs the planner and its moves. Only its own goroutine touches it.
 type mover struct {
-	*Keeper
+	*Maintainer
 	planner *balance.Planner
 	started time.Time
 	running map[uint64]runningMove
@@ -57,14 +57,14 @@ type endedMove struct {
 	err error
 }
 
-func newMover(k *Keeper) *mover {
+func newMover(k *Maintainer) *mover {
 	return &mover{
-		Keeper:  k,
-		planner: balance.NewPlanner(k.Members.Self(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
-		started: time.Now(),
-		looked:  time.Now(),
-		running: map[uint64]runningMove{},
-		ended:   make(chan endedMove),
+		Maintainer: k,
+		planner:    balance.NewPlanner(k.Members.Self(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		started:    time.Now(),
+		looked:     time.Now(),
+		running:    map[uint64]runningMove{},
+		ended:      make(chan endedMove),
 	}
 }
 
@@ -72,7 +72,7 @@ func (m *mover) run(ctx context.Context, measured <-chan struct{}) {
 	for ctx.Err() == nil {
 		changed := m.Members.Changed()
 		began := time.Now()
-		pause := m.round(ctx)
+		pause := m.runCycle(ctx)
 		m.wait(ctx, min(max(busyPeriod, restShare*time.Since(began)), period), pause, changed, measured)
 	}
 	for len(m.running) > 0 {
@@ -80,7 +80,7 @@ func (m *mover) run(ctx context.Context, measured <-chan struct{}) {
 	}
 }
 
-// wait takes in the moves that end until the next round is due. News brings that forward.
+// wait takes in the moves that end until the next cycle is due. News brings that forward.
 func (m *mover) wait(ctx context.Context, least, pause time.Duration, changed, measured <-chan struct{}) {
 	soon := time.Now().Add(least)
 	due := time.NewTimer(pause)
@@ -101,8 +101,8 @@ func (m *mover) wait(ctx context.Context, least, pause time.Duration, changed, m
 	}
 }
 
-// round starts the moves that are called for, and returns when the next round is due at the latest.
-func (m *mover) round(ctx context.Context) time.Duration {
+// runCycle starts the moves that are called for, and returns when the next cycle is due at the latest.
+func (m *mover) runCycle(ctx context.Context) time.Duration {
 	cluster, live := m.cluster()
 	next := 2 * idlePeriod
 	infos := m.Store.Ranges()

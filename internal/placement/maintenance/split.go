@@ -33,7 +33,7 @@ const (
 func (u *usage) splittable() bool { return u.Held && !keys.Vacant.Contains(u.desc().Start) }
 
 // splitLarge halves the ranges held here that are above the size limit.
-func (k *Keeper) splitLarge(ctx context.Context) {
+func (k *Maintainer) splitLarge(ctx context.Context) {
 	limit := k.settings().RangeSize
 	for _, u := range k.meter.pick(func(u *usage) bool { return u.splittable() && u.bytes > limit }) {
 		key, err := k.middle(u.desc(), limit)
@@ -48,7 +48,7 @@ func (k *Keeper) splitLarge(ctx context.Context) {
 }
 
 // middle returns where to halve a range, if it is still here and too large.
-func (k *Keeper) middle(d *wire.Descriptor, limit uint64) ([]byte, error) {
+func (k *Maintainer) middle(d *wire.Descriptor, limit uint64) ([]byte, error) {
 	size, err := k.Engine.Size(d.Span())
 	if err != nil || size <= limit || !k.stillHeld(d) {
 		return nil, err
@@ -56,14 +56,14 @@ func (k *Keeper) middle(d *wire.Descriptor, limit uint64) ([]byte, error) {
 	return k.Engine.SplitKey(d.Span())
 }
 
-func (k *Keeper) split(ctx context.Context, key []byte) error {
+func (k *Maintainer) split(ctx context.Context, key []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	return k.Router.Cut(ctx, key, false)
 }
 
 // splitBusy cuts up the ranges held here that get too many requests, so that the pieces can move apart.
-func (k *Keeper) splitBusy(ctx context.Context) {
+func (k *Maintainer) splitBusy(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(sampledAtOnce)
 	var limit float64
@@ -79,7 +79,7 @@ func (k *Keeper) splitBusy(ctx context.Context) {
 	_ = group.Wait()
 }
 
-func (k *Keeper) cutUp(ctx context.Context, u usage, overload float64) error {
+func (k *Maintainer) cutUp(ctx context.Context, u usage, overload float64) error {
 	d := u.desc()
 	cuts, tail := balance.Cuts(k.sample(ctx, u), overload)
 	if tail && time.Since(u.shaped) < tailRest || !k.stillHeld(d) {
@@ -100,7 +100,7 @@ func (k *Keeper) cutUp(ctx context.Context, u usage, overload float64) error {
 }
 
 // sample returns the keys of some of a range's next requests, in the order that they came.
-func (k *Keeper) sample(ctx context.Context, u usage) [][]byte {
+func (k *Maintainer) sample(ctx context.Context, u usage) [][]byte {
 	keys := make(chan []byte, 2*sampleKeys)
 	stop := k.Store.Sample(u.desc().Start, uint64(u.load*sampleTime.Seconds()/sampleKeys), keys)
 	pace.Sleep(ctx, sampleTime)

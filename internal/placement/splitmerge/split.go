@@ -41,7 +41,7 @@ type Places interface {
 }
 
 // Split starts a range at each key, which must be sorted and distinct. It splits at the middle key, then
-// at the quarters, and so on: the splits of one round fall in different ranges, so they run together.
+// at the quarters, and so on: the splits of one level fall in different ranges, so they run together.
 //
 // A range is born on its parent's stores. So once there are a few for each store, Split deals them out
 // before it goes on. That takes a few moves for each store, where balancing afterwards would take three

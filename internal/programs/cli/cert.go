@@ -12,7 +12,7 @@ import (
 
 func certCommands(a *app) []*cobra.Command {
 	var role, out string
-	subject := auth.Subject{Life: 365 * 24 * time.Hour}
+	subject := auth.Subject{Lifetime: 365 * 24 * time.Hour}
 	create := &cobra.Command{
 		Use:   "create --certs-dir D [--role R] [--out D]",
 		Short: "Make certificates, and the authority that signs them if there is none",
@@ -45,7 +45,7 @@ Without --role it makes one for a node and one for an administrator. Those alrea
 	flags.StringVar(&role, "role", "", "the holder's role `R`: read, write, admin, node, or blob for a blob server")
 	flags.StringVar(&subject.Name, "name", "", "the holder's `NAME` (default the role)")
 	flags.StringSliceVar(&subject.Hosts, "hosts", []string{"localhost", "127.0.0.1", "::1"}, "a server's names and addresses, as `H,...`")
-	flags.Var((*positiveDuration)(&subject.Life), "valid-for", "how long the certificate lasts, such as 90d")
+	flags.Var((*positiveDuration)(&subject.Lifetime), "valid-for", "how long the certificate lasts, such as 90d")
 	flags.StringVar(&out, "out", "", "the directory `D` to give to the holder (default --certs-dir)")
 	group := &cobra.Command{Use: "cert", Short: "Make certificates for TLS"}
 	group.AddCommand(create)

@@ -24,21 +24,21 @@ func newIncarnation(previous uint64, random uint32) uint64 {
 
 func starts(incarnation uint64) uint64 { return incarnation >> 32 }
 
-// A mark is the furthest that a peer's log is known to have reached, in its latest known incarnation.
+// A seenPosition is the furthest that a peer's log is known to have reached, in its latest known incarnation.
 // Table.Admit raises the position without the machine's lock.
-type mark struct {
+type seenPosition struct {
 	incarnation uint64
 	position    atomic.Uint64
 }
 
-func newMark(incarnation, position uint64) *mark {
-	k := &mark{incarnation: incarnation}
+func newSeenPosition(incarnation, position uint64) *seenPosition {
+	k := &seenPosition{incarnation: incarnation}
 	k.position.Store(position)
 	return k
 }
 
-// note raises the mark, and reports whether it is for that incarnation.
-func (k *mark) note(incarnation, position uint64) bool {
+// note raises the position, and reports whether it is for that incarnation.
+func (k *seenPosition) note(incarnation, position uint64) bool {
 	if k == nil || k.incarnation != incarnation {
 		return false
 	}
@@ -49,12 +49,12 @@ func (k *mark) note(incarnation, position uint64) bool {
 	}
 }
 
-// within reports whether a disk with this lineage holds everything up to the mark (R4).
-func (k *mark) within(lineage []*wire.LogMark) bool {
+// within reports whether a disk with this lineage holds everything up to the position (R4).
+func (k *seenPosition) within(lineage []*wire.LogPosition) bool {
 	if k == nil {
 		return true
 	}
-	i := slices.IndexFunc(lineage, func(end *wire.LogMark) bool { return end.Incarnation == k.incarnation })
+	i := slices.IndexFunc(lineage, func(end *wire.LogPosition) bool { return end.Incarnation == k.incarnation })
 	if i < 0 && len(lineage) > 0 && starts(k.incarnation) < starts(lineage[0].Incarnation) {
 		// The lineage no longer reaches back so far. Positions only grow, which leaves a weaker test.
 		probeLongAbsence.Hit()
@@ -68,17 +68,17 @@ func (k *mark) within(lineage []*wire.LogMark) bool {
 // A delayed request from an earlier incarnation fails too. That does no harm, because the answer
 // names the incarnation that it is for.
 func (m *machine) meet(now instant, p *peer, h *wire.Heartbeat) bool {
-	if !p.mark.note(h.Incarnation, h.Position) {
+	if !p.seen.note(h.Incarnation, h.Position) {
 		if h.Request.Lineage == nil {
 			return false
 		}
-		if !p.mark.within(h.Request.Lineage.Ends) {
+		if !p.seen.within(h.Request.Lineage.Ends) {
 			probeOldDisk.Hit()
 			m.foundOld(p, h.Incarnation)
 			m.send(now, p, &wire.Heartbeat{Answer: &wire.SupportAnswer{Requester: h.Incarnation, Stale: true}})
 			return false
 		}
-		p.mark = newMark(h.Incarnation, h.Position)
+		p.seen = newSeenPosition(h.Incarnation, h.Position)
 	}
 	m.watchFrom(p, h)
 	m.endEpoch(p)

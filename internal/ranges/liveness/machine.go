@@ -73,7 +73,7 @@ type machine struct {
 // peer is all that the machine knows of one store.
 type peer struct {
 	id      wire.StoreID
-	mark    *mark // nil if never met
+	seen    *seenPosition // nil if never met
 	session session
 	support support
 	grant   Grant
@@ -89,7 +89,7 @@ type peer struct {
 	probed      bool          // the last request was a probe
 }
 
-// A session is the dealings between this incarnation and the peer's in its mark.
+// A session is the dealings between this incarnation and the peer's that was last seen.
 type session struct {
 	open     bool // the peer's incarnation has passed the check
 	stored   bool // and that is durable
@@ -221,6 +221,6 @@ func (m *machine) receive(now instant, from wire.StoreID, h *wire.Heartbeat) {
 	if p.probed && p.active(now) {
 		m.ask(now, p)
 	}
-	p.mark.note(h.Incarnation, h.Position)
+	p.seen.note(h.Incarnation, h.Position)
 	m.flush(now)
 }

@@ -281,7 +281,7 @@ func TestUnknownNoteVersionIsRefused(t *testing.T) {
 
 func FuzzNote(f *testing.F) {
 	value, err := (&wire.LivenessNote{
-		Version: noteVersion, Incarnation: 2 << 32, Bound: 9, Peers: []*wire.PeerMark{{Store: 2, Incarnation: 1 << 32}},
+		Version: noteVersion, Incarnation: 2 << 32, Bound: 9, Peers: []*wire.PeerPosition{{Store: 2, Incarnation: 1 << 32}},
 	}).MarshalVT()
 	require.NoError(f, err)
 	f.Add(value)

@@ -11,7 +11,7 @@ import (
 const (
 	// identityNote holds the incarnation and lineage, and is written once a start.
 	identityNote = "liveness/identity"
-	// promisesNote holds the bound and the peers' marks, and is written every tick.
+	// promisesNote holds the bound and the peers' positions, and is written every tick.
 	promisesNote = "liveness/promises"
 	noteVersion  = 1
 )
@@ -26,7 +26,7 @@ type write struct {
 	began time.Duration
 	tick  bool
 	// meets holds the new sessions that the note records.
-	meets map[*peer]*mark
+	meets map[*peer]*seenPosition
 }
 
 func readNote(read func(name string) []byte, name string) (*wire.LivenessNote, error) {
@@ -74,7 +74,7 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 		},
 	}
 	if identity.Incarnation != 0 {
-		ends := append(identity.Lineage.GetEnds(), &wire.LogMark{Incarnation: identity.Incarnation, Position: position})
+		ends := append(identity.Lineage.GetEnds(), &wire.LogPosition{Incarnation: identity.Incarnation, Position: position})
 		m.lineage.Ends = ends[max(len(ends)-maxLineage, 0):]
 	} else {
 		m.vouching.through = starts(m.incarnation)
@@ -85,7 +85,7 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 	m.self.support.epoch = m.lastEpoch
 	m.self.session = session{stored: true, answered: true}
 	for _, k := range promises.Peers {
-		m.peer(k.Store).mark = newMark(k.Incarnation, k.Position)
+		m.peer(k.Store).seen = newSeenPosition(k.Incarnation, k.Position)
 	}
 	m.writeNote(identityNote, &wire.LivenessNote{Incarnation: m.incarnation, Lineage: m.lineage})
 	return m, nil
@@ -96,7 +96,7 @@ func (m *machine) flush(now instant) {
 	if m.writing != nil || m.stale || (!m.tickDue && !m.dirty) {
 		return
 	}
-	m.writing = &write{began: now.mono, tick: m.tickDue, meets: map[*peer]*mark{}}
+	m.writing = &write{began: now.mono, tick: m.tickDue, meets: map[*peer]*seenPosition{}}
 	if m.tickDue {
 		m.vouching.ticks++
 	}
@@ -104,11 +104,11 @@ func (m *machine) flush(now instant) {
 	m.bound.written = max(m.bound.written, hlc.Add(m.agreedCeiling(now), slack))
 	n := &wire.LivenessNote{Bound: m.bound.written, Accompanied: m.bound.accompanied, Ticks: m.vouching.ticks, Vouched: m.vouching.through}
 	for _, p := range m.peers {
-		if p.mark != nil {
-			n.Peers = append(n.Peers, &wire.PeerMark{Store: p.id, Incarnation: p.mark.incarnation, Position: p.mark.position.Load()})
+		if p.seen != nil {
+			n.Peers = append(n.Peers, &wire.PeerPosition{Store: p.id, Incarnation: p.seen.incarnation, Position: p.seen.position.Load()})
 		}
 		if p.session.open && !p.session.stored {
-			m.writing.meets[p] = p.mark
+			m.writing.meets[p] = p.seen
 		}
 	}
 	m.writeNote(promisesNote, n)
@@ -127,7 +127,7 @@ func (m *machine) synced(now instant) {
 		if p.askDue || (w.tick && p.active(now)) {
 			m.request(now, p)
 		}
-		if p.session.open && w.meets[p] == p.mark {
+		if p.session.open && w.meets[p] == p.seen {
 			p.session.stored = true
 			m.answer(now, p)
 		}

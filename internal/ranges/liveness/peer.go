@@ -27,13 +27,13 @@ type Peer struct {
 type view struct {
 	grant    Grant
 	support  support
-	mark     *mark
+	seen     *seenPosition
 	admitted bool
 	verdict  verdict
 }
 
 func (p *Peer) publish(from *peer) {
-	p.view.Store(&view{grant: from.grant, support: from.support, mark: from.mark, admitted: from.checked(), verdict: from.verdict})
+	p.view.Store(&view{grant: from.grant, support: from.support, seen: from.seen, admitted: from.checked(), verdict: from.verdict})
 }
 
 // Grant returns the support that the peer gives this store.

@@ -46,7 +46,7 @@ func (m *machine) request(now instant, p *peer) {
 
 func (m *machine) onRequest(now instant, p *peer, h *wire.Heartbeat) {
 	r, s := h.Request, &p.session
-	known := s.open && p.mark.incarnation == h.Incarnation
+	known := s.open && p.seen.incarnation == h.Incarnation
 	if known && r.Sent <= s.request.Sent {
 		return // overtaken or repeated
 	}
@@ -84,7 +84,7 @@ func (m *machine) answer(now instant, p *peer) {
 	s.until = now.mono + Period
 	s.ceiling = max(s.ceiling, min(r.Ceiling, m.bound.durable))
 	m.touch(p, begins)
-	p.session.owed = &wire.SupportAnswer{Requester: p.mark.incarnation, Sent: r.Sent, Epoch: s.epoch, Ceiling: s.ceiling}
+	p.session.owed = &wire.SupportAnswer{Requester: p.seen.incarnation, Sent: r.Sent, Epoch: s.epoch, Ceiling: s.ceiling}
 	if r.Unvouched {
 		p.session.owed.WatchedSince, p.session.owed.OldDisks = p.watch.since, m.oldDisks()
 	}
@@ -108,7 +108,7 @@ func (m *machine) onAnswer(now instant, p *peer, h *wire.Heartbeat) {
 		m.becomeStale(p)
 		return
 	}
-	if !s.open || p.mark.incarnation != h.Incarnation || a.Epoch < p.grant.Epoch {
+	if !s.open || p.seen.incarnation != h.Incarnation || a.Epoch < p.grant.Epoch {
 		return
 	}
 	sent := time.Duration(a.Sent)

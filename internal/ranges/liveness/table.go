@@ -228,7 +228,7 @@ func (t *Table) Admit(from wire.StoreID, incarnation, position uint64) bool {
 		return false
 	}
 	v := p.view.Load()
-	return v.mark.note(incarnation, position) && v.admitted
+	return v.seen.note(incarnation, position) && v.admitted
 }
 
 // Awaited returns the stores that must check this one before its replica of a range counts toward a

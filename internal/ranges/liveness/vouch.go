@@ -110,7 +110,7 @@ func (m *machine) watchFrom(p *peer, h *wire.Heartbeat) {
 
 // foundOld notes an incarnation that failed the check, unless its request was merely late.
 func (m *machine) foundOld(p *peer, incarnation uint64) {
-	if !slices.ContainsFunc(p.watch.lineage.GetEnds(), func(end *wire.LogMark) bool { return end.Incarnation == incarnation }) {
+	if !slices.ContainsFunc(p.watch.lineage.GetEnds(), func(end *wire.LogPosition) bool { return end.Incarnation == incarnation }) {
 		p.watch.old = true
 		m.raiseVerdict(p, excused)
 	}

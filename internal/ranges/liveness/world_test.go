@@ -191,7 +191,7 @@ func (w *world) checkSent(s *store, e envelope) {
 	w.check(a.Ceiling <= n.Bound, s, "L4: granted a ceiling that is not durable")
 	w.check(a.Ceiling >= p.ceiling, s, "L4: a ceiling fell")
 	w.check(a.Epoch > p.lastEnded && a.Epoch >= p.epoch, s, "L3: granted under an ended epoch")
-	w.check(slices.ContainsFunc(n.Peers, func(k *wire.PeerMark) bool {
+	w.check(slices.ContainsFunc(n.Peers, func(k *wire.PeerPosition) bool {
 		return k.Store == e.to && k.Incarnation == a.Requester
 	}), s, "R4: answered before storing the incarnation")
 	if a.Epoch != p.epoch {

@@ -153,22 +153,22 @@ func (s *store) freeze(length time.Duration) {
 	s.after(length, func() { s.frozen, s.lost, s.skew = false, s.lost+length, s.skew+behind })
 }
 
-// send may lose, repeat, delay and reorder. A store ignores the lives of a peer before the latest it knows.
+// send may lose, repeat, delay and reorder. A store ignores the incarnations of a peer before the latest it knows.
 func (s *store) send(to *store, deliver func()) {
 	if to == s || s.cuts[[2]wire.StoreID{s.id, to.id}] > 0 || !s.calm && s.oneIn(20) {
 		return
 	}
-	delay, life := 10*time.Millisecond, s.life
+	delay, incarnation := 10*time.Millisecond, s.incarnation
 	if !s.calm && s.oneIn(30) {
 		delay = 4 * time.Second
 		s.send(to, deliver)
 	}
 	s.after(s.upTo(delay), func() {
-		if known := to.peers[s.id-1]; !to.down && life >= known.life {
-			if life > known.life {
+		if known := to.peers[s.id-1]; !to.down && incarnation >= known.incarnation {
+			if incarnation > known.incarnation {
 				known.end()
 			}
-			known.life = life
+			known.incarnation = incarnation
 			deliver()
 		}
 	})

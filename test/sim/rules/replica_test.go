@@ -21,10 +21,10 @@ type entry struct {
 // store has one replica of a range with one key. Its consensus is Raft with whole logs as messages.
 type store struct {
 	*cluster
-	id    wire.StoreID
-	peers []*support
-	life  int
-	down  bool
+	id          wire.StoreID
+	peers       []*support
+	incarnation int
+	down        bool
 	// skew is added to the wall clock. The monotonic one has stood still for lost, and does so now if frozen.
 	skew, lost, frozenAt time.Duration
 	frozen               bool
@@ -68,7 +68,7 @@ func (s *store) peer(id wire.StoreID) lease.Peer { return s.peers[id-1] }
 
 // boot forgets all that is not durable. The log then applies again from its start.
 func (s *store) boot() {
-	s.life++
+	s.incarnation++
 	s.down, s.lead, s.votes, s.settled = false, nil, nil, s.mono()+liveness.Period
 	s.machine, s.newest = command.NewMachine(&command.State{Range: s.desc}, 0), 0
 	s.backing, s.led = lease.NewBacking(s.peer), lease.ID{}

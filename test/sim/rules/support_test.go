@@ -16,8 +16,8 @@ type support struct {
 	until          time.Duration
 	ceiling, ended hlc.Timestamp
 	grant          liveness.Grant
-	// life is the latest of the peer's that was heard from.
-	life int
+	// incarnation is the latest of the peer's that was heard from.
+	incarnation int
 }
 
 func (s *support) Grant() liveness.Grant { return s.grant }
@@ -54,13 +54,13 @@ func (s *support) take(g liveness.Grant, asked time.Duration) {
 }
 
 func (s *store) askForSupport() {
-	asked, life, ceiling := s.mono(), s.life, hlc.Add(s.clock(), liveness.Period)
+	asked, incarnation, ceiling := s.mono(), s.incarnation, hlc.Add(s.clock(), liveness.Period)
 	own := s.peers[s.id-1]
 	own.take(own.give(ceiling), asked)
 	s.broadcast(func(to *store) {
 		g := to.peers[s.id-1].give(ceiling)
 		to.send(s, func() {
-			if s.life == life {
+			if s.incarnation == incarnation {
 				s.peers[to.id-1].take(g, asked)
 			}
 		})

@@ -28,7 +28,7 @@ func list(s *Sorter) (all []string, err error) {
 	return all, err
 }
 
-// listSpan sorts a span of a run set, as a node does with a part of an import.
+// listSpan sorts a span of a run set, as a node does with a partition of an import.
 func listSpan(ctx context.Context, p *RunSet, s span.Span, wanted func(uint64) bool) ([]string, error) {
 	sorter := p.scratch.NewSorter(ctx)
 	defer sorter.Close()

@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	readSkew      = 0.99
-	writeSkew     = 0.8
-	hotSetLife    = 30 * time.Second
-	keptFindings  = 20
-	newestVersion = ^uint64(0)
+	readSkew       = 0.99
+	writeSkew      = 0.8
+	hotSetLifetime = 30 * time.Second
+	keptFindings   = 20
+	newestVersion  = ^uint64(0)
 )
 
 // Mix gives the share of each request. The rest are tracks.
@@ -165,7 +165,7 @@ func (l *Ledger) RestartHotSet() { l.started = time.Now() }
 
 // shipment returns the shipment that has a rank of popularity at a time.
 func (l *Ledger) shipment(rank uint32, at time.Time) uint32 {
-	hotSet := uint64(at.Sub(l.started) / hotSetLife)
+	hotSet := uint64(at.Sub(l.started) / hotSetLifetime)
 	return scramble(rank, l.config.Shipments, mix(l.seed+golden*(hotSet+1)))
 }
 

@@ -184,8 +184,8 @@ func TestTheHotSetIsScatteredAndMoves(t *testing.T) {
 		tenths[l.shipment(rank, l.started)/10_000] = true
 	}
 	require.Len(t, tenths, 10)
-	require.Equal(t, l.shipment(0, l.started), l.shipment(0, l.started.Add(hotSetLife-1)))
-	require.NotEqual(t, l.shipment(0, l.started), l.shipment(0, l.started.Add(hotSetLife)))
+	require.Equal(t, l.shipment(0, l.started), l.shipment(0, l.started.Add(hotSetLifetime-1)))
+	require.NotEqual(t, l.shipment(0, l.started), l.shipment(0, l.started.Add(hotSetLifetime)))
 }
 
 func TestImportsCoverASixthOfTheRanges(t *testing.T) {

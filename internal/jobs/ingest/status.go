@@ -16,15 +16,15 @@ import (
 )
 
 const (
-	ledgerTable   = "import"
-	ledgerVersion = 1
+	statusTableName = "import"
+	statusVersion   = 1
 )
 
-// ledger is the system table that holds each import's span and its one outcome.
-type ledger struct{ db *kv.DB }
+// statusTable is the system table that holds each import's span and its one outcome.
+type statusTable struct{ db *kv.DB }
 
 func entryKey(id uint64) []byte {
-	return keys.System(ledgerTable, binary.BigEndian.AppendUint64(nil, id))
+	return keys.System(statusTableName, binary.BigEndian.AppendUint64(nil, id))
 }
 
 func commitsKey() []byte { return keys.System("import-commits", nil) }
@@ -32,12 +32,12 @@ func commitsKey() []byte { return keys.System("import-commits", nil) }
 // lockCommits reads the imports that are committing. Those who would change them queue for the row.
 func lockCommits(tx *kv.Tx) (*wire.ImportCommits, error) {
 	row, err := tx.GetForUpdate(commitsKey())
-	commits, err := systable.Decode[wire.ImportCommits](row, err, ledgerVersion)
-	return cmp.Or(commits, &wire.ImportCommits{Version: ledgerVersion}), err
+	commits, err := systable.Decode[wire.ImportCommits](row, err, statusVersion)
+	return cmp.Or(commits, &wire.ImportCommits{Version: statusVersion}), err
 }
 
 func decodeEntry(row *wire.Row, readErr error) (*wire.ImportEntry, error) {
-	return systable.Decode[wire.ImportEntry](row, readErr, ledgerVersion)
+	return systable.Decode[wire.ImportEntry](row, readErr, statusVersion)
 }
 
 func spanOf(entry *wire.ImportEntry) span.Span { return span.Span{Start: entry.Start, End: entry.End} }
@@ -45,14 +45,14 @@ func spanOf(entry *wire.ImportEntry) span.Span { return span.Span{Start: entry.S
 func errAborted(id uint64) error { return api.Errorf(api.Code_ABORTED, "job %d was aborted", id) }
 
 // open enters an undecided import, unless it is there already. It returns a time at which that was undecided.
-func (l ledger) open(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting) (hlc.Timestamp, error) {
+func (l statusTable) open(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting) (hlc.Timestamp, error) {
 	return l.db.Update(ctx, func(tx *kv.Tx) error {
 		entry, err := decodeEntry(tx.Get(entryKey(id)))
 		switch {
 		case err != nil:
 			return err
 		case entry == nil:
-			return systable.Put(tx, entryKey(id), &wire.ImportEntry{Version: ledgerVersion, Id: id, Start: s.Start, End: s.End, OnExisting: rule})
+			return systable.Put(tx, entryKey(id), &wire.ImportEntry{Version: statusVersion, Id: id, Start: s.Start, End: s.End, OnExisting: rule})
 		case entry.Outcome == wire.ImportEntry_ABORTED:
 			return errAborted(id)
 		case entry.Outcome == wire.ImportEntry_COMMITTED:
@@ -65,14 +65,14 @@ func (l ledger) open(ctx context.Context, id uint64, s span.Span, rule wire.Impo
 }
 
 // decidedBy returns a time at or above that of an import's decision, which must have been made.
-func (l ledger) decidedBy(ctx context.Context, id uint64) (hlc.Timestamp, error) {
+func (l statusTable) decidedBy(ctx context.Context, id uint64) (hlc.Timestamp, error) {
 	row, err := l.db.Get(ctx, entryKey(id), 0)
 	return row.GetTimestamp(), err
 }
 
 // lock marks an import as committing, unless it is decided or overlaps another that is committing. It returns
 // the entry that stands. Two imports that were both promised in some ranges would wait for each other.
-func (l ledger) lock(ctx context.Context, id uint64) (*wire.ImportEntry, error) {
+func (l statusTable) lock(ctx context.Context, id uint64) (*wire.ImportEntry, error) {
 	var entry *wire.ImportEntry
 	_, err := l.db.Update(ctx, func(tx *kv.Tx) (err error) {
 		if entry, err = decodeEntry(tx.Get(entryKey(id))); err != nil {
@@ -102,7 +102,7 @@ func (l ledger) lock(ctx context.Context, id uint64) (*wire.ImportEntry, error) 
 }
 
 // decide sets the import's outcome unless it has one, and returns the entry that stands.
-func (l ledger) decide(ctx context.Context, id uint64, outcome wire.ImportEntry_Outcome, at hlc.Timestamp) (*wire.ImportEntry, error) {
+func (l statusTable) decide(ctx context.Context, id uint64, outcome wire.ImportEntry_Outcome, at hlc.Timestamp) (*wire.ImportEntry, error) {
 	entry, err := l.whileUndecided(ctx, id, func(e *wire.ImportEntry) { e.Outcome, e.Timestamp = outcome, at })
 	if err == nil && entry.Outcome != outcome {
 		probeLostDecision.Hit()
@@ -111,19 +111,19 @@ func (l ledger) decide(ctx context.Context, id uint64, outcome wire.ImportEntry_
 }
 
 // whileUndecided edits an entry, new or old, only if it has no outcome.
-func (l ledger) whileUndecided(ctx context.Context, id uint64, edit func(*wire.ImportEntry)) (*wire.ImportEntry, error) {
+func (l statusTable) whileUndecided(ctx context.Context, id uint64, edit func(*wire.ImportEntry)) (*wire.ImportEntry, error) {
 	return l.update(ctx, id, func(e *wire.ImportEntry) bool { return e.Outcome == wire.ImportEntry_UNDECIDED }, edit)
 }
 
 // update is the compare-and-set. It returns the entry that stands.
-func (l ledger) update(ctx context.Context, id uint64, allowed func(*wire.ImportEntry) bool, edit func(*wire.ImportEntry)) (*wire.ImportEntry, error) {
+func (l statusTable) update(ctx context.Context, id uint64, allowed func(*wire.ImportEntry) bool, edit func(*wire.ImportEntry)) (*wire.ImportEntry, error) {
 	var entry *wire.ImportEntry
 	_, err := l.db.Update(ctx, func(tx *kv.Tx) (err error) {
 		if entry, err = decodeEntry(tx.Get(entryKey(id))); err != nil {
 			return err
 		}
 		if entry == nil {
-			entry = &wire.ImportEntry{Version: ledgerVersion, Id: id}
+			entry = &wire.ImportEntry{Version: statusVersion, Id: id}
 		}
 		if !allowed(entry) {
 			return nil

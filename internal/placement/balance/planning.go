@@ -9,8 +9,8 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 )
 
-// round is the state of one call of Plan.
-type round struct {
+// planning is the state of one call of Plan.
+type planning struct {
 	*Planner
 	now     time.Duration
 	cluster *Cluster
@@ -43,8 +43,8 @@ type candidate struct {
 	taken bool
 }
 
-func (p *Planner) newRound(now time.Duration, c *Cluster, ranges []Range) *round {
-	r := &round{
+func (p *Planner) newPlanning(now time.Duration, c *Cluster, ranges []Range) *planning {
+	r := &planning{
 		Planner: p, now: now, cluster: c, self: c.find(p.self), idle: make([]candidate, 0, len(ranges)),
 		gave: map[*store]share{},
 	}
@@ -74,7 +74,7 @@ func (p *Planner) newRound(now time.Duration, c *Cluster, ranges []Range) *round
 }
 
 // consider counts a range and, if it is idle, makes it a candidate. Its voters are appended to buffer.
-func (r *round) consider(own Range, buffer []*store) []*store {
+func (r *planning) consider(own Range, buffer []*store) []*store {
 	d := own.Descriptor
 	m, moving := r.moving[d.Id]
 	if self := d.ReplicaOn(r.self.ID); self == nil || self.Role == wire.Replica_LEARNER || self.Role == wire.Replica_OUTGOING {
@@ -115,7 +115,7 @@ func (r *round) consider(own Range, buffer []*store) []*store {
 	return buffer
 }
 
-func (r *round) countGift(m Move) {
+func (r *planning) countGift(m Move) {
 	to := r.cluster.find(cmp.Or(m.LeaseTo, m.Add))
 	gift := r.gave[to]
 	if m.LeaseTo != 0 {
@@ -130,7 +130,7 @@ func (r *round) countGift(m Move) {
 	r.gave[to] = gift
 }
 
-func (r *round) countMove(m Move) {
+func (r *planning) countMove(m Move) {
 	if r.countGift(m); m.ChangesReplicas() {
 		r.replicaMoves++
 	} else {
@@ -138,20 +138,20 @@ func (r *round) countMove(m Move) {
 	}
 }
 
-func (r *round) replicasOn(s *store) int   { return s.Replicas + r.gave[s].replicas }
-func (r *round) leasesOn(s *store) int     { return s.Leases + r.gave[s].leases }
-func (r *round) loadOn(s *store) float64   { return s.Load + r.gave[s].load }
-func (r *round) bytesOn(s *store) float64  { return s.Bytes + r.gave[s].bytes }
-func (r *round) writesOn(s *store) float64 { return s.Writes + r.gave[s].writes }
+func (r *planning) replicasOn(s *store) int   { return s.Replicas + r.gave[s].replicas }
+func (r *planning) leasesOn(s *store) int     { return s.Leases + r.gave[s].leases }
+func (r *planning) loadOn(s *store) float64   { return s.Load + r.gave[s].load }
+func (r *planning) bytesOn(s *store) float64  { return s.Bytes + r.gave[s].bytes }
+func (r *planning) writesOn(s *store) float64 { return s.Writes + r.gave[s].writes }
 
-func (r *round) mayMoveReplica() bool {
+func (r *planning) mayMoveReplica() bool {
 	return r.replicaMoves < maxReplicaMoves && len(r.paced) < pacedMoves
 }
 
-func (r *round) mayMoveLease() bool { return r.leaseMoves < maxLeaseMoves }
+func (r *planning) mayMoveLease() bool { return r.leaseMoves < maxLeaseMoves }
 
 // start plans a move, unless too many of its kind are under way.
-func (r *round) start(c *candidate, m Move) {
+func (r *planning) start(c *candidate, m Move) {
 	if !m.ChangesReplicas() && !r.mayMoveLease() || m.ChangesReplicas() && !r.mayMoveReplica() {
 		return
 	}
@@ -174,7 +174,7 @@ func (r *round) start(c *candidate, m Move) {
 }
 
 // pace reports whether a replica move may begin now, and if so counts it.
-func (r *round) pace(m Move) bool {
+func (r *planning) pace(m Move) bool {
 	if r.cluster.load.mean <= pacedLoad {
 		return true
 	}
@@ -191,7 +191,7 @@ func (r *round) pace(m Move) bool {
 	return true
 }
 
-func (r *round) eachHeld(plan func(*candidate)) {
+func (r *planning) eachHeld(plan func(*candidate)) {
 	for i := range r.idle {
 		if c := &r.idle[i]; c.Held && !c.taken {
 			plan(c)
