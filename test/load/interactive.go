@@ -114,12 +114,13 @@ func (r run) getMany(keys []string, lock bool) error {
 func (r run) look(n int, a func() area) error {
 	for range r.IntN(n + 1) {
 		var err error
-		if r.oneIn(3) {
+		switch {
+		case r.oneIn(3):
 			s := r.someScan(a())
 			err = s.note(r.op, r.tx.Scan(spanOf(s.Span), s.options()...))
-		} else if r.oneIn(3) {
+		case r.oneIn(3):
 			err = r.getMany(r.distinct(4, func() string { return r.key(a()) }), r.oneIn(4))
-		} else {
+		default:
 			_, err = r.get(r.key(a()), false)
 		}
 		r.op.ReadAt = uint64(r.tx.ReadTimestamp())
