@@ -49,6 +49,12 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 	})
 	wg.Wait()
 	status := f.judge()
+	if len(status.Problems) == 0 {
+		// The ranges may have taken seconds, in which a node that had answered can find that its disk is old.
+		// Operators take the next disk away on this verdict.
+		f.nodes = s.nodes(ctx)
+		status = f.judge()
+	}
 	status.Cluster = ClusterName(s.cfg.Members.Cluster())
 	return status, ctx.Err()
 }
