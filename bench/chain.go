@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/bench/system"
 	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
+	"github.com/tallowmere/waybill/internal/programs/workload/loadgen"
 )
 
 const (
@@ -50,7 +51,7 @@ func (b *bench) chain(ctx context.Context) error {
 // extend adds links that each hold new values for random rows, and reports what one costs.
 func (b *bench) extend(ctx context.Context, w *system.Waybill, measure, url string, links, changed int) error {
 	random := rand.New(rand.NewPCG(b.seed, 1))
-	var took latencies
+	var took loadgen.Latencies
 	var bytes uint64
 	for range links {
 		rows := make([]ledger.Row, changed)
@@ -69,7 +70,7 @@ func (b *bench) extend(ctx context.Context, w *system.Waybill, measure, url stri
 		}
 		took, bytes = append(took, time.Since(started)), bytes+link.Bytes
 	}
-	report("waybill", measure+"-p50", ms(took.percentile(50)), "ms")
+	report("waybill", measure+"-p50", ms(took.Percentile(50)), "ms")
 	report("waybill", measure+"-size", float64(bytes)/float64(links)/1e6, "MB")
 	return nil
 }

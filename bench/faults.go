@@ -24,15 +24,11 @@ type fault struct {
 // faults takes each node away in turn under traffic, for --duration. It reports the longest wait,
 // and the p99 of two seconds of traffic straight after that time, with the node still away.
 func (b *bench) faults(ctx context.Context) error {
-	w, err := b.StartWaybill(ctx, true)
+	w, l, err := b.startLoaded(ctx, true, ledger.Config{Mix: mix("simple"), Ranges: peerRanges})
 	if err != nil {
 		return err
 	}
 	defer w.Close()
-	l, err := b.load(ctx, w, ledger.Config{Mix: mix("simple"), Ranges: peerRanges})
-	if err != nil {
-		return err
-	}
 	for i, f := range []fault{
 		{"kill", func(n *dev.Node) (func() error, error) { n.Kill(); return n.Start, nil }},
 		{"pause", func(n *dev.Node) (func() error, error) { return n.Resume, n.Pause() }},

@@ -18,15 +18,11 @@ import (
 // the ledger mix and then with no traffic.
 func (b *bench) follow(ctx context.Context) error {
 	const turns = 3
-	w, err := b.StartWaybill(ctx, false)
+	w, l, err := b.startLoaded(ctx, false, ledger.Config{Mix: mix("ledger"), Ranges: machineRanges})
 	if err != nil {
 		return err
 	}
 	defer w.Close()
-	l, err := b.load(ctx, w, ledger.Config{Mix: mix("ledger"), Ranges: machineRanges})
-	if err != nil {
-		return err
-	}
 	l.Run(ctx, b.rate(), b.duration/2) // lets the compactions that follow the loading end
 	for _, load := range []call{
 		{"traffic", func() error { l.Run(ctx, b.rate(), b.duration); return nil }},

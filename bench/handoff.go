@@ -45,8 +45,8 @@ func (b *bench) handoff(ctx context.Context) error {
 		return err
 	}
 	report("waybill", "handoffs", float64(len(moves)), "")
-	during(store.reads, moves).report("read-in-handoff")
-	during(store.txns, moves).report("txn-in-handoff")
+	reportLatencies("read-in-handoff", during(store.reads, moves))
+	reportLatencies("txn-in-handoff", during(store.txns, moves))
 	report("waybill", "misses", float64(result.Calm.Misses), "")
 	return nil
 }

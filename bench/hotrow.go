@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/programs/workload/loadgen"
 )
 
 const (
@@ -170,33 +172,26 @@ func (h *hotRows) post(ctx context.Context, db *waybill.DB) error {
 
 // openLoop makes calls at random times, at a mean rate, each through any handle. Their latencies count from
 // when they fell due.
-func (h *hotRows) openLoop(ctx context.Context, rate float64, duration time.Duration, call func(context.Context, *waybill.DB) error) (latencies, error) {
+func (h *hotRows) openLoop(ctx context.Context, rate float64, duration time.Duration, call func(context.Context, *waybill.DB) error) (loadgen.Latencies, error) {
 	var (
-		group errgroup.Group
-		mu    sync.Mutex
-		took  latencies
+		mu     sync.Mutex
+		took   loadgen.Latencies
+		failed error
 	)
-	gap := func() time.Duration { return time.Duration(rand.ExpFloat64() / rate * float64(time.Second)) }
-	for began, next := time.Now(), gap(); next < duration && ctx.Err() == nil; next += gap() {
-		due := began.Add(next)
-		time.Sleep(time.Until(due))
-		group.Go(func() error {
-			err := call(ctx, h.dbs[rand.N(len(h.dbs))])
-			mu.Lock()
-			defer mu.Unlock()
-			took = append(took, time.Since(due))
-			return err
-		})
-	}
-	err := group.Wait()
-	return took, err
+	loadgen.OpenLoop(ctx, time.Now(), duration, rate, func(due time.Time) {
+		err := call(ctx, h.dbs[rand.N(len(h.dbs))])
+		mu.Lock()
+		defer mu.Unlock()
+		took, failed = append(took, time.Since(due)), cmp.Or(failed, err)
+	})
+	return took, failed
 }
 
 // closedLoop has callers repeat a call, and reports their rate, the slowest call, and the runs that each took.
 func (h *hotRows) closedLoop(ctx context.Context, name string, callers int, duration time.Duration, call func(context.Context, *waybill.DB) error) error {
 	var group errgroup.Group
 	var calls, inTime atomic.Int64
-	slowest, runs, began := make(latencies, callers), h.runs.Load(), time.Now()
+	slowest, runs, began := make(loadgen.Latencies, callers), h.runs.Load(), time.Now()
 	for i := range callers {
 		group.Go(func() (err error) {
 			for err == nil && time.Since(began) < duration {
@@ -214,7 +209,7 @@ func (h *hotRows) closedLoop(ctx context.Context, name string, callers int, dura
 		return fmt.Errorf("%s, %d callers: %w", name, callers, err)
 	}
 	fmt.Printf("%-14s %5d callers %7.0f commits/s %5.1f runs each, slowest %5.0f ms\n", name, callers,
-		float64(inTime.Load())/duration.Seconds(), float64(h.runs.Load()-runs)/float64(calls.Load()), ms(slowest.percentile(100)))
+		float64(inTime.Load())/duration.Seconds(), float64(h.runs.Load()-runs)/float64(calls.Load()), ms(slowest.Percentile(100)))
 	return nil
 }
 
@@ -229,7 +224,7 @@ func (b *bench) hotHeader(ctx context.Context, h *hotRows) error {
 	}
 	for _, rate := range rates {
 		var group errgroup.Group
-		var commits, reads latencies
+		var commits, reads loadgen.Latencies
 		group.Go(func() (err error) { commits, err = h.openLoop(ctx, rate, b.duration, h.post); return err })
 		group.Go(func() (err error) {
 			reads, err = h.openLoop(ctx, hotReads, b.duration, func(ctx context.Context, db *waybill.DB) error {
@@ -242,7 +237,7 @@ func (b *bench) hotHeader(ctx context.Context, h *hotRows) error {
 			return fmt.Errorf("%.0f commits/s: %w", rate, err)
 		}
 		fmt.Printf("one header %7.0f commits/s: p50 %.1f, p99 %.1f ms; reads p50 %.1f, p99 %.1f ms\n", rate,
-			ms(commits.percentile(50)), ms(commits.percentile(99)), ms(reads.percentile(50)), ms(reads.percentile(99)))
+			ms(commits.Percentile(50)), ms(commits.Percentile(99)), ms(reads.Percentile(50)), ms(reads.Percentile(99)))
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/programs/workload/driver"
+	"github.com/tallowmere/waybill/internal/programs/workload/loadgen"
 )
 
 const (
@@ -63,7 +64,7 @@ func (b *bench) lone(ctx context.Context) error {
 	}
 	calls := slices.Concat(b.goCalls(ctx, w.DB), b.grpcCalls(ctx, api.NewKVClient(conn)), b.commandCalls(ctx, endpoint))
 	for _, c := range calls {
-		var took latencies
+		var took loadgen.Latencies
 		for began := time.Now(); time.Since(began) < b.duration/time.Duration(len(calls)); {
 			started := time.Now()
 			if err := c.do(); err != nil {
@@ -71,7 +72,7 @@ func (b *bench) lone(ctx context.Context) error {
 			}
 			took = append(took, time.Since(started))
 		}
-		took.report(c.name)
+		reportLatencies(c.name, took)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/waybill/bench/chains"
 	"github.com/tallowmere/waybill/bench/system"
 )
 
@@ -93,7 +95,32 @@ func rootCommand() *cobra.Command {
 			RunE: func(cmd *cobra.Command, _ []string) error { return c.run(cmd.Context()) },
 		})
 	}
+	root.AddCommand(
+		b.chainCommand("longchain", "Restores of a chain with deletions and imports, checked at random times", chains.Long, chains.Options{Links: 170, Times: 200, Repeats: 5}),
+		b.chainCommand("weekchain", "Restores of a week of continuous backup, against those of 170 links", chains.Week, chains.Options{Links: 60_480, Times: 50, Repeats: 7}),
+	)
 	return root
+}
+
+// chainCommand has the flags of a measurement of package chains, with o as their defaults.
+func (b *bench) chainCommand(name, short string, run func(context.Context, chains.Options) error, o chains.Options) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: name, Short: short, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if o.Links < 2 || o.Repeats < 1 || o.Times < 0 || o.Churn*float64(b.rows) < 1 {
+				return errors.New("--links must be at least 2, --repeats and --churn positive, and --times not negative")
+			}
+			o.Config, o.Rows, o.Seed = b.Config, b.rows, b.seed
+			return run(cmd.Context(), o)
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&o.Links, "links", o.Links, "the chain's length")
+	flags.Float64Var(&o.Churn, "churn", 1.5, "how many writes all the increments hold, for each of --rows")
+	flags.IntVar(&o.Times, "times", o.Times, "how many random times to check")
+	flags.IntVar(&o.Repeats, "repeats", o.Repeats, "how often to time each step")
+	flags.BoolVar(&o.DryRun, "dry-run", false, "check the random times by dry runs, as weekchain always does")
+	return cmd
 }
 
 func (b *bench) validate() error {

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/bench/system"
 	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
+	"github.com/tallowmere/waybill/internal/programs/workload/loadgen"
 )
 
 const (
@@ -48,7 +49,7 @@ func (b *bench) overload(ctx context.Context) error {
 	return audit(ctx, l)
 }
 
-func reportGoodput(p point, refusals latencies) {
+func reportGoodput(p point, refusals loadgen.Latencies) {
 	var timely, refused []string
 	var settled, txns, late int64
 	seconds := p.Seconds[:min(len(p.Seconds), int(p.Duration/time.Second))]
@@ -65,8 +66,8 @@ func reportGoodput(p point, refusals latencies) {
 	report(name, "goodput-after-onset", float64(settled)/span, "requests/s")
 	report(name, "of-which-transactions", float64(txns)/span, "requests/s")
 	report(name, "late-after-onset", float64(late)/span, "requests/s")
-	report(name, "refusal-p50", 1000*ms(refusals.percentile(50)), "µs")
-	report(name, "refusal-p99", 1000*ms(refusals.percentile(99)), "µs")
+	report(name, "refusal-p50", 1000*ms(refusals.Percentile(50)), "µs")
+	report(name, "refusal-p99", 1000*ms(refusals.Percentile(99)), "µs")
 	report(name, "largest-node", float64(p.Resident>>20), "MiB")
 }
 
@@ -74,12 +75,12 @@ func reportGoodput(p point, refusals latencies) {
 type refusalTimer struct {
 	*system.Waybill
 	mu   sync.Mutex
-	took latencies
+	took loadgen.Latencies
 }
 
 func (t *refusalTimer) Store() ledger.Store { return refusalStore{t.Waybill.Store(), t} }
 
-func (t *refusalTimer) take() (took latencies) {
+func (t *refusalTimer) take() (took loadgen.Latencies) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	took, t.took = t.took, nil

@@ -20,15 +20,11 @@ const (
 
 // recovery kills each node in turn under the ledger mix, and prints the transactions' p99 for each second.
 func (b *bench) recovery(ctx context.Context) error {
-	w, err := b.StartWaybill(ctx, false)
+	w, l, err := b.startLoaded(ctx, false, ledger.Config{Mix: mix("ledger"), Ranges: machineRanges})
 	if err != nil {
 		return err
 	}
 	defer w.Close()
-	l, err := b.load(ctx, w, ledger.Config{Mix: mix("ledger"), Ranges: machineRanges})
-	if err != nil {
-		return err
-	}
 	for _, node := range w.Cluster.Nodes {
 		if err := b.killUnder(ctx, l, node); err != nil {
 			return err

@@ -12,15 +12,11 @@ import (
 
 // tail sends the ledger mix to 1,500 ranges while one kind of bulk work runs back to back.
 func (b *bench) tail(ctx context.Context) error {
-	w, err := b.StartWaybill(ctx, false)
+	w, l, err := b.startLoaded(ctx, false, ledger.Config{Mix: mix("ledger"), Ranges: machineRanges})
 	if err != nil {
 		return err
 	}
 	defer w.Close()
-	l, err := b.load(ctx, w, ledger.Config{Mix: mix("ledger"), Ranges: machineRanges})
-	if err != nil {
-		return err
-	}
 	l.Run(ctx, b.rate(), b.duration/2) // lets the compactions that follow the loading end
 	for _, work := range []call{
 		{"alone", func() error { return pace.Wait(ctx, time.Second) }},

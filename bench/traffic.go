@@ -38,6 +38,19 @@ func (b *bench) load(ctx context.Context, s system.System, config ledger.Config)
 	return l, ctx.Err()
 }
 
+// startLoaded starts Waybill, and loads it.
+func (b *bench) startLoaded(ctx context.Context, partitionable bool, config ledger.Config) (*system.Waybill, *ledger.Ledger, error) {
+	w, err := b.StartWaybill(ctx, partitionable)
+	if err != nil {
+		return nil, nil, err
+	}
+	l, err := b.load(ctx, w, config)
+	if err != nil {
+		w.Close()
+	}
+	return w, l, err
+}
+
 // audit compares every row with the record, and fails if that or any earlier answer was wrong.
 func audit(ctx context.Context, l *ledger.Ledger) error {
 	if _, err := l.Settle(ctx); err != nil {

@@ -8,7 +8,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
+	"github.com/tallowmere/waybill/internal/programs/workload/loadgen"
 )
 
 var (
@@ -52,7 +52,7 @@ type second struct{ reads, txns tally }
 
 type tally struct {
 	due, failed int
-	took        []time.Duration
+	took        loadgen.Latencies
 }
 
 func (t tally) within(limit time.Duration) (n int) {
@@ -66,10 +66,7 @@ func (t tally) within(limit time.Duration) (n int) {
 
 // describe counts as timely the answers within the limit that the ledger workload sets.
 func (t tally) describe(limit time.Duration) string {
-	var median time.Duration
-	if len(t.took) > 0 {
-		median = slices.Sorted(slices.Values(t.took))[len(t.took)/2].Round(100 * time.Microsecond)
-	}
+	median := t.took.Percentile(50).Round(100 * time.Microsecond)
 	return fmt.Sprintf("%6d due %6d timely %6d prompt %6d failed, median %7v", t.due, t.within(limit), t.within(prompt), t.failed, median)
 }
 

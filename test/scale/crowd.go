@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,6 +18,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/node/admin"
+	"github.com/tallowmere/waybill/internal/programs/workload/loadgen"
 )
 
 const (
@@ -31,7 +31,7 @@ const (
 // second is what became of the requests that were due in one second.
 type second struct {
 	mu          sync.Mutex
-	reads, txns []time.Duration
+	reads, txns loadgen.Latencies
 	failed      int
 }
 
@@ -77,29 +77,21 @@ func (f *fleet) crowd(ctx context.Context) error {
 }
 
 func (f *fleet) send(ctx context.Context, db *waybill.DB, began time.Time, seconds []second) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	gap := func() time.Duration {
-		return time.Duration(rand.ExpFloat64() * float64(f.clients) / f.rate * float64(time.Second))
-	}
-	for due := gap(); due < crowdSeconds*time.Second && pace.Sleep(ctx, time.Until(began.Add(due))); due += gap() {
-		at := due
-		calls.Go(func() {
-			writes := rand.IntN(txnShare) == 0
-			err := f.request(ctx, db, writes)
-			took, s := time.Since(began.Add(at)), &seconds[at/time.Second]
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			if writes {
-				s.txns = append(s.txns, took)
-			} else {
-				s.reads = append(s.reads, took)
-			}
-			if err != nil {
-				s.failed++
-			}
-		})
-	}
+	loadgen.OpenLoop(ctx, began, crowdSeconds*time.Second, f.rate/float64(f.clients), func(due time.Time) {
+		writes := rand.IntN(txnShare) == 0
+		err := f.request(ctx, db, writes)
+		took, s := time.Since(due), &seconds[due.Sub(began)/time.Second]
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if writes {
+			s.txns = append(s.txns, took)
+		} else {
+			s.reads = append(s.reads, took)
+		}
+		if err != nil {
+			s.failed++
+		}
+	})
 }
 
 func (f *fleet) request(ctx context.Context, db *waybill.DB, writes bool) (err error) {
@@ -116,12 +108,7 @@ func (f *fleet) request(ctx context.Context, db *waybill.DB, writes bool) (err e
 }
 
 func summary(seconds []second) string {
-	p99 := func(times []time.Duration) float64 {
-		if slices.Sort(times); len(times) == 0 {
-			return 0
-		}
-		return 1000 * times[len(times)*99/100].Seconds()
-	}
+	p99 := func(l loadgen.Latencies) float64 { return 1000 * l.Percentile(99).Seconds() }
 	var parts []string
 	for i := range seconds {
 		s := &seconds[i]

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallowmere/waybill/internal/programs/workload/loadgen"
 )
 
 const (
@@ -97,7 +99,7 @@ func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
 	var due time.Duration
 	// After the stop, the schedule is played to its end even if ctx is over, so that no miss is lost.
 	for ctx.Err() == nil || ln.stoppedAt.Load() != never {
-		due += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
+		due += loadgen.Gap(random, rate)
 		r := ln.ledger.draw(random, ln.started.Add(due))
 		if !ln.ledger.owns(r.shipment) && due <= time.Duration(ln.stoppedAt.Load()) {
 			continue

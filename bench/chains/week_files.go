@@ -1,10 +1,8 @@
-package main
+package chains
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -32,12 +30,9 @@ type version struct {
 }
 
 func (v version) entry() rows.Entry {
-	e := rows.Entry{Key: keys.User(fmt.Appendf(nil, "shipment/%012d", v.row)), Timestamp: v.at, Deleted: v.deleted}
+	e := rows.Entry{Key: keys.User(key("", int32(v.row))), Timestamp: v.at, Deleted: v.deleted}
 	if !v.deleted {
-		e.Value = make([]byte, 256)
-		for i, random := 0, rand.NewPCG(uint64(v.row), v.at); i < len(e.Value)/2; i += 8 {
-			binary.LittleEndian.PutUint64(e.Value[i:], random.Uint64())
-		}
+		e.Value = value(int32(v.row), v.at)
 	}
 	return e
 }
@@ -49,15 +44,16 @@ type week struct {
 	versions   []version
 }
 
-func newWeek(o options, cluster string) week {
+func newWeek(o Options, cluster string) week {
 	w := week{cluster: cluster, end: hlc.Timestamp(time.Now().Add(-time.Hour).UnixNano())}
 	w.start = hlc.Add(w.end, -7*24*time.Hour)
-	for row := range o.rows {
+	for row := range o.Rows {
 		w.versions = append(w.versions, version{at: w.start, row: row})
 	}
-	random := rand.New(rand.NewPCG(o.seed, 0))
-	for i := range uint64(o.writes) {
-		w.versions = append(w.versions, version{w.start + (i+1)*((w.end-w.start)/uint64(o.writes)), random.IntN(o.rows + o.rows/10), random.IntN(10) == 0})
+	random := rand.New(rand.NewPCG(o.Seed, 0))
+	writes := uint64(o.Churn * float64(o.Rows))
+	for i := range writes {
+		w.versions = append(w.versions, version{w.start + (i+1)*((w.end-w.start)/writes), random.IntN(o.Rows + o.Rows/10), random.IntN(10) == 0})
 	}
 	return w
 }

@@ -1,10 +1,9 @@
-package main
+package chains
 
 import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -17,7 +16,6 @@ import (
 )
 
 const (
-	valueBytes = 256
 	// importEvery and importLinks space the imports, and keep each undecided across some links.
 	importEvery, importLinks = 25, 3
 	// txnsPerLink gives each link many times that differ.
@@ -28,37 +26,26 @@ const (
 // commit's serial number. A negative row stands for the deletion of its complement.
 type commit struct {
 	at     waybill.Timestamp
-	serial uint32
+	serial uint64
 	rows   []int32
 }
 
 // history writes to a cluster, and keeps its own record.
 type history struct {
-	options
+	Options
 	db     *waybill.DB
 	random *rand.Rand
 	// space is how many keys there are. Some have no row at first.
 	space      int
-	serial     uint32
+	serial     uint64
 	start, end waybill.Timestamp
 
 	mu      sync.Mutex
 	commits []commit
 }
 
-func newHistory(db *waybill.DB, o options) *history {
-	return &history{options: o, db: db, random: rand.New(rand.NewPCG(o.seed, 0)), space: o.rows + o.rows/10}
-}
-
-func key(prefix string, row int32) []byte { return fmt.Appendf(nil, "%sshipment/%012d", prefix, row) }
-
-// value is half random, and so compresses about two to one.
-func value(row int32, serial uint32) []byte {
-	v, random := make([]byte, valueBytes), rand.NewPCG(uint64(row), uint64(serial))
-	for i := 0; i < valueBytes/2; i += 8 {
-		binary.LittleEndian.PutUint64(v[i:], random.Uint64())
-	}
-	return v
+func newHistory(db *waybill.DB, o Options) *history {
+	return &history{Options: o, db: db, random: rand.New(rand.NewPCG(o.Seed, 0)), space: o.Rows + o.Rows/10}
 }
 
 // pick returns the next commit, of up to n distinct rows in [from, to).
@@ -94,8 +81,8 @@ func (h *history) ingest(ctx context.Context, c commit, hold bool) (waybill.Impo
 func (h *history) build(ctx context.Context, url string) error {
 	h.serial++
 	load := commit{serial: h.serial}
-	for row := range h.rows {
-		load.rows = append(load.rows, int32(row*h.space/h.rows))
+	for row := range h.Rows {
+		load.rows = append(load.rows, int32(row*h.space/h.Rows))
 	}
 	loaded, err := h.ingest(ctx, load, false)
 	if err := h.record(load, loaded.Timestamp, err); err != nil {
@@ -108,11 +95,11 @@ func (h *history) build(ctx context.Context, url string) error {
 		link       = full
 		increments uint64
 	)
-	for n := 1; n < h.links && err == nil; n++ {
+	for n := 1; n < h.Links && err == nil; n++ {
 		switch {
 		case n%importEvery == importLinks:
 			from := h.random.IntN(h.space - h.space/6)
-			held = h.pick(h.rows/20, from, from+h.space/6)
+			held = h.pick(h.Rows/20, from, from+h.space/6)
 			job, err = h.ingest(ctx, held, true)
 		case n%importEvery != 2*importLinks:
 		case n/importEvery%2 == 1:
@@ -132,11 +119,11 @@ func (h *history) build(ctx context.Context, url string) error {
 	return err
 }
 
-// write overwrites and deletes one link's share of rows. Its transactions take separate parts of the keys.
+// write overwrites and deletes one link's share of rows. Its transactions take separate stretches of the keys.
 func (h *history) write(ctx context.Context) error {
 	var group errgroup.Group
 	for part := range txnsPerLink {
-		c := h.pick(int(h.churn*float64(h.rows))/h.links/txnsPerLink+1, part*h.space/txnsPerLink, (part+1)*h.space/txnsPerLink)
+		c := h.pick(int(h.Churn*float64(h.Rows))/h.Links/txnsPerLink+1, part*h.space/txnsPerLink, (part+1)*h.space/txnsPerLink)
 		txn := waybill.NewTxn()
 		for i, row := range c.rows {
 			if h.random.IntN(10) == 0 {
@@ -166,7 +153,7 @@ func (h *history) randomTimes(n int) []waybill.Timestamp {
 
 // state yields the rows that were live at a time, in key order.
 func (h *history) state(at waybill.Timestamp, prefix string, yield func(key, value []byte)) {
-	serials := make([]uint32, h.space)
+	serials := make([]uint64, h.space)
 	for _, c := range h.commits {
 		if c.at > at {
 			break
@@ -199,14 +186,14 @@ func (h *history) check(ctx context.Context, db *waybill.DB, url string, times [
 	for i, at := range times {
 		group.Go(func() error {
 			prefix := fmt.Sprintf("%03d/", i)
-			got, err := db.Restore(ctx, url, waybill.RestoreOptions{AsOf: at, IntoPrefix: []byte(prefix), DryRun: h.dryRun})
+			got, err := db.Restore(ctx, url, waybill.RestoreOptions{AsOf: at, IntoPrefix: []byte(prefix), DryRun: h.DryRun})
 			if err != nil {
 				return err
 			}
 			if want := h.fingerprint(at, prefix); got.Fingerprint != want {
 				return fmt.Errorf("the restore to %d gave %v, not %v", at, got.Fingerprint, want)
 			}
-			if h.dryRun {
+			if h.DryRun {
 				return nil
 			}
 			return h.compareRows(ctx, db, at, prefix)
