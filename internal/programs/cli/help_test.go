@@ -21,11 +21,21 @@ var (
 	shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")
 )
 
+// shellWords splits a line at the spaces outside quotes, and takes the quotes off.
+func shellWords(line string) []string {
+	words := regexp.MustCompile(`(?:'[^']*'|"[^"]*"|\S)+`).FindAllString(line, -1)
+	quoted := regexp.MustCompile(`'([^']*)'|"([^"]*)"`)
+	for i, word := range words {
+		words[i] = quoted.ReplaceAllString(word, "$1$2")
+	}
+	return words
+}
+
 // checkCalls parses each waybill command line in some shell text, and runs none.
 func checkCalls(t *testing.T, text string) {
 	for _, found := range call.FindAllStringSubmatch(strings.ReplaceAll(text, "\\\n", ""), -1) {
-		line := strings.ReplaceAll(variable.ReplaceAllStringFunc(found[1], func(name string) string { return either(name == `"$@"`, "", "1") }), "'", "")
-		named, args, err := rootCommand(&app{}).Find(strings.Fields(line))
+		line := variable.ReplaceAllStringFunc(found[1], func(name string) string { return either(name == `"$@"`, "", "1") })
+		named, args, err := rootCommand(&app{}).Find(shellWords(line))
 		if assert.NoError(t, err, line) && assert.NoError(t, named.ParseFlags(args), line) {
 			assert.NoError(t, named.ValidateArgs(named.Flags().Args()), line)
 			assert.NoError(t, named.ValidateRequiredFlags(), line)
