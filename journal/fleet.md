@@ -113,3 +113,33 @@ there each holds half of all the ranges.
 
 Lowering `import_rate` did not help the stuck nodes, whose trouble was the inbox. The restart was meant to save time, and cost about ten minutes. To leave time for the
 restores we then stopped the scan of the source, and so lost the run's report with its latencies by second.
+
+## The course of the runs
+
+Each account is as it stood at the first release. [Bulk work](bulk-flow.md), [routing](routing.md), [overload](overload.md) and
+[hot keys](hot-keys.md) say what was done about it since.
+
+**Traffic.** The small nodes ran `b7d51b4`, and the large ones `3b126b3` with faster splits. At the last rate the first client's machine was
+80% busy. Afterwards all 700 M rows were compared, in 32 to 38 s.
+
+**Faults.** The rate was the highest tried whose transactions met their limit. The lost machine and the one that lost power may have shared
+ranges, which would then have had no majority until the restart. The zone was cut by dropping what its machines sent.
+An earlier run, on 120 small nodes at 600,000 requests/s and commit `b7d51b4`, also had no wrong answer, but failed 11% of its requests:
+a hot key's queue made its client shed other calls too. That is fixed, but was not run again at that rate.
+
+**Data.** The run began on a build from before `8893d4d`, and the restores had `6ffa2ba`. The rates count four cores on these nodes,
+since a node runs at least four threads. The stalled restore was stopped after 700 s.
+The restores went into new clusters on the same machines, after the source's stores had been deleted. In the one that stalled, a few nodes were sent more blocks than they could take,
+and 229 of 2,464 ranges had no holder. **That is not fixed.** Nothing bounds what all the nodes together send to one.
+
+**The run was not smooth, and has no figures for latency.** Five minutes into the import all nodes were killed, to start them with a fix. Ten then fell into a livelock,
+which is fixed in `6ffa2ba`, and were started once more. Some ranges were away for minutes. Even fixed nodes did not catch up under the clients' backlog, so nineteen clients were paused for
+most of the last 13 minutes. So 26 M requests were answered, all rightly, and 14 M failed or were never sent. The scan of the source cluster was stopped after about a fifth, with no difference found.
+
+**Headroom.** The larger size had all the changes to routing up to `8893d4d`, and the smaller only the first of them.
+One of the 17 machines was shut down for good under traffic; latencies rose 2 s before its last answer. No request failed, and the longest wait was 2.4 s. Reads had their old p99 back
+after 3 s. Transactions' stayed at 460 ms for the 10 s that were left, probably because each node finds out for itself that a peer is gone.
+
+**504,000 ranges did not work.** The 1,008 nodes made them in 116 s, but the directory, which is one range, fell behind. As the rows were loaded,
+nodes asked each other for routes until each had over 2,000 connections, the machines ran out of CPU and then of memory, and leases were lost. The cluster had not recovered a minute
+after its clients stopped. Such asking now slows down as a cluster grows, but that size has not been tried since.

@@ -46,6 +46,11 @@ func TestEveryTestThatAPageNamesExists(t *testing.T) {
 			assert.True(t, exists[match[1]], "%s names %s, which does not exist", page, match[1])
 		}
 	}
+	for _, row := range regexp.MustCompile("(?m)^\\| `.*").FindAllString(read(t, "docs/guarantees.md"), -1) {
+		for _, match := range regexp.MustCompile("`([A-Z]\\w+)`").FindAllStringSubmatch(row, -1) {
+			assert.True(t, exists["Test"+match[1]], "docs/guarantees.md names %s, which does not exist", match[1])
+		}
+	}
 }
 
 func TestEveryKnownBugHasATestOrAReason(t *testing.T) {
@@ -74,5 +79,23 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 				return anchorOf.Replace(strings.ToLower(h[1])) == found[2]
 			}), "%s links to %s#%s", page, target, found[2])
 		}
+	}
+}
+
+func pagesIn(t *testing.T, dir string) []string {
+	pages, err := fs.Glob(root, dir+"/*.md")
+	require.NoError(t, err)
+	require.NotEmpty(t, pages)
+	return pages
+}
+
+func TestIndexesListEveryPage(t *testing.T) {
+	for _, page := range pagesIn(t, "docs") {
+		_, table, _ := strings.Cut(read(t, "README.md"), "## Documentation")
+		assert.True(t, strings.Contains(table, "]("+page+")"), "the README's table lacks %s", page)
+	}
+	for _, page := range pagesIn(t, "journal") {
+		name := path.Base(page)
+		assert.True(t, name == "README.md" || strings.Contains(read(t, "journal/README.md"), "]("+name+")"), "journal/README.md lacks %s", name)
 	}
 }
