@@ -25,12 +25,11 @@ const (
 	refreshTimeout = 5 * time.Second
 	// After so many rounds without an answer, what a node says counts for more than what the client knows.
 	replaceFrom = 4
-	// A client that has made fetchAfter lookups is more than a short command, and fetches all routes. It rests
-	// between pages, for at least fetchRest and restShare times as long as the last took, so that a crowd of
-	// new clients leaves the nodes time for their requests.
-	fetchAfter = 4
-	fetchRest  = 10 * time.Millisecond
-	restShare  = 2
+	// A client that has made fetchAfter lookups is more than a short command, and fetches all routes. It takes the
+	// first quickPages with quickRest between them, and then one after every pageAfter lookups, or else after slowRest.
+	// So a busy client soon has them all, and a crowd of quiet ones spends little more on pages than on lookups.
+	fetchAfter, quickPages, pageAfter = 4, 32, 32
+	quickRest, slowRest               = 10 * time.Millisecond, 100 * time.Millisecond
 )
 
 // lookups is how a client fills its table. A node's is kept whole by package directory.
@@ -38,6 +37,7 @@ type lookups struct {
 	misses    chan struct{} // one slot for each lookup that calls wait for
 	refreshes chan struct{} // one slot for each lookup in the background
 	count     atomic.Int64
+	pageDue   chan struct{}
 }
 
 // Table returns the routes that the router knows.
@@ -104,8 +104,10 @@ func (r *Router) miss(ctx context.Context, key []byte, reverse bool, turn int) e
 	if r.table.Find(key, reverse) != nil {
 		return nil
 	}
-	if r.lookups.count.Add(1) == fetchAfter {
+	if count := r.lookups.count.Add(1); count == fetchAfter {
 		r.tasks.Go(r.fetchAll)
+	} else if count%pageAfter == 0 {
+		pace.Signal(r.lookups.pageDue)
 	}
 	return r.lookup(ctx, key, reverse, turn, r.table.Merge)
 }
@@ -133,9 +135,18 @@ func (r *Router) fetchAll(ctx context.Context) {
 		// Many clients may have been given one endpoint, so each takes its pages from a node of its own choice.
 		stores := r.Stores()
 		from := r.link(stores[rand.IntN(len(stores))])
-		for began := time.Now(); from.ask(ctx, fetchPage) == nil; began = time.Now() {
-			if len(rest) == 0 || !pace.Sleep(ctx, max(fetchRest, restShare*time.Since(began))) {
+		for pages := 1; from.ask(ctx, fetchPage) == nil; pages++ {
+			if len(rest) == 0 {
 				return
+			}
+			pause := quickRest
+			if pages > quickPages {
+				pause = slowRest
+			}
+			select {
+			case <-r.lookups.pageDue:
+			case <-time.After(pause):
+			case <-ctx.Done():
 			}
 		}
 	}

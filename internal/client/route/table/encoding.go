@@ -44,12 +44,17 @@ func (t *Table) Encode(start, end []byte, since uint64, maxBytes int) (data, res
 	return w.finish(), nil
 }
 
+// neighbours is how many routes EncodeAround gives on each side, at most.
+const neighbours = 16
+
 // EncodeAround returns the route for key or, in reverse, for the keys just below it, with some of its neighbours.
 func (t *Table) EncodeAround(key []byte, reverse bool) []byte {
 	ps := *t.pages.Load()
 	p := ps[ps.search(key, reverse)]
-	w := encoder{data: make([]byte, 0, len(p.data)+16*len(p.rows))}
-	for i := range p.rows {
+	at := p.search(key, reverse)
+	from, to := max(at-neighbours, 0), min(at+neighbours+1, len(p.rows))
+	w := encoder{data: make([]byte, 0, int(p.rows[to-1].to-p.rows[from].from)+16*(to-from)+len(p.key(to)))}
+	for i := from; i < to; i++ {
 		w.add(p.entry(i))
 	}
 	return w.finish()
