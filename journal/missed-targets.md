@@ -17,7 +17,7 @@ files have each attack's own. Only attacks that were built and run are listed.
 | Fleet traffic, and its growth from 6 nodes | [Common rounds; four threads; a finer index; four cores for each node](fleet.md#bottlenecks); [three changes for the hot key](fleet.md#the-hottest-key) | [Packets](fleet.md#packets): every client sends to every node, over a network that makes each dear. From 700,000 requests/s, one key's queue too |
 | Waits at the fleet's faults | [A hot key's waiters no longer shed other calls; errands back off](fleet.md#bottlenecks) | Not traced. The waits include queues at hot keys, so they only bound how long a range was away |
 | 2 TB, restored in full | [No needless splits; parts and steps spread out; a bounded search of the inbox](fleet.md#the-data-run) | 0.9 TB was the most that fitted the machine time. Its full restore stalled, since nothing limits what all nodes send to one |
-| 500,000 ranges on 1,000 nodes | [Seeds in two steps; surveys that start nearby and slow down; fewer reads at the directory](fleet.md#a-thousand-nodes) | The directory is one range. The last fix has run only with 100,800 ranges |
+| 500,000 ranges on 1,000 nodes | [Seeds in two steps; surveys that start nearby and slow down; fewer reads at the directory](fleet.md#a-thousand-nodes) | The [new directory](directory.md) has run with 60 nodes, and with 200,000 ranges, but not at this size |
 
 The hottest key is in four of the rows for one machine, and in the fleet's. The rules allow a locking read to see a write in flight, if nothing computed from it
 stands unless it applies. That is the one design left that would move all four, and it needs a decision about the promise first.

@@ -92,6 +92,8 @@ timestamp there and may be above every user range's until its parts are resolved
 
 ## The directory
 
+This design has been [replaced](directory.md).
+
 Rows are keyed by a range's end, so one forward scan finds a key's range and its neighbours. Lookups
 try the node's replicas and cache before the rows, and every member's replicas after them. Requests
 thus go on without the directory's range. A lookup that reads the rows publishes whatever it knows to

@@ -1,0 +1,75 @@
+# The directory: in every node's memory
+
+## The problem
+
+The directory was one range with a row for each descriptor. Publishing one took a scan and a transaction there, and a lookup that
+the rows could not answer was put to every member. At 504,000 ranges on 1,008 nodes that ended in collapse. Rows named no holder, so
+a new client met a redirect at two ranges in three, and it got them 128 at a time, as protobuf objects in a B-tree.
+
+## Options
+
+Only the first and the last were built. The others were judged by counting.
+
+| Option | A lookup | A change | Against it |
+|---|---|---|---|
+| One range (`e96c8f4`) | A scan at one node | A transaction there | All of the above |
+| Two levels of rows, in ranges that split | Up to two scans | A transaction, sometimes across ranges | Neighbouring splits still meet in one range. Holders would be 500 writes a second, or missing. A row lost with its holder still needs someone to ask everyone |
+| Slices in memory, on nodes picked by hash | One more hop | Sent to a few nodes | Slices must move as members come and go, and a node that coordinates transactions ends up caching everything anyway |
+| **All of it on every node** | Memory | Reaches every node, at a fixed three partners each | Each node pays for every change, and 100 bytes for every range |
+
+The last needs no storage, no transactions and no fallback, since replicas are the truth and tell again by themselves.
+Its cost grows with the cluster's rate of change. A lease move costs a node 0.5 to 3 µs, and a lone descriptor 20 to 40 µs, so 500 moves a second are nothing.
+Making 500,000 ranges would cost each node some tens of seconds of one core at worst, and less where neighbours share a page.
+
+Partners stand in rings, and are not picked at random as for gossip about members. A new partner means copying a whole table, so partners must last,
+and lasting random partners would never join the halves of a healed partition. One ring guarantees that.
+
+## Numbers
+
+Three runs each, in turn, on an otherwise idle 32-core EPYC machine; [the method](../docs/routing.md#cost). The new side is `a217ceb`,
+which has other changes too, such as admission. Its clients also ask five endpoints, where the old asked all.
+
+| | `e96c8f4` | New |
+|---|---|---|
+| **3 nodes, 15,000 ranges, 50,000 requests/s** | | |
+| Read p99 in the second second, ms | 2,410 (2,180–7,130) | 7.9 (5.3–30) |
+| Failed requests | 0 (0–32,392) | 0 |
+| Live heap of 96 clients, MiB | 824 | 309 |
+| **60 nodes, 30,000 ranges, 20,000 requests/s** | | |
+| Read p99 in the second second, ms | 4,900 (4,250–10,760) | 865 (693–1,460) |
+| Seconds until it is under 10 ms | More than 8 | 3 |
+| Failed requests | 276 (29–43,336) | 0 |
+| Redirects | 103,000 (77,000–107,000) | 2,260 (1,890–2,400) |
+| Sockets of a node | 478 | 369 |
+| Making the ranges: seconds; nodes' core-seconds | 8.5 (8.1–11.1); 213 (205–245) | 9.0 (8.0–9.0); 221 (212–228) |
+
+With 60 nodes the target of one second is missed. The clients open 5,760 connections then, on the machine that also runs the nodes; we did not
+separate that from their routes.
+
+## Wrong guesses
+
+- **That each client pays a redirect for each lease move.** With three nodes it did not, before or after: moves already ride on answers, and 4,000 of
+  them cost 96 clients about 200 redirects. The 100,000 with 60 nodes are what first visits to ranges with no known holder would give. So clients do not follow
+  the directory, which would cost packets, and the cure was to spread holders among the nodes.
+- **That routes should be fetched as fast as politeness allows.** At 200,000 ranges a hundred clients were still at 113 ms after five seconds.
+  A quiet client gains little from pages, so they now come at the pace of its misses. On simulated time, with 500,000 ranges and 200 requests a second,
+  a client and the nodes that served it spent 300 ms of CPU in each of the first two seconds before (`a217ceb`), and 115 ms after.
+  Slow pages from the start gave 80 ms, but cost 15,000 ranges a third more in the first second. Latency was not measured again.
+- **That following is cheap because routes are.** During a large split a fifth of a node's CPU went on it, mostly on the calls.
+  A partner is now asked five times a second once a burst is used up.
+- **That only the holder need tell.** That was thrift from the days of rows. A holder that died at the wrong moment left a change untold until
+  the next failover or review, so every replica now tells.
+- **That the highest generation is always right.** After all disks are put back, a running client knows a future that did not happen.
+  When its route leads nowhere, it now takes a node's word.
+- Our first measurements showed a collapse that was the test's own. Tens of thousands of requests derived their contexts from one parent and
+  queued for its lock, and the garbage collector's time went to shrinking their stacks.
+
+## Connections
+
+Even with no asking around, commits across ranges join every node to every other: 2,000 connections each at 1,000 nodes. A cap with eviction
+would thrash, since the traffic is uniform. So beyond 256 nodes requests take one extra hop through a grid. The simulator runs it with a
+small threshold, but no cluster of that size has.
+
+## What was given up
+
+A range with no running replica is unknown after a restart of all nodes, where its row used to name the nodes to start. Range 1 stays, empty, since a range cannot be removed.
