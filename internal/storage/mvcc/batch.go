@@ -47,7 +47,6 @@ func (b *Batch) addVersion(v rows.Entry) {
 	appendVersionKey(op.Key[:0], v.Key, v.Timestamp)
 	appendVersionValue(op.Value[:0], v)
 	b.note(op.Finish())
-	b.setCurrent(v)
 }
 
 // SetRecord writes a record of the range that holds key.

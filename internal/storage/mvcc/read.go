@@ -23,11 +23,6 @@ func (e *Engine) Get(key []byte, at hlc.Timestamp, outcomes Outcomes) (rows.Entr
 			return v, nil
 		}
 	}
-	if !cached {
-		if v, ok := e.getCurrent(key, at, outcomes, ticket); ok {
-			return v, nil
-		}
-	}
 	v = rows.Entry{Key: key, Deleted: true}
 	c := e.keyCursor()
 	if c.seek(key, latest) {

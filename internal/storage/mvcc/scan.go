@@ -48,9 +48,6 @@ func (e *Engine) Scan(s span.Span, o ScanOptions) (ScanPage, error) {
 	o.MaxBytes = cmp.Or(o.MaxBytes, defaultPageBytes)
 	o.MaxScanned = cmp.Or(o.MaxScanned, defaultPageScanned)
 	o.UncertainUntil = max(o.UncertainUntil, o.At)
-	if page, ok := e.scanCurrent(s, o); ok {
-		return page, nil
-	}
 	sc := scanner{ScanOptions: o, c: e.spanCursor(s)}
 	if o.Reverse {
 		sc.backward()

@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"slices"
@@ -209,12 +208,6 @@ func (st *Staged) Apply(replaced span.Span, locals ...Local) error {
 		defer e.markReplacing(&replaced)()
 		defer e.newest.forget(replaced)
 		err = st.files.ingest(excise, locals)
-	}
-	if err == nil {
-		err = e.db.Excise(context.Background(), pebble.KeyRange{Start: appendCurrentKey(nil, replaced.Start), End: appendCurrentKey(nil, replaced.End)})
-	}
-	if err == nil {
-		err = e.ingestCurrent(st.span)
 	}
 	return diskError("replacing a range's data", err)
 }

@@ -65,9 +65,6 @@ func (e *Engine) IngestTable(table []byte, path string, s span.Span, locals ...L
 	if err != nil {
 		return diskError("ingesting a file", err)
 	}
-	if err := e.ingestCurrent(s); err != nil {
-		return err
-	}
 	if occupied {
 		if err := e.announceMarked(s); err != nil {
 			return err
