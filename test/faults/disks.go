@@ -150,7 +150,7 @@ func (s *strike) diskCorrupt() error {
 }
 
 func (s *strike) corrupt(m *member) error {
-	kind := [...]string{".seg", ".seg", ".sst", ".sst", "MANIFEST", ""}[s.IntN(6)]
+	kind := [...]string{".seg", ".seg", ".table", ".table", "MANIFEST", ""}[s.IntN(6)]
 	var all, ofKind []string
 	if err := filepath.WalkDir(filepath.Join(m.store, "data"), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Name() == "scratch" {

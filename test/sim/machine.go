@@ -132,7 +132,7 @@ func (m *machine) crash() {
 	m.disk = m.process.remains
 }
 
-// beforeDisk runs before each call to the disk. Only the log is slow or full: Pebble waits for its
+// beforeDisk runs before each call to the disk. Only the log is slow or full: the engine waits for some
 // files under locks, and the simulated clock cannot move while a goroutine waits for a lock.
 func (p *process) beforeDisk(op errorfs.Op) error {
 	inLog := strings.HasSuffix(op.Path, ".seg")

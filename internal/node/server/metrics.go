@@ -80,8 +80,9 @@ func (s scrape) node(l *life) {
 	s.gauge("leases", "Ranges that this node serves.", float64(own.Leases))
 	s.gauge("requests_per_second", "Reads and commits that those ranges serve, averaged over a few seconds.", float64(own.RequestsPerS))
 	s.gauge("data_bytes", "What this node's replicas take on disk, by estimate.", float64(own.Bytes))
-	buffers := l.storage.engine.Metrics().MemTable
-	s.gauge("write_buffer_bytes", "Memory in the engine's write buffers, which is not given back.", float64(buffers.Size+buffers.ZombieSize))
+	engine := l.storage.engine.Metrics()
+	s.gauge("write_buffer_bytes", "Memory in the engine's write buffers.", float64(engine.BufferBytes))
+	s.gauge("sorted_runs", "Runs of tables that a scan merges. Above about 15, compaction is behind and writes are slowed.", float64(engine.Runs))
 	s.gauge("disk_used_bytes", "Used space on the store's file system.", float64(own.DiskUsedBytes))
 	s.gauge("disk_total_bytes", "Used and available space on it.", float64(own.DiskTotalBytes))
 	s.gauge("disk_full", "1 if writes are refused for lack of space.", oneIf(own.DiskFull))

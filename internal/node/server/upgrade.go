@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
 // migration rewrites the files of a store that is older than a format. Nothing has them open meanwhile; it may
@@ -23,7 +24,9 @@ type migration struct {
 }
 
 // migrations run in order. A field that older stores merely lack needs none.
-var migrations = []migration{}
+var migrations = []migration{{format: 3, run: func(n *Node, store datadir.Paths) error {
+	return mvcc.Migrate(mvcc.Options{FS: n.cfg.FS, Dir: store.Engine, MemTableBytes: n.cfg.Limits.MemTableBytes, Logger: n.cfg.Logger})
+}}}
 
 // upgrade migrates the store if it needs that. There is no way back, so it first makes sure that the node
 // would not be left alone among nodes that it cannot work with.

@@ -12,7 +12,7 @@ import (
 
 const (
 	// A node's heap is usually small beside its caches, so collecting less often costs little memory and
-	// saves much CPU. But a build without cgo has Pebble's cache on the heap, and could not afford five of it.
+	// saves much CPU. But the store's indexes and write buffers are on the heap, and a large node could not afford five of them.
 	mostGCPercent  = 400
 	leastGCPercent = 25
 	mostGarbage    = 1 << 30

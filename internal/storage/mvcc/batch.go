@@ -1,14 +1,10 @@
 package mvcc
 
 import (
-	"cmp"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/batchrepr"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/storage/lsm"
 )
 
 // Local is a value that belongs to the store. A nil Value deletes it.
@@ -17,100 +13,117 @@ type Local struct{ Name, Value []byte }
 // Batch is writes that take effect together. It copies its arguments. Reads do not see it until it
 // is committed.
 type Batch struct {
-	e   *Engine
-	b   *pebble.Batch
-	key []byte
-	err error
+	e         *Engine
+	b         lsm.Batch
+	key, head []byte
+	err       error
 }
 
 var errNoTimestamp = api.Errorf(api.Code_INTERNAL, "a version needs a timestamp")
 
 // NewBatch returns an empty batch.
-func (e *Engine) NewBatch() *Batch { return &Batch{e: e, b: e.db.NewBatch()} }
+func (e *Engine) NewBatch() *Batch { return &Batch{e: e} }
 
 // Put writes a version of key.
 func (b *Batch) Put(key []byte, ts hlc.Timestamp, value []byte) {
-	b.addVersion(rows.Entry{Key: key, Timestamp: ts, Value: value})
+	b.addVersion(key, ts, append(b.head[:0], 0), value)
 }
 
 // Delete writes a version that deletes key.
 func (b *Batch) Delete(key []byte, ts hlc.Timestamp) {
-	b.addVersion(rows.Entry{Key: key, Timestamp: ts, Deleted: true})
+	b.addVersion(key, ts, append(b.head[:0], deletedFlag), nil)
 }
 
-func (b *Batch) addVersion(v rows.Entry) {
-	if v.Timestamp == 0 {
-		b.note(errNoTimestamp)
+// addVersion writes a version whose stored value starts with head.
+func (b *Batch) addVersion(key []byte, ts hlc.Timestamp, head, value []byte) {
+	if ts == 0 {
+		b.err = errNoTimestamp
 		return
 	}
-	op := b.b.SetDeferred(versionKeyLen(v.Key), 1+len(v.Value))
-	appendVersionKey(op.Key[:0], v.Key, v.Timestamp)
-	appendVersionValue(op.Value[:0], v)
-	b.note(op.Finish())
+	b.key, b.head = appendVersionKey(b.key[:0], key), head
+	b.b.Set(b.key, ts, head, value)
+}
+
+// eraseVersion physically removes a version.
+func (b *Batch) eraseVersion(key []byte, ts hlc.Timestamp) {
+	b.key = appendVersionKey(b.key[:0], key)
+	b.b.Erase(b.key, ts)
 }
 
 // SetRecord writes a record of the range that holds key.
 func (b *Batch) SetRecord(kind uint32, key, id, value []byte) {
 	b.key = appendRecordKey(b.key[:0], kind, key, id)
-	b.note(b.b.Set(b.key, value, nil))
+	b.b.Set(b.key, 0, value)
 }
 
 // DeleteRecord removes a record, if it exists.
 func (b *Batch) DeleteRecord(kind uint32, key, id []byte) {
 	b.key = appendRecordKey(b.key[:0], kind, key, id)
-	b.note(b.b.Delete(b.key, nil))
+	b.b.Erase(b.key, 0)
 }
 
 // SetLocal writes or deletes a local.
 func (b *Batch) SetLocal(l Local) {
-	b.key = appendLocalKey(b.key[:0], l.Name)
-	if l.Value == nil {
-		b.note(b.b.Delete(b.key, nil))
+	if b.key = appendLocalKey(b.key[:0], l.Name); l.Value == nil {
+		b.b.Erase(b.key, 0)
 	} else {
-		b.note(b.b.Set(b.key, l.Value, nil))
+		b.b.Set(b.key, 0, l.Value)
 	}
 }
 
-func (b *Batch) note(err error) { b.err = cmp.Or(b.err, err) }
+func (b *Batch) setLocals(locals []Local) *Batch {
+	for _, l := range locals {
+		b.SetLocal(l)
+	}
+	return b
+}
 
 // Empty reports whether there is nothing to commit.
 func (b *Batch) Empty() bool { return b.b.Empty() && b.err == nil }
 
 // Commit applies the writes atomically, without waiting for the disk, and empties the batch.
-func (b *Batch) Commit() error {
-	err := b.err
-	if err == nil && !b.b.Empty() {
-		written := b.b.Repr()
-		if err = b.b.Commit(pebble.NoSync); err == nil {
-			err = b.e.announce(written)
-		}
+func (b *Batch) Commit() error { return b.commitBy(b.e.db.Commit) }
+
+// commitBulk is Commit with some locals, for a change that may be large.
+func (b *Batch) commitBulk(locals []Local) error {
+	if b.setLocals(locals); b.b.Len() < b.e.opts.BulkBytes {
+		return b.Commit()
 	}
-	b.b.Reset()
-	b.err = nil
+	return b.commitBy(b.e.db.CommitApart)
+}
+
+func (b *Batch) commitBy(commit func(*lsm.Batch) error) error {
+	defer b.Close()
+	err := b.err
+	if err == nil {
+		err = commit(&b.b)
+	}
+	if err == nil {
+		err = b.e.announce(&b.b)
+	}
 	return diskError("writing to the store", err)
 }
 
-// Close drops whatever was not committed, and ends the batch's use.
+// Close drops whatever was not committed.
 func (b *Batch) Close() {
-	_ = b.b.Close() // fails only if closed before
+	b.b.Reset()
+	b.err = nil
 }
 
-// announce tells the cache of the versions in a committed batch.
-func (e *Engine) announce(written []byte) error {
-	var versions int64
-	for r := batchrepr.Read(written); ; {
-		kind, key, value, ok, err := r.Next()
-		if !ok {
-			e.flushes.versions.Add(versions)
+// announce tells the caches of the versions in a committed batch.
+func (e *Engine) announce(written *lsm.Batch) error {
+	var v rows.Entry
+	for stored := range written.All() {
+		if stored.Erasure() || stored.Key()[0] != versionSpace {
+			continue
+		}
+		if err := decodeVersion(&v, stored); err != nil {
 			return err
 		}
-		if kind == pebble.InternalKeyKindSet && key[0] == versionSpace {
-			v, err := decodeVersion(key, value)
-			if err != nil {
-				return err
-			}
-			e.newest.wrote(v)
-			versions++
+		e.newest.wrote(v)
+		if e.dead.wrote(v.Key); v.Deleted && v.Import == 0 {
+			e.noteDeletion(v.Key)
 		}
 	}
+	return nil
 }

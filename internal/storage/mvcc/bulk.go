@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"iter"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -17,42 +15,25 @@ import (
 // earlier timestamp of its own moves from there. It is atomic with the locals. Nothing else may write
 // those keys meanwhile.
 func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals ...Local) error {
-	covered, err := checkIngest(block, ts, importID)
-	if err != nil {
+	if err := checkIngest(block, ts, importID); err != nil {
 		return err
 	}
-	mayBeCached, err := e.occupied(covered)
-	if err != nil {
-		return err
-	}
-	b := e.newBulk()
-	defer b.close()
-	if len(block) >= e.opts.BulkBytes {
-		b.spill()
-	}
-	var key, value []byte
+	b := e.NewBatch()
 	for row := range checkedRows(block) {
-		key, value = appendVersionKey(key[:0], row.Key, ts), appendMarkedValue(value[:0], row, importID)
-		b.write(pebble.InternalKeyKindSet, key, value)
+		b.addVersion(row.Key, ts, appendMark(b.head[:0], row, importID), row.Value)
 		if row.Timestamp != 0 && row.Timestamp < ts {
-			key = appendVersionKey(key[:0], row.Key, row.Timestamp)
-			b.write(pebble.InternalKeyKindDelete, key, nil)
+			b.eraseVersion(row.Key, row.Timestamp)
 		}
 	}
-	if err := b.commit(locals); err != nil || !mayBeCached {
-		return err
-	}
-	for row := range checkedRows(block) {
-		e.newest.wrote(rows.Entry{Key: row.Key, Timestamp: ts, Import: importID})
-	}
-	return nil
+	return b.commitBulk(locals)
 }
 
-func checkIngest(block []byte, ts hlc.Timestamp, importID uint64) (span.Span, error) {
+func checkIngest(block []byte, ts hlc.Timestamp, importID uint64) error {
 	if ts == 0 || importID == 0 {
-		return span.Span{}, api.Errorf(api.Code_INVALID, "an ingest needs a timestamp and an import")
+		return api.Errorf(api.Code_INVALID, "an ingest needs a timestamp and an import")
 	}
-	return blockSpan(block)
+	_, err := blockSpan(block)
+	return err
 }
 
 // blockSpan checks that a block is well formed and in key order, and returns the span of its keys.
@@ -83,9 +64,7 @@ func checkedRows(block []byte) iter.Seq[rows.Entry] {
 	}
 }
 
-// longRun is how many neighbouring rows ClearImport deletes singly before it deletes the rest of
-// them as a range, which later reads skip in one step.
-const longRun = 32
+var probeClearedWhole = probe.New("span_of_an_import_cleared_whole")
 
 // ClearImport physically removes the rows in s of a decided import that will never show (I1), atomically
 // with the locals. Nothing else may write to s meanwhile.
@@ -93,42 +72,26 @@ func (e *Engine) ClearImport(s span.Span, importID uint64, outcomes Outcomes, lo
 	if importID == 0 {
 		return api.Errorf(api.Code_INVALID, "clearing needs an import")
 	}
-	b := e.newBulk()
-	defer b.close()
-	c := e.spanCursor(s)
-	doomed := func() bool { return c.Import == importID && outcomes.hides(&c.Entry) }
-	for c.first(); c.valid; {
-		if doomed() {
-			clearRun(c, b, s, doomed)
+	b, c := e.NewBatch(), e.spanCursor(s)
+	size, others := 0, false
+	for c.first(); c.valid; c.next() {
+		if c.Import == importID && outcomes.hides(&c.Entry) {
+			b.eraseVersion(c.Key, c.Timestamp)
+			size += rowBytes(c.Key, c.Value)
 		} else {
-			c.next()
+			others = true
 		}
 	}
 	if err := c.close(); err != nil {
 		return err
 	}
-	return b.commit(locals)
-}
-
-// clearRun deletes versions from the cursor on, for as long as they are doomed.
-func clearRun(c *cursor, b *bulk, s span.Span, doomed func() bool) {
-	var rest []byte
-	for n := 0; c.valid && doomed(); n++ {
-		if n < longRun {
-			b.write(pebble.InternalKeyKindDelete, c.it.Key(), nil)
-		} else if n == longRun {
-			rest = bytes.Clone(c.it.Key())
-		}
-		c.next()
+	if others || size < e.opts.BulkBytes {
+		return b.commitBulk(locals)
 	}
-	if rest == nil {
-		return
-	}
-	end := bound(s.End)
-	if c.valid {
-		end = bytes.Clone(c.it.Key())
-	}
-	b.write(pebble.InternalKeyKindRangeDelete, rest, end)
+	// That frees the space at once, and leaves later reads nothing to step over.
+	probeClearedWhole.Hit()
+	b.Close()
+	return diskError("clearing an import", e.db.Replace([]span.Span{versionBounds(s)}, e.db.NewBuilder(), &b.setLocals(locals).b))
 }
 
 // Collect physically removes the versions in s that no read at or above threshold can see. It leaves
@@ -141,103 +104,30 @@ func (e *Engine) Collect(s span.Span, threshold hlc.Timestamp, outcomes Outcomes
 // CollectAndSettle is Collect, after which the rows in s of the imports that settling knows read the same whatever
 // the outcomes say of those imports.
 func (e *Engine) CollectAndSettle(s span.Span, threshold hlc.Timestamp, outcomes, settling Outcomes, locals ...Local) error {
-	b := e.newBulk()
-	defer b.close()
-	c := e.spanCursor(s)
-	settled := false
+	b, c := e.NewBatch(), e.spanCursor(s)
+	settled, hidden := false, false
 	for c.first(); c.valid; {
 		found := false // the version that reads at threshold see
 		for c.hold(); c.onHeld(); c.next() {
 			decides := !found && outcomes.visible(&c.Entry, threshold) != 0
 			if found && !outcomes.hides(&c.Entry) || decides && c.Deleted {
-				b.write(pebble.InternalKeyKindDelete, c.it.Key(), nil)
+				b.eraseVersion(c.Key, c.Timestamp)
 			} else if settleRow(c, b, settling) {
 				settled = true
 			}
-			found = found || decides
+			found, hidden = found || decides, hidden || outcomes.hides(&c.Entry)
 		}
 	}
 	if err := c.close(); err != nil {
 		return err
 	}
-	err := b.commit(locals)
+	err := b.commitBulk(locals)
 	if settled {
 		e.newest.forget(s)
 	}
+	// A hidden row may have lain under a deletion that is now gone.
+	if hidden {
+		e.dead.forget(s)
+	}
 	return err
-}
-
-// bulk is one atomic change of any size, written in key order. It starts as a batch, and moves to a
-// file if it outgrows Options.BulkBytes. Its first error is kept for commit.
-type bulk struct {
-	batch *Batch
-	files fileSet
-	file  *sstable.Writer
-	err   error
-}
-
-func (e *Engine) newBulk() *bulk { return &bulk{batch: e.NewBatch(), files: fileSet{e: e}} }
-
-func (b *bulk) close() {
-	b.batch.Close()
-	b.files.discard()
-}
-
-// write adds an operation. A range deletion's value is its end, and its slices must not be reused.
-func (b *bulk) write(kind pebble.InternalKeyKind, key, value []byte) {
-	switch {
-	case b.err != nil:
-	case b.file == nil:
-		b.err = b.writeBatch(kind, key, value)
-		if b.err == nil && b.batch.b.Len() >= b.files.e.opts.BulkBytes {
-			b.spill()
-		}
-	case kind == pebble.InternalKeyKindSet:
-		b.err = b.file.Set(key, value)
-	case kind == pebble.InternalKeyKindDelete:
-		b.err = b.file.Delete(key)
-	default:
-		b.err = b.file.DeleteRange(key, value)
-	}
-}
-
-func (b *bulk) writeBatch(kind pebble.InternalKeyKind, key, value []byte) error {
-	switch kind {
-	case pebble.InternalKeyKindSet:
-		return b.batch.b.Set(key, value, nil)
-	case pebble.InternalKeyKindDelete:
-		return b.batch.b.Delete(key, nil)
-	default:
-		return b.batch.b.DeleteRange(key, value, nil)
-	}
-}
-
-// spill moves the change to a file.
-func (b *bulk) spill() {
-	b.file, b.err = b.files.create()
-	for r := b.batch.b.Reader(); b.err == nil; {
-		kind, key, value, ok, err := r.Next()
-		if !ok {
-			b.err = err
-			return
-		}
-		b.write(kind, key, value)
-	}
-}
-
-func (b *bulk) commit(locals []Local) error {
-	if b.err != nil {
-		return diskError("writing to the store", b.err)
-	}
-	if b.file != nil {
-		err := b.files.e.flushLocals(locals)
-		if err == nil {
-			err = b.files.ingest(noExcise, locals)
-		}
-		return diskError("ingesting a file", err)
-	}
-	for _, l := range locals {
-		b.batch.SetLocal(l)
-	}
-	return b.batch.Commit()
 }

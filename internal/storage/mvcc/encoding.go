@@ -5,8 +5,9 @@ import (
 	"encoding/binary"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
 
 // The first byte of a stored key names its key space. docs/storage-format.md has the whole layout.
@@ -15,9 +16,6 @@ const (
 	recordSpace  = 'r'
 	versionSpace = 'v'
 )
-
-// timestampSuffix is the length of a version's timestamp and of the byte that ends it.
-const timestampSuffix = 9
 
 // The first byte of a version's stored value.
 const (
@@ -31,50 +29,25 @@ func errMalformed(stored []byte) error {
 	return api.Errorf(api.Code_DAMAGED, "the stored entry %.64q is malformed", stored)
 }
 
-// appendBound appends the stored key that comes just before all versions of key.
-func appendBound(dst, key []byte) []byte {
-	return append(append(append(dst, versionSpace), key...), 0)
+func appendVersionKey(dst, key []byte) []byte { return append(append(dst, versionSpace), key...) }
+
+// versionBounds returns where the versions of the keys in s are stored.
+func versionBounds(s span.Span) span.Span {
+	return span.Span{Start: appendVersionKey(nil, s.Start), End: appendVersionKey(nil, s.End)}
 }
 
-func bound(key []byte) []byte { return appendBound(make([]byte, 0, len(key)+2), key) }
-
-func appendVersionKey(dst, key []byte, ts hlc.Timestamp) []byte {
-	return append(binary.BigEndian.AppendUint64(appendBound(dst, key), ts), timestampSuffix)
-}
-
-func versionKeyLen(key []byte) int { return len(key) + 2 + timestampSuffix }
-
-func decodeVersionKey(stored []byte) (key []byte, ts hlc.Timestamp, err error) {
-	end := len(stored) - timestampSuffix - 1
-	if end < 1 || stored[0] != versionSpace || stored[end] != 0 || stored[len(stored)-1] != timestampSuffix {
-		return nil, 0, errMalformed(stored)
-	}
-	if ts = binary.BigEndian.Uint64(stored[end+1:]); ts == 0 {
-		return nil, 0, errMalformed(stored)
-	}
-	return stored[1:end:end], ts, nil
-}
-
-func appendVersionValue(dst []byte, v rows.Entry) []byte {
-	return append(append(dst, flagsOf(v)), v.Value...)
-}
-
-func flagsOf(v rows.Entry) byte {
-	if v.Deleted {
-		return deletedFlag
-	}
-	return 0
-}
-
-// appendMarkedValue is appendVersionValue for a row of a block that an import ingests.
-func appendMarkedValue(dst []byte, row rows.Entry, importID uint64) []byte {
+// appendMark appends what comes before the value of a row that an import ingests.
+func appendMark(dst []byte, row rows.Entry, importID uint64) []byte {
 	flags := len(dst)
-	dst = binary.BigEndian.AppendUint64(append(dst, flagsOf(row)|markedFlag), importID)
+	dst = binary.BigEndian.AppendUint64(append(dst, markedFlag), importID)
+	if row.Deleted {
+		dst[flags] |= deletedFlag
+	}
 	if row.Origin() != 0 {
 		dst[flags] |= originFlag
 		dst = binary.AppendUvarint(dst, row.Origin())
 	}
-	return append(dst, row.Value...)
+	return dst
 }
 
 // originOf returns the origin in a stored value that decodeVersion has accepted, or zero.
@@ -85,40 +58,40 @@ func originOf(storedValue []byte) (origin uint64) {
 	return origin
 }
 
-// decodeVersion returns an entry that points into its arguments.
-func decodeVersion(storedKey, storedValue []byte) (v rows.Entry, err error) {
-	if v.Key, v.Timestamp, err = decodeVersionKey(storedKey); err != nil {
-		return v, err
+// decodeVersion makes v point into a stored version.
+func decodeVersion(v *rows.Entry, stored entry.Entry) error {
+	storedKey, storedValue := stored.Key(), stored.Value()
+	if len(storedKey) == 0 || storedKey[0] != versionSpace || stored.Timestamp() == 0 {
+		return errMalformed(storedKey)
 	}
+	v.Key, v.Timestamp, v.Import, v.Committed = storedKey[1:], stored.Timestamp(), 0, 0
 	if len(storedValue) == 0 || storedValue[0] > deletedFlag|markedFlag|originFlag && storedValue[0] != markedFlag|committedFlag {
-		return v, errMalformed(storedKey)
+		return errMalformed(storedKey)
 	}
 	v.Deleted, v.Value = storedValue[0]&deletedFlag != 0, storedValue[1:]
 	if storedValue[0]&markedFlag != 0 {
 		if len(v.Value) < 8 || binary.BigEndian.Uint64(v.Value) == 0 {
-			return v, errMalformed(storedKey)
+			return errMalformed(storedKey)
 		}
 		v.Import, v.Value = binary.BigEndian.Uint64(v.Value), v.Value[8:]
 	}
 	if storedValue[0]&committedFlag != 0 {
 		if len(v.Value) < 8 || binary.BigEndian.Uint64(v.Value) < v.Timestamp {
-			return v, errMalformed(storedKey)
+			return errMalformed(storedKey)
 		}
 		v.Committed, v.Value = binary.BigEndian.Uint64(v.Value), v.Value[8:]
 	}
 	if storedValue[0]&originFlag != 0 {
 		_, n := binary.Uvarint(v.Value)
 		if n <= 0 || v.Import == 0 {
-			return v, errMalformed(storedKey)
+			return errMalformed(storedKey)
 		}
 		v.Value = v.Value[n:]
 	}
-	return v, nil
+	return nil
 }
 
-func appendLocalKey(dst, name []byte) []byte {
-	return append(append(append(dst, localSpace), name...), 0)
-}
+func appendLocalKey(dst, name []byte) []byte { return append(append(dst, localSpace), name...) }
 
 // recordPrefix is the length of a record's key space and kind.
 const recordPrefix = 5
@@ -140,17 +113,22 @@ func appendRecordBound(dst []byte, kind uint32, key []byte) []byte {
 }
 
 func appendRecordKey(dst []byte, kind uint32, key, id []byte) []byte {
-	return append(append(append(appendRecordBound(dst, kind, key), keyEnds), id...), 0)
+	return append(append(appendRecordBound(dst, kind, key), keyEnds), id...)
+}
+
+// recordBounds returns where a kind's records under the keys in s are stored.
+func recordBounds(kind uint32, s span.Span) span.Span {
+	return span.Span{Start: appendRecordBound(nil, kind, s.Start), End: appendRecordBound(nil, kind, s.End)}
 }
 
 func recordKind(stored []byte) uint32 { return binary.BigEndian.Uint32(stored[1:]) }
 
 // decodeRecordKey appends the record's key to dst. The ID points into stored.
 func decodeRecordKey(dst, stored []byte) (key, id []byte, err error) {
-	if len(stored) <= recordPrefix || stored[0] != recordSpace || stored[len(stored)-1] != 0 {
+	if len(stored) <= recordPrefix || stored[0] != recordSpace {
 		return nil, nil, errMalformed(stored)
 	}
-	for rest := stored[recordPrefix : len(stored)-1]; ; {
+	for rest := stored[recordPrefix:]; ; {
 		before, after, _ := bytes.Cut(rest, []byte{0})
 		dst = append(dst, before...)
 		switch {

@@ -1,4 +1,4 @@
-// Package mvcc keeps a store's data in Pebble.
+// Package mvcc keeps a store's data in a tree of package lsm.
 //
 // There are three key spaces. Versions are the rows, each under a key and a timestamp. Records are
 // a range's own bookkeeping, filed under one of its keys so that they follow splits and travel in
@@ -14,7 +14,7 @@
 //
 // # Durability
 //
-// Pebble's own log is off, since the Raft log holds every write. A crash keeps some prefix of the
+// The tree has no log of its own, since the Raft log holds every write. A crash keeps some prefix of the
 // committed batches, at least those before the last Flush. The calls that take locals are atomic
 // with them, and never survive a crash that loses an earlier batch with one of the same locals. So
 // a range that writes its applied index as a local always finds the data of exactly that index (R2).
@@ -32,15 +32,13 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
-	"sync"
-	"sync/atomic"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/storage/lsm"
+	"github.com/tallowmere/waybill/internal/storage/storev2"
 )
 
 // Options configures an Engine. Sizes left at zero take their defaults.
@@ -48,12 +46,12 @@ type Options struct {
 	FS vfs.FS
 	// Dir is the engine's own directory. It is created if missing.
 	Dir string
-	// CacheBytes is shared by the caches of blocks and of newest versions. The default is 512 MiB.
+	// CacheBytes is shared by the tables' indexes and filters, and the cache of newest versions. The default is 512 MiB.
 	CacheBytes int64
 	// MemTableBytes is how much is written between flushes. The default is 64 MiB.
 	MemTableBytes int64
-	// BulkBytes is the size from which an ingest, clear or collection is written as a file instead
-	// of a batch, and the size of a snapshot's frames. The default is 256 KiB.
+	// BulkBytes is the size from which an ingest, clear or collection brings on a flush, and a snapshot is
+	// staged in tables. It is also the size of a snapshot's frames. The default is 256 KiB.
 	BulkBytes int
 	Logger    *slog.Logger
 }
@@ -66,50 +64,53 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
+// newestShare is the part of Options.CacheBytes, as a divisor, that goes to newest versions.
+const newestShare = 2
+
+func (o Options) tree() lsm.Options {
+	return lsm.Options{FS: o.FS, Dir: o.Dir, CacheBytes: o.CacheBytes - o.CacheBytes/newestShare, BufferBytes: o.MemTableBytes, Logger: o.Logger}
+}
+
 // Engine is one store's data.
 type Engine struct {
-	opts   Options
-	tuning *pebble.Options
-	db     *pebble.DB
-	newest *newestCache
-
-	// scratchFiles numbers the files that are being built for ingestion.
-	scratchFiles atomic.Uint64
-	flushes      flushes
-
-	mu        sync.Mutex
-	replacing []*span.Span
+	opts      Options
+	db        *lsm.DB
+	newest    *newestCache
+	dead      deadSpans
+	deletions deletions
 }
 
 // Open opens or creates the engine in o.Dir.
 func Open(o Options) (*Engine, error) {
-	o = o.withDefaults()
-	e := &Engine{opts: o}
-	e.flushes.failure.Store(newResult())
-	e.tuning = pebbleOptions(o, e.flushes.failed)
+	e := &Engine{opts: o.withDefaults()}
 	var err error
-	if e.db, err = pebble.Open(o.Dir, e.tuning); err != nil {
+	if e.db, err = lsm.Open(e.opts.tree()); err != nil {
 		return nil, diskError("opening the store in "+o.Dir, err)
 	}
-	// Pebble's lock is held now, so the leftovers are not those of a running process.
-	if err := e.emptyScratch(); err != nil {
-		return nil, diskError("removing unfinished files in "+o.Dir, errors.Join(err, e.db.Close()))
-	}
-	if e.newest, err = newNewestCache(o.CacheBytes / newestShare); err != nil {
+	if e.newest, err = newNewestCache(e.opts.CacheBytes / newestShare); err != nil {
 		return nil, diskError("making the cache", errors.Join(err, e.db.Close()))
 	}
 	return e, nil
 }
 
-// Close flushes and closes the engine. All other calls must have returned, and all Views be closed.
-func (e *Engine) Close() error {
-	return errors.Join(e.Flush(), diskError("closing the store", e.db.Close()), e.newest.close())
+// Migrate makes an engine of what the first release left in o.Dir. It may be run again, and must be after an error.
+func Migrate(o Options) error {
+	return diskError("migrating the store in "+o.Dir, storev2.Migrate(o.withDefaults().tree()))
 }
 
-// Metrics returns Pebble's measurements of the store.
-func (e *Engine) Metrics() *pebble.Metrics { return e.db.Metrics() }
+// Close flushes and closes the engine. All other calls must have returned, and all Views be closed.
+func (e *Engine) Close() error {
+	e.deletions.done.Wait()
+	return errors.Join(diskError("closing the store", e.db.Close()), e.newest.close())
+}
 
-// diskError gives an error from Pebble or the file system its code. It returns nil for nil.
+// Flush makes everything committed before the call durable.
+func (e *Engine) Flush() error { return diskError("flushing the store", e.db.Flush()) }
+
+// Metrics measures the tree.
+func (e *Engine) Metrics() lsm.Metrics { return e.db.Metrics() }
+
+// diskError gives an error from the tree or the file system its code. It returns nil for nil.
 func diskError(doing string, err error) error {
 	if err == nil {
 		return nil
@@ -118,7 +119,7 @@ func diskError(doing string, err error) error {
 		return err
 	}
 	switch {
-	case pebble.IsCorruptionError(err):
+	case errors.Is(err, lsm.ErrDamaged):
 		return api.Errorf(api.Code_DAMAGED, "%s: %v; restart this node with an empty directory to rebuild it from its peers", doing, err)
 	case errors.Is(err, syscall.ENOSPC):
 		return api.Errorf(api.Code_DISK_FULL, "%s: %v; free some space on this node's disk", doing, err)

@@ -12,6 +12,9 @@ import (
 
 var exportStoppedMidKey = probe.New("export_stopped_mid_key")
 
+// stepsBeforeSeek is how many unchanged keys are worth stepping over before a search by time is cheaper.
+const stepsBeforeSeek = 8
+
 // ExportOptions says which versions an Export reads, and how many of them.
 type ExportOptions struct {
 	// The versions that appeared in (Start, End] are exported, deletions included. An import's rows appear
@@ -22,7 +25,7 @@ type ExportOptions struct {
 	// less is read.
 	StoredAbove hlc.Timestamp
 	// OnlyWrites says that no import has committed since Start. Unless Introduce is set, that lets the
-	// export read nothing but the blocks with timestamps in (Start, End].
+	// export read nothing but the blocks with timestamps above Start.
 	OnlyWrites bool
 	// Below is the last page's ResumeBelow. If it is not zero, the page covers only the rest of the
 	// one key at the span's start.
@@ -57,13 +60,12 @@ func (e *Engine) Export(s span.Span, o ExportOptions) (ExportPage, error) {
 		x.span = s.Intersect(span.Key(s.Start))
 	}
 	if x.OnlyWrites = o.OnlyWrites && !o.Introduce; x.OnlyWrites {
-		// A filter also hides physical deletions, but those of versions after Start are all of imports' rows.
 		x.Outcomes, x.StoredAbove = nil, o.Start
-		x.c = e.spanCursor(x.span, timeFilter(o.Start, o.End))
+		x.c = e.cursorAbove(x.span, o.Start)
 	} else {
 		x.c = e.spanCursor(x.span)
 	}
-	x.hint = hint{c: x.c, span: x.span, above: min(x.StoredAbove, o.Start), upTo: o.End}
+	x.hint = hint{c: x.c, above: min(x.StoredAbove, o.Start), upTo: o.End}
 	x.hint.wanted = func(v rows.Entry) bool { return o.Outcomes.visible(&v, o.End) > o.Start }
 	x.run()
 	x.hint.close()

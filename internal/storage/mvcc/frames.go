@@ -10,13 +10,14 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
 
 // A snapshot is a header and then frames, the last of which is empty. A frame is its block's length,
-// a checksum and the block, which holds stored keys and values. Each checksum continues the one
+// a checksum and the block, which holds stored entries. Each checksum continues the one
 // before, starting from the span's, so a missing frame or another span's snapshot fails too.
 const (
-	snapshotHeader = "waybill snapshot 1\n"
+	snapshotHeader = "waybill snapshot 2\n"
 	frameHeader    = 8
 	maxFrameBytes  = 8 * api.MaxTxnBytes
 )
@@ -41,8 +42,10 @@ func newFrameWriter(w io.Writer, s span.Span, frameBytes int) (*frameWriter, err
 	return &frameWriter{w: w, frameBytes: frameBytes, frame: make([]byte, frameHeader), sum: spanChecksum(s)}, err
 }
 
-func (f *frameWriter) add(stored, value []byte) error {
-	f.frame = rows.Append(f.frame, rows.Entry{Key: stored, Value: value})
+func (f *frameWriter) add(stored entry.Entry) error {
+	start := len(f.frame)
+	f.frame = append(f.frame, stored[:stored.Len()]...)
+	entry.Entry(f.frame[start:]).SetHasOlder(false)
 	if len(f.frame) < f.frameBytes {
 		return nil
 	}
@@ -73,7 +76,7 @@ func errBadSnapshot(why string) error {
 }
 
 // readFrames visits a snapshot's entries, and reads nothing past its end.
-func readFrames(r io.Reader, s span.Span, visit func(stored, value []byte) error) error {
+func readFrames(r io.Reader, s span.Span, visit func(entry.Entry) error) error {
 	var buffer bytes.Buffer
 	read := func(n int64) ([]byte, error) {
 		buffer.Reset()
@@ -107,11 +110,11 @@ func readFrames(r io.Reader, s span.Span, visit func(stored, value []byte) error
 		if size == 0 {
 			return nil
 		}
-		for entry, err := range rows.All(block) {
-			if err == nil {
-				err = visit(entry.Key, entry.Value)
+		for rest := entry.Entry(block); len(rest) > 0; rest = rest[rest.Len():] {
+			if !rest.Whole() {
+				return errBadSnapshot("has a malformed entry")
 			}
-			if err != nil {
+			if err := visit(rest[:rest.Len()]); err != nil {
 				return err
 			}
 		}

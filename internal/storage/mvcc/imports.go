@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -76,7 +74,7 @@ func (e *Engine) Contests(s span.Span, o ContestOptions) (contests []Contest, re
 	c := e.spanCursor(s)
 	room, maxScanned := cmp.Or(o.MaxBytes, defaultPageBytes), cmp.Or(o.MaxScanned, defaultPageScanned)
 	full := func() bool { return room <= 0 || c.moves >= maxScanned }
-	h := hint{c: c, span: s, above: o.StoredAbove, upTo: hlc.Max}
+	h := hint{c: c, above: o.StoredAbove, upTo: hlc.Max}
 	for c.first(); c.valid; {
 		c.hold()
 		changed := c.Timestamp > o.StoredAbove
@@ -100,7 +98,7 @@ func (e *Engine) Contests(s span.Span, o ContestOptions) (contests []Contest, re
 func (c *cursor) contest(outcomes Outcomes) Contest {
 	contest := Contest{Row: c.Entry}
 	contest.Row.Key, contest.Row.Value = bytes.Clone(c.Key), cloneValue(c.Value)
-	contest.Origin = originOf(c.it.Value()) // Fetching the value again may overwrite c.Value.
+	contest.Origin = originOf(c.stored.Value())
 	if c.seek(c.held, latest); c.findVisible(latest, outcomes) != 0 {
 		contest.Shown, contest.Live = c.Timestamp, !c.Deleted
 	}
@@ -126,7 +124,7 @@ func (e *Engine) Leftovers(s span.Span, importID uint64, storedAbove hlc.Timesta
 	const farShare = 128
 	left, listing, passed, lastRow := Leftovers{End: s.End}, true, false, 0
 	c := e.spanCursor(s)
-	h := hint{c: c, span: s, above: storedAbove, upTo: hlc.Max, wanted: func(v rows.Entry) bool { return v.Import == importID }}
+	h := hint{c: c, above: storedAbove, upTo: hlc.Max, wanted: func(v rows.Entry) bool { return v.Import == importID }}
 	for c.first(); c.valid; {
 		shown := false
 		for c.hold(); c.onHeld(); c.next() {
@@ -164,19 +162,15 @@ func (e *Engine) Leftovers(s span.Span, importID uint64, storedAbove hlc.Timesta
 
 // Erase physically removes the hidden rows that a block names by key and position, atomically with the locals.
 func (e *Engine) Erase(block []byte, locals ...Local) error {
-	b := e.newBulk()
-	defer b.close()
-	var key []byte
+	b := e.NewBatch()
 	for row, err := range rows.All(block) {
 		if err != nil {
 			return err
 		}
-		key = appendVersionKey(key[:0], row.Key, row.Timestamp)
-		b.write(pebble.InternalKeyKindDelete, key, nil)
+		b.eraseVersion(row.Key, row.Timestamp)
 	}
-	return b.commit(locals)
+	return b.commitBulk(locals)
 }
 
-// SmallBytes is the size up to which a block is ingested or erased as a batch. A larger one may take a file,
-// which must wait for a flush if the range is also taking writes, and holds those up meanwhile.
+// SmallBytes is the size up to which a block is ingested or erased as an ordinary batch. A larger one may bring on a flush.
 func (e *Engine) SmallBytes() int { return max(e.opts.BulkBytes/2, 1) }

@@ -13,7 +13,7 @@ import (
 
 // newestCache holds the newest version of keys that were read lately, if that version is live and
 // committed. Collection never removes such a version, so only writes have to tell the cache, which
-// they do after Pebble shows them and before they return.
+// they do after the tree shows them and before they return.
 //
 // It is one block of memory outside the Go heap. A hit touches one line of an index and the entry itself:
 // on this path the processor's cache misses cost more than everything else together.
@@ -46,7 +46,7 @@ type void struct {
 	head uint64
 }
 
-// ticket counts a shard's writes. What was read from Pebble may be cached only if none came since.
+// ticket counts a shard's writes. What was read from the tree may be cached only if none came since.
 type ticket uint64
 
 const (

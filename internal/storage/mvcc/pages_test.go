@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -32,7 +31,7 @@ func fill(t tester, e *Engine, n, valueBytes int, ts hlc.Timestamp) {
 }
 
 func compact(t tester, e *Engine) {
-	require.NoError(t, e.db.Compact(context.Background(), bound(everything.Start), bound(everything.End), false))
+	require.NoError(t, e.db.Compact())
 }
 
 // writePatterns writes eight keys at 1 for each of the 256 patterns, and deletes the pattern's at 2.
@@ -96,6 +95,9 @@ func TestTrailOfTombstonesGivesBoundedEmptyPages(t *testing.T) {
 		}
 		b.Put(numbered(trail), 1, []byte("survivor"))
 	})
+	// As after a restart, the engine does not know where the trail ends.
+	e.deletions.done.Wait()
+	e.dead.forget(everything)
 	page, err := e.Scan(everything, ScanOptions{At: 1, MaxScanned: budget})
 	require.NoError(t, err)
 	require.Empty(t, page.Rows)

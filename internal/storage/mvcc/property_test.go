@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -200,7 +199,7 @@ func (p *pair) collect(t *rapid.T) {
 func (p *pair) rearrange(t *rapid.T) {
 	switch s := drawSpan(t); rapid.IntRange(0, 3).Draw(t, "how") {
 	case 0:
-		require.NoError(t, p.e.db.Compact(context.Background(), bound(everything.Start), bound(everything.End), false))
+		require.NoError(t, p.e.db.Compact())
 	case 1:
 		snapshot := snapshotOf(t, p.e, s)
 		require.NoError(t, p.e.Remove(s))

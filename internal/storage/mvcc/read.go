@@ -24,13 +24,12 @@ func (e *Engine) Get(key []byte, at hlc.Timestamp, outcomes Outcomes) (rows.Entr
 		}
 	}
 	v = rows.Entry{Key: key, Deleted: true}
-	c := e.keyCursor()
-	if c.seek(key, latest) {
+	c := e.keyCursor(key, latest)
+	if c.valid {
 		if !cached && outcomes.visible(&c.Entry, latest) != 0 {
 			e.newest.fill(c.Entry, ticket)
 		}
-		c.hold()
-		if v.Timestamp = c.findVisible(at, outcomes); v.Timestamp != 0 {
+		if v.Timestamp = c.visibleHere(at, outcomes); v.Timestamp != 0 {
 			v.Value, v.Import, v.Deleted = cloneValue(c.Value), c.Import, c.Deleted
 		}
 	}
@@ -62,9 +61,9 @@ func (e *Engine) Changed(s span.Span, from, to hlc.Timestamp, outcomes Outcomes)
 	}
 	// No time filter helps here: a row ingested before `from` may have been committed after it.
 	c := e.spanCursor(s)
-	for c.first(); c.valid; c.leaveHeld() {
-		c.hold()
-		if c.findVisible(to, outcomes) > from {
+	w := keyWalk{e: e, c: c, span: s, at: from, maxMoves: math.MaxInt32}
+	for found := w.first(); found; found = w.next() {
+		if c.visibleHere(to, outcomes) > from {
 			return true, c.close()
 		}
 	}
@@ -76,9 +75,9 @@ func (e *Engine) Changed(s span.Span, from, to hlc.Timestamp, outcomes Outcomes)
 // reached maxBytes, where zero means the default.
 func (e *Engine) History(key []byte, at, below hlc.Timestamp, maxBytes int, outcomes Outcomes) (versions []*wire.Row, resumeBelow hlc.Timestamp, err error) {
 	room := cmp.Or(maxBytes, defaultPageBytes)
-	c := e.keyCursor()
 	// A below of zero wraps round to no limit.
-	for c.seek(key, min(at, below-1)); c.valid; c.next() {
+	c := e.keyCursor(key, min(at, below-1))
+	for ; c.valid; c.next() {
 		ts := outcomes.visible(&c.Entry, at)
 		if ts == 0 {
 			continue

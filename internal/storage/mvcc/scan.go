@@ -49,11 +49,7 @@ func (e *Engine) Scan(s span.Span, o ScanOptions) (ScanPage, error) {
 	o.MaxScanned = cmp.Or(o.MaxScanned, defaultPageScanned)
 	o.UncertainUntil = max(o.UncertainUntil, o.At)
 	sc := scanner{ScanOptions: o, c: e.spanCursor(s)}
-	if o.Reverse {
-		sc.backward()
-	} else {
-		sc.forward()
-	}
+	sc.run(&keyWalk{e: e, c: sc.c, span: s, reverse: o.Reverse, at: o.At, maxMoves: o.MaxScanned})
 	if err := sc.c.close(); err != nil {
 		return ScanPage{}, err
 	}
@@ -78,17 +74,17 @@ func (s *scanner) full() bool {
 	return len(s.page.Rows) >= s.Limit || s.bytes >= s.MaxBytes || s.c.moves >= s.MaxScanned
 }
 
-// add takes the held key's visible version, where a timestamp of zero stands for none.
+// add takes the key's visible version, where a timestamp of zero stands for none.
 func (s *scanner) add(ts hlc.Timestamp, value []byte, deleted bool) {
 	switch {
 	case ts > s.At:
 		s.page.Uncertain = max(s.page.Uncertain, ts)
 		s.Limit-- // the row would count at the higher timestamp
 	case ts != 0 && !deleted:
-		row := s.newRow(s.c.held, value)
+		row := s.newRow(s.c.Key, value)
 		row.Timestamp = ts
 		s.page.Rows = append(s.page.Rows, row)
-		s.bytes += rowBytes(s.c.held, value)
+		s.bytes += rowBytes(s.c.Key, value)
 	}
 }
 
@@ -109,51 +105,21 @@ func (s *scanner) newRow(key, value []byte) *wire.Row {
 	return row
 }
 
-func (s *scanner) forward() {
+func (s *scanner) run(w *keyWalk) {
 	c := s.c
-	for c.first(); c.valid; {
-		c.hold()
-		ts := c.findVisible(s.UncertainUntil, s.Outcomes)
+	for found := w.first(); found; {
+		ts := c.visibleHere(s.UncertainUntil, s.Outcomes)
 		s.add(ts, c.Value, c.Deleted)
-		if c.leaveHeld(); c.valid && s.full() {
-			s.page.Resume = bytes.Clone(c.Key)
+		if s.Reverse && s.full() {
+			c.held = append(c.held[:0], c.key()...)
+			if c.step(true) {
+				s.page.Resume = bytes.Clone(c.held)
+			}
+			return
+		}
+		if found = w.next(); found && !s.Reverse && s.full() {
+			s.page.Resume = bytes.Clone(c.key())
 			return
 		}
 	}
-}
-
-func (s *scanner) backward() {
-	c := s.c
-	var value []byte
-	for c.last(); c.valid; {
-		c.hold()
-		value = s.addFromOldest(value)
-		if c.valid && s.full() {
-			s.page.Resume = bytes.Clone(c.held)
-			return
-		}
-	}
-}
-
-// addFromOldest walks the held key from its oldest version, adds the last visible one, and leaves
-// the cursor at the key before. It returns its buffer for reuse.
-func (s *scanner) addFromOldest(value []byte) []byte {
-	c := s.c
-	var ts hlc.Timestamp
-	var deleted bool
-	for steps := 0; c.onHeld(); steps++ {
-		if steps == stepsBeforeSeek {
-			c.seek(c.held, s.UncertainUntil)
-			ts = c.findVisible(s.UncertainUntil, s.Outcomes)
-			s.add(ts, c.Value, c.Deleted)
-			c.seekBefore(c.held)
-			return value
-		}
-		if seen := s.Outcomes.visible(&c.Entry, s.UncertainUntil); seen != 0 {
-			ts, value, deleted = seen, append(value[:0], c.Value...), c.Deleted
-		}
-		c.prev()
-	}
-	s.add(ts, value, deleted)
-	return value
 }

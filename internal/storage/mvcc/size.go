@@ -26,8 +26,10 @@ func (e *Engine) Size(s span.Span) (uint64, error) {
 	if s.Empty() {
 		return 0, nil
 	}
-	size, err := e.db.EstimateDiskUsage(bound(s.Start), bound(s.End))
-	return size, diskError("measuring a span", err)
+	view := e.db.Pin()
+	defer view.Close()
+	size, err := view.Size(versionBounds(s))
+	return uint64(size), diskError("measuring a span", err)
 }
 
 // walkableBytes is the size up to which SplitKey reads a span, since estimates are coarse.
@@ -77,7 +79,7 @@ func (e *Engine) middleByEstimates(c *cursor, s span.Span, size uint64) (best []
 		return nil
 	}
 	low := bytes.Clone(c.Key)
-	if !c.last() {
+	if !c.seekBefore(s.End) {
 		return nil
 	}
 	high := bytes.Clone(c.Key)

@@ -3,17 +3,23 @@ package mvcc
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
 
 func snapshotOf(t tester, e *Engine, s span.Span) []byte {
@@ -48,10 +54,26 @@ func apply(e *Engine, snapshot []byte, s span.Span, locals ...Local) error {
 
 func applied(value string) Local { return Local{Name: []byte("applied"), Value: []byte(value)} }
 
-func requireNoScratch(t tester, e *Engine) {
-	files, err := e.opts.FS.List(e.scratchDir())
+// requireNoStrayTables checks that the tables on disk are those in use.
+func requireNoStrayTables(t tester, e *Engine) {
+	var size int64
+	for _, name := range tablesIn(t, e.opts.FS) {
+		stat, err := e.opts.FS.Stat(name)
+		require.NoError(t, err)
+		size += stat.Size()
+	}
+	require.Equal(t, e.Metrics().TableBytes, size)
+}
+
+func tablesIn(t tester, fs vfs.FS) (paths []string) {
+	names, err := fs.List("store")
 	require.NoError(t, err)
-	require.Empty(t, files)
+	for _, name := range names {
+		if strings.HasSuffix(name, ".table") {
+			paths = append(paths, fs.PathJoin("store", name))
+		}
+	}
+	return paths
 }
 
 func TestApplyReplacesExactlyItsSpan(t *testing.T) {
@@ -60,7 +82,7 @@ func TestApplyReplacesExactlyItsSpan(t *testing.T) {
 		to := sample(t, "old")
 		to.opts.BulkBytes = bulkBytes
 		requireExactReplacement(t, sample(t, "new"), to)
-		require.Equal(t, bulkBytes < 1000, to.Metrics().Ingest.Count > 0)
+		require.Equal(t, bulkBytes < 1000, to.Metrics().Ingests > 0)
 	}
 }
 
@@ -81,7 +103,7 @@ func requireExactReplacement(t *testing.T, from, to *Engine) {
 	require.NoError(t, err)
 	require.Equal(t, "new", string(after.Value))
 	require.Equal(t, "last", local(t, to))
-	requireNoScratch(t, to)
+	requireNoStrayTables(t, to)
 }
 
 func TestLargeSnapshotIsStagedInSeveralFiles(t *testing.T) {
@@ -92,7 +114,7 @@ func TestLargeSnapshotIsStagedInSeveralFiles(t *testing.T) {
 	snapshot := snapshotOf(t, from, everything)
 	staged, err := to.Stage(bytes.NewReader(snapshot), everything)
 	require.NoError(t, err)
-	require.Greater(t, len(staged.files.paths), 1)
+	require.Greater(t, len(tablesIn(t, to.opts.FS)), 1)
 	require.NoError(t, staged.Apply(everything))
 	require.True(t, bytes.Equal(snapshot, snapshotOf(t, to, everything)))
 }
@@ -118,20 +140,33 @@ func TestViewSurvivesRemoval(t *testing.T) {
 	require.Empty(t, local(t, e))
 }
 
-// R3: a view pinned in the middle of a replacement could pair old locals with missing data.
-func TestViewOfSpanBeingReplacedIsRefused(t *testing.T) {
-	e, s := sample(t, "old"), between("b", "c")
-	unmark := e.markReplacing(&s)
-	view, err := e.Pin()
-	require.NoError(t, err)
-	defer view.Close()
-	unmark()
-	require.True(t, api.HasCode(view.WriteSnapshot(&bytes.Buffer{}, everything), api.Code_UNAVAILABLE))
-	require.NoError(t, view.WriteSnapshot(&bytes.Buffer{}, between("c", "d")))
+// R3: a view pinned in the middle of a replacement has the locals and the data of one side of it.
+func TestViewOfSpanBeingReplacedIsWhole(t *testing.T) {
+	e, copies := sample(t, "old"), map[string][]byte{}
+	for _, value := range []string{"old", "new"} {
+		copies[value] = snapshotOf(t, sample(t, value), everything)
+	}
+	var done atomic.Bool
+	var replacer sync.WaitGroup
+	defer replacer.Wait()
+	replacer.Go(func() {
+		defer done.Store(true)
+		for i := range 200 {
+			value := []string{"new", "old"}[i%2]
+			assert.NoError(t, apply(e, copies[value], everything, applied(value)))
+		}
+	})
+	for !done.Load() {
+		view, err := e.Pin()
+		require.NoError(t, err)
+		var got bytes.Buffer
+		value, err := view.Local([]byte("applied"))
+		require.NoError(t, errors.Join(err, view.WriteSnapshot(&got, everything)))
+		view.Close()
+		require.Equal(t, copies[string(value)], got.Bytes())
+	}
 }
 
-// An excise cancels any flush whose keys lie around its span. Pebble starts that flush again, so it
-// is no failure.
 func TestSnapshotsDoNotFailEachOthersFlushes(t *testing.T) {
 	e := openOn(t, vfs.NewMem(), 1)
 	var appliers sync.WaitGroup
@@ -160,29 +195,35 @@ func TestRemoveEmptiesALargeSpan(t *testing.T) {
 	require.Len(t, got, 2)
 }
 
-// Flushes of a busy store are costly, so replicas that leave together wait for one.
+// Replicas that leave while a flush is under way wait for one more.
 func TestRemovalsShareAFlush(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		e := open(t)
-		fill(t, e, 2000, 1000, 1)
-		require.NoError(t, e.sharedFlush(1))
-		fill(t, e, scatteredVersions, 1, 2)
-		before := e.Metrics().Flush.Count
+		e := openOn(t, errorfs.Wrap(vfs.NewMem(), slowTables), 0)
+		fill(t, e, 100, 1, 1)
 		var removers sync.WaitGroup
+		removers.Go(func() { assert.NoError(t, e.Flush()) })
+		synctest.Wait()
 		for i := range 20 {
 			removers.Go(func() { assert.NoError(t, e.Remove(span.Key(numbered(i)), Local{Name: numbered(i)})) })
 		}
 		removers.Wait()
-		require.Equal(t, before+1, e.Metrics().Flush.Count)
+		require.EqualValues(t, 2, e.Metrics().Flushes)
 	})
 }
+
+var slowTables = errorfs.InjectorFunc(func(op errorfs.Op) error {
+	if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".table") {
+		time.Sleep(50 * time.Millisecond)
+	}
+	return nil
+})
 
 func TestDamagedSnapshotIsRefused(t *testing.T) {
 	snapshot, e := snapshotOf(t, sample(t, "value"), everything), open(t)
 	refused := func(data []byte, s span.Span) {
 		_, err := e.Stage(bytes.NewReader(data), s)
 		require.True(t, api.HasCode(err, api.Code_DAMAGED) || api.HasCode(err, api.Code_REFUSED), "got %v", err)
-		requireNoScratch(t, e)
+		requireNoStrayTables(t, e)
 	}
 	for i := range snapshot {
 		refused(snapshot[:i], everything)
@@ -195,24 +236,24 @@ func TestDamagedSnapshotIsRefused(t *testing.T) {
 
 func TestStagedFilesAreRemovedAtOpen(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	staged, err := openOn(t, fs, 0).Stage(bytes.NewReader(snapshotOf(t, sample(t, "value"), everything)), everything)
+	staged, err := openOn(t, fs, 1).Stage(bytes.NewReader(snapshotOf(t, sample(t, "value"), everything)), everything)
 	require.NoError(t, err)
 	defer staged.Discard()
-	requireNoScratch(t, crash(t, fs, 100))
+	requireNoStrayTables(t, crash(t, fs, 100))
 }
 
 // FuzzStage frames arbitrary entries correctly, so that they get past the checksums.
 func FuzzStage(f *testing.F) {
-	f.Add(appendVersionKey(nil, []byte("a"), 1), []byte{markedFlag, 0, 0, 0, 0, 0, 0, 0, 1})
-	f.Add(appendRecordKey(nil, 1, []byte("a\x00"), []byte("id")), []byte("value"))
-	f.Add(appendLocalKey(nil, []byte("applied")), []byte{0})
-	f.Add([]byte(snapshotHeader+"\x00\x00\x00\x01\x00\x00\x00\x00x"), []byte{})
+	f.Add(appendVersionKey(nil, []byte("a")), uint64(1), []byte{markedFlag, 0, 0, 0, 0, 0, 0, 0, 1})
+	f.Add(appendRecordKey(nil, 1, []byte("a\x00"), []byte("id")), uint64(0), []byte("value"))
+	f.Add(appendLocalKey(nil, []byte("applied")), uint64(0), []byte{0})
+	f.Add([]byte(snapshotHeader+"\x00\x00\x00\x01\x00\x00\x00\x00x"), uint64(0), []byte{})
 	e := open(f)
-	f.Fuzz(func(t *testing.T, key, value []byte) {
+	f.Fuzz(func(t *testing.T, key []byte, ts uint64, value []byte) {
 		var framed bytes.Buffer
 		frames, err := newFrameWriter(&framed, everything, e.opts.BulkBytes)
 		require.NoError(t, err)
-		require.NoError(t, frames.add(key, value))
+		require.NoError(t, frames.add(entry.Append(nil, key, ts, value)))
 		require.NoError(t, frames.end())
 		for _, snapshot := range [][]byte{key, framed.Bytes()} {
 			if staged, err := e.Stage(bytes.NewReader(snapshot), everything); err == nil {
@@ -225,12 +266,13 @@ func FuzzStage(f *testing.F) {
 }
 
 func FuzzDecodeStored(f *testing.F) {
-	f.Add(appendVersionKey(nil, []byte("a"), 1), []byte{deletedFlag})
+	f.Add(appendVersionKey(nil, []byte("a")), []byte{deletedFlag})
 	f.Add(appendRecordKey(nil, 1, []byte("a\x00"), []byte("id")), []byte{})
 	f.Fuzz(func(t *testing.T, stored, value []byte) {
-		if v, err := decodeVersion(stored, value); err == nil {
-			require.Equal(t, stored, appendVersionKey(nil, v.Key, v.Timestamp))
-			require.Equal(t, value, appendVersionValue(nil, v))
+		if v := (rows.Entry{}); decodeVersion(&v, entry.Append(nil, stored, 1, value)) == nil {
+			require.Equal(t, stored, appendVersionKey(nil, v.Key))
+			require.True(t, bytes.HasSuffix(value, v.Value))
+			require.Equal(t, v.Import == 0, len(value) == 1+len(v.Value))
 		}
 		if key, id, err := decodeRecordKey(nil, stored); err == nil {
 			require.Equal(t, stored, appendRecordKey(nil, recordKind(stored), key, id))

@@ -2,93 +2,62 @@ package mvcc
 
 import (
 	"bytes"
-	"cmp"
 	"sync"
-
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
+	"github.com/tallowmere/waybill/internal/storage/lsm/table"
+	"github.com/tallowmere/waybill/internal/storage/storev2"
 )
 
-// tableBuffer is a table file in memory.
-type tableBuffer struct{ bytes.Buffer }
-
-var tableBuffers = sync.Pool{New: func() any { return new(tableBuffer) }}
-
-func (t *tableBuffer) Write(p []byte) error {
-	_, err := t.Buffer.Write(p)
-	return err
-}
-
-func (*tableBuffer) Finish() error { return nil }
-func (*tableBuffer) Abort()        {}
+var tableBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // Table returns what Ingest would store for a block of new rows, as a file for IngestTable. That way one
 // replica does the work for all.
 func (e *Engine) Table(block []byte, ts hlc.Timestamp, importID uint64) ([]byte, error) {
-	if _, err := checkIngest(block, ts, importID); err != nil {
+	if err := checkIngest(block, ts, importID); err != nil || len(block) == 0 {
 		return nil, err
 	}
-	table := tableBuffers.Get().(*tableBuffer)
-	defer tableBuffers.Put(table)
-	table.Reset()
-	table.Grow(len(block))
-	w := sstable.NewWriter(table, e.tuning.MakeWriterOptions(0, e.db.TableFormat()))
-	var key, value []byte
-	var err error
+	file := tableBuffers.Get().(*bytes.Buffer)
+	defer tableBuffers.Put(file)
+	file.Reset()
+	file.Grow(len(block))
+	w := table.NewWriter(file, e.db.BlockBytes())
+	var key, head, stored []byte
 	for row := range checkedRows(block) {
-		key, value = appendVersionKey(key[:0], row.Key, ts), appendMarkedValue(value[:0], row, importID)
-		if err = w.Set(key, value); err != nil {
-			break
-		}
+		key, head = appendVersionKey(key[:0], row.Key), appendMark(head[:0], row, importID)
+		stored = entry.Append(stored[:0], key, ts, head, row.Value)
+		w.Add(stored)
 	}
-	err = cmp.Or(err, w.Close())
-	return bytes.Clone(table.Bytes()), diskError("making a table", err)
+	_, err := w.Finish()
+	return bytes.Clone(file.Bytes()), diskError("making a table", err)
 }
 
 // IngestTable stores a table whose rows lie in s, and then the locals. Nothing else may write to s meanwhile.
 // Unless path is empty, the table is or was durably in that file, which saves writing it again.
 //
-// The table is durable at once, and may survive a crash that loses the locals and earlier batches. That spares a
-// flush and does no harm: its rows are hidden, and storing them again changes nothing (R2).
-func (e *Engine) IngestTable(table []byte, path string, s span.Span, locals ...Local) error {
-	occupied, err := e.occupied(s)
-	if err != nil {
+// The table may survive a crash that loses the locals and earlier batches. That spares a flush and does no
+// harm: its rows are hidden, and storing them again changes nothing (R2).
+func (e *Engine) IngestTable(content []byte, path string, s span.Span, locals ...Local) error {
+	b := e.NewBatch()
+	if !table.Recognize(content) {
+		// The log may still hold the first release's entries.
+		if err := storev2.ReadTable(content, func(key []byte, ts uint64, value []byte) { b.b.Set(key, ts, value) }); err != nil {
+			return diskError("ingesting a table", err)
+		}
+		return b.commitBulk(locals)
+	}
+	c := e.spanCursor(s)
+	mayBeCached := c.enter(s, false)
+	if err := c.close(); err != nil {
 		return err
 	}
-	files := fileSet{e: e}
-	defer files.discard()
-	if err = files.put(table, path); err == nil {
-		err = files.ingest(noExcise, nil)
+	if err := e.db.Ingest(content, path); err != nil {
+		return diskError("ingesting a table", err)
 	}
-	if err != nil {
-		return diskError("ingesting a file", err)
+	if e.dead.forget(s); mayBeCached {
+		e.newest.forget(s)
 	}
-	if occupied {
-		if err := e.announceMarked(s); err != nil {
-			return err
-		}
-	}
-	b := e.newBulk()
-	defer b.close()
-	return b.commit(locals)
-}
-
-// occupied reports whether s has any version. Only then can one of its keys be cached.
-func (e *Engine) occupied(s span.Span) (bool, error) {
-	c := e.spanCursor(s)
-	found := c.first()
-	return found, c.close()
-}
-
-// announceMarked tells the cache of all rows in s that imports have stored.
-func (e *Engine) announceMarked(s span.Span) error {
-	c := e.spanCursor(s)
-	for c.first(); c.valid; c.next() {
-		if c.Import != 0 {
-			e.newest.wrote(c.Entry)
-		}
-	}
-	return c.close()
+	return b.commitBulk(locals)
 }

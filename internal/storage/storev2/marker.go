@@ -1,4 +1,4 @@
-package mvcc
+package storev2
 
 import (
 	"errors"

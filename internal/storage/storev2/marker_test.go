@@ -1,4 +1,4 @@
-package mvcc
+package storev2
 
 import (
 	"strings"
@@ -23,9 +23,7 @@ func TestManifestIsDurableBeforeItsMarkerExists(t *testing.T) {
 		return nil
 	}))
 	for range 2 {
-		e, err := Open(Options{FS: watched, Dir: "engine", CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
-		require.NoError(t, err)
-		require.NoError(t, e.Close())
+		require.NoError(t, create(t, watched).Close())
 	}
 	require.GreaterOrEqual(t, markers, 2)
 }

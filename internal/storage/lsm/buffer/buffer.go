@@ -1,0 +1,106 @@
+// Package buffer holds a tree's latest writes in memory, in order.
+//
+// Entries are appended to chunks and never move. A B+tree orders references to them, and keeps 8 bytes of each key
+// beside its reference, so an insert seldom looks at another entry. There is one writer at a time. Readers
+// run beside it, and see the entries below the Position that they were given.
+package buffer
+
+import (
+	"sort"
+	"sync/atomic"
+
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
+)
+
+// Position is a chunk's number and an offset in it. It rises with each entry.
+type Position uint32
+
+const (
+	offsetBits = 18
+	// Chunks double in size between these two. A larger entry has one to itself.
+	firstChunkBytes, chunkBytes = 1 << 10, 1 << offsetBits
+	// MaxBytes is how much may be added to a buffer. Two neighbouring chunks hold at least chunkBytes.
+	MaxBytes = 1<<31 - 1<<24
+)
+
+type chunk struct {
+	data []byte
+	// newestBefore is the highest timestamp in all earlier chunks.
+	newestBefore uint64
+}
+
+// Buffer is a sorted set of entries. Of two with one key and timestamp, the later hides the earlier.
+type Buffer struct {
+	root   atomic.Pointer[node]
+	chunks atomic.Pointer[[]chunk]
+	_      [64]byte // readers of the fields above do not share a cache line with the writer's
+	end    atomic.Uint32
+	bytes  atomic.Int64
+
+	// The rest is the writer's. used is how much of the last chunk is.
+	used    int
+	newest  uint64
+	path    []step
+	touched Position
+}
+
+// New returns an empty buffer.
+func New() *Buffer {
+	b := &Buffer{}
+	b.root.Store(newNode())
+	b.chunks.Store(new([]chunk))
+	return b
+}
+
+// End returns the position below which all calls of Add that have returned put their entries.
+func (b *Buffer) End() Position { return Position(b.end.Load()) }
+
+// Bytes returns about how much memory the buffer takes. It is zero only if the buffer is empty.
+func (b *Buffer) Bytes() int64 { return b.bytes.Load() }
+
+// Add copies a sequence of entries. Readers see all of them or none.
+func (b *Buffer) Add(entries []byte) {
+	const treeBytesPerEntry = 20
+	var size int
+	var last Position
+	for e := range entry.All(entries) {
+		var wasted int
+		last, wasted = b.store(e)
+		b.insert(e.Key(), e.Timestamp(), last)
+		size += len(e) + wasted + treeBytesPerEntry
+	}
+	if size > 0 {
+		b.bytes.Add(int64(size))
+		b.end.Store(uint32(last) + 1)
+	}
+}
+
+// store copies an entry, and says how much room it left unused in the chunk before.
+func (b *Buffer) store(e entry.Entry) (at Position, wasted int) {
+	chunks := *b.chunks.Load()
+	if n := len(chunks); n == 0 || b.used+len(e) > len(chunks[n-1].data) {
+		if n > 0 {
+			wasted = len(chunks[n-1].data) - b.used
+		}
+		size := max(len(e), min(firstChunkBytes<<min(n, offsetBits), chunkBytes))
+		longer := chunks // escapes, so it is made only here
+		longer = append(longer, chunk{make([]byte, size), b.newest})
+		b.chunks.Store(&longer)
+		chunks, b.used = longer, 0
+	}
+	at = Position((len(chunks)-1)<<offsetBits | b.used)
+	b.used += copy(chunks[len(chunks)-1].data[b.used:], e)
+	b.newest = max(b.newest, e.Timestamp())
+	return at, wasted
+}
+
+func (b *Buffer) entry(at Position) entry.Entry {
+	return (*b.chunks.Load())[at>>offsetBits].data[at&(chunkBytes-1):]
+}
+
+// firstAbove returns a position below which no timestamp is above ts.
+func (b *Buffer) firstAbove(ts uint64) Position {
+	chunks := *b.chunks.Load()
+	i := sort.Search(len(chunks), func(i int) bool { return chunks[i].newestBefore > ts })
+	return Position(max(i-1, 0) << offsetBits)
+}

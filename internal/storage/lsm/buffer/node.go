@@ -1,0 +1,162 @@
+package buffer
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
+)
+
+// fanout fills one of the allocator's size classes.
+const fanout = 72
+
+// node is a leaf, which changes under its lock, or an inner node, of which only the pointers to children change.
+// A node that splits is replaced and left as it was, so a reader that is in it misses only later entries.
+type node struct {
+	// children is nil in a leaf. Entry i is the first under child i+1.
+	children *[fanout + 1]atomic.Pointer[node]
+	mu       sync.Mutex
+	n        int32
+	// shared is the length of the prefix that all keys which can reach this node have in common.
+	shared int32
+	// abbreviations are of the keys without that prefix. The unused ones are the highest number.
+	abbreviations [fanout]uint64
+	entries       [fanout]Position
+}
+
+func newNode() *node {
+	n := &node{}
+	for i := range n.abbreviations {
+		n.abbreviations[i] = math.MaxUint64
+	}
+	return n
+}
+
+// step is an inner node and the child that was taken from it.
+type step struct {
+	node  *node
+	child int
+}
+
+// rank counts a node's entries that sort before the key and timestamp.
+func (b *Buffer) rank(n *node, key []byte, ts uint64) int {
+	x := entry.Abbreviate(key[n.shared:])
+	low := entry.Rank(n.abbreviations[:], x)
+	high := low
+	for high < int(n.n) && n.abbreviations[high] == x {
+		high++
+	}
+	// The first is tried first, since a key's new version goes before all its others.
+	for middle := low; low < high; middle = (low + high) / 2 {
+		if b.entry(n.entries[middle]).Before(key, ts) {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// descend returns the leaf in which a key and timestamp belong, and appends the way there to path.
+func (b *Buffer) descend(path []step, key []byte, ts uint64) (*node, []step) {
+	n := b.root.Load()
+	for n.children != nil {
+		child := b.rank(n, key, ts)
+		path = append(path, step{n, child})
+		n = n.children[child].Load()
+	}
+	return n, path
+}
+
+func (b *Buffer) insert(key []byte, ts uint64, at Position) {
+	var leaf *node
+	leaf, b.path = b.descend(b.path[:0], key, ts)
+	// These cache lines are fetched together with those that rank needs, instead of after them.
+	b.touched = leaf.entries[0] + leaf.entries[16] + leaf.entries[32] + leaf.entries[48] + leaf.entries[64]
+	i := b.rank(leaf, key, ts)
+	leaf.mu.Lock()
+	leaf.put(i, key, at)
+	leaf.mu.Unlock()
+	if leaf.n == fanout {
+		b.split(leaf, b.path)
+	}
+}
+
+func (n *node) put(i int, key []byte, at Position) {
+	copy(n.abbreviations[i+1:], n.abbreviations[i:n.n])
+	copy(n.entries[i+1:], n.entries[i:n.n])
+	n.abbreviations[i], n.entries[i] = entry.Abbreviate(key[n.shared:]), at
+	n.n++
+}
+
+// split replaces the full node at the end of path with its halves.
+func (b *Buffer) split(full *node, path []step) {
+	const middle = fanout / 2
+	separator := full.entries[middle]
+	key := b.entry(separator).Key()
+	low, high := b.bounds(path)
+	rightStart := middle
+	if full.children != nil {
+		rightStart++
+	}
+	left, right := b.part(full, 0, middle, entry.Shared(low, key)), b.part(full, rightStart, fanout, entry.Shared(key, high))
+
+	var parent *node
+	var child int
+	if len(path) == 0 {
+		parent = newNode()
+		parent.children = new([fanout + 1]atomic.Pointer[node])
+	} else {
+		last := path[len(path)-1]
+		parent, child, path = b.part(last.node, 0, int(last.node.n), int(last.node.shared)), last.child, path[:len(path)-1]
+	}
+	for i := int(parent.n); i > child; i-- {
+		parent.children[i+1].Store(parent.children[i].Load())
+	}
+	parent.put(child, key, separator)
+	parent.children[child].Store(left)
+	parent.children[child+1].Store(right)
+	switch {
+	case parent.n == fanout:
+		b.split(parent, path)
+	case len(path) == 0:
+		b.root.Store(parent)
+	default:
+		above := path[len(path)-1]
+		above.node.children[above.child].Store(parent)
+	}
+}
+
+// bounds returns the keys between which those at the end of path lie. Nil stands for no bound.
+func (b *Buffer) bounds(path []step) (low, high []byte) {
+	for _, s := range path {
+		if s.child > 0 {
+			low = b.entry(s.node.entries[s.child-1]).Key()
+		}
+		if s.child < int(s.node.n) {
+			high = b.entry(s.node.entries[s.child]).Key()
+		}
+	}
+	return low, high
+}
+
+// part copies some of a node's entries, and the children around them, to a new node.
+func (b *Buffer) part(of *node, from, to, shared int) *node {
+	n := newNode()
+	n.n, n.shared = int32(copy(n.entries[:], of.entries[from:to])), int32(shared)
+	if n.shared == of.shared {
+		copy(n.abbreviations[:], of.abbreviations[from:to])
+	} else {
+		for i, at := range n.entries[:n.n] {
+			n.abbreviations[i] = entry.Abbreviate(b.entry(at).Key()[shared:])
+		}
+	}
+	if of.children != nil {
+		n.children = new([fanout + 1]atomic.Pointer[node])
+		for i := from; i <= to; i++ {
+			n.children[i-from].Store(of.children[i].Load())
+		}
+	}
+	return n
+}

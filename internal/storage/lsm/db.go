@@ -1,0 +1,160 @@
+// Package lsm is a log-structured merge tree of entries, each under a key and a timestamp.
+//
+// Writes go to a buffer in memory. A flush makes the buffer a sorted run of tables, and compactions merge runs into
+// levels of rising size. There is no log: a crash keeps the batches up to some flush. A run is made of slices of
+// tables, so a span is removed or replaced by changing their bounds, with no data written.
+//
+// Keys are not empty, and sort below 0xff. A DB is safe for concurrent use, and its other types are not.
+package lsm
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/storage/lsm/buffer"
+	"github.com/tallowmere/waybill/internal/storage/lsm/table"
+)
+
+// ErrDamaged is wrapped by the error of a call that finds a table missing or changed.
+var ErrDamaged = table.ErrDamaged
+
+// Everything holds all keys.
+var Everything = span.Span{Start: []byte{}, End: []byte{0xff}}
+
+// Options configures a DB. All are needed.
+type Options struct {
+	FS vfs.FS
+	// Dir is created if missing. Nothing else may use its tables or manifest meanwhile.
+	Dir string
+	// CacheBytes bounds the tables' indexes and filters in memory.
+	CacheBytes int64
+	// BufferBytes is how much is written between flushes. All other sizes follow from it, so a small
+	// buffer gives little data the shape of much.
+	BufferBytes int64
+	Logger      *slog.Logger
+}
+
+const (
+	maxOpenFiles   = 8192
+	maxBufferBytes = 512 << 20
+)
+
+// DB is an open tree.
+type DB struct {
+	opts  Options
+	cache *table.Cache
+	state atomic.Pointer[state]
+	// lastFile is the highest number that a table has had.
+	lastFile atomic.Uint64
+
+	// mu orders writes and changes of state. It is never held while waiting for the disk.
+	mu sync.Mutex
+	// roomy is signalled when frozen buffers have been flushed.
+	roomy    sync.Cond
+	requests []*flushRequest
+	// retired is the earlier states that may still have readers, and obsolete the tables that only those need.
+	retired  []*state
+	obsolete []*file
+
+	// editing orders changes of the tree, and comes before mu.
+	editing sync.Mutex
+	lastRun uint64
+	// replaced collects the spans that are replaced or ingested into while a compaction runs. It is nil between them.
+	replaced *[]span.Span
+
+	saving sync.Mutex
+	// saved is the generation of the tree in the manifest.
+	saved atomic.Uint64
+
+	// compacting is held for each compaction. resume is, for each level, where the next into it starts.
+	compacting sync.Mutex
+	resume     [levels][]byte
+
+	flushes, ingests, compacted           atomic.Int64
+	wakeFlusher, wakeCompactor, wakeSweep signal
+	closing                               context.Context
+	stop                                  context.CancelFunc
+	workers                               sync.WaitGroup
+}
+
+// signal wakes a worker. Those that come while it is busy count as one.
+type signal chan struct{}
+
+func (s signal) send() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// Open opens or creates the tree in o.Dir.
+func Open(o Options) (*DB, error) {
+	o.BufferBytes = min(o.BufferBytes, maxBufferBytes)
+	db := &DB{
+		opts: o, cache: table.NewCache(o.CacheBytes, maxOpenFiles),
+		wakeFlusher: make(signal, 1), wakeCompactor: make(signal, 1), wakeSweep: make(signal, 1),
+	}
+	db.roomy.L = &db.mu
+	t, err := db.recover()
+	if err != nil {
+		return nil, err
+	}
+	db.state.Store(&state{active: buffer.New(), tree: t})
+	db.closing, db.stop = context.WithCancel(context.Background())
+	db.workers.Go(db.keepFlushing)
+	db.workers.Go(db.keepCompacting)
+	db.workers.Go(db.keepSweeping)
+	return db, nil
+}
+
+// Close flushes and closes the tree. All other calls must have returned, and all Views be closed.
+func (db *DB) Close() error {
+	err := db.Flush()
+	db.stop()
+	db.workers.Wait()
+	if err == nil {
+		// A compaction may have ended since. If this fails, only its work is lost.
+		_ = db.save()
+	}
+	db.sweep()
+	for _, f := range db.obsolete {
+		f.Close()
+	}
+	for _, r := range db.state.Load().runs {
+		for _, s := range r.slices {
+			s.file.Close()
+		}
+	}
+	return err
+}
+
+// BlockBytes returns the size of the tables' blocks.
+func (db *DB) BlockBytes() int { return int(min(db.opts.BufferBytes/256, 4<<10)) }
+
+// Metrics describes a tree.
+type Metrics struct {
+	// BufferBytes is the memory in write buffers, and TableBytes the disk space in tables.
+	BufferBytes, TableBytes int64
+	// Runs is how many sorted runs a scan may have to merge.
+	Runs int
+	// Flushes, Ingests and CompactedBytes count from Open on. A Replace with tables is an ingest too.
+	Flushes, Ingests, CompactedBytes int64
+}
+
+// Metrics measures the tree.
+func (db *DB) Metrics() Metrics {
+	s := db.state.Load()
+	m := Metrics{
+		BufferBytes: s.active.Bytes() + s.frozenBytes(), TableBytes: s.fileBytes,
+		Flushes: db.flushes.Load(), Ingests: db.ingests.Load(), CompactedBytes: db.compacted.Load(),
+	}
+	for _, r := range s.runs {
+		m.Runs += min(len(r.slices), 1)
+	}
+	return m
+}

@@ -1,0 +1,75 @@
+package lsm
+
+import (
+	"slices"
+
+	"github.com/tallowmere/waybill/internal/storage/lsm/buffer"
+	"github.com/tallowmere/waybill/internal/storage/lsm/table"
+)
+
+// lookup is the slices that may hold a key, in order. Those from next on have not been searched.
+type lookup struct {
+	slices []*slice
+	next   int
+	hash   uint64
+	// unfiltered is a slice that is searched without asking its filter.
+	unfiltered *slice
+}
+
+// Find returns an iterator that is at key, which must not change meanwhile, and cannot move. It reads no table that has
+// only older entries than it is asked for. If the key is likely to exist, the lowest level's filter is not worth asking.
+func (v View) Find(key []byte, likely bool) *Iterator {
+	it := iterators.Get().(*Iterator)
+	it.key = key
+	it.findInBuffer(v.state.active, v.end)
+	for _, b := range v.state.frozen {
+		it.findInBuffer(b, b.End())
+	}
+	l, runs := &it.lookup, v.state.runs
+	for i := range runs {
+		if s := runs[i].holding(key); s != nil {
+			if l.slices = append(l.slices, s); likely && i == len(runs)-1 {
+				l.unfiltered = s
+			}
+		}
+	}
+	l.hash = table.Hash(key)
+	return it
+}
+
+func (it *Iterator) findInBuffer(b *buffer.Buffer, end buffer.Position) {
+	if end == 0 {
+		return
+	}
+	if over := it.overBuffer(b, end); over.Find(it.key) {
+		it.addHere(over)
+	}
+}
+
+func (it *Iterator) addHere(s source) {
+	it.here, it.inputs = append(it.here, len(it.inputs)), append(it.inputs, input{source: s})
+}
+
+// searchOn adds the lookup's next table that has the key, unless none can have a newer entry than was found.
+func (it *Iterator) searchOn(found bool, at uint64) bool {
+	l := &it.lookup
+	for l.next < len(l.slices) && it.err == nil {
+		if found && !slices.ContainsFunc(l.slices[l.next:], func(s *slice) bool { return s.file.Newest > at }) {
+			return false
+		}
+		s, mayHold := l.slices[l.next], true
+		if l.next++; s != l.unfiltered {
+			mayHold, it.err = s.file.MayHold(l.hash)
+		}
+		if !mayHold {
+			continue
+		}
+		over := it.overRun(nil)
+		if over.Reset(s.file.Table, s.Span); over.Find(it.key) {
+			it.addHere(over)
+			return true
+		}
+		it.err = over.Err()
+	}
+	return false
+}

@@ -1,0 +1,171 @@
+package lsm
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/base/statefile"
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
+	"github.com/tallowmere/waybill/internal/storage/lsm/table"
+)
+
+// The manifest lists all slices, and is replaced whole. So unlike a log it has no torn end to tell from damage.
+const (
+	manifestName    = "MANIFEST"
+	manifestVersion = 1
+	tableSuffix     = ".table"
+)
+
+// listing describes a slice. In the manifest it is the start of an entry's value, whose rest is the slice's end. The
+// entry's key is the slice's start, and its timestamp counts the runs below.
+type listing struct {
+	Number uint64
+	Bytes  int64
+	Info   table.Info
+}
+
+// Owns reports whether a tree's directory has a file of that name for the tree's sake.
+func Owns(name string) bool { return name == manifestName || strings.HasSuffix(name, tableSuffix) }
+
+func (db *DB) path(name string) string { return db.opts.FS.PathJoin(db.opts.Dir, name) }
+
+func (db *DB) tablePath(number uint64) string {
+	return db.path(fmt.Sprintf("%06d%s", number, tableSuffix))
+}
+
+func (db *DB) newFile(number uint64, info table.Info) *file {
+	return &file{Table: table.New(db.opts.FS, db.tablePath(number), info, db.cache), number: number}
+}
+
+// remove deletes a table. What it cannot, the next Open does.
+func (db *DB) remove(f *file) {
+	f.Close()
+	_ = db.opts.FS.Remove(db.tablePath(f.number))
+}
+
+// save makes the present tree durable. Its tables' contents are so already.
+func (db *DB) save() error {
+	db.saving.Lock()
+	defer db.saving.Unlock()
+	t := db.state.Load().tree
+	if t.generation == db.saved.Load() {
+		return nil
+	}
+	if err := db.writeManifest(t); err != nil {
+		return err
+	}
+	db.saved.Store(t.generation)
+	db.wakeSweep.send()
+	return nil
+}
+
+func (db *DB) writeManifest(t *tree) (err error) {
+	var content, fixed []byte
+	for i, r := range t.runs {
+		for _, s := range r.slices {
+			if fixed, err = binary.Append(fixed[:0], binary.LittleEndian, listing{s.file.number, s.bytes, s.file.Info}); err != nil {
+				return err
+			}
+			content = entry.Append(content, s.Start, uint64(len(t.runs)-1-i), fixed, s.End)
+		}
+	}
+	// The tables' names must be durable before the manifest's can be.
+	if err := statefile.SyncDir(db.opts.FS, db.opts.Dir); err != nil {
+		return err
+	}
+	return statefile.Write(db.opts.FS, db.path(manifestName), manifestVersion, content)
+}
+
+// recover reads the manifest, or writes the first, and removes the tables that it does not list.
+func (db *DB) recover() (*tree, error) {
+	if err := statefile.MakeDir(db.opts.FS, db.opts.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	found, err := db.listTables()
+	if err != nil {
+		return nil, err
+	}
+	content, err := statefile.Read(db.opts.FS, db.path(manifestName), manifestVersion)
+	if errors.Is(err, fs.ErrNotExist) {
+		if len(found) > 0 {
+			return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, db.path(manifestName))
+		}
+		err = db.writeManifest(&tree{})
+	}
+	if err != nil {
+		return nil, err
+	}
+	t, files, err := db.parseManifest(content)
+	if err != nil {
+		return nil, err
+	}
+	// The last process may have ended before this manifest was durable, and the one before it needs other tables.
+	if err := statefile.SyncDir(db.opts.FS, db.opts.Dir); err != nil {
+		return nil, err
+	}
+	for _, number := range found {
+		db.lastFile.Store(max(db.lastFile.Load(), number))
+		if files[number] == nil {
+			if err := db.opts.FS.Remove(db.tablePath(number)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	db.saved.Store(t.generation)
+	return t, nil
+}
+
+func (db *DB) listTables() (numbers []uint64, err error) {
+	names, err := db.opts.FS.List(db.opts.Dir)
+	for _, name := range names {
+		if digits, ok := strings.CutSuffix(name, tableSuffix); ok {
+			if number, err := strconv.ParseUint(digits, 10, 64); err == nil {
+				numbers = append(numbers, number)
+			}
+		}
+	}
+	return numbers, err
+}
+
+func (db *DB) parseManifest(content []byte) (*tree, map[uint64]*file, error) {
+	e, files := edit{tree: tree{generation: 1}, db: db}, map[uint64]*file{}
+	for range levels {
+		e.addRun()
+	}
+	for line := range entry.All(content) {
+		var l listing
+		n, err := binary.Decode(line.Value(), binary.LittleEndian, &l)
+		if err != nil {
+			return nil, nil, err
+		}
+		if files[l.Number] == nil {
+			files[l.Number] = db.newFile(l.Number, l.Info)
+			if err := db.checkSize(files[l.Number]); err != nil {
+				return nil, nil, err
+			}
+		}
+		for uint64(len(e.runs)) <= line.Timestamp() {
+			e.addRun()
+		}
+		r := &e.runs[len(e.runs)-1-int(line.Timestamp())]
+		s := slice{span.Span{Start: bytes.Clone(line.Key()), End: bytes.Clone(line.Value()[n:])}, files[l.Number], l.Bytes}
+		r.slices = append(r.slices, s)
+		e.account(r, []slice{s}, 1)
+	}
+	t, _ := e.finish()
+	return t, files, nil
+}
+
+func (db *DB) checkSize(f *file) error {
+	stat, err := db.opts.FS.Stat(db.tablePath(f.number))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && stat.Size() != f.FileBytes {
+		return fmt.Errorf("%w: %s is missing or cut short", ErrDamaged, db.tablePath(f.number))
+	}
+	return err
+}

@@ -1,0 +1,228 @@
+package lsm
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"runtime"
+	"slices"
+
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+const (
+	// levelRatio is how many times larger each level is than the one above.
+	levelRatio = 8
+	// Young runs are merged once there are youngRuns of them, or they hold that many times BufferBytes.
+	youngRuns = 4
+	// They go to a level only if that is at most worthRatio times their size. Until then they merge with each other,
+	// so frequent small flushes do not rewrite a large level.
+	worthRatio = 4
+	// A run with more than manySlices has its small ones joined.
+	manySlices = 16384
+	// wasteRatio is how many times larger the tables' data is than the part of it that may be in no slice.
+	wasteRatio = 16
+)
+
+// tableBytes returns the size for a run's tables. It grows with the run, to keep their number down.
+func (db *DB) tableBytes(r *run) int64 {
+	const tablesPerRun = 2048
+	return min(max(r.bytes/tablesPerRun, db.opts.BufferBytes/4), 2*db.opts.BufferBytes)
+}
+
+// garbage estimates how much a run's erasures would free.
+func (t *tree) garbage(r *run) int64 { return r.erasures * t.dataBytes / max(t.entries, 1) }
+
+// backlog measures the young runs, by their number or size.
+func (db *DB) backlog(t *tree) int64 {
+	var size int64
+	for _, r := range t.young() {
+		size += r.bytes
+	}
+	return max(int64(len(t.young())), size/db.opts.BufferBytes)
+}
+
+// targets returns the size that each level should have, and the level that young runs go to.
+func (db *DB) targets(t *tree) (sizes [levels]int64, base int) {
+	all := t.runs[len(t.young()):]
+	base = levels - 1
+	for _, r := range all {
+		sizes[base] = max(sizes[base], r.bytes)
+	}
+	for i := levels - 2; i >= 0; i-- {
+		if sizes[i] = sizes[i+1] / levelRatio; sizes[i] >= db.opts.BufferBytes || len(all[i].slices) > 0 {
+			base = i
+		}
+	}
+	return sizes, base
+}
+
+// plan chooses the most urgent compaction, if any is due.
+func (db *DB) plan(t *tree) (c compaction, err error) {
+	young := len(t.young())
+	sizes, base := db.targets(t)
+	var size, garbage int64
+	for i := range young {
+		size, garbage = size+t.runs[i].bytes, garbage+t.garbage(&t.runs[i])
+	}
+	worthwhile := size+garbage >= min(t.runs[young+base].bytes/worthRatio, youngRuns*db.opts.BufferBytes)
+	urgency, from := float64(db.backlog(t))/youngRuns, -1
+	if worthwhile && garbage >= max(size, db.idleBytes()) {
+		urgency = max(urgency, 1)
+	}
+	similar := t.similarYoungRuns()
+	if !worthwhile && similar < 2 {
+		urgency = 0
+	}
+	for level := base; level < levels-1; level++ {
+		r := &t.runs[young+level]
+		over := float64(r.bytes+t.garbage(r)) / float64(max(sizes[level], db.opts.BufferBytes))
+		if sizes[level] < db.opts.BufferBytes/2 && len(r.slices) > 0 {
+			over = max(over, 1) // the tree has shrunk, and no longer needs this level
+		}
+		if over > urgency {
+			urgency, from = over, level
+		}
+	}
+
+	if c.workers = 1; urgency >= 1.5 {
+		c.workers = min(max(runtime.GOMAXPROCS(0)/2, 1), 4)
+	}
+	switch {
+	case urgency < 1:
+		c.jobs = db.tidy(t)
+	case from >= 0:
+		c.jobs, err = db.divide(t, young+from, young+from+1, &db.resume[from+1], c.workers)
+	case worthwhile:
+		const mostJobs = 64
+		c.jobs, err = db.divide(t, 0, young+base, &db.resume[base], mostJobs)
+	default:
+		c.jobs, err = db.divide(t, 0, similar-1, new([]byte), math.MaxInt)
+	}
+	return c, err
+}
+
+// similarYoungRuns counts the newest runs of which none is much larger than all those before it.
+func (t *tree) similarYoungRuns() (n int) {
+	var size int64
+	for i, r := range t.young() {
+		if i > 0 && r.bytes > 2*size && len(t.young())-i < 2*youngRuns-1 {
+			break
+		}
+		size, n = size+r.bytes, n+1
+	}
+	return n
+}
+
+// divide makes up to so many jobs that merge the runs from first on into target. They start at resume, which it moves on.
+// They leave alone the target's slices in which the upper runs have no key.
+func (db *DB) divide(t *tree, first, target int, resume *[]byte, most int) (jobs []job, err error) {
+	lower := &t.runs[target]
+	it := newIterator(nil, 0, nil, t.runs[first:target], Everything, 0)
+	start := *resume
+	found := it.SeekGE(start)
+	if !found {
+		start = nil
+		found = it.SeekGE(start)
+	}
+	if !found {
+		jobs = append(jobs, job{first: first, target: target, emptied: Everything})
+	}
+	for found && len(jobs) < most && err == nil {
+		j := job{first: first, target: target}
+		if s := lower.holding(it.Key()); s != nil {
+			j.merged.Start = s.Start
+		} else {
+			j.merged.Start = bytes.Clone(it.Key())
+		}
+		for size := int64(0); err == nil; {
+			j.merged.End = t.stretch(first, target, it.Key())
+			size, err = sizeOf(t.runs[first:target+1], j.merged)
+			if found = it.SeekGE(j.merged.End); !found || size >= 4*db.tableBytes(lower) || lower.from(it.Key()) != lower.from(j.merged.End) {
+				break
+			}
+		}
+		if j.emptied = (span.Span{Start: slices.MinFunc([][]byte{start, j.merged.Start}, bytes.Compare), End: Everything.End}); found {
+			j.emptied.End = bytes.Clone(it.Key())
+		}
+		jobs, start = append(jobs, j), j.emptied.End
+	}
+	*resume = start
+	return jobs, cmp.Or(it.Close(), err)
+}
+
+// stretch returns how far a job that reaches one of the upper runs' keys goes at least: to the end of the target's slice
+// there or, between those, to the end of an upper one.
+func (t *tree) stretch(first, target int, key []byte) (end []byte) {
+	lower := &t.runs[target]
+	if s := lower.holding(key); s != nil {
+		return s.End
+	}
+	if end = Everything.End; lower.from(key) < len(lower.slices) {
+		end = lower.slices[lower.from(key)].Start
+	}
+	for i := first; i < target; i++ {
+		if s := t.runs[i].holding(key); s != nil && bytes.Compare(s.End, end) < 0 {
+			end = s.End
+		}
+	}
+	return end
+}
+
+// tidy returns jobs that rewrite slices where they are, if tables are mostly unused or too many.
+func (db *DB) tidy(t *tree) (jobs []job) {
+	waste := t.dataBytes
+	for i := range t.runs {
+		waste -= t.runs[i].bytes
+	}
+	if waste >= max(t.dataBytes/wasteRatio, db.idleBytes()) {
+		emptiest := t.emptiestFile()
+		for i, r := range t.runs {
+			for _, s := range r.slices {
+				if s.file == emptiest {
+					jobs = append(jobs, job{first: i, target: i, merged: s.Span})
+				}
+			}
+		}
+		return jobs
+	}
+	for i := range t.runs {
+		if r := &t.runs[i]; len(r.slices) > manySlices {
+			if small := smallNeighbours(r.slices, db.tableBytes(r)); !small.Empty() {
+				return []job{{first: i, target: i, merged: small}}
+			}
+		}
+	}
+	return nil
+}
+
+// emptiestFile returns the table with the least share of its data in slices, or nil if every table has all.
+func (t *tree) emptiestFile() (emptiest *file) {
+	used, least := map[*file]int64{}, 1.0
+	for _, r := range t.runs {
+		for _, s := range r.slices {
+			used[s.file] += s.bytes
+		}
+	}
+	for f, size := range used {
+		if share := float64(size) / float64(f.DataBytes); share < least {
+			emptiest, least = f, share
+		}
+	}
+	return emptiest
+}
+
+// smallNeighbours returns the span of the most neighbouring slices that fit into one table, if they are at least four.
+func smallNeighbours(all []slice, tableBytes int64) (best span.Span) {
+	const fewest = 4
+	var size int64
+	for first, last, most := 0, 0, fewest-1; last < len(all); last++ {
+		for size += all[last].bytes; size > tableBytes; first++ {
+			size -= all[first].bytes
+		}
+		if n := last - first + 1; n > most {
+			best, most = span.Span{Start: all[first].Start, End: all[last].End}, n
+		}
+	}
+	return best
+}

@@ -1,0 +1,85 @@
+package table
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// Cache bounds what a set of tables keeps: the bytes of their indexes and filters, and their open files.
+type Cache struct{ pages, files clock }
+
+// NewCache returns a cache with those bounds.
+func NewCache(bytes int64, openFiles int) *Cache {
+	return &Cache{pages: clock{room: bytes}, files: clock{room: int64(openFiles)}}
+}
+
+// resident is something that a clock keeps. Its users find it without the clock, and only note that they did.
+type resident interface {
+	// wasUsed reports whether it has been used since the last call.
+	wasUsed() bool
+	evict()
+}
+
+// usage is a flag that is seldom written, so that the cores which read it can share its cache line.
+type usage struct{ flag atomic.Bool }
+
+func (u *usage) wasUsed() bool { return u.flag.Swap(false) }
+
+func (u *usage) use() {
+	if !u.flag.Load() {
+		u.flag.Store(true)
+	}
+}
+
+// clock evicts in order of arrival, but sends what has been used to the back again.
+type clock struct {
+	mu    sync.Mutex
+	room  int64
+	queue []charge
+}
+
+type charge struct {
+	resident
+	cost int64
+}
+
+func (c *clock) add(r resident, cost int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.room -= cost
+	for chances := len(c.queue); c.room < 0 && len(c.queue) > 0; chances-- {
+		first := c.queue[0]
+		c.queue[0], c.queue = charge{}, c.queue[1:]
+		if chances > 0 && first.wasUsed() {
+			c.queue = append(c.queue, first)
+		} else {
+			first.evict()
+			c.room += first.cost
+		}
+	}
+	c.queue = append(c.queue, charge{r, cost})
+}
+
+// slot holds a page while it is cached. Whoever has got the page may go on using it.
+type slot[T any] struct {
+	page atomic.Pointer[T]
+	usage
+}
+
+const slotBytes = 16
+
+func (s *slot[T]) evict() { s.page.Store(nil) }
+
+func (s *slot[T]) get() *T {
+	page := s.page.Load()
+	if page != nil {
+		s.use()
+	}
+	return page
+}
+
+func (s *slot[T]) fill(c *Cache, page *T, bytes int64) {
+	if s.page.CompareAndSwap(nil, page) {
+		c.pages.add(s, bytes)
+	}
+}

@@ -1,0 +1,45 @@
+package table
+
+import "github.com/cespare/xxhash/v2"
+
+// A table's Bloom filter is divided into pages by hash, and all of a key's bits are in one cache line. So a probe
+// needs no index, and waits for memory once.
+const (
+	filterPageBytes = 4096
+	lineBytes       = 64
+	bitsPerKey      = 10
+	probes          = 6
+)
+
+type filterPage [filterPageBytes]byte
+
+// Hash returns what filters know a key by.
+func Hash(key []byte) uint64 { return xxhash.Sum64(key) }
+
+func filterPages(keys int) int64 { return int64(keys*bitsPerKey/(8*filterPageBytes) + 1) }
+
+func pageOf(hash uint64, pages int64) int64 { return int64(hash >> 32 * uint64(pages) >> 32) }
+
+// line returns a key's cache line, and the numbers of its bits there, 9 bits each.
+func (p *filterPage) line(hash uint64) (line *[lineBytes]byte, bits uint64) {
+	const golden = 0x9e3779b97f4a7c15
+	return (*[lineBytes]byte)(p[hash%(filterPageBytes/lineBytes)*lineBytes:]), hash * golden >> (64 - 9*probes)
+}
+
+func (p *filterPage) add(hash uint64) {
+	line, bits := p.line(hash)
+	for range probes {
+		line[bits>>3%lineBytes] |= 1 << (bits % 8)
+		bits >>= 9
+	}
+}
+
+func (p *filterPage) mayHold(hash uint64) bool {
+	line, bits := p.line(hash)
+	all := byte(1)
+	for range probes {
+		all &= line[bits>>3%lineBytes] >> (bits % 8)
+		bits >>= 9
+	}
+	return all != 0
+}

@@ -1,0 +1,258 @@
+package table
+
+import (
+	"bytes"
+
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
+)
+
+// Iterator walks a table's keys. Each move returns the key that it reached, which is valid until the next, or nil at
+// the end and after an error. Only a seek may follow that.
+type Iterator struct {
+	t      *Table
+	bounds span.Span
+	// Above, unless it is zero, makes forward moves pass over the keys with no timestamp above it.
+	Above uint64
+	// Once says that the table is read through and then dropped, so that its index is not worth caching.
+	Once bool
+	err  error
+
+	// version is where Version has got to in the key. It is nil past the oldest.
+	key       []byte
+	version   entry.Entry
+	inHistory bool
+
+	current, history stream
+}
+
+// stream is a place in one of a table's streams: an item of the top index, an item of that page, and an entry of that block.
+type stream struct {
+	top, page         *index
+	inTop, inPage, at int
+	// pageOf is the item of the top index that page belongs to.
+	pageOf int
+	// block was read from loaded. Only if entered is set is it the block of this place.
+	loaded  Location
+	entered bool
+	block   []byte
+	starts  []uint32
+	reader
+}
+
+// Reset makes the iterator walk the keys of a table that lie within bounds. A nil table only lets go of the last.
+func (it *Iterator) Reset(t *Table, bounds span.Span) {
+	if it.bounds, it.err = bounds, nil; t != it.t {
+		it.t, it.key, it.version = t, nil, nil
+		it.current.reset()
+		it.history.reset()
+	}
+}
+
+func (s *stream) reset() {
+	if s.top != nil {
+		s.top, s.page, s.block, s.loaded, s.entered = nil, nil, nil, 0, false
+		s.forget()
+	}
+}
+
+// Err returns the error that ended the walk, if one did.
+func (it *Iterator) Err() error { return it.err }
+
+// Find moves to key, whatever the bounds, and reports whether it is there. Only Version may follow.
+func (it *Iterator) Find(key []byte) bool {
+	return it.seek(&it.current, key, entry.Latest) && bytes.Equal(it.arrive(), key)
+}
+
+// SeekGE moves to the first key at or after key, which must not be below the bounds.
+func (it *Iterator) SeekGE(key []byte) []byte {
+	s := &it.current
+	if !s.holds(key, entry.Latest) && (!it.locate(s, key, entry.Latest) || !it.enterForward()) {
+		return nil
+	}
+	s.at = s.search(key, entry.Latest) - 1
+	return it.Next()
+}
+
+// Next moves to the following key.
+func (it *Iterator) Next() []byte {
+	for s := &it.current; ; {
+		if s.at++; s.at == len(s.starts) {
+			if s.inPage++; !it.enterForward() {
+				return nil
+			}
+			s.at = 0
+		}
+		if bytes.Compare(it.arrive(), it.bounds.End) >= 0 {
+			return nil
+		}
+		if it.wants(it.version.Timestamp()) {
+			return it.key
+		}
+	}
+}
+
+// SeekLT moves to the last key before key, which must not be above the bounds.
+func (it *Iterator) SeekLT(key []byte) []byte {
+	s := &it.current
+	if !it.seek(s, key, entry.Latest) {
+		if it.err != nil {
+			return nil
+		}
+		s.inPage, s.at = 0, 0
+	}
+	return it.Prev()
+}
+
+// Prev moves to the preceding key.
+func (it *Iterator) Prev() []byte {
+	s := &it.current
+	if s.at--; s.at < 0 {
+		s.entered = false
+		if s.inPage--; s.inPage < 0 {
+			if s.inTop--; s.inTop < 0 || !it.openPage(s) {
+				return nil
+			}
+			s.inPage = len(s.page.items) - 1
+		}
+		if s.page.compare(s.inPage, it.bounds.Start) < 0 || !it.enter(s) {
+			return nil
+		}
+		s.at = len(s.starts) - 1
+	}
+	if bytes.Compare(it.arrive(), it.bounds.Start) < 0 {
+		return nil
+	}
+	return it.key
+}
+
+// Version returns the key's newest entry at or below ts, or nil. At one key, ts must not rise.
+func (it *Iterator) Version(ts uint64) entry.Entry {
+	if it.version == nil || it.version.Timestamp() <= ts {
+		return it.version
+	}
+	s := &it.history
+	switch {
+	case !it.inHistory && !it.version.HasOlder():
+		it.version = nil
+	case it.inHistory && s.at+1 < len(s.starts) && !s.entry(s.at+1).Before(it.key, ts):
+		s.at++
+		it.arriveInHistory()
+	case it.seek(s, it.key, ts):
+		it.arriveInHistory()
+	default:
+		it.version = nil
+	}
+	return it.version
+}
+
+func (it *Iterator) arriveInHistory() {
+	if it.version, it.inHistory = it.history.entry(it.history.at), true; !bytes.Equal(it.version.Key(), it.key) {
+		it.version = nil
+	}
+}
+
+func (it *Iterator) arrive() []byte {
+	it.version, it.inHistory = it.current.entry(it.current.at), false
+	it.key = it.version.Key()
+	return it.key
+}
+
+func (it *Iterator) wants(ts uint64) bool { return it.Above == 0 || ts > it.Above }
+
+// seek moves a stream to the first entry that is not before the key and timestamp.
+func (it *Iterator) seek(s *stream, key []byte, ts uint64) bool {
+	if !s.holds(key, ts) && (!it.locate(s, key, ts) || !it.enter(s)) {
+		return false
+	}
+	s.at = s.search(key, ts)
+	return true
+}
+
+// locate finds the block in which a seek would end.
+func (it *Iterator) locate(s *stream, key []byte, ts uint64) bool {
+	if s.entered = false; s.top == nil {
+		var r *root
+		if r, it.err = it.t.loadRoot(); it.err != nil {
+			return false
+		}
+		if s.top = r.current; s == &it.history {
+			s.top = r.history
+		}
+	}
+	if s.inTop = s.top.search(key, ts); s.inTop == len(s.top.items) || !it.openPage(s) {
+		return false
+	}
+	s.inPage = s.page.search(key, ts)
+	return true
+}
+
+// enterForward enters the first block from the current stream's place on that may have a wanted key.
+func (it *Iterator) enterForward() bool {
+	s := &it.current
+	for s.entered = false; s.inTop < len(s.top.items); s.inTop, s.inPage = s.inTop+1, 0 {
+		if it.wants(s.top.items[s.inTop].timestamp) {
+			if !it.openPage(s) {
+				return false
+			}
+			for ; s.inPage < len(s.page.items); s.inPage++ {
+				if it.wants(s.page.items[s.inPage].timestamp) {
+					return it.enter(s)
+				}
+				if s.page.compare(s.inPage, it.bounds.End) >= 0 {
+					return false
+				}
+			}
+		}
+		if s.top.compare(s.inTop, it.bounds.End) >= 0 {
+			return false
+		}
+	}
+	return false
+}
+
+func (it *Iterator) openPage(s *stream) bool {
+	if s.page == nil || s.pageOf != s.inTop {
+		s.pageOf = s.inTop
+		if s.page, it.err = it.t.loadPage(s.top, s.inTop, !it.Once); it.err != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (it *Iterator) enter(s *stream) bool {
+	if at := s.page.items[s.inPage].location; at != s.loaded {
+		s.loaded = 0
+		if s.block, it.err = s.read(it.t, at); it.err != nil {
+			return false
+		}
+		var ok bool
+		if s.starts, ok = splitBlock(s.starts[:0], s.block); !ok {
+			it.err = it.t.damaged(at.offset())
+			return false
+		}
+		s.loaded = at
+	}
+	s.entered = true
+	return true
+}
+
+func (s *stream) entry(i int) entry.Entry { return s.block[s.starts[i]:] }
+
+// holds reports whether a seek is sure to end in the block that the stream is in.
+func (s *stream) holds(key []byte, ts uint64) bool {
+	return s.entered && s.entry(0).Before(key, ts) && !s.entry(len(s.starts)-1).Before(key, ts)
+}
+
+func (s *stream) search(key []byte, ts uint64) int {
+	low, high := 0, len(s.starts)
+	for low < high {
+		if middle := (low + high) / 2; s.entry(middle).Before(key, ts) {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}

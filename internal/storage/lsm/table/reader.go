@@ -1,0 +1,55 @@
+package table
+
+import "slices"
+
+const (
+	// A read that starts within nearBytes after the one before continues a sequence, which reads ahead by
+	// amounts that double from firstAhead to mostAhead.
+	nearBytes             = 32 << 10
+	firstAhead, mostAhead = 4 << 10, 128 << 10
+	// keptBytes is the size up to which memory is kept for the next table.
+	keptBytes = 2 * mostAhead
+)
+
+// reader reads one table's blocks. Each is valid until the next is read.
+type reader struct {
+	// window is the file's content from windowAt on.
+	window   []byte
+	windowAt int64
+	decoded  []byte
+	// last is where the block before ended, and sequence how many before it were near each other.
+	last     int64
+	sequence int
+}
+
+// forget readies the reader for another table.
+func (r *reader) forget() {
+	if cap(r.window) > keptBytes || cap(r.decoded) > keptBytes {
+		*r = reader{}
+	}
+	r.window, r.last, r.sequence = r.window[:0], 0, 0
+}
+
+func (r *reader) read(t *Table, at Location) ([]byte, error) {
+	offset := at.offset()
+	if r.sequence++; r.last == 0 || offset < r.last || offset > r.last+nearBytes {
+		r.sequence = 0
+	}
+	r.last = at.end()
+	if offset < r.windowAt || at.end() > r.windowAt+int64(len(r.window)) {
+		size := at.length()
+		if r.sequence >= 2 {
+			size = max(size, int(min(firstAhead<<min(r.sequence/2, 8), mostAhead, t.FileBytes-offset)))
+		}
+		r.window, r.windowAt = slices.Grow(r.window[:0], size)[:size], offset
+		if err := t.readAt(r.window, offset); err != nil {
+			r.window = r.window[:0]
+			return nil, err
+		}
+	}
+	block, ok := unseal(r.window[offset-r.windowAt:][:at.length()], offset, &r.decoded)
+	if !ok {
+		return nil, t.damaged(offset)
+	}
+	return block, nil
+}

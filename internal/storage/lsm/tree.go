@@ -1,0 +1,225 @@
+package lsm
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/storage/lsm/table"
+)
+
+// levels is how many runs are always there, if empty. They are enough for some 30 TB.
+const levels = 7
+
+// tree is the runs on disk. It never changes.
+type tree struct {
+	// generation rises with each edit.
+	generation uint64
+	// runs is the young runs, which flushes and ingests add, from newest to oldest, and then the levels.
+	runs []run
+	// These measure the tables that have a slice in a run, each as a whole.
+	fileBytes, dataBytes, entries int64
+}
+
+func (t *tree) young() []run { return t.runs[:len(t.runs)-levels] }
+
+// run is slices in key order, which do not overlap.
+type run struct {
+	id              uint64
+	slices          []slice
+	bytes, erasures int64
+}
+
+// slice is the entries of a table within a span, of which there may be none.
+type slice struct {
+	span.Span
+	file *file
+	// bytes is an estimate.
+	bytes int64
+}
+
+func (s slice) erasures() int64 {
+	return int64(float64(s.file.Erasures) * float64(s.bytes) / float64(s.file.DataBytes))
+}
+
+// file is a table with its place in the tree, which db.editing guards.
+type file struct {
+	*table.Table
+	number uint64
+	slices int
+	// It is in the trees whose generations are in [added, dropped).
+	added, dropped uint64
+}
+
+// from returns the index of the first slice that ends after key.
+func (r *run) from(key []byte) int {
+	return sort.Search(len(r.slices), func(i int) bool { return bytes.Compare(r.slices[i].End, key) > 0 })
+}
+
+// upTo returns the index of the first slice that starts at or after key.
+func (r *run) upTo(key []byte) int {
+	return sort.Search(len(r.slices), func(i int) bool { return bytes.Compare(r.slices[i].Start, key) >= 0 })
+}
+
+// holding returns the slice whose span holds key, or nil.
+func (r *run) holding(key []byte) *slice {
+	if i := r.from(key); i < len(r.slices) && bytes.Compare(r.slices[i].Start, key) <= 0 {
+		return &r.slices[i]
+	}
+	return nil
+}
+
+func (r *run) overlapping(s span.Span) []slice {
+	if s.Empty() {
+		return nil
+	}
+	return r.slices[r.from(s.Start):r.upTo(s.End)]
+}
+
+// clip returns the part of a slice that lies within a span. After an error, only its size is wrong.
+func (s slice) clip(to span.Span) (slice, error) {
+	if to.Covers(s.Span) {
+		return s, nil
+	}
+	s.Span = s.Intersect(to)
+	start, err := s.file.Offset(s.Start)
+	if err != nil {
+		return s, err
+	}
+	end, err := s.file.Offset(s.End)
+	if err == nil {
+		s.bytes = end - start
+	}
+	return s, err
+}
+
+// clipAll returns the parts of some slices that lie within a span.
+func clipAll(all []slice, to span.Span) (parts []slice) {
+	for _, s := range all {
+		if s.Overlaps(to) {
+			part, _ := s.clip(to) // a damaged table must not stop its data being replaced
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+func sizeOf(runs []run, s span.Span) (size int64, err error) {
+	for i := range runs {
+		for _, whole := range runs[i].overlapping(s) {
+			part, err := whole.clip(s)
+			if err != nil {
+				return 0, err
+			}
+			size += part.bytes
+		}
+	}
+	return size, nil
+}
+
+// edit is a tree in the making. The spans that it is given must not change afterwards.
+type edit struct {
+	tree
+	db *DB
+	// touched is the tables that may have come or gone.
+	touched []*file
+}
+
+// edit changes the tree in memory, and drops the given number of the oldest frozen buffers in the same step.
+func (db *DB) edit(flushed int, change func(*edit)) {
+	db.editing.Lock()
+	defer db.editing.Unlock()
+	e := edit{tree: *db.state.Load().tree, db: db}
+	e.generation, e.runs = e.generation+1, slices.Clone(e.runs)
+	change(&e)
+	next, dropped := e.finish()
+
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	s := db.state.Load()
+	db.obsolete = append(db.obsolete, dropped...)
+	db.publish(&state{active: s.active, frozen: slices.Clone(s.frozen[:len(s.frozen)-flushed]), tree: next})
+	db.roomy.Broadcast()
+	db.wakeCompactor.send()
+}
+
+func (e *edit) finish() (_ *tree, dropped []*file) {
+	for _, f := range e.touched {
+		if f.added == 0 {
+			f.added = e.generation
+			e.count(f, 1)
+		}
+		if f.slices == 0 && f.dropped == 0 {
+			f.dropped, dropped = e.generation, append(dropped, f)
+			e.count(f, -1)
+		}
+	}
+	t := e.tree
+	young := slices.DeleteFunc(slices.Clone(t.young()), func(r run) bool { return len(r.slices) == 0 })
+	t.runs = append(young, t.runs[len(t.runs)-levels:]...)
+	return &t, dropped
+}
+
+func (t *tree) count(f *file, sign int64) {
+	t.fileBytes += sign * f.FileBytes
+	t.dataBytes += sign * f.DataBytes
+	t.entries += sign * f.Entries
+}
+
+// adopt makes new tables the tree's. Those that the edit puts in no run are removed.
+func (e *edit) adopt(made []slice) {
+	for _, s := range made {
+		e.touched = append(e.touched, s.file)
+	}
+}
+
+// addRun adds an empty run above all others.
+func (e *edit) addRun() *run {
+	e.db.lastRun++
+	e.runs = slices.Insert(e.runs, 0, run{id: e.db.lastRun})
+	return &e.runs[0]
+}
+
+// run returns nil for a young run that has been emptied.
+func (e *edit) run(id uint64) *run {
+	if i := slices.IndexFunc(e.runs, func(r run) bool { return r.id == id }); i >= 0 {
+		return &e.runs[i]
+	}
+	return nil
+}
+
+// put replaces what a run has within a span by what the given slices have there.
+func (e *edit) put(r *run, within span.Span, with []slice) {
+	if within.Empty() {
+		return
+	}
+	from, to := r.from(within.Start), r.upTo(within.End)
+	old := r.slices[from:to]
+	fresh := slices.Concat(
+		clipAll(old, span.Span{Start: Everything.Start, End: within.Start}),
+		clipAll(with, within),
+		clipAll(old, span.Span{Start: within.End, End: Everything.End}))
+	if len(old)+len(fresh) == 0 {
+		return
+	}
+	e.account(r, old, -1)
+	e.account(r, fresh, 1)
+	r.slices = slices.Concat(r.slices[:from], fresh, r.slices[to:])
+}
+
+func (e *edit) account(r *run, changed []slice, sign int64) {
+	for _, s := range changed {
+		s.file.slices += int(sign)
+		r.bytes += sign * s.bytes
+		r.erasures += sign * s.erasures()
+		e.touched = append(e.touched, s.file)
+	}
+}
+
+// spare keeps a compaction that is under way from changing a span, since what it read there is out of date.
+func (e *edit) spare(s span.Span) {
+	if list := e.db.replaced; list != nil {
+		*list = append(*list, s)
+	}
+}

@@ -1,0 +1,29 @@
+package main
+
+const (
+	treeTests    = "./internal/storage/lsm"
+	versionTests = "./internal/storage/mvcc"
+)
+
+var storageBugs = []bug{
+	{
+		"R2", "a compaction brings back a span that was replaced while it ran",
+		[]edit{{"internal/storage/lsm/compact.go", "span.NewSet(*db.replaced...)", "span.NewSet()"}},
+		treeTests, "TestCompactionSparesWhatIsReplacedMeanwhile",
+	},
+	{
+		"R2", "a table is removed while the manifest on disk lists it",
+		[]edit{{"internal/storage/lsm/state.go", "f.dropped > db.saved.Load() || ", ""}},
+		treeTests, "TestTablesOutliveTheManifestThatListsThem",
+	},
+	{
+		"I1", "an erasure is dropped above the row that it cancels",
+		[]edit{{"internal/storage/lsm/compact.go", "if ts != 0 {\n\t\t\treturn true", "if ts != 0 {\n\t\t\treturn false"}},
+		versionTests, "TestTimeFilterDoesNotReviveClearedRows",
+	},
+	{
+		"R3", "a scan passes over a row that was written among deleted ones",
+		[]edit{{"internal/storage/mvcc/dead.go", "if affects {", "if affects && false {"}},
+		versionTests, "TestScanSeesEveryWriteAmongDeletedRowsThatReturned",
+	},
+}
