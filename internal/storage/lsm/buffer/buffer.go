@@ -41,7 +41,7 @@ type Buffer struct {
 	used    int
 	newest  uint64
 	path    []step
-	touched Position
+	touched uint64
 }
 
 // New returns an empty buffer.
@@ -63,13 +63,18 @@ func (b *Buffer) Add(entries []byte) {
 	const treeBytesPerEntry = 20
 	var size int
 	var last Position
+	group := make([]Position, 0, groupEntries)
 	for e := range entry.All(entries) {
+		if len(group) == groupEntries {
+			b.insert(group)
+			group = group[:0]
+		}
 		var wasted int
 		last, wasted = b.store(e)
-		b.insert(e.Key(), e.Timestamp(), last)
-		size += len(e) + wasted + treeBytesPerEntry
+		group, size = append(group, last), size+len(e)+wasted+treeBytesPerEntry
 	}
 	if size > 0 {
+		b.insert(group)
 		b.bytes.Add(int64(size))
 		b.end.Store(uint32(last) + 1)
 	}

@@ -220,7 +220,7 @@ func (it *Iterator) previousLeaf() bool {
 // enter copies the first or last leaf under the path's step at depth.
 func (it *Iterator) enter(depth int, last bool) {
 	n := it.path[depth].node.children[it.path[depth].child].Load()
-	for it.path = it.path[:depth+1]; n.children != nil; {
+	for it.path = it.path[:depth+1]; n.inner != nil; {
 		s := step{node: n}
 		if last {
 			s.child = int(n.n)

@@ -3,7 +3,6 @@ package buffer
 import (
 	"math"
 	"sync"
-	"sync/atomic"
 
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
@@ -14,10 +13,10 @@ const fanout = 72
 // node is a leaf, which changes under its lock, or an inner node, of which only the pointers to children change.
 // A node that splits is replaced and left as it was, so a reader that is in it misses only later entries.
 type node struct {
-	// children is nil in a leaf. Entry i is the first under child i+1.
-	children *[fanout + 1]atomic.Pointer[node]
-	mu       sync.Mutex
-	n        int32
+	// inner is nil in a leaf.
+	*inner
+	mu sync.Mutex
+	n  int32
 	// shared is the length of the prefix that all keys which can reach this node have in common.
 	shared int32
 	// abbreviations are of the keys without that prefix. The unused ones are the highest number.
@@ -47,6 +46,9 @@ func (b *Buffer) rank(n *node, key []byte, ts uint64) int {
 	for high < int(n.n) && n.abbreviations[high] == x {
 		high++
 	}
+	if high-low > 1 && n.inner != nil {
+		low, high = b.narrow(n, low, high, key)
+	}
 	// The first is tried first, since a key's new version goes before all its others.
 	for middle := low; low < high; middle = (low + high) / 2 {
 		if b.entry(n.entries[middle]).Before(key, ts) {
@@ -61,7 +63,7 @@ func (b *Buffer) rank(n *node, key []byte, ts uint64) int {
 // descend returns the leaf in which a key and timestamp belong, and appends the way there to path.
 func (b *Buffer) descend(path []step, key []byte, ts uint64) (*node, []step) {
 	n := b.root.Load()
-	for n.children != nil {
+	for n.inner != nil {
 		child := b.rank(n, key, ts)
 		path = append(path, step{n, child})
 		n = n.children[child].Load()
@@ -69,18 +71,46 @@ func (b *Buffer) descend(path []step, key []byte, ts uint64) (*node, []step) {
 	return n, path
 }
 
-func (b *Buffer) insert(key []byte, ts uint64, at Position) {
-	var leaf *node
-	leaf, b.path = b.descend(b.path[:0], key, ts)
-	// These cache lines are fetched together with those that rank needs, instead of after them.
-	b.touched = leaf.entries[0] + leaf.entries[16] + leaf.entries[32] + leaf.entries[48] + leaf.entries[64]
-	i := b.rank(leaf, key, ts)
-	leaf.mu.Lock()
-	leaf.put(i, key, at)
-	leaf.mu.Unlock()
-	if leaf.n == fanout {
-		b.split(leaf, b.path)
+// groupEntries is about how many cache misses a processor can wait for at once.
+const groupEntries = 16
+
+// insert adds up to groupEntries stored entries to the tree. They go down it together, so that at each level their
+// nodes are fetched from memory at the same time.
+func (b *Buffer) insert(group []Position) {
+	var nodes [groupEntries]*node
+	for i := range group {
+		nodes[i] = b.root.Load()
 	}
+	for nodes[0].inner != nil {
+		for i, at := range group {
+			e := b.entry(at)
+			nodes[i] = nodes[i].children[b.rank(nodes[i], e.Key(), e.Timestamp())].Load()
+		}
+		for _, n := range nodes[:len(group)] {
+			b.touched += n.touch()
+		}
+	}
+	for i, at := range group {
+		e, leaf := b.entry(at), nodes[i]
+		key, ts := e.Key(), e.Timestamp()
+		if leaf.n == fanout { // an earlier one of the group made it split
+			leaf, b.path = b.descend(b.path[:0], key, ts)
+		}
+		place := b.rank(leaf, key, ts)
+		leaf.mu.Lock()
+		leaf.put(place, key, at)
+		leaf.mu.Unlock()
+		if leaf.n == fanout {
+			_, b.path = b.descend(b.path[:0], key, ts)
+			b.split(leaf, b.path)
+		}
+	}
+}
+
+// touch reads from each of a node's cache lines.
+func (n *node) touch() uint64 {
+	a, e := &n.abbreviations, &n.entries
+	return uint64(n.n) + a[7] + a[15] + a[23] + a[31] + a[39] + a[47] + a[55] + a[63] + a[71] + uint64(e[15]+e[31]+e[47]+e[63])
 }
 
 func (n *node) put(i int, key []byte, at Position) {
@@ -97,7 +127,7 @@ func (b *Buffer) split(full *node, path []step) {
 	key := b.entry(separator).Key()
 	low, high := b.bounds(path)
 	rightStart := middle
-	if full.children != nil {
+	if full.inner != nil {
 		rightStart++
 	}
 	left, right := b.part(full, 0, middle, entry.Shared(low, key)), b.part(full, rightStart, fanout, entry.Shared(key, high))
@@ -106,7 +136,7 @@ func (b *Buffer) split(full *node, path []step) {
 	var child int
 	if len(path) == 0 {
 		parent = newNode()
-		parent.children = new([fanout + 1]atomic.Pointer[node])
+		parent.inner = new(inner)
 	} else {
 		last := path[len(path)-1]
 		parent, child, path = b.part(last.node, 0, int(last.node.n), int(last.node.shared)), last.child, path[:len(path)-1]
@@ -114,7 +144,11 @@ func (b *Buffer) split(full *node, path []step) {
 	for i := int(parent.n); i > child; i-- {
 		parent.children[i+1].Store(parent.children[i].Load())
 	}
+	copy(parent.differsAt[child+1:], parent.differsAt[child:])
+	copy(parent.differing[child+1:], parent.differing[child:])
 	parent.put(child, key, separator)
+	b.noteDifference(parent, child)
+	b.noteDifference(parent, child+1)
 	parent.children[child].Store(left)
 	parent.children[child+1].Store(right)
 	switch {
@@ -152,8 +186,10 @@ func (b *Buffer) part(of *node, from, to, shared int) *node {
 			n.abbreviations[i] = entry.Abbreviate(b.entry(at).Key()[shared:])
 		}
 	}
-	if of.children != nil {
-		n.children = new([fanout + 1]atomic.Pointer[node])
+	if of.inner != nil {
+		n.inner = new(inner)
+		copy(n.differsAt[:], of.differsAt[from:to])
+		copy(n.differing[:], of.differing[from:to])
 		for i := from; i <= to; i++ {
 			n.children[i-from].Store(of.children[i].Load())
 		}
