@@ -43,9 +43,9 @@ func TestImportThatDoesNotFitIsRefused(t *testing.T) {
 		disks []int
 		bytes int
 	}{
-		"while it is sorted":   {[]int{200, 200, 200}, 250_000_000},
-		"on every node":        {[]int{300, 300, 300}, 180_000_000},
-		"on one node of three": {[]int{1000, 1000, 200}, 250_000_000},
+		"while it is sorted":   {[]int{300, 300, 300}, 250_000_000},
+		"on every node":        {[]int{500, 500, 500}, 200_000_000},
+		"on one node of three": {[]int{1000, 1000, 300}, 250_000_000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startOnSmallDisks(t, size.disks...)
@@ -57,7 +57,7 @@ func TestImportThatDoesNotFitIsRefused(t *testing.T) {
 
 func TestRestoreThatDoesNotFitIsRefused(t *testing.T) {
 	const bytes = 80_000_000
-	c := startOnSmallDisks(t, 280, 280, 280)
+	c := startOnSmallDisks(t, 500, 500, 500)
 	url := c.backupURL(nil)
 	_, err := c.ImportRows(c.ctx, randomRows("rows/", bytes), waybill.ImportOptions{})
 	require.NoError(t, err)

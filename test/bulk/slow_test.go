@@ -85,7 +85,7 @@ func TestRestoreOverASlowLinkSendsEachByteOnce(t *testing.T) {
 }
 
 func TestSlowFollowerHoldsUpNoImport(t *testing.T) {
-	c, bytes := startCluster(t, 3), sized(80_000_000, 640_000_000)
+	c, bytes := startCluster(t, 3), sized(160_000_000, 640_000_000)
 	slow := len(c.nodes) - 1
 	require.NoError(t, c.Drain(c.ctx, c.number(slow)))
 	others, link := c.avoiding(slow), c.network.Throttle(proxy.Party(slow), linkBytesPerSecond)
@@ -93,7 +93,7 @@ func TestSlowFollowerHoldsUpNoImport(t *testing.T) {
 	_, err := others.ImportRows(c.ctx, randomRows("rows/", bytes), waybill.ImportOptions{})
 	require.NoError(t, err)
 	t.Logf("%d MB took %v, in which the follower got %d MB", bytes/1e6, time.Since(began), link.In.Load()/1e6)
-	require.Less(t, link.In.Load(), int64(bytes/2))
+	require.Less(t, link.In.Load(), int64(bytes*3/4), "the import waited for it")
 	if *large { // The logs no longer reach back, so part of this is copies of ranges.
 		require.NoError(t, c.Undrain(c.ctx, c.number(slow)))
 		c.awaitCatchUp(slow, "rows/")

@@ -114,7 +114,7 @@ func TestSnapshotIsNotReadUntilItsReceiverHasRoom(t *testing.T) {
 
 func TestSnapshotThatWouldFillTheDiskIsRefused(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
-		a, b := w.start(1), w.start(2, withDisk(90<<20, 10<<20))
+		a, b := w.start(1), w.start(2, withDisk(90<<30, 10<<30))
 		b.snapshot = func(io.Reader) error { return nil }
 		send := func(role wire.Replica_Role, bytes uint64) error {
 			return a.SendSnapshot(a.ctx, 2, func(begin func(*wire.SnapshotHeader) error, _ io.Writer) error {
@@ -123,10 +123,10 @@ func TestSnapshotThatWouldFillTheDiskIsRefused(t *testing.T) {
 				return begin(h)
 			})
 		}
-		require.NoError(t, send(wire.Replica_LEARNER, 4<<20))
-		require.True(t, api.HasCode(send(wire.Replica_LEARNER, 6<<20), api.Code_DISK_FULL))
-		require.NoError(t, send(wire.Replica_VOTER, 6<<20), "a voter must catch up")
-		require.True(t, api.HasCode(send(wire.Replica_VOTER, 10<<20), api.Code_DISK_FULL))
+		require.NoError(t, send(wire.Replica_LEARNER, 4<<30))
+		require.True(t, api.HasCode(send(wire.Replica_LEARNER, 6<<30), api.Code_DISK_FULL))
+		require.NoError(t, send(wire.Replica_VOTER, 6<<30), "a voter must catch up")
+		require.True(t, api.HasCode(send(wire.Replica_VOTER, 10<<30), api.Code_DISK_FULL))
 	})
 }
 

@@ -23,6 +23,10 @@ const (
 	Replicated Limit = 99
 )
 
+// leastSlack is what new data leaves of a small disk, unless that is over a third of it. The log's next segment and
+// the engine's flushes reserve nothing, and need as much on any disk.
+const leastSlack = 192 << 20
+
 // Disk is one node's reservations. It is safe for concurrent use. A nil Disk always has room.
 type Disk struct {
 	fs   vfs.FS
@@ -86,5 +90,8 @@ func (d *Disk) room(limit Limit) uint64 {
 		return math.MaxUint64
 	}
 	most := total * uint64(limit) / 100
+	if limit == NewData {
+		most = min(most, total-min(leastSlack, total/3))
+	}
 	return most - min(usage.UsedBytes, most)
 }
