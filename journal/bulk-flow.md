@@ -82,6 +82,10 @@ The disk was looked at once a second or oftener, and others heard by gossip, whi
 On real file systems of 200 to 300 MB the jobs then failed properly, and two of four clusters stayed full for good. The log holds
 links to an import's files until it has 512 MiB. It now keeps at most a quarter of the free space.
 
+Repeating those tests side by side found two more. In one run of 24 a disk of 360 MB still filled, and Pebble stopped the node when it could
+not write its manifest. Its last 5% are less than a segment of the log, so new data now leaves 192 MiB of a small disk. And some disks
+stayed full because the deletion of the aborted rows sat in a memtable, so a node that is short of space now flushes every second.
+
 ## Storage that hiccups
 
 The S3 library's source showed three things. Its chain of credentials drops a source's error and goes on anonymously, so one throttled

@@ -16,18 +16,28 @@ var (
 	probeCutRaced = probe.New("log_cut_raced_a_write")
 )
 
-// The log keeps at most one in freeShare of the bytes that its disk has free.
-const freeShare = 4
+const (
+	// The log keeps at most one in freeShare of the bytes that its disk has free, and nothing below shortBytes.
+	freeShare  = 4
+	shortBytes = 256 << 20
+	// With less than this free, a flush would only fill the disk.
+	flushBytes = 4 << 20
+)
 
-// NeedsCut reports whether Cut would drop a segment.
+// NeedsCut reports whether Cut would drop a segment, or else the disk is so short of space that the engine should
+// be flushed anyway: an aborted import's rows take up room until their deletion has been.
 //
-// The log keeps less than KeepBytes on a disk that is short of space. It may be all that still holds an
-// aborted import's files.
+// The log keeps less than KeepBytes on a disk that is filling. It may be all that still holds such an import's files.
 func (l *Log) NeedsCut() bool {
 	usage, err := l.opts.FS.GetDiskUsage(l.opts.Dir)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.keepBytes = uint64(l.opts.KeepBytes); err == nil && usage.UsedBytes > 0 {
+	switch l.keepBytes = uint64(l.opts.KeepBytes); {
+	case err != nil || usage.UsedBytes == 0:
+	case usage.AvailBytes < shortBytes:
+		l.keepBytes = 0
+		return usage.AvailBytes > flushBytes || l.surplus() > 0
+	default:
 		l.keepBytes = min(l.keepBytes, usage.AvailBytes/freeShare)
 	}
 	return l.surplus() > 0
