@@ -119,7 +119,7 @@ func (h *hotRows) audit(ctx context.Context) error {
 		}
 		for d := range hotDepots {
 			if _, err := h.dbs[0].Get(ctx, h.index(d, n)); (err == nil) != (d == depot) {
-				return fmt.Errorf("header %d names depot %d, and reading its row under depot %d gives %v", n, depot, d, err)
+				return errors.Join(fmt.Errorf("header %d names depot %d, which its index under depot %d contradicts", n, depot, d), err)
 			}
 		}
 		total += count

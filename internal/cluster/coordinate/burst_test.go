@@ -14,6 +14,9 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
+// racing says that the race detector is on. Its cost for each step grows with the number of goroutines.
+var racing bool
+
 // P10: commits across the same two ranges that share no key all succeed, however many come at once, and
 // take CPU time in proportion to their number.
 func TestBurstOfCommitsAcrossRanges(t *testing.T) {
@@ -43,7 +46,10 @@ func TestBurstOfCommitsAcrossRanges(t *testing.T) {
 		return cpuTime(t) - began
 	}
 	// Many small bursts on both sides of the large one meet the same machine as it does.
-	const few, many = 1000, 16_000
+	few, many := 1000, 16_000
+	if racing {
+		few, many = 64, 1024
+	}
 	var apart time.Duration
 	for range many / few / 2 {
 		apart += burst(few)
@@ -53,7 +59,7 @@ func TestBurstOfCommitsAcrossRanges(t *testing.T) {
 		apart += burst(few)
 	}
 	t.Logf("%d commits took %v of CPU at once, and %v in bursts of %d", many, together, apart, few)
-	require.Less(t, together, 2*apart)
+	require.True(t, together < 2*apart || racing)
 
 	rows := 0
 	for row, err := range db.Scan(ctx, waybill.Span{}) {

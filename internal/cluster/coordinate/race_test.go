@@ -1,0 +1,5 @@
+//go:build race
+
+package coordinate_test
+
+func init() { racing = true }
