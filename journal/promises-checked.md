@@ -56,7 +56,6 @@ Names are [the checker's](../docs/testing.md#the-checker). Those in bold, and th
 - That a scan over more than 256 ranges is fresh under faults. A round has about 50.
 - How soon a lost replica is replaced under load. The suite fails only after three minutes, and prints each wait over 15 s.
 - Backups on Amazon's own S3, and a disk that lies about its syncs.
-- A store that lives through a change of format; see [the review](test-changes.md).
 
 ## Runs
 
@@ -118,3 +117,65 @@ which none of these runs uses.
 
 No wait for a healthy status passed 15 s on one machine. On separate machines, no node exited by itself or had to start a
 new life. All 58 planted bugs were caught on b4f8be7, in four runs of four.
+
+## After the first release
+
+Nearly every protocol then changed, so the list was made again from the design and the manual. The first table's rows still hold.
+These promises are new, or had lost their check. Bold marks what was added for this list.
+
+| Promise | Judged by |
+|---|---|
+| Only a first `GetForUpdate` in `Update` is early: none in `Begin` or `View`, no `Get`, `GetMany` or `GetRowForUpdate` | `not-applied`, `replay`, with **each of those on hot keys, asking for no timestamp** |
+| No error, panic or success leaves `Update` before what it saw has committed | `not-applied`, and `linearizable` with **a read straight afterwards** |
+| A further read agrees, waits or ends the run | `early`, `replay`, with **a further read of each kind, and functions that ignore its error** |
+| Chains of such runs cannot wait in a circle | Each round's end, with **two keys taken in both orders, over up to 24 handles** |
+| A restarted disk counts only once vouched for | Every check, under `disk-old-unseen` and `kill-all` |
+| P10. The old rate comes back, and memory is bounded | The suite's calls that keep coming, and `test/overload` |
+| No row is lost or duplicated under hundreds of handoffs a second | Every check, with **`--moves`** |
+| A `resolved` time follows all versions up to it | `feed` |
+| It never goes back; a feed ends at `until`, or at or after every acknowledged commit; keys come in order; gRPC gives the same | **`feed`, `now`, with periods of any span** |
+| A version names its import | **`writer`** |
+| A schedule leaves no gap, and joined links keep every moment | `coverage`, `replay`, `feed`, with **`--continuous`** |
+| An aborted import's rows are in no read, feed, history or restore | `not-applied`, `feed`, `versions`, `fingerprint` |
+| `backup imports` has each import's outcome | **`one-outcome`** |
+| A backup never calls lost history good | `disks-back` |
+
+To see that the record can tell, four of the planted bugs in early reads were put into the simulator.
+
+| Bug | Runs that failed |
+|---|---|
+| An error or panic leaves `Update` at once | 18 of 40 |
+| Every locking read is early | 31 of 40 |
+| A commit does not check its early read | 29 of 40 |
+| A scan does not wait for the early read before it | **None of 40.** Scans followed early reads only in chains that seldom fail. With scans where prepares fail, 11 of 60 |
+
+No record judges these: own IDs after a restore into another cluster (`restore` tests that); that a restart beside a dead node needs no
+operator (`store`); the feed over HTTP; a schedule's `--keep`; and that a commit is in a link within `--every`.
+
+### Runs
+
+All shared one machine at load averages from 60 to 240, so no time limit was applied. None gave a wrong answer.
+
+| Code | Seed | Flags | Load | Operations | Faults |
+|---|---|---|---|---|---|
+| 3fe23a8 | 3001 | `--wide` | 4 min | 374,148 | 107 |
+| About 9db4138 | 3002 | `--wide --continuous --handles 16` | 4 min | 192,570 | 97 |
+| | 3003 | `--moves 500 --handles 16` | 3 min | 169,957 | 74 |
+| 8a44baf | 3004 | `--wide --continuous --nodes 3` | 5 min | 277,021 | 123 |
+| About e223a10 | 3005 | `--wide --flood 5000` | 4 min | 280,066 | 92 |
+| | 3006 | `--moves 600 --handles 24 --nodes 4`, 18 kinds of fault | 4 min | 107,749 | 105 |
+
+The machine let only about 200 of the lease moves a second through, so 500 is not shown. Seeds 3002 and 3004 restored or read 30 times inside joined links.
+
+A separate program used only the public client, on three nodes that it killed, paused and restarted for two and for four minutes. It ran a bank, a
+queue with a hot counter, a rota open to write skew, aborted imports over the bank's keys, and a follower that summed the bank at each `resolved` time.
+It then restored a middle moment into a new cluster, and repeated every own ID there. Nothing was wrong in 64,933 queued items, 137 moments and 4,569 IDs.
+
+The simulator ran about 2,000 seeds, and four failed by a lack of progress, apart from a failure of `hold` that was already known and is fixed.
+
+| Seed | Finding |
+|---|---|
+| 241, 680 | **A backup ran for ever.** It was publishing into one chain when a full backup began the next, and then read only the newest. Fixed in 8a44baf |
+| 2831, in 19 repeats of 30 | **`status` said healthy while ranges had two replicas.** The check took seconds, and kept the answer of a node that then found its disk old. The next disk was taken on that verdict, and ranges lost their majority. Fixed in 5426830; none in 30 since |
+| 4264, in 1 repeat of 16 | **After a power cut, a node with an empty disk rejoined only if it happened to ask a node whose replicas waited for it.** In eight runs it took 1 to 102 s, and under 2 s once any node would do |
+| 3003, on real processes | **Not fixed:** after a disk was replaced, one or two ranges lacked a replica for over 75 s. Their leases moved several times a second, which probably restarts each repair |

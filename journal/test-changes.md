@@ -54,14 +54,14 @@ it also covers every assertion that any other test changed or lost.
 
 ## Since the first release
 
-This covers every line that a test lost or changed since e96c8f4, read from the diff and not from its authors' notes. Moved
+This covers every line that a test lost or changed from e96c8f4 to ee5b544, read from the diff and not from its authors' notes. Moved
 packages, new names and new signatures are left out. "Unlisted" marks a change that its author had not put up for review.
 
 | Change | Verdict |
 |---|---|
 | A run that read early and was thrown away is left out of `replay`, `cycle` and `linearizable` (7b8d0b3; unlisted) | Right, by the new rule for early reads, and as strict: `early` judges those runs, and six corrupted records test it. Only a first `GetForUpdate` in `Update` is excused. The workload asked for the read timestamp after every other read, which waits, so it could not have seen one of those come early. It now also makes them without asking |
 | Two restarted nodes of three wait for `node abandon` (5baed4d) | Right, and stricter: the wait and the node's name are now required, before the old checks |
-| A range whose move nobody announced is found within 7 s, not 1 s (fc656e9) | **Looser**, and so is the product. It needs a range that has left every store that the client knows, and a holder that died before telling. The limit for a lost holder is 3 s, so this is a gap in that promise |
+| A range whose move nobody announced is found within 7 s, not 1 s (fc656e9) | **Looser**, and so is the product. Since df32081 every replica announces it, and 1 s is again required if any does. The 7 s remain for a range that has left every store that the client knows, with all its announcements lost |
 | Splits are listed everywhere after 200 ms, not at once; a cut's halves are compared without their generations; a test presplits at the node that imports (fc656e9) | **Looser**, and so is the product: other nodes hear a moment later. On five real nodes under heavy load, a list through another node straight afterwards missed none of 60 splits and one of 60 lease moves. Only lists are affected, never rows |
 | The tests of the directory's rows and of the old cache of routes are gone (fc656e9) | Right: they went with their code. The table's tests keep each of the cache's three, and add merges |
 | The tests of the client's gates and of when it sheds are gone (8bbb76d; unlisted) | They went with their code. The test of twice the load keeps its limits, and `test/overload` adds real processes. The times after which a client sheds had no successor in that commit |
@@ -82,4 +82,6 @@ packages, new names and new signatures are left out. "Unlisted" marks a change t
 | The test of metrics skips the one that needs TLS (f555888); the blob server's tests name a loopback host; the browser scrolls before a click | As strict: the metric and the check of hosts have tests of their own |
 | The ledger's requests each have a goroutine, up to 16,384 a lane, with no spare heap, and write in random order (a1325de; unlisted) | Harder on the product. No check of an answer and no limit changed |
 | Five planted bugs' edits fit the source again (unlisted) | None was removed |
+| Goodput in a burst of three times the load is judged from its third second, not its first (1e4e873; unlisted) | **Looser**, in a test that is itself new. Clients need 2 s to tell overload from a burst, as they did in the release. Nothing bounds those seconds' goodput |
+| A burst of commits across ranges may cost twice as much as the same apart, not four times, and starts together; the suite waits for the old rate after faults (1e4e873 and before) | Stricter |
 | The 3 s limit on a failover; the suite's patience, seeds and lengths | Unchanged |
