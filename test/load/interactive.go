@@ -114,11 +114,11 @@ func (r run) getMany(keys []string, lock bool) error {
 func (r run) look(n int, a func() area) error {
 	for range r.IntN(n + 1) {
 		var err error
-		switch {
-		case r.oneIn(3):
+		switch r.IntN(9) {
+		case 0, 1, 2:
 			s := r.someScan(a())
 			err = s.note(r.op, r.tx.Scan(spanOf(s.Span), s.options()...))
-		case r.oneIn(3):
+		case 3, 4:
 			err = r.getMany(r.distinct(4, func() string { return r.key(a()) }), r.oneIn(4))
 		default:
 			_, err = r.get(r.key(a()), false)
