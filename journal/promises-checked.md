@@ -164,14 +164,15 @@ All shared one machine at load averages from 60 to 240, so no time limit was app
 | 8a44baf | 3004 | `--wide --continuous --nodes 3` | 5 min | 277,021 | 123 |
 | About e223a10 | 3005 | `--wide --flood 5000` | 4 min | 280,066 | 92 |
 | | 3006 | `--moves 600 --handles 24 --nodes 4`, 18 kinds of fault | 4 min | 107,749 | 105 |
+| The new storage engine, just before it landed | 3007 | `--wide --continuous` | 6 min | 382,040 | 148 |
 
-The machine let only about 200 of the lease moves a second through, so 500 is not shown. Seeds 3002 and 3004 restored or read 30 times inside joined links.
+The machine let only about 200 of the lease moves a second through, so 500 is not shown. Seeds 3002, 3004 and 3007 read and restored 51 moments inside joined links.
 
 A separate program used only the public client, on three nodes that it killed, paused and restarted for two and for four minutes. It ran a bank, a
 queue with a hot counter, a rota open to write skew, aborted imports over the bank's keys, and a follower that summed the bank at each `resolved` time.
 It then restored a middle moment into a new cluster, and repeated every own ID there. Nothing was wrong in 64,933 queued items, 137 moments and 4,569 IDs.
 
-The simulator ran about 2,000 seeds, and four failed by a lack of progress, apart from a failure of `hold` that was already known and is fixed.
+The simulator ran about 3,200 seeds, 1,200 of them on the new engine. Four failed by a lack of progress, apart from a failure of `hold` that was already known and is fixed.
 
 | Seed | Finding |
 |---|---|
