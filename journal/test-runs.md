@@ -48,6 +48,7 @@ The manual names no commits. These are the ones that its figures were measured a
 | [Imports of several inputs](../docs/imports.md#speed) | `11531eb` |
 | [Restores of a long chain, planning, export memory and the wide abort](../docs/backups.md#measured) | `66470b8` to `29851e1`. Two more runs of the long chain, on a busier machine, had ratios up to 1.35 before compaction, and one with 50,000 rows 1.42 |
 | [Continuous backup](../docs/backups.md#continuous-backup) | `93ac175` |
+| [New clients](../docs/routing.md#cost) | `a217ceb` |
 | [TLS](../docs/security.md#what-tls-costs) | `4bb5797` |
 | [The fleet](../docs/fleet.md) | [Several](fleet.md#the-course-of-the-runs) |
 

@@ -99,3 +99,30 @@ func TestIndexesListEveryPage(t *testing.T) {
 		assert.True(t, name == "README.md" || strings.Contains(read(t, "journal/README.md"), "]("+name+")"), "journal/README.md lacks %s", name)
 	}
 }
+
+func TestNoPageCitesACommit(t *testing.T) {
+	hash := regexp.MustCompile("`[0-9a-f]{7,12}`")
+	for _, page := range append(pagesIn(t, "docs"), "README.md") {
+		if page != "docs/performance.md" {
+			assert.Empty(t, hash.FindAllString(read(t, page), -1), "%s cites commits, which belong in the journal", page)
+		}
+	}
+}
+
+func TestArchitectureHasEveryRuleAndFileThatIsCited(t *testing.T) {
+	page := read(t, "docs/architecture.md")
+	for _, found := range regexp.MustCompile("`(\\w+/\\w+\\.go)`").FindAllStringSubmatch(page, -1) {
+		files, err := fs.Glob(root, "internal/*/"+found[1])
+		require.NoError(t, err)
+		assert.Len(t, files, 1, found[1])
+	}
+	comment, label := regexp.MustCompile(`// .*`), regexp.MustCompile(`\b[ABFILRTUX]\d{1,2}\b`)
+	require.NoError(t, fs.WalkDir(root, "internal", func(path string, _ fs.DirEntry, err error) error {
+		if strings.HasSuffix(path, ".go") {
+			for _, rule := range label.FindAllString(strings.Join(comment.FindAllString(read(t, path), -1), " "), -1) {
+				assert.True(t, strings.Contains(page, "| "+rule+" |"), "%s cites %s, which docs/architecture.md lacks", path, rule)
+			}
+		}
+		return err
+	}))
+}
