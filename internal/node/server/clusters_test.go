@@ -44,7 +44,8 @@ func TestInitIsRefusedAtAnAddressThatAClusterStillCalls(t *testing.T) {
 	c.Launch(0)
 	require.ErrorContains(t, c.Init(0), "still called by running nodes of cluster "+c.db.Cluster())
 	_, err := waybill.Init(c.ctx, c.Endpoints(), waybill.AssumeNew())
-	require.ErrorContains(t, err, "already belongs to cluster "+c.db.Cluster())
+	require.ErrorIs(t, err, waybill.ErrRefused)
+	require.ErrorContains(t, err, c.db.Cluster())
 	require.Zero(t, c.Node(0).Store())
 	c.requireValue("kept")
 }

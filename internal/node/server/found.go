@@ -154,7 +154,7 @@ func objection(s enrol.Sighting, ownNonce uint64) error {
 	switch {
 	case s.Incompatible():
 		return s.Refusal()
-	case s.Err != nil || s.Nonce == ownNonce:
+	case s.IdentifyResponse == nil || s.Nonce == ownNonce:
 		return nil
 	case s.Cluster != 0:
 		return hasCluster("the node at "+s.Address, s.Cluster)

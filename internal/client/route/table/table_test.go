@@ -192,7 +192,7 @@ func BenchmarkTable(b *testing.B) {
 		each("move", func(n int, key []byte) {
 			table.Move([]*wire.Move{{Range: table.Find(key, false).Range.Id, Start: key, Holder: 2, Term: uint64(n)}})
 		})
-		each("change", func(n int, key []byte) {
+		each("change", func(_ int, key []byte) {
 			changed := table.Find(key, false).CloneVT()
 			changed.Range.Generation++
 			table.Learn(changed)
