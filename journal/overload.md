@@ -1,9 +1,109 @@
 # Overload
 
-The first version had one bound, on requests in flight, and clients sent refused calls again for ever.
-Responses were not bounded at all. [The manual](../docs/overload.md) has today's rules.
+[The manual](../docs/overload.md) has today's rules. This is why credit replaced ten separate mechanisms, and then
+[what had been learned from those](#before-credit).
 
-## Who fails, and when
+## The collapse
+
+`test/overload` was written first. Three nodes share two cores, and 200 handles send reads and transfers, half of each, at 60% of
+what 200 waiting callers get. At aab18be, ten seconds of three times that capacity left no transaction answered within a second, for as long as the
+test went on. After a restart of all nodes under that load they took about 110 s to become ready, and transactions took 23 s or more to the end.
+
+No bound was wrong by itself. Each client judged only its own backlog, and 200 backlogs of 100 never reach 4,096. The node refused once
+4,096 commits stood in it, which on two cores is seconds, and so past the patience of coordinators and the 2.5 s after which requests
+were sent again. And every call that waited for a holder made a round of all replicas twice a second.
+
+## Three designs
+
+- **Before:** refusals at fixed lengths of queue, and gates in each client.
+- **Refuse at the node** (e901051, removed by the next commit). It has the same measure of load and the same regulator, which sets how many
+  commits may be in progress. Past that, new work is refused. Clients either back off and retry from their budget, or fail the call.
+- **Credit** (8bbb76d). The regulator sets what each sender may have in flight, and the excess never leaves the client.
+
+`go test ./test/overload -run Three -deadline 5s -v`, three runs on a 32-core AMD EPYC virtual machine with nothing else on it. The first column is 8bbb76d's
+parent, and the refusing design was patched onto 8bbb76d. Figures are calls a second in the burst's last 7 s. *Prompt* is within a second, and *timely*
+within 10 ms for a read and 50 ms for a transaction.
+
+| | Before | Refuse, and retry | Refuse, and fail | Credit |
+|---|---|---|---|---|
+| 200 waiting callers get | 9,200-11,900 | 3,900-5,300 | Not comparable: it counts failures | 7,000-7,800 |
+| Prompt transactions | 0 | 960-1,540 | 1,780-1,830 | **4,290-4,980** |
+| Timely transactions | 0 | 2-50 | 90-250 | 1,350-2,850 |
+| Timely reads | 12-59 | 2,600-2,800 | 11,400-13,400 | 4,000-4,300 |
+| Prompt transactions 5 s later, of those before | 0-2% | 98-101% | 105-117% | 98-101% |
+| Largest node, MiB, from 210-250 | 560-660 | 260-270 | 260-280 | 280-330 |
+
+The burst is three times each design's own capacity, so the second column had less of it and the third more. Each cluster had two cores and its clients six,
+but four clusters ran at once for the last three columns and two for the first.
+
+Refusing mends the collapse too, and is simpler: nothing changes in the client. But with many handles a packet carries one call, and refusing it probably costs
+about what serving a read does, so the excess keeps the cores. Cached reads, which cost less to answer than to refuse, then crowd out the transactions. Refusals
+also reach callers who would have waited: with retries they sleep while the node has room, and without them their calls
+fail for no good reason. Credit keeps the mix, and a caller that waits is woken when there is room.
+
+With 7% transactions, credit served 31,300-32,300 prompt and 24,400-25,200 timely calls a second of a capacity of 23,300-25,000, and the node grew by 26-43 MiB.
+Before, no transaction was prompt.
+
+**What is still poor.** Only 27 to 63% of the transactions that are admitted in an overload are timely. The target for a commit is three times what it takes
+16 at a time, and on two thirds of a core 16 are already a queue. A tighter target would cost waiting callers throughput. The first two
+seconds of an overload are late for everyone, since a client waits that long before it fails any call.
+
+## What it costs
+
+`waybill workload ledger --nodes 3 --node-cpus 0-11 --shipments 200000 --quiet --duration 8s`, the same two commits in turn on the same machine:
+
+| | Before | Credit |
+|---|---|---|
+| Ledger mix, 16 handles, 60,000 requests/s, 500 lease moves/s: the nodes' cores | 9.4, 9.1, 9.1 | 9.2, 9.3, 9.4 |
+| p99 of reads, ms | 11.7, 7.7, 6.8 | 8.5, 8.3, 8.3 |
+| Simple mix, 64 handles, 150,000 requests/s: cores | 9.3, 9.9, 9.8 | 9.7, 9.6, 9.7 |
+| p99 of transactions, ms | 40, 1,016, 165 | 33, 36, 29 |
+
+So the cost to the main job is under 3% of its CPU, and within the spread. The runs are short, and nodes use much of their cores at any rate, which hides small costs.
+An admitted call takes no new lock in the client, and a node locks its budget by the batch, not at all for cached reads.
+
+Waiting callers may lose more. The table above has them a fifth to two fifths lower, but with twice as many clusters on the machine. On a crowded machine, one build with and
+without a limit on credit gave 3,990 and 4,150 calls a second, as means of six that spread by a quarter. A clean measurement is still owed.
+
+## Choices inside it
+
+- **Credit can be under one call.** With one each, 200 handles keep 600 calls in three nodes, which is 85 ms of work on two cores.
+- **Load is time, not length.** No length suits both two cores and twelve. A fixed time does not suit distant replicas, so the target follows what a short queue takes.
+  The geometric mean is one atomic add, and a few waits for locks hardly move it.
+- **A backlog is judged by its trend.** Its length cannot tell 20,000 callers who wait from an excess that will never end. Serving the newest first
+  makes an outage's backlog harmless, but would starve callers who wait, so it applies only while the backlog changes.
+- **Credit comes back with the answer,** not when the caller gives up. Otherwise short deadlines would put any number of calls in the node.
+
+What went wrong on the way:
+
+- Budget was given back when responses were written, to save a lock. One client that did not read then held all of it.
+- Calls and bytes shared one queue. A block that held a call and wanted bytes could wait behind a request that wanted that call.
+- A transaction asks for credit where it first reads. If its commits go to another node, that one can only make them wait, so the client must stop beginning them.
+
+## Memory
+
+Peak memory of the largest node, in single runs, with `GOMEMLIMIT=700MiB` and a 64 MiB cache:
+
+| | Before | After | After, with no limit |
+|---|---|---|---|
+| 1,500 unread scans over HTTP | 2,107 MiB | 716 | 998 |
+| The same over gRPC | 5,043 | 719 | 1,383 |
+| Bodies of 120 MiB that are refused | Not measured | 249 | 306 |
+| 40 transactions of 8 MiB at once | 854, with credit already | 871 | 1,469 |
+
+Charging a page before it is read bounds memory, but the first 48 unread scans would keep the whole budget. So a scan drops its page when its caller is slow. It
+is only a key and a timestamp, and can read the page again. Then the kernel took up to 4 MiB for each connection. `TCP_NOTSENT_LOWAT` stops that, but did
+nothing when it was set on the listener. Most of what is left is garbage, which is why a node now takes a limit from its control group.
+
+A valid transaction of 3.4 million rows with 4-byte keys is 120 MiB of JSON. It is admitted alone, and still took 2.7 GiB and 46 s. Under the limit it took 1.3 GiB, and its outcome was unknown at its deadline.
+Only a limit on rows would mend that, and it would refuse what the released version takes.
+
+## Before credit
+
+The first version had one bound, on requests in flight, and clients sent refused calls again for ever.
+Responses were not bounded at all.
+
+### Who fails, and when
 
 A refusal that the client always retries only moves the queue into the client. A refusal that always reaches
 the caller fails programs that merely have many goroutines. So the client bounds the calls that are backing off.
@@ -12,7 +112,7 @@ The first rule failed calls as soon as 4,096 were backing off. That was wrong. W
 requests/s, the backlog of two seconds arrived at once, and 20,000 calls failed that could have waited. The
 client now uses the node's own test, with a longer time: a queue is overload only if it stays long.
 
-## Twice the load
+### Twice the load
 
 Three nodes on 12 cores of a quiet AMD EPYC virtual machine, 1 M rows, the simple mix, three runs of 10 s.
 The two columns are commits c025d43 and 17c3c8e, which differ only in the garbage collector's setting.
@@ -27,7 +127,7 @@ Throughput holds, and memory does not grow. The figure for 700,000 includes the 
 catches up, so it is up to a tenth too high. Answers were not timely there. The generator used 12 to 14 cores
 and fell behind its schedule, so these runs do not show how quickly a call is answered or refused.
 
-## Timely answers
+### Timely answers
 
 Those runs kept their throughput and lost their point, since every answer was seconds late. Refusing at the node cannot
 mend that. The queue that matters stands wherever the CPU runs out: in a socket, a scheduler or the client. And the client
@@ -69,7 +169,7 @@ What went wrong on the way:
 - **Shedding ended at every lull**, and took two seconds to begin again. A relapse now takes 0.2 s.
 - **A refused locking read sent an unlock**, which was neither quick nor free.
 
-## The long waits
+### The long waits
 
 **12 to 17 s at 400,000 requests/s.** One key was written faster than its lock could pass, and its queue had no
 bound. It has one now. The waits are shorter only if callers have deadlines, though: the runs above still had
@@ -87,13 +187,13 @@ plain reads held by a new holder for 1.9 s after its failover, which was not exp
 **A hung disk.** A node's router called its own store on the caller's goroutine, so no deadline could end the
 call. It now goes through the workers, at the price of a hand-off, and is sent again when overdue like any other.
 
-## Bulk
+### Bulk
 
 A busy node first served bulk one request at a time, and rested after each for as long as it had taken. On a
 crowded machine, where wall time is mostly waiting for a core, backups then took minutes. No page now
 gives way for more than 50 ms.
 
-## A follower's disk
+### A follower's disk
 
 Only the holder's disk was checked, so a follower went on filling until it stopped. A holder now refuses
 writes if any live replica's disk is nearly full.
