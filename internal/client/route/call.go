@@ -63,6 +63,7 @@ type call struct {
 
 	doubt    bool
 	strayed  bool  // a store of the route has said that it has no such range
+	sentOn   bool  // the last answer named a newer holder
 	refused  bool  // the last round ended with OVERLOADED
 	waited   bool  // it has paused between rounds
 	shed     bool  // it found no credit, and is not to wait for it
@@ -199,6 +200,7 @@ func (c *call) follow(h hop, routes []*wire.Route) {
 		}
 	}
 	c.strayed = c.strayed || heard == nil && !h.forward
+	c.sentOn = heard.GetHolder() != 0 && heard.Term > c.route.Term
 	c.redirected(h, heard)
 	c.cause = nil
 }
@@ -261,7 +263,9 @@ func (c *call) exchange(ctx context.Context, h hop) reply {
 	if h.forward {
 		w.to.store = c.route.Holder
 	}
-	if c.req.Urgent {
+	// A call that has been sent on once has already waited for a round.
+	if c.req.Urgent || c.sentOn {
+		c.sentOn = false
 		s.hurry(w)
 	} else {
 		s.enqueue(w)
