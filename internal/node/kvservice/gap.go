@@ -1,6 +1,8 @@
 package kvservice
 
 import (
+	"cmp"
+	"os"
 	"sync/atomic"
 	"time"
 )
@@ -39,4 +41,6 @@ func (m *gapMeter) note(now time.Duration, lastPeriod *int64, requests int) {
 	}
 }
 
-func (m *gapMeter) wanted() time.Duration { return time.Duration(m.gap.Load()) }
+var hackGap, _ = time.ParseDuration(cmp.Or(os.Getenv("WB_GAP"), "1h"))
+
+func (m *gapMeter) wanted() time.Duration { return min(time.Duration(m.gap.Load()), hackGap) }

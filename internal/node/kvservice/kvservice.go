@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,7 @@ import (
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/cluster/coordinate"
 	"github.com/tallowmere/waybill/internal/cluster/directory"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
@@ -96,6 +98,7 @@ type Server struct {
 	started     time.Time
 
 	peekers       sync.Pool
+	poller        rpc.Poller
 	gaps          gapMeter
 	desks         desks
 	admission     *admission.Controller
@@ -114,6 +117,8 @@ func Start(config Config) *Server {
 		admission:   config.Admission,
 		offers:      offers{fetch: config.Fetch, disk: config.Disk, taking: map[uint64][]func(*wire.Response){}},
 	}
+	poll := os.Getenv("WB_POLL") != ""
+	s.poller.Wanted = func() bool { return poll && s.gaps.wanted() > 0 }
 	cores := runtime.GOMAXPROCS(0)
 	s.peekers.New = func() any { return &peeker{} }
 	s.desks.jobs = make([]atomic.Pointer[job], cores)

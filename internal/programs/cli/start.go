@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/node/server"
 )
@@ -69,6 +70,9 @@ func (f *startFlags) run(ctx context.Context, a *app) error {
 		runtime.GOMAXPROCS(leastThreads)
 	}
 	cfg.Limits.Admission = limitHeap(cfg.Limits.CacheBytes)
+	if os.Getenv("WB_ADAPT") != "" {
+		go cores.FollowLoad(ctx)
+	}
 	if os.Getenv("GOGC") == "" {
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()

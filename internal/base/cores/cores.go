@@ -1,0 +1,46 @@
+// Package cores keeps a busy process on as few threads as its load needs.
+//
+// While it has processors to spare, Go wakes another thread for nearly every goroutine that becomes runnable. That
+// thread starts with cold caches, does a few microseconds of work, looks for more and goes back to sleep.
+package cores
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/tallowmere/waybill/internal/base/pace"
+)
+
+var available atomic.Int64
+
+// Available returns how many cores the process may use. Unlike GOMAXPROCS, it does not follow the load.
+func Available() int {
+	if n := available.Load(); n > 0 {
+		return int(n)
+	}
+	return runtime.GOMAXPROCS(0)
+}
+
+// FollowLoad sets GOMAXPROCS, to no more than it is now, until ctx ends.
+func FollowLoad(ctx context.Context) {
+	g := newGovernor(runtime.GOMAXPROCS(0))
+	available.Store(int64(g.most))
+	defer available.Store(0)
+	defer runtime.GOMAXPROCS(g.most)
+	for at, used := time.Now(), cpuTime(); pace.Sleep(ctx, g.period()); {
+		lastAt, lastUsed, before := at, used, g.threads
+		at, used = time.Now(), cpuTime()
+		if g.observe(at.Sub(lastAt), used-lastUsed); g.threads != before {
+			runtime.GOMAXPROCS(g.threads)
+		}
+	}
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for an unknown first argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
