@@ -19,6 +19,8 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tallowmere/waybill/internal/base/cores"
 )
 
 // DefaultLimit is a node's budget.
@@ -38,7 +40,7 @@ type Controller struct {
 func NewController(limit Cost) *Controller {
 	c := &Controller{limit: Cost{cmp.Or(limit.Calls, DefaultLimit.Calls), cmp.Or(limit.Bytes, DefaultLimit.Bytes)}}
 	c.budget.limit, c.setLoad = c.limit, c.noteLoad
-	c.regulator = newRegulator(min(burstPerCore*int64(min(runtime.NumCPU(), runtime.GOMAXPROCS(0))), c.limit.Calls/2))
+	c.regulator = newRegulator(min(burstPerCore*int64(min(runtime.NumCPU(), cores.Available())), c.limit.Calls/2))
 	c.credit.Store(uint32(c.regulator.credit()))
 	return c
 }

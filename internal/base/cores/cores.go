@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
 var available atomic.Int64
@@ -30,7 +28,14 @@ func FollowLoad(ctx context.Context) {
 	available.Store(int64(g.most))
 	defer available.Store(0)
 	defer runtime.GOMAXPROCS(g.most)
-	for at, used := time.Now(), cpuTime(); pace.Sleep(ctx, g.period()); {
+	timer := time.NewTimer(g.period())
+	defer timer.Stop()
+	for at, used := time.Now(), cpuTime(); ; timer.Reset(g.period()) {
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
 		lastAt, lastUsed, before := at, used, g.threads
 		at, used = time.Now(), cpuTime()
 		if g.observe(at.Sub(lastAt), used-lastUsed); g.threads != before {

@@ -3,8 +3,6 @@ package cores
 import (
 	"math"
 	"time"
-
-	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
 const (
@@ -33,7 +31,7 @@ func newGovernor(most int) *governor { return &governor{most: most, threads: mos
 
 func (g *governor) period() time.Duration {
 	if g.idle {
-		return pace.Coarse(time.Second)
+		return time.Second
 	}
 	return busyPeriod
 }

@@ -2,9 +2,10 @@ package pace
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
+
+	"github.com/tallowmere/waybill/internal/base/cores"
 )
 
 // calmAfter is how long a node must have served no client for its bulk work to go at full speed.
@@ -47,6 +48,6 @@ func (t *Throttle) charge(bytes int, now time.Time) time.Duration {
 	if t.free.Before(now) {
 		t.free = now
 	}
-	t.free = t.free.Add(time.Duration(bytes) * time.Second / time.Duration(t.rate()*uint64(runtime.GOMAXPROCS(0))))
+	t.free = t.free.Add(time.Duration(bytes) * time.Second / time.Duration(t.rate()*uint64(cores.Available())))
 	return t.free.Sub(now)
 }

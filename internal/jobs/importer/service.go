@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -24,6 +23,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/importer/extsort"
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
@@ -35,10 +35,10 @@ import (
 // sortsAtOnce and partitionsAtOnce bound the memory that a node gives to imports. Further ones wait.
 const sortsAtOnce = 4
 
-func partitionsAtOnce() int { return min(max(runtime.GOMAXPROCS(0)/2, 2), 6) }
+func partitionsAtOnce() int { return min(max(cores.Available()/2, 2), 6) }
 
 // blobsAtOnce is how many files one import has each node read. One keeps about four cores busy.
-func blobsAtOnce() int { return min(max(runtime.GOMAXPROCS(0)/4, 1), sortsAtOnce-1) }
+func blobsAtOnce() int { return min(max(cores.Available()/4, 1), sortsAtOnce-1) }
 
 // Config is what a Service needs.
 type Config struct {

@@ -95,7 +95,6 @@ func (c sorter) Clone() credentials.TransportCredentials {
 func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	s := c.server
 	defer context.AfterFunc(s.ctx, func() { _ = raw.Close() })()
-	raw = newSocket(raw)
 	conn, info, err := c.TransportCredentials.ServerHandshake(raw)
 	if err != nil {
 		return nil, nil, err

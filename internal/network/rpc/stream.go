@@ -40,7 +40,6 @@ type Stream struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	conn   net.Conn
-	socket *socket
 	source progressReader
 	in     *bufio.Reader
 	large  *Frame      // holds the last frame, if that did not fit in's buffer
@@ -50,7 +49,6 @@ type Stream struct {
 // newStream returns a stream over conn that closes raw, the connection below any TLS, when it ends.
 func newStream(ctx context.Context, conn, raw net.Conn) *Stream {
 	s := &Stream{conn: conn, source: progressReader{Reader: conn}}
-	s.socket, _ = raw.(*socket)
 	s.in = bufio.NewReaderSize(&s.source, readBytes)
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	context.AfterFunc(s.ctx, func() { _ = raw.Close() })

@@ -2,10 +2,10 @@ package kvservice
 
 import (
 	"math"
-	"runtime"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
 
@@ -36,5 +36,5 @@ func (s *Server) bulkWorkersAllowed() int {
 		return math.MaxInt
 	}
 	probeBulkYielded.Hit()
-	return max(runtime.GOMAXPROCS(0)/loadedShare, 1)
+	return max(cores.Available()/loadedShare, 1)
 }

@@ -1,8 +1,6 @@
 package kvservice
 
 import (
-	"cmp"
-	"os"
 	"sync/atomic"
 	"time"
 )
@@ -41,6 +39,4 @@ func (m *gapMeter) note(now time.Duration, lastPeriod *int64, requests int) {
 	}
 }
 
-var hackGap, _ = time.ParseDuration(cmp.Or(os.Getenv("WB_GAP"), "1h"))
-
-func (m *gapMeter) wanted() time.Duration { return min(time.Duration(m.gap.Load()), hackGap) }
+func (m *gapMeter) wanted() time.Duration { return time.Duration(m.gap.Load()) }

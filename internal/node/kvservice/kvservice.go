@@ -15,8 +15,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,13 +22,13 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/cluster/coordinate"
 	"github.com/tallowmere/waybill/internal/cluster/directory"
-	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
@@ -98,7 +96,6 @@ type Server struct {
 	started     time.Time
 
 	peekers       sync.Pool
-	poller        rpc.Poller
 	gaps          gapMeter
 	desks         desks
 	admission     *admission.Controller
@@ -117,14 +114,12 @@ func Start(config Config) *Server {
 		admission:   config.Admission,
 		offers:      offers{fetch: config.Fetch, disk: config.Disk, taking: map[uint64][]func(*wire.Response){}},
 	}
-	poll := os.Getenv("WB_POLL") != ""
-	s.poller.Wanted = func() bool { return poll && s.gaps.wanted() > 0 }
-	cores := runtime.GOMAXPROCS(0)
+	available := cores.Available()
 	s.peekers.New = func() any { return &peeker{} }
-	s.desks.jobs = make([]atomic.Pointer[job], cores)
-	s.workers.start(s, min(max(minWorkers, workersPerCore*cores), maxWorkers))
+	s.desks.jobs = make([]atomic.Pointer[job], available)
+	s.workers.start(s, min(max(minWorkers, workersPerCore*available), maxWorkers))
 	s.bulk.allowed = s.bulkWorkersAllowed
-	s.bulk.start(s, max(minBulkWorkers, cores))
+	s.bulk.start(s, max(minBulkWorkers, available))
 	config.Router.Attach(s)
 	return s
 }

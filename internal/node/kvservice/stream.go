@@ -76,9 +76,7 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	return nil
 }
 
-func (st *stream) startReader() {
-	st.server.tasks.Go(func(context.Context) { st.server.poller.Run(st.conn, st.receive) })
-}
+func (st *stream) startReader() { st.server.tasks.Go(func(context.Context) { st.receive() }) }
 
 // receive reads the stream until it ends, or until another goroutine has taken over.
 func (st *stream) receive() {

@@ -66,18 +66,18 @@ func (f *startFlags) run(ctx context.Context, a *app) error {
 	if err != nil {
 		return err
 	}
-	if os.Getenv("GOMAXPROCS") == "" && runtime.NumCPU() < leastThreads {
-		runtime.GOMAXPROCS(leastThreads)
-	}
-	cfg.Limits.Admission = limitHeap(cfg.Limits.CacheBytes)
-	if os.Getenv("WB_ADAPT") != "" {
-		go cores.FollowLoad(ctx)
+	tuning, stopTuning := context.WithCancel(ctx)
+	defer stopTuning()
+	if os.Getenv("GOMAXPROCS") == "" {
+		if runtime.NumCPU() < leastThreads {
+			runtime.GOMAXPROCS(leastThreads)
+		} else {
+			go cores.FollowLoad(tuning)
+		}
 	}
 	if os.Getenv("GOGC") == "" {
-		ctx, stop := context.WithCancel(ctx)
-		defer stop()
-		go paceCollector(ctx)
-		go trimWhenIdle(ctx)
+		go paceCollector(tuning)
+		go trimWhenIdle(tuning)
 	}
 	node, err := server.Start(cfg)
 	if err != nil {

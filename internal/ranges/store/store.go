@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/ranges/holder"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
@@ -104,7 +104,7 @@ func Open(cfg Config) (*Store, error) {
 		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.Heard, DiskFull: cfg.DiskFull, Horizon: &s.horizon.at,
 		PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
-	for range min(max(runtime.GOMAXPROCS(0)/4, 1), maxLoops) {
+	for range min(max(cores.Available()/4, 1), maxLoops) {
 		s.loops = append(s.loops, newLoop(s))
 	}
 	if err := s.load(); err != nil {

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"math"
-	"runtime"
 	"slices"
 
+	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -86,7 +86,7 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 	}
 
 	if c.workers = 1; urgency >= 1.5 {
-		c.workers = min(max(runtime.GOMAXPROCS(0)/2, 1), 4)
+		c.workers = min(max(cores.Available()/2, 1), 4)
 	}
 	switch {
 	case urgency < 1:

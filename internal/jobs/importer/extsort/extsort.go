@@ -11,13 +11,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
@@ -59,7 +59,7 @@ func NewScratch(fs vfs.FS, dir string, limits Limits) *Scratch {
 	_ = fs.RemoveAll(dir) // What a crash left there only takes up space.
 	s := &Scratch{fs: fs, dir: dir, Limits: Limits{
 		RunBytes: cmp.Or(limits.RunBytes, 32<<20),
-		Workers:  cmp.Or(limits.Workers, min(runtime.GOMAXPROCS(0), 4)),
+		Workers:  cmp.Or(limits.Workers, min(cores.Available(), 4)),
 		FanIn:    cmp.Or(limits.FanIn, 256),
 	}}
 	s.buffers.New = func() any { return &buffer{limit: s.RunBytes} }

@@ -5,9 +5,10 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"runtime"
 	"slices"
 	"time"
+
+	"github.com/tallowmere/waybill/internal/base/cores"
 )
 
 const maxParsers = 6
@@ -40,7 +41,7 @@ func (c *chunker) parseAll(parse func(chunk []byte, line uint64) error) error {
 		line, done := c.line, make(chan error, 1)
 		c.line += uint64(bytes.Count(chunk, []byte("\n")))
 		go func() { done <- parse(chunk, line) }()
-		if parsing = append(parsing, done); len(parsing) > min(runtime.GOMAXPROCS(0), maxParsers) {
+		if parsing = append(parsing, done); len(parsing) > min(cores.Available(), maxParsers) {
 			parseErr, parsing = <-parsing[0], parsing[1:]
 		}
 	}
