@@ -66,6 +66,7 @@ func (f *startFlags) run(ctx context.Context, a *app) error {
 	if err != nil {
 		return err
 	}
+	cfg.Limits.Admission = limitHeap(cfg.Limits.CacheBytes)
 	tuning, stopTuning := context.WithCancel(ctx)
 	defer stopTuning()
 	if os.Getenv("GOMAXPROCS") == "" {
