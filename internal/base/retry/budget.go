@@ -11,8 +11,8 @@ import (
 // A retry costs retryPrice. A first attempt that succeeds earns one, and a retry that does earns two retries,
 // so the callers that an outage has piled up drain ever faster once it is over.
 const (
-	retryPrice = 10
-	retryPrize = 2 * retryPrice
+	retryPrice  = 10
+	retryRefund = 2 * retryPrice
 )
 
 // Budget bounds the retries of all who call one peer, so that its failure does not multiply their load on it.
@@ -45,7 +45,7 @@ func (b *Budget) Succeeded(retried bool) {
 	}
 	earned := int64(1)
 	if retried {
-		earned = retryPrize
+		earned = retryRefund
 	}
 	if b.balance.Add(earned) >= retryPrice {
 		pace.Signal(b.earned)

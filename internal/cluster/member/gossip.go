@@ -20,8 +20,8 @@ const (
 	partners = 2
 	// exchangeInterval is the time between two exchanges with a partner when nothing is urgent.
 	exchangeInterval = 500 * time.Millisecond
-	// breath is the least time between them, in which a burst of changes gathers.
-	breath = 20 * time.Millisecond
+	// minExchangeGap is the least time between them, in which a burst of changes gathers.
+	minExchangeGap = 20 * time.Millisecond
 	// tenure is how long a partner is kept, so that no accident of choice lasts.
 	tenure          = time.Minute
 	exchangeTimeout = 2 * time.Second
@@ -91,7 +91,7 @@ func (g *Gossip) keepPartner(ctx context.Context) {
 		if !g.call(ctx, live, tenure+rand.N(tenure)) && !g.call(ctx, silent, 0) {
 			wait(ctx, exchangeInterval, changed)
 		}
-		wait(ctx, breath, nil)
+		wait(ctx, minExchangeGap, nil)
 	}
 }
 
@@ -146,8 +146,8 @@ func (g *Gossip) call(ctx context.Context, addresses []string, period time.Durat
 		if time.Since(began) >= period {
 			return true
 		}
-		wait(ctx, breath, nil)
-		wait(ctx, exchangeInterval-breath, changed)
+		wait(ctx, minExchangeGap, nil)
+		wait(ctx, exchangeInterval-minExchangeGap, changed)
 	}
 }
 

@@ -18,8 +18,8 @@ import (
 const (
 	// describeTimeout outlasts a failover, so that only a range that stays away is unavailable.
 	describeTimeout = 4 * time.Second
-	// forlornTimeout is for a range most of whose nodes are silent.
-	forlornTimeout = time.Second
+	// noMajorityTimeout is for a range most of whose nodes are silent.
+	noMajorityTimeout = time.Second
 	// visitRanges asks rangesAtOnce ranges at a time, and goes on asking up to rangesAhead past one that is slow.
 	rangesAtOnce = 2048
 	rangesAhead  = 32 << 10
@@ -41,7 +41,7 @@ func (s *Service) describe(ctx context.Context, key []byte) (*wire.Route, error)
 func (s *Service) describeOr(ctx context.Context, key []byte, hint *wire.Descriptor) *wire.Route {
 	timeout := describeTimeout
 	if _, lost := awayOf(hint, s.cfg.Members.Live); lost {
-		timeout = forlornTimeout
+		timeout = noMajorityTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -131,7 +131,7 @@ func (s *Service) inquire(ctx context.Context, rest span.Span, matters func(*wir
 // hints returns what the directory says of the first ranges in a span: at least one. After all nodes have
 // restarted, it has nothing on a range whose replicas are all away, and a descriptor with no ID stands for those.
 func (s *Service) hints(ctx context.Context, in span.Span) (hints []*wire.Descriptor) {
-	news, cancel := context.WithTimeout(ctx, forlornTimeout)
+	news, cancel := context.WithTimeout(ctx, noMajorityTimeout)
 	defer cancel()
 	for !in.Empty() && len(hints) < rangesAtOnce {
 		known, _ := s.router.Locate(news, in.Start, false)

@@ -54,20 +54,20 @@ func Split(ctx context.Context, router Router, places Places, sorted [][]byte, p
 	}
 	// All seeds would have to leave the same three stores, so a few of many go ahead and bear the others.
 	if step := int(math.Sqrt(float64(len(homes)))); len(homes) > seedsInOneStep {
-		if _, err := sow(ctx, router, sorted, homes, step, pinned, stores); err != nil {
+		if _, err := placeFirstRanges(ctx, router, sorted, homes, step, pinned, stores); err != nil {
 			return err
 		}
 	}
-	groups, err := sow(ctx, router, sorted, homes, 1, pinned, stores)
+	groups, err := placeFirstRanges(ctx, router, sorted, homes, 1, pinned, stores)
 	if err != nil {
 		return err
 	}
 	return bisect(ctx, router, groups, pinned, stores)
 }
 
-// sow gives each home an equal part of the keys, starts a range at every step-th part, and moves it to that
-// part's home. It returns the other keys of each such range.
-func sow(ctx context.Context, router Router, sorted [][]byte, homes [][]wire.StoreID, step int, pinned bool, stores int) (groups [][][]byte, err error) {
+// placeFirstRanges gives each home an equal share of the keys, starts a range at every step-th share, and moves it to that
+// share's home. It returns the other keys of each such range.
+func placeFirstRanges(ctx context.Context, router Router, sorted [][]byte, homes [][]wire.StoreID, step int, pinned bool, stores int) (groups [][][]byte, err error) {
 	var starts [][]byte
 	var chosen [][]wire.StoreID
 	for i := 0; i < len(homes); i += step {

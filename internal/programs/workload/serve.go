@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	firstSecond = time.Second
-	trialTime   = 3 * time.Second
+	coldStart = time.Second
+	trialTime = 3 * time.Second
 )
 
 // serve is the part of the run with traffic. Client 0 alone moves leases.
@@ -35,7 +35,7 @@ func (r *run) serve(ctx context.Context) (err error) {
 	if r.Rate == 0 {
 		return r.serveHighest(ctx)
 	}
-	first, err := r.sendFor(ctx, r.Rate, min(firstSecond, r.Duration))
+	first, err := r.sendFor(ctx, r.Rate, min(coldStart, r.Duration))
 	if err != nil {
 		return err
 	}
