@@ -48,6 +48,10 @@ Before, no transaction was prompt.
 16 at a time, and on two thirds of a core 16 are already a queue. A tighter target would cost waiting callers throughput. The first two
 seconds of an overload are late for everyone, since a client waits that long before it fails any call.
 
+**A client that is itself short of CPU is not helped.** With the 200 handles in one process on the nodes' own two cores, the burst left no call prompt for the
+rest of the test, and the load's generator ran seconds behind. The calls seem to have waited in the client's scheduler: almost none was shed. The client would have to
+measure its own lateness, and the gates that once did so cut a busy program's throughput to a fiftieth. On such a machine the test lowers the nodes' priority instead.
+
 ## What it costs
 
 `waybill workload ledger --nodes 3 --node-cpus 0-11 --shipments 200000 --quiet --duration 8s`, the same two commits in turn on the same machine:

@@ -24,6 +24,7 @@ const (
 // what is left of it at the end if the machine has grown busier.
 func requireRecovery(t *testing.T, disturb func(b *bank, capacity int)) (*bank, float64) {
 	b := openBank(startCluster(t))
+	b.yield()
 	capacity := b.capacity()
 	t.Logf("capacity: %d calls a second", capacity)
 	usual := capacity * 6 / 10
@@ -64,6 +65,7 @@ func TestRestartOfAllNodesLeavesNoTrace(t *testing.T) {
 		for _, n := range b.Nodes {
 			require.NoError(t, n.Start())
 		}
+		b.yield()
 		for _, n := range b.Nodes {
 			require.NoError(t, n.AwaitReady(t.Context()))
 		}

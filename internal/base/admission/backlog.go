@@ -87,10 +87,14 @@ func (b *Backlog) step(latest Flow) {
 		// With nothing sent, the node is away rather than overloaded.
 		total, growing = total.Plus(f), growing && f.Sent > 0 && f.growth() > f.Sent/steadyShare
 	}
+	steady := total.Sent / steadyShare
+	if b.order == OldestFirst {
+		steady += 2 // A small sender drains its backlog by only a few, so these count only against the change.
+	}
 	switch growth := total.growth(); {
 	case growing && (growth > smallBacklog+2*total.Sent/steadyShare || latest.Waiting > largeBacklog):
 		b.order = Shedding
-	case max(growth, -growth) > total.Sent/steadyShare+2:
+	case max(growth, -growth) > steady:
 		b.order = NewestFirst
 	default:
 		b.order = OldestFirst
