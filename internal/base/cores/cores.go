@@ -7,6 +7,7 @@ package cores
 import (
 	"context"
 	"runtime"
+	"runtime/metrics"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -28,6 +29,7 @@ func FollowLoad(ctx context.Context) {
 	available.Store(int64(g.most))
 	defer available.Store(0)
 	defer runtime.GOMAXPROCS(g.most)
+	waits := waits{sample: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
 	timer := time.NewTimer(g.period())
 	defer timer.Stop()
 	for at, used := time.Now(), cpuTime(); ; timer.Reset(g.period()) {
@@ -38,10 +40,29 @@ func FollowLoad(ctx context.Context) {
 		}
 		lastAt, lastUsed, before := at, used, g.threads
 		at, used = time.Now(), cpuTime()
-		if g.observe(at.Sub(lastAt), used-lastUsed); g.threads != before {
+		if g.observe(at.Sub(lastAt), used-lastUsed, waits.lateShare()); g.threads != before {
 			runtime.GOMAXPROCS(g.threads)
 		}
 	}
+}
+
+// waits reads how long goroutines have waited for a thread.
+type waits struct {
+	sample    []metrics.Sample
+	all, late uint64
+}
+
+// lateShare covers the time since the last call.
+func (w *waits) lateShare() float64 {
+	metrics.Read(w.sample)
+	histogram, before := w.sample[0].Value.Float64Histogram(), *w
+	w.all, w.late = 0, 0
+	for i, count := range histogram.Counts {
+		if w.all += count; histogram.Buckets[i] >= lateWait.Seconds() {
+			w.late += count
+		}
+	}
+	return float64(w.late-before.late) / float64(max(w.all-before.all, 1))
 }
 
 func cpuTime() time.Duration {
