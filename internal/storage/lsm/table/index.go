@@ -14,6 +14,8 @@ type index struct {
 	// prefix is shared by all the keys. The abbreviations and suffixes are of what follows it.
 	prefix        []byte
 	abbreviations []uint64
+	// shortPrefix holds the prefix if it fits, which saves a search one wait for memory.
+	shortPrefix [40]byte
 	items         []item
 	suffixes      []byte
 	// pages is, in a top index, what each item locates.
@@ -36,14 +38,14 @@ func parseIndex(block []byte) *index {
 	first := entry.Entry(block).Key()
 	shared := entry.Shared(first, entry.Entry(block[starts[len(starts)-1]:]).Key())
 	x := &index{abbreviations: make([]uint64, len(starts)), items: make([]item, len(starts))}
-	keyBytes := shared
+	keyBytes := 0
 	for e := range entry.All(block) {
 		if len(e.Key()) < shared || len(e.Value()) != 8 {
 			return nil
 		}
 		keyBytes += len(e.Key()) - shared
 	}
-	keys := append(make([]byte, 0, keyBytes), first[:shared]...)
+	keys := make([]byte, 0, keyBytes)
 	for i, start := range starts {
 		e := entry.Entry(block[start:])
 		suffix := e.Key()[shared:]
@@ -51,7 +53,7 @@ func parseIndex(block []byte) *index {
 		x.items[i] = item{Location(binary.LittleEndian.Uint64(e.Value())), e.Timestamp(), uint32(len(keys)), uint32(len(keys) + len(suffix))}
 		keys = append(keys, suffix...)
 	}
-	x.prefix, x.suffixes = keys[:shared], keys
+	x.prefix, x.suffixes = append(x.shortPrefix[:0], first[:shared]...), keys
 	return x
 }
 
@@ -68,7 +70,7 @@ func splitBlock(starts []uint32, block []byte) (_ []uint32, ok bool) {
 
 func (x *index) bytes() int64 {
 	const fixed, perItem = 192, 8 + 24
-	return int64(fixed + perItem*len(x.items) + len(x.suffixes) + slotBytes*len(x.pages))
+	return int64(fixed + perItem*len(x.items) + len(x.prefix) + len(x.suffixes) + slotBytes*len(x.pages))
 }
 
 func (x *index) suffix(i int) []byte { return x.suffixes[x.items[i].start:x.items[i].end] }
