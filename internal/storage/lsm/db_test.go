@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -21,6 +22,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
+	"github.com/tallowmere/waybill/internal/storage/lsm/table"
 )
 
 func numbered(i int) []byte { return fmt.Appendf(nil, "key%08d", i) }
@@ -336,5 +338,26 @@ func TestTablesOutliveTheManifestThatListsThem(t *testing.T) {
 		full.Store(false)
 		time.Sleep(time.Minute)
 		require.Less(t, onDisk(t, fs), int64(1000))
+	})
+}
+
+func TestIngestedTablesAreRewrittenOnlyOnceTheyAreMany(t *testing.T) {
+	inBubble(t, 256<<10, nil, func(t *testing.T, db *DB, fs vfs.FS) {
+		for i := range 10 * db.manySlices() {
+			var file bytes.Buffer
+			w := table.NewWriter(&file, db.BlockBytes())
+			w.Add(entry.Append(nil, numbered(i*7919%10_007), 1))
+			_, err := w.Finish()
+			require.NoError(t, errors.Join(err, db.Ingest(file.Bytes(), "")))
+			if synctest.Wait(); i < db.manySlices() {
+				require.Zero(t, db.Metrics().CompactedBytes)
+			}
+		}
+		require.Equal(t, 10*db.manySlices(), countKeys(t, db))
+		require.NoError(t, db.Flush())
+		synctest.Wait()
+		names, err := fs.List("tree")
+		require.NoError(t, err)
+		require.Less(t, len(names), 3*db.manySlices())
 	})
 }

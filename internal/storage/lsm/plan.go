@@ -18,8 +18,6 @@ const (
 	// They go to a level only if that is at most worthRatio times their size. Until then they merge with each other,
 	// so frequent small flushes do not rewrite a large level.
 	worthRatio = 4
-	// A run with more than manySlices has its small ones joined.
-	manySlices = 16384
 	// wasteRatio is how many times larger the tables' data is than the part of it that may be in no slice.
 	wasteRatio = 16
 )
@@ -29,6 +27,9 @@ func (db *DB) tableBytes(r *run) int64 {
 	const tablesPerRun = 2048
 	return min(max(r.bytes/tablesPerRun, db.opts.BufferBytes/4), 2*db.opts.BufferBytes)
 }
+
+// manySlices is how many slices a run may have before its small ones are joined: 16,384 with a buffer of 64 MiB.
+func (db *DB) manySlices() int { return int(max(db.opts.BufferBytes>>12, 16)) }
 
 // garbage estimates how much a run's erasures would free.
 func (t *tree) garbage(r *run) int64 { return r.erasures * t.dataBytes / max(t.entries, 1) }
@@ -187,7 +188,7 @@ func (db *DB) tidy(t *tree) (jobs []job) {
 		return jobs
 	}
 	for i := range t.runs {
-		if r := &t.runs[i]; len(r.slices) > manySlices {
+		if r := &t.runs[i]; len(r.slices) > db.manySlices() {
 			if small := smallNeighbours(r.slices, db.tableBytes(r)); !small.Empty() {
 				return []job{{first: i, target: i, merged: small}}
 			}

@@ -16,8 +16,8 @@ type index struct {
 	abbreviations []uint64
 	// shortPrefix holds the prefix if it fits, which saves a search one wait for memory.
 	shortPrefix [40]byte
-	items         []item
-	suffixes      []byte
+	items       []item
+	suffixes    []byte
 	// pages is, in a top index, what each item locates.
 	pages []slot[index]
 }
