@@ -1,5 +1,7 @@
 # What an ingest costs, and keeping it out of the traffic's way
 
+What this says of Pebble held until the store became [our own](own-store.md).
+
 **Problem.** A restore took as long as etcd's to one member, where the aim is half. Imports and aborts raised the p99 of
 reads 4.7 times and that of transactions 10 times, where the aim is a quarter more.
 

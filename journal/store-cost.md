@@ -1,5 +1,7 @@
 # Where a store's CPU goes, and what did not move it
 
+What this says of Pebble held until the store became [our own](own-store.md).
+
 ## The problem
 
 After [the first round](raft-cost.md) the profile was flat, and it still is. At peer size, warm, at 300,000 requests/s:

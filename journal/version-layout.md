@@ -1,5 +1,7 @@
 # How versions lie in Pebble
 
+What this says of Pebble held until the store became [our own](own-store.md).
+
 **Problem.** Point reads are 93% of the simple mix, and the target leaves about 18 µs of CPU for a
 whole row operation. A versioned read through Pebble took 7–11 µs here, on a store with several
 levels and a full memtable. That is twice the 4–5 µs that the design assumed.

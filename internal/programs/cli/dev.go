@@ -38,7 +38,7 @@ With --certs-dir, as made by 'waybill cert create', every process uses TLS.`,
 
 func addNodeTuningFlags(cmd *cobra.Command, config *dev.Config) {
 	cmd.Flags().StringVar(&config.CPUs, "node-cpus", "", "pin the nodes to a `list` of cores such as 0-11, with taskset")
-	cmd.Flags().StringVar(&config.Cache, "node-cache", "", "each node's block cache, as a `size` such as 1GiB")
+	cmd.Flags().StringVar(&config.Cache, "node-cache", "", "each node's cache, as a `size` such as 1GiB")
 }
 
 func runDev(ctx context.Context, a *app, config dev.Config) (err error) {
