@@ -8,7 +8,7 @@ however often it is resent. The figure that matters most is CPU for each row, wi
 
 ## Options
 
-The counts follow from the protocols; only the second was built.
+The counts follow from the protocols.
 
 | | All ranges prepare in parallel | The other ranges prepare, then the anchor commits |
 |---|---|---|
@@ -21,17 +21,71 @@ The counts follow from the protocols; only the second was built.
 | A split during a resend | the list of participants must stay the same across attempts | does not matter |
 
 The design started from the first. We took the second, known as the last-agent optimisation. It costs a
-round, about a millisecond or two against a limit of fifty. In return the hot header is written exactly as in
-a one-range transaction, so readers pass below it instead of waiting, and there is one place where the
-outcome is decided, by the code that already decides one-range commits.
+round. In return the hot header is written exactly as in a one-range transaction, so readers pass below it instead of waiting, and there
+is one place where the outcome is decided, by the code that already decides one-range commits.
+
+Later the first was built too (`5669f20`, taken back in `3fc96a4`), without its recovery, which costs nothing while no fault occurs. Three runs
+of each in turn, three nodes on 12 cores. The ledger mix had 300,000 shipments in 1,500 ranges, at 120,000 requests/s for 10 s. In the
+third pair the machine lost time to its host.
+
+| | All in parallel | The anchor last |
+|---|---|---|
+| Ledger mix: row operations per core-second | 17,758, 18,014, 17,604 | 20,172, 20,843, 19,852 |
+| Reads' p99, ms | 23, 23, 60 | 17, 15, 1,253 |
+| Transactions' p99, ms | 37, 40, 102 | 36, 32, 1,327 |
+| One hot header at 1,000 commits/s: p99, ms | 13, 13, 11 | 10, 10, 12 |
+| The same at 3,000 | 2,189, 2,304, 4,819 | 17, 18, 34 |
+
+We expected the saved round to show in the p99, and it did not: the header is then a part, and its readers and next writers wait for its resolution.
+That build does not let an early read see a part, which might narrow the last row's gap but not the first's. The anchor stays last.
 
 It would be the wrong choice across data centres, where a round is tens of milliseconds.
+
+## The anchor
+
+It was the first key written, so a program that wrote its index first made its hot header a part. Now it is a locked key, or else one that a
+holder has lately named as contended, or else one that was read. The client chooses, since the anchor is in the ID. A caller's own ID fixes the
+anchor elsewhere, so such a transaction's hot key is still a part.
+
+## What a hand-over costs
+
+| For two index rows in two other ranges | Before | Now |
+|---|---|---|
+| Log entries | 5 | 5 |
+| Rounds of replication that they need | 5 | 3, if each index range has another entry within 0.2 s; its resolution goes with that |
+| Goroutines | 3, and a worker for each local request | 1 |
+| Requests and log entries an hour later, to remove the attempt's record | 2 and a share of one | None, unless the lease moved |
+| Records set and removed on each replica | 3 | 3 |
+
+`bench handover --rates 120000` takes what each kind of transaction adds to the servers' CPU time in the ledger mix, three times each.
+A profile of the first release, on a busy machine, gave 210 and 1,070 µs, which is five posts.
+
+| | Post, µs | Hand-over, µs | In posts |
+|---|---|---|---|
+| On Pebble (`914d04f`) | 302, 361, 340 | 899, 1,275, 974 | 3.0, 3.5, 2.9 |
+| On the new engine (`c3c9b8f`) | 203, 197, 249 | 762, 695, 769 | 3.8, 3.5, 3.1 |
+
+The target of two and a half is missed. Three rounds of replication are three posts' worth of Raft already, and the prepares and resolutions
+are packets of their own between nodes. The next step would be to send those with the packets that replication sends anyway.
+
+A resolution could have been a field of the next command. Keeping it back as a command of its own saves the same messages, and changes no format.
+Whoever meets the part has it sent at once, and so waits one round.
+
+Not built: parts with no record, kept only in memory, which a failover would lose while the anchor commits. Resolutions that wait for the next packet
+to their node would save about one packet in four, but make a reader of the index wait for them.
+
+## Many at once
+
+16,000 commits across the same two ranges took 5 to 10 s, and up to half failed. Each searched all intents. The delay made holders take
+live parts for abandoned, and bar them, and the retries added to the load. Intents are now indexed by key, and a part is settled early only
+if it is in somebody's way. That left 2.5 times the CPU of the same commits in bursts of 1,000, much of it in the coordinator's
+goroutines and timers. With one goroutine for each transaction, and admission by credit, it is 1.1 to 1.3 times (`TestBurstOfCommitsAcrossRanges`, on a busy machine).
 
 ## How it keeps the rules
 
 - X1: every other range, read-only ones too, replicates a part that locks what it read and wrote. The anchor
   validates its own reads at the commit timestamp, which is at or above every vote.
-- X2: a part names its anchor. Its holder waits half a second, has the anchor bar that attempt unless it
+- X2: a part names its anchor. Its holder waits half a second, or ten if the part holds nobody up, has the anchor bar that attempt unless it
   committed, and resolves it. Barring an attempt leaves the transaction free to try again.
 - Two attempts that want each other's keys would wait in a circle, so the younger yields.
 

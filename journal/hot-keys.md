@@ -1,74 +1,91 @@
-# Hot keys: no dirty reads, so shorten the cycle
+# Hot keys: take replication out of the turn
 
 ## The problem
 
 Writes follow a Zipf 0.8 law, so among a million headers the hottest takes 1.3% of all transactions. That is
-more than 1%, so it alone decides the p99. Locking reads take turns, and a turn lasts from one grant to the
-next: reply, the client's function, commit, replication. At 400,000 requests a second the key needs 380 turns
-a second. We saw it as waits of 7 to 20 s once batching had stretched a turn to 7 ms.
+more than 1%, so it alone decides the p99. Locking reads take turns, and a turn lasted from one grant to the
+next: reply, the client's function, commit, replication. Timers in the holder gave 93 µs from the grant until the commit
+came, and 400 µs from there to the next grant. A hand-over's turn held two rounds, and waited for the last one's parts. So the fleet gave about
+350 commits a second to a key that needed 620, however many machines it had.
 
-## Options
+## What was tried first
 
-**Show the next locking read the write that is still in flight.** A turn is then one round trip to the client,
-with no sync in it. Rule X5 allows it, if the commit checks that the version it read really applied. It is the
-only way we know to reach the target of 2,000 interactive commits a second on one key, since a sync alone takes
-0.3 ms on the test machine.
+The first release showed no read a write that might not commit, and shortened the turn instead: a hot key's requests skip all
+batching. That gave 1,033 to 1,751 commits a second, depending on the machine, with no hand-overs among them.
 
-We did not build it. The caller's function would see a value that may never commit. The client could confirm it
-before any error is returned or any other key is read, but it cannot take back what the function did with it,
-and "a read as of T never changes its answer" would need an exception. Both checkers record such reads, and would
-have had to be loosened to let the feature pass. One-shot transactions, which run no caller's code, do use
-writes in flight.
+It also compared locks with optimistic retries (`17b676d`, taken back in `f9bfd59`). CPU was the same. On three four-core
+machines at 120,000 requests/s the transactions' p99 was 21, 18 and 21 ms with locks, and 1,737, 1,278 and 1,589 ms without.
 
-**Let contended work skip all batching.** Chosen. When a lock passes to a waiter, the range is *urgent* until its
-next tick: its loop takes a turn at once, its messages are sent at once, and followers do the same. A key's queue
-is bounded at 512, beyond which callers get `overloaded`.
+## Early reads
 
-This keeps the limit in place: the rate of the whole workload cannot exceed about 1,070 divided by the seconds
-that a turn takes. [The performance page](../docs/performance.md) has the measured rate for one key.
+The first read of an `Update` may now see the last commit that has reached the holder (rule X8). The hard part is to tie the reader to
+that commit's fate through handoffs, failovers and failed prepares.
 
-## Against optimistic retries
-
-`17b676d` makes `GetForUpdate` take no lock, and `f9bfd59` takes that back. It ran alternately with `f98f699`, three
-times each: three nodes on 12 cores of an AMD EPYC machine, a million headers, the simple mix at 150,000 requests/s for 10 s.
-
-| | Row operations per core-second | Transaction p99, ms |
-|---|---|---|
-| Locking reads | 23,933, 22,709, 27,026 | 13.5, 32.6, 21.4 |
-| Optimistic retries | 21,557, 23,969, 26,426 | 35.1, 70.7, 27.0 |
-
-CPU is the same within the noise. Locks gave the lower p99 in each pair, though the ranges overlap, and on a single hot
-key they gave 950 commits a second against 570 (one run each, in-memory disks, a busy machine). They stay. Rates near
-the peak, where the lock's queue is the limit, were not compared, and might favour retries.
-
-Across machines the difference is plain. Three nodes on four-core virtual machines, the load on a fourth, 100,000 headers,
-whose hottest takes 2.2% of the transactions; three runs of 5 s in turn, with that one line changed in e7077aa's client:
-
-| Requests/s | | Row operations per core-second | Transaction p99, ms |
-|---|---|---|---|
-| 60,000 | Locking reads | 36,900, 46,600, 46,000 | 24, 18, 18 |
-| | Optimistic retries | 40,000, 43,600, 44,800 | 174, 232, 38 |
-| 120,000 | Locking reads | 69,600, 68,300, 56,000 | 21, 18, 21 |
-| | Optimistic retries | 51,100, 60,900, 45,600 | 1,737, 1,278, 1,589 |
-
-## Where a turn's time goes
-
-Timers in the holder split the turn in two, on an eight-core virtual machine with the client on loopback.
-
-| Median, µs | From the grant until the commit arrives | From there until the next grant |
-|---|---|---|
-| 16 clients on one key, and nothing else: 1,934 commits/s | 93 | 400 |
-| The simple mix, on two cores that are nearly full | 180-900 | 1,700-15,000 |
-
-The second row is rough: it also counts the pauses in which a key had no queue. So about four fifths of a turn
-is replication, and what could be tried in the client is small beside it:
-
-| Idea | Outcome |
+| How the reader depends on the writer | Verdict |
 |---|---|
-| The grant and the commit wait for nothing | Built. An urgent request leaves in a frame of its own, ahead of the client's round, and the goroutine that reads it at the node also serves it. Before, it took the whole queue along and passed through a worker |
-| Hurry only keys with two or more waiters | Built. Every hurried turn costs all ranges a sync and some packets, and a single waiter is soon served without. Its gain in CPU was not measured apart |
-| One client's transactions take turns in the client, or a commit's reply carries the next grant | Not built. The grant already leaves when the reply does, so the turn would have the same hops |
-| Send the value ahead, and confirm it | Not built. The confirmation is as slow as the value |
+| By the writer's timestamp | A commit that waits for its prepares has none yet. Releasing only after the prepare did not help the ledger mix in a prototype |
+| By the writer's ID, or its place in the holder's queue | The queue would then decide commits, and must survive or fence every lease change. A resent one-shot can commit other values under the same ID. Not built |
+| By the value | Chosen |
 
-With all of that, and the store's urgent queue, the same machine gave 1,751 commits/s (1,591-1,795) at 0217f92. A slower one gave 1,033
-against 921 before. The target of 2,000 is missed: what is left is one round of replication with its sync.
+A function that has read one key has seen only its value. So its commit carries the condition that the key holds that value, which
+the holder already knew how to check against writes in flight (X5). The new commit queue only predicts which value that will be, and
+may be lost or wrong at the price of a retry. Nothing stored or replicated changed. The costs: the value travels twice, so it may have 64 KiB at most,
+and only a run's first read is early. A function that reads on first waits for the value to commit, and gains nothing.
+
+Three things had to come with it.
+
+- **Parts that share a key** (X9). Each hand-over deletes the index row that the last one put, so the chain would still have paid three
+  rounds for each. Blind writes need not lock each other out. They do need different timestamps and to be stored in order, and
+  one anchor gives both.
+- **Doubt.** When a commit fails, those behind it take a round of prepares to find out. Meanwhile readers would build on them, for ever.
+  So the queue stops showing every commit behind one that failed.
+- **Turns in the client.** With replication gone, a turn is a round trip: 0.4 ms here with its wake-ups, and up to 2 ms across busy
+  machines. One client's transactions now hand the lock and the value to each other. A latecomer may join only if it began before the
+  holder read the key, or it could see a stale value in a run that is then thrown away. At first only those joined that had come before the request was
+  sent, so all waited for a second batch. Now the holder says how long it kept the request.
+
+`bench hot --duration 3s`, three runs in turn on an otherwise idle machine: 16 handles on one header, a fifth of its commits hand-overs,
+and 3,000 reads a second. Each cell is the p99 in ms of commits, and then of reads.
+
+| Commits/s | Before (`d4ededd`) | After (`7c453ad`) |
+|---|---|---|
+| 500 | 18, 29, 16; 3.9, 4.2, 3.3 | 4.2, 4.7, 5.0; 1.5, 1.6, 1.6 |
+| 1,000 | 1,869, 2,618, 1,657; 4.0, 4.4, 3.9 | 5.0, 5.0, 4.9; 1.5, 1.5, 1.5 |
+| 3,000 | Calls failed, in a run on a busy machine | 20, 19, 21; 1.3, 1.3, 1.3 |
+| 6,000 | | 31, 30, 33; 2.2, 2.2, 2.3 |
+
+One-shot adds gave 41,700, 43,100 and 49,000 a second before, and 34,100, 33,200 and 46,400 after. The ranges overlap, but that may be a loss.
+
+## Contention
+
+With plain `Get`, every loser of a round used to replicate its parts before the anchor found it doomed, and then backed off at random.
+Now the anchor's holder tries its own keys first, and the next run of the function locks them.
+
+| Choice | Why |
+|---|---|
+| The second run locks only keys that the first wrote; later ones, all that they get | Thousands may read a setting that seldom changes. They must not all take turns each time that it does |
+| A first run never locks for a plain `Get`, even of a key that is known to be hot | Readers that lock would keep the key contended by themselves. A doomed first run costs two small requests |
+| Oldest first, and the older takes a younger one's lock if it has others | It needs no knowledge of the keys beforehand, as locking in key order would. A lock only saves retries, so taking it away is free |
+| Blind writes queue too, and locks last longer after each conflict | Otherwise a slow function never wins against a stream of counters (`TestSlowTransactionDoesNotStarve`) |
+
+`bench contended --duration 1500ms` at `c3c9b8f`, three runs on an otherwise idle machine, in commits a second. The first release gave the first row
+250 with 8 callers, and 50 to 100 with 1,024.
+
+| | 8 or 16 callers | 1,024 callers | Runs for each commit, with 1,024 |
+|---|---|---|---|
+| One row, plain `Get`, across ranges | 471, 407, 443 | 426, 399, 400 | 2.0 |
+| One row, an early read, a fifth across ranges | 2,583, 2,673, 2,740 | 15,977, 14,001, 15,589 | 1.0 |
+| One row, an early read and then another key | 449, 407, 547 | 421, 401, 539 | 1.0 |
+| Two of six rows in any order, plain `Get` | 548, 526, 569 | 563, 489, 563 | 2.6 to 2.7 |
+| The same with `GetForUpdate` | 521, 528, 609 | 541, 523, 587 | 1.6 |
+
+The third row pays a round trip to confirm a read that did not need to be early. It was not measured before, and is probably slower than it was.
+
+Scans take no locks, so a function that scans a busy span can still lose again and again.
+
+## What went wrong
+
+Failing a doomed transaction early is a guess: the commit ahead of it may fail. That is harmless for the Go client, which bars all copies of a
+commit before it reports a conflict. But a caller with its own ID, such as the TypeScript client, takes a conflict as proof that no copy can ever commit,
+and runs its function again. For a short while on the main branch, a delayed copy could then have applied as well. No checker met it. It was found by
+rereading an old comment on why lost history is no conflict. Such a transaction now yields, and conflicts only with what is durable.
