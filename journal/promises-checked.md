@@ -179,4 +179,4 @@ The simulator ran about 3,200 seeds, 1,200 of them on the new engine. Four faile
 | 241, 680 | **A backup ran for ever.** It was publishing into one chain when a full backup began the next, and then read only the newest. Fixed in 8a44baf |
 | 2831, in 19 repeats of 30 | **`status` said healthy while ranges had two replicas.** The check took seconds, and kept the answer of a node that then found its disk old. The next disk was taken on that verdict, and ranges lost their majority. Fixed in 5426830; none in 30 since |
 | 4264, in 1 repeat of 16 | **After a power cut, a node with an empty disk rejoined only if it happened to ask a node whose replicas waited for it.** In eight runs it took 1 to 102 s, and under 2 s once any node would do |
-| 3003, on real processes | **Not fixed:** after a disk was replaced, one or two ranges lacked a replica for over 75 s. Their leases moved several times a second, which probably restarts each repair |
+| 3003, on real processes | **After a disk was replaced, one or two ranges lacked a replica for over 75 s.** Their leases moved several times a second, and each new holder began the learner's catch-up, or its wait for an abandoned learner, afresh. An operator's lease move now yields to a repair. Yielding only until the new voter was in was not enough: the dead replica was then never dropped |

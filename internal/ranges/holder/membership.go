@@ -17,6 +17,8 @@ const (
 	// heirPatience is how long a new holder waits for such a request, which follows the lease at once. It is
 	// short because a learner blocks repairs, and must go even if the lease keeps moving.
 	heirPatience = 250 * time.Millisecond
+	// repairPatience is how long an operator's lease move waits for a repair before it is refused.
+	repairPatience = time.Second
 )
 
 // changeReplicas takes the next step of a replica change: add a learner; once it is ready, enter a
@@ -70,6 +72,29 @@ func (h *Holder) learner() *wire.Replica {
 		}
 	}
 	return nil
+}
+
+// repairing reports whether the range has a learner and too few live voters to spare this one, or is about to
+// drop the dead replica that it has replaced.
+func (h *Holder) repairing() bool {
+	learner := h.learner()
+	if learner == nil {
+		return false
+	}
+	liveFollower := func(store wire.StoreID) bool { return store != h.env.Store && slices.Contains(h.roster.Live, store) }
+	return !lease.Majority(h.state.Range, liveFollower) || !liveFollower(learner.Store) && h.env.Mono() >= h.roster.keepUntil
+}
+
+// yieldToRepair holds up a lease move. Each new holder starts a learner's snapshot afresh, and its wait for an
+// abandoned learner too, so a range whose lease kept moving would never get its replica back.
+func (h *Holder) yieldToRepair(c *Call) verdict {
+	if c.began == 0 {
+		c.began = h.env.Mono()
+	}
+	if h.env.Mono() < c.began+repairPatience {
+		return waitFor(Wait{For: longestWait})
+	}
+	return refuse(api.Errorf(api.Code_REFUSED, "range %d is being repaired, and keeps its lease until that is done", h.state.Range.Id))
 }
 
 func (h *Holder) addLearner(store wire.StoreID) verdict {

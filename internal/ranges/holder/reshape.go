@@ -82,6 +82,9 @@ func (h *Holder) transferLease(c *Call, _ hlc.Timestamp) verdict {
 	if !slices.Contains(h.roster.Live, to) {
 		return refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d: it is not in touch with the holder", wire.NodeOf(to), d.Id))
 	}
+	if !c.Request.TransferLease.Automatic && h.repairing() {
+		return h.yieldToRepair(c)
+	}
 	if !h.ready(to) {
 		h.wake(false)
 		return waitFor(soon)
