@@ -85,6 +85,9 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err := run.protect(ctx, link); err != nil {
 		return nil, err
 	}
+	if err := run.followSchedule(ctx); err != nil {
+		return nil, err
+	}
 	r.tidy(ctx, run.store, h.ID(), keep(link.Writers))
 	return link.Public(run.location.Key).MarshalVT()
 }

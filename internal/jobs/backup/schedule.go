@@ -36,17 +36,23 @@ func (s *Service) SetSchedule(ctx context.Context, req *api.BackupSchedule) (*ap
 	if err := s.checkSchedule(ctx, req); err != nil {
 		return nil, err
 	}
-	if _, err := s.removeAliases(ctx, location); err != nil {
+	aliases, err := s.cfg.removeAliases(ctx, location)
+	if err != nil {
 		return nil, err
 	}
 	set := &api.BackupSchedule{Url: location.String(), Every: req.Every, FullEvery: req.FullEvery, Keep: req.Keep, Span: req.Span}
-	return set, editRow(ctx, s.cfg.DB, scheduleTable, scheduleVersion, location, func(tx *kv.Tx, row *wire.ScheduleRow) (*wire.ScheduleRow, error) {
+	err = editRow(ctx, s.cfg.DB, scheduleTable, scheduleVersion, location, func(tx *kv.Tx, row *wire.ScheduleRow) (*wire.ScheduleRow, error) {
 		now := tx.ReadTimestamp()
 		row = cmp.Or(row, &wire.ScheduleRow{Version: scheduleVersion})
 		set.Next, set.Last, set.Failure = now, row.Schedule.GetLast(), row.Schedule.GetFailure()
 		row.Schedule, row.Since, row.NothingToExpire = set, now, 0
 		return row, nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	// A backup that ended under an old name just now found no schedule to follow.
+	return set, s.cfg.moveProtections(ctx, aliases, location)
 }
 
 // checkSchedule refuses a schedule whose every backup would fail. A server that is down may come back, and on one
@@ -82,7 +88,9 @@ func (s *Service) RemoveSchedule(ctx context.Context, req *api.RemoveScheduleReq
 	}
 	removed, err := deleteRow(ctx, s.cfg.DB, scheduleTable, location)
 	if err == nil && !removed {
-		removed, err = s.removeAliases(ctx, location)
+		var aliases []blob.Location
+		aliases, err = s.cfg.removeAliases(ctx, location)
+		removed = len(aliases) > 0
 	}
 	return &api.RemoveScheduleResponse{Removed: removed}, err
 }

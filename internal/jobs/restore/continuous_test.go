@@ -166,6 +166,32 @@ func TestSpellingsOfOneURLAreOneSchedule(t *testing.T) {
 	require.Empty(t, urls())
 }
 
+func TestBackupThatOutlastsItsSchedulesNameLeavesNoSecondHold(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, s3test.Start(t))
+	schedule := func(host string) {
+		url := "s3://test/chain?endpoint=http://" + host
+		_, err := c.db.SetBackupSchedule(t.Context(), waybill.BackupSchedule{URL: url, Every: time.Hour, FullEvery: time.Hour})
+		require.NoError(t, err)
+	}
+	publishing, renamed := make(chan struct{}), make(chan struct{})
+	var first sync.Once
+	c.blobs.SetFault(func(_ context.Context, call blobtest.Call) error {
+		if call.Name == (chain.ID{Chain: 1}).ManifestName() && call.Op == blobtest.OpPutIfAbsent {
+			first.Do(func() { close(publishing); <-renamed })
+		}
+		return nil
+	})
+	schedule("127.0.0.1")
+	<-publishing
+	schedule("127.0.0.2")
+	close(renamed)
+	c.eventually("one backup, under the new name", func() bool {
+		_, notes := c.health()
+		return strings.Count(notes, "The backup at") == 1 && !strings.Contains(notes, "127.0.0.1") && !strings.Contains(notes, "is running")
+	})
+}
+
 func TestVerifyGoesOnWithWhatHasReplacedTheLinksThatItBeganWith(t *testing.T) {
 	c, _ := longChain(t, time.Nanosecond)
 	paused := blobtest.NewFaulty(c.blobs.Open)
