@@ -1112,8 +1112,8 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\bExchange\x12\x14.waybill.wire.Gossip\x1a\x14.waybill.wire.Gossip2\x95\x01\n" +
 	"\tEnrolment\x12I\n" +
 	"\bIdentify\x12\x1d.waybill.wire.IdentifyRequest\x1a\x1e.waybill.wire.IdentifyResponse\x12=\n" +
-	"\x04Join\x12\x19.waybill.wire.JoinRequest\x1a\x1a.waybill.wire.JoinResponse2J\n" +
-	"\x06Upkeep\x12@\n" +
+	"\x04Join\x12\x19.waybill.wire.JoinRequest\x1a\x1a.waybill.wire.JoinResponse2O\n" +
+	"\vMaintenance\x12@\n" +
 	"\x05Gauge\x12\x1a.waybill.wire.GaugeRequest\x1a\x1b.waybill.wire.GaugeResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
@@ -1158,11 +1158,11 @@ var file_api_wire_member_proto_depIdxs = []int32{
 	7,  // 7: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
 	8,  // 8: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
 	10, // 9: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
-	2,  // 10: waybill.wire.Upkeep.Gauge:input_type -> waybill.wire.GaugeRequest
+	2,  // 10: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
 	7,  // 11: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
 	9,  // 12: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
 	11, // 13: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
-	3,  // 14: waybill.wire.Upkeep.Gauge:output_type -> waybill.wire.GaugeResponse
+	3,  // 14: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
 	11, // [11:15] is the sub-list for method output_type
 	7,  // [7:11] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name

@@ -275,107 +275,107 @@ var Enrolment_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Upkeep_Gauge_FullMethodName = "/waybill.wire.Upkeep/Gauge"
+	Maintenance_Gauge_FullMethodName = "/waybill.wire.Maintenance/Gauge"
 )
 
-// UpkeepClient is the client API for Upkeep service.
+// MaintenanceClient is the client API for Maintenance service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Upkeep lets a node learn of a range's neighbour before it merges the two.
-type UpkeepClient interface {
+// Maintenance lets a node learn of a range's neighbour before it merges the two.
+type MaintenanceClient interface {
 	// Gauge describes a range that the callee holds.
 	Gauge(ctx context.Context, in *GaugeRequest, opts ...grpc.CallOption) (*GaugeResponse, error)
 }
 
-type upkeepClient struct {
+type maintenanceClient struct {
 	cc grpc.ClientConnInterface
 }
 
-func NewUpkeepClient(cc grpc.ClientConnInterface) UpkeepClient {
-	return &upkeepClient{cc}
+func NewMaintenanceClient(cc grpc.ClientConnInterface) MaintenanceClient {
+	return &maintenanceClient{cc}
 }
 
-func (c *upkeepClient) Gauge(ctx context.Context, in *GaugeRequest, opts ...grpc.CallOption) (*GaugeResponse, error) {
+func (c *maintenanceClient) Gauge(ctx context.Context, in *GaugeRequest, opts ...grpc.CallOption) (*GaugeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GaugeResponse)
-	err := c.cc.Invoke(ctx, Upkeep_Gauge_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Maintenance_Gauge_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-// UpkeepServer is the server API for Upkeep service.
-// All implementations must embed UnimplementedUpkeepServer
+// MaintenanceServer is the server API for Maintenance service.
+// All implementations must embed UnimplementedMaintenanceServer
 // for forward compatibility.
 //
-// Upkeep lets a node learn of a range's neighbour before it merges the two.
-type UpkeepServer interface {
+// Maintenance lets a node learn of a range's neighbour before it merges the two.
+type MaintenanceServer interface {
 	// Gauge describes a range that the callee holds.
 	Gauge(context.Context, *GaugeRequest) (*GaugeResponse, error)
-	mustEmbedUnimplementedUpkeepServer()
+	mustEmbedUnimplementedMaintenanceServer()
 }
 
-// UnimplementedUpkeepServer must be embedded to have
+// UnimplementedMaintenanceServer must be embedded to have
 // forward compatible implementations.
 //
 // NOTE: this should be embedded by value instead of pointer to avoid a nil
 // pointer dereference when methods are called.
-type UnimplementedUpkeepServer struct{}
+type UnimplementedMaintenanceServer struct{}
 
-func (UnimplementedUpkeepServer) Gauge(context.Context, *GaugeRequest) (*GaugeResponse, error) {
+func (UnimplementedMaintenanceServer) Gauge(context.Context, *GaugeRequest) (*GaugeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Gauge not implemented")
 }
-func (UnimplementedUpkeepServer) mustEmbedUnimplementedUpkeepServer() {}
-func (UnimplementedUpkeepServer) testEmbeddedByValue()                {}
+func (UnimplementedMaintenanceServer) mustEmbedUnimplementedMaintenanceServer() {}
+func (UnimplementedMaintenanceServer) testEmbeddedByValue()                     {}
 
-// UnsafeUpkeepServer may be embedded to opt out of forward compatibility for this service.
-// Use of this interface is not recommended, as added methods to UpkeepServer will
+// UnsafeMaintenanceServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to MaintenanceServer will
 // result in compilation errors.
-type UnsafeUpkeepServer interface {
-	mustEmbedUnimplementedUpkeepServer()
+type UnsafeMaintenanceServer interface {
+	mustEmbedUnimplementedMaintenanceServer()
 }
 
-func RegisterUpkeepServer(s grpc.ServiceRegistrar, srv UpkeepServer) {
-	// If the following call panics, it indicates UnimplementedUpkeepServer was
+func RegisterMaintenanceServer(s grpc.ServiceRegistrar, srv MaintenanceServer) {
+	// If the following call panics, it indicates UnimplementedMaintenanceServer was
 	// embedded by pointer and is nil.  This will cause panics if an
 	// unimplemented method is ever invoked, so we test this at initialization
 	// time to prevent it from happening at runtime later due to I/O.
 	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
 		t.testEmbeddedByValue()
 	}
-	s.RegisterService(&Upkeep_ServiceDesc, srv)
+	s.RegisterService(&Maintenance_ServiceDesc, srv)
 }
 
-func _Upkeep_Gauge_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _Maintenance_Gauge_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GaugeRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(UpkeepServer).Gauge(ctx, in)
+		return srv.(MaintenanceServer).Gauge(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Upkeep_Gauge_FullMethodName,
+		FullMethod: Maintenance_Gauge_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(UpkeepServer).Gauge(ctx, req.(*GaugeRequest))
+		return srv.(MaintenanceServer).Gauge(ctx, req.(*GaugeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-// Upkeep_ServiceDesc is the grpc.ServiceDesc for Upkeep service.
+// Maintenance_ServiceDesc is the grpc.ServiceDesc for Maintenance service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
-var Upkeep_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "waybill.wire.Upkeep",
-	HandlerType: (*UpkeepServer)(nil),
+var Maintenance_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "waybill.wire.Maintenance",
+	HandlerType: (*MaintenanceServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
 			MethodName: "Gauge",
-			Handler:    _Upkeep_Gauge_Handler,
+			Handler:    _Maintenance_Gauge_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

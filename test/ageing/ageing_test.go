@@ -41,7 +41,7 @@ func newScene(t *testing.T) *scene {
 	return s
 }
 
-// skipTo starts the node again at a later time, and gives its upkeep a few turns.
+// skipTo starts the node again at a later time, and gives its maintenance a few cycles.
 func (s *scene) skipTo(age time.Duration) {
 	s.cluster.Stop(0)
 	s.skipped.Store(int64(age))

@@ -18,7 +18,7 @@ func Coarse(d time.Duration) time.Duration {
 	return now.Add(d).Round(Grain).Sub(now)
 }
 
-// Every does a chore with a coarse pause before each turn, until ctx ends.
+// Every does a chore with a coarse pause before each run, until ctx ends.
 func Every(ctx context.Context, pause time.Duration, chore func()) {
 	for Sleep(ctx, Coarse(pause)) {
 		chore()

@@ -136,7 +136,7 @@ func (s *Service) displaced(r *wire.Route, target *wire.Member) wire.StoreID {
 	return slices.MaxFunc(others, func(a, b wire.StoreID) int { return cmp.Compare(rank(a), rank(b)) })
 }
 
-// Drain marks this node as draining, at which upkeep hands its leases to others. It returns when no
+// Drain marks this node as draining, at which maintenance hands its leases to others. It returns when no
 // lease that is left has anywhere to go, or when ctx ends.
 func (s *Service) Drain(ctx context.Context) {
 	s.cfg.Members.Update(func(m *wire.Member) { m.State = wire.Member_DRAINING })

@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/placement/balance"
 )
 
-// OrderNode implements api.Admin. Upkeep on each node carries the order out.
+// OrderNode implements api.Admin. Maintenance on each node carries the order out.
 func (s *Service) OrderNode(ctx context.Context, req *api.OrderNodeRequest) (*api.OrderNodeResponse, error) {
 	kind, err := kindOf(req.Order)
 	if err != nil {

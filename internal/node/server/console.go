@@ -22,24 +22,24 @@ import (
 )
 
 // startConsole starts the node's record of its traffic, which any node's console may ask for, and its own console.
-func (l *life) startConsole(keeper *maintenance.Maintainer, backups *backup.Service, archives blob.Opener) {
+func (inc *incarnation) startConsole(keeper *maintenance.Maintainer, backups *backup.Service, archives blob.Opener) {
 	watcher := monitor.New(monitor.Config{
-		Meter: &l.meter, Router: l.db.Router(), Members: l.members, Ranges: l.store.Ranges, Usage: keeper.Usage,
+		Meter: &inc.meter, Router: inc.db.Router(), Members: inc.members, Ranges: inc.store.Ranges, Usage: keeper.Usage,
 	})
-	wire.RegisterMonitorServer(l.server, watcher)
-	l.background(watcher.Run)
+	wire.RegisterMonitorServer(inc.server, watcher)
+	inc.background(watcher.Run)
 
 	pages := console.New(console.Config{
-		Cluster: admin.ClusterName(l.identity.Cluster), Node: wire.NodeOf(l.identity.Store), Now: l.db.Router().Time,
-		Traffic: watcher.ClusterTraffic, Leases: watcher.ClusterLeases, Unfinished: l.jobs.Unfinished,
+		Cluster: admin.ClusterName(inc.identity.Cluster), Node: wire.NodeOf(inc.identity.Store), Now: inc.db.Router().Time,
+		Traffic: watcher.ClusterTraffic, Leases: watcher.ClusterLeases, Unfinished: inc.jobs.Unfinished,
 		Older: func(ctx context.Context, before uint64, limit int) iter.Seq2[*wire.JobRecord, error] {
-			return job.Older(ctx, l.db, before, limit)
+			return job.Older(ctx, inc.db, before, limit)
 		},
 		Status: func(ctx context.Context) (*api.StatusResponse, error) {
-			return l.admin.Status(ctx, &api.StatusRequest{})
+			return inc.admin.Status(ctx, &api.StatusRequest{})
 		},
 		Backups: func(ctx context.Context) ([]string, error) {
-			chains, err := backup.Protections(ctx, l.db)
+			chains, err := backup.Protections(ctx, inc.db)
 			return slices.Sorted(maps.Keys(chains)), err
 		},
 		Schedules: func(ctx context.Context) ([]*api.BackupSchedule, error) {
@@ -54,8 +54,8 @@ func (l *life) startConsole(keeper *maintenance.Maintainer, backups *backup.Serv
 			return archive.Load(ctx, blobs)
 		},
 	})
-	l.console = pages
-	l.onClose(pages.Close)
+	inc.console = pages
+	inc.onClose(pages.Close)
 }
 
 func (n *Node) serveConsole(w http.ResponseWriter, r *http.Request) {
@@ -63,10 +63,10 @@ func (n *Node) serveConsole(w http.ResponseWriter, r *http.Request) {
 	switch s := n.standing.Load(); {
 	case refusal != nil:
 		http.Error(w, refusal.Error(), http.StatusForbidden)
-	case s.life == nil:
+	case s.incarnation == nil:
 		w.Header().Set("Refresh", "5")
 		http.Error(w, s.whyNotServing().Error(), http.StatusServiceUnavailable)
 	default:
-		s.life.console.ServeHTTP(w, r)
+		s.incarnation.console.ServeHTTP(w, r)
 	}
 }

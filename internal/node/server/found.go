@@ -31,13 +31,13 @@ type memberCall struct {
 	at      time.Time
 }
 
-// lobbyGossip notes who gossips to a node in its lobby.
-type lobbyGossip struct {
+// joiningGossip notes who gossips to a node that is joining.
+type joiningGossip struct {
 	wire.UnimplementedMembersServer
 	n *Node
 }
 
-func (g lobbyGossip) Exchange(_ context.Context, news *wire.Gossip) (*wire.Gossip, error) {
+func (g joiningGossip) Exchange(_ context.Context, news *wire.Gossip) (*wire.Gossip, error) {
 	return nil, g.n.noteCall(news.Cluster)
 }
 
@@ -48,9 +48,9 @@ func (n *Node) noteCall(cluster uint64) error {
 	return n.standing.Load().whyNotServing()
 }
 
-func (n *Node) newLobbyServer() *rpc.Server {
+func (n *Node) newJoiningServer() *rpc.Server {
 	server := n.newServer(grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error { return n.standing.Load().whyNotServing() }))
-	wire.RegisterMembersServer(server, lobbyGossip{n: n})
+	wire.RegisterMembersServer(server, joiningGossip{n: n})
 	server.Handle(rpc.PeerMessages, handshakeTimeout, func(stream *rpc.Stream) error {
 		first := &wire.PeerBatch{}
 		if err := stream.Recv(first); err != nil {
@@ -68,9 +68,9 @@ func (n *Node) identify() *wire.IdentifyResponse {
 		Cluster: s.identity.GetCluster(), Nonce: s.nonce, Founding: s.founding, Addresses: n.cfg.Join, Listening: time.Since(s.since) < listenTime,
 	}
 	switch call := n.lastCall.Load(); {
-	case s.life != nil:
-		answer.Store, answer.Addresses = s.identity.Store, s.life.otherAddresses()
-		for _, m := range s.life.members.Members() {
+	case s.incarnation != nil:
+		answer.Store, answer.Addresses = s.identity.Store, s.incarnation.otherAddresses()
+		for _, m := range s.incarnation.members.Members() {
 			answer.Addresses = append(answer.Addresses, m.Address)
 		}
 	case s.unusable != nil:
@@ -96,7 +96,7 @@ func (n *Node) found(call initRequest) (err error) {
 		err = n.adopt(&wire.Identity{Cluster: rand.Uint64() | 1, Store: enrol.Founder}, &wire.Gossip{})
 	}
 	n.update(func(s *standing) { s.founding = false })
-	call.reply <- initReply{life: n.current(), replicas: min(listed, balance.Replicas), err: errors.Join(refusal, err)}
+	call.reply <- initReply{incarnation: n.current(), replicas: min(listed, balance.Replicas), err: errors.Join(refusal, err)}
 	return err
 }
 

@@ -77,8 +77,8 @@ func (n *Node) serveReady(w http.ResponseWriter, _ *http.Request) {
 
 func (n *Node) serveAPI(w http.ResponseWriter, r *http.Request) {
 	s := n.standing.Load()
-	if s.life != nil {
-		s.life.api.ServeHTTP(w, r)
+	if s.incarnation != nil {
+		s.incarnation.api.ServeHTTP(w, r)
 		return
 	}
 	refuse(w, http.StatusServiceUnavailable, s.whyNotServing())

@@ -15,12 +15,12 @@ const (
 	fastestFill = 2 << 30
 )
 
-// measure returns this node's record with its present counts, where gossip's are those of upkeep's last look.
-func (l *life) measure() *wire.Member {
-	m, ranges := l.condition(), l.store.Ranges()
+// measure returns this node's record with its present counts, where gossip's are those of maintenance's last look.
+func (inc *incarnation) measure() *wire.Member {
+	m, ranges := inc.condition(), inc.store.Ranges()
 	m.Replicas, m.Leases = uint32(len(ranges)), 0
 	// Writes are refused until the next look, and the status must not be healthy before that.
-	if own := l.ownRecord(); l.diskFull(own.Store) {
+	if own := inc.ownRecord(); inc.diskFull(own.Store) {
 		m.DiskUsedBytes, m.DiskTotalBytes, m.DiskFull = own.DiskUsedBytes, own.DiskTotalBytes, true
 	}
 	for _, r := range ranges {
@@ -32,20 +32,20 @@ func (l *life) measure() *wire.Member {
 }
 
 // condition returns this node's record with the present state of its clock and disk.
-func (l *life) condition() *wire.Member {
-	m := l.ownRecord().CloneVT()
-	m.ClockBad = !l.liveness.ClockOK()
+func (inc *incarnation) condition() *wire.Member {
+	m := inc.ownRecord().CloneVT()
+	m.ClockBad = !inc.liveness.ClockOK()
 	// A file system that cannot say is never full. Blocks that are reserved for root do not count.
-	if disk, err := l.cfg.FS.GetDiskUsage(l.cfg.Dir); err == nil {
+	if disk, err := inc.cfg.FS.GetDiskUsage(inc.cfg.Dir); err == nil {
 		m.DiskUsedBytes, m.DiskTotalBytes = disk.UsedBytes, disk.UsedBytes+disk.AvailBytes
 		m.DiskFull = m.DiskTotalBytes > 0 && 100*m.DiskUsedBytes >= diskFullPercent*m.DiskTotalBytes
 	}
 	return m
 }
 
-func (l *life) held() []*wire.Descriptor {
+func (inc *incarnation) held() []*wire.Descriptor {
 	var held []*wire.Descriptor
-	for _, r := range l.store.Ranges() {
+	for _, r := range inc.store.Ranges() {
 		if r.Held {
 			held = append(held, r.Route.Range)
 		}
@@ -54,45 +54,45 @@ func (l *life) held() []*wire.Descriptor {
 }
 
 // publish gives gossip the node's condition.
-func (l *life) publish() {
-	now := l.condition()
-	if l.diskFull(l.identity.Store) != now.DiskFull {
-		l.log.Warn("the disk crossed its limit", "full", now.DiskFull, "used", now.DiskUsedBytes, "total", now.DiskTotalBytes)
+func (inc *incarnation) publish() {
+	now := inc.condition()
+	if inc.diskFull(inc.identity.Store) != now.DiskFull {
+		inc.log.Warn("the disk crossed its limit", "full", now.DiskFull, "used", now.DiskUsedBytes, "total", now.DiskTotalBytes)
 	}
-	l.members.Update(func(m *wire.Member) {
+	inc.members.Update(func(m *wire.Member) {
 		m.ClockBad = now.ClockBad
 		m.DiskUsedBytes, m.DiskTotalBytes, m.DiskFull = now.DiskUsedBytes, now.DiskTotalBytes, now.DiskFull
 	})
-	l.noteFullStores()
+	inc.noteFullStores()
 }
 
-func (l *life) noteFullStores() {
+func (inc *incarnation) noteFullStores() {
 	var full []wire.StoreID
-	for _, m := range l.members.Everyone() {
-		if m.DiskFull && l.members.Live(m.Store) {
+	for _, m := range inc.members.Everyone() {
+		if m.DiskFull && inc.members.Live(m.Store) {
 			full = append(full, m.Store)
 		}
 	}
-	l.fullStores.Store(&full)
+	inc.fullStores.Store(&full)
 }
 
-func (l *life) diskFull(store wire.StoreID) bool {
-	full := l.fullStores.Load()
+func (inc *incarnation) diskFull(store wire.StoreID) bool {
+	full := inc.fullStores.Load()
 	return full != nil && slices.Contains(*full, store)
 }
 
 // keepPublishing also follows other nodes' disks as soon as gossip tells of them.
-func (l *life) keepPublishing(ctx context.Context) {
-	look := time.NewTimer(l.untilNextLook())
+func (inc *incarnation) keepPublishing(ctx context.Context) {
+	look := time.NewTimer(inc.untilNextLook())
 	defer look.Stop()
-	for changed := l.members.Changed(); ; {
+	for changed := inc.members.Changed(); ; {
 		select {
 		case <-look.C:
-			l.publish()
-			look.Reset(l.untilNextLook())
+			inc.publish()
+			look.Reset(inc.untilNextLook())
 		case <-changed:
-			changed = l.members.Changed()
-			l.noteFullStores()
+			changed = inc.members.Changed()
+			inc.noteFullStores()
 		case <-ctx.Done():
 			return
 		}
@@ -100,10 +100,10 @@ func (l *life) keepPublishing(ctx context.Context) {
 }
 
 // untilNextLook is short while a live node's disk could reach its limit within the usual wait.
-func (l *life) untilNextLook() time.Duration {
+func (inc *incarnation) untilNextLook() time.Duration {
 	wait := publishEvery
-	for _, m := range l.members.Everyone() {
-		if limit := m.DiskTotalBytes / 100 * diskFullPercent; m.DiskUsedBytes < limit && l.members.Live(m.Store) {
+	for _, m := range inc.members.Everyone() {
+		if limit := m.DiskTotalBytes / 100 * diskFullPercent; m.DiskUsedBytes < limit && inc.members.Live(m.Store) {
 			wait = min(wait, time.Duration(min(limit-m.DiskUsedBytes, fastestFill))*time.Second/fastestFill)
 		}
 	}

@@ -41,17 +41,17 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	for _, e := range m.n.cfg.Certs.Expiries() {
 		s.gauge("certificate_expiry_timestamp_seconds", "When a certificate ends, in Unix time.", float64(e.End.Unix()), "holder", e.Holder)
 	}
-	l := m.n.current()
-	if l == nil {
+	inc := m.n.current()
+	if inc == nil {
 		return
 	}
-	l.meter.Collect(out)
-	s.node(l)
-	s.ranges(l)
-	s.admission(l.admission)
+	inc.meter.Collect(out)
+	s.node(inc)
+	s.ranges(inc)
+	s.admission(inc.admission)
 	ctx, cancel := context.WithTimeout(m.n.ctx, tablesTimeout)
 	defer cancel()
-	s.gauge("tables_readable", "1 if the backups and jobs could be read.", oneIf(s.backups(ctx, l) == nil && s.jobs(ctx, l) == nil))
+	s.gauge("tables_readable", "1 if the backups and jobs could be read.", oneIf(s.backups(ctx, inc) == nil && s.jobs(ctx, inc) == nil))
 }
 
 type scrape chan<- prometheus.Metric
@@ -72,15 +72,15 @@ func (s scrape) gauge(name, help string, value float64, labels ...string) {
 	s.emit(prometheus.GaugeValue, name, help, value, labels...)
 }
 
-func (s scrape) node(l *life) {
-	own := l.measure()
+func (s scrape) node(inc *incarnation) {
+	own := inc.measure()
 	s.gauge("node_info", "Names the node.", 1,
-		"cluster_id", admin.ClusterName(l.identity.Cluster), "node", strconv.Itoa(int(wire.NodeOf(own.Store))), "zone", own.Zone)
+		"cluster_id", admin.ClusterName(inc.identity.Cluster), "node", strconv.Itoa(int(wire.NodeOf(own.Store))), "zone", own.Zone)
 	s.gauge("replicas", "Replicas on this node.", float64(own.Replicas))
 	s.gauge("leases", "Ranges that this node serves.", float64(own.Leases))
 	s.gauge("requests_per_second", "Reads and commits that those ranges serve, averaged over a few seconds.", float64(own.RequestsPerS))
 	s.gauge("data_bytes", "What this node's replicas take on disk, by estimate.", float64(own.Bytes))
-	engine := l.storage.engine.Metrics()
+	engine := inc.storage.engine.Metrics()
 	s.gauge("write_buffer_bytes", "Memory in the engine's write buffers.", float64(engine.BufferBytes))
 	s.gauge("sorted_runs", "Runs of tables that a scan merges. Above about 15, compaction is behind and writes are slowed.", float64(engine.Runs))
 	s.gauge("disk_used_bytes", "Used space on the store's file system.", float64(own.DiskUsedBytes))
@@ -88,7 +88,7 @@ func (s scrape) node(l *life) {
 	s.gauge("disk_full", "1 if writes are refused for lack of space.", oneIf(own.DiskFull))
 	s.gauge("clock_ok", "1 if the clock agrees with most peers'.", oneIf(!own.ClockBad))
 	var furthest time.Duration
-	for _, offset := range l.liveness.Offsets() {
+	for _, offset := range inc.liveness.Offsets() {
 		furthest = max(furthest, offset.Abs())
 	}
 	s.gauge("clock_offset_seconds", "The distance to the furthest peer's clock, by estimate.", furthest.Seconds())
@@ -106,17 +106,17 @@ func (s scrape) admission(c *admission.Controller) {
 }
 
 // ranges judges the replicas here by gossip alone, so that it works when nothing can be read.
-func (s scrape) ranges(l *life) {
-	stores, live := l.members.Stores(), map[wire.StoreID]bool{}
+func (s scrape) ranges(inc *incarnation) {
+	stores, live := inc.members.Stores(), map[wire.StoreID]bool{}
 	for _, store := range stores {
-		if l.members.Live(store) {
+		if inc.members.Live(store) {
 			live[store] = true
 		}
 	}
 	s.gauge("nodes", "Members of the cluster.", float64(len(stores)))
 	s.gauge("nodes_live", "Members that were heard from lately.", float64(len(live)))
 	var unavailable, short float64
-	for _, r := range l.store.Ranges() {
+	for _, r := range inc.store.Ranges() {
 		working, voters := admin.LiveVoters(r.Route.Range, live)
 		unavailable += oneIf(!r.Held && voters > 0 && 2*working <= voters)
 		short += oneIf(r.Held && working < min(balance.Replicas, len(stores)))
@@ -125,25 +125,25 @@ func (s scrape) ranges(l *life) {
 	s.gauge("ranges_under_replicated", "Ranges served here that have too few replicas on live nodes.", short)
 }
 
-func (s scrape) backups(ctx context.Context, l *life) error {
-	chains, err := backup.Protections(ctx, l.db)
+func (s scrape) backups(ctx context.Context, inc *incarnation) error {
+	chains, err := backup.Protections(ctx, inc.db)
 	for url, chain := range chains {
-		age := max(hlc.Time(l.db.Router().Time()).Sub(hlc.Time(max(chain.End, chain.Covered))), 0)
+		age := max(hlc.Time(inc.db.Router().Time()).Sub(hlc.Time(max(chain.End, chain.Covered))), 0)
 		s.gauge("backup_age_seconds", "Time since the last moment that the backup can restore.", age.Seconds(), "url", url)
 	}
 	return err
 }
 
-func (s scrape) jobs(ctx context.Context, l *life) error {
-	jobs, err := l.jobs.Unfinished(ctx)
+func (s scrape) jobs(ctx context.Context, inc *incarnation) error {
+	jobs, err := inc.jobs.Unfinished(ctx)
 	if err != nil {
 		return err
 	}
-	recent, err := l.jobs.Recent(ctx, searchedJobs)
+	recent, err := inc.jobs.Recent(ctx, searchedJobs)
 	if err != nil {
 		return err
 	}
-	since := hlc.Add(l.db.Router().Time(), -failedWindow)
+	since := hlc.Add(inc.db.Router().Time(), -failedWindow)
 	for _, j := range recent {
 		if j.State == api.Job_FAILED && j.Finished >= since {
 			jobs = append(jobs, j)

@@ -1,8 +1,8 @@
 // Package server puts a node together and runs it.
 //
-// A node is either in its lobby, where it has no store and can only be initialised or join a
-// cluster, or in a life, which is one store with everything built on it. A store that proves
-// damaged, out of date or superseded ends its life (R4). The node goes back to the lobby, asks the
+// A node is either joining, when it has no store and can only be initialised or join a
+// cluster, or in an incarnation, which is one run of a store with everything built on it. A store that proves
+// damaged, out of date or superseded never runs again (R4). The node is then joining again: it asks the
 // cluster for its next life, and only then sets the old files aside.
 package server
 
@@ -40,10 +40,10 @@ const (
 
 // Node is a running node.
 type Node struct {
-	cfg   Config
-	clock *hlc.Clock
-	dir   *datadir.Dir
-	front *front
+	cfg    Config
+	clock  *hlc.Clock
+	dir    *datadir.Dir
+	shared *sharedListener
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -53,7 +53,7 @@ type Node struct {
 
 	standing atomic.Pointer[standing]
 	inits    chan initRequest
-	// lastCall is the latest call to the lobby from a node that took this one for a member of its cluster.
+	// lastCall is the latest call, while joining, from a node that took this one for a member of its cluster.
 	lastCall atomic.Pointer[memberCall]
 }
 
@@ -66,9 +66,9 @@ type standing struct {
 	// unusable says why the store on the disk cannot run.
 	unusable error
 	// cannotJoin says why the last attempt to join failed, if a cluster was there to join.
-	cannotJoin error
-	founding   bool
-	life       *life
+	cannotJoin  error
+	founding    bool
+	incarnation *incarnation
 }
 
 // Start opens the node's store, if it has a usable one, and serves in the background.
@@ -92,8 +92,8 @@ func (n *Node) begin() (err error) {
 		return err
 	}
 	identity, err := n.dir.Identity()
-	n.front = newFront(n.cfg.Listener, n.cfg.Logger)
-	n.enterLobby(identity, nil)
+	n.shared = newSharedListener(n.cfg.Listener, n.cfg.Logger)
+	n.beginJoining(identity, nil)
 	n.serveHTTP()
 	switch {
 	case identity == nil:
@@ -104,7 +104,7 @@ func (n *Node) begin() (err error) {
 		err = errRetired
 	default:
 		if err = n.upgrade(identity); err == nil {
-			err = n.enterLife(identity)
+			err = n.beginIncarnation(identity)
 		}
 	}
 	if api.HasCode(err, api.Code_DAMAGED) {
@@ -123,44 +123,44 @@ func (n *Node) update(edit func(*standing)) {
 	n.standing.Store(&next)
 }
 
-func (n *Node) enterLobby(identity *wire.Identity, unusable error) {
+func (n *Node) beginJoining(identity *wire.Identity, unusable error) {
 	n.standing.Store(&standing{nonce: rand.Uint64() | 1, since: time.Now(), identity: identity, unusable: unusable})
-	n.front.show(n.newLobbyServer(), true)
+	n.shared.handTo(n.newJoiningServer(), true)
 }
 
-func (n *Node) enterLife(identity *wire.Identity) error {
+func (n *Node) beginIncarnation(identity *wire.Identity) error {
 	n.update(func(s *standing) { s.identity = identity })
-	l, err := startLife(n, identity)
+	inc, err := startIncarnation(n, identity)
 	if err != nil {
 		return err
 	}
-	n.update(func(s *standing) { s.life, s.unusable = l, nil })
-	n.front.show(l.server, false)
-	l.log.Info("serving", "address", n.cfg.Advertise, "life", wire.LifeOf(identity.Store))
+	n.update(func(s *standing) { s.incarnation, s.unusable = inc, nil })
+	n.shared.handTo(inc.server, false)
+	inc.log.Info("serving", "address", n.cfg.Advertise, "life", wire.LifeOf(identity.Store))
 	return nil
 }
 
-// run goes from the lobby to a life and back, until the node is closed or cannot go on.
+// run goes from joining to an incarnation and back, until the node is closed or cannot go on.
 func (n *Node) run() (err error) {
 	for err == nil && n.ctx.Err() == nil {
-		if l := n.standing.Load().life; l != nil {
-			err = n.live(l)
+		if inc := n.standing.Load().incarnation; inc != nil {
+			err = n.serve(inc)
 		} else {
-			err = n.waitInLobby()
+			err = n.joinOrFound()
 		}
 	}
 	return err
 }
 
-// live returns when the node is closed, or after the life has ended.
-func (n *Node) live(l *life) error {
+// serve returns when the node is closed, or after the incarnation has ended.
+func (n *Node) serve(inc *incarnation) error {
 	for {
-		changed := l.members.Changed()
-		if err := enrol.CheckVersion(l.members.Policy(), n.cfg.Protocol.Newest); err != nil {
+		changed := inc.members.Changed()
+		if err := enrol.CheckVersion(inc.members.Policy(), n.cfg.Protocol.Newest); err != nil {
 			return err
 		}
-		if l.members.Removed(l.identity.Store) {
-			l.log.Info("this node is decommissioned, and stops")
+		if inc.members.Removed(inc.identity.Store) {
+			inc.log.Info("this node is decommissioned, and stops")
 			pace.Sleep(n.ctx, farewellTime)
 			n.cancel()
 		}
@@ -169,39 +169,39 @@ func (n *Node) live(l *life) error {
 		case <-n.ctx.Done():
 			return nil
 		case req := <-n.inits:
-			req.reply <- initReply{err: hasCluster("this node", l.identity.Cluster)}
-		case <-l.stale:
-			return n.retire(l)
-		case <-l.members.Retired():
-			return n.retire(l)
+			req.reply <- initReply{err: hasCluster("this node", inc.identity.Cluster)}
+		case <-inc.stale:
+			return n.retire(inc)
+		case <-inc.members.Retired():
+			return n.retire(inc)
 		}
 	}
 }
 
-func (n *Node) retire(l *life) error {
+func (n *Node) retire(inc *incarnation) error {
 	probeRetired.Hit()
 	// The store's log has grown since it started, so after a restart its peers might accept it.
-	err := n.dir.Retire(l.identity)
-	n.enterLobby(l.identity, errRetired)
-	if err := l.close(); err != nil {
-		l.log.Warn("closing the retired store", "error", err)
+	err := n.dir.Retire(inc.identity)
+	n.beginJoining(inc.identity, errRetired)
+	if err := inc.close(); err != nil {
+		inc.log.Warn("closing the retired store", "error", err)
 	}
 	return err
 }
 
 func (n *Node) shutDown(cause error) {
 	n.cancel()
-	for _, l := range []net.Listener{n.cfg.Listener, n.cfg.HTTP} {
-		if l != nil {
-			l.Close()
+	for _, listener := range []net.Listener{n.cfg.Listener, n.cfg.HTTP} {
+		if listener != nil {
+			listener.Close()
 		}
 	}
-	if n.front != nil {
-		if l := n.current(); l != nil {
-			n.update(func(s *standing) { s.life = nil })
-			cause = errors.Join(cause, l.close())
+	if n.shared != nil {
+		if inc := n.current(); inc != nil {
+			n.update(func(s *standing) { s.incarnation = nil })
+			cause = errors.Join(cause, inc.close())
 		}
-		n.front.close()
+		n.shared.close()
 	}
 	n.wg.Wait()
 	if n.dir != nil {
@@ -211,20 +211,20 @@ func (n *Node) shutDown(cause error) {
 	close(n.done)
 }
 
-func (n *Node) current() *life { return n.standing.Load().life }
+func (n *Node) current() *incarnation { return n.standing.Load().incarnation }
 
 // Store returns the ID of the running store, or zero if there is none.
 func (n *Node) Store() wire.StoreID {
-	if l := n.current(); l != nil {
-		return l.identity.Store
+	if inc := n.current(); inc != nil {
+		return inc.identity.Store
 	}
 	return 0
 }
 
 // KV returns the node's own client, which reaches all keys, or nil if no store is running.
 func (n *Node) KV() *kv.DB {
-	if l := n.current(); l != nil {
-		return l.db
+	if inc := n.current(); inc != nil {
+		return inc.db
 	}
 	return nil
 }
@@ -232,16 +232,16 @@ func (n *Node) KV() *kv.DB {
 // Ready returns nil if the node should be sent clients, and otherwise the reason why not.
 func (n *Node) Ready() error {
 	s := n.standing.Load()
-	if s.life == nil {
+	if s.incarnation == nil {
 		return s.whyNotServing()
 	}
-	return s.life.ready()
+	return s.incarnation.ready()
 }
 
 // Drain hands the node's leases to other nodes, for as long as ctx allows. Close should follow.
 func (n *Node) Drain(ctx context.Context) {
-	if l := n.current(); l != nil {
-		l.admin.Drain(ctx)
+	if inc := n.current(); inc != nil {
+		inc.admin.Drain(ctx)
 		pace.Sleep(ctx, lingerTime)
 	}
 }

@@ -20,57 +20,57 @@ import (
 )
 
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
-func (l *life) startServices() {
-	gateway.Register(l.server, l.db, l.admission)
-	wire.RegisterFeedServer(l.server, feed.IdleServer{Find: l.store.Idle})
-	l.api = gateway.Handler(l.db, l.admission)
+func (inc *incarnation) startServices() {
+	gateway.Register(inc.server, inc.db, inc.admission)
+	wire.RegisterFeedServer(inc.server, feed.IdleServer{Find: inc.store.Idle})
+	inc.api = gateway.Handler(inc.db, inc.admission)
 
-	jobs := job.New(job.Config{DB: l.db, Node: wire.NodeOf(l.identity.Store), Logger: l.log})
-	api.RegisterJobsServer(l.server, jobs)
-	protocol := ingest.New(l.db, l.cfg.Limits.Ingest)
-	protocol.Throttle = pace.NewThrottle(l.meter.Idle, func() uint64 { return l.cfg.Limits.settings().With(l.members.Policy()).ImportRate })
+	jobs := job.New(job.Config{DB: inc.db, Node: wire.NodeOf(inc.identity.Store), Logger: inc.log})
+	api.RegisterJobsServer(inc.server, jobs)
+	protocol := ingest.New(inc.db, inc.cfg.Limits.Ingest)
+	protocol.Throttle = pace.NewThrottle(inc.meter.Idle, func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).ImportRate })
 	imports := importer.New(importer.Config{
-		DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: l.cfg.Blobs,
-		FS: l.cfg.FS, Dir: l.cfg.FS.PathJoin(l.cfg.Dir, "sort"), Sort: l.cfg.Limits.Sort,
-		Disk: l.disk, Fetch: l.network.Fetch,
+		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs,
+		FS: inc.cfg.FS, Dir: inc.cfg.FS.PathJoin(inc.cfg.Dir, "sort"), Sort: inc.cfg.Limits.Sort,
+		Disk: inc.disk, Fetch: inc.network.Fetch,
 	})
-	l.network.ServeRows(protocol.OfferBlocks(), imports.SendSorted)
-	api.RegisterImportsServer(l.server, imports)
-	wire.RegisterImportWorkerServer(l.server, imports)
-	l.background(imports.SweepRunSets)
-	archives := archive.Opener(l.cfg.Blobs, l.cfg.BackupKeys)
+	inc.network.ServeRows(protocol.OfferBlocks(), imports.SendSorted)
+	api.RegisterImportsServer(inc.server, imports)
+	wire.RegisterImportWorkerServer(inc.server, imports)
+	inc.background(imports.SweepRunSets)
+	archives := archive.Opener(inc.cfg.Blobs, inc.cfg.BackupKeys)
 	backups := backup.New(backup.Config{
-		Cluster: admin.ClusterName(l.identity.Cluster), DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: archives,
-		Limits: l.cfg.Limits.Backup, Logger: l.log, Idle: l.meter.Idle,
-		Rate: func() uint64 { return l.cfg.Limits.settings().With(l.members.Policy()).BackupRate },
+		Cluster: admin.ClusterName(inc.identity.Cluster), DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives,
+		Limits: inc.cfg.Limits.Backup, Logger: inc.log, Idle: inc.meter.Idle,
+		Rate: func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate },
 	})
-	api.RegisterBackupsServer(l.server, backups)
-	wire.RegisterBackupWorkerServer(l.server, backups)
-	restores := restore.New(restore.Config{DB: l.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: l.cfg.Limits.Restore})
-	api.RegisterRestoresServer(l.server, restores)
-	wire.RegisterRestoreWorkerServer(l.server, restores)
+	api.RegisterBackupsServer(inc.server, backups)
+	wire.RegisterBackupWorkerServer(inc.server, backups)
+	restores := restore.New(restore.Config{DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore})
+	api.RegisterRestoresServer(inc.server, restores)
+	wire.RegisterRestoreWorkerServer(inc.server, restores)
 
 	keeper := maintenance.New(maintenance.Config{
-		Members: l.members, Store: l.store, Router: l.db.Router(), Engine: l.storage.engine, Logger: l.log,
-		Defaults:   l.cfg.Limits.settings(),
-		ReadHolds:  func(ctx context.Context) (maintenance.Holds, error) { return backup.LoadHolds(ctx, l.db) },
-		ReadPolicy: func(ctx context.Context) (*wire.Policy, error) { return policy.Read(ctx, l.db) },
+		Members: inc.members, Store: inc.store, Router: inc.db.Router(), Engine: inc.storage.engine, Logger: inc.log,
+		Defaults:   inc.cfg.Limits.settings(),
+		ReadHolds:  func(ctx context.Context) (maintenance.Holds, error) { return backup.LoadHolds(ctx, inc.db) },
+		ReadPolicy: func(ctx context.Context) (*wire.Policy, error) { return policy.Read(ctx, inc.db) },
 	})
-	wire.RegisterUpkeepServer(l.server, keeper)
-	l.background(keeper.Run)
+	wire.RegisterMaintenanceServer(inc.server, keeper)
+	inc.background(keeper.Run)
 
-	l.liveness.Excuse(l.gone)
-	l.admin = admin.New(admin.Config{
-		DB: l.db, Defaults: l.cfg.Limits.settings(), Members: l.members, Places: keeper.Places, Certs: l.cfg.Certs,
-		Measure: l.measure, Held: l.held, Absent: l.store.Absent, Unfinished: jobs.Unfinished,
+	inc.liveness.Excuse(inc.gone)
+	inc.admin = admin.New(admin.Config{
+		DB: inc.db, Defaults: inc.cfg.Limits.settings(), Members: inc.members, Places: keeper.Places, Certs: inc.cfg.Certs,
+		Measure: inc.measure, Held: inc.held, Absent: inc.store.Absent, Unfinished: jobs.Unfinished,
 		Backups: backups.Health,
 	})
-	api.RegisterAdminServer(l.server, l.admin)
+	api.RegisterAdminServer(inc.server, inc.admin)
 
-	protocol.Scatter = l.admin.Scatter
+	protocol.Scatter = inc.admin.Scatter
 	jobs.Start()
-	l.onClose(jobs.Close)
-	l.background(backups.RunSchedules)
-	l.jobs = jobs
-	l.startConsole(keeper, backups, archives)
+	inc.onClose(jobs.Close)
+	inc.background(backups.RunSchedules)
+	inc.jobs = jobs
+	inc.startConsole(keeper, backups, archives)
 }

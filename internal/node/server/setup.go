@@ -45,9 +45,9 @@ type initRequest struct {
 }
 
 type initReply struct {
-	life     *life
-	replicas int
-	err      error
+	incarnation *incarnation
+	replicas    int
+	err         error
 }
 
 // Init implements api.Setup.
@@ -67,11 +67,11 @@ func (s setup) Init(ctx context.Context, req *api.InitRequest) (*api.InitRespons
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-replyTime))
 		defer cancel()
 	}
-	name := admin.ClusterName(founded.life.identity.Cluster)
-	if err := founded.life.admin.AwaitReplicas(ctx, founded.replicas); err != nil {
+	name := admin.ClusterName(founded.incarnation.identity.Cluster)
+	if err := founded.incarnation.admin.AwaitReplicas(ctx, founded.replicas); err != nil {
 		return nil, api.Errorf(api.Code_OUTCOME_UNKNOWN, "cluster %s was founded, but its ranges do not have %d replicas yet "+
 			"(nodes so far: %d): start the other nodes of the join list, and watch 'waybill status'",
-			name, founded.replicas, len(founded.life.members.Members()))
+			name, founded.replicas, len(founded.incarnation.members.Members()))
 	}
 	return &api.InitResponse{Cluster: name}, nil
 }
@@ -83,14 +83,14 @@ func (s setup) Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyR
 
 // Join implements wire.Enrolment.
 func (s setup) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinResponse, error) {
-	l := s.n.current()
-	if l == nil {
+	inc := s.n.current()
+	if inc == nil {
 		return nil, s.n.standing.Load().whyNotServing()
 	}
-	l.abandonReplaced(ctx, req)
+	inc.abandonReplaced(ctx, req)
 	select {
-	case <-l.registered:
-		return enrol.Granter{DB: l.db, Members: l.members, Dial: s.n.cfg.dial, CheckReplaceable: l.admin.CheckReplaceable}.Join(ctx, req)
+	case <-inc.registered:
+		return enrol.Granter{DB: inc.db, Members: inc.members, Dial: s.n.cfg.dial, CheckReplaceable: inc.admin.CheckReplaceable}.Join(ctx, req)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

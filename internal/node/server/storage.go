@@ -18,11 +18,11 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
-// ownerName names the mark that a store's engine and log each carry. Either would start afresh in an
-// empty directory, and only the mark tells that from a store that has done nothing yet.
+// ownerName names the label that a store's engine and log each carry. Either would start afresh in an
+// empty directory, and only the label tells that from a store that has done nothing yet.
 const ownerName = "~owner"
 
-func ownerMark(id *wire.Identity) []byte { return fmt.Appendf(nil, "%016x/%d", id.Cluster, id.Store) }
+func ownerLabel(id *wire.Identity) []byte { return fmt.Appendf(nil, "%016x/%d", id.Cluster, id.Store) }
 
 // storage is the two halves of a store.
 type storage struct {
@@ -42,7 +42,7 @@ func (n *Node) openHalves(paths datadir.Paths, log *slog.Logger) (storage, error
 		return storage{}, err
 	}
 	raft, err := raftlog.Open(raftlog.Options{
-		FS: n.cfg.FS, Dir: paths.Log, Logger: log, Fatal: n.cfg.Fatal, AnnexBytes: command.TableBytes,
+		FS: n.cfg.FS, Dir: paths.Log, Logger: log, Fatal: n.cfg.Fatal, SideFileBytes: command.TableBytes,
 		SegmentBytes: limits.SegmentBytes, KeepBytes: limits.LogKeepBytes, CacheBytes: limits.LogCacheBytes,
 	})
 	if err != nil {
@@ -63,8 +63,8 @@ func (n *Node) openStorage(id *wire.Identity, log *slog.Logger) (storage, error)
 	if err != nil {
 		return storage{}, err
 	}
-	mark, err := s.engine.Local([]byte(ownerName))
-	if want := ownerMark(id); err == nil && (!bytes.Equal(mark, want) || !bytes.Equal(s.raft.Note(ownerName), want)) {
+	label, err := s.engine.Local([]byte(ownerName))
+	if want := ownerLabel(id); err == nil && (!bytes.Equal(label, want) || !bytes.Equal(s.raft.Note(ownerName), want)) {
 		err = api.Errorf(api.Code_DAMAGED, "the engine or the log in %s is empty, or another store's", paths.Root)
 	}
 	if err != nil {
@@ -95,12 +95,12 @@ func (n *Node) createStore(paths datadir.Paths, id *wire.Identity, table *wire.G
 	}
 	batch := s.engine.NewBatch()
 	defer batch.Close()
-	batch.SetLocal(mvcc.Local{Name: []byte(ownerName), Value: ownerMark(id)})
+	batch.SetLocal(mvcc.Local{Name: []byte(ownerName), Value: ownerLabel(id)})
 	if err := errors.Join(batch.Commit(), s.engine.Flush()); err != nil {
 		return err
 	}
 	synced := make(chan struct{})
-	s.raft.SetNote(ownerName, ownerMark(id), func() { close(synced) })
+	s.raft.SetNote(ownerName, ownerLabel(id), func() { close(synced) })
 	select {
 	case <-synced:
 		return nil

@@ -58,25 +58,25 @@ func (n *Node) migrate(identity *wire.Identity) error {
 }
 
 // raiseClusterVersion runs until the cluster has reached this program's newest protocol version.
-func (l *life) raiseClusterVersion(ctx context.Context) {
-	for l.members.ClusterVersion() < l.cfg.Protocol.Newest && pace.Sleep(ctx, time.Second) {
-		version := l.members.ClusterVersion()
-		if enrol.CommonVersion(l.members, 0) <= version {
+func (inc *incarnation) raiseClusterVersion(ctx context.Context) {
+	for inc.members.ClusterVersion() < inc.cfg.Protocol.Newest && pace.Sleep(ctx, time.Second) {
+		version := inc.members.ClusterVersion()
+		if enrol.CommonVersion(inc.members, 0) <= version {
 			continue
 		}
-		if err := enrol.RaiseVersion(ctx, l.db, l.members); err != nil && ctx.Err() == nil {
-			l.log.Warn("cannot raise the cluster version", "error", err)
-		} else if raised := l.members.ClusterVersion(); raised > version {
-			l.log.Info("every node has been upgraded", "cluster_version", raised)
+		if err := enrol.RaiseVersion(ctx, inc.db, inc.members); err != nil && ctx.Err() == nil {
+			inc.log.Warn("cannot raise the cluster version", "error", err)
+		} else if raised := inc.members.ClusterVersion(); raised > version {
+			inc.log.Info("every node has been upgraded", "cluster_version", raised)
 		}
 	}
 }
 
 // clearVacantRange deletes the rows of the first release's directory, if this store has a replica of their range.
-func (l *life) clearVacantRange(ctx context.Context) {
-	for l.store.Lookup(keys.Vacant.Start, false) != nil {
+func (inc *incarnation) clearVacantRange(ctx context.Context) {
+	for inc.store.Lookup(keys.Vacant.Start, false) != nil {
 		found := false
-		_, err := l.db.Update(ctx, func(tx *kv.Tx) error {
+		_, err := inc.db.Update(ctx, func(tx *kv.Tx) error {
 			for row, err := range tx.Scan(keys.Vacant, kv.ScanOptions{Limit: 1000}) {
 				if found = true; err == nil {
 					err = tx.Delete(row.Key)

@@ -71,7 +71,7 @@ type Holds interface {
 	Limit(s span.Span, wanted hlc.Timestamp) hlc.Timestamp
 }
 
-// Config is what upkeep works with.
+// Config is what maintenance works with.
 type Config struct {
 	Members Members
 	Store   Store
@@ -95,9 +95,9 @@ const (
 	stepTimeout = 30 * time.Second
 )
 
-// Maintainer does one node's upkeep. It serves wire.Upkeep.
+// Maintainer does one node's maintenance. It serves wire.Maintenance.
 type Maintainer struct {
-	wire.UnimplementedUpkeepServer
+	wire.UnimplementedMaintenanceServer
 	Config
 	meter   meter
 	silence silence

@@ -22,7 +22,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/store"
 )
 
-// world is everything around the upkeep of store 1, which at first holds one range.
+// world is everything around the maintenance of store 1, which at first holds one range.
 type world struct {
 	mu      sync.Mutex
 	members []*wire.Member

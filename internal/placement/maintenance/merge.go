@@ -30,7 +30,7 @@ func (u *usage) mergeable(after time.Duration) bool {
 	return u.Held && u.readings > 0 && !u.sized.IsZero() && !u.History.Importing && time.Since(u.quiet) >= after
 }
 
-// Gauge implements wire.Upkeep.
+// Gauge implements wire.Maintenance.
 func (k *Maintainer) Gauge(_ context.Context, req *wire.GaugeRequest) (*wire.GaugeResponse, error) {
 	u := k.meter.get(req.Range)
 	if !u.mergeable(k.settings().MergeAfter) {
@@ -104,5 +104,5 @@ func (k *Maintainer) gauge(ctx context.Context, r *wire.Route) (*wire.GaugeRespo
 	if err != nil {
 		return nil, err
 	}
-	return wire.NewUpkeepClient(conn).Gauge(ctx, req)
+	return wire.NewMaintenanceClient(conn).Gauge(ctx, req)
 }

@@ -34,7 +34,7 @@ func (r *Replica) startSlow() {
 		full := func(err error) bool { return c.Ingest != nil && api.HasCode(err, api.Code_DISK_FULL) }
 		return awaitSpace.Do(ctx, full, func() error {
 			if len(c.Table) > 0 {
-				return r.env.Engine.IngestTable(c.Table, r.env.Log.Group(r.id).Annex(e.GetIndex()), c.Ingest.Span.Span(), locals...)
+				return r.env.Engine.IngestTable(c.Table, r.env.Log.Group(r.id).SideFile(e.GetIndex()), c.Ingest.Span.Span(), locals...)
 			}
 			return r.applySlow(ctx, c, m.State, locals)
 		})

@@ -11,7 +11,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-// Ingest stores a block's rows, which are in key order, at ts and marked with the import. A row with an
+// Ingest stores a block's rows, which are in key order, at ts and tagged with the import. A row with an
 // earlier timestamp of its own moves from there. It is atomic with the locals. Nothing else may write
 // those keys meanwhile.
 func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals ...Local) error {
@@ -20,7 +20,7 @@ func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals 
 	}
 	b := e.NewBatch()
 	for row := range checkedRows(block) {
-		b.addVersion(row.Key, ts, appendMark(b.head[:0], row, importID), row.Value)
+		b.addVersion(row.Key, ts, appendTag(b.head[:0], row, importID), row.Value)
 		if row.Timestamp != 0 && row.Timestamp < ts {
 			b.eraseVersion(row.Key, row.Timestamp)
 		}

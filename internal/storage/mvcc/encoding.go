@@ -36,8 +36,8 @@ func versionBounds(s span.Span) span.Span {
 	return span.Span{Start: appendVersionKey(nil, s.Start), End: appendVersionKey(nil, s.End)}
 }
 
-// appendMark appends what comes before the value of a row that an import ingests.
-func appendMark(dst []byte, row rows.Entry, importID uint64) []byte {
+// appendTag appends what comes before the value of a row that an import ingests.
+func appendTag(dst []byte, row rows.Entry, importID uint64) []byte {
 	flags := len(dst)
 	dst = binary.BigEndian.AppendUint64(append(dst, markedFlag), importID)
 	if row.Deleted {

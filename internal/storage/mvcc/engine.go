@@ -6,7 +6,7 @@
 //
 // # Visibility
 //
-// A version that an import ingested is marked with that import, and sits among its key's other
+// A version that an import ingested is tagged with that import, and sits among its key's other
 // versions at a position that is no later than the import's commit. A read at T sees it only if the
 // import committed at C <= T and the row is not dormant, and then reports it at C. Otherwise the next
 // older version counts. So before an import commits, its rows must be moved above whatever has been

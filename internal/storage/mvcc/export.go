@@ -39,7 +39,7 @@ type ExportOptions struct {
 
 // ExportPage is the versions of a part of a span. It may have none and still not be the last.
 type ExportPage struct {
-	// Block is packed by package rows, by key and then from newest to oldest. Marked versions have
+	// Block is packed by package rows, by key and then from newest to oldest. Tagged versions have
 	// their imports' commit timestamps. It may be given to rows.Recycle.
 	Block []byte
 	// Resume is where the rest of the span starts. It is nil if nothing is left.

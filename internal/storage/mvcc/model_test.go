@@ -154,10 +154,10 @@ func (m *model) scan(s span.Span, at hlc.Timestamp) (live []version) {
 			live = append(live, v)
 		}
 	}
-	return unmarked(live)
+	return untagged(live)
 }
 
-func unmarked(versions []version) []version {
+func untagged(versions []version) []version {
 	for i := range versions {
 		versions[i].Import = 0
 	}

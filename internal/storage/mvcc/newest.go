@@ -28,7 +28,7 @@ type newestCache struct {
 type newestShard struct {
 	mu     sync.Mutex
 	writes ticket
-	// head counts the bytes ever written to the ring. A position on that count is valid for one round.
+	// head counts the bytes ever written to the ring. A position on that count is valid for one lap.
 	head uint64
 	// index is buckets of slots. A slot is a position, shifted above a few bits of its key's hash.
 	index, ring []byte

@@ -225,7 +225,7 @@ func (p *pair) checkKey(t *rapid.T) {
 			break
 		}
 	}
-	require.Equal(t, unmarked(p.m.history(key, at)), history)
+	require.Equal(t, untagged(p.m.history(key, at)), history)
 }
 
 func (p *pair) checkScan(t *rapid.T) {

@@ -74,7 +74,7 @@ func middleByWalking(c *cursor) (key []byte) {
 
 // middleByEstimates bisects the key space between two stored keys, which it moves together.
 func (e *Engine) middleByEstimates(c *cursor, s span.Span, size uint64) (best []byte) {
-	const maxRounds = 64
+	const maxSteps = 64
 	if !c.first() {
 		return nil
 	}
@@ -84,7 +84,7 @@ func (e *Engine) middleByEstimates(c *cursor, s span.Span, size uint64) (best []
 	}
 	high := bytes.Clone(c.Key)
 	half, bestMiss := size/2, uint64(math.MaxUint64)
-	for round := 0; round < maxRounds && bytes.Compare(low, high) < 0 && bestMiss > size/50; round++ {
+	for step := 0; step < maxSteps && bytes.Compare(low, high) < 0 && bestMiss > size/50; step++ {
 		between := keyBetween(low, high)
 		if !c.seek(between, latest) {
 			break

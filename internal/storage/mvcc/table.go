@@ -26,7 +26,7 @@ func (e *Engine) Table(block []byte, ts hlc.Timestamp, importID uint64) ([]byte,
 	w := table.NewWriter(file, e.db.BlockBytes())
 	var key, head, stored []byte
 	for row := range checkedRows(block) {
-		key, head = appendVersionKey(key[:0], row.Key), appendMark(head[:0], row, importID)
+		key, head = appendVersionKey(key[:0], row.Key), appendTag(head[:0], row, importID)
 		stored = entry.Append(stored[:0], key, ts, head, row.Value)
 		w.Add(stored)
 	}

@@ -14,10 +14,10 @@ type contents struct {
 	log    *Log
 	groups map[GroupID]*Group
 	notes  map[string][]byte
-	// annexes are by their entries' addresses. Those being written wait in fresh, by name, for their record.
-	annexes map[uint64]*annex
-	fresh   map[string]*annex
-	scratch record
+	// sideFiles are by their entries' addresses. Those being written wait in fresh, by name, for their record.
+	sideFiles map[uint64]*sideFile
+	fresh     map[string]*sideFile
+	scratch   record
 }
 
 func (c *contents) group(id GroupID) *Group {
@@ -35,7 +35,7 @@ func (c *contents) apply(address uint64, b []byte) error {
 	for len(b) > 0 {
 		n, err := r.decode(address, b)
 		if err == nil {
-			err = c.noteAnnexes(r, address, b)
+			err = c.noteSideFiles(r, address, b)
 		}
 		if err != nil {
 			return err

@@ -119,8 +119,8 @@ type image struct {
 	position  uint64
 }
 
-// A life runs a log for a while, and takes images at random file operations, in Open and Cut too.
-type life struct {
+// A lifetime runs a log for a while, and takes images at random file operations, in Open and Cut too.
+type lifetime struct {
 	log       atomic.Pointer[Log]
 	confirmed atomic.Int64
 	mu        sync.Mutex
@@ -128,7 +128,7 @@ type life struct {
 	images    []image
 }
 
-func (f *life) fs(mem *vfs.MemFS) vfs.FS {
+func (f *lifetime) fs(mem *vfs.MemFS) vfs.FS {
 	return intercept(mem, func(op errorfs.Op) error {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -143,7 +143,7 @@ func (f *life) fs(mem *vfs.MemFS) vfs.FS {
 	})
 }
 
-func (f *life) capture(mem *vfs.MemFS) {
+func (f *lifetime) capture(mem *vfs.MemFS) {
 	img := image{confirmed: int(f.confirmed.Load())}
 	if l := f.log.Load(); l != nil {
 		img.position = l.Position()
@@ -152,8 +152,8 @@ func (f *life) capture(mem *vfs.MemFS) {
 	f.images = append(f.images, img)
 }
 
-func (f *life) run(t *testing.T, rng *rand.Rand, mem *vfs.MemFS, start model) []model {
-	l := open(t, withAnnexes(tiny(f.fs(mem)), 1500))
+func (f *lifetime) run(t *testing.T, rng *rand.Rand, mem *vfs.MemFS, start model) []model {
+	l := open(t, withSideFiles(tiny(f.fs(mem)), 1500))
 	f.log.Store(l)
 	history := []model{start}
 	var cuts sync.WaitGroup
@@ -187,7 +187,7 @@ func TestCrashLeavesAPrefixWithEveryConfirmedWrite(t *testing.T) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		mem, current := vfs.NewCrashableMem(), model{groups: map[GroupID]modelGroup{}}
 		for range 5 {
-			f := &life{rng: rand.New(rand.NewPCG(seed, rng.Uint64()))}
+			f := &lifetime{rng: rand.New(rand.NewPCG(seed, rng.Uint64()))}
 			history := f.run(t, rng, mem, current)
 			chosen := rng.IntN(len(f.images))
 			for i, img := range f.images {

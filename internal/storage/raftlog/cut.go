@@ -53,7 +53,7 @@ func (l *Log) surplus() int {
 }
 
 func (l *Log) bytesFrom(address uint64) uint64 {
-	return l.tail.last.end() - address + l.contents.annexBytesFrom(address)
+	return l.tail.last.end() - address + l.contents.sideFileBytesFrom(address)
 }
 
 // Cut drops the oldest segments beyond KeepBytes (R1). Of the entries in them, it forgets those at
@@ -83,7 +83,7 @@ func (l *Log) Cut(flushed map[GroupID]uint64) error {
 	case <-l.stopped:
 		return errStopped()
 	}
-	return errors.Join(l.disk.removeSegments(segments[:n]), l.removeAnnexes(segments[n].address))
+	return errors.Join(l.disk.removeSegments(segments[:n]), l.removeSideFiles(segments[n].address))
 }
 
 // A carrying says what a group needs so that the log below some address can go.

@@ -33,7 +33,7 @@ type segment struct {
 	position, address uint64
 	file              vfs.File
 	size              int64  // of the file, padding included
-	annexBytes        uint64 // of the frames written since Open
+	sideFileBytes     uint64 // of the frames written since Open
 	users             atomic.Int32
 }
 
@@ -58,7 +58,7 @@ func (s *segment) read(r ref) ([]byte, error) {
 	return payload, nil
 }
 
-// disk is the log's directory. After Open, only the writer uses it, save for annexes and removeSegments.
+// disk is the log's directory. After Open, only the writer uses it, save for side files and removeSegments.
 type disk struct {
 	Options
 	closing <-chan struct{}

@@ -23,7 +23,7 @@ type frame struct {
 	address uint64
 	// data only grows, so readers may keep slices of its records.
 	data       []byte
-	annexes    []*annex
+	sideFiles  []*sideFile
 	hasEntries bool
 	syncedAt   time.Time
 }
@@ -33,7 +33,7 @@ func (f *frame) end() uint64 { return f.address + uint64(len(f.data)) }
 // weight is the memory that the frame keeps alive.
 func (f *frame) weight() int64 {
 	weight := len(f.data)
-	for _, a := range f.annexes {
+	for _, a := range f.sideFiles {
 		weight += len(a.data)
 	}
 	return int64(weight)
@@ -122,7 +122,7 @@ func (t *tail) take() *frame {
 // retire moves the frame just synced to the cache, and trims that.
 func (t *tail) retire(now time.Time, cacheBytes int64) {
 	f := shift(&t.pending)
-	for _, a := range f.annexes {
+	for _, a := range f.sideFiles {
 		a.written = nil
 	}
 	if f.hasEntries {
@@ -133,7 +133,7 @@ func (t *tail) retire(now time.Time, cacheBytes int64) {
 	for len(t.cached) > 0 && (t.cachedBytes > cacheBytes || now.Sub(t.cached[0].syncedAt) > cacheAge) {
 		old := shift(&t.cached)
 		t.cachedBytes -= old.weight()
-		for _, a := range old.annexes {
+		for _, a := range old.sideFiles {
 			a.data = nil
 		}
 	}

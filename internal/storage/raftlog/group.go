@@ -91,21 +91,21 @@ func (g *Group) admissible(w *Write) []*raftpb.Entry {
 // A fetch is an entry being read. It holds what the entry's pointer fields point to, so that a
 // whole batch takes one allocation.
 type fetch struct {
-	entry   raftpb.Entry
-	index   uint64
-	kind    raftpb.EntryType
-	ref     ref
-	payload []byte
-	segment *segment // held, if the payload is only on disk
-	annex   *annex
-	file    vfs.File // the annex, if it is only on disk
+	entry    raftpb.Entry
+	index    uint64
+	kind     raftpb.EntryType
+	ref      ref
+	payload  []byte
+	segment  *segment // held, if the payload is only on disk
+	sideFile *sideFile
+	file     vfs.File // the side file, if it is only on disk
 }
 
 // load completes the entry, and releases what the fetch holds.
 func (f *fetch) load() (err error) {
 	switch {
 	case f.file != nil:
-		f.entry.Data, err = f.annex.read(f.file)
+		f.entry.Data, err = f.sideFile.read(f.file)
 	case f.segment != nil:
 		f.payload, err = f.segment.read(f.ref)
 		f.segment.release()
@@ -113,8 +113,8 @@ func (f *fetch) load() (err error) {
 	switch {
 	case err != nil:
 		return err
-	case f.annex != nil:
-		f.kind = raftpb.EntryType(f.annex.kind)
+	case f.sideFile != nil:
+		f.kind = raftpb.EntryType(f.sideFile.kind)
 	default:
 		if f.kind = raftpb.EntryType(f.payload[0]); len(f.payload) > 1 {
 			f.entry.Data = f.payload[1:]
@@ -159,11 +159,11 @@ func (g *Group) locate(lo, hi, maxBytes uint64) ([]fetch, error) {
 	fetches := make([]fetch, len(refs))
 	for i, r := range refs {
 		f := &fetches[i]
-		if f.ref, f.annex = r, l.contents.annexes[r.address]; f.annex != nil {
-			if f.entry.Data = f.annex.data; f.entry.Data == nil {
-				probeAnnexRead.Hit()
+		if f.ref, f.sideFile = r, l.contents.sideFiles[r.address]; f.sideFile != nil {
+			if f.entry.Data = f.sideFile.data; f.entry.Data == nil {
+				probeSideFileRead.Hit()
 				var err error
-				if f.file, err = l.disk.openAnnex(f.annex); err != nil {
+				if f.file, err = l.disk.openSideFile(f.sideFile); err != nil {
 					return fetches[:i], err
 				}
 			}
@@ -182,7 +182,7 @@ const entryOverhead = 28
 func (l *Log) limit(refs []ref, maxBytes uint64) []ref {
 	var size uint64
 	for i, r := range refs {
-		if a := l.contents.annexes[r.address]; a != nil {
+		if a := l.contents.sideFiles[r.address]; a != nil {
 			size += uint64(a.size)
 		}
 		if size += uint64(r.size) + entryOverhead; size > maxBytes && i > 0 {

@@ -31,9 +31,9 @@ type Options struct {
 	KeepBytes int64
 	// CacheBytes bounds the recent entries kept in memory. The default is 64 MiB.
 	CacheBytes int64
-	// AnnexBytes, if set, says how much of the end of an entry's data is to be kept in a file of its own.
-	AnnexBytes func(data []byte) int
-	Logger     *slog.Logger
+	// SideFileBytes, if set, says how much of the end of an entry's data is to be kept in a file of its own.
+	SideFileBytes func(data []byte) int
+	Logger        *slog.Logger
 	// Fatal is called once if the disk fails for any reason but being full. Nothing becomes durable
 	// afterwards, so the node must stop. The default panics.
 	Fatal func(error)
@@ -80,12 +80,12 @@ type Log struct {
 	disk   *disk
 	synced atomic.Uint64
 
-	wake     chan struct{}
-	cutting  chan struct{} // held by the one Cut that may run
-	closing  chan struct{}
-	stopped  chan struct{}  // closed when the writer has ended
-	annexers sync.WaitGroup // write the annexes
-	err      error          // why it ended; set before stopped is closed
+	wake        chan struct{}
+	cutting     chan struct{} // held by the one Cut that may run
+	closing     chan struct{}
+	stopped     chan struct{}  // closed when the writer has ended
+	sideWriters sync.WaitGroup // write the side files
+	err         error          // why it ended; set before stopped is closed
 
 	mu       sync.Mutex // taken before any Group.mu
 	contents contents
@@ -117,7 +117,7 @@ func Open(opts Options) (*Log, error) {
 	}
 	l.keepBytes = uint64(l.opts.KeepBytes)
 	l.disk = &disk{Options: l.opts, closing: l.closing}
-	l.contents = contents{log: l, groups: map[GroupID]*Group{}, notes: map[string][]byte{}, annexes: map[uint64]*annex{}, fresh: map[string]*annex{}}
+	l.contents = contents{log: l, groups: map[GroupID]*Group{}, notes: map[string][]byte{}, sideFiles: map[uint64]*sideFile{}, fresh: map[string]*sideFile{}}
 	if err := l.recover(); err != nil {
 		l.releaseSegments(len(l.segments))
 		return nil, err
@@ -136,7 +136,7 @@ func (l *Log) Close() error {
 		close(l.closing)
 	}
 	<-l.stopped
-	l.annexers.Wait()
+	l.sideWriters.Wait()
 	return l.err
 }
 
@@ -160,7 +160,7 @@ func (l *Log) Groups() []GroupID {
 }
 
 // Append adds writes to the log. It never waits for the disk, and copies all but the data of entries that get
-// an annex.
+// a side file.
 //
 // If done is not nil, it runs on the log's goroutine, in order, once these and all earlier writes are
 // synced. Writes that only change Commit force no sync, and done does not wait for them.

@@ -21,7 +21,7 @@ func (l *Log) recover() error {
 		err = l.replay(m)
 	}
 	if err == nil {
-		err = l.checkAnnexes()
+		err = l.checkSideFiles()
 	}
 	if api.HasCode(err, api.Code_DAMAGED) {
 		return fmt.Errorf("the log in %s is damaged: %w; set this node's data aside so that it rejoins empty", l.opts.Dir, err)

@@ -77,16 +77,16 @@ func (l *Log) drain(due *[]waiter) error {
 
 // commit makes one frame durable.
 func (l *Log) commit(f *frame) error {
-	if s := l.active(); f.address-s.address+s.annexBytes >= uint64(l.opts.SegmentBytes) {
+	if s := l.active(); f.address-s.address+s.sideFileBytes >= uint64(l.opts.SegmentBytes) {
 		if err := l.roll(f.position, f.address); err != nil {
 			return err
 		}
 	}
-	annexBytes, err := l.disk.awaitAnnexes(f)
+	sideFileBytes, err := l.disk.awaitSideFiles(f)
 	if err != nil {
 		return err
 	}
-	l.active().annexBytes += annexBytes
+	l.active().sideFileBytes += sideFileBytes
 	f.seal(l.disk.salt)
 	if err := l.disk.append(l.active(), f); err != nil {
 		return err

@@ -96,7 +96,7 @@ func (c *Cluster) start(n *node, bootstrap bool) {
 	var err error
 	p.engine, err = mvcc.Open(mvcc.Options{FS: n.fs, Dir: "engine", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, BulkBytes: 1 << 10, Logger: quiet})
 	require.NoError(c.T, err)
-	p.log, err = raftlog.Open(raftlog.Options{FS: errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.beforeLog)), Dir: "log", SegmentBytes: 16 << 10, KeepBytes: 64 << 10, AnnexBytes: command.TableBytes, Logger: quiet})
+	p.log, err = raftlog.Open(raftlog.Options{FS: errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.beforeLog)), Dir: "log", SegmentBytes: 16 << 10, KeepBytes: 64 << 10, SideFileBytes: command.TableBytes, Logger: quiet})
 	require.NoError(c.T, err)
 	if bootstrap {
 		require.NoError(c.T, store.Bootstrap(p.engine, n.id, clock.Now()))

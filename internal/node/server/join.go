@@ -31,8 +31,8 @@ func (s *standing) whyNotServing() error {
 	}
 }
 
-// waitInLobby tries to join, and takes calls to Init, until the node has a life or is closed.
-func (n *Node) waitInLobby() error {
+// joinOrFound tries to join, and takes calls to Init, until the node has a store or is closed.
+func (n *Node) joinOrFound() error {
 	s := n.standing.Load()
 	addresses := n.contacts()
 	if s.unusable != nil && len(addresses) == 0 {
@@ -86,7 +86,7 @@ func (n *Node) others(addresses []string) []string {
 	return slices.DeleteFunc(addresses, func(a string) bool { return a == n.cfg.Advertise })
 }
 
-// adopt makes an empty store under an identity that is now this node's, and starts its life.
+// adopt makes an empty store under an identity that is now this node's, and starts it.
 func (n *Node) adopt(identity *wire.Identity, table *wire.Gossip) error {
 	aside, err := n.dir.Replace(identity, func(paths datadir.Paths) error { return n.createStore(paths, identity, table) })
 	if err != nil {
@@ -95,5 +95,5 @@ func (n *Node) adopt(identity *wire.Identity, table *wire.Gossip) error {
 	if aside != "" {
 		n.cfg.Logger.Warn("set the old store aside; remove it once 'waybill status' is healthy", "path", aside)
 	}
-	return n.enterLife(identity)
+	return n.beginIncarnation(identity)
 }

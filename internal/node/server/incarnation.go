@@ -1,0 +1,209 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/retry"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/internal/cluster/enrol"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/cluster/transport"
+	"github.com/tallowmere/waybill/internal/jobs/job"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/node/admin"
+	"github.com/tallowmere/waybill/internal/node/kvservice"
+	"github.com/tallowmere/waybill/internal/node/monitor"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
+	"github.com/tallowmere/waybill/internal/ranges/store"
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
+)
+
+// incarnation is one run of one store, with everything that is built on it.
+type incarnation struct {
+	cfg      *Config
+	identity *wire.Identity
+	log      *slog.Logger
+	server   *rpc.Server
+
+	admission *admission.Controller
+	disk      *diskspace.Disk
+	network   *transport.Transport
+	storage   storage
+	members   *member.Table
+	liveness  *liveness.Table
+	store     *store.Store
+	db        *kv.DB
+	admin     *admin.Service
+	jobs      *job.Manager
+	api       http.Handler
+	console   http.Handler
+	meter     monitor.Meter
+
+	// stale is closed when a peer proves that the store must not go on.
+	stale chan struct{}
+	// registered is closed once the cluster's table of nodes has this one's address.
+	registered chan struct{}
+	// fullStores lists the live stores whose disks are nearly full.
+	fullStores atomic.Pointer[[]wire.StoreID]
+	// stops undo the steps that started the incarnation, and run in reverse.
+	stops []func()
+}
+
+func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
+	inc := &incarnation{
+		cfg: &n.cfg, identity: identity, log: n.cfg.Logger.With("node", wire.NodeOf(identity.Store)),
+		stale: make(chan struct{}), registered: make(chan struct{}), admission: admission.NewController(n.cfg.Limits.Admission),
+	}
+	saved, err := member.Load(n.cfg.FS, n.dir.Store().Members)
+	if err != nil {
+		return nil, err
+	}
+	inc.members = member.NewTable(identity.Cluster, &wire.Member{Store: identity.Store, Address: n.cfg.Advertise, Zone: n.cfg.Zone, Protocol: n.cfg.Protocol.Newest})
+	if inc.members.Merge(saved); inc.members.Removed(identity.Store) {
+		return nil, enrol.Decommissioned(wire.NodeOf(identity.Store))
+	}
+	if err := enrol.CheckVersion(inc.members.Policy(), n.cfg.Protocol.Newest); err != nil {
+		return nil, err
+	}
+	if inc.storage, err = n.openStorage(identity, inc.log); err != nil {
+		return nil, err
+	}
+	inc.server = n.newServer()
+	if err := inc.startRanges(n); err != nil {
+		inc.server.Stop()
+		return nil, errors.Join(err, inc.close())
+	}
+	inc.startServices()
+	gossip := member.NewGossip(member.Config{
+		Table: inc.members, Seeds: n.others(n.cfg.Join), Dial: n.cfg.dial, FS: n.cfg.FS, Path: n.dir.Store().Members, Logger: inc.log,
+	})
+	wire.RegisterMembersServer(inc.server, gossip)
+	inc.publish()
+	inc.background(gossip.Run, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange)
+	return inc, nil
+}
+
+// startRanges starts the store, and the paths by which messages and requests reach it.
+func (inc *incarnation) startRanges(n *Node) (err error) {
+	self, markStale := inc.identity.Store, sync.OnceFunc(func() { close(inc.stale) })
+	inc.disk = diskspace.New(inc.cfg.FS, inc.cfg.Dir, wire.NodeOf(self))
+	network := transport.New(transport.Config{
+		Cluster: inc.identity.Cluster, Self: self, Members: inc.members, Clock: n.clock, Position: inc.storage.raft.Position,
+		RPC: inc.cfg.rpcOptions(), Superseded: markStale, Limits: inc.cfg.Limits.Transport, Logger: inc.log,
+		Admission: inc.admission, Disk: inc.disk,
+	})
+	inc.network = network
+	inc.onClose(network.Close)
+	inc.liveness, err = liveness.Start(liveness.Config{
+		Self: self, Clock: n.clock, Disk: inc.storage.raft, Send: network.SendHeartbeat, Stale: markStale, Logger: inc.log,
+	})
+	if err != nil {
+		return err
+	}
+	inc.onClose(inc.liveness.Close)
+	router := route.NewNode(route.NodeConfig{
+		Cluster: admin.ClusterName(inc.identity.Cluster), Self: self, Clock: n.clock, Members: inc.members, RPC: inc.cfg.rpcOptions(),
+		OtherAddresses: inc.otherAddresses, DirectPeers: inc.cfg.Limits.DirectPeers,
+	})
+	inc.store, err = store.Open(store.Config{
+		ID: self, Engine: inc.storage.engine, Log: inc.storage.raft, Clock: n.clock, Liveness: inc.liveness,
+		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.cfg.Fatal,
+		DiskFull:  func(store wire.StoreID) bool { return inc.diskFull(store) || network.DiskFull(store) },
+		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned,
+	})
+	if err != nil {
+		router.Close()
+		return err
+	}
+	requests := kvservice.Start(kvservice.Config{
+		Store: inc.store, Fetch: network.Fetch, Disk: inc.disk, Router: router, ClockOK: inc.liveness.ClockOK, Logger: inc.log,
+		Meter: &inc.meter, Admission: inc.admission,
+	})
+	requests.Register(inc.server)
+	network.Start(inc.server, inc.liveness, inc.store, inc.admission.Loaded)
+	inc.db = kv.New(router)
+	inc.onClose(func() {
+		// Each of these may be waiting for those before it, and none may outlast the store.
+		router.Close()
+		requests.Close()
+		inc.server.Stop()
+		inc.store.Close()
+	})
+	return nil
+}
+
+func (inc *incarnation) onClose(stop func()) { inc.stops = append(inc.stops, stop) }
+
+// background runs each task until the incarnation is closed.
+func (inc *incarnation) background(tasks ...func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var wg sync.WaitGroup
+	for _, task := range tasks {
+		wg.Go(func() { task(ctx) })
+	}
+	inc.onClose(func() {
+		cancel()
+		wg.Wait()
+	})
+}
+
+func (inc *incarnation) close() error {
+	for _, stop := range slices.Backward(inc.stops) {
+		stop()
+	}
+	return inc.storage.close()
+}
+
+func (inc *incarnation) register(ctx context.Context) {
+	for range (retry.Policy{First: time.Second, Max: 2 * time.Second}).Attempts(ctx) {
+		err := enrol.Register(ctx, inc.db, inc.identity.Store, inc.cfg.Advertise)
+		if err == nil {
+			close(inc.registered)
+			return
+		}
+		if ctx.Err() == nil {
+			inc.log.Warn("cannot record this node's address", "error", err)
+		}
+	}
+}
+
+func (inc *incarnation) ready() error {
+	select {
+	case <-inc.registered:
+	default:
+		return api.Errorf(api.Code_UNAVAILABLE, "the node has not reached a majority since it started")
+	}
+	if member.Draining(inc.members.Policy(), inc.ownRecord()) {
+		return api.Errorf(api.Code_UNAVAILABLE, "the node is draining")
+	}
+	if !inc.liveness.ClockOK() {
+		return api.Errorf(api.Code_UNAVAILABLE, "the node's clock is too far from the others'")
+	}
+	return nil
+}
+
+func (inc *incarnation) ownRecord() *wire.Member {
+	return inc.members.Node(wire.NodeOf(inc.identity.Store))
+}
+
+// otherAddresses returns those that are the cluster's, though no member may have them.
+func (inc *incarnation) otherAddresses() []string {
+	addresses := slices.Clone(inc.cfg.Join)
+	for _, m := range inc.members.Everyone() {
+		if inc.members.Removed(m.Store) {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	return addresses
+}
