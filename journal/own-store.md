@@ -46,13 +46,16 @@ times a second. That stands in for data beyond memory. The host may still have c
 The variant on Pebble gains a third on reads and loses more than that on writes, which three replicas pay for. It was not run in a node.
 
 **In nodes.** Three nodes on five cores took the quiet ledger mix with 500,000 shipments in 1,500 ranges, at 40,000 requests/s for 30 s. The store's share comes from profiles of all three.
-The first two pairs ran on one machine with `f5748e3`. The last two ran on another with `02e6801`, on a main that was a quarter of an hour newer than Pebble's.
+The first two pairs ran on one machine with `f5748e3`. The last three ran on another with `02e6801`, on a main that was a quarter of an hour newer than Pebble's.
 
 | | Pebble | Ours |
 |---|---|---|
-| The store, µs for each request | 25, 31, 32, 44 | 14, 12, 13, 10 |
-| Row operations per core-second | 13,900, 12,900, 13,800, 11,300 | 14,900, 14,800, 14,600, 16,300 |
-| Transactions' p99, ms | 104, 108, 83, overloaded | 55, 47, 108, 50 |
+| The store, µs for each request | 25, 31, 32, 44, 24 | 14, 12, 13, 10, 8 |
+| Row operations per core-second | 13,900, 12,900, 13,800, 11,300, 14,400 | 14,900, 14,800, 14,600, 16,300, 21,600 |
+| Transactions' p99, ms | 104, 108, 83, overloaded, 40 | 55, 47, 108, 50, 8,300 |
+
+I did not find the cause of the last run's delays. No write waited for a flush, no node had more than four runs, and the nodes had cores to spare. Profiles were being read on the same machine,
+which may have starved the clients. Four more runs with nothing beside them had p99s of 24 to 27 ms, and 9 to 11 µs in the store.
 
 The nodes filled most of their cores either way, so the second row gains less than the first. With five nodes and 600 ranges being spread, where every move flushes and nothing
 now paces that, one run each gave p99s of 1.8 and 7.3 ms against Pebble's 3.2 and 12.4.
@@ -87,7 +90,7 @@ The spans are lost at a restart and do not travel in snapshots.
 ## Wrong guesses
 
 - I expected an insert to take 1 µs. It did in the benchmark, and took about 2.8 in a node, whose cores wake cold. Nearly half went to keys near the root, where abbreviations tie.
-  `02e6801` searches those nodes as a trie and takes a batch down the tree together. Neither the benchmark nor the nodes showed a gain from it.
+  `02e6801` searches those nodes as a trie and takes a batch down the tree together. That saved less than I expected: inserts took 2.0 and 2.2 µs of each request with it, and 2.2 and 2.4 without.
 - I expected the newest five events to take 25 µs in a node too, and so built no filter for prefixes. They take about 65, since every run's metadata is cold as well as its block. A get
   takes about 18. Fewer runs, or such a filter, is the next thing to try.
 - Writes gained least. Inserting, flushing and compacting take about a third each, and a quarter of the last two is compression.

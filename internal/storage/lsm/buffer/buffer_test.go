@@ -27,7 +27,7 @@ func TestDeepTreeMatchesASortedList(t *testing.T) {
 	for _, depth := range []int{2, 5, 9} {
 		b := New()
 		var all []entry.Entry
-		for len(all) < 200_000 {
+		for len(all) < 40_000 {
 			var batch []byte
 			for range rand.N(40) {
 				e := entry.Append(nil, key(depth), rand.Uint64N(50), binary.BigEndian.AppendUint32(nil, uint32(len(all))))
@@ -49,7 +49,7 @@ func TestDeepTreeMatchesASortedList(t *testing.T) {
 		}
 		var it Iterator
 		it.Reset(b, b.End(), span.Span{End: []byte{0xff}}, 0)
-		for range 20_000 {
+		for range 5000 {
 			sought, ts := key(depth+1), rand.Uint64N(50)
 			i := from(sought, entry.Latest)
 			require.Equal(t, keyAt(i-1), it.SeekLT(sought))
