@@ -78,7 +78,7 @@ const (
 	// Announces the import and its rule. Fails with SPAN_BUSY if it overlaps another that is undecided,
 	// and one of the two has the rule RESERVE.
 	ImportStep_BEGIN ImportStep_Step = 0
-	// Adds the rows of block that lie in the span, hidden and marked with the import.
+	// Adds the rows of block that lie in the span, hidden and tagged with the import.
 	ImportStep_INGEST ImportStep_Step = 1
 	// Ends ingestion, and applies the rule again to the keys that have changed since it began.
 	ImportStep_RECONCILE ImportStep_Step = 6
@@ -2040,7 +2040,7 @@ func (x *Settle) GetBegan() uint64 {
 }
 
 // Export reads a page of the versions in (start, end], and counts as a read at end.
-// An import's rows count only once it has committed, and come with its mark and its commit timestamp.
+// An import's rows count only once it has committed, and come with its tag and its commit timestamp.
 type Export struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start uint64                 `protobuf:"fixed64,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -2234,9 +2234,9 @@ type ImportStep struct {
 	OnExisting ImportStep_OnExisting `protobuf:"varint,4,opt,name=on_existing,json=onExisting,proto3,enum=waybill.wire.ImportStep_OnExisting" json:"on_existing,omitempty"`
 	// For COMMIT.
 	Timestamp uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// For BEGIN, a time at which the import ledger had the import as undecided. It fails with CONFLICT where an
+	// For BEGIN, a time at which the import status table had the import as undecided. It fails with CONFLICT where an
 	// import that was decided since has been forgotten. For COMMIT and FENCE, a time at which it was decided.
-	LedgerTime uint64 `protobuf:"fixed64,10,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
+	StatusTime uint64 `protobuf:"fixed64,10,opt,name=status_time,json=statusTime,proto3" json:"status_time,omitempty"`
 	// INGEST: stands for a large block, which the holder's node fetches once it has room. The step fails with
 	// NOT_FOUND if it cannot.
 	Offer         *Offer `protobuf:"bytes,15,opt,name=offer,proto3" json:"offer,omitempty"`
@@ -2309,9 +2309,9 @@ func (x *ImportStep) GetTimestamp() uint64 {
 	return 0
 }
 
-func (x *ImportStep) GetLedgerTime() uint64 {
+func (x *ImportStep) GetStatusTime() uint64 {
 	if x != nil {
-		return x.LedgerTime
+		return x.StatusTime
 	}
 	return 0
 }
@@ -2962,9 +2962,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\von_existing\x18\x04 \x01(\x0e2#.waybill.wire.ImportStep.OnExistingR\n" +
 	"onExisting\x12\x1c\n" +
 	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\x12\x1f\n" +
-	"\vledger_time\x18\n" +
+	"\vstatus_time\x18\n" +
 	" \x01(\x06R\n" +
-	"ledgerTime\x12)\n" +
+	"statusTime\x12)\n" +
 	"\x05offer\x18\x0f \x01(\v2\x13.waybill.wire.OfferR\x05offer\"f\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +

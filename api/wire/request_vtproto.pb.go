@@ -626,7 +626,7 @@ func (m *ImportStep) CloneVT() *ImportStep {
 	r.Step = m.Step
 	r.OnExisting = m.OnExisting
 	r.Timestamp = m.Timestamp
-	r.LedgerTime = m.LedgerTime
+	r.StatusTime = m.StatusTime
 	r.Offer = m.Offer.CloneVT()
 	if rhs := m.Block; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -2680,9 +2680,9 @@ func (m *ImportStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
-	if m.LedgerTime != 0 {
+	if m.StatusTime != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LedgerTime))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StatusTime))
 		i--
 		dAtA[i] = 0x51
 	}
@@ -3804,7 +3804,7 @@ func (m *ImportStep) SizeVT() (n int) {
 	if m.Timestamp != 0 {
 		n += 9
 	}
-	if m.LedgerTime != 0 {
+	if m.StatusTime != 0 {
 		n += 9
 	}
 	if m.Offer != nil {
@@ -8316,13 +8316,13 @@ func (m *ImportStep) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 10:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LedgerTime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StatusTime", wireType)
 			}
-			m.LedgerTime = 0
+			m.StatusTime = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.LedgerTime = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.StatusTime = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 15:
 			if wireType != 2 {
@@ -13448,13 +13448,13 @@ func (m *ImportStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 10:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LedgerTime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StatusTime", wireType)
 			}
-			m.LedgerTime = 0
+			m.StatusTime = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.LedgerTime = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.StatusTime = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 15:
 			if wireType != 2 {

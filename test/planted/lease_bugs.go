@@ -7,8 +7,8 @@ const (
 
 // successorWritesBeneathRead is one of the failures that bite at scale.
 var successorWritesBeneathRead = bug{
-	"L7", "a handoff leaves out the read summary",
-	[]edit{{"internal/ranges/holder/reshape.go", "Timestamp: h.mark.Summary(), ReleaseTo: to", "ReleaseTo: to"}},
+	"L7", "a handoff leaves out the high-water mark",
+	[]edit{{"internal/ranges/holder/reshape.go", "Timestamp: h.highWater.Summary(), ReleaseTo: to", "ReleaseTo: to"}},
 	storeTests, "TestNoWriteBeneathPredecessorsRead/^handoff$",
 }
 
@@ -51,7 +51,7 @@ var leaseBugs = []bug{
 	},
 	{
 		"L5", "reads are not recorded",
-		[]edit{{"internal/ranges/holder/read.go", "	h.mark.Record(r.at)\n", ""}},
+		[]edit{{"internal/ranges/holder/read.go", "	h.highWater.Record(r.at)\n", ""}},
 		storeTests, "TestNoWriteBeneathPredecessorsRead",
 	},
 	{
@@ -61,11 +61,11 @@ var leaseBugs = []bug{
 	},
 	{
 		"L8", "a split or replica change does not raise the floor",
-		[]edit{{"internal/ranges/holder/pipeline.go", "max(c.Timestamp, h.mark.Summary())", "max(c.Timestamp, h.written)"}},
+		[]edit{{"internal/ranges/holder/pipeline.go", "max(c.Timestamp, h.highWater.Summary())", "max(c.Timestamp, h.written)"}},
 		storeTests, "TestNoWriteBeneathPredecessorsRead/split",
 	},
 	{
-		"L8", "a merge leaves out the right range's read summary",
+		"L8", "a merge leaves out the right range's high-water mark",
 		[]edit{{"internal/ranges/holder/merge.go", "Summary: frozen.Timestamp", "Summary: 0"}},
 		storeTests, "TestNoWriteBeneathPredecessorsRead/merge",
 	},
@@ -131,7 +131,7 @@ var leaseBugs = []bug{
 	},
 	{
 		"T1", "a client's timestamp may run ahead of the clock",
-		[]edit{{"internal/ranges/holder/holder.go", "if ts > h.mark.Present(now) {", "if false {"}},
+		[]edit{{"internal/ranges/holder/holder.go", "if ts > h.highWater.Present(now) {", "if false {"}},
 		storeTests, "TestUncoveredTimesAreRefused",
 	},
 	{

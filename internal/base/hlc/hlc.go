@@ -1,6 +1,6 @@
 // Package hlc provides timestamps and the clock that they come from.
 //
-// No safety rule depends on this clock: ranges order reads and writes by their own marks. The clock
+// No safety rule depends on this clock: ranges order reads and writes by their own high-water marks. The clock
 // keeps timestamps near real time, which makes reads across ranges fresh.
 package hlc
 

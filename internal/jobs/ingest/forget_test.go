@@ -31,7 +31,7 @@ func TestBeginIsRefusedAfterItsFenceIsForgotten(t *testing.T) {
 	undecidedAt, err := s.first.Open(s.ctx, s.id, s.span, wire.ImportStep_RESERVE)
 	require.NoError(t, err)
 	require.NoError(t, s.heir.Abort(s.ctx, s.id))
-	late := &wire.ImportStep{Import: s.id, Step: wire.ImportStep_BEGIN, OnExisting: wire.ImportStep_RESERVE, LedgerTime: undecidedAt}
+	late := &wire.ImportStep{Import: s.id, Step: wire.ImportStep_BEGIN, OnExisting: wire.ImportStep_RESERVE, StatusTime: undecidedAt}
 	_, err = s.first.Step(s.ctx, s.span, late)
 	require.True(t, api.HasCode(err, api.Code_ABORTED), err)
 

@@ -95,7 +95,7 @@ func (p *Protocol) Begin(ctx context.Context, id uint64, s span.Span, rule wire.
 			return err
 		}
 		begin := func(part span.Span, rule wire.ImportStep_OnExisting) error {
-			_, err := p.gradually(ctx, s.Intersect(part), &wire.ImportStep{Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule, LedgerTime: undecidedAt})
+			_, err := p.gradually(ctx, s.Intersect(part), &wire.ImportStep{Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule, StatusTime: undecidedAt})
 			return err
 		}
 		if err = begin(keys.Users, rule); err == nil {
@@ -222,9 +222,9 @@ func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire
 	if err != nil {
 		return nil, err
 	}
-	switch fence := (&wire.ImportStep{Import: id, Step: wire.ImportStep_FENCE, LedgerTime: decided}); {
+	switch fence := (&wire.ImportStep{Import: id, Step: wire.ImportStep_FENCE, StatusTime: decided}); {
 	case entry.Outcome == wire.ImportEntry_COMMITTED:
-		if err = p.announce(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_COMMIT, Timestamp: entry.Timestamp, LedgerTime: decided}); err == nil {
+		if err = p.announce(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_COMMIT, Timestamp: entry.Timestamp, StatusTime: decided}); err == nil {
 			entry, err = p.count(ctx, entry)
 		}
 	case entry.Promising || entry.OnExisting == wire.ImportStep_RESERVE:

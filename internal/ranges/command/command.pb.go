@@ -431,7 +431,7 @@ type Import struct {
 	Closed uint64 `protobuf:"fixed64,9,opt,name=closed,proto3" json:"closed,omitempty"`
 	// When the range learnt of the commit, which may be well after the commit timestamp.
 	Learnt uint64 `protobuf:"fixed64,10,opt,name=learnt,proto3" json:"learnt,omitempty"`
-	// The ImportStep.ledger_time of the step that brought the outcome.
+	// The ImportStep.status_time of the step that brought the outcome.
 	Decided       uint64 `protobuf:"fixed64,11,opt,name=decided,proto3" json:"decided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -555,7 +555,7 @@ type Progress struct {
 	// The last lease record.
 	Holder    uint32 `protobuf:"varint,4,opt,name=holder,proto3" json:"holder,omitempty"`
 	LeaseTerm uint64 `protobuf:"varint,5,opt,name=lease_term,json=leaseTerm,proto3" json:"lease_term,omitempty"`
-	// The holder stopped serving and raised the floor to its read summary.
+	// The holder stopped serving and raised the floor to its high-water mark.
 	Released bool `protobuf:"varint,6,opt,name=released,proto3" json:"released,omitempty"`
 	// How many of the holder's commands have applied.
 	Sequence uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`

@@ -66,13 +66,13 @@ func (g *Group) Poll(out *Output, prompt bool) {
 func (g *Group) pollNode(out *Output, prompt bool) {
 	ready := g.node.Ready()
 	out.RoleChanged = out.RoleChanged || ready.SoftState != nil
-	var canvass []*raftpb.Message
+	var voteRequests []*raftpb.Message
 	for _, m := range ready.Messages {
 		switch t := m.GetType(); {
 		case t == raftpb.MsgVote:
 			// Others' votes alone could elect a candidate whose term is not durable. After a crash it
 			// might then lead that term again. The write of the term is the last message.
-			canvass = append(canvass, m)
+			voteRequests = append(voteRequests, m)
 		case t == raftpb.MsgStorageAppend:
 			if m.Term != nil {
 				g.state = raftlog.HardState{Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}
@@ -81,7 +81,7 @@ func (g *Group) pollNode(out *Output, prompt bool) {
 				g.written = m.Entries
 			}
 			if g.write(g.state, m.Entries) || len(m.Responses) > 0 {
-				out.Held = Held{Entries: len(m.Entries), due: true, raft: append(m.Responses, canvass...)}
+				out.Held = Held{Entries: len(m.Entries), due: true, raft: append(m.Responses, voteRequests...)}
 				g.unsynced++
 			}
 		case t == raftpb.MsgStorageApply:

@@ -21,7 +21,7 @@ type Call struct {
 	began, queued time.Duration
 	// overtaker is the last write in flight that a commit has waited for, because it read one of its keys.
 	overtaker *txn.Intent
-	// arrival is the range's mark when a current read first got this far.
+	// arrival is the range's high-water mark when a current read first got this far.
 	arrival hlc.Timestamp
 	// timestamp is the one that a current read has settled on.
 	timestamp hlc.Timestamp

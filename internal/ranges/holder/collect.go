@@ -58,7 +58,7 @@ func (h *Holder) collect(c *Call) Wait {
 			return h.change(&command.Command{State: withOldest(h.state, oldest)})
 		}
 		r = h.begin(req, 0)
-		return h.turn()
+		return h.awaitExclusive()
 	}); v.stops() {
 		return c.conclude(v)
 	}

@@ -72,7 +72,7 @@ func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 		if !h.dequeue(req.Id, err == nil) && err == nil {
 			h.txns.Queue.Overtake(plan.Writes)
 		}
-		ts := max(h.mark.Next(now), req.MinTimestamp)
+		ts := max(h.highWater.Next(now), req.MinTimestamp)
 		outcome := &command.Outcome{Timestamp: ts, Digest: req.Digest}
 		switch {
 		case err == nil:
@@ -222,8 +222,8 @@ func (h *Holder) findOrBar(c *Call) verdict {
 		case outcome == nil && !req.Bar:
 			return refuse(h.withKnown(errNotCommitted, req.Id, now))
 		case outcome == nil:
-			bar := record.With(&command.Outcome{Timestamp: h.mark.Next(now), Refusal: errBarred})
-			cmd := &command.Command{Timestamp: h.mark.Next(now), Records: []*command.Record{bar}}
+			bar := record.With(&command.Outcome{Timestamp: h.highWater.Next(now), Refusal: errBarred})
+			cmd := &command.Command{Timestamp: h.highWater.Next(now), Records: []*command.Record{bar}}
 			return h.store(c, req.Id, cmd, wire.Failure(h.withKnown(errBarred, req.Id, now)))
 		case outcome.Refusal != nil:
 			return refuse(h.withKnown(outcome.Refusal, req.Id, now))

@@ -50,7 +50,7 @@ func (h *Holder) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contested
 		if v := h.reach(c.Request, ts, now); v.stops() {
 			return e, v
 		}
-		h.mark.Record(ts)
+		h.highWater.Record(ts)
 	}
 	if h.planAwaits(c, plan) {
 		return e, waitFor(soon)

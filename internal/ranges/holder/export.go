@@ -18,7 +18,7 @@ var (
 
 // export reads one page for a backup or a change feed. It is a read at its end (B1, F1).
 //
-// A clear is stamped above the mark and an export waits for one at or below its end. So an export
+// A clear is stamped above the high-water mark and an export waits for one at or below its end. So an export
 // either sees the stamp with the cleared rows gone, or ends below the stamp and leaves it to the next
 // link (B5).
 func (h *Holder) export(c *Call) Wait {

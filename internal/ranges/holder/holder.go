@@ -64,21 +64,21 @@ type Holder struct {
 
 	evaluating sync.Mutex
 
-	mu      sync.Mutex
-	state   *command.State
-	stopped bool
-	quorum  lease.Quorum
-	cover   lease.Cover
-	mark    lease.Mark
+	mu        sync.Mutex
+	state     *command.State
+	stopped   bool
+	quorum    lease.Quorum
+	cover     lease.Cover
+	highWater lease.HighWater
 	// written is at or above every version, applied or proposed.
 	written hlc.Timestamp
 	// newest is at or above every stored version, and unlike written does not rise when the lease moves.
-	newest hlc.Timestamp
-	births txn.Births
-	txns   txn.Scheduler
-	log    pipeline
-	roster roster
-	// merging says that an errand is seeing to the range's merge.
+	newest    hlc.Timestamp
+	births    txn.Births
+	txns      txn.Scheduler
+	log       pipeline
+	followers followerState
+	// merging says that a task is seeing to the range's merge.
 	merging bool
 	placed  time.Time
 }
@@ -88,9 +88,9 @@ func New(env *Env, m command.Machine, quorum lease.Quorum, wake func(urgent bool
 	floor := m.Progress.Floor
 	h := &Holder{
 		env: env, term: m.Progress.LeaseTerm, wake: wake, start: floor,
-		state: m.State, quorum: quorum, mark: lease.MarkFrom(floor), written: floor, newest: m.Progress.Written,
+		state: m.State, quorum: quorum, highWater: lease.HighWaterFrom(floor), written: floor, newest: m.Progress.Written,
 	}
-	h.roster.wanted, h.roster.keepUntil = env.Mono(), env.Mono()+heirPatience
+	h.followers.wanted, h.followers.keepUntil = env.Mono(), env.Mono()+heirPatience
 	h.births.AddAll(max(m.Progress.Born, m.State.Born))
 	return h, h.loadParts(m.State.Range.Span())
 }
@@ -189,7 +189,7 @@ func (h *Holder) admit(req *wire.Request, now hlc.Timestamp, mono time.Duration)
 	case now < h.start:
 		metFloor.Hit()
 		return waitForClock(now, h.start)
-	case !h.covered(mono, h.mark.Next(now)):
+	case !h.covered(mono, h.highWater.Next(now)):
 		metNoCover.Hit()
 		h.wake(false)
 		return Wait{For: 5 * time.Millisecond, Unserved: true}
@@ -223,10 +223,10 @@ func (h *Holder) reach(req *wire.Request, ts, now hlc.Timestamp) verdict {
 	if ts < oldest {
 		oldest = h.state.OldestIn(req.Span())
 	}
-	if ts < oldest || ts > hlc.Add(h.mark.Present(now), hlc.MaxOffset) {
+	if ts < oldest || ts > hlc.Add(h.highWater.Present(now), hlc.MaxOffset) {
 		return refuse(notCovered(ts, oldest, now))
 	}
-	if ts > h.mark.Present(now) {
+	if ts > h.highWater.Present(now) {
 		return waitFor(waitForClock(now, ts))
 	}
 	return verdict{}
@@ -261,12 +261,12 @@ func (h *Holder) SetQuorum(q lease.Quorum) {
 	h.quorum = q
 }
 
-// Stop ends serving for good, and returns the read summary.
+// Stop ends serving for good, and returns the high-water mark.
 func (h *Holder) Stop() hlc.Timestamp {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.stop()
-	return h.mark.Summary()
+	return h.highWater.Summary()
 }
 
 func (h *Holder) stop() {
@@ -278,19 +278,19 @@ func (h *Holder) stop() {
 // Ask sends a request to whichever store serves it.
 type Ask func(context.Context, *wire.Request) (*wire.Response, error)
 
-// Errand is work with other ranges, to be run in the background. If it fails, a later Tick returns it again.
-type Errand func(context.Context, Ask)
+// Task is work with other ranges, to be run in the background. If it fails, a later Tick returns it again.
+type Task func(context.Context, Ask)
 
 // Tick does the holder's upkeep, and reports whether it needs further ticks.
-func (h *Holder) Tick(followers Followers) (errands []Errand, busy bool) {
+func (h *Holder) Tick(followers Followers) (tasks []Task, busy bool) {
 	now, mono := h.env.Clock.Now(), h.env.Mono()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.roster.Followers = followers
+	h.followers.Followers = followers
 	if h.stopped {
 		return nil, true
 	}
-	if h.log.pause == nil && now >= h.start && h.covered(mono, h.mark.Next(now)) {
+	if h.log.pause == nil && now >= h.start && h.covered(mono, h.highWater.Next(now)) {
 		h.finishReplicaChange(mono)
 	}
 	if mono >= h.log.keptUntil {
@@ -298,5 +298,5 @@ func (h *Holder) Tick(followers Followers) (errands []Errand, busy bool) {
 	}
 	h.txns.Queue.Sweep(mono)
 	busy = len(h.log.waiting) > 0 || !h.txns.Queue.Empty() || !h.state.Range.Settled() || h.state.Merge != nil || h.state.FrozenFor != 0 || !h.txns.Intents.Empty()
-	return append(h.abandonedParts(mono), h.mergeErrand()...), busy
+	return append(h.abandonedParts(mono), h.mergeTask()...), busy
 }

@@ -84,12 +84,12 @@ func (h *Holder) drained(imp *command.Import) verdict {
 // is there yet, since the import waits for that part.
 func (h *Holder) makeWay(imp *command.Import) verdict {
 	importMadeWay.Hit()
-	return h.enterPhase(imp.Id, imp.Phase, h.mark.Summary()+1)
+	return h.enterPhase(imp.Id, imp.Phase, h.highWater.Summary()+1)
 }
 
 // openImport adds s to the keys that the range knows an import to cover.
 func (h *Holder) openImport(step *wire.ImportStep, s span.Span, now hlc.Timestamp) verdict {
-	if forgotten := h.state.ImportsForgotten; forgotten != 0 && step.LedgerTime <= forgotten && h.state.Import(step.Import) == nil {
+	if forgotten := h.state.ImportsForgotten; forgotten != 0 && step.StatusTime <= forgotten && h.state.Import(step.Import) == nil {
 		beganLate.Hit()
 		return refuse(api.Errorf(api.Code_CONFLICT, "job %d may have been decided since it asked to begin", step.Import))
 	}
@@ -99,7 +99,7 @@ func (h *Holder) openImport(step *wire.ImportStep, s span.Span, now hlc.Timestam
 		return refuse(api.Errorf(api.Code_SPAN_BUSY,
 			"job %d is loading keys from %q on, and a restore shares its keys with no other job: wait for that one, or cancel it", other.Id, keys.Bare(s.Start)))
 	}
-	ts := h.mark.Next(now)
+	ts := h.highWater.Next(now)
 	return h.change(&command.Command{Timestamp: ts, State: h.state.WithImport(step.Import, func(imp *command.Import) {
 		if imp.Cover(s); imp.Opened == 0 {
 			imp.OnExisting = step.OnExisting
@@ -112,7 +112,7 @@ func (h *Holder) beginImport(c *Call) Wait {
 	req, step := c.Request, c.Request.ImportStep
 	var r reading
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) verdict {
-		r = h.begin(req, h.mark.Present(now))
+		r = h.begin(req, h.highWater.Present(now))
 		imp := h.state.Import(step.Import)
 		open, covered := imp.GetPhase() == command.Import_OPEN, len(imp.Covered().Gaps(r.span)) == 0
 		switch {
@@ -162,7 +162,7 @@ func (h *Holder) ingest(c *Call) Wait {
 		if v := h.drained(imp); v.stops() {
 			return v
 		}
-		return h.turn()
+		return h.awaitExclusive()
 	}
 	if v := h.admitted(c, ready); v.stops() {
 		return c.conclude(v)
@@ -240,7 +240,7 @@ func (h *Holder) applyRule(id uint64, state *command.State, block []byte, respon
 		return block, response, err
 	}
 	response.Skipped = uint64(len(existing))
-	marked := make([]byte, 0, len(block))
+	tagged := make([]byte, 0, len(block))
 	for e, err := range rows.All(block) {
 		if err != nil {
 			return nil, nil, err
@@ -249,9 +249,9 @@ func (h *Holder) applyRule(id uint64, state *command.State, block []byte, respon
 		if e.Deleted && imp.OnExisting != wire.ImportStep_SKIP {
 			return nil, exists(e), nil
 		}
-		marked = rows.Append(marked, e)
+		tagged = rows.Append(tagged, e)
 	}
-	return marked, response, nil
+	return tagged, response, nil
 }
 
 // rowsIn returns the run of a block's rows that lie in s. A bad block must be caught here, because
@@ -297,10 +297,10 @@ func (h *Holder) commitImport(c *Call, now hlc.Timestamp) verdict {
 	if v := h.adopt(step.Timestamp); v.stops() {
 		return v
 	}
-	learnt := max(h.mark.Next(now), step.Timestamp)
+	learnt := max(h.highWater.Next(now), step.Timestamp)
 	return h.change(&command.Command{Timestamp: learnt, State: h.state.WithImport(step.Import, func(imp *command.Import) {
 		imp.Enter(command.Import_COMMITTED, step.Timestamp)
-		imp.Learnt, imp.Decided = learnt, step.LedgerTime
+		imp.Learnt, imp.Decided = learnt, step.StatusTime
 	})})
 }
 
@@ -313,10 +313,10 @@ func (h *Holder) fenceImport(c *Call, now hlc.Timestamp) verdict {
 	case command.Import_COMMITTED:
 		return outOfStep(step, imp)
 	default:
-		ts := h.mark.Next(now)
+		ts := h.highWater.Next(now)
 		return h.change(&command.Command{Timestamp: ts, State: h.state.WithImport(step.Import, func(imp *command.Import) {
 			imp.Enter(command.Import_FENCED, ts)
-			imp.Decided = step.LedgerTime
+			imp.Decided = step.StatusTime
 		})})
 	}
 }

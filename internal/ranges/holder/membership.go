@@ -51,13 +51,13 @@ func (h *Holder) changeReplicas(c *Call, _ hlc.Timestamp) verdict {
 	if !added && add == nil {
 		return h.addLearner(req.Add)
 	}
-	if !added && !slices.Contains(h.roster.Live, req.Add) && h.env.Mono() > h.roster.wanted+learnerPatience/2 {
+	if !added && !slices.Contains(h.followers.Live, req.Add) && h.env.Mono() > h.followers.wanted+learnerPatience/2 {
 		return refuse(api.Errorf(api.Code_REFUSED, "node %d cannot join range %d: it is not in touch with the holder", wire.NodeOf(req.Add), d.Id))
 	}
-	if slices.Contains(h.roster.Live, req.Add) {
-		h.roster.wanted = h.env.Mono()
+	if slices.Contains(h.followers.Live, req.Add) {
+		h.followers.wanted = h.env.Mono()
 	}
-	h.roster.keepUntil = h.roster.wanted + learnerPatience
+	h.followers.keepUntil = h.followers.wanted + learnerPatience
 	return h.enterJoint(req, added)
 }
 
@@ -81,8 +81,8 @@ func (h *Holder) repairing() bool {
 	if learner == nil {
 		return false
 	}
-	liveFollower := func(store wire.StoreID) bool { return store != h.env.Store && slices.Contains(h.roster.Live, store) }
-	return !lease.Majority(h.state.Range, liveFollower) || !liveFollower(learner.Store) && h.env.Mono() >= h.roster.keepUntil
+	liveFollower := func(store wire.StoreID) bool { return store != h.env.Store && slices.Contains(h.followers.Live, store) }
+	return !lease.Majority(h.state.Range, liveFollower) || !liveFollower(learner.Store) && h.env.Mono() >= h.followers.keepUntil
 }
 
 // yieldToRepair holds up a lease move. Each new holder starts a learner's snapshot afresh, and its wait for an
@@ -101,8 +101,8 @@ func (h *Holder) addLearner(store wire.StoreID) verdict {
 	if h.learner() != nil {
 		return waitFor(Wait{For: longestWait})
 	}
-	h.roster.wanted = h.env.Mono()
-	h.roster.keepUntil = h.roster.wanted + learnerPatience
+	h.followers.wanted = h.env.Mono()
+	h.followers.keepUntil = h.followers.wanted + learnerPatience
 	return h.reconfigure(func(d *wire.Descriptor) {
 		d.Replicas = append(d.Replicas, &wire.Replica{Store: store, Serial: d.NextSerial, Role: wire.Replica_LEARNER})
 		d.NextSerial++
@@ -138,7 +138,7 @@ func (h *Holder) leaveJoint() verdict {
 		return waitFor(soon)
 	}
 	// The learner that this leaves behind is not waiting for anyone.
-	h.roster.keepUntil = 0
+	h.followers.keepUntil = 0
 	return h.reconfigure(func(d *wire.Descriptor) {
 		for _, r := range d.Replicas {
 			switch r.Role {
@@ -155,7 +155,7 @@ func (h *Holder) leaveJoint() verdict {
 // still believes in the joint configuration would need the learner's vote.
 func (h *Holder) dropLearner(store wire.StoreID) verdict {
 	for _, r := range h.state.Range.Replicas {
-		if r.Role == wire.Replica_VOTER && slices.Contains(h.roster.Live, r.Store) && !h.ready(r.Store) {
+		if r.Role == wire.Replica_VOTER && slices.Contains(h.followers.Live, r.Store) && !h.ready(r.Store) {
 			h.wake(false)
 			return waitFor(soon)
 		}
@@ -169,7 +169,7 @@ func (h *Holder) dropLearner(store wire.StoreID) verdict {
 func (h *Holder) finishReplicaChange(mono time.Duration) {
 	if h.state.Range.Joint() {
 		h.leaveJoint()
-	} else if learner := h.learner(); learner != nil && mono >= h.roster.keepUntil {
+	} else if learner := h.learner(); learner != nil && mono >= h.followers.keepUntil {
 		h.dropLearner(learner.Store)
 	}
 }

@@ -66,7 +66,7 @@ func (h *Holder) beginMerge(c *Call) verdict {
 	case !sameVoters(d, right):
 		return refuse(api.Errorf(api.Code_REFUSED, "ranges %d and %d cannot merge until their replicas are on the same nodes", d.Id, right.Id))
 	}
-	if v := h.turn(); v.stops() {
+	if v := h.awaitExclusive(); v.stops() {
 		return v
 	}
 	c.begun = true
@@ -113,7 +113,7 @@ func (h *Holder) freeze(req *wire.MergeStep) verdict {
 	before, frozen := h.stage(req.Right)
 	switch {
 	case frozen && h.allReady():
-		return respond(&wire.Response{Timestamp: h.mark.Summary(), Block: command.Encode(h.state)})
+		return respond(&wire.Response{Timestamp: h.highWater.Summary(), Block: command.Encode(h.state)})
 	case before && h.allReady() && h.state.Range.Settled() && req.LeftGeneration != 0:
 		return h.change(&command.Command{Flush: true, State: h.nextGeneration(func(s *command.State) { s.FrozenFor = req.LeftGeneration })})
 	case before || frozen:
@@ -148,14 +148,14 @@ func (h *Holder) finishMerge(req *wire.MergeStep) verdict {
 	return h.change(&command.Command{Timestamp: req.Summary, Absorb: right.Range.Id, State: h.state.Absorb(right)})
 }
 
-// mergeErrand returns the work that the range's merge needs next, unless that is being done.
-func (h *Holder) mergeErrand() []Errand {
+// mergeTask returns the work that the range's merge needs next, unless that is being done.
+func (h *Holder) mergeTask() []Task {
 	left, intent := h.state.Range, h.state.Merge
 	if intent == nil || h.merging {
 		return nil
 	}
 	h.merging = true
-	return []Errand{func(ctx context.Context, ask Ask) {
+	return []Task{func(ctx context.Context, ask Ask) {
 		driveMerge(ctx, ask, left, intent)
 		h.mu.Lock()
 		defer h.mu.Unlock()

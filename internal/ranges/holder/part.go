@@ -52,22 +52,22 @@ func (h *Holder) loadParts(keys span.Span) error {
 	})
 }
 
-func (h *Holder) abandonedParts(mono time.Duration) (errands []Errand) {
+func (h *Holder) abandonedParts(mono time.Duration) (tasks []Task) {
 	h.txns.Intents.Find(func(in *txn.Intent) bool {
 		if in.Durable && !in.Resolving && in.Due <= mono && (in.Awaited() || in.Due+mostPatience <= mono) {
 			partAbandoned.Hit()
-			// An errand keeps trying by itself. Ten at once for each part would keep a slow anchor from ever answering.
+			// A task keeps trying by itself. Ten at once for each part would keep a slow anchor from ever answering.
 			age := time.Duration(max(h.env.Clock.Now(), in.Part.Vote) - in.Part.Vote)
 			in.Due = mono + min(max(age, leastPatience), mostPatience/2)
-			errands = append(errands, settlePart(in.Part))
+			tasks = append(tasks, settlePart(in.Part))
 		}
 		return false
 	})
-	return errands
+	return tasks
 }
 
 // settlePart has a part's anchor decide its attempt, and resolves it accordingly (X2).
-func settlePart(part *command.Part) Errand {
+func settlePart(part *command.Part) Task {
 	return func(ctx context.Context, ask Ask) {
 		ctx, cancel := context.WithTimeout(ctx, mostPatience/2)
 		defer cancel()
@@ -122,7 +122,7 @@ func (h *Holder) vote(c *Call, plan *txn.Plan) verdict {
 			return respond(&wire.Response{Yielded: true})
 		}
 		part := &command.Part{
-			Key: key, Id: req.Id, Attempt: req.Attempt, Vote: h.mark.Next(now),
+			Key: key, Id: req.Id, Attempt: req.Attempt, Vote: h.highWater.Next(now),
 			Reads: plan.Reads, Writes: plan.Writes, Results: results,
 		}
 		record := command.PartRecord(part)

@@ -21,7 +21,7 @@ const (
 )
 
 // keepTime is how long a proposal that nobody waits for may be kept back for the range's next one. Most of an
-// entry's cost is its round of messages, which it then shares.
+// entry's cost is its exchange of messages, which it then shares.
 const keepTime = 100 * time.Millisecond
 
 // proposal is a command on its way through the log.
@@ -80,7 +80,7 @@ func (h *Holder) propose(p *proposal) verdict {
 		log.obsolete = nil
 	}
 	p.size = p.command.SizeVT()
-	h.mark.Record(p.command.Timestamp)
+	h.highWater.Record(p.command.Timestamp)
 	h.written = max(h.written, p.command.Timestamp)
 	if p.command.AddsVersions() {
 		h.newest = max(h.newest, p.command.Timestamp)
@@ -101,7 +101,7 @@ func (h *Holder) propose(p *proposal) verdict {
 	return verdict{proposed: true}
 }
 
-// flush has the replica take all proposals at its next turn.
+// flush has the replica take all proposals at its next poll.
 func (h *Holder) flush() {
 	if log := &h.log; !log.due && len(log.waiting) > log.taken {
 		log.due = true
@@ -129,21 +129,21 @@ func (h *Holder) room() verdict {
 	return verdict{}
 }
 
-// turn makes a request wait until it may propose something exclusive.
-func (h *Holder) turn() verdict {
+// awaitExclusive makes a request wait until it may propose something exclusive.
+func (h *Holder) awaitExclusive() verdict {
 	if h.log.exclusive != nil {
 		return waitFor(Until(h.log.exclusive.ended()))
 	}
 	return verdict{}
 }
 
-// change stops serving, and proposes a new state with the floor raised to the read summary. The
+// change stops serving, and proposes a new state with the floor raised to the high-water mark. The
 // request is tried again once that has applied, and should then find nothing left to do.
 func (h *Holder) change(c *command.Command) verdict {
-	if v := h.turn(); v.stops() {
+	if v := h.awaitExclusive(); v.stops() {
 		return v
 	}
-	c.Timestamp = max(c.Timestamp, h.mark.Summary())
+	c.Timestamp = max(c.Timestamp, h.highWater.Summary())
 	c.State.Born = max(c.State.Born, h.births.Latest())
 	if c.Right != nil {
 		c.Right.Born = c.State.Born

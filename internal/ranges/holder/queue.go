@@ -62,7 +62,7 @@ func (h *Holder) lock(c *Call, now hlc.Timestamp) (hot bool, v verdict) {
 	case row != nil:
 		readEarly.Hit()
 		rows := []*wire.Row{{Value: row.Value, Deleted: row.Deleted}}
-		return hot, respond(&wire.Response{Early: true, Timestamp: h.mark.Present(now), Rows: rows, Contended: hot, QueuedUs: uint32(c.queued.Microseconds())})
+		return hot, respond(&wire.Response{Early: true, Timestamp: h.highWater.Present(now), Rows: rows, Contended: hot, QueuedUs: uint32(c.queued.Microseconds())})
 	}
 	return hot, verdict{}
 }

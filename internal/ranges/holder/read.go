@@ -40,7 +40,7 @@ func (h *Holder) begin(req *wire.Request, at hlc.Timestamp) reading {
 // may already have been acknowledged at or below until. Recording first means that no new write can
 // join those, so the wait ends (L5, X3).
 func (h *Holder) track(c *Call, r reading, until hlc.Timestamp) verdict {
-	h.mark.Record(r.at)
+	h.highWater.Record(r.at)
 	until = max(until, r.at)
 	if h.awaits(c, r.span.Start, r.span.End, until) {
 		return waitFor(soon)
@@ -66,7 +66,7 @@ func (h *Holder) awaitPart(in *txn.Intent, r reading) verdict {
 // belong to a transaction that was acknowledged before the read began.
 func (h *Holder) arrived(c *Call) hlc.Timestamp {
 	if c.arrival == 0 {
-		c.arrival = h.mark.Summary()
+		c.arrival = h.highWater.Summary()
 	}
 	return c.arrival
 }
@@ -92,7 +92,7 @@ func (h *Holder) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) 
 		}
 		return r, h.track(c, r, min(until, h.arrived(c)))
 	}
-	// An earlier part or import may commit above the mark, so the present is known only after it.
+	// An earlier part or import may commit above the high-water mark, so the present is known only after it.
 	if h.awaits(c, r.span.Start, r.span.End, hlc.Max) {
 		return r, waitFor(soon)
 	}
@@ -103,7 +103,7 @@ func (h *Holder) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) 
 	if in := h.txns.Intents.PreparedWriter(fresh.Start, fresh.End, h.arrived(c)); in != nil {
 		return r, h.awaitPart(in, r)
 	}
-	r.at = h.mark.Present(now)
+	r.at = h.highWater.Present(now)
 	if c.Request.Get != nil && !c.Request.FreshRange {
 		if in := h.txns.Intents.Writer(r.span.Start, nil, hlc.Max); in != nil && in.Commit == 0 {
 			// X5: nobody has been told of this write, and all the key's stored versions lie below it. That is

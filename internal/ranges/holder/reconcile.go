@@ -48,7 +48,7 @@ func (h *Holder) reconcile(c *Call) Wait {
 		if h.log.exclusive != nil || h.log.bulks != bulks || h.version.Load() != r.version {
 			return waitFor(again)
 		}
-		response := &wire.Response{Timestamp: h.mark.Next(now), Resume: resume(req, r.span, next)}
+		response := &wire.Response{Timestamp: h.highWater.Next(now), Resume: resume(req, r.span, next)}
 		if len(block) == 0 {
 			return respond(response)
 		}
@@ -78,14 +78,14 @@ func (h *Holder) readyToReconcile(c *Call, now hlc.Timestamp) verdict {
 		rivalPromised.Hit()
 		return waitFor(soon)
 	case imp.Phase == from:
-		return h.enterPhase(imp.Id, to, h.mark.Next(now))
+		return h.enterPhase(imp.Id, to, h.highWater.Next(now))
 	case imp.Phase != to && !imp.Promised():
 		return outOfStep(step, imp)
 	}
 	if v := h.drained(imp); v.stops() {
 		return v
 	}
-	return h.turn()
+	return h.awaitExclusive()
 }
 
 // rivalPromised reports whether another import's outcome may yet change the keys that imp covers.

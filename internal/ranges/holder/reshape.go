@@ -26,7 +26,7 @@ type Followers struct {
 	Generation uint64
 }
 
-type roster struct {
+type followerState struct {
 	Followers
 	// wanted is when a request last asked for the replica change that is under way.
 	wanted time.Duration
@@ -35,10 +35,10 @@ type roster struct {
 }
 
 func (h *Holder) ready(store wire.StoreID) bool {
-	return store == h.env.Store || h.roster.Generation == h.state.Range.Generation && slices.Contains(h.roster.Ready, store)
+	return store == h.env.Store || h.followers.Generation == h.state.Range.Generation && slices.Contains(h.followers.Ready, store)
 }
 
-// split hands the keys from the request's on to a new range, whose floor is the read summary (L8).
+// split hands the keys from the request's on to a new range, whose floor is the high-water mark (L8).
 func (h *Holder) split(c *Call, _ hlc.Timestamp) verdict {
 	key, req, d := c.Request.Key, c.Request.Split, h.state.Range
 	if bytes.Equal(key, d.Start) && (d.Pinned || !req.Pinned) {
@@ -79,7 +79,7 @@ func (h *Holder) transferLease(c *Call, _ hlc.Timestamp) verdict {
 	if r := d.ReplicaOn(to); r == nil || r.Role == wire.Replica_LEARNER || r.Role == wire.Replica_OUTGOING {
 		return refuse(api.Errorf(api.Code_REFUSED, "node %d has no voting replica of range %d", wire.NodeOf(to), d.Id))
 	}
-	if !slices.Contains(h.roster.Live, to) {
+	if !slices.Contains(h.followers.Live, to) {
 		return refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d: it is not in touch with the holder", wire.NodeOf(to), d.Id))
 	}
 	if !c.Request.TransferLease.Automatic && h.repairing() {
@@ -99,17 +99,17 @@ func (h *Holder) Placed() time.Time {
 	return h.placed
 }
 
-// handOff stops serving and only then takes the read summary, which the last command of the lease
+// handOff stops serving and only then takes the high-water mark, which the last command of the lease
 // raises the floor to. Earlier proposals drain by being ahead of it in the log (L7).
 func (h *Holder) handOff(to wire.StoreID) verdict {
 	// A store that has just died still looks ready, and a handoff to it leaves the range unserved for a while.
 	if !h.env.Heard(to) {
 		return waitFor(Wait{For: longestWait})
 	}
-	if v := h.turn(); v.stops() {
+	if v := h.awaitExclusive(); v.stops() {
 		return v
 	}
 	h.stop()
-	h.propose(&proposal{command: &command.Command{Timestamp: h.mark.Summary(), ReleaseTo: to}})
+	h.propose(&proposal{command: &command.Command{Timestamp: h.highWater.Summary(), ReleaseTo: to}})
 	return waitFor(again)
 }

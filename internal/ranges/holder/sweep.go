@@ -23,7 +23,7 @@ func (h *Holder) sweep(c *Call) Wait {
 		covered := imp.Covered()
 		if i := slices.IndexFunc(covered, r.span.Overlaps); i >= 0 {
 			r.span = r.span.Intersect(covered[i])
-			return h.turn()
+			return h.awaitExclusive()
 		}
 		return h.stepDone(c, 0)
 	}); v.stops() {
@@ -40,7 +40,7 @@ func (h *Holder) sweep(c *Call) Wait {
 		if h.log.exclusive != nil || h.version.Load() != r.version {
 			return waitFor(again)
 		}
-		cmd := &command.Command{Timestamp: h.mark.Next(now), Fresh: true, Clear: &command.Clear{
+		cmd := &command.Command{Timestamp: h.highWater.Next(now), Fresh: true, Clear: &command.Clear{
 			Import: step.Import, Span: wire.NewSpan(page), Keys: left.Keys, Search: left.Rows > 0 && left.Keys == nil,
 		}}
 		if !committed {

@@ -20,7 +20,7 @@ func (h *Holder) witness(c *Call, now hlc.Timestamp) verdict {
 	if v.stops() {
 		return v
 	}
-	if v := h.turn(); v.stops() {
+	if v := h.awaitExclusive(); v.stops() {
 		return v
 	}
 	response := &wire.Response{Resume: resume(req, r.span, nil), Diverged: link.Parent != 0 && !h.state.HasWitnessed(link.Parent, r.span)}

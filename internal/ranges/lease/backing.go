@@ -34,7 +34,7 @@ type ID struct {
 type Report struct {
 	Lease   ID
 	Ceiling hlc.Timestamp
-	// Exact means that Ceiling is the holder's own read summary, which needs no majority.
+	// Exact means that Ceiling is the holder's own high-water mark, which needs no majority.
 	Exact bool
 }
 
@@ -98,7 +98,7 @@ func (b *Backing) Released(by ID) {
 // an election for it that the last holder ordered.
 func (b *Backing) Superseded(term uint64) { b.over = max(b.over, term-1) }
 
-// Summarised notes the read summary of a lease that has ended. It is zero if the leader never served.
+// Summarised notes the high-water mark of a lease that has ended. It is zero if the leader never served.
 func (b *Backing) Summarised(id ID, summary hlc.Timestamp) {
 	if id.Term > b.Summary().Lease.Term {
 		copy(b.summaries[1:], b.summaries[:])
@@ -106,7 +106,7 @@ func (b *Backing) Summarised(id ID, summary hlc.Timestamp) {
 	}
 }
 
-// Summary returns the latest read summary that was noted.
+// Summary returns the latest high-water mark that was noted.
 func (b *Backing) Summary() Report { return b.summaries[0] }
 
 // Report bounds the reads that this replica allowed under an earlier lease (L9). It is final only

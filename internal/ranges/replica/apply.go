@@ -228,9 +228,9 @@ func (r *Replica) reshape(old *wire.Descriptor, c *command.Command, own bool) {
 // openRight makes the replica of a split's new range, whose first holder should be this range's.
 func (r *Replica) openRight(c *command.Command, own bool) *Replica {
 	right, err := Open(r.env, command.NewMachine(c.Right, c.Timestamp))
-	var buried bool
+	var removed bool
 	if err == nil {
-		buried, err = Buried(r.env.Engine, right.id)
+		removed, err = HasTombstone(r.env.Engine, right.id)
 	}
 	if err != nil {
 		r.env.Host.Fatal(err)
@@ -240,7 +240,7 @@ func (r *Replica) openRight(c *command.Command, own bool) *Replica {
 	right.newborn = own
 	right.vouched.Store(r.vouched.Load())
 	switch {
-	case buried:
+	case removed:
 		right.Remove()
 	case own && right.mayVote():
 		right.campaign(now)

@@ -111,7 +111,7 @@ func (r *Replica) Install(data *mvcc.Staged, m command.Machine, done func(error)
 
 // replaceData puts a copy in place of the replica's keys, and of any ranges that it has absorbed since.
 func (r *Replica) replaceData(ctx context.Context, data *mvcc.Staged, m command.Machine, old span.Span) error {
-	absorbed, graves, err := r.retireWithin(ctx, m.State.Range.Span())
+	absorbed, tombstones, err := r.retireWithin(ctx, m.State.Range.Span())
 	if err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func (r *Replica) replaceData(ctx context.Context, data *mvcc.Staged, m command.
 		copyOverMerge.Hit()
 		replaced = append(replaced, other.desc().Span())
 	}
-	return data.Apply(span.NewSet(replaced...)[0], append(Locals(m), graves...)...)
+	return data.Apply(span.NewSet(replaced...)[0], append(Locals(m), tombstones...)...)
 }
 
 // suspend takes the replica out of its group, while its data is replaced or removed.

@@ -172,7 +172,7 @@ func (r *Replica) released(by *wire.Replica, m *wire.RangeMessage) {
 	r.backing.Summarised(lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm}, m.Ceiling)
 }
 
-// release frees the followers of the last term that this replica led, and passes on its read summary
+// release frees the followers of the last term that this replica led, and passes on its high-water mark
 // so that the next holder need not wait out a ceiling (L10).
 func (r *Replica) release() {
 	summary := r.backing.Summary()

@@ -301,7 +301,7 @@ func (r *Replica) probe(now time.Duration) (behind bool) {
 	return lowest < last
 }
 
-// tickHolder tells the holder how its followers are doing, and runs its errands.
+// tickHolder tells the holder how its followers are doing, and runs its background tasks.
 func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) bool {
 	d := r.desc()
 	followers := holder.Followers{Generation: d.Generation}
@@ -315,9 +315,9 @@ func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) bool {
 			followers.Ready = append(followers.Ready, store)
 		}
 	})
-	errands, busy := h.Tick(followers)
-	for _, errand := range errands {
-		r.env.Host.Go(func(ctx context.Context) { errand(ctx, r.env.Host.Ask) })
+	tasks, busy := h.Tick(followers)
+	for _, task := range tasks {
+		r.env.Host.Go(func(ctx context.Context) { task(ctx, r.env.Host.Ask) })
 	}
 	return busy
 }

@@ -8,15 +8,15 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 )
 
-// Letter is a message and the store that it is for.
-type Letter struct {
+// Envelope is a message and the store that it is for.
+type Envelope struct {
 	To      wire.StoreID
 	Message *wire.RangeMessage
 }
 
-// Round collects, over all replicas of a turn, what goes to the network and waits for the log together.
-type Round struct {
-	Mail []Letter
+// Outgoing collects, over all replicas of a loop's iteration, what goes to the network and waits for the log together.
+type Outgoing struct {
+	Mail []Envelope
 	// Receipts are to be delivered on the loop once all that the log has been given is durable.
 	Receipts []Receipt
 	// Entries counts those that the replicas have added to the log.
@@ -46,17 +46,17 @@ func (rc *Receipt) Deliver() {
 	}
 }
 
-// Poll takes new proposals to Raft, and adds the replica's messages and receipts to the round.
-func (r *Replica) Poll(round *Round, now time.Duration) {
+// Poll takes new proposals to Raft, and adds the replica's messages and receipts to outgoing.
+func (r *Replica) Poll(outgoing *Outgoing, now time.Duration) {
 	if r.group != nil {
 		r.proposeQueued(now)
-		r.pollGroup(round, now)
+		r.pollGroup(outgoing, now)
 		if len(r.reports) > 0 {
-			round.Receipts = append(round.Receipts, Receipt{Replica: r, group: r.group, reports: r.reports})
+			outgoing.Receipts = append(outgoing.Receipts, Receipt{Replica: r, group: r.group, reports: r.reports})
 			r.reports = nil
 		}
 	}
-	round.Mail = append(round.Mail, r.mail...)
+	outgoing.Mail = append(outgoing.Mail, r.mail...)
 	clear(r.mail)
 	r.mail = r.mail[:0]
 }
@@ -64,8 +64,8 @@ func (r *Replica) Poll(round *Round, now time.Duration) {
 // HasMail reports whether messages wait for a poll.
 func (r *Replica) HasMail() bool { return len(r.mail) > 0 }
 
-func (r *Replica) pollGroup(round *Round, now time.Duration) {
-	for out := &round.output; ; {
+func (r *Replica) pollGroup(outgoing *Outgoing, now time.Duration) {
+	for out := &outgoing.output; ; {
 		r.group.Poll(out, r.lead == nil || now < r.lead.promptUntil)
 		// A holder must stop before any message shows that it has stepped down.
 		if out.RoleChanged {
@@ -75,8 +75,8 @@ func (r *Replica) pollGroup(round *Round, now time.Duration) {
 			r.send(m)
 		}
 		if !out.Held.Empty() {
-			round.Receipts = append(round.Receipts, Receipt{Replica: r, group: r.group, held: out.Held})
-			round.Entries += out.Held.Entries
+			outgoing.Receipts = append(outgoing.Receipts, Receipt{Replica: r, group: r.group, held: out.Held})
+			outgoing.Entries += out.Held.Entries
 		}
 		r.committed = append(r.committed, out.Committed...)
 		for _, serial := range out.Stranded {
@@ -107,15 +107,15 @@ func (r *Replica) send(m *wire.RangeMessage) {
 	}
 	m.Urgent = r.Urgent()
 	if to := r.member(m.To); to != nil {
-		r.mail = append(r.mail, Letter{to.Store, m})
+		r.mail = append(r.mail, Envelope{to.Store, m})
 	} else if store, ok := r.strangers[m.To]; ok {
-		r.mail = append(r.mail, Letter{store, m})
+		r.mail = append(r.mail, Envelope{store, m})
 	}
 }
 
 func (r *Replica) tell(to *wire.Replica, m *wire.RangeMessage) {
 	m.Range, m.From, m.To = r.id.Range, r.id.Serial, to.Serial
-	r.mail = append(r.mail, Letter{to.Store, m})
+	r.mail = append(r.mail, Envelope{to.Store, m})
 }
 
 // Receive takes a message from another store's replica.

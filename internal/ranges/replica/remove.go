@@ -32,7 +32,7 @@ func (r *Replica) Remove() {
 		r.suspend()
 		r.setHint(lease.ID{})
 		keys := r.desc().Span()
-		r.offload(func(context.Context) error { return r.env.Engine.Remove(keys, graveLocals(r.id)...) }, func() {
+		r.offload(func(context.Context) error { return r.env.Engine.Remove(keys, tombstoneLocals(r.id)...) }, func() {
 			r.env.Host.Removed(r)
 		})
 	})

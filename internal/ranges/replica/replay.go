@@ -39,7 +39,7 @@ func WriteStopped(ctx context.Context, engine *mvcc.Engine, m command.Machine, c
 	locals := Locals(m)
 	switch {
 	case c.Absorb != 0:
-		return CommitLocals(engine, append(locals, graveLocals(raftlog.GroupID{Range: c.Absorb, Serial: math.MaxUint32})...))
+		return CommitLocals(engine, append(locals, tombstoneLocals(raftlog.GroupID{Range: c.Absorb, Serial: math.MaxUint32})...))
 	case c.Slow():
 		r := Replica{env: &Env{}}
 		r.env.Engine = engine
@@ -54,5 +54,5 @@ func WriteStopped(ctx context.Context, engine *mvcc.Engine, m command.Machine, c
 
 // RemoveStopped deletes a replica from a stopped store's engine.
 func RemoveStopped(engine *mvcc.Engine, id raftlog.GroupID, m command.Machine) error {
-	return engine.Remove(m.State.Range.Span(), graveLocals(id)...)
+	return engine.Remove(m.State.Range.Span(), tombstoneLocals(id)...)
 }

@@ -90,7 +90,7 @@ type Replica struct {
 	unusual bool
 
 	// mail leaves with the next poll.
-	mail []Letter
+	mail []Envelope
 
 	// committed holds the entries that are still to apply, and staged those in the loop's batch.
 	committed []*raftpb.Entry

@@ -60,7 +60,7 @@ func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *comm
 	case c.Collect != nil:
 		return engine.CollectAndSettle(c.Collect.Span(), state.Oldest, state.Committed, state.Settled(c.Collect.Span()), locals...)
 	case c.Absorb != 0:
-		absorbed, graves, err := r.retireWithin(ctx, state.Range.Span())
+		absorbed, tombstones, err := r.retireWithin(ctx, state.Range.Span())
 		if err != nil {
 			return err
 		}
@@ -68,7 +68,7 @@ func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *comm
 		if len(absorbed) != 1 || absorbed[0].id.Range != c.Absorb || absorbed[0].machine.State.FrozenFor == 0 {
 			return fmt.Errorf("range %d, which it takes over, is not here and frozen", c.Absorb)
 		}
-		locals = append(locals, graves...)
+		locals = append(locals, tombstones...)
 	}
 	if err := CommitLocals(engine, locals); err != nil {
 		return err
@@ -77,23 +77,23 @@ func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *comm
 }
 
 // retireWithin stops for good the other replicas that have keys in s, whose ranges have been merged away.
-// It returns them, and the locals that bury them. It runs off the loop.
-func (r *Replica) retireWithin(ctx context.Context, s span.Span) (retired []*Replica, graves []mvcc.Local, err error) {
+// It returns them, and the locals that are their tombstones. It runs off the loop.
+func (r *Replica) retireWithin(ctx context.Context, s span.Span) (retired []*Replica, tombstones []mvcc.Local, err error) {
 	// A replica may split, or absorb another, just before it stops, so look again after each.
 	for stopped := map[*Replica]bool{r: true}; ; {
 		var next *Replica
-		retired, graves = nil, nil
+		retired, tombstones = nil, nil
 		for _, other := range r.env.Host.Overlapping(s) {
 			if !stopped[other] {
 				next = other
 				break
 			} else if other != r {
 				retired = append(retired, other)
-				graves = append(graves, graveLocals(raftlog.GroupID{Range: other.id.Range, Serial: math.MaxUint32})...)
+				tombstones = append(tombstones, tombstoneLocals(raftlog.GroupID{Range: other.id.Range, Serial: math.MaxUint32})...)
 			}
 		}
 		if next == nil {
-			return retired, graves, nil
+			return retired, tombstones, nil
 		}
 		done := make(chan struct{})
 		r.env.Host.Post(next, func() { next.retire(done) })

@@ -15,8 +15,8 @@ import (
 const (
 	statePrefix    = 's'
 	progressPrefix = 'p'
-	// gravePrefix holds the serial number of the store's last removed replica of the range.
-	gravePrefix = 'g'
+	// tombstonePrefix holds the serial number of the store's last removed replica of the range.
+	tombstonePrefix = 'g'
 )
 
 func localName(prefix byte, rangeID uint64) []byte {
@@ -36,9 +36,9 @@ func Locals(m command.Machine) []mvcc.Local {
 	return []mvcc.Local{stateLocal(m.State), progressLocal(m)}
 }
 
-func graveLocals(id raftlog.GroupID) []mvcc.Local {
+func tombstoneLocals(id raftlog.GroupID) []mvcc.Local {
 	return []mvcc.Local{
-		{Name: localName(gravePrefix, id.Range), Value: binary.BigEndian.AppendUint32(nil, id.Serial)},
+		{Name: localName(tombstonePrefix, id.Range), Value: binary.BigEndian.AppendUint32(nil, id.Serial)},
 		{Name: localName(progressPrefix, id.Range)},
 		{Name: localName(statePrefix, id.Range)},
 	}
@@ -54,11 +54,11 @@ func CommitLocals(engine *mvcc.Engine, locals []mvcc.Local) error {
 	return batch.Commit()
 }
 
-// Buried reports whether a replica was removed from this store. It must never come back, since it has
+// HasTombstone reports whether a replica was removed from this store. It must never come back, since it has
 // forgotten its votes.
-func Buried(engine *mvcc.Engine, id raftlog.GroupID) (bool, error) {
-	grave, err := engine.Local(localName(gravePrefix, id.Range))
-	return len(grave) == 4 && id.Serial <= binary.BigEndian.Uint32(grave), err
+func HasTombstone(engine *mvcc.Engine, id raftlog.GroupID) (bool, error) {
+	tombstone, err := engine.Local(localName(tombstonePrefix, id.Range))
+	return len(tombstone) == 4 && id.Serial <= binary.BigEndian.Uint32(tombstone), err
 }
 
 var stateSchema, progressSchema = protocol.SchemaOf(&command.State{}), protocol.SchemaOf(&command.Progress{})

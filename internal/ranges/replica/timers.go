@@ -33,8 +33,8 @@ func (p *repeat) heeded(now time.Duration) { *p = repeat{due: min(p.due, now+ret
 // only other voter may be so slow that it answers no election, and no new leader, within the usual time.
 func (r *Replica) stretched(usual time.Duration) time.Duration {
 	const usualTerms, mostDoublings, longest = 3, 8, 30 * time.Second
-	barren := int64(r.group.Status().Term - r.machine.Progress.LeaseTerm)
-	return min(usual<<min(max(barren-usualTerms, 0), mostDoublings), longest)
+	termsWithoutLease := int64(r.group.Status().Term - r.machine.Progress.LeaseTerm)
+	return min(usual<<min(max(termsWithoutLease-usualTerms, 0), mostDoublings), longest)
 }
 
 // Excuse puts the replica's timers off by the time that its loop has lost.

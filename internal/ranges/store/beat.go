@@ -7,8 +7,8 @@ import (
 	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
-// A turn costs a sync and a packet to each peer, however few entries it has. So a busy store leaves a gap
-// between turns, which grows with its peers.
+// An iteration costs a sync and a packet to each peer, however few entries it has. So a busy store leaves a gap
+// between iterations, which grows with its peers.
 const (
 	gapForSync = 500 * time.Microsecond
 	gapPerPeer = 500 * time.Microsecond
@@ -18,11 +18,11 @@ const (
 	maxLoops     = 4
 )
 
-// beat paces all loops' turns. Urgent events do not wait for it.
+// beat paces all loops' iterations. Urgent events do not wait for it.
 type beat struct {
 	// due is signalled when an event is posted.
 	due chan struct{}
-	// entries counts those that turns have added to the log since the last beat.
+	// entries counts those that iterations have added to the log since the last beat.
 	entries atomic.Int64
 }
 

@@ -66,21 +66,21 @@ func (s *Store) load() error {
 		}
 	}
 	s.index.want()
-	// A group with no replica stays unless it is buried: a split that the engine lost will be applied
+	// A group with no replica stays unless it has a tombstone: a split that the engine lost will be applied
 	// again, and its new range's votes and entries must be there for it.
 	for _, id := range s.cfg.Log.Groups() {
-		buried, err := replica.Buried(s.cfg.Engine, id)
+		removed, err := replica.HasTombstone(s.cfg.Engine, id)
 		if err != nil {
 			return err
 		}
-		if buried {
+		if removed {
 			s.dropLog(id)
 		}
 	}
 	return nil
 }
 
-// dropLog forgets the entries and votes of a replica that is durably buried.
+// dropLog forgets the entries and votes of a replica whose tombstone is durable.
 func (s *Store) dropLog(id raftlog.GroupID) {
 	s.cfg.Log.Append([]raftlog.Write{{Group: s.cfg.Log.Group(id), Drop: true}}, nil)
 }

@@ -19,7 +19,7 @@ type index struct {
 	self wire.StoreID
 	// onPeers is told which stores share ranges with this one.
 	onPeers func([]wire.StoreID)
-	byKey   atomic.Pointer[atlas]
+	byKey   atomic.Pointer[keyMap]
 	// peers is the length of shared.
 	peers atomic.Int64
 
@@ -44,7 +44,7 @@ func (x *index) init(self wire.StoreID, onPeers func([]wire.StoreID)) {
 	x.self, x.onPeers = self, onPeers
 	x.tree = &slots{}
 	x.byID, x.arriving, x.shared = map[uint64]*slot{}, map[uint64]span.Span{}, map[wire.StoreID]int{}
-	x.byKey.Store(&atlas{tree: x.tree.Copy()})
+	x.byKey.Store(&keyMap{tree: x.tree.Copy()})
 }
 
 func (x *index) find(key []byte, reverse bool) *replica.Replica {
@@ -120,7 +120,7 @@ func (x *index) change(edit func() (peersChanged bool)) {
 		x.peers.Store(int64(len(x.shared)))
 		x.onPeers(slices.Sorted(maps.Keys(x.shared)))
 	}
-	x.byKey.Store(&atlas{tree: x.tree.Copy()})
+	x.byKey.Store(&keyMap{tree: x.tree.Copy()})
 }
 
 func (x *index) count(d *wire.Descriptor, delta int) (peersChanged bool) {

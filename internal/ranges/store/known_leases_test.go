@@ -122,7 +122,7 @@ func TestLateHandoffOrderBypassesNoLease(t *testing.T) {
 	}
 }
 
-// L1, L5: only the holder reads, so no read escapes its mark.
+// L1, L5: only the holder reads, so no read escapes its high-water mark.
 func TestFollowerServesNoRead(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
 		past := c.Must(Put("m", "v")).Timestamp

@@ -199,7 +199,7 @@ func TestReadDoesNotPassBelowACommittedPart(t *testing.T) {
 	})
 }
 
-// A resolution that nobody waits for shares the range's next round of messages.
+// A resolution that nobody waits for shares the range's next messages.
 func TestResolutionWaitsForTheNextEntryOrAReader(t *testing.T) {
 	for name, next := range map[string]*wire.Request{"a write": Put("y", "v"), "a reader": Get("z", 0), "nothing": nil} {
 		Run(t, 3, func(c *Cluster) {

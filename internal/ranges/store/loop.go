@@ -26,7 +26,7 @@ type loop struct {
 
 	inbox inbox
 
-	// dirty replicas are polled in the next turn, and awake ones have a tick due.
+	// dirty replicas are polled in the next iteration, and awake ones have a tick due.
 	dirty, awake []*replica.Replica
 	// ticking says that a tick is on its way. None is unless a replica is awake.
 	ticking bool
@@ -99,14 +99,14 @@ func (l *loop) save() (map[raftlog.GroupID]uint64, error) {
 	return applied, batch.Commit()
 }
 
-func (l *loop) soil(r *replica.Replica) {
+func (l *loop) setDirty(r *replica.Replica) {
 	if !r.Schedule.Dirty {
 		r.Schedule.Dirty, l.dirty = true, append(l.dirty, r)
 	}
 }
 
-// rouse gives a replica the first tick from a time on, if it has none sooner.
-func (l *loop) rouse(r *replica.Replica, from time.Duration) {
+// scheduleTick gives a replica the first tick from a time on, if it has none sooner.
+func (l *loop) scheduleTick(r *replica.Replica, from time.Duration) {
 	if r.Schedule.Awake {
 		r.Schedule.Due = min(r.Schedule.Due, from)
 	} else if from != replica.Never {
@@ -129,10 +129,10 @@ func (l *loop) handle(events []event) {
 			e.run()
 		}
 		if e.replica != nil {
-			l.soil(e.replica)
+			l.setDirty(e.replica)
 			e.replica.Schedule.Stirred = true
 			if e.run != nil {
-				l.rouse(e.replica, 0)
+				l.scheduleTick(e.replica, 0)
 			}
 		}
 	}
@@ -150,7 +150,7 @@ func (l *loop) tick() {
 	l.awake = slices.DeleteFunc(l.awake, func(r *replica.Replica) bool {
 		if schedule := &r.Schedule; schedule.Due <= now {
 			if schedule.Due = r.Tick(now); schedule.Due <= now || r.HasMail() {
-				l.soil(r)
+				l.setDirty(r)
 			}
 			schedule.Awake = schedule.Due != replica.Never
 		}

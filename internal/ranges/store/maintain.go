@@ -51,7 +51,7 @@ func (l *loop) wakeAll() {
 	l.waking.Store(false)
 	for _, r := range l.store.index.all() {
 		if l.store.loopOf(r) == l {
-			l.rouse(r, 0)
+			l.scheduleTick(r, 0)
 		}
 	}
 	l.tick()

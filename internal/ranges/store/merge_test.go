@@ -97,7 +97,7 @@ func TestMergeLearnedLate(t *testing.T) {
 	}
 }
 
-// A range that was merged away is buried, so making one with its ID again would lose its keys.
+// A range that was merged away leaves a tombstone, so making one with its ID again would lose its keys.
 func TestDelayedSplitCannotReviveAMergedRange(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
 		split := &wire.Request{Key: Key("k"), Split: &wire.Split{Range: 100, Generation: c.Route("k").Range.Generation}}

@@ -20,7 +20,7 @@ func importRow(c *Cluster, id uint64, rule wire.ImportStep_OnExisting, steps ...
 	for _, step := range steps {
 		req := stepRequest(step, vote)
 		req.ImportStep.Import, req.ImportStep.OnExisting, req.ImportStep.Block = id, rule, nil
-		if req.ImportStep.LedgerTime = uint64(time.Now().UnixNano()); step == wire.ImportStep_INGEST {
+		if req.ImportStep.StatusTime = uint64(time.Now().UnixNano()); step == wire.ImportStep_INGEST {
 			req.ImportStep.Block = rows.Append(nil, rows.Entry{Key: Key(importedKey(id)), Value: []byte("imported")})
 		}
 		for _, r := range walk(c, req) {
@@ -34,7 +34,7 @@ func importRow(c *Cluster, id uint64, rule wire.ImportStep_OnExisting, steps ...
 
 func importedKey(id uint64) string { return fmt.Sprintf("h%03d", id) }
 
-// I6. Forgotten imports' rows keep their timestamps and marks, and no row that was hidden appears (P6).
+// I6. Forgotten imports' rows keep their timestamps and tags, and no row that was hidden appears (P6).
 func TestRangeForgetsPastImportsAndKeepsTheirRows(t *testing.T) {
 	const imports, held, skipped = 150, 500, 501
 	load := []wire.ImportStep_Step{wire.ImportStep_BEGIN, wire.ImportStep_INGEST}
@@ -67,7 +67,7 @@ func TestRangeForgetsPastImportsAndKeepsTheirRows(t *testing.T) {
 		}
 		check()
 		late := stepRequest(wire.ImportStep_BEGIN, 0)
-		late.ImportStep.Import, late.ImportStep.LedgerTime = 1, committed[1]-1
+		late.ImportStep.Import, late.ImportStep.StatusTime = 1, committed[1]-1
 
 		time.Sleep(2 * OutcomeTime)
 		for range 2 {

@@ -111,9 +111,9 @@ func (s *Store) replace(r *replica.Replica, m command.Machine, body io.Reader) e
 
 func (s *Store) create(ctx context.Context, id raftlog.GroupID, m command.Machine, body io.Reader) error {
 	d := m.State.Range
-	if buried, err := replica.Buried(s.cfg.Engine, id); err != nil {
+	if removed, err := replica.HasTombstone(s.cfg.Engine, id); err != nil {
 		return err
-	} else if buried {
+	} else if removed {
 		return api.Errorf(api.Code_REFUSED, "this replica of range %d was removed", d.Id)
 	}
 	staged, err := s.cfg.Engine.Stage(body, d.Span())

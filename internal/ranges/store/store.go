@@ -1,6 +1,6 @@
 // Package store runs all the replicas of one node, over one engine and one log.
 //
-// A few event loops share the replicas among them, and take their turns together, to one beat. A turn
+// A few event loops share the replicas among them, and run together, to one beat. An iteration
 // makes one write to the log, one to the engine and one packet to each peer, for all replicas that have
 // something to do. Requests run on their callers' goroutines, and get one of their own only if they must wait.
 package store
@@ -72,7 +72,7 @@ type Store struct {
 	horizon horizon
 	// watches has, for each replica that calls wait to be served by, what ends when the first of them stops waiting.
 	watches sync.Map
-	// stirred is set by every request and turn of a loop.
+	// stirred is set by every request and iteration of a loop.
 	stirred atomic.Bool
 	// lost sums the nanoseconds by which the loops' ticks were late.
 	lost atomic.Int64

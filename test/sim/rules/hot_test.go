@@ -92,8 +92,8 @@ func (r *run) poll(step func() (waits bool)) {
 }
 
 func (h *hotRun) readIndex() {
-	at := h.other.mark.Present(h.other.clock())
-	h.other.mark.Record(at)
+	at := h.other.highWater.Present(h.other.clock())
+	h.other.highWater.Record(at)
 	h.poll(func() bool {
 		if h.other.intents.Writer(h.index, nil, at) != nil {
 			return true
@@ -174,8 +174,8 @@ func (h *hotRun) prepare(u *update) {
 			h.note("shared a key", u.name)
 		}
 		part := &command.Part{Id: u.queued.ID, Attempt: &wire.Attempt{Nonce: u.owner.ID}}
-		u.prepared = &txn.Intent{Timestamp: s.mark.Next(s.clock()), Writes: plan.Writes, Part: part}
-		s.mark.Record(u.prepared.Timestamp)
+		u.prepared = &txn.Intent{Timestamp: s.highWater.Next(s.clock()), Writes: plan.Writes, Part: part}
+		s.highWater.Record(u.prepared.Timestamp)
 		s.intents.Add(u.prepared)
 		s.replicate(func() { h.decide(u) })
 		return false
@@ -198,7 +198,7 @@ func (h *hotRun) decide(u *update) {
 		} else {
 			h.txns.Queue.Overtake(u.plan.Writes)
 		}
-		if u.at = h.anchor.mark.Next(h.anchor.clock()); u.prepared != nil {
+		if u.at = h.anchor.highWater.Next(h.anchor.clock()); u.prepared != nil {
 			u.at = max(u.at, u.prepared.Timestamp)
 		}
 		in := &txn.Intent{Timestamp: u.at, Writes: u.plan.Writes}

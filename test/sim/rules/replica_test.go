@@ -50,7 +50,7 @@ type leader struct {
 	// serving is set from the lease record until a handoff.
 	serving, served bool
 	start           hlc.Timestamp
-	mark            lease.Mark
+	highWater       lease.HighWater
 	intents         txn.Table
 	sequence        uint64
 }
@@ -107,7 +107,7 @@ func (s *store) resign() {
 		return
 	}
 	if s.lead = nil; lead.served {
-		s.backing.Summarised(lead.ID, lead.mark.Summary())
+		s.backing.Summarised(lead.ID, lead.highWater.Summary())
 	} else {
 		s.backing.Summarised(lead.ID, 0)
 	}
@@ -240,7 +240,7 @@ func (s *store) leaseRecord(e entry, accepted, own bool) {
 	}
 	switch {
 	case own && accepted:
-		s.lead.serving, s.lead.served, s.lead.start, s.lead.mark = true, true, p.Floor, lease.MarkFrom(p.Floor)
+		s.lead.serving, s.lead.served, s.lead.start, s.lead.highWater = true, true, p.Floor, lease.HighWaterFrom(p.Floor)
 		s.note(map[bool]string{true: "lease after release", false: "lease after failover"}[e.command.Acquire.PriorTerm == 0], s.id, p.Floor)
 	case own:
 		prior := lease.ID{Holder: p.Holder, Term: p.LeaseTerm}
@@ -253,22 +253,22 @@ func (s *store) leaseRecord(e entry, accepted, own bool) {
 // serves does not wait for the clock to pass the floor, as a holder does: safety must not need that.
 func (s *store) serves() bool {
 	lead := s.lead
-	return lead != nil && lead.serving && lead.Quorum(s.desc).Cover().Allows(s.mono(), lead.mark.Next(s.clock()))
+	return lead != nil && lead.serving && lead.Quorum(s.desc).Cover().Allows(s.mono(), lead.highWater.Next(s.clock()))
 }
 
 func (s *store) read() {
-	at := s.lead.mark.Present(s.clock())
+	at := s.lead.highWater.Present(s.clock())
 	if in := s.lead.intents.Writer(keys.Users.Start, nil, hlc.Max); in != nil {
 		at = in.Timestamp - 1
 	}
-	s.lead.mark.Record(at)
+	s.lead.highWater.Record(at)
 	s.served(s.id, at, s.newest)
 }
 
 func (s *store) write() {
 	lead := s.lead
-	ts, writes := lead.mark.Next(s.clock()), []*command.Version{{Key: keys.Users.Start}}
-	lead.mark.Record(ts)
+	ts, writes := lead.highWater.Next(s.clock()), []*command.Version{{Key: keys.Users.Start}}
+	lead.highWater.Record(ts)
 	lead.intents.Add(&txn.Intent{Timestamp: ts, Writes: writes})
 	lead.sequence++
 	s.propose(&command.Command{Sequence: lead.sequence, Timestamp: ts, Fresh: true, Writes: writes})
@@ -287,5 +287,5 @@ func (s *store) handOff(to *store) {
 	if s.oneIn(4) {
 		s.cut(s, s.upTo(2*time.Second))
 	}
-	s.propose(&command.Command{Sequence: lead.sequence + 1, Timestamp: lead.mark.Summary(), ReleaseTo: to.id})
+	s.propose(&command.Command{Sequence: lead.sequence + 1, Timestamp: lead.highWater.Summary(), ReleaseTo: to.id})
 }

@@ -25,11 +25,11 @@ const keysPerRange = 2
 // shard is a range with a holder that never changes.
 type shard struct {
 	*run
-	number   int
-	skew     time.Duration
-	mark     lease.Mark
-	intents  *txn.Table
-	versions map[string][]*wire.Row
+	number    int
+	skew      time.Duration
+	highWater lease.HighWater
+	intents   *txn.Table
+	versions  map[string][]*wire.Row
 	// logEnd is when the last proposal will apply.
 	logEnd time.Duration
 }
@@ -103,7 +103,7 @@ func (s *shard) replicate(applied func()) {
 
 // end writes an intent at ts, or drops it if that is zero.
 func (s *shard) end(in *txn.Intent, ts hlc.Timestamp, applied func()) {
-	s.mark.Record(ts)
+	s.highWater.Record(ts)
 	in.Resolving = true
 	s.replicate(func() {
 		for _, w := range in.Writes {
@@ -118,8 +118,8 @@ func (s *shard) end(in *txn.Intent, ts hlc.Timestamp, applied func()) {
 
 func (b *bank) read() {
 	s := b.shards[b.IntN(len(b.shards))]
-	key, at := s.key(b.IntN(keysPerRange)), s.mark.Present(s.clock())
-	s.mark.Record(at)
+	key, at := s.key(b.IntN(keysPerRange)), s.highWater.Present(s.clock())
+	s.highWater.Record(at)
 	var try func()
 	try = func() {
 		if s.intents.Writer(key, nil, at) != nil {
@@ -154,11 +154,11 @@ func (s *shard) evaluate(t *wire.Txn, attempt *wire.Attempt, isPart bool, least 
 		return s.row(key, hlc.Max), nil
 	})
 	s.check(err == nil, "%v", err)
-	in := &txn.Intent{Timestamp: max(s.mark.Next(s.clock()), least), Writes: plan.Writes}
+	in := &txn.Intent{Timestamp: max(s.highWater.Next(s.clock()), least), Writes: plan.Writes}
 	if isPart {
 		in.Part = &command.Part{Attempt: attempt, Reads: plan.Reads}
 	}
-	s.mark.Record(in.Timestamp)
+	s.highWater.Record(in.Timestamp)
 	s.intents.Add(in)
 	done(in, plan, rows[:len(t.Gets)])
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 )
 
-func TestAtlasFindsTheSameOnceItIsFlat(t *testing.T) {
-	a, named := &atlas{tree: &slots{}}, map[string]*replica.Replica{}
+func TestKeyMapFindsTheSameOnceItIsFlat(t *testing.T) {
+	a, named := &keyMap{tree: &slots{}}, map[string]*replica.Replica{}
 	for _, name := range []string{"bd", "df", "hj"} {
 		named[name] = &replica.Replica{}
 		a.tree.Set(name[:1], &slot{desc: &wire.Descriptor{End: []byte(name[1:])}, replica: named[name]})
@@ -18,7 +18,7 @@ func TestAtlasFindsTheSameOnceItIsFlat(t *testing.T) {
 	for key, want := range map[string][2]string{
 		"": {}, "a": {}, "b": {"bd", ""}, "c": {"bd", "bd"}, "d": {"df", "bd"}, "f": {"", "df"}, "g": {}, "h": {"hj", ""}, "j": {"", "hj"}, "k": {},
 	} {
-		a := &atlas{tree: a.tree}
+		a := &keyMap{tree: a.tree}
 		for range 4 {
 			require.Same(t, named[want[0]], a.find([]byte(key), false), key)
 			require.Same(t, named[want[1]], a.find([]byte(key), true), key)

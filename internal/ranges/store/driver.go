@@ -11,18 +11,18 @@ import (
 
 const (
 	stepEvents = 32
-	// A round with this many messages is sent without waiting for more.
-	fullRound = 1024
+	// So many outgoing messages are sent without waiting for more.
+	maxOutgoing = 1024
 )
 
 // driver is a goroutine's means of running loops.
 type driver struct {
-	store  *Store
-	events []event
-	polled []*replica.Replica
-	round  replica.Round
-	packet []*wire.RangeMessage
-	batch  *mvcc.Batch
+	store    *Store
+	events   []event
+	polled   []*replica.Replica
+	outgoing replica.Outgoing
+	packet   []*wire.RangeMessage
+	batch    *mvcc.Batch
 }
 
 func newDriver(s *Store) *driver { return &driver{store: s, batch: s.cfg.Engine.NewBatch()} }
@@ -50,7 +50,7 @@ func (d *driver) drive(loops ...*loop) {
 }
 
 // step handles a loop's urgent events and up to limit others, and brings their replicas to rest. It reports
-// whether the loop has more. The turn's last step need not keep anything back.
+// whether the loop has more. The iteration's last step need not keep anything back.
 func (d *driver) step(l *loop, limit int, last bool) (more bool) {
 	var urgent bool
 	d.events, urgent, more = l.inbox.take(d.events, limit)
@@ -59,7 +59,7 @@ func (d *driver) step(l *loop, limit int, last bool) (more bool) {
 	for len(l.dirty) > 0 && d.store.ctx.Err() == nil {
 		d.polled, l.dirty = l.dirty, d.polled[:0]
 		now := d.poll()
-		if urgent || last && !more || len(d.round.Mail) >= fullRound {
+		if urgent || last && !more || len(d.outgoing.Mail) >= maxOutgoing {
 			d.flush()
 		}
 		if err := d.apply(l, now); err != nil {
@@ -71,34 +71,34 @@ func (d *driver) step(l *loop, limit int, last bool) (more bool) {
 	return more
 }
 
-// poll adds the replicas' messages to the round.
+// poll adds the replicas' messages to the outgoing ones.
 func (d *driver) poll() (now time.Duration) {
 	d.store.stir()
 	now = d.store.env.Mono()
 	for _, r := range d.polled {
 		r.Schedule.Dirty = false
-		r.Poll(&d.round, now)
+		r.Poll(&d.outgoing, now)
 	}
 	return now
 }
 
-// flush sends the round's messages, and has the log sync its writes.
+// flush sends the outgoing messages, and has the log sync its writes.
 func (d *driver) flush() {
-	s, round := d.store, &d.round
-	d.send(round.Mail)
-	if receipts := round.Receipts; len(receipts) > 0 {
+	s, outgoing := d.store, &d.outgoing
+	d.send(outgoing.Mail)
+	if receipts := outgoing.Receipts; len(receipts) > 0 {
 		s.cfg.Log.Append(nil, func() { s.postReceipts(receipts) })
-		s.beat.entries.Add(int64(round.Entries))
-		round.Receipts, round.Entries = make([]replica.Receipt, 0, len(receipts)), 0
+		s.beat.entries.Add(int64(outgoing.Entries))
+		outgoing.Receipts, outgoing.Entries = make([]replica.Receipt, 0, len(receipts)), 0
 	}
-	round.Mail = round.Mail[:0]
+	outgoing.Mail = outgoing.Mail[:0]
 }
 
 // send gives the network each peer's mail at once, so that it makes one packet. It spoils the slice.
-func (d *driver) send(mail []replica.Letter) {
+func (d *driver) send(mail []replica.Envelope) {
 	for len(mail) > 0 {
 		to := mail[0].To
-		mail = slices.DeleteFunc(mail, func(l replica.Letter) bool {
+		mail = slices.DeleteFunc(mail, func(l replica.Envelope) bool {
 			if l.To == to {
 				d.packet = append(d.packet, l.Message)
 			}
@@ -128,10 +128,10 @@ func (d *driver) apply(l *loop, now time.Duration) error {
 	}
 	for _, r := range d.polled {
 		if r.Applied() || r.HasMail() {
-			l.soil(r)
+			l.setDirty(r)
 		} else if r.Schedule.Stirred {
 			r.Schedule.Stirred = false
-			l.rouse(r, r.NextTick(now))
+			l.scheduleTick(r, r.NextTick(now))
 		}
 	}
 	return nil

@@ -9,17 +9,17 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 )
 
-// atlas is an unchanging copy of the index by key.
+// keyMap is an unchanging copy of the index by key.
 //
-// Every request starts with a search here, which in the tree misses the processor's cache at each step. So an
-// atlas that has served as many searches as it has ranges lays them out in one block of memory.
-type atlas struct {
+// Every request starts with a search here, which in the tree misses the processor's cache at each step. So a
+// keyMap that has served as many searches as it has ranges lays them out in one block of memory.
+type keyMap struct {
 	tree     *slots
 	searches atomic.Int64
-	flat     atomic.Pointer[[]territory]
+	flat     atomic.Pointer[[]mapEntry]
 }
 
-type territory struct {
+type mapEntry struct {
 	start, end string
 	replica    *replica.Replica
 }
@@ -27,7 +27,7 @@ type territory struct {
 func text(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
 // find returns the replica that holds key or, if reverse, the keys just below it.
-func (a *atlas) find(key []byte, reverse bool) *replica.Replica {
+func (a *keyMap) find(key []byte, reverse bool) *replica.Replica {
 	k := text(key)
 	if t := a.lastBegun(k, reverse); k < t.end || reverse && k == t.end {
 		return t.replica
@@ -36,33 +36,33 @@ func (a *atlas) find(key []byte, reverse bool) *replica.Replica {
 }
 
 // lastBegun returns the last range that starts before key or, unless reverse, at it.
-func (a *atlas) lastBegun(key string, reverse bool) (found territory) {
+func (a *keyMap) lastBegun(key string, reverse bool) (found mapEntry) {
 	begun := func(start string) bool { return start <= key && (!reverse || start != key) }
 	if flat := a.flat.Load(); flat != nil {
 		if n := sort.Search(len(*flat), func(i int) bool { return !begun((*flat)[i].start) }); n > 0 {
 			return (*flat)[n-1]
 		}
-		return territory{}
+		return mapEntry{}
 	}
 	if a.searches.Add(1) == int64(a.tree.Len()) {
 		a.flatten()
 	}
 	a.tree.Descend(key, func(start string, s *slot) bool {
 		if begun(start) {
-			found = territory{start, text(s.desc.End), s.replica}
+			found = mapEntry{start, text(s.desc.End), s.replica}
 		}
 		return found.replica == nil
 	})
 	return found
 }
 
-func (a *atlas) flatten() {
+func (a *keyMap) flatten() {
 	var keys strings.Builder
-	flat := make([]territory, 0, a.tree.Len())
+	flat := make([]mapEntry, 0, a.tree.Len())
 	a.tree.Scan(func(start string, s *slot) bool {
 		keys.WriteString(start)
 		keys.Write(s.desc.End)
-		flat = append(flat, territory{start, text(s.desc.End), s.replica})
+		flat = append(flat, mapEntry{start, text(s.desc.End), s.replica})
 		return true
 	})
 	rest := keys.String()
