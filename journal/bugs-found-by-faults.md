@@ -15,6 +15,7 @@ written from the promises and the user docs, before reading the product's code.
 | With `history` at 10 s, a repeat of a committed transaction with an `Add` got `outcome_unknown` for ever | Its counters were read back from history. At first the workload was changed to ask `TxnStatus` instead, which hid a broken promise; that excuse is gone again | 16f770a |
 | A restore failed with `disk_full`, just after the status had turned healthy. Seed 313 | The status measured the disk afresh. The nodes refused writes until that node's next look and then their own, up to 2 s later | 851f10d. Other nodes still learn by gossip, a moment after the status can |
 | After an old or empty disk, a range kept its dead replica for 20 to 100 s. Seeds 9103 and 9104; no check failed, but the status stayed unhealthy | By the code, and then a failing test: a range with a learner is not repaired, an abandoned learner goes after 5 s, and each new holder began those 5 s afresh. The range's lease moved every second | A new holder waits only 250 ms for the request that follows the lease. `TestAbandonedLearnerGoesThoughTheLeaseKeepsMoving` |
+| After all three nodes of a new cluster were killed and one was abandoned, an idle range never got a holder. The runbook's drill failed in 28 runs of 40 | A commit index was stored only with the next entries. The range had none after its third replica joined, so both survivors restarted in the joint configuration, which needs the second | The commit of a replica change is synced at once, and 40 runs passed. A crash of all within that one sync still needs the absent disk, or `recover`. `TestIdleRangeRemembersThatItsLastReplicaHasJoined` |
 | A cut-off holder's ranges took up to 26 s to serve again. Seed 502 | Probably [stale replicas on a store that had just returned](failover.md#a-returned-store-that-could-not-stand-in) | fabc842 |
 | A node with a full disk logged 197 MB, nearly all in one fault. Seed 502 | Pebble retries a failed flush at once, and each try was logged | One line in five seconds. It has no test |
 | Reads that timed out could return a bare context error, with no code | `GetMany` and others passed `ctx.Err()` on | 0deba4d, for `GetMany` |

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -94,7 +96,23 @@ func (g *Group) pollNode(out *Output, prompt bool) {
 			out.Messages = append(out.Messages, g.outgoing(m))
 		}
 	}
+	if g.state != g.stored && slices.ContainsFunc(out.Committed, changesReplicas) {
+		g.saveCommit(out)
+	}
 }
+
+// saveCommit makes it durable that a change of replicas is committed, since an idle range may have no next entries.
+// Replicas that restarted without knowing it would need the majority of the configuration before.
+func (g *Group) saveCommit(out *Output) {
+	g.stored = g.state
+	g.shared.Add([]raftlog.Write{{Group: g.log, State: &g.stored, Sync: true}})
+	if !out.Held.due {
+		out.Held.due = true
+		g.unsynced++
+	}
+}
+
+func changesReplicas(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal }
 
 // carryOut takes steady's effects. Its writes enter the log at once, where a new node would look for them.
 func (g *Group) carryOut() {

@@ -108,3 +108,22 @@ func TestRestartsThatNeedNoOperator(t *testing.T) {
 		})
 	}
 }
+
+// While the third replica is joining, the second is needed for a majority.
+func TestIdleRangeRemembersThatItsLastReplicaHasJoined(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		time.Sleep(10 * time.Millisecond)
+		for _, id := range []wire.StoreID{1, 2, 3} {
+			c.Crash(id)
+		}
+		for _, id := range []wire.StoreID{1, 3} {
+			c.Restart(id)
+		}
+		time.Sleep(time.Second)
+		for _, id := range []wire.StoreID{1, 3} {
+			for _, info := range c.Store(id).Ranges() {
+				require.True(c.T, info.Route.Range.Settled(), "store %d has %v", id, info.Route.Range)
+			}
+		}
+	})
+}

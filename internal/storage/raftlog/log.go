@@ -72,6 +72,8 @@ type Write struct {
 	Entries []*raftpb.Entry
 	// Drop forgets the group.
 	Drop bool
+	// Sync forces a sync even if only the commit index is new.
+	Sync bool
 }
 
 // Log is a node's shared log.
@@ -197,7 +199,7 @@ func (l *Log) write(w *Write) {
 		r.flags |= flagReset
 		r.base = *w.Reset
 	}
-	force := w.Reset != nil
+	force := w.Sync || w.Reset != nil
 	if w.State != nil {
 		r.flags |= flagState
 		r.state = *w.State
