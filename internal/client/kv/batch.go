@@ -15,7 +15,7 @@ const (
 	// A batch keeps other clients from the key for so many commits, and begins none after batchTime.
 	maxBatch  = 64
 	batchTime = 5 * time.Millisecond
-	// batchPatience is how long a transaction waits for those before it, until it asks for the lock alone.
+	// A waiting transaction looks this often whether one before it is stuck with the lock, and then asks for it alone.
 	batchPatience = 100 * time.Millisecond
 )
 
@@ -29,14 +29,13 @@ type batches struct {
 	byKey map[string]*batch
 }
 
-// batch belongs to the transaction whose turn it is.
+// batch belongs to the transaction whose turn it is. batches.mu guards all but its key.
 type batch struct {
 	key []byte
 	// The holder read the key after readAfter, so its answer is fresh for every transaction that came before
-	// then (P5). Only those join the batch, and none once it is past until.
+	// then (P5). Only those join the batch, and none once it is past until, which is zero while the lock is asked for.
 	readAfter, until time.Time
-	// waiting is guarded by batches.mu.
-	waiting []*waiter
+	waiting          []*waiter
 }
 
 type waiter struct {
@@ -70,13 +69,17 @@ func (bs *batches) join(ctx context.Context, key []byte) (*batch, *handover) {
 	b.waiting = append(b.waiting, w)
 	bs.mu.Unlock()
 
-	patience := time.NewTimer(batchPatience)
+	patience := time.NewTicker(batchPatience)
 	defer patience.Stop()
-	select {
-	case from := <-w.turn:
-		return b, from
-	case <-patience.C:
-	case <-ctx.Done():
+	for waits := true; waits; {
+		select {
+		case from := <-w.turn:
+			return b, from
+		case <-patience.C:
+			waits = !bs.stuck(b)
+		case <-ctx.Done():
+			waits = false
+		}
 	}
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
@@ -88,9 +91,19 @@ func (bs *batches) join(ctx context.Context, key []byte) (*batch, *handover) {
 	return nil, nil
 }
 
+// stuck reports whether a transaction has kept the lock for long. Waiting for the holder is no reason to leave a batch:
+// each that left would cost a round trip, so that all later ones waited as long and left too (P10).
+func (bs *batches) stuck(b *batch) bool {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	return !b.until.IsZero() && time.Since(b.until) > batchPatience/2
+}
+
 // granted notes that the holder has given the batch the lock, after keeping the request for some time.
-func (b *batch) granted(asked time.Time, queued time.Duration) {
+func (bs *batches) granted(b *batch, asked time.Time, queued time.Duration) {
 	const slack = 16 // for monotonic clocks that run at different rates
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
 	b.readAfter, b.until = asked.Add(queued-queued/slack), time.Now().Add(batchTime)
 }
 
@@ -116,6 +129,7 @@ func (bs *batches) leave(b *batch, offered *handover) (taken bool) {
 		next.turn <- offered
 		return true
 	}
+	b.until = time.Time{}
 	next.turn <- nil
 	return false
 }

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,11 +41,39 @@ func TestWhoGetsALockHandedOver(t *testing.T) {
 				}
 			})
 			time.Sleep(30 * ms)
-			first.granted(asked, c.queued)
+			bs.granted(first, asked, c.queued)
 			time.Sleep(c.used)
 			require.Equal(t, c.want == "handed over", bs.leave(first, &handover{position: c.position}), name)
 			require.Equal(t, c.want, <-second, name)
 			require.Empty(t, bs.byKey)
 		})
 	}
+}
+
+// P10: a holder that is slow to grant the lock breaks up no batch, so the backlog costs few round trips.
+func TestBacklogBehindASlowGrantStaysInBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlog, roundTrip = 1000, 10 * time.Millisecond
+		var bs batches
+		var callers sync.WaitGroup
+		key, trips := []byte("k"), make(chan struct{}, backlog)
+		served := time.Now().Add(20 * batchPatience)
+		for range backlog {
+			callers.Go(func() {
+				b, from := bs.join(t.Context(), key)
+				if from == nil {
+					asked := time.Now()
+					time.Sleep(max(time.Until(served), roundTrip))
+					if trips <- struct{}{}; b == nil {
+						return
+					}
+					bs.granted(b, asked, time.Since(asked)/2)
+					from = &handover{}
+				}
+				bs.leave(b, &handover{position: from.position + 1})
+			})
+		}
+		callers.Wait()
+		require.LessOrEqual(t, len(trips), backlog/maxBatch+1)
+	})
 }

@@ -52,7 +52,7 @@ func (tx *Tx) readEarly(key []byte) (*wire.Row, error) {
 		return nil, tx.lockFailed(err)
 	}
 	if tx.urgent = resp.Contended; tx.batch != nil {
-		tx.batch.granted(asked, time.Duration(resp.QueuedUs)*time.Microsecond)
+		tx.db.batches.granted(tx.batch, asked, time.Duration(resp.QueuedUs)*time.Microsecond)
 	}
 	if resp.Early {
 		return tx.sawEarly(rowOf(key, resp)), nil
