@@ -96,7 +96,7 @@ func (s *suite) rounds(ctx context.Context, endpoints []string, opts ...waybill.
 	if s.wide {
 		hangUp, err := s.dialStubs(endpoints)
 		defer hangUp()
-		if err != nil {
+		if err := errors.Join(err, s.checkUpload(opening)); err != nil {
 			return err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/test/faults/proxy"
 	"github.com/tallowmere/waybill/test/load"
 )
@@ -59,11 +60,20 @@ func (s *suite) wideLoad(round int) *load.Wide {
 	return wide
 }
 
+// checkUpload fails if files cannot be uploaded before any fault. A run would otherwise pass without importing one.
+func (s *suite) checkUpload(ctx context.Context) (err error) {
+	if put := s.wideLoad(0).Upload; put != nil {
+		_, err = put(ctx, "probe", nil)
+	}
+	return err
+}
+
 func upload(ctx context.Context, to string, content []byte) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPut, to, bytes.NewReader(content))
 	if err != nil {
 		return err
 	}
+	request.Header.Set(auth.ProgramHeader, "1") // or a blob server without TLS answers only to its IP address
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return err
