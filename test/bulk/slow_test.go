@@ -88,12 +88,14 @@ func TestSlowFollowerHoldsUpNoImport(t *testing.T) {
 	c, bytes := startCluster(t, 3), sized(160_000_000, 640_000_000)
 	slow := len(c.nodes) - 1
 	require.NoError(t, c.Drain(c.ctx, c.number(slow)))
-	others, link := c.avoiding(slow), c.network.Throttle(proxy.Party(slow), linkBytesPerSecond)
+	// The small run's link is slower, so that a busy machine too can import at twice its rate.
+	rate := sized(linkBytesPerSecond/2, linkBytesPerSecond)
+	others, link := c.avoiding(slow), c.network.Throttle(proxy.Party(slow), rate)
 	began := time.Now()
 	_, err := others.ImportRows(c.ctx, randomRows("rows/", bytes), waybill.ImportOptions{})
 	require.NoError(t, err)
 	t.Logf("%d MB took %v, in which the follower got %d MB", bytes/1e6, time.Since(began), link.In.Load()/1e6)
-	require.Less(t, link.In.Load(), int64(bytes*3/4), "the import waited for it")
+	require.Less(t, link.In.Load(), int64(bytes/2), "the import waited for it")
 	if *large { // The logs no longer reach back, so part of this is copies of ranges.
 		require.NoError(t, c.Undrain(c.ctx, c.number(slow)))
 		c.awaitCatchUp(slow, "rows/")

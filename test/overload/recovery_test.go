@@ -38,10 +38,21 @@ func requireRecovery(t *testing.T, disturb func(b *bank, capacity int)) (*bank, 
 	old, now := b.ratesOf(before, judgedSeconds), b.ratesOf(after, judgedSeconds)
 	t.Logf("before: %v", old)
 	t.Logf("after: %v", now)
-	left := min(float64(b.capacity())/float64(capacity), 1)
+	left := min(float64(b.freshCapacity())/float64(capacity), 1)
 	assert.Greater(t, float64(now.reads), slack*left*float64(old.reads), "reads a second, from second %d", after)
 	assert.Greater(t, float64(now.txns), slack*left*float64(old.txns), "transactions a second, from second %d", after)
 	return b, left * float64(capacity)
+}
+
+// freshCapacity measures a new cluster while this one is paused. This one's own capacity would excuse any lasting harm.
+func (b *bank) freshCapacity() int {
+	for _, n := range b.Nodes {
+		require.NoError(b.t, n.Pause())
+		defer func() { require.NoError(b.t, n.Resume()) }()
+	}
+	fresh := openBank(startCluster(b.t))
+	fresh.yield()
+	return fresh.capacity()
 }
 
 func TestThreeTimesTheLoadKeepsGoodputAndMemoryAndLeavesNoTrace(t *testing.T) {

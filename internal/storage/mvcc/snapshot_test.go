@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"strings"
 	"sync"
@@ -267,12 +268,23 @@ func FuzzStage(f *testing.F) {
 
 func FuzzDecodeStored(f *testing.F) {
 	f.Add(appendVersionKey(nil, []byte("a")), []byte{deletedFlag})
+	f.Add(appendVersionKey(nil, []byte("a")), []byte{markedFlag | originFlag, 0, 0, 0, 0, 0, 0, 0, 1, 2, 'v'})
 	f.Add(appendRecordKey(nil, 1, []byte("a\x00"), []byte("id")), []byte{})
 	f.Fuzz(func(t *testing.T, stored, value []byte) {
 		if v := (rows.Entry{}); decodeVersion(&v, entry.Append(nil, stored, 1, value)) == nil {
 			require.Equal(t, stored, appendVersionKey(nil, v.Key))
-			require.True(t, bytes.HasSuffix(value, v.Value))
-			require.Equal(t, v.Import == 0, len(value) == 1+len(v.Value))
+			head := []byte{value[0]}
+			for _, number := range []uint64{v.Import, v.Committed} {
+				if number != 0 {
+					head = binary.BigEndian.AppendUint64(head, number)
+				}
+			}
+			if value[0]&originFlag != 0 {
+				_, n := binary.Uvarint(value[len(head):])
+				head = append(head, value[len(head):][:n]...)
+			}
+			require.Equal(t, value, append(head, v.Value...))
+			require.Equal(t, value[0]&deletedFlag != 0, v.Deleted)
 		}
 		if key, id, err := decodeRecordKey(nil, stored); err == nil {
 			require.Equal(t, stored, appendRecordKey(nil, recordKind(stored), key, id))

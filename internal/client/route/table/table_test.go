@@ -90,7 +90,7 @@ func copyChanges(t require.TestingT, from, to *Table, since uint64, pageBytes in
 func TestTablesConvergeOnTheNewestRoutes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		dice := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		all, present := history(dice, rapid.SampledFrom([]int{5, 20, 50, 500}).Draw(t, "steps"))
+		all, present := history(dice, rapid.SampledFrom([]int{5, 10, 20, 50, 50, 200, 900}).Draw(t, "steps"))
 		dice.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 		tables, since := [2]*Table{New(), New()}, [2]uint64{}
 		follow := func(i int) { since[i] = copyChanges(t, tables[1-i], tables[i], since[i], 1+dice.IntN(8000)) }
