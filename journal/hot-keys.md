@@ -89,3 +89,20 @@ Failing a doomed transaction early is a guess: the commit ahead of it may fail. 
 commit before it reports a conflict. But a caller with its own ID, such as the TypeScript client, takes a conflict as proof that no copy can ever commit,
 and runs its function again. For a short while on the main branch, a delayed copy could then have applied as well. No checker met it. It was found by
 rereading an old comment on why lost history is no conflict. Such a transaction now yields, and conflicts only with what is durable.
+
+**Across machines, one stall could break a key for good.** A transaction waited at most 100 ms for those before it in its client, and then asked
+for the lock alone, lest it wait behind a stuck function. But each that asks alone costs a round trip. Where that is 2 ms, the key then gives 500 commits a
+second, so every later transaction waited 100 ms and asked alone too. On one machine a round trip is short enough to work off such a backlog, so no test saw it.
+Now a transaction leaves only if the one before it has the lock and keeps it.
+
+`bench hot --endpoints A,B,C,D,E --rates R` ran from a virtual machine of eight cores against five of four, whose traffic goes through tunnels. A read took 1.8 to 3.0 ms
+at the median. All runs used one cluster, the old client first, for 15 or 30 s a run and then the new one for 20 s. The higher rates had 10 s each. Cells are as above.
+
+| Commits/s | Before | After |
+|---|---|---|
+| 1,000 | **Three runs of nine failed.** The rest: 47, 38, 63, 55, 82, 58; 5.3, 4.0, 4.5, 4.8, 8.2, 5.3 | 48, 50, 75; 4.9, 5.5, 7.0 |
+| 2,000 | 12,222; 219 | 89; 28 |
+| 3,000 | Calls failed | 96; 16 |
+| 5,000 | | 420; 659 |
+
+So across these machines the rate holds, but commits meet the 50 ms limit in only about one run of three. The lock visits the 16 clients in turn, at a round trip each.

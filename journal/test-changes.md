@@ -85,3 +85,26 @@ packages, new names and new signatures are left out. "Unlisted" marks a change t
 | Goodput in a burst of three times the load is judged from its third second, not its first (1e4e873; unlisted) | **Looser**, in a test that is itself new. Clients need 2 s to tell overload from a burst, as they did in the release. Nothing bounds those seconds' goodput |
 | A burst of commits across ranges may cost twice as much as the same apart, not four times, and starts together; the suite waits for the old rate after faults (1e4e873 and before) | Stricter |
 | The 3 s limit on a failover; the suite's patience, seeds and lengths | Unchanged |
+
+## After the storage engine was replaced
+
+This goes on from ee5b544 in the same way, and covers the earlier reviewer's own changes.
+
+| Change | Verdict |
+|---|---|
+| The crash tests flush before they count an ingest, clear or collection as durable (f5748e3) | Right for the engine's new contract, and as strict: every crash must still leave the data of exactly the stored index. No caller relies on more: the log is cut only after a flush, and a freeze, a merge and a snapshot flush by themselves |
+| An ingested table is durable at the next flush, not at once (f5748e3) | Right, for the same reason. Storing it twice must still change nothing. Only the tree's model test now has a table ahead of its index |
+| A view of a span that is being replaced is whole, not refused (f5748e3) | Stricter: 200 real replacements race with the views, where the old test set a flag |
+| Removals share one more flush behind a slow one; the trail of deletions is first forgotten; stray tables are counted by their bytes; the unknown format is the manifest's; corruption aims at `.table` (f5748e3) | As strict. The test of staged files is stricter, since its snapshot used to be too small to make one |
+| The fuzz test of stored versions no longer encoded them again (f5748e3) | **Looser, and restored:** the flags, the import and the commit time went unchecked |
+| A slow follower could get three quarters of an import of 160 MB, not half of 80 MB | **Looser, and restored** to half. On two cores the import takes 19 s, which was too close to the link's time, so the small run's link now has half the rate. The follower got 33 MB |
+| The tests of recovery from overload scaled their bar by the cluster's capacity at the end (39726bc; unlisted) | **Much looser, and restored.** It was meant to excuse a busier machine. But a cluster that overload had left at a tenth of its rate would have been held to a tenth. The scale now comes from a new cluster, measured while the old one is paused |
+| With under four cores, those tests lower the nodes' priority (39726bc) | **Narrower**, and left so: they no longer show that a client which is itself short of CPU recovers, and it does not. [The journal](overload.md) has that weakness |
+| The route table's longest random history had 500 steps, not 900 (2784a67; unlisted) | **Narrower, and restored** as a rarer draw: 500 steps fill only about half as many pages |
+| Under the race detector, the burst of commits is small and its cost is not judged (4903e46; unlisted) | As strict: the run without the detector keeps both |
+| The disks in tests of full disks are larger (a547299; unlisted) | Right: a small disk now keeps a fixed reserve, which has a test of its own. Each job must still be refused, and give its room back |
+| A refused `init` may give either of two messages (c3c9b8f; unlisted) | As strict: it must be `refused`, and name the cluster |
+| The fixtures' test sees an empty span by its fingerprint; a job's age comes from its context (3e54188); the test of percentiles moved with its code | As strict |
+| The workload reads on after early reads, and draws its reads with a switch (9db4138, e223a10, f8c8352) | Stricter: there are more kinds of read, and a run is excused only while it has one. The old kinds keep their shares |
+| In the checker's own test, a feed with no `resolved` time is marked as failed (9db4138) | Stricter: a successful one is now a violation, and has its own case |
+| The test node joins links above 20, and keeps replaced ones for a minute (9db4138) | Harder on the product. No check changed |

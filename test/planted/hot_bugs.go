@@ -83,4 +83,9 @@ var hotBugs = []bug{
 		[]edit{{"internal/client/kv/retry.go", "return c != nil && (", "return false && ("}},
 		clientTests, "TestSlowTransactionDoesNotStarve",
 	},
+	{
+		"X10", "a transaction leaves its batch while that waits for the holder",
+		[]edit{{"internal/client/kv/batch.go", "!b.until.IsZero() && ", ""}},
+		clientTests, "TestBacklogBehindASlowGrantStaysInBatches",
+	},
 }
