@@ -21,7 +21,7 @@ var outcomeBugs = []bug{
 	{
 		"F1", "a range counts as idle although an import has committed in it",
 		[]edit{{"internal/ranges/holder/idle.go", " || h.state.LearntSince(since)", ""}},
-		"./internal/client/feed", "TestImportsComeAtTheirCommitOrNever",
+		storeTests, "TestKeysAreNotIdleInThePeriodOfAnImportsCommit",
 	},
 	{
 		"F1", "idle keys are not tracked as read",

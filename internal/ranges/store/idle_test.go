@@ -26,3 +26,24 @@ func TestKeysWithAPreparedWriteAreNotIdle(t *testing.T) {
 		require.NotEmpty(t, idle("m"))
 	})
 }
+
+// F1: an import's rows appear long after they were written.
+func TestKeysAreNotIdleInThePeriodOfAnImportsCommit(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		step(c, wire.ImportStep_BEGIN, 0)
+		step(c, wire.ImportStep_INGEST, 0)
+		step(c, wire.ImportStep_RECONCILE, 0)
+		idle := func(since uint64) span.Set {
+			time.Sleep(time.Millisecond)
+			return c.Store(c.Route("m").Holder).Idle(c.T.Context(), span.Key(Key("m")), since, uint64(time.Now().UnixNano()))
+		}
+		vote := step(c, wire.ImportStep_PROMISE, 0)
+		time.Sleep(time.Second)
+		// Another range has voted later.
+		commit := uint64(time.Now().UnixNano())
+		step(c, wire.ImportStep_COMMIT, commit)
+		require.Empty(t, idle(vote))
+		require.Empty(t, idle(commit-1))
+		require.NotEmpty(t, idle(uint64(time.Now().UnixNano())))
+	})
+}
