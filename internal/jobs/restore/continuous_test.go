@@ -149,7 +149,7 @@ func TestSpellingsOfOneURLAreOneSchedule(t *testing.T) {
 		return all
 	}
 	for _, url := range []string{
-		"s3://test/chain?endpoint=http://127.0.0.1:80", "s3://test/chain?endpoint=http://LocalHost&region=other", "s3://test/chain?endpoint=http://127.0.0.2:80",
+		"s3://test/chain?endpoint=http://127.0.0.1:80", "s3://test/chain?endpoint=http://LocalHost&region=us-east-1", "s3://test/chain?endpoint=http://127.0.0.2:80",
 	} {
 		_, err := c.db.SetBackupSchedule(t.Context(), waybill.BackupSchedule{URL: url, Every: time.Hour, FullEvery: time.Hour})
 		require.NoError(t, err)
