@@ -84,6 +84,44 @@ What went wrong on the way:
 - Calls and bytes shared one queue. A block that held a call and wanted bytes could wait behind a request that wanted that call.
 - A transaction asks for credit where it first reads. If its commits go to another node, that one can only make them wait, so the client must stop beginning them.
 
+## Failovers
+
+Credit's first version made failovers worse. In the main job at 100,000 requests/s, latency stayed at 1 to 2 s for 16 s after a node was killed, a node that was
+cut off made most calls fail for 7 s, and 630,000 failed in all, with a quarter of the nodes' cores idle. The version before credit failed none.
+
+We logged each node's credit and samples, and one client's windows, four times a second. On a crowded machine at 70,000 requests/s, that run failed 1.9 million calls.
+
+| Cause | How we knew | Fix |
+|---|---|---|
+| **Credit was cut for lateness that it could not mend** | Commits took 50 to 200 ms at a credit of 300, and as long at 5. Batches took 0.1 ms, and the nodes used 4 of 12 cores. The target follows the best moments, so lateness that comes by fits is never learned | A tolerance, which is given up only while that costs no throughput |
+| **Stuck commits froze credit** | The load stood at exactly 1 with 2,000 commits pending, and credit at 68 for 2.5 s, on the cut-off node. The others stood at 40 | Only work of the last 0.4 s counts as pending |
+| **Parked calls held the credit** | Six calls in flight of a credit of five, for seconds, while reads were shed | A call gives its credit back after 0.4 s |
+| **Calls waited for the credit of a node that had lost their range** | By reading the code | They follow the lease |
+| **A failover's backlog grows for over 2 s** | The same. The design before credit had an exception for faults, which was lost with it | It is back, with a limit |
+
+Each has a test on simulated time that fails without its fix. We had also suspected the retry budget and the scouts. But 387 searches of one client
+ended within a second of the election, so they are unchanged.
+
+**Throughput alone was too slow a judge of real overload.** With only that trial, the commits of three nodes on two cores came in such bursts that
+the tolerance was restored twice a second. 1% of the admitted transactions were timely, where it had been 27 to 63%. A direct sign
+was in the same logs: the regulator's own timer ran about 7 ms late there, and about 1 ms in the ledger's runs, even on the crowded machine. With both,
+32 to 51% were timely in two runs of `test/overload`, against 45 and 67% for the build before, which ran beside it. So the tolerance has a price in real overload.
+Prompt transactions were the same, at 6,100-6,500 a second against 5,800-6,800.
+
+That test's bound on memory failed in three runs on the way, by 27 to 47 MiB, and we blamed the flood at the burst's start. But sampled each second, memory
+climbs as steadily before and after the burst, so probably with the rows written. It grew by 207 and 223 MiB, and by 206 and 212 in the build before, of 256 allowed.
+
+The main job then failed no call. These are single runs on a machine that others kept busy, so they are rough.
+
+| 100,000 requests/s, 500,000 shipments | Failed | Longest wait at the kill, s | At the cut-off | Read p99 under 0.1 s after the kill, s |
+|---|---|---|---|---|
+| Before | 630,000 | 17.0 | 9.6 | 18 |
+| Without the timer's sign, at a machine load of about 25 | 0 | 2.6 | 2.4 | 3, but for the node's return |
+| With it, at about 70 | 0 | 2.7 | 4.8 | 4, but for the node's return |
+
+**What is still poor.** A node that returns delays commits for a second or two, by 0.8 and 1.6 s at most in these runs. On a crowded machine, other programs
+can make a node's timer late. Its credit then fell to 8 for half a second, which did not help.
+
 ## Memory
 
 Peak memory of the largest node, in single runs, with `GOMEMLIMIT=700MiB` and a 64 MiB cache:

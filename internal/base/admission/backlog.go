@@ -43,6 +43,10 @@ const (
 	// Callers that come straight back when they fail look just like a load that lasts. So after this many
 	// steps, shedding stops until the backlog has proved again that it grows.
 	sheddingSteps = 60
+	// A failover makes a backlog grow for seconds, so none is shed until graceSteps after the last sign of one.
+	// Signs that go on for longestGrace count no more, or one lost range would leave the sender defenceless.
+	graceSteps   = 20
+	longestGrace = 60
 )
 
 // Backlog picks a sender's Order from how its waiting calls come and go. Their number alone says nothing: ten
@@ -54,6 +58,22 @@ type Backlog struct {
 	current  Flow
 	last     [steps]Flow
 	shedding int // steps
+	// grace is the steps that are left of it, and graced how many it has lasted.
+	grace, graced int
+}
+
+// NoteFailover is told that a range has lost its holder.
+func (b *Backlog) NoteFailover() { b.grace = graceSteps }
+
+// excused counts a step, and reports whether a failover may be why the backlog grows.
+func (b *Backlog) excused() bool {
+	if b.grace == 0 {
+		b.graced = 0
+		return false
+	}
+	b.grace--
+	b.graced++
+	return b.graced <= longestGrace
 }
 
 // Order returns the order now.
@@ -73,6 +93,7 @@ func (b *Backlog) Tick(flow Flow) {
 }
 
 func (b *Backlog) step(latest Flow) {
+	excused := b.excused()
 	if b.order == Shedding {
 		if b.shedding++; b.shedding < sheddingSteps && (latest.growth() > latest.Sent/steadyShare || latest.Begun > smallBacklog) {
 			return
@@ -92,7 +113,7 @@ func (b *Backlog) step(latest Flow) {
 		steady += 2 // A small sender drains its backlog by only a few, so these count only against the change.
 	}
 	switch growth := total.growth(); {
-	case growing && (growth > smallBacklog+2*total.Sent/steadyShare || latest.Waiting > largeBacklog):
+	case growing && !excused && (growth > smallBacklog+2*total.Sent/steadyShare || latest.Waiting > largeBacklog):
 		b.order = Shedding
 	case max(growth, -growth) > steady:
 		b.order = NewestFirst

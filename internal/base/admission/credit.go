@@ -34,7 +34,7 @@ func (c Credit) pause() time.Duration {
 const (
 	// period is how often credit is set anew.
 	period = 50 * time.Millisecond
-	// Credit changes by the load to the power of -gain in a period, but grows by at most maxGrowth.
+	// Credit changes by the pressure to the power of -gain in a period, but grows by at most maxGrowth.
 	gain      = 0.3
 	maxGrowth = 1.5
 	// Credit that is not needed falls, by decay in a period, to headroom times what the busiest sender uses, or
@@ -47,7 +47,8 @@ const (
 // regulator sets the one credit that a node grants each of its senders. Those who want less use less, so the
 // busiest are held back first, and equally. It has no lock and no clock.
 type regulator struct {
-	targets [queues]target
+	targets   [queues]target
+	tolerance tolerance
 	// burst is the calls that all senders together may send to a node that has been idle.
 	burst   float64
 	senders int
@@ -57,7 +58,7 @@ type regulator struct {
 }
 
 func newRegulator(burst int64) regulator {
-	return regulator{targets: targets, burst: float64(burst), calls: float64(burst)}
+	return regulator{targets: targets, tolerance: tolerance{limit: fullTolerance}, burst: float64(burst), calls: float64(burst)}
 }
 
 func (r *regulator) credit() Credit {
@@ -76,25 +77,32 @@ func (r *regulator) addSenders(n int) {
 
 // resting reports whether further periods without work would change nothing.
 func (r *regulator) resting() bool {
-	return r.load == 0 && r.calls == r.wanted() && headroom*r.busiest < r.calls
+	return r.load == 0 && r.tolerance.limit == fullTolerance && r.calls == r.wanted() && headroom*r.busiest < r.calls
 }
 
 // endPeriod is told what the queues did in the time that has passed, and the most credit that a sender used.
 func (r *regulator) endPeriod(passed time.Duration, samples [queues]sample, busiest int) {
-	var lag time.Duration
 	r.load, r.busiest = 0, float64(busiest)
+	r.tolerance.update(samples[Commits], passed, r.busiest > r.calls/2)
+	tolerated := [queues]time.Duration{Commits: min(r.tolerance.limit, mostTolerated)}
+	// The pressure is the load, less what is tolerated. Bulk work gives way to all of the load.
+	var pressure float64
+	var lag time.Duration
 	for q, s := range samples {
-		if load := r.targets[q].load(s, passed); load > r.load {
-			r.load, lag = load, s.typical
+		t := &r.targets[q]
+		t.learn(s, passed)
+		r.load = max(r.load, t.load(s, passed, 0))
+		if p := t.load(s, passed, tolerated[q]); p > pressure {
+			pressure, lag = p, s.typical
 		}
 	}
 	switch wanted := r.wanted(); {
-	case r.load > 1:
+	case pressure > 1:
 		// A long queue shows the effect of a cut only after as long, and must not be cut for all that time.
-		r.calls = min(r.calls, max(r.busiest, 1)) * math.Pow(r.load, -min(gain, float64(passed)/float64(lag)))
+		r.calls = min(r.calls, max(r.busiest, 1)) * math.Pow(pressure, -min(gain, float64(passed)/float64(lag)))
 		r.calls = max(r.calls, 1/float64(OneCall))
 	case r.calls < wanted:
-		r.calls = min(r.calls*min(math.Pow(r.load, -gain), maxGrowth), wanted)
+		r.calls = min(r.calls*min(math.Pow(pressure, -gain), maxGrowth), wanted)
 	default:
 		r.calls = max(r.calls*decay, wanted)
 	}

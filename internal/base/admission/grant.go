@@ -52,16 +52,23 @@ func (g *grantor) NoteUse(calls uint32) {
 	}
 }
 
+// Entry is work that is in a queue.
+type Entry struct {
+	queue  Queue
+	period uint32
+}
+
 // Enter counts work into a queue. It must Leave.
-func (g *grantor) Enter(q Queue) {
-	g.meters[q].pending.Add(1)
+func (g *grantor) Enter(q Queue) Entry {
+	e := Entry{q, g.meters[q].enter()}
 	g.keepTime()
+	return e
 }
 
 // Leave counts work out of a queue. If it was served, the time that it took counts towards the load.
-func (g *grantor) Leave(q Queue, took time.Duration, served bool) {
-	if g.meters[q].pending.Add(-1); served {
-		g.meters[q].add(took)
+func (g *grantor) Leave(e Entry, took time.Duration, served bool) {
+	if g.meters[e.queue].leave(e.period); served {
+		g.meters[e.queue].add(took)
 	}
 }
 

@@ -41,19 +41,25 @@ type sample struct {
 	typical time.Duration
 }
 
-// load returns the typical time as a share of the target. A slow disk, a long way to the replicas or a crowded
-// machine also makes work late, and admitting less would not help. So a queue that has been cut down to a few
-// learns what they take, and its target moves.
-func (t *target) load(s sample, period time.Duration) float64 {
-	rate := float64(s.served) / float64(period)
-	queued := max(float64(s.pending), rate*float64(s.typical)) > t.few
-	if s.served > 0 && (!queued || s.typical < t.base) {
+func (t *target) queued(s sample, period time.Duration) bool {
+	return max(float64(s.pending), float64(s.served)*float64(s.typical)/float64(period)) > t.few
+}
+
+// learn moves the target. A slow disk, a long way to the replicas or a crowded machine also makes work late, and
+// admitting less would not help. So a queue that has been cut down to a few learns what they take.
+func (t *target) learn(s sample, period time.Duration) {
+	if s.served > 0 && (!t.queued(s, period) || s.typical < t.base) {
 		t.base += min(s.typical-t.base, t.base+t.least/time.Duration(t.factor)) / 4
 	}
-	if !queued {
+}
+
+// load returns the typical time as a share of the target, or of what is tolerated if that is more.
+func (t *target) load(s sample, period, tolerated time.Duration) float64 {
+	if !t.queued(s, period) {
 		return 0
 	}
-	limit := float64(max(t.least, time.Duration(t.factor)*t.base))
+	rate := float64(s.served) / float64(period)
+	limit := float64(max(t.least, time.Duration(t.factor)*t.base, tolerated))
 	// What has yet to finish may be stuck for its own reasons, so it only keeps the load from counting as low.
 	expected := float64(s.pending) / (rate*limit + t.few)
 	return max(float64(s.typical)/limit, min(expected, 1))
@@ -61,13 +67,19 @@ func (t *target) load(s sample, period time.Duration) float64 {
 
 // meter gathers a queue's samples without a lock.
 type meter struct {
-	pending atomic.Int64
+	// period counts the samples taken. Work that has yet to leave is counted under the period in which it entered.
+	period  atomic.Uint32
+	pending [2 * recentPeriods]atomic.Int64
 	// served has a count in its low countBits, and above them the sum of the times' logarithms.
 	served atomic.Uint64
 	_      [48]byte
 }
 
 const (
+	// Work that has not left after recentPeriods waits for something else than its turn, such as a failover. It is no
+	// longer counted as pending, or it would keep credit low for the work that can go on.
+	recentPeriods = 8
+
 	countBits = 26
 	// A logarithm is in units of 1/logScale. It is read off the bits of a float, to within a few percent.
 	logScale    = 16
@@ -76,6 +88,23 @@ const (
 	periodLimit = 1<<countBits - 1
 )
 
+// enter returns the period, for leave.
+func (m *meter) enter() uint32 {
+	period := m.period.Load()
+	m.pendingOf(period).Add(1)
+	return period
+}
+
+func (m *meter) leave(entered uint32) {
+	if m.period.Load()-entered < recentPeriods {
+		m.pendingOf(entered).Add(-1)
+	}
+}
+
+func (m *meter) pendingOf(period uint32) *atomic.Int64 {
+	return &m.pending[period%uint32(len(m.pending))]
+}
+
 func (m *meter) add(took time.Duration) {
 	log := math.Float32bits(float32(max(took, 1)))>>logShift - logOfOne
 	m.served.Add(uint64(log)<<countBits | 1)
@@ -83,7 +112,13 @@ func (m *meter) add(took time.Duration) {
 
 func (m *meter) take() sample {
 	word := m.served.Swap(0)
-	s := sample{served: int64(word & periodLimit), pending: m.pending.Load()}
+	s := sample{served: int64(word & periodLimit)}
+	period := m.period.Load()
+	for age := range uint32(recentPeriods) {
+		s.pending += m.pendingOf(period - age).Load()
+	}
+	m.pendingOf(period + 1).Store(0)
+	m.period.Store(period + 1)
 	if s.served > 0 {
 		s.typical = time.Duration(math.Exp2((float64(word>>countBits)/float64(s.served) + 1) / logScale))
 	}

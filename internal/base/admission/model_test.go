@@ -36,6 +36,7 @@ type sender struct {
 type call struct {
 	from                *sender
 	made, sent, answers time.Duration
+	entered             uint32
 }
 
 func (*call) Gone() bool { return false }
@@ -72,7 +73,7 @@ func (m *model) fail(c *call) {
 
 func (m *model) send(c *call) {
 	c.sent, m.queue, m.busiest = m.now, append(m.queue, c), max(m.busiest, c.from.InFlight())
-	m.meter.pending.Add(1)
+	c.entered = m.meter.enter()
 }
 
 // run makes perMilli calls in each millisecond, each from any sender, and returns what came of that time.
@@ -98,7 +99,7 @@ func (m *model) answer() {
 	for ; len(m.answered) > 0 && m.answered[0].answers <= m.now; m.answered = m.answered[1:] {
 		c := m.answered[0]
 		back = append(back, c.from)
-		m.meter.pending.Add(-1)
+		m.meter.leave(c.entered)
 		m.meter.add(m.now - c.sent)
 		c.from.Release(1)
 		c.from.Grant(m.regulator.credit())

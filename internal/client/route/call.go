@@ -65,7 +65,7 @@ type call struct {
 	strayed  bool  // a store of the route has said that it has no such range
 	sentOn   bool  // the last answer named a newer holder
 	refused  bool  // the last round ended with OVERLOADED
-	waited   bool  // it has paused between rounds
+	waited   bool  // it has paused between rounds, or waited for a node that lost the lease
 	shed     bool  // it found no credit, and is not to wait for it
 	cause    error // why the request has not been served yet
 	silences int   // how often it has stopped waiting for a node
@@ -170,6 +170,13 @@ func (c *call) take(ctx context.Context, h hop) *wire.Response {
 		probeForwarded.Hit()
 	}
 	got := c.exchange(ctx, h)
+	if got.outdated {
+		c.waited = true
+		if known := r.table.Find(c.key(), c.req.Reverse()); known != nil {
+			c.hear(known)
+		}
+		return nil
+	}
 	if got.silent {
 		c.silences++
 	}
@@ -200,6 +207,9 @@ func (c *call) follow(h hop, routes []*wire.Route) {
 		}
 	}
 	c.strayed = c.strayed || heard == nil && !h.forward
+	if heard != nil && heard.Holder == 0 && !h.forward && h.store == c.route.Holder {
+		c.router.backlog.failover.Store(true)
+	}
 	c.sentOn = heard.GetHolder() != 0 && heard.Term > c.route.Term
 	c.redirected(h, heard)
 	c.cause = nil

@@ -21,6 +21,16 @@ var (
 type backlog struct {
 	admission.Backlog
 	stuck atomic.Bool
+	// failover is set by calls that find a range's holder out of reach, or without its lease.
+	failover atomic.Bool
+}
+
+func (b *backlog) tick(flow admission.Flow) {
+	if b.failover.Swap(false) {
+		b.NoteFailover()
+	}
+	b.Tick(flow)
+	b.stuck.Store(b.Stuck())
 }
 
 // AdmitTransaction fails with OVERLOADED while the transactions that have begun keep piling up. A transaction
@@ -96,12 +106,25 @@ func (c credit) timePause() {
 	}
 }
 
-func (c credit) tick(order admission.Order) admission.Flow {
+// tick first gives back to their callers the copies that wait for the wrong node, which may have little credit to give.
+func (c credit) tick(r *Router, order admission.Order) admission.Flow {
+	for _, w := range c.Remove(func(w *waiter) bool { return r.outdated(w.to) }) {
+		w.replies <- reply{outdated: true}
+	}
 	shed, flow := c.Tick(order)
 	for _, w := range shed {
 		w.shed()
 	}
 	return flow
+}
+
+// outdated reports whether a store that was taken for a range's holder is now known not to be.
+func (r *Router) outdated(to destination) bool {
+	if to.route == nil || to.route.Holder != to.store {
+		return false
+	}
+	known := r.table.Find(to.route.Range.Start, false)
+	return known.GetHolder() != 0 && known.Holder != to.store && known.Range.Id == to.route.Range.Id && known.Term > to.route.Term
 }
 
 func (w *waiter) shed() {

@@ -70,11 +70,11 @@ func (n *ownNode) release(weight int) {
 	}
 }
 
-func (n *ownNode) tick(order admission.Order) admission.Flow {
+func (n *ownNode) tick(r *Router, order admission.Order) admission.Flow {
 	defer n.release(0) // the credit may have grown
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.credit.tick(order)
+	return n.credit.tick(r, order)
 }
 
 // exchangeLocally has the router's own node serve one copy of a request. A hung disk keeps it no longer
@@ -86,6 +86,7 @@ func (c *call) exchangeLocally(ctx context.Context) reply {
 		return reply{err: err}
 	}
 	w := r.newWaiter(c.req, c.req.SizeVT(), c.stage())
+	w.to = destination{c.route, r.node.Self}
 	if w.overdue == nil {
 		w.overdue = time.NewTimer(overdueTicks * tickEvery)
 	} else {

@@ -47,6 +47,9 @@ func (c *call) pause(ctx context.Context) bool {
 	}
 	held := c.queued
 	if c.scouting == nil && !c.hasHolder(r.reachable) {
+		if c.route.Holder != 0 && !r.reachable(c.route.Holder) {
+			r.backlog.failover.Store(true)
+		}
 		if c.scouting = r.scouts.join(ctx, c.route); c.scouting == nil {
 			c.endRound()
 			return ctx.Err() == nil

@@ -9,7 +9,8 @@
 // OUTCOME_UNKNOWN if it is a commit that may have reached a holder.
 //
 // Each node grants the router credit, and calls beyond that wait here. One that does so until its context ends
-// fails with OVERLOADED, and so does one that finds no credit once the router's backlog has grown for seconds.
+// fails with OVERLOADED, and so does one that finds no credit once the router's backlog has grown for seconds,
+// unless a failover may be why.
 package route
 
 import (

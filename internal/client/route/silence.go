@@ -29,6 +29,9 @@ const (
 	sweepTicks  = 5
 	// A read that has waited for a lock for lockTicks costs its node nothing, and gives its credit back.
 	lockTicks = 2
+	// So does any call after parkedTicks. Credit keeps queues shorter than that, so it waits for something else, such
+	// as a failover, and must not hold up the calls that need not.
+	parkedTicks = 4
 	// A node whose links all have nothing to wait for takes this many ticks as one.
 	restTicks = 10
 	// A request may take a tick for this many bytes to cross the network.
@@ -69,10 +72,9 @@ func (r *Router) watchLinks(ctx context.Context) {
 			}
 		}
 		if n := r.local.Load(); n != nil {
-			flow = flow.Plus(n.tick(r.backlog.Order()))
+			flow = flow.Plus(n.tick(r, r.backlog.Order()))
 		}
-		r.backlog.Tick(flow)
-		r.backlog.stuck.Store(r.backlog.Stuck())
+		r.backlog.tick(flow)
 		resting = resting && flow.Waiting == 0 && r.backlog.Order() == admission.OldestFirst
 		if len(offsets) > 0 {
 			slices.Sort(offsets) // the median, so that one bad clock does not lead
@@ -150,11 +152,11 @@ func (s *session) tickCredit(order admission.Order) admission.Flow {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queueMu.Lock()
-	flow := s.credit.tick(order)
+	flow := s.credit.tick(s.link.router, order)
 	s.queueMu.Unlock()
 	weight := 0
 	for _, w := range s.sent {
-		if w.locks && s.ticks-w.sentAt >= lockTicks {
+		if age := s.ticks - w.sentAt; age >= parkedTicks || w.locks && age >= lockTicks {
 			weight, w.weight = weight+w.weight, 0
 		}
 	}

@@ -23,6 +23,8 @@ type reply struct {
 	sent   bool
 	silent bool
 	shed   bool
+	// outdated says that the lease moved while the copy waited for credit.
+	outdated bool
 }
 
 // waiter is one copy of a request, from when it is queued until it has its reply. Whoever takes it out

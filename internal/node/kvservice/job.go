@@ -25,6 +25,7 @@ type job struct {
 	requests []*wire.Request
 	arrived  time.Duration
 	measured bool // it counts towards the load
+	entry    admission.Entry
 	taken    atomic.Int64
 	left     atomic.Int64 // requests whose Submit has yet to return
 	corked   atomic.Bool
@@ -37,7 +38,7 @@ func newJob(st *stream, requests []*wire.Request) *job {
 	j := &job{stream: st, requests: requests, arrived: st.server.mono()}
 	j.left.Store(int64(len(requests)))
 	if j.measured = requests[0].UsesCredit(); j.measured {
-		st.server.admission.Enter(admission.Batches)
+		j.entry = st.server.admission.Enter(admission.Batches)
 	}
 	return j
 }
@@ -53,7 +54,7 @@ func (j *job) start() {
 		st.respond(req.Id, false, st.shareOf(req), sentAway())
 	}
 	if j.measured {
-		st.server.admission.Leave(admission.Batches, 0, false)
+		st.server.admission.Leave(j.entry, 0, false)
 	}
 }
 
@@ -93,7 +94,7 @@ func (j *job) begin() {
 
 func (j *job) end() {
 	if s := j.stream.server; j.measured {
-		s.admission.Leave(admission.Batches, s.mono()-j.arrived, true)
+		s.admission.Leave(j.entry, s.mono()-j.arrived, true)
 	}
 	if timer := j.slow.Load(); timer != nil {
 		timer.Stop()

@@ -148,10 +148,10 @@ func (s *Server) Submit(req *wire.Request, done func(*wire.Response)) {
 	case !req.UsesCredit():
 		s.workers.add(func() { s.submit(req, s.mono()-arrived, done) }, true)
 	default:
-		s.admission.Enter(admission.Batches)
+		entry := s.admission.Enter(admission.Batches)
 		s.workers.add(func() {
 			s.submit(req, s.mono()-arrived, done)
-			s.admission.Leave(admission.Batches, s.mono()-arrived, true)
+			s.admission.Leave(entry, s.mono()-arrived, true)
 		}, !req.Begins())
 	}
 }
@@ -180,9 +180,9 @@ func (s *Server) submit(req *wire.Request, waited time.Duration, done func(*wire
 
 func (s *Server) commit(req *wire.Request, done func(*wire.Response)) {
 	began := s.mono()
-	s.admission.Enter(admission.Commits)
+	entry := s.admission.Enter(admission.Commits)
 	finish := func(resp *wire.Response) {
-		s.admission.Leave(admission.Commits, s.mono()-began, resp.Error == nil && !resp.Redirect)
+		s.admission.Leave(entry, s.mono()-began, resp.Error == nil && !resp.Redirect)
 		done(resp)
 	}
 	s.store.Submit(req, func(resp *wire.Response) {

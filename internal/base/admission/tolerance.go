@@ -1,0 +1,59 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// Commits may take up to mostTolerated before credit is cut for them.
+	mostTolerated = 200 * time.Millisecond
+	// The tolerance shrinks from fullTolerance, so it has no effect on a backlog that is worked off within a second.
+	fullTolerance = 4 * mostTolerated
+	// The tolerance halves, or doubles, in this time. Throughput is averaged over as long.
+	toleranceHalfLife = 400 * time.Millisecond
+	// Holding senders back must keep this share of the best throughput.
+	keptThroughput = 0.85
+	// The best throughput is forgotten with this half life, so that one lucky moment does not set it for good.
+	bestHalfLife = 20 * time.Second
+	// A node is short of cores if its timer runs starvedFrom late on average. One stall counts as longestStall at most.
+	starvedFrom   = 4 * time.Millisecond
+	longestStall  = 12 * time.Millisecond
+	timerHalfLife = 100 * time.Millisecond
+)
+
+// tolerance is how long commits may take, whatever their target, before credit is cut for them.
+//
+// Commits are late in a queue, but also behind a failover, a follower that is catching up, or a disk that others use.
+// Their time does not tell which. Throughput does: a queue can be shortened for nothing, while in the other cases fewer
+// commits at once are just fewer commits. So the tolerance shrinks while senders are held back, and is restored as
+// soon as that costs throughput. A node that is short of cores needs no such trial, and tolerates nothing.
+type tolerance struct {
+	limit time.Duration
+	// rate and best are in commits a second.
+	rate, best float64
+	// timerLate is how long after their time periods have ended.
+	timerLate time.Duration
+}
+
+// update is told of each period, and whether senders were short of credit in it.
+func (t *tolerance) update(s sample, passed time.Duration, heldBack bool) {
+	kept := halved(passed, toleranceHalfLife)
+	t.rate = kept*t.rate + (1-kept)*float64(s.served)/passed.Seconds()
+	t.best = max(t.rate, t.best*halved(passed, bestHalfLife))
+	t.timerLate += time.Duration((1 - halved(period, timerHalfLife)) * float64(min(passed-period, longestStall)-t.timerLate))
+	switch {
+	case t.timerLate > starvedFrom:
+		t.limit, t.best = targets[Commits].least, t.rate
+	case !heldBack:
+		t.limit, t.best = time.Duration(min(float64(t.limit)/kept, float64(fullTolerance))), t.rate
+	case t.rate < keptThroughput*t.best:
+		t.limit, t.best = fullTolerance, t.rate
+	default:
+		t.limit = max(time.Duration(float64(t.limit)*kept), targets[Commits].least)
+	}
+}
+
+func halved(passed, halfLife time.Duration) float64 {
+	return math.Exp2(-float64(passed) / float64(halfLife))
+}
