@@ -118,9 +118,13 @@ The main job then failed no call. These are single runs on a machine that others
 | Before | 630,000 | 17.0 | 9.6 | 18 |
 | Without the timer's sign, at a machine load of about 25 | 0 | 2.6 | 2.4 | 3, but for the node's return |
 | With it, at about 70 | 0 | 2.7 | 4.8 | 4, but for the node's return |
+| With it, at about 40, beside other clusters and builds | 0 | 2.8, and 12.1 after the return | 4.7 | 21 |
+| With it, at about 15 | 0 | 2.3 | 2.1 | 3 |
 
-**What is still poor.** A node that returns delays commits for a second or two, by 0.8 and 1.6 s at most in these runs. On a crowded machine, other programs
-can make a node's timer late. Its credit then fell to 8 for half a second, which did not help.
+**What is still poor.** A node that returns delays commits for a second or two. On a crowded machine, other programs can make a node's timer late,
+and its credit then falls under 10 for about a second, which does not help. In the worst run both came together, and the backlog stood at the workload's cap of 65,536
+for ten seconds. Credit was back at 200 to 500, but commits took 0.1 to 0.6 s and few batches arrived. The clients' process, which also carries the
+nodes' traffic to each other, may have been short of CPU. We did not profile it.
 
 ## Memory
 
