@@ -73,7 +73,7 @@ func (m *machine) wall() time.Time {
 	return time.Now().Round(0).Add(c.Skew + c.Jump)
 }
 
-// Run runs a node until it stops or gets SIGTERM. Its flags are those of `waybill start`, and three more.
+// Run runs a node until it stops or gets SIGTERM. Its flags are those of `waybill start`, and a few more.
 func Run(args []string) (err error) {
 	m := new(machine)
 	cfg := server.Config{FS: disk{vfs.Default, m}, Wall: m.wall, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
@@ -85,6 +85,7 @@ func Run(args []string) (err error) {
 	listen, http, join := flags.String("listen", "", ""), flags.String("http", "", ""), flags.String("join", "", "")
 	party := flags.Int("party", -1, "the node's index, if there are proxies")
 	small := flags.Bool("small", false, "use small buffers, logs and pages")
+	pageBytes := flags.Int("page-bytes", 1<<10, "with --small, the size of a read's pages")
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
@@ -95,7 +96,7 @@ func Run(args []string) (err error) {
 		// Flushes, log cuts, snapshots and paged reads then happen all the time.
 		cfg.Limits = server.Limits{
 			CacheBytes: 16 << 20, MemTableBytes: 2 << 20, SegmentBytes: 512 << 10, LogKeepBytes: 1 << 20,
-			LogCacheBytes: 256 << 10, PageBytes: 1 << 10, PageScanned: 2000,
+			LogCacheBytes: 256 << 10, PageBytes: *pageBytes, PageScanned: 2000,
 		}
 	}
 	// Links are joined early, and those replaced go once no call that opened them can be running.
