@@ -105,4 +105,6 @@ at the median. All runs used one cluster, the old client first, for 15 or 30 s a
 | 3,000 | Calls failed | 96; 16 |
 | 5,000 | | 420; 659 |
 
-So across these machines the rate holds, but commits meet the 50 ms limit in only about one run of three. The lock visits the 16 clients in turn, at a round trip each.
+Three more runs of 20 s at 1,000, on a new cluster at `15d02be`, gave 59, 26, 63; 5.3, 3.4, 4.6.
+
+So across these machines the rate holds, but commits met the 50 ms limit in only two runs of six. The lock visits the 16 clients in turn, at a round trip each.

@@ -97,7 +97,7 @@ This goes on from ee5b544 in the same way, and covers the earlier reviewer's own
 | A view of a span that is being replaced is whole, not refused (f5748e3) | Stricter: 200 real replacements race with the views, where the old test set a flag |
 | Removals share one more flush behind a slow one; the trail of deletions is first forgotten; stray tables are counted by their bytes; the unknown format is the manifest's; corruption aims at `.table` (f5748e3) | As strict. The test of staged files is stricter, since its snapshot used to be too small to make one |
 | The fuzz test of stored versions no longer encoded them again (f5748e3) | **Looser, and restored:** the flags, the import and the commit time went unchecked |
-| A slow follower could get three quarters of an import of 160 MB, not half of 80 MB | **Looser, and restored** to half. On two cores the import takes 19 s, which was too close to the link's time, so the small run's link now has half the rate. The follower got 33 MB |
+| A slow follower could get three quarters of an import of 160 MB, not half of 80 MB (a547299; unlisted) | **Looser, and restored** to half. On two cores the import takes 19 s, which was too close to the link's time, so the small run's link now has half the rate. The follower got 33 MB |
 | The tests of recovery from overload scaled their bar by the cluster's capacity at the end (39726bc; unlisted) | **Much looser, and restored.** It was meant to excuse a busier machine. But a cluster that overload had left at a tenth of its rate would have been held to a tenth. The scale now comes from a new cluster, measured while the old one is paused |
 | With under four cores, those tests lower the nodes' priority (39726bc) | **Narrower**, and left so: they no longer show that a client which is itself short of CPU recovers, and it does not. [The journal](overload.md) has that weakness |
 | The route table's longest random history had 500 steps, not 900 (2784a67; unlisted) | **Narrower, and restored** as a rarer draw: 500 steps fill only about half as many pages |
@@ -108,3 +108,9 @@ This goes on from ee5b544 in the same way, and covers the earlier reviewer's own
 | The workload reads on after early reads, and draws its reads with a switch (9db4138, e223a10, f8c8352) | Stricter: there are more kinds of read, and a run is excused only while it has one. The old kinds keep their shares |
 | In the checker's own test, a feed with no `resolved` time is marked as failed (9db4138) | Stricter: a successful one is now a violation, and has its own case |
 | The test node joins links above 20, and keeps replaced ones for a minute (9db4138) | Harder on the product. No check changed |
+| The write buffer's test has 40,000 entries, not 200,000 (c5eb8f0; unlisted) | **Narrower**, and left so: by the nodes' size, its tree still has three levels, so inner nodes split, but no longer a fourth |
+| A calm node has 3 s to give up its threads, not 2 s (9daf597; unlisted) | Right: it now gives up half at a time, on purpose |
+| A schedule's other spelling names another region; a planted bug is caught by a test of the store (b7222e3, 3877c53) | As strict: no assertion changed |
+| The tests of overload and of bulk work run alone, and not again under the race detector (4c1fbf1) | No limit changed. **Narrower** for races: their clients were the only code built for the detector, and now are not |
+
+The four restorations above, and the test node's `--page-bytes`, have had no second reader.
