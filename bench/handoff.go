@@ -35,6 +35,7 @@ func (b *bench) handoff(ctx context.Context) error {
 	if err := w.Load(ctx, l); err != nil {
 		return err
 	}
+	l.SendThrough(store)
 	traffic := l.Start(ctx, handoffRate)
 	moves, err := b.moveLease(ctx, operator, len(w.Cluster.Nodes))
 	result := traffic.Stop()
