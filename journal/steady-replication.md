@@ -24,7 +24,7 @@ handoffs in 15 s, about 110 ended in a node being started for the leader.
 
 **The total hardly moved:** 12,200 against 12,700 row operations per core-second, while the reads' p99 fell from 340 to
 17 ms. The nodes spent what they had saved on smaller batches. Nothing that makes work cheaper shows in the figure until
-the packets are paced.
+[packets and threads are paced](pacing.md).
 
 ## What testing found
 
