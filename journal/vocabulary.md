@@ -19,8 +19,6 @@ stayed too: callers still take turns at a lock, and a request still makes a roun
 | Course, tour, scout, roster | A call's *picker* of replicas; a *walk* over a span; a *search* for a holder; a client's *node list* |
 | Lobby, front, door, desk, letter | A node that is *joining*; the *shared listener* and one *server's listener*; an *inline reader*; an *envelope* |
 
-The packages `route` and `kvservice` have yet to follow: they still say round, turn, course, tour, scout, roster and desk.
-
 Old words remain where a name may not change: the manifest's fields `ledger` and `ledger_as_of`, the suffix `.annex`, and the
 names of probes, which are a metric's labels.
 

@@ -32,13 +32,13 @@ func (r *Router) Send(ctx context.Context, req *wire.Request) (resp *wire.Respon
 	return resp, c.doubt, resp.Err()
 }
 
-// Relay passes on a request for a router that cannot reach the holder. It makes one round of the
+// Relay passes on a request for a router that cannot reach the holder. It makes one pass over the
 // range's replicas and leaves any waiting to that router.
 func (r *Router) Relay(ctx context.Context, req *wire.Request) *wire.Response {
 	c := call{router: r, req: req, result: &result{}, relay: true}
 	var resp *wire.Response
 	if c.route, c.cause = r.locateOnce(ctx, c.key(), req.Reverse(), 0); c.route != nil {
-		resp = c.goRound(ctx)
+		resp = c.tryReplicas(ctx)
 	}
 	switch {
 	case c.doubt && (resp == nil || resp.Error != nil || resp.Yielded || resp.CrossesRanges):
@@ -55,7 +55,7 @@ func (r *Router) Relay(ctx context.Context, req *wire.Request) *wire.Response {
 
 // call is one request on its way to a holder.
 type call struct {
-	course
+	picker
 	router *Router
 	req    *wire.Request
 	result *result // holds the last response from another node
@@ -64,12 +64,12 @@ type call struct {
 	doubt    bool
 	strayed  bool  // a store of the route has said that it has no such range
 	sentOn   bool  // the last answer named a newer holder
-	refused  bool  // the last round ended with OVERLOADED
-	waited   bool  // it has paused between rounds, or waited for a node that lost the lease
+	refused  bool  // the last pass ended with OVERLOADED
+	waited   bool  // it has paused between passes, or waited for a node that lost the lease
 	shed     bool  // it found no credit, and is not to wait for it
 	cause    error // why the request has not been served yet
 	silences int   // how often it has stopped waiting for a node
-	scouting *scouting
+	searcher *searcher
 }
 
 func (c *call) key() []byte {
@@ -84,23 +84,23 @@ func (c *call) run(ctx context.Context) (resp *wire.Response, err error) {
 	if c.route, err = r.Locate(ctx, c.key(), c.req.Reverse()); err != nil {
 		return nil, err
 	}
-	defer c.stopScouting(false)
-	// While others look for the holder, a round is as good as a retry.
-	c.disowned = r.scouts.covers(c.route) && !r.retries.unserved.Budget.TrySpend()
+	defer c.stopSearching(false)
+	// While others look for the holder, a pass is as good as a retry.
+	c.disowned = r.searches.covers(c.route) && !r.retries.unserved.Budget.TrySpend()
 	for ask := !c.disowned; ; ask = true {
 		if ask {
-			resp = c.goRound(ctx)
+			resp = c.tryReplicas(ctx)
 		}
 		if resp != nil {
-			c.stopScouting(true)
+			c.stopSearching(true)
 			r.retries.succeeded(c.waited)
 			return resp, nil
 		}
 		if c.shed {
 			return nil, errShed
 		}
-		if c.refused || c.queued || c.scouting != nil && c.scouting.rangeID != c.route.Range.Id {
-			c.stopScouting(true)
+		if c.refused || c.queued || c.searcher != nil && c.searcher.rangeID != c.route.Range.Id {
+			c.stopSearching(true)
 		}
 		if r.ended(ctx) != nil || !c.pause(ctx) {
 			return nil, c.failure(ctx)
@@ -111,8 +111,8 @@ func (c *call) run(ctx context.Context) (resp *wire.Response, err error) {
 	}
 }
 
-// goRound returns nil if no store served the request in this round.
-func (c *call) goRound(ctx context.Context) *wire.Response {
+// tryReplicas returns nil if no store served the request in this pass.
+func (c *call) tryReplicas(ctx context.Context) *wire.Response {
 	r := c.router
 	c.first, c.refused = int(rand.Uint32()>>16), false
 	for r.ended(ctx) == nil {
@@ -120,8 +120,8 @@ func (c *call) goRound(ctx context.Context) *wire.Response {
 		if !ok {
 			break
 		}
-		if c.scouting != nil && !h.forward && h.store == c.route.Holder && h.store != c.scouting.missed {
-			c.stopScouting(true)
+		if c.searcher != nil && !h.forward && h.store == c.route.Holder && h.store != c.searcher.missed {
+			c.stopSearching(true)
 		}
 		resp := c.take(ctx, h)
 		switch {
@@ -143,9 +143,9 @@ func (c *call) goRound(ctx context.Context) *wire.Response {
 	return nil
 }
 
-// nextHop follows the course, except that the first try goes by the grid if there is one.
+// nextHop asks the picker, except that the first try goes by the grid if there is one.
 func (c *call) nextHop() (hop, bool) {
-	if !c.relay && !c.forwarded && c.round == 0 && len(c.asked) == 0 {
+	if !c.relay && !c.forwarded && c.pass == 0 && len(c.asked) == 0 {
 		if corner := c.router.via(c.route.Holder, c.req); corner != 0 {
 			return hop{store: corner, forward: true}, true
 		}
@@ -161,7 +161,7 @@ func (c *call) take(ctx context.Context, h hop) *wire.Response {
 			return nil
 		}
 		if h.store == 0 || r.isSelf(h.store) {
-			l, err := r.anyLink(c.round)
+			l, err := r.anyLink(c.pass)
 			if err != nil {
 				return nil
 			}
@@ -273,7 +273,7 @@ func (c *call) exchange(ctx context.Context, h hop) reply {
 	if h.forward {
 		w.to.store = c.route.Holder
 	}
-	// A call that has been sent on once has already waited for a round.
+	// A call that has been sent on once has already waited for a pass.
 	if c.req.Urgent || c.sentOn {
 		c.sentOn = false
 		s.hurry(w)

@@ -27,12 +27,12 @@ func (r *Router) AnyConn(ctx context.Context) (grpc.ClientConnInterface, error) 
 	if r.node != nil {
 		return r.Conn(ctx, r.node.Self)
 	}
-	for turn := 0; ; turn++ {
-		l, err := r.anyLink(turn)
+	for tries := 0; ; tries++ {
+		l, err := r.anyLink(tries)
 		if err == nil {
 			return nodeConn{l}, nil
 		}
-		if r.ended(ctx) != nil || !Soon.Wait(ctx, turn+1) {
+		if r.ended(ctx) != nil || !Soon.Wait(ctx, tries+1) {
 			return nil, err
 		}
 	}
@@ -71,15 +71,15 @@ func (c nodeConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method s
 	return conn.NewStream(ctx, desc, method, options...)
 }
 
-// askAny makes one call to the routing service of some node, and gives up if that node falls silent. In turn
+// askAny makes one call to the routing service of some node, and gives up if that node falls silent. At try
 // zero that is the same node as before, if it answers, since each one asked takes a connection.
-func (r *Router) askAny(ctx context.Context, turn int, ask func(context.Context, wire.RoutingClient) error) (err error) {
+func (r *Router) askAny(ctx context.Context, tries int, ask func(context.Context, wire.RoutingClient) error) (err error) {
 	l := r.asked.Load()
-	if l == nil || turn > 0 || l.up() == nil {
-		if l, err = r.anyLink(turn); err != nil {
+	if l == nil || tries > 0 || l.up() == nil {
+		if l, err = r.anyLink(tries); err != nil {
 			return err
 		}
-		if turn == 0 {
+		if tries == 0 {
 			r.asked.Store(l)
 		}
 	}

@@ -48,7 +48,7 @@ func (c *call) stage() admission.Stage {
 	switch {
 	case c.req.Urgent || !c.req.UsesCredit():
 		return admission.Urgent
-	case !c.req.Begins() || c.doubt || c.scouting != nil:
+	case !c.req.Begins() || c.doubt || c.searcher != nil:
 		return admission.Begun
 	case c.waited:
 		return admission.Retried

@@ -21,7 +21,7 @@ import (
 // build or got run at once, and if parallel is one, the pieces come in order. The first error from a
 // request or from got ends the whole.
 func (r *Router) Each(ctx context.Context, s span.Span, parallel int, build func(span.Span) *wire.Request, got func(covered span.Span, resp *wire.Response) error) error {
-	t := tour{router: r, build: build, got: got, turn: make(chan struct{}, 1)}
+	t := walk{router: r, build: build, got: got, mutex: make(chan struct{}, 1)}
 	if parallel <= 1 {
 		return t.cover(ctx, s)
 	}
@@ -31,7 +31,7 @@ func (r *Router) Each(ctx context.Context, s span.Span, parallel int, build func
 // EachAtRandom is Each for heavy work. Neighbouring ranges often share their stores, so in key order a few
 // stores would do all of it at a time.
 func (r *Router) EachAtRandom(ctx context.Context, s span.Span, parallel int, build func(span.Span) *wire.Request, got func(covered span.Span, resp *wire.Response) error) error {
-	t := tour{router: r, build: build, got: got, turn: make(chan struct{}, 1)}
+	t := walk{router: r, build: build, got: got, mutex: make(chan struct{}, 1)}
 	var pieces []span.Span
 	for route, err := range r.Ranges(ctx, s) {
 		if err != nil {
@@ -51,16 +51,16 @@ func (r *Router) EachAtRandom(ctx context.Context, s span.Span, parallel int, bu
 	return group.Wait()
 }
 
-// tour is one call of Each.
-type tour struct {
+// walk is one call of Each.
+type walk struct {
 	router *Router
 	build  func(span.Span) *wire.Request
 	got    func(span.Span, *wire.Response) error
-	turn   chan struct{} // held while build or got runs
+	mutex  chan struct{} // held while build or got runs
 }
 
 // spread cuts the span where ranges are thought to end, and covers the pieces in parallel.
-func (t tour) spread(ctx context.Context, s span.Span, parallel int, ranges func(context.Context, span.Span) iter.Seq2[*wire.Route, error]) error {
+func (t walk) spread(ctx context.Context, s span.Span, parallel int, ranges func(context.Context, span.Span) iter.Seq2[*wire.Route, error]) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallel)
 	for route, err := range ranges(ctx, s) {
@@ -79,7 +79,7 @@ func (t tour) spread(ctx context.Context, s span.Span, parallel int, ranges func
 }
 
 // cover follows resume keys through a piece, however many ranges it has become.
-func (t tour) cover(ctx context.Context, rest span.Span) error {
+func (t walk) cover(ctx context.Context, rest span.Span) error {
 	var last *wire.Response
 	for !rest.Empty() {
 		req := t.request(rest, last)
@@ -96,9 +96,9 @@ func (t tour) cover(ctx context.Context, rest span.Span) error {
 		default:
 			covered.End, rest.Start = resp.Resume, resp.Resume
 		}
-		t.turn <- struct{}{}
+		t.mutex <- struct{}{}
 		err = t.got(covered, resp)
-		<-t.turn
+		<-t.mutex
 		if err != nil {
 			return err
 		}
@@ -107,9 +107,9 @@ func (t tour) cover(ctx context.Context, rest span.Span) error {
 	return nil
 }
 
-func (t tour) request(piece span.Span, last *wire.Response) *wire.Request {
-	t.turn <- struct{}{}
-	defer func() { <-t.turn }()
+func (t walk) request(piece span.Span, last *wire.Response) *wire.Request {
+	t.mutex <- struct{}{}
+	defer func() { <-t.mutex }()
 	req := t.build(piece)
 	if req.Key == nil {
 		req.Key, req.End = piece.Start, piece.End

@@ -41,7 +41,7 @@ type link struct {
 	clockOffset atomic.Int64
 	wanted      chan struct{}
 	tried       chan struct{} // closed when the first connection is made, fails or is overdue
-	markTried   func()
+	noteTried   func()
 }
 
 // link returns the store's link, which starts to connect if it is new.
@@ -55,12 +55,12 @@ func (r *Router) link(store wire.StoreID) *link {
 		return l
 	}
 	l := &link{router: r, store: store, wanted: make(chan struct{}, 1), tried: make(chan struct{})}
-	l.markTried = sync.OnceFunc(func() { close(l.tried) })
+	l.noteTried = sync.OnceFunc(func() { close(l.tried) })
 	links := maps.Clone(*r.links.Load())
 	links[store] = l
 	r.links.Store(&links)
 	if !r.tasks.Go(l.run) {
-		l.markTried()
+		l.noteTried()
 	}
 	return l
 }
@@ -93,9 +93,9 @@ func (r *Router) reachable(store wire.StoreID) bool {
 	}
 }
 
-// anyLink returns a link to some other node that answers. A caller that was let down passes a turn
+// anyLink returns a link to some other node that answers. A caller that was let down passes a count of tries
 // above zero, and the router then connects to more nodes.
-func (r *Router) anyLink(turn int) (*link, error) {
+func (r *Router) anyLink(tries int) (*link, error) {
 	var up []*link
 	for _, l := range *r.links.Load() {
 		if l.up() != nil && !r.isSelf(l.store) {
@@ -103,7 +103,7 @@ func (r *Router) anyLink(turn int) (*link, error) {
 		}
 	}
 	err := api.Errorf(api.Code_UNAVAILABLE, "no node answers")
-	if stores := r.Stores(); len(stores) > 0 && (turn > 0 && len(up) < enoughLinks || len(up) == 0) {
+	if stores := r.Stores(); len(stores) > 0 && (tries > 0 && len(up) < enoughLinks || len(up) == 0) {
 		if store := stores[rand.IntN(len(stores))]; !r.reachable(store) {
 			err.Message += ": " + r.link(store).fault().Error()
 		}
@@ -112,7 +112,7 @@ func (r *Router) anyLink(turn int) (*link, error) {
 		return nil, err
 	}
 	slices.SortFunc(up, func(a, b *link) int { return cmp.Compare(a.store, b.store) })
-	return up[(r.started.Nanosecond()/1000+turn)%len(up)], nil
+	return up[(r.started.Nanosecond()/1000+tries)%len(up)], nil
 }
 
 // up returns the session if the node answers on it, or else nil.
@@ -160,19 +160,19 @@ func (l *link) hear(in *wire.ResponseBatch) {
 }
 
 func (l *link) run(ctx context.Context) {
-	defer l.markTried()
-	defer time.AfterFunc(firstConnectWait, l.markTried).Stop()
-	for turn := 0; ; turn++ {
-		cause := l.connect(ctx, turn)
+	defer l.noteTried()
+	defer time.AfterFunc(firstConnectWait, l.noteTried).Stop()
+	for tries := 0; ; tries++ {
+		cause := l.connect(ctx, tries)
 		l.refused.Store(api.HasCode(cause, api.Code_REFUSED))
 		err := l.errorf("cannot be reached: %v", cause)
 		l.lastErr.Store(err)
 		if s := l.session.Swap(nil); s != nil {
 			s.end(err)
-			turn = -1
+			tries = -1
 		}
-		l.markTried()
-		if l.retired.Load() || !reconnect.Wait(ctx, turn+1) {
+		l.noteTried()
+		if l.retired.Load() || !reconnect.Wait(ctx, tries+1) {
 			return
 		}
 		select {
@@ -184,8 +184,8 @@ func (l *link) run(ctx context.Context) {
 }
 
 // connect makes a session, and returns when its stream has ended.
-func (l *link) connect(ctx context.Context, turn int) error {
-	addr, ok := l.router.address(l.store, turn)
+func (l *link) connect(ctx context.Context, tries int) error {
+	addr, ok := l.router.address(l.store, tries)
 	if !ok {
 		return errors.New("its address is not known")
 	}
@@ -210,7 +210,7 @@ func (l *link) connect(ctx context.Context, turn int) error {
 	s := newSession(l, conn, stream, granted)
 	sender.Go(s.send)
 	l.session.Store(s)
-	l.markTried()
+	l.noteTried()
 	return s.receive()
 }
 
@@ -235,9 +235,9 @@ func (l *link) greet(ctx context.Context, addr string) (*rpc.Stream, admission.C
 	return stream, admission.Credit(first.Credit), nil
 }
 
-func (r *Router) address(store wire.StoreID, turn int) (string, bool) {
+func (r *Router) address(store wire.StoreID, tries int) (string, bool) {
 	if r.node != nil {
 		return r.node.Members.Address(store)
 	}
-	return r.roster.address(store, turn)
+	return r.nodeList.address(store, tries)
 }

@@ -23,7 +23,7 @@ const (
 	maxLookups     = 16
 	maxRefreshes   = 8
 	refreshTimeout = 5 * time.Second
-	// After so many rounds without an answer, what a node says counts for more than what the client knows.
+	// After so many passes without an answer, what a node says counts for more than what the client knows.
 	replaceFrom = 4
 	// A client that has made fetchAfter lookups is more than a short command, and fetches all routes. It takes the
 	// first quickPages with quickRest between them, and then one after every pageAfter lookups, or else after slowRest.
@@ -59,32 +59,32 @@ func (r *Router) Locate(ctx context.Context, key []byte, reverse bool) (*wire.Ro
 	if route := r.table.Find(key, reverse); route != nil {
 		return route, nil
 	}
-	return whileUnavailable(ctx, r, func(turn int) (*wire.Route, error) { return r.locateOnce(ctx, key, reverse, turn) })
+	return whileUnavailable(ctx, r, func(tries int) (*wire.Route, error) { return r.locateOnce(ctx, key, reverse, tries) })
 }
 
 // whileUnavailable calls try until it stops failing with UNAVAILABLE or ctx ends.
-func whileUnavailable[T any](ctx context.Context, r *Router, try func(turn int) (T, error)) (T, error) {
+func whileUnavailable[T any](ctx context.Context, r *Router, try func(tries int) (T, error)) (T, error) {
 	var cause error
-	for turn := 0; ; turn++ {
-		result, err := try(turn)
+	for tries := 0; ; tries++ {
+		result, err := try(tries)
 		if !api.HasCode(err, api.Code_UNAVAILABLE) {
 			return result, err
 		}
 		if cause == nil || ctx.Err() == nil {
 			cause = err
 		}
-		if r.ended(ctx) != nil || !Soon.Wait(ctx, turn+1) {
+		if r.ended(ctx) != nil || !Soon.Wait(ctx, tries+1) {
 			return result, api.Errorf(api.Code_UNAVAILABLE, "%v (%v)", cause, r.ended(ctx))
 		}
 	}
 }
 
-func (r *Router) locateOnce(ctx context.Context, key []byte, reverse bool, turn int) (*wire.Route, error) {
+func (r *Router) locateOnce(ctx context.Context, key []byte, reverse bool, tries int) (*wire.Route, error) {
 	if !holds(&wire.Descriptor{Start: keys.All.Start, End: keys.All.End}, key, reverse) {
 		return nil, api.Errorf(api.Code_INVALID, "the key %q lies outside the key space", key)
 	}
 	if r.node == nil {
-		if err := r.miss(ctx, key, reverse, turn); err != nil {
+		if err := r.miss(ctx, key, reverse, tries); err != nil {
 			return nil, err
 		}
 	}
@@ -94,7 +94,7 @@ func (r *Router) locateOnce(ctx context.Context, key []byte, reverse bool, turn 
 	return nil, api.Errorf(api.Code_UNAVAILABLE, "no node that answers knows which range holds the key %q", keys.Bare(key))
 }
 
-func (r *Router) miss(ctx context.Context, key []byte, reverse bool, turn int) error {
+func (r *Router) miss(ctx context.Context, key []byte, reverse bool, tries int) error {
 	select {
 	case r.lookups.misses <- struct{}{}:
 		defer func() { <-r.lookups.misses }()
@@ -109,12 +109,12 @@ func (r *Router) miss(ctx context.Context, key []byte, reverse bool, turn int) e
 	} else if count%pageAfter == 0 {
 		pace.Signal(r.lookups.pageDue)
 	}
-	return r.lookup(ctx, key, reverse, turn, r.table.Merge)
+	return r.lookup(ctx, key, reverse, tries, r.table.Merge)
 }
 
 // lookup gives take one node's answer.
-func (r *Router) lookup(ctx context.Context, key []byte, reverse bool, turn int, take func([]byte) error) error {
-	return r.askAny(ctx, turn, func(ctx context.Context, client wire.RoutingClient) error {
+func (r *Router) lookup(ctx context.Context, key []byte, reverse bool, tries int, take func([]byte) error) error {
+	return r.askAny(ctx, tries, func(ctx context.Context, client wire.RoutingClient) error {
 		resp, err := client.Lookup(ctx, &wire.LookupRequest{Key: key, Reverse: reverse})
 		return cmp.Or(err, take(resp.GetRoutes()))
 	})
@@ -154,7 +154,7 @@ func (r *Router) fetchAll(ctx context.Context) {
 
 // refresh looks a key up in the background, so that its call can go on asking replicas meanwhile. If the
 // known route has been shown to be wrong, the answer replaces it even if it is older.
-func (r *Router) refresh(key []byte, reverse, wrong bool, turn int) {
+func (r *Router) refresh(key []byte, reverse, wrong bool, tries int) {
 	if r.node != nil {
 		return
 	}
@@ -172,7 +172,7 @@ func (r *Router) refresh(key []byte, reverse, wrong bool, turn int) {
 		defer func() { <-r.lookups.refreshes }()
 		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()
-		_ = r.lookup(ctx, key, reverse, turn, take) // what it finds goes to the table
+		_ = r.lookup(ctx, key, reverse, tries, take) // what it finds goes to the table
 	})
 }
 

@@ -22,7 +22,7 @@ func (r *Router) TryReads(ctx context.Context, reads []*wire.Request) []*wire.Re
 			bundles[s] = append(bundles[s], waiters[i])
 		}
 	}
-	// They are no crowd of calls, so they neither wait for a round nor make the next one wait.
+	// They are no crowd of calls, so they neither wait for a flush nor make the next one wait.
 	for s, bundle := range bundles {
 		s.hurryIfCredit(bundle)
 	}

@@ -19,7 +19,7 @@ const (
 	maxRefused = 2048
 )
 
-// retries paces the calls that a round has left unserved.
+// retries paces the calls that a pass has left unserved.
 type retries struct {
 	// unserved is for calls that found no holder, and refused for those that it had no room for. They have a budget
 	// each, so that a hot key cannot delay a failover.
@@ -37,43 +37,43 @@ func (r *retries) succeeded(retried bool) {
 	r.refused.Budget.Succeeded(retried)
 }
 
-// pause waits between rounds, and returns false if the call is to fail.
+// pause waits between passes, and returns false if the call is to fail.
 func (c *call) pause(ctx context.Context) bool {
 	r := c.router
 	c.waited = true
-	if c.scouting != nil && c.scouting.over.Load() {
-		defer r.scouts.leave(c.scouting, false) // only once it has its place in the queue, so that the search goes on
-		c.scouting = nil
+	if c.searcher != nil && c.searcher.over.Load() {
+		defer r.searches.leave(c.searcher, false) // only once it has its place in the queue, so that the search goes on
+		c.searcher = nil
 	}
 	held := c.queued
-	if c.scouting == nil && !c.hasHolder(r.reachable) {
+	if c.searcher == nil && !c.hasHolder(r.reachable) {
 		if c.route.Holder != 0 && !r.reachable(c.route.Holder) {
 			r.backlog.failover.Store(true)
 		}
-		if c.scouting = r.scouts.join(ctx, c.route); c.scouting == nil {
-			c.endRound()
+		if c.searcher = r.searches.join(ctx, c.route); c.searcher == nil {
+			c.endPass()
 			return ctx.Err() == nil
 		}
 	}
-	if c.endRound() {
-		r.refresh(c.key(), c.req.Reverse(), c.round >= replaceFrom, c.round-1)
+	if c.endPass() {
+		r.refresh(c.key(), c.req.Reverse(), c.pass >= replaceFrom, c.pass-1)
 	}
 	switch {
 	case held:
 		return Soon.Wait(ctx, 1) // the holder has kept it for a long time, so this is no retry to be paid for
-	case c.scouting != nil:
-		return r.retries.unserved.Wait(ctx, int(c.scouting.rounds.Add(1)))
+	case c.searcher != nil:
+		return r.retries.unserved.Wait(ctx, int(c.searcher.passes.Add(1)))
 	case c.refused:
 		defer r.retries.refusedCalls.Add(-1)
-		return r.retries.refusedCalls.Add(1) <= maxRefused && r.retries.refused.Wait(ctx, c.round)
+		return r.retries.refusedCalls.Add(1) <= maxRefused && r.retries.refused.Wait(ctx, c.pass)
 	}
-	return r.retries.unserved.Wait(ctx, c.round)
+	return r.retries.unserved.Wait(ctx, c.pass)
 }
 
-// stopScouting lets another call scout or, with news, lets all go on.
-func (c *call) stopScouting(news bool) {
-	if c.scouting != nil {
-		c.router.scouts.leave(c.scouting, news)
-		c.scouting = nil
+// stopSearching lets another call search or, with news, lets all go on.
+func (c *call) stopSearching(news bool) {
+	if c.searcher != nil {
+		c.router.searches.leave(c.searcher, news)
+		c.searcher = nil
 	}
 }

@@ -1,7 +1,7 @@
 // Package route takes requests to the holders of ranges. Go clients and nodes use the same Router.
 //
 // A Router keeps one stream to each node that it talks to, and all its callers share those streams'
-// packets, which leave in rounds. It finds holders through a table of routes, which redirects and the nodes'
+// packets, which leave together at each flush. It finds holders through a table of routes, which redirects and the nodes'
 // news of lease moves correct. The table is only a hint (R5): a wrong entry costs a round trip.
 //
 // Every request is safe to send again, so a call goes on through lease moves, splits and dead or
@@ -30,20 +30,20 @@ import (
 
 // Router sends requests to the holders of their ranges. It is safe for concurrent use.
 type Router struct {
-	cluster string
-	rpc     rpc.Options
-	node    *NodeConfig // nil in a client
-	roster  *roster     // nil in a node
-	local   atomic.Pointer[ownNode]
+	cluster  string
+	rpc      rpc.Options
+	node     *NodeConfig // nil in a client
+	nodeList *nodeList   // nil in a node
+	local    atomic.Pointer[ownNode]
 
-	table   *table.Table
-	lookups lookups
-	scouts  scouts
-	waiters sync.Pool
-	rounds  rounds
-	retries retries
-	backlog backlog
-	askAt   atomic.Int64 // when other replicas may next be asked about an overdue request
+	table    *table.Table
+	lookups  lookups
+	searches holderSearches
+	waiters  sync.Pool
+	batcher  batcher
+	retries  retries
+	backlog  backlog
+	askAt    atomic.Int64 // when other replicas may next be asked about an overdue request
 
 	started     time.Time
 	clockOffset atomic.Int64 // the cluster's time when the router started
@@ -101,21 +101,21 @@ var (
 
 func newRouter(options rpc.Options, node *NodeConfig) *Router {
 	r := &Router{
-		node:    node,
-		rpc:     options,
-		table:   table.New(),
-		lookups: lookups{misses: make(chan struct{}, maxLookups), refreshes: make(chan struct{}, maxRefreshes), pageDue: make(chan struct{}, 1)},
-		used:    make(chan struct{}, 1),
-		started: time.Now(),
-		rounds:  rounds{pacer: pace.New(narrowHold)},
-		scouts:  scouts{searches: map[uint64]*search{}},
-		tasks:   NewTasks(),
+		node:     node,
+		rpc:      options,
+		table:    table.New(),
+		lookups:  lookups{misses: make(chan struct{}, maxLookups), refreshes: make(chan struct{}, maxRefreshes), pageDue: make(chan struct{}, 1)},
+		used:     make(chan struct{}, 1),
+		started:  time.Now(),
+		batcher:  batcher{pacer: pace.New(narrowHold)},
+		searches: holderSearches{searches: map[uint64]*search{}},
+		tasks:    NewTasks(),
 	}
 	r.waiters.New = func() any { return &waiter{replies: make(chan reply, 1)} }
 	r.retries.init()
 	r.links.Store(&map[wire.StoreID]*link{})
 	r.tasks.Go(r.watchLinks)
-	r.tasks.Go(r.rounds.run)
+	r.tasks.Go(r.batcher.run)
 	return r
 }
 
@@ -140,7 +140,7 @@ func (r *Router) Stores() []wire.StoreID {
 	if r.node != nil {
 		return r.node.Members.Stores()
 	}
-	return r.roster.stores()
+	return r.nodeList.stores()
 }
 
 func (r *Router) mono() time.Duration { return time.Since(r.started) }

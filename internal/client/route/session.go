@@ -34,7 +34,7 @@ type session struct {
 
 	// queueMu is the only lock that callers take. It is taken after mu.
 	queueMu sync.Mutex
-	// The queue waits for the router's next round. Urgent requests go at once, in a batch of their own.
+	// The queue waits for the router's next flush. Urgent requests go at once, in a batch of their own.
 	queue, urgent []*waiter
 	credit        credit
 	err           error // set once the stream has ended
@@ -59,10 +59,10 @@ func newSession(l *link, conn *grpc.ClientConn, stream *rpc.Stream, granted admi
 	return s
 }
 
-// enqueue has a request sent in the router's next round, or once it has credit.
+// enqueue has a request sent in the router's next flush, or once it has credit.
 func (s *session) enqueue(w *waiter) {
 	if first, ok := s.push(&s.queue, w); ok {
-		s.link.router.rounds.add(s, first)
+		s.link.router.batcher.add(s, first)
 	}
 }
 
@@ -198,7 +198,7 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 		}
 	}
 	// Calls that mostly read keep coming while a few commits wait, but writers may all be waiting.
-	if gets > 1 && 2*gets > len(taken) && s.link.router.rounds.steady.Load() {
+	if gets > 1 && 2*gets > len(taken) && s.link.router.batcher.steady.Load() {
 		f.Bytes = wire.AppendSteady(f.Bytes)
 	}
 	if ping {

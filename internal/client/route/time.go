@@ -76,7 +76,7 @@ func (r *Router) Now(ctx context.Context) (hlc.Timestamp, error) {
 func (r *Router) observe(ctx context.Context) hlc.Timestamp {
 	var count int
 	lowest, highest := hlc.Max, hlc.Timestamp(0)
-	t := tour{router: r, turn: make(chan struct{}, 1)}
+	t := walk{router: r, mutex: make(chan struct{}, 1)}
 	t.build = func(span.Span) *wire.Request { return &wire.Request{Observe: &wire.Observe{}} }
 	t.got = func(_ span.Span, resp *wire.Response) error {
 		lowest, highest = min(lowest, resp.Timestamp), max(highest, resp.Timestamp)
@@ -98,11 +98,11 @@ func (r *Router) observe(ctx context.Context) hlc.Timestamp {
 
 // settled has a node wait out the bound on clock offsets.
 func (r *Router) settled(ctx context.Context) (hlc.Timestamp, error) {
-	return whileUnavailable(ctx, r, func(turn int) (now hlc.Timestamp, err error) {
-		if local, err := r.attached(); err == nil && turn%2 == 0 {
+	return whileUnavailable(ctx, r, func(tries int) (now hlc.Timestamp, err error) {
+		if local, err := r.attached(); err == nil && tries%2 == 0 {
 			return local.Settled(ctx)
 		}
-		err = r.askAny(ctx, turn, func(ctx context.Context, client wire.RoutingClient) error {
+		err = r.askAny(ctx, tries, func(ctx context.Context, client wire.RoutingClient) error {
 			resp, err := client.Now(ctx, &wire.NowRequest{})
 			now = resp.GetTimestamp()
 			return err

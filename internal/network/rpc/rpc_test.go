@@ -67,7 +67,7 @@ func TestLargestTransactionFitsAMessage(t *testing.T) {
 	require.Equal(t, api.MaxTxnBytes, len(resp.Routes))
 }
 
-func TestStockClientIsUnderstood(t *testing.T) {
+func TestPlainGRPCClientIsUnderstood(t *testing.T) {
 	_, _, address := start(t)
 	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
 	require.NoError(t, err)

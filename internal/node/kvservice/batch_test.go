@@ -49,7 +49,7 @@ func TestGetsFromMemoryShareAFrameWithTheRestAndPassTheSameChecks(t *testing.T) 
 	})
 }
 
-func TestLoneCallerWaitsForNoRoundAfterManyReads(t *testing.T) {
+func TestLoneCallerWaitsForNoFlushAfterManyReads(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		r := c.open(1)
 		c.mustGet(r, "a")

@@ -18,34 +18,34 @@ const (
 
 var probeRelieved = probe.New("stream_reader_relieved")
 
-// desks are where streams' readers serve small jobs themselves.
+// inlineSlots are where streams' readers serve small jobs themselves.
 //
 // Passing a job to a worker and its responses to the sender takes two wake-ups, which cost more than a dozen
 // requests. But a job may wait for the disk, so a reader that stays too long is replaced by a new one. One
-// timer looks over all desks: setting one for each job would wake a thread too.
-type desks struct {
+// timer looks over all slots: setting one for each job would wake a thread too.
+type inlineSlots struct {
 	jobs    []atomic.Pointer[job]
 	watched atomic.Bool
 }
 
-// take returns nil if no desk is free.
-func (d *desks) take(j *job) *atomic.Pointer[job] {
+// take returns nil if no slot is free.
+func (d *inlineSlots) take(j *job) *atomic.Pointer[job] {
 	for i := range d.jobs {
-		if desk := &d.jobs[i]; desk.Load() == nil && desk.CompareAndSwap(nil, j) {
+		if slot := &d.jobs[i]; slot.Load() == nil && slot.CompareAndSwap(nil, j) {
 			d.watch(j.stream.server)
-			return desk
+			return slot
 		}
 	}
 	return nil
 }
 
-func (d *desks) watch(s *Server) {
+func (d *inlineSlots) watch(s *Server) {
 	if !d.watched.Load() && !d.watched.Swap(true) {
 		time.AfterFunc(helpAfter, func() { d.relieve(s) })
 	}
 }
 
-func (d *desks) relieve(s *Server) {
+func (d *inlineSlots) relieve(s *Server) {
 	d.watched.Store(false)
 	for i := range d.jobs {
 		switch j := d.jobs[i].Load(); {
@@ -71,14 +71,14 @@ func (st *stream) serveInline(j *job) (served, reading bool) {
 		return false, true
 	}
 	j.reading.Store(true)
-	desk := s.desks.take(j)
-	if desk == nil {
+	slot := s.inlineSlots.take(j)
+	if slot == nil {
 		j.reading.Store(false)
 		return false, true
 	}
 	j.run()
 	reading = j.reading.Swap(false)
-	desk.Store(nil)
+	slot.Store(nil)
 	if now := s.mono(); now-j.arrived > inlineTime*time.Duration(1+len(j.requests)) {
 		st.inlineFrom.Store(int64(now + inlinePause))
 	}

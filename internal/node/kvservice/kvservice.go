@@ -97,7 +97,7 @@ type Server struct {
 
 	peekers       sync.Pool
 	gaps          gapMeter
-	desks         desks
+	inlineSlots   inlineSlots
 	admission     *admission.Controller
 	workers, bulk workers
 	offers        offers
@@ -116,7 +116,7 @@ func Start(config Config) *Server {
 	}
 	available := cores.Available()
 	s.peekers.New = func() any { return &peeker{} }
-	s.desks.jobs = make([]atomic.Pointer[job], available)
+	s.inlineSlots.jobs = make([]atomic.Pointer[job], available)
 	s.workers.start(s, min(max(minWorkers, workersPerCore*available), maxWorkers))
 	s.bulk.allowed = s.bulkWorkersAllowed
 	s.bulk.start(s, max(minBulkWorkers, available))

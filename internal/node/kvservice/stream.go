@@ -161,7 +161,7 @@ func (st *stream) startedAsBulk(req *wire.Request) bool {
 	return true
 }
 
-// serve runs on a worker or at a desk, with the request's share of the budget.
+// serve runs on a worker or on the stream's reader, with the request's share of the budget.
 func (st *stream) serve(req *wire.Request, waited time.Duration) {
 	id, held, read := req.Id, st.shareOf(req), isRead(req)
 	if st.conn.Context().Err() != nil {

@@ -20,7 +20,7 @@ const (
 // The first byte of a version's stored value.
 const (
 	deletedFlag = 1 << iota
-	markedFlag
+	taggedFlag
 	originFlag
 	committedFlag
 )
@@ -39,7 +39,7 @@ func versionBounds(s span.Span) span.Span {
 // appendTag appends what comes before the value of a row that an import ingests.
 func appendTag(dst []byte, row rows.Entry, importID uint64) []byte {
 	flags := len(dst)
-	dst = binary.BigEndian.AppendUint64(append(dst, markedFlag), importID)
+	dst = binary.BigEndian.AppendUint64(append(dst, taggedFlag), importID)
 	if row.Deleted {
 		dst[flags] |= deletedFlag
 	}
@@ -65,11 +65,11 @@ func decodeVersion(v *rows.Entry, stored entry.Entry) error {
 		return errMalformed(storedKey)
 	}
 	v.Key, v.Timestamp, v.Import, v.Committed = storedKey[1:], stored.Timestamp(), 0, 0
-	if len(storedValue) == 0 || storedValue[0] > deletedFlag|markedFlag|originFlag && storedValue[0] != markedFlag|committedFlag {
+	if len(storedValue) == 0 || storedValue[0] > deletedFlag|taggedFlag|originFlag && storedValue[0] != taggedFlag|committedFlag {
 		return errMalformed(storedKey)
 	}
 	v.Deleted, v.Value = storedValue[0]&deletedFlag != 0, storedValue[1:]
-	if storedValue[0]&markedFlag != 0 {
+	if storedValue[0]&taggedFlag != 0 {
 		if len(v.Value) < 8 || binary.BigEndian.Uint64(v.Value) == 0 {
 			return errMalformed(storedKey)
 		}

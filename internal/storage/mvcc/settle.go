@@ -17,7 +17,7 @@ func settleRow(c *cursor, b *Batch, settling Outcomes) bool {
 	case c.Dormant():
 		b.eraseVersion(c.Key, c.Timestamp)
 	default:
-		head := binary.BigEndian.AppendUint64(append(b.head[:0], markedFlag|committedFlag), c.Import)
+		head := binary.BigEndian.AppendUint64(append(b.head[:0], taggedFlag|committedFlag), c.Import)
 		b.addVersion(c.Key, c.Timestamp, binary.BigEndian.AppendUint64(head, committed), c.Value)
 	}
 	return true

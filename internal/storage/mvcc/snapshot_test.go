@@ -245,7 +245,7 @@ func TestStagedFilesAreRemovedAtOpen(t *testing.T) {
 
 // FuzzStage frames arbitrary entries correctly, so that they get past the checksums.
 func FuzzStage(f *testing.F) {
-	f.Add(appendVersionKey(nil, []byte("a")), uint64(1), []byte{markedFlag, 0, 0, 0, 0, 0, 0, 0, 1})
+	f.Add(appendVersionKey(nil, []byte("a")), uint64(1), []byte{taggedFlag, 0, 0, 0, 0, 0, 0, 0, 1})
 	f.Add(appendRecordKey(nil, 1, []byte("a\x00"), []byte("id")), uint64(0), []byte("value"))
 	f.Add(appendLocalKey(nil, []byte("applied")), uint64(0), []byte{0})
 	f.Add([]byte(snapshotHeader+"\x00\x00\x00\x01\x00\x00\x00\x00x"), uint64(0), []byte{})
@@ -268,7 +268,7 @@ func FuzzStage(f *testing.F) {
 
 func FuzzDecodeStored(f *testing.F) {
 	f.Add(appendVersionKey(nil, []byte("a")), []byte{deletedFlag})
-	f.Add(appendVersionKey(nil, []byte("a")), []byte{markedFlag | originFlag, 0, 0, 0, 0, 0, 0, 0, 1, 2, 'v'})
+	f.Add(appendVersionKey(nil, []byte("a")), []byte{taggedFlag | originFlag, 0, 0, 0, 0, 0, 0, 0, 1, 2, 'v'})
 	f.Add(appendRecordKey(nil, 1, []byte("a\x00"), []byte("id")), []byte{})
 	f.Fuzz(func(t *testing.T, stored, value []byte) {
 		if v := (rows.Entry{}); decodeVersion(&v, entry.Append(nil, stored, 1, value)) == nil {

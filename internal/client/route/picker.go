@@ -7,39 +7,39 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 )
 
-// A call that stays unserved doubts its route every refreshRounds, and after each of the first lostLookups
-// rounds in which no store knew the range, since the news may still be on its way to the node that is asked.
-const refreshRounds, lostLookups = 12, 8
+// A call that stays unserved doubts its route every refreshPasses, and after each of the first lostLookups
+// passes in which no store knew the range, since the news may still be on its way to the node that is asked.
+const refreshPasses, lostLookups = 12, 8
 
-// course decides where one call goes next. It does no I/O.
+// picker decides where one call goes next. It does no I/O.
 //
-// A call goes in rounds. A round asks the holder, then each other replica, and has one node pass the
-// request on if the holder is out of reach. News of a later term or generation starts the round anew.
-// The caller pauses between rounds, so stale nodes that point at each other cannot make it spin.
-type course struct {
+// A call makes passes over the replicas. A pass asks the holder, then each other replica, and has one node forward the
+// request if the holder is out of reach. News of a later term or generation starts the pass anew.
+// The caller pauses between passes, so stale nodes that point at each other cannot make it spin.
+type picker struct {
 	route *wire.Route
 	first int // where in the replicas to start, so that calls spread over them
 
-	round     int
+	pass      int
 	asked     []wire.StoreID
-	informant wire.StoreID // the last store in this round that knew the range
+	informant wire.StoreID // the last store in this pass that knew the range
 	forwarded bool
-	lost      int  // rounds in a row in which no store knew the range
-	disowned  bool // in this round, the holder has said that nobody holds the range
+	lost      int  // passes in a row in which no store knew the range
+	disowned  bool // in this pass, the holder has said that nobody holds the range
 	// queued says that the holder kept the call for as long as it keeps any, and named itself. The call may
 	// have a place in a lock's queue there, which stalls if its turn comes while it is away.
 	queued bool
 }
 
-// hop is one step of a course.
+// hop is one step of a pass.
 type hop struct {
 	// store is zero in a forwarding hop if any node will do.
 	store   wire.StoreID
 	forward bool
 }
 
-// next returns false when the round is over.
-func (c *course) next(reachable func(wire.StoreID) bool) (hop, bool) {
+// next returns false when the pass is over.
+func (c *picker) next(reachable func(wire.StoreID) bool) (hop, bool) {
 	if c.queued {
 		return hop{}, false
 	}
@@ -53,7 +53,7 @@ func (c *course) next(reachable func(wire.StoreID) bool) (hop, bool) {
 	}
 	replicas := c.route.Range.Replicas
 	for i := range replicas {
-		store := replicas[(c.first+c.round+i)%len(replicas)].Store
+		store := replicas[(c.first+c.pass+i)%len(replicas)].Store
 		if !slices.Contains(c.asked, store) && reachable(store) {
 			return hop{store: store}, true
 		}
@@ -61,12 +61,12 @@ func (c *course) next(reachable func(wire.StoreID) bool) (hop, bool) {
 	return hop{forward: true}, c.informant == 0 && !c.forwarded
 }
 
-func (c *course) hasHolder(reachable func(wire.StoreID) bool) bool {
+func (c *picker) hasHolder(reachable func(wire.StoreID) bool) bool {
 	return c.route.Holder != 0 && !c.disowned && reachable(c.route.Holder)
 }
 
 // failed notes a hop that brought no answer.
-func (c *course) failed(h hop) {
+func (c *picker) failed(h hop) {
 	if h.forward {
 		c.forwarded = true
 	} else {
@@ -75,7 +75,7 @@ func (c *course) failed(h hop) {
 }
 
 // redirected notes a hop's redirect, with the route that it gave for the call's key, if any.
-func (c *course) redirected(h hop, heard *wire.Route) {
+func (c *picker) redirected(h hop, heard *wire.Route) {
 	wasHolder := !h.forward && h.store == c.route.Holder
 	if heard != nil {
 		c.hear(heard)
@@ -91,7 +91,7 @@ func (c *course) redirected(h hop, heard *wire.Route) {
 }
 
 // hear takes in a route for the call's key.
-func (c *course) hear(heard *wire.Route) {
+func (c *picker) hear(heard *wire.Route) {
 	known := c.route
 	c.route = newest(known, heard)
 	if c.route.Range.Generation > known.Range.Generation || c.route.Term > known.Term || known.Holder == 0 && c.route.Holder != 0 {
@@ -99,17 +99,17 @@ func (c *course) hear(heard *wire.Route) {
 	}
 }
 
-// endRound starts the next round, and says whether to look for a better route.
-func (c *course) endRound() (lookUp bool) {
+// endPass starts the next pass, and says whether to look for a better route.
+func (c *picker) endPass() (lookUp bool) {
 	if c.lost++; c.informant != 0 {
 		c.lost = 0
 	}
 	if c.queued {
-		c.round, c.queued = 0, false // so that the pause is the shortest
+		c.pass, c.queued = 0, false // so that the pause is the shortest
 	}
-	c.round++
+	c.pass++
 	c.asked, c.informant, c.forwarded, c.disowned = c.asked[:0], 0, false, false
-	return c.lost > 0 && c.lost <= lostLookups || c.round%refreshRounds == 0
+	return c.lost > 0 && c.lost <= lostLookups || c.pass%refreshPasses == 0
 }
 
 // holds reports whether the range holds key or, in reverse, the keys just below it.

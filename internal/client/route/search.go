@@ -9,12 +9,12 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 )
 
-// scoutTime is how long one call scouts before another takes over, since its own request may be what fails.
-const scoutTime = 500 * time.Millisecond
+// searchTime is how long one call searches before another takes over, since its own request may be what fails.
+const searchTime = 500 * time.Millisecond
 
-// scouts lets one call at a time look for a range's next holder while the others wait. Without that, the calls
+// holderSearches lets one call at a time look for a range's next holder while the others wait. Without that, the calls
 // that pile up during a failover would each poll the nodes that are left.
-type scouts struct {
+type holderSearches struct {
 	active   atomic.Int64 // the number of searches
 	mu       sync.Mutex
 	searches map[uint64]*search
@@ -24,21 +24,21 @@ type scouts struct {
 type search struct {
 	rangeID uint64
 	missed  wire.StoreID  // the holder that the range last had
-	token   chan struct{} // whoever takes it is the scout
+	token   chan struct{} // whoever takes it is the searcher
 	ended   chan struct{}
-	rounds  atomic.Int64
+	passes  atomic.Int64
 	members int
 }
 
-// scouting is one call's time as the scout.
-type scouting struct {
+// searcher is one call's time at the head of a search.
+type searcher struct {
 	*search
 	timer *time.Timer
 	over  atomic.Bool
 }
 
 // covers reports whether others are already looking for a better route than this one.
-func (s *scouts) covers(route *wire.Route) bool {
+func (s *holderSearches) covers(route *wire.Route) bool {
 	if s.active.Load() == 0 {
 		return false
 	}
@@ -48,9 +48,9 @@ func (s *scouts) covers(route *wire.Route) bool {
 	return found != nil && (route.Holder == 0 || route.Holder == found.missed)
 }
 
-// join waits until the caller is the scout for the route's range, and must leave. It returns nil if the search or
+// join waits until the caller is the searcher for the route's range, and must leave. It returns nil if the search or
 // ctx has ended first.
-func (s *scouts) join(ctx context.Context, route *wire.Route) *scouting {
+func (s *holderSearches) join(ctx context.Context, route *wire.Route) *searcher {
 	s.mu.Lock()
 	found := s.searches[route.Range.Id]
 	if found == nil {
@@ -63,9 +63,9 @@ func (s *scouts) join(ctx context.Context, route *wire.Route) *scouting {
 	s.mu.Unlock()
 	select {
 	case <-found.token:
-		scout := &scouting{search: found}
-		scout.timer = time.AfterFunc(scoutTime, scout.handOver)
-		return scout
+		own := &searcher{search: found}
+		own.timer = time.AfterFunc(searchTime, own.handOver)
+		return own
 	case <-found.ended:
 	case <-ctx.Done():
 	}
@@ -73,20 +73,20 @@ func (s *scouts) join(ctx context.Context, route *wire.Route) *scouting {
 	return nil
 }
 
-func (s *scouting) handOver() {
+func (s *searcher) handOver() {
 	if !s.over.Swap(true) {
 		s.token <- struct{}{}
 	}
 }
 
-// leave ends a call's scouting. If it has news, all the others go on too.
-func (s *scouts) leave(scout *scouting, news bool) {
-	scout.timer.Stop()
-	s.drop(scout.search, news)
-	scout.handOver()
+// leave ends a call's searching. If it has news, all the others go on too.
+func (s *holderSearches) leave(own *searcher, news bool) {
+	own.timer.Stop()
+	s.drop(own.search, news)
+	own.handOver()
 }
 
-func (s *scouts) drop(found *search, end bool) {
+func (s *holderSearches) drop(found *search, end bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if found.members--; (end || found.members == 0) && s.searches[found.rangeID] == found {

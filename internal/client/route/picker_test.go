@@ -9,7 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 )
 
-func TestCourseOfOneRound(t *testing.T) {
+func TestPickerInOnePass(t *testing.T) {
 	says := func(holder wire.StoreID, term uint64) *wire.Route { return routeOf(1, "a", "z", 1, holder, term) }
 	for name, test := range map[string]struct {
 		down    []wire.StoreID
@@ -43,7 +43,7 @@ func TestCourseOfOneRound(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := course{route: says(1, 5)}
+			c := picker{route: says(1, 5)}
 			reachable := func(store wire.StoreID) bool { return !slices.Contains(test.down, store) }
 			var got []hop
 			for h, ok := c.next(reachable); ok && len(got) < 10; h, ok = c.next(reachable) {
@@ -55,15 +55,15 @@ func TestCourseOfOneRound(t *testing.T) {
 	}
 }
 
-func TestLostCourseLooksItsRouteUpAtOnceAndThenSeldom(t *testing.T) {
-	c := course{route: routeOf(1, "a", "z", 1, 1, 1)}
-	var rounds []int
-	for range 2 * refreshRounds {
-		if c.endRound() {
-			rounds = append(rounds, c.round)
+func TestLostCallLooksItsRouteUpAtOnceAndThenSeldom(t *testing.T) {
+	c := picker{route: routeOf(1, "a", "z", 1, 1, 1)}
+	var passes []int
+	for range 2 * refreshPasses {
+		if c.endPass() {
+			passes = append(passes, c.pass)
 		}
 	}
-	require.Equal(t, []int{1, 2, 3, 4, 5, 6, 7, 8, 12, 24}, rounds)
+	require.Equal(t, []int{1, 2, 3, 4, 5, 6, 7, 8, 12, 24}, passes)
 }
 
 func routeOf(id uint64, start, end string, generation uint64, holder wire.StoreID, term uint64) *wire.Route {

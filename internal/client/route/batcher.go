@@ -10,24 +10,24 @@ import (
 )
 
 const (
-	// A round waits to grow until narrowHold after the last, or wideHold if that went to wideRound nodes or
+	// A flush waits to grow until narrowHold after the last, or wideHold if that went to wideFlush nodes or
 	// more. Each of those gets a packet, however few calls it carries.
 	narrowHold = 2 * time.Millisecond
 	wideHold   = 4 * time.Millisecond
-	wideRound  = 8
+	wideFlush  = 8
 )
 
-// rounds tells a router's sessions when to send what they have queued.
+// batcher tells a router's sessions when to send what they have queued.
 //
 // They all send together, since only the router as a whole can tell that it is busy: among a hundred
 // nodes none ever has a crowd of its own, and callers that come straight back go to other nodes than before.
-// A busy node with many routers also asks for a gap between rounds, since only it can see them all.
-type rounds struct {
+// A busy node with many routers also asks for a gap between flushes, since only it can see them all.
+type batcher struct {
 	pacer  *pace.Pacer
-	queued atomic.Int64 // calls since the last round
+	queued atomic.Int64 // calls since the last flush
 	// lastAdded is when the last one came.
 	lastAdded atomic.Int64
-	// steady says that another round will follow within a few milliseconds.
+	// steady says that another flush will follow within a few milliseconds.
 	steady atomic.Bool
 
 	mu  sync.Mutex
@@ -35,7 +35,7 @@ type rounds struct {
 }
 
 // add counts a call that s has queued, and that is its first since it last sent if first is set.
-func (r *rounds) add(s *session, first bool) {
+func (r *batcher) add(s *session, first bool) {
 	if first {
 		r.mu.Lock()
 		r.due = append(r.due, s)
@@ -45,7 +45,7 @@ func (r *rounds) add(s *session, first bool) {
 	r.pacer.Added(int(r.queued.Add(1)))
 }
 
-func (r *rounds) run(ctx context.Context) {
+func (r *batcher) run(ctx context.Context) {
 	var due []*session
 	var gaps pace.Gaps
 	for last := 0; r.pacer.Wait(ctx.Done()); {
@@ -58,7 +58,7 @@ func (r *rounds) run(ctx context.Context) {
 		r.mu.Lock()
 		due, r.due = r.due, due[:0]
 		r.mu.Unlock()
-		hold, wide := narrowHold, len(due) >= wideRound
+		hold, wide := narrowHold, len(due) >= wideFlush
 		if wide {
 			hold = wideHold
 		}
@@ -81,7 +81,7 @@ func (r *rounds) run(ctx context.Context) {
 	}
 }
 
-func (r *rounds) first() *session {
+func (r *batcher) first() *session {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.due) == 0 {

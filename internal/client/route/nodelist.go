@@ -20,8 +20,8 @@ const (
 	rosterAtMost = 500 * time.Millisecond
 )
 
-// roster is a client's list of the cluster's members.
-type roster struct {
+// nodeList is a client's list of the cluster's members.
+type nodeList struct {
 	stale chan struct{}
 
 	mu         sync.Mutex
@@ -40,10 +40,10 @@ func Open(ctx context.Context, endpoints []string, options rpc.Options) (*Router
 	}
 	options.Cluster = lists[0].Cluster
 	r := newRouter(options, nil)
-	r.cluster, r.roster = options.Cluster, &roster{stale: make(chan struct{}, 1), seeds: map[wire.StoreID]string{}}
+	r.cluster, r.nodeList = options.Cluster, &nodeList{stale: make(chan struct{}, 1), seeds: map[wire.StoreID]string{}}
 	r.clockOffset.Store(r.offsetOf(lists[0].Clock + uint64(time.Since(lists[0].received))))
 	for _, list := range slices.Backward(lists) {
-		r.roster.note(list.NodesResponse, list.endpoint)
+		r.nodeList.note(list.NodesResponse, list.endpoint)
 	}
 	// Calls cope if the node has gone again, but not with a refusal.
 	first := r.link(lists[0].Store)
@@ -70,7 +70,7 @@ func (r *Router) watchEndpoints(ctx context.Context, endpoints []string) {
 			calls.Go(func() {
 				defer busy[i].Store(false)
 				if list, err := askEndpoint(ctx, endpoint, r.rpc); err == nil && list.Cluster == r.cluster {
-					r.roster.note(list, endpoint)
+					r.nodeList.note(list, endpoint)
 				}
 			})
 		}
@@ -80,7 +80,7 @@ func (r *Router) watchEndpoints(ctx context.Context, endpoints []string) {
 			ask(nil)
 			pause = askAgain.Max
 		} else if !time.Now().Before(next) {
-			ask(r.roster.addresses())
+			ask(r.nodeList.addresses())
 			next = time.Now().Add(rosterEvery)
 		}
 	}
@@ -96,15 +96,15 @@ func (r *Router) connected() bool {
 }
 
 func (r *Router) watchRoster(ctx context.Context) {
-	for turn := 0; ; {
+	for tries := 0; ; {
 		select {
-		case <-r.roster.stale:
+		case <-r.nodeList.stale:
 		case <-time.After(rosterEvery):
 		case <-ctx.Done():
 			return
 		}
-		if r.askAny(ctx, turn, r.askNodes) != nil {
-			turn++
+		if r.askAny(ctx, tries, r.askNodes) != nil {
+			tries++
 		}
 		pace.Sleep(ctx, rosterAtMost)
 	}
@@ -113,13 +113,13 @@ func (r *Router) watchRoster(ctx context.Context) {
 func (r *Router) askNodes(ctx context.Context, client wire.RoutingClient) error {
 	list, err := client.Nodes(ctx, &wire.NodesRequest{})
 	if err == nil {
-		r.roster.note(list, "")
+		r.nodeList.note(list, "")
 	}
 	return err
 }
 
 // note takes in a node's list of members. If the node was reached by an endpoint, that is given.
-func (ro *roster) note(list *wire.NodesResponse, endpoint string) {
+func (ro *nodeList) note(list *wire.NodesResponse, endpoint string) {
 	ro.mu.Lock()
 	defer ro.mu.Unlock()
 	ro.advertised = map[wire.StoreID]string{}
@@ -132,7 +132,7 @@ func (ro *roster) note(list *wire.NodesResponse, endpoint string) {
 }
 
 // addresses returns those at which it is known which store is there.
-func (ro *roster) addresses() map[string]bool {
+func (ro *nodeList) addresses() map[string]bool {
 	ro.mu.Lock()
 	defer ro.mu.Unlock()
 	known := map[string]bool{}
@@ -144,21 +144,21 @@ func (ro *roster) addresses() map[string]bool {
 	return known
 }
 
-func (ro *roster) stores() []wire.StoreID {
+func (ro *nodeList) stores() []wire.StoreID {
 	ro.mu.Lock()
 	defer ro.mu.Unlock()
 	return slices.Sorted(maps.Keys(ro.advertised))
 }
 
-// address returns where to try a store. Successive turns alternate between its addresses.
-func (ro *roster) address(store wire.StoreID, turn int) (string, bool) {
+// address returns where to try a store. Successive tries alternate between its addresses.
+func (ro *nodeList) address(store wire.StoreID, tries int) (string, bool) {
 	ro.mu.Lock()
 	defer ro.mu.Unlock()
 	addr, listed := ro.advertised[store]
-	if !listed || turn > 0 {
+	if !listed || tries > 0 {
 		pace.Signal(ro.stale)
 	}
-	if seed, ok := ro.seeds[store]; ok && (turn%2 == 0 || !listed) {
+	if seed, ok := ro.seeds[store]; ok && (tries%2 == 0 || !listed) {
 		return seed, true
 	}
 	return addr, listed
