@@ -103,9 +103,7 @@ func TestIndexesListEveryPage(t *testing.T) {
 func TestNoPageCitesACommit(t *testing.T) {
 	hash := regexp.MustCompile("`[0-9a-f]{7,12}`")
 	for _, page := range append(pagesIn(t, "docs"), "README.md") {
-		if page != "docs/performance.md" {
-			assert.Empty(t, hash.FindAllString(read(t, page), -1), "%s cites commits, which belong in the journal", page)
-		}
+		assert.Empty(t, hash.FindAllString(read(t, page), -1), "%s cites commits, which belong in the journal", page)
 	}
 }
 
