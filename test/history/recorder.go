@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -12,6 +13,8 @@ type Recorder struct {
 	mu     sync.Mutex
 	record Record
 	last   time.Duration
+	// badClocks is kept apart from the record, since a period may end while that is being checked.
+	badClocks []Period
 }
 
 // NewRecorder returns a Recorder whose time starts now.
@@ -51,13 +54,13 @@ func (r *Recorder) BadClocks() (over func()) {
 	from := r.Time()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	i := len(r.record.BadClocks)
-	r.record.BadClocks = append(r.record.BadClocks, Period{from, never})
+	i := len(r.badClocks)
+	r.badClocks = append(r.badClocks, Period{from, never})
 	return func() {
 		to := r.Time()
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.record.BadClocks[i].To = to
+		r.badClocks[i].To = to
 	}
 }
 
@@ -65,5 +68,6 @@ func (r *Recorder) BadClocks() (over func()) {
 func (r *Recorder) Record() *Record {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.record.BadClocks = slices.Clone(r.badClocks)
 	return &r.record
 }
