@@ -145,8 +145,8 @@ func (n *Node) run() (err error) {
 	for err == nil && n.ctx.Err() == nil {
 		if inc := n.standing.Load().incarnation; inc != nil {
 			err = n.serve(inc)
-		} else {
-			err = n.joinOrFound()
+		} else if err = n.joinOrFound(); n.ctx.Err() != nil && errors.Is(err, context.Canceled) {
+			return nil // It was closed while it made its store.
 		}
 	}
 	return err
