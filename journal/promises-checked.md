@@ -180,3 +180,46 @@ The simulator ran about 3,200 seeds, 1,200 of them on the new engine. Four faile
 | 2831, in 19 repeats of 30 | **`status` said healthy while ranges had two replicas.** The check took seconds, and kept the answer of a node that then found its disk old. The next disk was taken on that verdict, and ranges lost their majority. Fixed in 5426830; none in 30 since |
 | 4264, in 1 repeat of 16 | **After a power cut, a node with an empty disk rejoined only if it happened to ask a node whose replicas waited for it.** In eight runs it took 1 to 102 s, and under 2 s once any node would do |
 | 3003, on real processes | **After a disk was replaced, one or two ranges lacked a replica for over 75 s.** Their leases moved several times a second, and each new holder began the learner's catch-up, or its wait for an abandoned learner, afresh. An operator's lease move now yields to a repair. Yielding only until the new voter was in was not enough: the dead replica was then never dropped |
+
+### Separate machines, on the new storage engine
+
+Five virtual machines of four cores had the stores, and one of eight the clients and the blob server. Each of three passes ran two or three
+clusters side by side on them, under the same faults. A loss of power dropped all unsynced writes, and every node came back. The faults were timed by the clock, and not aimed. The
+load keeps imports, backups and restores going all the time.
+
+| Pass | Code | Power losses of one, two and all nodes | Partitions | Pauses | Slow disks |
+|---|---|---|---|---|---|
+| 1 | 39726bc | 12, 0, 7 | 6 | 4 | |
+| 2 | About 219dec6 | 5, 4, 7 | 3 | 1 | Two, for 150 s |
+| 3 | 15d02be | 7, 4, 10 | 4 | 3 | One, for 90 s |
+
+"Mixed" is three test nodes with small buffers and two release nodes, and "small" five test nodes. "Hasty" rebuilds, splits and merges within seconds.
+The suite always ran `--wide`. In the last pass, test nodes had pages of 32 KiB, and every node went through at least 1,600 tables.
+
+| Pass | Seed | Nodes and flags | Load | Operations | Result |
+|---|---|---|---|---|---|
+| 1 | 4001 | Mixed, `--continuous --handles 16 --moves 30` | 5 min | 384,663 | Passed, but imported no files |
+| 1 | 4002 | Small, `--handles 24 --moves 200` | 5 min | 231,677 | The same |
+| 2 | 4003 | As 4001 | 6 min | 304,784 | Passed |
+| 2 | 4004 | Small and hasty, `--handles 8` | 6 min | 394,507 | **Failed**, by time, in its last scans. The record up to there passed the checker |
+| 3 | 4005 | As 4001 | 10 min | 672,869 | Passed |
+| 3 | 4006 | Small and hasty, `--handles 24 --moves 100` | 10 min | 534,051 | Passed |
+
+The suite writes too little for a release node to cut its log. So passes 2 and 3 also ran `workload ledger` on five release nodes, with a million shipments, 8,000 requests/s for
+five minutes, an aborted and a committed import, and seven restores of 7 to 7.8 million rows. In pass 3, power was also lost during those restores and their checks. Neither had a wrong answer or row.
+In pass 2, 70,910 requests failed, reported as overload. In pass 3, after the changes to credit and with milder faults, none did.
+
+No node exited by itself, logged an error or had to start a new life. The simulator ran seeds 20,001 to 30,500 beside the passes, on their code, and one failed.
+
+| Found by | Finding |
+|---|---|
+| `bench hot` across machines | **A hot key never recovered from one stall**, against P10. Three runs of nine failed at 1,000 commits a second. [Fixed](hot-keys.md) in 347c20b |
+| Simulator seed 29687, in 147 repeats of 160 | A node that was told to stop, while a full disk held up its new store, reported that as a failure. Fixed in bf34ed7; none in 80 since |
+| Seeds 4001 and 4002 | The suite named its blob server by host, so the server refused each upload, and the run passed all the same. Since ed10c4e, uploads work and a run begins by trying one |
+| Seed 4004 | The test node's pages of 1 KiB cost a round trip each. A scan of the run's 47,779 rows had 50 s, and took 42 s once the machines were idle. No limit changed: such runs now use larger pages |
+
+The engine was also read for lost writes: the order of syncs and renames, the manifest, the removal of tables that a view or the last manifest needs, compactions that race with
+ingests and replacements, and dropped errors. Nothing was found. A damaged table that only a compaction meets is logged and tried again for ever, as it was before.
+
+These runs do not show a torn block or a rename that is lost while later syncs survive, since these machines' power losses cause neither. No simulated run reached a scan that
+passes deleted rows in one seek, or a full chain of early reads. The code after 15d02be, which is new names and the fix for seed 29687, has not run on separate machines.

@@ -112,5 +112,6 @@ This goes on from ee5b544 in the same way, and covers the earlier reviewer's own
 | A calm node has 3 s to give up its threads, not 2 s (9daf597; unlisted) | Right: it now gives up half at a time, on purpose |
 | A schedule's other spelling names another region; a planted bug is caught by a test of the store (b7222e3, 3877c53) | As strict: no assertion changed |
 | The tests of overload and of bulk work run alone, and not again under the race detector (4c1fbf1) | No limit changed. **Narrower** for races: their clients were the only code built for the detector, and now are not |
+| Memory in a burst may grow by 96 MiB and 2 KiB for each transaction served, not by 256 MiB (21863d8) | Stricter below about 4,500 transactions a second, and **looser** above. Left so: waiting and refused calls earn no room, and they are what the test is about |
 
 The four restorations above, and the test node's `--page-bytes`, have had no second reader.
