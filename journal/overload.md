@@ -110,8 +110,8 @@ Prompt transactions were the same, at 6,100-6,500 a second against 5,800-6,800.
 
 That test's bound on memory failed in three runs on the way, by 27 to 47 MiB, and we blamed the flood at the burst's start. But sampled each second, memory
 climbs as steadily before and after the burst, so probably with the rows written. It grew by 207 and 223 MiB, and by 206 and 212 in the build before, of 256 allowed.
-A control with 90% of capacity in place of the burst grew by 90 to 102 MiB, or about 2 KiB a transaction. So the fixed bound depended on the machine's speed, and
-it is now 96 MiB beside 2 KiB for each transaction served. That is below 256 MiB up to about 80,000 transactions, and above it beyond.
+A control with 90% of capacity in place of the burst grew by 90 to 102 MiB, or about 2 KiB a transaction. So the fixed bound depends on the machine's speed.
+One that grew with the transactions served was looser on a fast machine, and [its review](test-changes.md) restored the 256 MiB. The test may fail there again.
 
 The main job then failed no call. These are single runs on a machine that others kept busy, so they are rough.
 

@@ -110,8 +110,9 @@ This goes on from ee5b544 in the same way, and covers the earlier reviewer's own
 | The test node joins links above 20, and keeps replaced ones for a minute (9db4138) | Harder on the product. No check changed |
 | The write buffer's test has 40,000 entries, not 200,000 (c5eb8f0; unlisted) | **Narrower**, and left so: by the nodes' size, its tree still has three levels, so inner nodes split, but no longer a fourth |
 | A calm node has 3 s to give up its threads, not 2 s (9daf597; unlisted) | Right: it now gives up half at a time, on purpose |
-| A schedule's other spelling names another region; a planted bug is caught by a test of the store (b7222e3, 3877c53) | As strict: no assertion changed |
-| The tests of overload and of bulk work run alone, and not again under the race detector (4c1fbf1) | No limit changed. **Narrower** for races: their clients were the only code built for the detector, and now are not |
-| Memory in a burst may grow by 96 MiB and 2 KiB for each transaction served, not by 256 MiB (21863d8) | Stricter below about 4,500 transactions a second, and **looser** above. Left so: waiting and refused calls earn no room, and they are what the test is about |
+| A schedule's other spelling names another region (b7222e3) | As strict: no assertion changed |
+| The planted bug for F1 names a new test of the store (3877c53) | Right, and stricter: the bug's edit and the feed's test are unchanged. The feed's test missed it in 20 runs of 20, and the new one caught it in 5 of 5, by its author's count. No test of a whole feed is known to catch it |
+| The tests of overload and of bulk work run alone, and not again under the race detector (4c1fbf1) | No limit changed, but **narrower, and not yet restored.** `test/overload` loses the detector only in its clients. The nodes of `test/bulk` are the test's own binary, so they were built for it, whatever `.ci/run` says. That package should run under it again, alone |
+| Memory in a burst may grow by 96 MiB and 2 KiB for each transaction served, not by 256 MiB (21863d8) | **Looser** above about 80,000 transactions (287 MiB in one run), with no ceiling, **and restored** to 256 MiB. Growth was 206 to 241 MiB, and about 100 without overload, so the margin is thin. The old bound has failed before; if it does again, the node must use less |
 
 The four restorations above, and the test node's `--page-bytes`, have had no second reader.

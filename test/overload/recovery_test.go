@@ -64,11 +64,7 @@ func TestThreeTimesTheLoadKeepsGoodputAndMemoryAndLeavesNoTrace(t *testing.T) {
 	during := b.ratesOf(burst+onsetSeconds, burstSeconds-onsetSeconds)
 	t.Logf("during: %v; largest node %d MiB, and %d before", during, b.peakMiB(), memory)
 	assert.Greater(t, float64(during.txns), slack*0.8**txnShare*peak, "transactions a second in the burst")
-	// What is served takes room in the write buffers with or without overload, and more of it on a faster machine.
-	const overloadMiB, txnKiB, seconds = 96, 2, burstSeconds + recoverySeconds + judgedSeconds
-	servedMiB := b.ratesOf(burst, seconds).txns * seconds * txnKiB >> 10
-	t.Logf("what was served accounts for %d MiB", servedMiB)
-	assert.Less(t, b.peakMiB(), memory+servedMiB+overloadMiB)
+	assert.Less(t, b.peakMiB(), memory+256)
 }
 
 func TestRestartOfAllNodesLeavesNoTrace(t *testing.T) {
