@@ -116,3 +116,10 @@ This goes on from ee5b544 in the same way, and covers the earlier reviewer's own
 | Memory in a burst may grow by 96 MiB and 2 KiB for each transaction served, not by 256 MiB (21863d8) | **Looser** above about 80,000 transactions (287 MiB in one run), with no ceiling, **and restored** to 256 MiB. Growth was 206 to 241 MiB, and about 100 without overload, so the margin is thin. The old bound has failed before; if it does again, the node must use less |
 
 The four restorations above, and the test node's `--page-bytes`, have had no second reader.
+
+## After the last review
+
+- Overload's memory bound was put back to 256 MiB, which runs had come within 15 MiB of. The system was changed instead: the log kept five
+  seconds of entries on the heap, and the collector multiplies that by five. With one second, one run grew by 140 MiB.
+- `whilePending` in `kv/hot_test.go` tried again when its timing missed, but a miss makes the other key the anchor of every later commit, so
+  it looped until its deadline: in 20 of 40 runs that started together. It now tries again on a new cluster. Its assertions are the same.

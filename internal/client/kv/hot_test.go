@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
 
@@ -44,6 +45,12 @@ func (f *fixture) stall(doomed bool) (ended <-chan error) {
 // whilePending is Update for a function whose first run has read the pending value. It returns what the runs read.
 func (f *fixture) whilePending(doomed bool, fn func(*waybill.Tx, string) error) (saw []string, err error) {
 	for len(saw) == 0 || saw[0] != "pending" { // The test may be too soon or too late.
+		if saw != nil {
+			// The last try has made "z" the contended key, which would anchor every later commit.
+			f.cluster = servertest.Start(f.t, 1)
+			f.DB = f.connect()
+			require.NoError(f.t, f.Split(f.ctx, []byte("m")))
+		}
 		ended := f.stall(doomed)
 		time.Sleep(50 * time.Millisecond)
 		saw = nil
