@@ -11,8 +11,9 @@ const (
 	headerBytes = 24
 	// maxFrameBytes is the size at which a frame takes no more records.
 	maxFrameBytes = 8 << 20
-	// cacheAge is how long entries stay cached. Healthy followers need them far sooner.
-	cacheAge = 5 * time.Second
+	// cacheAge is how long entries stay cached. Healthy followers need them far sooner, and the collector lets
+	// the heap grow to several times what is kept.
+	cacheAge = time.Second
 )
 
 // A frame is the records of one sync, behind a header. No frame is written until the one before it
