@@ -122,4 +122,4 @@ The four restorations above, and the test node's `--page-bytes`, have had no sec
 - Overload's memory bound was put back to 256 MiB, which runs had come within 15 MiB of. The system was changed instead: the log kept five
   seconds of entries on the heap, and the collector multiplies that by five. With one second, one run grew by 140 MiB.
 - `whilePending` in `kv/hot_test.go` tried again when its timing missed, but a miss makes the other key the anchor of every later commit, so
-  it looped until its deadline: in 20 of 40 runs that started together. It now tries again on a new cluster. Its assertions are the same.
+  it looped until its deadline: in 20 of 40 runs that started together. It now tries again on a new cluster. Its assertions are the same, and a second reader agreed.
