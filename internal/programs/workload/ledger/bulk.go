@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"time"
 )
 
@@ -12,6 +13,8 @@ const (
 	importedRows   = 4  // for each shipment in the import's band
 	skippedEvery   = 16 // one shipment in so many has its header in the import that commits
 	purgeBatchRows = 256
+	// mostAbortedRows is the largest import that the main job has.
+	mostAbortedRows = 500_000_000
 	// A purge waits out a busy store, which refuses it, for about a minute.
 	purgeTries = 240
 	purgePause = 250 * time.Millisecond
@@ -63,7 +66,7 @@ func (l *Ledger) importBand() (from, to uint32) {
 // have the keys of the later [Ledger.CommittedImport], and some replace live headers. Each share of a
 // run has some of the rows, of both imports.
 func (l *Ledger) AbortedImport() iter.Seq2[[]byte, []byte] {
-	return l.importRows(func(shipment, number uint32) Row {
+	return l.importRows(mostAbortedRows, func(shipment, number uint32) Row {
 		row := l.row(stamp{kind: kindAborted, shipment: shipment, number: 2 * number})
 		if number == 0 && shipment%2 == 0 {
 			row.Key = l.key(nil, stamp{kind: kindHeader, shipment: shipment})
@@ -75,7 +78,7 @@ func (l *Ledger) AbortedImport() iter.Seq2[[]byte, []byte] {
 // CommittedImport returns, unsorted, the rows of an import that must skip existing keys, and how many it
 // must skip: some are headers, which the traffic keeps writing. Report its commit with [Ledger.Imported].
 func (l *Ledger) CommittedImport() (rows iter.Seq2[[]byte, []byte], skipped uint64) {
-	fresh := l.importRows(func(shipment, number uint32) Row {
+	fresh := l.importRows(math.MaxUint32, func(shipment, number uint32) Row {
 		return l.row(stamp{kind: kindImported, shipment: shipment, number: number})
 	})
 	return func(yield func(key, value []byte) bool) {
@@ -91,9 +94,10 @@ func (l *Ledger) CommittedImport() (rows iter.Seq2[[]byte, []byte], skipped uint
 // Imported records when the rows of [Ledger.CommittedImport] appeared.
 func (l *Ledger) Imported(timestamp uint64) { l.imported.Store(timestamp) }
 
-func (l *Ledger) importRows(build func(shipment, number uint32) Row) iter.Seq2[[]byte, []byte] {
+// importRows returns this share's part of the band's rows, or of a random choice of so many.
+func (l *Ledger) importRows(most uint32, build func(shipment, number uint32) Row) iter.Seq2[[]byte, []byte] {
 	count := (l.importTo - l.importFrom) * importedRows
-	first, end := l.part(count)
+	first, end := l.part(min(count, most))
 	return func(yield func(key, value []byte) bool) {
 		for i := first; i < end; i++ {
 			n := scramble(i, count, l.seed)

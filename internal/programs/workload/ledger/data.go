@@ -8,7 +8,7 @@ import (
 
 const (
 	// MaxShipments is the most that the keys have digits for.
-	MaxShipments = 999_999_999
+	MaxShipments = 1_999_999_999
 
 	depots         = 200
 	timelineEvents = 5
@@ -93,11 +93,14 @@ func (d data) key(dst []byte, s stamp) []byte {
 	}
 }
 
+// appendDigits writes n in decimal. The first digit goes on from 9 with letters, which keeps the order.
 func appendDigits(dst []byte, n uint32, width int) []byte {
+	first := len(dst)
 	dst = append(dst, "000000000"[:width]...)
-	for i := len(dst) - 1; n > 0; i, n = i-1, n/10 {
+	for i := len(dst) - 1; n > 0 && i > first; i, n = i-1, n/10 {
 		dst[i] = byte('0' + n%10)
 	}
+	dst[first] = "0123456789abcdefghijklmnopqrstuvwxyz"[n]
 	return dst
 }
 
