@@ -31,6 +31,8 @@ type Node struct {
 	// DiskFull says that it refuses writes, and ClockBad that its clock is too far from the others' to serve.
 	DiskFull bool `json:"disk_full"`
 	ClockBad bool `json:"clock_bad"`
+	// DiskSlow says that its disk is much slower than the others', so that it gives its leases away.
+	DiskSlow bool `json:"disk_slow"`
 	// CPUSeconds is the CPU time of the node's process since it started, or zero unless it is live.
 	CPUSeconds float64 `json:"cpu_seconds"`
 }
@@ -52,7 +54,7 @@ func publicNodes(list []*api.Node) (nodes []Node) {
 			Zone: n.Zone, Life: int(n.Life), Draining: n.Draining, Decommissioning: n.Decommissioning,
 			Bytes: n.Bytes, RequestsPerS: int(n.RequestsPerS),
 			DiskUsedBytes: n.DiskUsedBytes, DiskTotalBytes: n.DiskTotalBytes, CPUSeconds: n.CpuSeconds,
-			DiskFull: n.DiskFull, ClockBad: n.ClockBad,
+			DiskFull: n.DiskFull, DiskSlow: n.DiskSlow, ClockBad: n.ClockBad,
 		})
 	}
 	return nodes

@@ -191,7 +191,9 @@ type Node struct {
 	// The absent nodes that must check this one's disk before some of its replicas count, after a restart.
 	AwaitedNodes []uint32 `protobuf:"varint,17,rep,packed,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
 	// The absent nodes of those of its ranges that have no majority.
-	NeededNodes   []uint32 `protobuf:"varint,18,rep,packed,name=needed_nodes,json=neededNodes,proto3" json:"needed_nodes,omitempty"`
+	NeededNodes []uint32 `protobuf:"varint,18,rep,packed,name=needed_nodes,json=neededNodes,proto3" json:"needed_nodes,omitempty"`
+	// The node's disk is much slower than most of its peers', so it gives its leases away.
+	DiskSlow      bool `protobuf:"varint,19,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +359,13 @@ func (x *Node) GetNeededNodes() []uint32 {
 		return x.NeededNodes
 	}
 	return nil
+}
+
+func (x *Node) GetDiskSlow() bool {
+	if x != nil {
+		return x.DiskSlow
+	}
+	return false
 }
 
 type ListNodesRequest struct {
@@ -1493,7 +1502,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\xb2\x05\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\xcf\x05\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1515,7 +1524,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0erequests_per_s\x18\x10 \x01(\rR\frequestsPerS\x12@\n" +
 	"\fcertificates\x18\x1e \x03(\v2\x1c.waybill.v1.Node.CertificateR\fcertificates\x12#\n" +
 	"\rawaited_nodes\x18\x11 \x03(\rR\fawaitedNodes\x12!\n" +
-	"\fneeded_nodes\x18\x12 \x03(\rR\vneededNodes\x1aW\n" +
+	"\fneeded_nodes\x18\x12 \x03(\rR\vneededNodes\x12\x1b\n" +
+	"\tdisk_slow\x18\x13 \x01(\bR\bdiskSlow\x1aW\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x06R\aexpires\x12\x16\n" +

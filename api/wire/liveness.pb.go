@@ -110,7 +110,9 @@ type SupportRequest struct {
 	// Some of the requester's replicas do not count yet, so the answer should fill in watched_since and old_disks.
 	Unvouched bool `protobuf:"varint,7,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	// The requester has not heard the receiver lately. It asks for a sign of life, and for no support.
-	Probe         bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probe bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
+	// The nanoseconds that the requester's last write took.
+	WriteTime     int64 `protobuf:"varint,9,opt,name=write_time,json=writeTime,proto3" json:"write_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +201,13 @@ func (x *SupportRequest) GetProbe() bool {
 		return x.Probe
 	}
 	return false
+}
+
+func (x *SupportRequest) GetWriteTime() int64 {
+	if x != nil {
+		return x.WriteTime
+	}
+	return 0
 }
 
 // SupportAnswer grants support, or says that the requester's disk is old.
@@ -598,7 +607,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
-	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\"\xeb\x01\n" +
+	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\"\x8a\x02\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
@@ -607,7 +616,9 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\apatient\x18\x05 \x01(\bR\apatient\x12\x14\n" +
 	"\x05ticks\x18\x06 \x01(\x04R\x05ticks\x12\x1c\n" +
 	"\tunvouched\x18\a \x01(\bR\tunvouched\x12\x14\n" +
-	"\x05probe\x18\b \x01(\bR\x05probe\"\xf1\x01\n" +
+	"\x05probe\x18\b \x01(\bR\x05probe\x12\x1d\n" +
+	"\n" +
+	"write_time\x18\t \x01(\x03R\twriteTime\"\xf1\x01\n" +
 	"\rSupportAnswer\x12\x1c\n" +
 	"\trequester\x18\x01 \x01(\x06R\trequester\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x14\n" +

@@ -53,6 +53,7 @@ func (m *SupportRequest) CloneVT() *SupportRequest {
 	r.Ticks = m.Ticks
 	r.Unvouched = m.Unvouched
 	r.Probe = m.Probe
+	r.WriteTime = m.WriteTime
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -277,6 +278,11 @@ func (m *SupportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WriteTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteTime))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Probe {
 		i--
@@ -737,6 +743,9 @@ func (m *SupportRequest) SizeVT() (n int) {
 	}
 	if m.Probe {
 		n += 2
+	}
+	if m.WriteTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1220,6 +1229,25 @@ func (m *SupportRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Probe = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteTime", wireType)
+			}
+			m.WriteTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2341,6 +2369,25 @@ func (m *SupportRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Probe = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteTime", wireType)
+			}
+			m.WriteTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -387,6 +387,10 @@ type Member struct {
 	Bytes uint64 `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The log entries a second that its replicas apply, as holders or not.
 	WritesPerS uint32 `protobuf:"varint,15,opt,name=writes_per_s,json=writesPerS,proto3" json:"writes_per_s,omitempty"`
+	// The part of those that it proposes, as the holder.
+	ProposalsPerS uint32 `protobuf:"varint,16,opt,name=proposals_per_s,json=proposalsPerS,proto3" json:"proposals_per_s,omitempty"`
+	// The node's disk is much slower than most of its peers', so it should hold no lease.
+	DiskSlow bool `protobuf:"varint,17,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
 	// The newest protocol version that the node's program speaks.
 	Protocol      uint32 `protobuf:"varint,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -526,6 +530,20 @@ func (x *Member) GetWritesPerS() uint32 {
 		return x.WritesPerS
 	}
 	return 0
+}
+
+func (x *Member) GetProposalsPerS() uint32 {
+	if x != nil {
+		return x.ProposalsPerS
+	}
+	return 0
+}
+
+func (x *Member) GetDiskSlow() bool {
+	if x != nil {
+		return x.DiskSlow
+	}
+	return false
 }
 
 func (x *Member) GetProtocol() uint32 {
@@ -1049,7 +1067,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\x10\n" +
 	"\fDECOMMISSION\x10\x02\x12\v\n" +
-	"\aREMOVED\x10\x03\"\x8c\x04\n" +
+	"\aREMOVED\x10\x03\"\xd1\x04\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x15\n" +
@@ -1067,7 +1085,9 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\tclock_bad\x18\r \x01(\bR\bclockBad\x12\x14\n" +
 	"\x05bytes\x18\x0e \x01(\x04R\x05bytes\x12 \n" +
 	"\fwrites_per_s\x18\x0f \x01(\rR\n" +
-	"writesPerS\x12\x1a\n" +
+	"writesPerS\x12&\n" +
+	"\x0fproposals_per_s\x18\x10 \x01(\rR\rproposalsPerS\x12\x1b\n" +
+	"\tdisk_slow\x18\x11 \x01(\bR\bdiskSlow\x12\x1a\n" +
 	"\bprotocol\x18\x1e \x01(\rR\bprotocol\"!\n" +
 	"\x05State\x12\n" +
 	"\n" +

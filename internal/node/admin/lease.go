@@ -31,6 +31,8 @@ func (s *Service) TransferLease(ctx context.Context, req *api.TransferLeaseReque
 		return nil, err
 	case s.draining(ctx, target):
 		return nil, api.Errorf(api.Code_REFUSED, "node %d is draining, and takes no leases", req.Node)
+	case s.slow(target.Store):
+		return nil, api.Errorf(api.Code_REFUSED, "node %d has a slow disk, and takes no leases until that has passed", req.Node)
 	case !s.answers(ctx, target.Store):
 		return nil, api.Errorf(api.Code_REFUSED, "node %d is not live", req.Node)
 	}
@@ -48,7 +50,7 @@ func (s *Service) moveLease(ctx context.Context, key []byte) error {
 	if err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(voters(r.Range), func(v wire.StoreID) bool { return v == r.Holder })
+	others := slices.DeleteFunc(voters(r.Range), func(v wire.StoreID) bool { return v == r.Holder || s.slow(v) })
 	if slices.ContainsFunc(others, s.active) {
 		others = slices.DeleteFunc(others, func(v wire.StoreID) bool { return !s.active(v) })
 	} else {
@@ -83,6 +85,10 @@ func (s *Service) connectedFirst(ctx context.Context, stores []wire.StoreID) []w
 	}
 	slices.Reverse(stores)
 	return stores
+}
+
+func (s *Service) slow(store wire.StoreID) bool {
+	return s.cfg.Members.Node(wire.NodeOf(store)).GetDiskSlow()
 }
 
 // draining asks the node itself before it says yes, since gossip may lag behind an undrain.

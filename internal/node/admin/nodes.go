@@ -39,7 +39,7 @@ func (s *Service) nodeOf(m *wire.Member) *api.Node {
 		Id: wire.NodeOf(m.Store), Life: wire.LifeOf(m.Store), Address: m.Address, Zone: m.Zone,
 		Draining: member.Draining(policy, m), Decommissioning: policy.OrderFor(wire.NodeOf(m.Store)).GetKind() == wire.Order_DECOMMISSION,
 		Replicas: m.Replicas, Leases: m.Leases, Bytes: m.Bytes, RequestsPerS: m.RequestsPerS,
-		DiskUsedBytes: m.DiskUsedBytes, DiskTotalBytes: m.DiskTotalBytes, DiskFull: m.DiskFull, ClockBad: m.ClockBad,
+		DiskUsedBytes: m.DiskUsedBytes, DiskTotalBytes: m.DiskTotalBytes, DiskFull: m.DiskFull, DiskSlow: m.DiskSlow, ClockBad: m.ClockBad,
 	}
 }
 

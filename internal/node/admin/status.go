@@ -105,6 +105,9 @@ func (f findings) judgeNodes(r report) {
 			r.problem("Node %d's disk is %d%% full, so it refuses writes and imports. Free some space.",
 				n.Id, 100*n.DiskUsedBytes/max(n.DiskTotalBytes, 1))
 		}
+		if n.DiskSlow {
+			r.note("Node %d's disk is much slower than the others', so it gives its leases away until that has passed.", n.Id)
+		}
 		if n.ClockBad {
 			r.problem("Node %d's clock is too far from the others', so it does not serve. Bring it within %v.", n.Id, hlc.MaxOffset)
 		}

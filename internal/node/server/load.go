@@ -34,7 +34,7 @@ func (inc *incarnation) measure() *wire.Member {
 // condition returns this node's record with the present state of its clock and disk.
 func (inc *incarnation) condition() *wire.Member {
 	m := inc.ownRecord().CloneVT()
-	m.ClockBad = !inc.liveness.ClockOK()
+	m.ClockBad, m.DiskSlow = !inc.liveness.ClockOK(), inc.liveness.DiskSlow()
 	// A file system that cannot say is never full. Blocks that are reserved for root do not count.
 	if disk, err := inc.cfg.FS.GetDiskUsage(inc.cfg.Dir); err == nil {
 		m.DiskUsedBytes, m.DiskTotalBytes = disk.UsedBytes, disk.UsedBytes+disk.AvailBytes
@@ -60,7 +60,7 @@ func (inc *incarnation) publish() {
 		inc.log.Warn("the disk crossed its limit", "full", now.DiskFull, "used", now.DiskUsedBytes, "total", now.DiskTotalBytes)
 	}
 	inc.members.Update(func(m *wire.Member) {
-		m.ClockBad = now.ClockBad
+		m.ClockBad, m.DiskSlow = now.ClockBad, now.DiskSlow
 		m.DiskUsedBytes, m.DiskTotalBytes, m.DiskFull = now.DiskUsedBytes, now.DiskTotalBytes, now.DiskFull
 	})
 	inc.noteFullStores()
@@ -90,6 +90,8 @@ func (inc *incarnation) keepPublishing(ctx context.Context) {
 		case <-look.C:
 			inc.publish()
 			look.Reset(inc.untilNextLook())
+		case <-inc.liveness.DiskChanged():
+			inc.publish()
 		case <-changed:
 			changed = inc.members.Changed()
 			inc.noteFullStores()

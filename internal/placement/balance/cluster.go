@@ -36,6 +36,8 @@ type Store struct {
 	Live, Gone bool
 	// A Draining store gives up its leases and takes nothing. A Full one takes no replicas.
 	Draining, Full bool
+	// A Slow store's disk is much slower than the others'. It gives up its leases, and takes only what must go somewhere.
+	Slow bool
 	// A Leaving store is Draining, and its replicas are replaced.
 	Leaving bool
 	// VacantAfter is set for a store that was removed. A node with a higher number takes its place.
@@ -43,9 +45,22 @@ type Store struct {
 	Replicas, Leases int
 	// Load is the requests a second that it serves, and Bytes the size of its replicas.
 	Load, Bytes float64
-	// Writes is the entries a second that its replicas apply. One costs each of them as much as ten reads or more.
-	Writes float64
+	// Writes is the entries a second that its replicas apply, and Proposals those of them that it proposes.
+	Writes, Proposals float64
 }
+
+// Work is counted in reads. Each replica pays applyCost for an entry, be it a commit, a prepare or a resolution,
+// and the holder pays proposeCost more.
+const (
+	applyCost   = 10
+	proposeCost = 10
+)
+
+// LeaseWork returns the work that goes with a lease, for its requests and entries a second.
+func LeaseWork(requests, entries float64) float64 { return requests + proposeCost*entries }
+
+// work includes what a store does as a follower, which no lease move takes from it.
+func (s *Store) work() float64 { return LeaseWork(s.Load, s.Proposals) + applyCost*s.Writes }
 
 // Limits says how large a range may be. Stores that differ by less are not worth levelling.
 type Limits struct{ SplitLoad, RangeSize float64 }
@@ -55,7 +70,8 @@ type store struct {
 	cell *cell
 }
 
-func (s *store) takesLeases() bool   { return s.Live && !s.Gone && !s.Draining }
+func (s *store) usable() bool        { return s.Live && !s.Gone && !s.Draining }
+func (s *store) takesLeases() bool   { return s.usable() && !s.Slow }
 func (s *store) takesReplicas() bool { return s.takesLeases() && !s.Full }
 
 // cell is stores that share ranges with each other.
@@ -72,9 +88,9 @@ type Cluster struct {
 	byNode map[uint32]*store
 	cells  []*cell
 	// zones is how many zones a range can be spread over.
-	zones               int
-	limits              Limits
-	load, bytes, writes scale
+	zones                         int
+	limits                        Limits
+	requests, work, bytes, writes scale
 }
 
 // NewCluster takes every node that ever joined, in order of node number.
@@ -87,8 +103,10 @@ func NewCluster(stores []Store, limits Limits) *Cluster {
 	_, c.zones = remaining(c.all.stores)
 	c.cells = c.dissolveWeak(fillCells(c.all.stores))
 	c.all.measure()
-	c.load = newScale(filter(c.all.stores, (*store).takesLeases), loadTolerance, limits.SplitLoad/2,
-		func(s *store) (float64, int) { return s.Load, s.Leases })
+	holders := filter(c.all.stores, (*store).takesLeases)
+	c.requests = newScale(holders, workTolerance, limits.SplitLoad/2, func(s *store) (float64, int) { return s.Load, s.Leases })
+	c.work = newScale(holders, workTolerance, limits.SplitLoad/2, func(s *store) (float64, int) { return s.work(), s.Leases })
+	c.work.typical = newScale(holders, 0, 0, func(s *store) (float64, int) { return LeaseWork(s.Load, s.Proposals), s.Leases }).typical
 	c.bytes = newScale(filter(c.all.stores, (*store).takesReplicas), bytesTolerance, limits.RangeSize,
 		func(s *store) (float64, int) { return s.Bytes, s.Replicas })
 	c.writes = newScale(filter(c.all.stores, (*store).takesReplicas), writesTolerance, limits.SplitLoad/2,

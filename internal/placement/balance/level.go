@@ -106,7 +106,7 @@ func (r *planning) giveLeases() {
 // leaseFor returns a range whose lease this store could give to another, or nil.
 func (r *planning) leaseFor(to *store) *candidate {
 	for i := range r.idle {
-		if c := &r.idle[i]; c.lendable() && slices.Contains(c.voters, to) && r.cluster.load.fits(c.Load, r.loadOn(to)) {
+		if c := &r.idle[i]; c.lendable() && slices.Contains(c.voters, to) && r.cluster.work.fits(c.leaseWork(), r.workOn(to)) {
 			return c
 		}
 	}

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// How many moves of each kind one store may have under way.
+	// How many moves of each kind one store may have under way. A slow store's lease moves each wait for its
+	// disk, so they all go at once.
 	maxReplicaMoves = 8
 	maxLeaseMoves   = 32
 	// However small a replica, its move costs both stores a flush, which holds up their writes. So once
@@ -53,7 +54,7 @@ type Move struct {
 	// Why is for the log.
 	Why string
 
-	load, bytes, writes float64
+	work, bytes, writes float64
 	began               time.Duration
 }
 
@@ -76,7 +77,7 @@ type Planner struct {
 	// passes is how many ranges may still be sent to other cells before passesEnd.
 	passes    int
 	passesEnd time.Duration
-	// busySince is when the store's load went above its share, or zero. shedding says that it acts on that.
+	// busySince is when the store's work went above its share, or zero. shedding says that it acts on that.
 	busySince time.Duration
 	shedding  bool
 	// writingSince is when its writes went above its share, or zero.
@@ -109,7 +110,7 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range, strained b
 	if calm {
 		r.eachHeld(r.tidy)
 	}
-	r.shedLoad()
+	r.shedWork()
 	if r.shedWrites(); !calm {
 		return r.moves
 	}

@@ -30,7 +30,7 @@ type planning struct {
 // share is a part of the cluster's work.
 type share struct {
 	replicas, leases    int
-	load, bytes, writes float64
+	work, bytes, writes float64
 }
 
 // candidate is a range with no change of replicas under way.
@@ -42,6 +42,8 @@ type candidate struct {
 	home  *cell
 	taken bool
 }
+
+func (r *Range) leaseWork() float64 { return LeaseWork(r.Load, r.Writes) }
 
 func (p *Planner) newPlanning(now time.Duration, c *Cluster, ranges []Range) *planning {
 	r := &planning{
@@ -84,20 +86,21 @@ func (r *planning) consider(own Range, buffer []*store) []*store {
 		r.replicas++
 		r.bytes += own.Bytes
 		r.writes += own.Writes
+		r.work += applyCost * own.Writes
 	}
 	if own.Young {
 		r.young++
 	}
 	if own.Held && m.LeaseTo == 0 {
 		r.leases++
-		r.load += own.Load
+		r.work += own.leaseWork()
 	}
 	if _, resting := r.resting[d.Id]; moving || resting {
 		return buffer
 	}
 	c := candidate{Range: own}
 	// An idle store has no busy lease.
-	c.Fresh = c.Fresh && r.self.Load > r.cluster.load.slack
+	c.Fresh = c.Fresh && r.self.Load > r.cluster.requests.slack
 	start, newest := len(buffer), uint32(0)
 	for _, replica := range d.Replicas {
 		if replica.Role != wire.Replica_VOTER {
@@ -120,12 +123,13 @@ func (r *planning) countGift(m Move) {
 	gift := r.gave[to]
 	if m.LeaseTo != 0 {
 		gift.leases++
-		gift.load += m.load
+		gift.work += m.work
 	}
 	if m.Add != 0 {
 		gift.replicas++
 		gift.bytes += m.bytes
 		gift.writes += m.writes
+		gift.work += applyCost * m.writes
 	}
 	r.gave[to] = gift
 }
@@ -140,7 +144,7 @@ func (r *planning) countMove(m Move) {
 
 func (r *planning) replicasOn(s *store) int   { return s.Replicas + r.gave[s].replicas }
 func (r *planning) leasesOn(s *store) int     { return s.Leases + r.gave[s].leases }
-func (r *planning) loadOn(s *store) float64   { return s.Load + r.gave[s].load }
+func (r *planning) workOn(s *store) float64   { return s.work() + r.gave[s].work }
 func (r *planning) bytesOn(s *store) float64  { return s.Bytes + r.gave[s].bytes }
 func (r *planning) writesOn(s *store) float64 { return s.Writes + r.gave[s].writes }
 
@@ -148,7 +152,7 @@ func (r *planning) mayMoveReplica() bool {
 	return r.replicaMoves < maxReplicaMoves && len(r.paced) < pacedMoves
 }
 
-func (r *planning) mayMoveLease() bool { return r.leaseMoves < maxLeaseMoves }
+func (r *planning) mayMoveLease() bool { return r.leaseMoves < maxLeaseMoves || r.self.Slow }
 
 // start plans a move, unless too many of its kind are under way.
 func (r *planning) start(c *candidate, m Move) {
@@ -159,23 +163,24 @@ func (r *planning) start(c *candidate, m Move) {
 		return
 	}
 	m.Range, m.began, c.taken = c.Descriptor, r.now, true
-	m.load, m.bytes, m.writes = c.Load, c.Bytes, c.Writes
+	m.work, m.bytes, m.writes = c.leaseWork(), c.Bytes, c.Writes
 	r.moves, r.moving[m.Range.Id] = append(r.moves, m), m
 	r.countMove(m)
 	if m.LeaseTo != 0 {
 		r.leases--
-		r.load -= c.Load
+		r.work -= m.work
 	}
 	if m.Remove == r.self.ID {
 		r.replicas--
 		r.bytes -= c.Bytes
 		r.writes -= c.Writes
+		r.work -= applyCost * c.Writes
 	}
 }
 
 // pace reports whether a replica move may begin now, and if so counts it.
 func (r *planning) pace(m Move) bool {
-	if r.cluster.load.mean <= pacedLoad {
+	if r.cluster.requests.mean <= pacedLoad {
 		return true
 	}
 	gifts := 0

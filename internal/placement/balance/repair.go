@@ -5,16 +5,21 @@ import (
 	"slices"
 )
 
-// drain hands every lease away while this store is draining.
+// drain hands every lease away while this store is draining or slow.
 func (r *planning) drain() {
 	if r.self.Draining {
 		r.eachHeld(func(c *candidate) { r.handOver(c, "this node is draining") })
+	} else if r.self.Slow {
+		r.eachHeld(func(c *candidate) { r.handOver(c, "this node's disk is slow") })
 	}
 }
 
 // handOver gives the lease to another voter, at home if possible.
 func (r *planning) handOver(c *candidate, why string) {
 	others := filter(c.voters, func(s *store) bool { return s != r.self && s.takesLeases() })
+	if len(others) == 0 && r.self.Draining {
+		others = filter(c.voters, (*store).usable)
+	}
 	if atHome := filter(others, func(s *store) bool { return s.cell == c.home }); len(atHome) > 0 {
 		others = atHome
 	}
@@ -80,7 +85,7 @@ func (r *planning) placeIn(among *cell, c *candidate, kept []*store, sharing int
 		return nil
 	}
 	return r.drawLight(filter(among.stores, func(s *store) bool {
-		return s.takesReplicas() && !slices.Contains(c.voters, s) && inZone(kept, s.Zone) <= sharing
+		return s.usable() && !s.Full && !slices.Contains(c.voters, s) && inZone(kept, s.Zone) <= sharing
 	}), r.replicasOn)
 }
 

@@ -80,7 +80,7 @@ func (s *sim) splitAll() {
 // count elects holders where they are missing, and brings each node's ranges and counts up to date.
 func (s *sim) count() {
 	for _, n := range s.nodes {
-		n.ranges, n.Replicas, n.Leases, n.Load, n.Bytes, n.Writes = n.ranges[:0], 0, 0, 0, 0, 0
+		n.ranges, n.Replicas, n.Leases, n.Load, n.Bytes, n.Writes, n.Proposals = n.ranges[:0], 0, 0, 0, 0, 0, 0
 	}
 	for _, r := range s.ranges {
 		for _, replica := range r.descriptor.Replicas {
@@ -95,7 +95,7 @@ func (s *sim) count() {
 			n.Writes += r.writes
 			if held {
 				own.Load = r.load
-				n.Leases++
+				n.Leases, n.Proposals = n.Leases+1, n.Proposals+r.writes
 			}
 			n.ranges, n.Replicas, n.Load, n.Bytes = append(n.ranges, own), n.Replicas+1, n.Load+own.Load, n.Bytes+own.Bytes
 		}

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// finestShare is the part of a store's mean load, as a divisor, that one range may always carry.
+	// finestShare is the part of a store's mean work, as a divisor, that one range may always carry.
 	// Smaller pieces would not level the stores any better, and would batch their writes less well.
 	finestShare = 8
 	// maxPieces is how many pieces a range is cut into at once.
@@ -15,8 +15,14 @@ const (
 	leastSample = 16
 )
 
-// SplitLoad returns the requests a second above which a range should split.
-func (c *Cluster) SplitLoad() float64 { return max(c.limits.SplitLoad, c.load.mean/finestShare) }
+// Overload returns how many times the load at which it should split a range has, from its requests and entries a second.
+func (c *Cluster) Overload(requests, entries float64) float64 {
+	overload := requests / c.limits.SplitLoad
+	if share := c.work.mean / finestShare; share > 0 {
+		overload = min(overload, (LeaseWork(requests, entries)+applyCost*entries)/share)
+	}
+	return overload
+}
 
 // Cuts chooses where to split a range that has overload times the load it should, from the keys of some
 // of its requests in the order that they came.

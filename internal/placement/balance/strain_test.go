@@ -46,3 +46,30 @@ func TestSlowStoreIsGivenNoMoreLeasesForAWhile(t *testing.T) {
 	now += slowRest
 	require.Positive(t, given()[3])
 }
+
+func TestSlowStoreGivesAllLeasesAtOnceAndKeepsItsReplicas(t *testing.T) {
+	s := settled(t, 6, 3, 1200)
+	n := s.node(1)
+	n.Slow, s.replicaMoves = true, 0
+	for range 5 {
+		s.step()
+	}
+	require.Zero(t, n.Leases)
+	s.settle(t)
+	require.Zero(t, n.Leases)
+	n.Slow = false
+	s.settle(t)
+	s.requireLevel(t)
+	require.Zero(t, s.replicaMoves)
+}
+
+func TestSlowStoresTakeWhatHasNowhereElseToGo(t *testing.T) {
+	s := settled(t, 3, 3, 60)
+	s.wipe(3)
+	s.node(2).Slow, s.node(3).Slow = true, true
+	s.settle(t)
+	s.requireReplicated(t, Replicas)
+	s.node(1).Draining = true
+	s.settle(t)
+	require.Zero(t, s.node(1).Leases)
+}

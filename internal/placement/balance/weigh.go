@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// How far above the cluster's mean a store's load, bytes and writes may be before anything moves.
+// How far above the cluster's mean a store's work, bytes and writes may be before anything moves.
 const (
-	loadTolerance   = 0.15
+	workTolerance   = 0.15
 	bytesTolerance  = 0.10
 	writesTolerance = 0.30
 )
@@ -16,7 +16,7 @@ const (
 // writesPatience lets a burst of writes pass before replicas are copied for it.
 const writesPatience = 5 * time.Second
 
-// scale is how a weight, such as load, lies on the cluster's stores.
+// scale is how a weight, such as work, lies on the cluster's stores.
 //
 // Counts and weights are levelled by different ranges, so that neither undoes the other. A store sheds
 // weight only with heavy ranges, and a heavy range moves for the sake of counts only if it fits.
@@ -79,11 +79,11 @@ func (r *planning) outlets(s scale, weight func(*store) float64) []*store {
 	return filter(own, func(to *store) bool { return weight(to) < s.mean })
 }
 
-// shedLoad moves busy leases off this store, once it has been too busy for longer than gossip takes to
+// shedWork moves busy leases off this store, once it has been too busy for longer than gossip takes to
 // show whether all the others are too.
-func (r *planning) shedLoad() {
-	s := r.cluster.load
-	if !s.over(r.load, r.busySince != 0 && r.shedding) {
+func (r *planning) shedWork() {
+	s := r.cluster.work
+	if !s.over(r.work, r.busySince != 0 && r.shedding) {
 		r.busySince, r.shedding = 0, false
 		return
 	}
@@ -91,17 +91,17 @@ func (r *planning) shedLoad() {
 		return
 	}
 	r.shedding = true
-	outlets := r.outlets(s, r.loadOn)
-	for _, c := range r.heaviest(s, func(c *candidate) float64 { return c.Load }, (*candidate).lendable) {
-		if !s.over(r.load, true) {
+	outlets := r.outlets(s, r.workOn)
+	for _, c := range r.heaviest(s, (*candidate).leaseWork, (*candidate).lendable) {
+		if !s.over(r.work, true) {
 			return
 		}
-		lack := func(to *store) float64 { return s.lack(c.Load, r.loadOn(to), r.load) }
+		lack := func(to *store) float64 { return s.lack(c.leaseWork(), r.workOn(to), r.work) }
 		voters := filter(c.voters, func(to *store) bool { return to != r.self && to.takesLeases() && to.cell == c.home })
 		if to := draw(r.rand, voters, lack); to != nil {
-			r.start(c, Move{LeaseTo: to.ID, Why: "this node has more than its share of the load"})
+			r.start(c, Move{LeaseTo: to.ID, Why: "this node has more than its share of the work"})
 		} else if c.healthy() && c.atHome() {
-			r.sendAway(c, outlets, lack)
+			r.sendAway(c, outlets, func(to *store) float64 { return s.lack(c.leaseWork()+applyCost*c.Writes, r.workOn(to), r.work) })
 		}
 	}
 }
@@ -119,7 +119,7 @@ func (r *planning) sendAway(c *candidate, outlets []*store, lack func(*store) fl
 	if i := slices.IndexFunc(followers, func(s *store) bool { return s.Zone == to.Zone }); i >= 0 && inZone(c.voters, from.Zone) == 1 {
 		from = followers[i]
 	} else if r.self.Zone == to.Zone && inZone(c.voters, from.Zone) == 1 {
-		via := r.drawLight(filter(followers, (*store).takesLeases), func(s *store) int { return int(r.loadOn(s)) })
+		via := r.drawLight(filter(followers, (*store).takesLeases), func(s *store) int { return int(r.workOn(s)) })
 		if via == nil {
 			return
 		}

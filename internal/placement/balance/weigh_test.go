@@ -196,3 +196,45 @@ func TestReplicaMovesArePacedOnlyUnderLoad(t *testing.T) {
 		require.InDelta(t, want, s.replicaMoves, 3)
 	}
 }
+
+func work(n *simNode) float64 { return n.work() }
+
+// Two nodes follow ranges that are written too little for any replica to move.
+func TestFollowersOfWrittenRangesAreGivenFewerReads(t *testing.T) {
+	s := settled(t, 12, 3, 1200)
+	for _, r := range s.ranges {
+		r.load, r.writes = 200*s.rand.Float64(), 4
+		if r.holder != 1 && r.descriptor.ReplicaOn(1) != nil {
+			r.writes += 1.6
+		}
+		if r.holder == 1 {
+			r.load *= 1.25
+		}
+	}
+	before := s.heaviestNode(work)
+	s.settle(t)
+	t.Logf("the busiest node had %.2f times the mean work, and then %.2f", before, s.heaviestNode(work))
+	require.Less(t, s.heaviestNode(work), 1+workTolerance)
+	s.requireLevel(t)
+}
+
+// Each node gets as many requests, but one's are all prepares.
+func TestLeasesAreWeighedByTheirWrites(t *testing.T) {
+	s := settled(t, 3, 3, 300)
+	for _, r := range s.ranges {
+		if r.load = 50; r.holder == 1 {
+			r.writes = 100
+		}
+	}
+	require.Greater(t, s.heaviestNode(work), 1.4)
+	s.settle(t)
+	require.Less(t, s.heaviestNode(work), 1+workTolerance)
+	s.requireLevel(t)
+}
+
+func TestWrittenRangeSplitsBeforeOneThatIsRead(t *testing.T) {
+	c := NewCluster([]Store{{ID: 1, Live: true, Load: 100_000, Writes: 10_000, Proposals: 3000}}, simLimits)
+	require.Less(t, c.Overload(2000, 0), 1.0)
+	require.Greater(t, c.Overload(2000, 4000), 1.0)
+	require.Less(t, c.Overload(900, 1800), 1.0, "below split_load")
+}

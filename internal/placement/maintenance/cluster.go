@@ -35,7 +35,7 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 			ID: m.Store, Zone: m.Zone, Live: k.Members.Live(m.Store), Full: m.DiskFull, Draining: member.Draining(policy, m) || m.ClockBad,
 			Leaving: order.GetKind() >= wire.Order_DECOMMISSION, VacantAfter: order.GetLastNode(),
 			Replicas: int(m.Replicas), Leases: int(m.Leases), Load: float64(m.RequestsPerS), Bytes: float64(m.Bytes),
-			Writes: float64(m.WritesPerS),
+			Writes: float64(m.WritesPerS), Proposals: float64(m.ProposalsPerS), Slow: m.DiskSlow,
 		}
 		switch since, known := k.silence.since[s.ID]; {
 		case order.GetKind() == wire.Order_REMOVED:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/placement/balance"
 	"github.com/tallowmere/waybill/internal/ranges/store"
 )
 
@@ -35,6 +36,8 @@ type usage struct {
 	// in a row that call for a split.
 	load           float64
 	readings, busy int
+	// overload is how many times the load at which it should split it has.
+	overload float64
 	// writes is the entries a second that the replica applies, averaged likewise.
 	writes float64
 	// served is like load, but does not start afresh when the lease comes or goes.
@@ -56,8 +59,6 @@ type meter struct {
 	mu    sync.Mutex
 	byID  map[uint64]*usage
 	taken time.Time
-	// splitLoad is the load at which a range splits.
-	splitLoad float64
 
 	// Only measure touches these.
 	flushed        time.Time
@@ -113,7 +114,7 @@ func (m *meter) all() iter.Seq[*usage] {
 }
 
 // take notes the replicas' present counts, and returns the requests a second since the last time.
-func (m *meter) take(infos []store.RangeInfo, splitLoad float64) (load float64) {
+func (m *meter) take(infos []store.RangeInfo, cluster *balance.Cluster) (load float64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now, next := time.Now(), make(map[uint64]*usage, len(infos))
@@ -132,28 +133,28 @@ func (m *meter) take(infos []store.RangeInfo, splitLoad float64) (load float64) 
 		case !u.desc().Span().Covers(d.Span()):
 			u.sized = time.Time{}
 		}
-		if u.Held && info.Held {
-			u.read(now, elapsed, rate, splitLoad)
-		} else {
-			u.load, u.readings, u.busy = 0, 0, 0
-		}
 		u.served += (rate - u.served) * min(elapsed.Seconds()/loadTime.Seconds(), 1)
 		if u.Route != nil && u.Applied <= info.Applied {
 			u.writes += (float64(info.Applied-u.Applied)/elapsed.Seconds() - u.writes) * min(elapsed.Seconds()/loadTime.Seconds(), 1)
 		}
+		if u.Held && info.Held {
+			u.read(now, elapsed, rate, cluster)
+		} else {
+			u.load, u.overload, u.readings, u.busy = 0, 0, 0, 0
+		}
 		u.RangeInfo, next[d.Id] = info, u
 	}
-	m.byID, m.taken, m.splitLoad = next, now, splitLoad
+	m.byID, m.taken = next, now
 	return load
 }
 
-func (u *usage) read(now time.Time, elapsed time.Duration, load, splitLoad float64) {
+func (u *usage) read(now time.Time, elapsed time.Duration, load float64, cluster *balance.Cluster) {
 	u.readings++
 	u.load += (load - u.load) * min(max(1/float64(u.readings), elapsed.Seconds()/loadTime.Seconds()), 1)
-	if u.busy++; load <= splitLoad {
+	if u.busy++; cluster.Overload(load, u.writes) <= 1 {
 		u.busy = 0
 	}
-	if u.load > splitLoad/quietShare {
+	if u.overload = cluster.Overload(u.load, u.writes); u.overload*quietShare > 1 {
 		u.quiet = now
 	}
 }
@@ -161,22 +162,22 @@ func (u *usage) read(now time.Time, elapsed time.Duration, load, splitLoad float
 // measure takes the replicas' loads and some of their sizes, and gives gossip the sums.
 func (k *Maintainer) measure(ctx context.Context) {
 	cluster, _ := k.cluster()
-	latest := k.meter.take(k.Store.Ranges(), cluster.SplitLoad())
+	latest := k.meter.take(k.Store.Ranges(), cluster)
 	k.flushForSizes()
 	k.takeSizes(ctx)
-	var load, writes float64
+	var load, writes, proposals float64
 	var bytes uint64
 	var replicas, leases uint32
 	for u := range k.meter.all() {
 		writes += u.writes
 		if load, bytes, replicas = load+u.load, bytes+u.bytes, replicas+1; u.Held {
-			leases++
+			leases, proposals = leases+1, proposals+u.writes
 		}
 	}
 	k.Members.Update(func(m *wire.Member) {
 		// A range that has just split or arrived has no load yet, and must not make the node look idle.
 		m.Replicas, m.Leases, m.RequestsPerS, m.Bytes = replicas, leases, uint32(max(load, latest)), bytes
-		m.WritesPerS = uint32(writes)
+		m.WritesPerS, m.ProposalsPerS = uint32(writes), uint32(proposals)
 	})
 }
 

@@ -66,22 +66,18 @@ func (k *Maintainer) split(ctx context.Context, key []byte) error {
 func (k *Maintainer) splitBusy(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(sampledAtOnce)
-	var limit float64
-	for _, u := range k.meter.pick(func(u *usage) bool {
-		limit = k.meter.splitLoad
-		return u.splittable() && u.busy >= busyReadings && u.load > limit
-	}) {
+	for _, u := range k.meter.pick(func(u *usage) bool { return u.splittable() && u.busy >= busyReadings && u.overload > 1 }) {
 		group.Go(func() error {
-			k.failed(ctx, "split", u.desc(), k.cutUp(ctx, u, u.load/limit))
+			k.failed(ctx, "split", u.desc(), k.cutUp(ctx, u))
 			return nil
 		})
 	}
 	_ = group.Wait()
 }
 
-func (k *Maintainer) cutUp(ctx context.Context, u usage, overload float64) error {
+func (k *Maintainer) cutUp(ctx context.Context, u usage) error {
 	d := u.desc()
-	cuts, tail := balance.Cuts(k.sample(ctx, u), overload)
+	cuts, tail := balance.Cuts(k.sample(ctx, u), u.overload)
 	if tail && time.Since(u.shaped) < tailRest || !k.stillHeld(d) {
 		return nil
 	}

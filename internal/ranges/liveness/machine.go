@@ -53,6 +53,7 @@ type machine struct {
 	lastEpoch   uint64
 	bound       bound
 	vouching    vouching
+	disk        diskHealth
 
 	nextTick time.Duration
 	tickDue  bool          // a tick awaits its write
@@ -150,6 +151,7 @@ func (m *machine) advance(now instant) {
 	m.excuseGone()
 	if now.mono >= m.nextTick {
 		m.nextTick, m.tickDue = now.mono+Tick, true
+		m.judgeDisk(now)
 		m.idle, m.position = m.writing == nil && now.position <= m.position+1, now.position
 		if m.idle {
 			m.nextTick = now.mono + untilSharedTick(now.wall)

@@ -122,6 +122,7 @@ func (m *machine) synced(now instant) {
 		return
 	}
 	m.started, m.written, m.bound.durable = true, w.began, m.bound.written
+	m.disk.writeTime = now.mono - w.began
 	m.supportSelf(now, w.began)
 	for _, p := range m.peers {
 		if p.askDue || (w.tick && p.active(now)) {

@@ -31,7 +31,7 @@ func (m *machine) ask(now instant, p *peer) {
 func (m *machine) request(now instant, p *peer) {
 	p.lastAsked, p.askDue = max(now.mono, p.lastAsked+1), false
 	r := &wire.SupportRequest{Sent: int64(p.lastAsked), Ceiling: hlc.Add(now.clock, Period), Wanted: p.wanted}
-	r.Ticks, r.Unvouched = m.vouching.ticks, !m.allVouched()
+	r.Ticks, r.Unvouched, r.WriteTime = m.vouching.ticks, !m.allVouched(), int64(m.disk.writeTime)
 	// A store that cannot hear its supporters would otherwise keep them bound to leases that it cannot use (L10).
 	p.unanswered = cmp.Or(p.unanswered, now.mono)
 	p.probed = p.grant.Epoch != 0 && now.mono-p.unanswered > silenceTime

@@ -5,7 +5,7 @@
 // monotonic clocks, and runs under an epoch that a lapse or a restart ends for good (L3). Each grant
 // carries a timestamp ceiling that the supporter will still know after a crash (L4). The same
 // heartbeats catch a store that returns with an old disk (R4) and one whose wall clock is wrong (T1).
-// They also tell a restarted store which of its replicas are vouched for (R6).
+// They also tell a restarted store which of its replicas are vouched for (R6), and any store whether its disk is slow.
 //
 // All decisions are made by machine, which does no I/O. Table drives it, and publishes its results
 // for lock-free reading. All methods are safe for concurrent use.
@@ -62,6 +62,8 @@ type Table struct {
 	peers            atomic.Pointer[map[wire.StoreID]*Peer] // replaced, never modified
 	settled, clockOK atomic.Bool
 	allVouched       atomic.Bool
+	diskSlow         atomic.Bool
+	diskChanged      chan struct{}
 
 	mu      sync.Mutex
 	machine *machine
@@ -84,6 +86,8 @@ func Start(cfg Config) (*Table, error) {
 		closing: make(chan struct{}),
 		stopped: make(chan struct{}),
 		machine: m,
+
+		diskChanged: make(chan struct{}, 1),
 	}
 	t.stop = sync.OnceFunc(func() { close(t.closing) })
 	t.peers.Store(&map[wire.StoreID]*Peer{})
@@ -168,6 +172,13 @@ func (t *Table) announce(out output) {
 			t.cfg.Logger.Info("the clock agrees with other nodes again")
 		} else {
 			t.cfg.Logger.Error("the clock disagrees with most other nodes; not serving until it is corrected", "limit", hlc.MaxOffset)
+		}
+	}
+	if disk := &t.machine.disk; t.diskSlow.Swap(disk.slow) != disk.slow {
+		if pace.Signal(t.diskChanged); disk.slow {
+			t.cfg.Logger.Warn("the disk is much slower than other nodes'; giving leases away until it is well", "last_write", disk.writeTime)
+		} else {
+			t.cfg.Logger.Info("the disk is no longer slow; taking leases again")
 		}
 	}
 	if out.changed {
@@ -259,6 +270,12 @@ func (t *Table) Settled() bool { return t.settled.Load() }
 // ClockOK is false while the wall clock surely differs by more than hlc.MaxOffset from a majority
 // of the group made of this store and the peers it has heard lately (T1).
 func (t *Table) ClockOK() bool { return t.clockOK.Load() }
+
+// DiskSlow reports whether this store's disk is, or lately was, much slower than those of most of its peers.
+func (t *Table) DiskSlow() bool { return t.diskSlow.Load() }
+
+// DiskChanged is signalled when DiskSlow changes. It is meant for one receiver.
+func (t *Table) DiskChanged() <-chan struct{} { return t.diskChanged }
 
 // Offsets estimates how far ahead of this store's wall clock each lately heard peer's is.
 func (t *Table) Offsets() map[wire.StoreID]time.Duration {

@@ -1,0 +1,95 @@
+package server_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+)
+
+const slowRanges = 150
+
+// startWithSlowDisks returns three nodes that share many leases, and the time that each one's syncs take.
+func startWithSlowDisks(t *testing.T) (cluster, *[3]atomic.Int64) {
+	t.Parallel()
+	syncTimes, started := new([3]atomic.Int64), 0
+	c := connect(t, servertest.Start(t, 3, func(cfg *server.Config) {
+		syncTime := &syncTimes[started]
+		started++
+		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+				time.Sleep(time.Duration(syncTime.Load()))
+			}
+			return nil
+		}))
+	}))
+	t.Cleanup(func() {
+		for i := range syncTimes {
+			syncTimes[i].Store(0)
+		}
+	})
+	c.awaitHealthy()
+	var bounds [][]byte
+	for i := range slowRanges {
+		bounds = append(bounds, fmt.Appendf(nil, "r%03d", i))
+	}
+	require.NoError(t, c.db.Split(c.ctx, bounds...))
+	c.awaitNode(0, func(n waybill.Node) bool { return n.Leases > slowRanges/4 && n.Leases < slowRanges/2 })
+	return c, syncTimes
+}
+
+func (c cluster) awaitNode(i int, ok func(waybill.Node) bool) {
+	c.t.Helper()
+	eventually(c.t, func(t *assert.CollectT) {
+		nodes, err := c.db.Nodes(c.ctx)
+		require.NoError(t, err)
+		require.True(t, nodes[i].Live && ok(nodes[i]), "%+v", nodes[i])
+	})
+}
+
+func TestNodeWithASlowDiskHoldsNoLeaseUntilItIsWell(t *testing.T) {
+	c, syncTimes := startWithSlowDisks(t)
+	syncTimes[0].Store(int64(300 * time.Millisecond))
+	began := time.Now()
+	c.awaitNode(0, func(n waybill.Node) bool { return n.DiskSlow && n.Leases == 0 })
+	t.Logf("its leases were gone after %v", time.Since(began))
+
+	require.ErrorContains(t, c.db.TransferLease(c.ctx, []byte(key), 1), "slow disk")
+	for i := range slowRanges {
+		require.NoError(t, c.db.MoveLease(c.ctx, fmt.Appendf(nil, "r%03d", i)))
+		c.put(fmt.Sprint(i))
+		nodes, err := c.db.Nodes(c.ctx)
+		require.NoError(t, err)
+		require.Zero(t, nodes[0].Leases)
+	}
+	status, err := c.db.Status(c.ctx)
+	require.NoError(t, err)
+	require.Contains(t, fmt.Sprint(status.Notes), "Node 1's disk is much slower")
+
+	syncTimes[0].Store(0)
+	c.awaitNode(0, func(n waybill.Node) bool { return !n.DiskSlow && n.Leases > 0 })
+	c.requireServedBy(0, fmt.Sprint(slowRanges-1))
+}
+
+func TestNoNodeGivesItsLeasesAwayIfAllDisksAreSlow(t *testing.T) {
+	c, syncTimes := startWithSlowDisks(t)
+	for i := range syncTimes {
+		syncTimes[i].Store(int64(time.Duration(150+50*i) * time.Millisecond))
+	}
+	for began := time.Now(); time.Since(began) < 4*time.Second; {
+		c.put("v")
+		nodes, err := c.db.Nodes(c.ctx)
+		require.NoError(t, err)
+		for _, n := range nodes {
+			require.False(t, n.DiskSlow)
+		}
+	}
+}
