@@ -49,9 +49,10 @@ func (w *Waybill) Load(ctx context.Context, l *ledger.Ledger) error {
 	if _, err := l.Load(ctx); err != nil {
 		return err
 	}
-	closeHandles, err := driver.SendThrough(ctx, l, w.handles, w.Cluster.Open)
+	handles, err := driver.OpenHandles(ctx, w.handles, w.Cluster.Open)
 	if err == nil {
-		w.closeHandles = closeHandles
+		l.SendThrough(handles.Stores()...)
+		w.closeHandles = handles.Close
 	}
 	return err
 }

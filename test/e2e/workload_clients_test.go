@@ -36,9 +36,11 @@ func TestWorkloadSpreadOverSeveralClients(t *testing.T) {
 		return append([]string{"ledger", "--shipments", "300", "--ranges", "12", "--duration", "1s"}, args...)
 	}
 
-	loaded := clients(0, ledger("--quiet", "--load-by-import", "--rate", "200")...)
+	loaded := clients(0, ledger("--quiet", "--load-by-import", "--rate", "200", "--probes", "50", "--reopen-at", "500ms")...)
 	require.GreaterOrEqual(t, loaded["rows_compared"], 300.0*7)
 	require.Positive(t, loaded["requests"])
+	require.Zero(t, loaded["misses"])
+	require.Positive(t, loaded["probes"].(map[string]any)["count"])
 
 	loud := clients(0, ledger("--rate", "200", "--lease-moves", "10", "--skip", "restores", "--backup-url", c.BackupURL)...)
 	require.Equal(t, loaded["prefix"], loud["prefix"])

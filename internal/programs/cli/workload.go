@@ -108,6 +108,8 @@ To spread the run over several machines, give the same command on each, with --m
 	flags.StringVar(&config.Record, "record", "", "save this client's record in this `file`, and go on from it if it exists")
 	addTeamFlags(cmd, &client, &config.Team)
 	flags.Float64Var(&config.LeaseMoves, "lease-moves", 500, "lease moves a second")
+	flags.Float64Var(&config.Probes, "probes", 0, "writes a second to random ranges, apart from the traffic, that measure how long ranges are away")
+	flags.DurationVar(&config.Reopen, "reopen-at", 0, "replace all client handles with new ones at this `time` into the traffic, as a restart of all clients would")
 	flags.StringVar(&config.BackupURL, "backup-url", "", "the `URL` to keep the run's backups under (default a temporary blob server)")
 	flags.IntVar(&nodes.Nodes, "nodes", 0, "start this many nodes instead of using --endpoints")
 	flags.StringVar(&nodes.Dir, "dir", "", "keep the stores and logs of --nodes in this `directory` (default a temporary one)")

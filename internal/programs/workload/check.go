@@ -16,7 +16,7 @@ import (
 
 // check compares the cluster with the record once traffic has stopped, and then the restores.
 func (r *run) check(ctx context.Context) error {
-	settled, err := r.ledger.Settle(ctx)
+	settled, err := r.settle(ctx)
 	if err != nil {
 		return err
 	}

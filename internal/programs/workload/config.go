@@ -47,6 +47,10 @@ type Config struct {
 	Skip  []string
 	// LeaseMoves is how many to ask for each second.
 	LeaseMoves float64
+	// Probes is how many writes a second measure how long ranges are away.
+	Probes float64
+	// Reopen, if not zero, is the time into each rate's traffic at which all clients start again with new handles.
+	Reopen time.Duration
 	// Backups is how many to spread over the duration. Zero means [DefaultBackups].
 	Backups int
 	// BackupURL is where the run makes a directory for its chain. Quiet runs need none.
@@ -78,6 +82,10 @@ func (c Config) Validate() error {
 		return api.Errorf(api.Code_INVALID, "--duration must be positive")
 	case !(c.LeaseMoves >= 0 && c.LeaseMoves <= 1e6):
 		return api.Errorf(api.Code_INVALID, "--lease-moves must be between 0 and 1000000")
+	case !(c.Probes >= 0 && c.Probes <= 1e5):
+		return api.Errorf(api.Code_INVALID, "--probes must be between 0 and 100000")
+	case c.Reopen < 0 || c.Reopen >= c.Duration:
+		return api.Errorf(api.Code_INVALID, "--reopen-at must lie within --duration")
 	case c.Handles < 0 || c.Handles > maxHandles:
 		return api.Errorf(api.Code_INVALID, "--handles must be between 1 and %d", maxHandles)
 	case c.Backups < 0:

@@ -21,9 +21,9 @@ import (
 	"github.com/tallowmere/waybill/internal/programs/workload/team"
 )
 
-const recordVersion = 2
+const recordVersion = 3
 
-// identity decides a run's keys and values, and who sends what.
+// identity decides a run's keys and values, and who keeps which part of the record.
 type identity struct {
 	Name              string
 	Seed              uint64

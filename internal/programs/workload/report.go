@@ -69,6 +69,7 @@ type Figures struct {
 	// Slowest has each second's longest wait, which shows when a tail arose.
 	Slowest  []float64 `json:"slowest_ms_by_second"`
 	BySecond BySecond  `json:"by_second"`
+	Probes   *Probes   `json:"probes,omitempty"`
 
 	NodeCPUSeconds   float64  `json:"node_cpu_s"`
 	ClientCPUSeconds float64  `json:"client_cpu_s"`
@@ -220,6 +221,9 @@ func (f *Figures) describe(line func(label, format string, args ...any)) {
 	}
 	if f.Disturbed != nil {
 		line("In faults", "%v", f.Disturbed)
+	}
+	if f.Probes != nil {
+		line("Probes", "%d, of which %d failed; the longest waited %.0f ms", f.Probes.Count, f.Probes.Failed, f.Probes.Max)
 	}
 	blob := ""
 	if f.BlobCPUSeconds != nil {

@@ -22,11 +22,11 @@ func (r *run) serve(ctx context.Context) (err error) {
 	if err := r.team.Wait(ctx); err != nil {
 		return err
 	}
-	closeHandles, err := driver.SendThrough(ctx, r.ledger, max(r.Handles, 1), r.open)
-	if err != nil {
+	if r.handles, err = driver.OpenHandles(ctx, max(r.Handles, 1), r.open); err != nil {
 		return err
 	}
-	defer closeHandles()
+	defer r.handles.Close()
+	r.ledger.SendThrough(r.handles.Stores()...)
 	r.ledger.RestartHotSet()
 	r.moves = &mover{db: r.db, ledger: r.ledger}
 	if r.LeaseMoves > 0 && r.team.Index == 0 {
@@ -108,8 +108,16 @@ func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict
 	defer background(ctx, r.cpu.keepSampling)()
 	var started time.Time
 	var moves moveCounts
+	var probes *Probes
 	result, err := r.send(ctx, rate, func(traffic *ledger.Traffic) error {
 		started, moves = time.Now(), r.moves.since(moveCounts{})
+		if r.Probes > 0 && r.team.Index == 0 {
+			bounds := r.ledger.SplitKeys()
+			defer background(ctx, func(ctx context.Context) { probes = probe(ctx, r.db, bounds[:len(bounds)-1], r.Probes) })()
+		}
+		if r.Reopen > 0 {
+			defer time.AfterFunc(r.Reopen, func() { r.handles.Reopen(ctx) }).Stop()
+		}
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return pace.Wait(ctx, r.Duration) })
 		if !r.Quiet {
@@ -125,6 +133,7 @@ func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict
 	cpu, err := r.cpu.total(ctx)
 	r.report.LeaseMoves, r.report.LeaseMovesFailed, r.report.LeaseMovesRefused = moves.done, moves.failed, moves.refused
 	r.report.measured(rate, started, result, cpu)
+	r.report.Probes = probes
 	r.Logf("%.0f requests/s on %.1f cores of nodes, %.0f lease moves/s: %v", r.report.RequestsPerSecond,
 		cpu.nodes/r.report.Seconds, r.report.LeaseMovesPerSecond, r.report.Service)
 	return result.Calm.Verdict(), err

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/programs/dev"
+	"github.com/tallowmere/waybill/internal/programs/workload/driver"
 	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 	"github.com/tallowmere/waybill/internal/programs/workload/team"
 )
@@ -30,13 +31,17 @@ type run struct {
 	db       *waybill.DB
 	cluster  *dev.Cluster // nil unless the workload started the nodes
 	team     *team.Team
+	mesh     *team.Mesh
 	identity identity
 	ledger   *ledger.Ledger
+	handles  *driver.Handles
 	moves    *mover
 	span     waybill.Span
 	chain    *chain
 	cpu      *cpuMeter
 	report   Report
+	// finishNotes ends the clients' swapping of notes on their requests.
+	finishNotes func() error
 	// unsure says that a purge or an import may have taken effect that the record lacks.
 	unsure bool
 }
@@ -118,20 +123,35 @@ func (r *run) steps(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.mesh, err = team.Connect(ctx, r.team); err != nil {
+		return err
+	}
+	defer r.mesh.Close()
+	r.finishNotes = r.ledger.Confer(func(out []ledger.Notes) ([]ledger.Notes, error) { return team.Swap(r.mesh, out) }, r.team.Fail)
 	if err := r.serve(ctx); err != nil {
-		return errors.Join(err, r.salvage(ctx))
+		return errors.Join(err, r.salvage(ctx, err))
 	}
 	return r.check(ctx)
 }
 
+// settle completes the record, together with the other clients. It returns how many outcomes were unknown to this one.
+func (r *run) settle(ctx context.Context) (int, error) {
+	defer context.AfterFunc(ctx, r.mesh.Close)()
+	settled, err := r.ledger.Settle(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return settled, r.finishNotes()
+}
+
 // salvage saves the record of traffic that was broken off, so that its rows need not be loaded again.
-func (r *run) salvage(ctx context.Context) error {
-	if r.Record == "" {
+func (r *run) salvage(ctx context.Context, cause error) error {
+	if r.team.Leave(cause); r.Record == "" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), settleLimit)
 	defer cancel()
-	if _, err := r.ledger.Settle(ctx); err != nil {
+	if _, err := r.settle(ctx); err != nil {
 		return err
 	}
 	return r.save()

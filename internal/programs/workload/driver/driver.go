@@ -12,32 +12,17 @@ import (
 )
 
 // New returns the store in which each request is one call to the public client.
-func New(db *waybill.DB) ledger.Store { return driver{db} }
+func New(db *waybill.DB) ledger.Store { return driver{func() (*waybill.DB, error) { return db, nil }} }
 
-// SendThrough has a ledger's traffic go through n new handles, whose caches are empty.
-func SendThrough(ctx context.Context, l *ledger.Ledger, n int, open func(context.Context) (*waybill.DB, error)) (closeAll func(), err error) {
-	var stores []ledger.Store
-	closeAll = func() {
-		for _, s := range stores {
-			s.(driver).db.Close()
-		}
-	}
-	for range n {
-		db, err := open(ctx)
-		if err != nil {
-			closeAll()
-			return nil, err
-		}
-		stores = append(stores, New(db))
-	}
-	l.SendThrough(stores...)
-	return closeAll, nil
-}
-
-type driver struct{ db *waybill.DB }
+// driver asks for its handle at each call, since that may be replaced.
+type driver struct{ handle func() (*waybill.DB, error) }
 
 func (d driver) Load(ctx context.Context, rows []ledger.Row) error {
-	_, err := d.db.Update(ctx, func(tx *waybill.Tx) error {
+	db, err := d.handle()
+	if err != nil {
+		return err
+	}
+	_, err = db.Update(ctx, func(tx *waybill.Tx) error {
 		for _, row := range rows {
 			if err := tx.Put(row.Key, row.Value); err != nil {
 				return err
@@ -49,7 +34,11 @@ func (d driver) Load(ctx context.Context, rows []ledger.Row) error {
 }
 
 func (d driver) Get(ctx context.Context, key []byte) (ledger.Row, error) {
-	row, err := d.db.GetRow(ctx, key)
+	db, err := d.handle()
+	if err != nil {
+		return ledger.Row{}, err
+	}
+	row, err := db.GetRow(ctx, key)
 	if errors.Is(err, waybill.ErrNotFound) {
 		return ledger.Row{}, nil
 	}
@@ -57,7 +46,11 @@ func (d driver) Get(ctx context.Context, key []byte) (ledger.Row, error) {
 }
 
 func (d driver) Last(ctx context.Context, prefix []byte, n int, rows []ledger.Row) ([]ledger.Row, error) {
-	for row, err := range d.db.Scan(ctx, waybill.Prefix(prefix), waybill.Reverse(), waybill.Limit(n)) {
+	db, err := d.handle()
+	if err != nil {
+		return nil, err
+	}
+	for row, err := range db.Scan(ctx, waybill.Prefix(prefix), waybill.Reverse(), waybill.Limit(n)) {
 		if err != nil {
 			return nil, err
 		}
@@ -67,8 +60,12 @@ func (d driver) Last(ctx context.Context, prefix []byte, n int, rows []ledger.Ro
 }
 
 func (d driver) Update(ctx context.Context, body func(ledger.Txn) error) (uint64, error) {
+	db, err := d.handle()
+	if err != nil {
+		return 0, err
+	}
 	var last *waybill.Tx
-	timestamp, err := d.db.Update(ctx, func(tx *waybill.Tx) error {
+	timestamp, err := db.Update(ctx, func(tx *waybill.Tx) error {
 		last = tx
 		return body(txn{tx})
 	})
@@ -80,13 +77,21 @@ func (d driver) Update(ctx context.Context, body func(ledger.Txn) error) (uint64
 
 func (d driver) settler(id string) func(context.Context) (bool, uint64, error) {
 	return func(ctx context.Context) (bool, uint64, error) {
-		outcome, err := d.db.TxnStatus(ctx, id)
+		db, err := d.handle()
+		if err != nil {
+			return false, 0, err
+		}
+		outcome, err := db.TxnStatus(ctx, id)
 		return outcome.Timestamp != 0, uint64(outcome.Timestamp), err
 	}
 }
 
 func (d driver) Scan(ctx context.Context, from, to []byte, visit func(ledger.Row)) error {
-	return Scanner(d.db, "")(ctx, from, to, visit)
+	db, err := d.handle()
+	if err != nil {
+		return err
+	}
+	return Scanner(db, "")(ctx, from, to, visit)
 }
 
 // Scannable is a cluster, now or as of some time.

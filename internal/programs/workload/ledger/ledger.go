@@ -64,6 +64,8 @@ type Ledger struct {
 	share     Share
 	block     uint32 // how many shipments in a row belong to one share
 	histories []atomic.Pointer[history]
+	mail      *mail // nil in a lone process
+	attempts  atomic.Uint64
 	imported  atomic.Uint64 // when the import committed; zero if it has not
 
 	mu         sync.Mutex
@@ -141,14 +143,6 @@ func (l *Ledger) Settle(ctx context.Context) (int, error) {
 		l.conclude(u.shipment, u.offer, committed, timestamp)
 	}
 	return l.settled, nil
-}
-
-func (l *Ledger) conclude(shipment uint32, o offer, committed bool, timestamp uint64) {
-	if h := l.history(shipment); committed {
-		l.judge("commit", shipment, h.confirm(o.version, o.writer, timestamp))
-	} else {
-		l.judge("refused commit", shipment, h.withdraw(o))
-	}
 }
 
 // history returns a shipment's record, which takes memory only once the shipment is written to.

@@ -13,17 +13,17 @@ type history struct {
 	// known is len(commits). A read that starts now must see at least this version.
 	known atomic.Uint32
 
-	mu       sync.Mutex
-	commits  []commit // commits[i] is version i+1
-	offers   []offer  // attempts that may still commit
-	attempts uint32
-	purges   []purge
+	mu      sync.Mutex
+	commits []commit // commits[i] is version i+1
+	offers  []offer  // attempts that may still commit
+	purges  []purge
 }
 
 // commit is a version that was acknowledged, or read outside a transaction.
 type commit struct {
 	writer
 	timestamp uint64 // zero until the store tells
+	round     uint32 // in which a share first reported it
 }
 
 // offer is an attempt to write a version on top of the one that it read.
@@ -39,14 +39,10 @@ type purge struct {
 	timestamp uint64
 }
 
-// offer announces an attempt before the store can see it.
-func (h *history) offer(version uint32, parent writer, depot uint16) offer {
+func (h *history) offer(o offer) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.attempts++
-	o := offer{version: version, writer: writer{attempt: h.attempts, depot: depot}, parent: parent}
 	h.offers = append(h.offers, o)
-	return o
 }
 
 // withdraw records that the store has refused an attempt.
@@ -61,10 +57,10 @@ func (h *history) withdraw(o offer) error {
 }
 
 // confirm records that the store has called a version committed, in a reply or by showing it.
-func (h *history) confirm(version uint32, by writer, timestamp uint64) error {
+func (h *history) confirm(version uint32, by writer, timestamp uint64, round uint32) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if err := h.extend(version, by); err != nil {
+	if err := h.extend(version, by, round); err != nil {
 		return err
 	}
 	return h.date(version, timestamp)
@@ -72,7 +68,7 @@ func (h *history) confirm(version uint32, by writer, timestamp uint64) error {
 
 // extend makes sure that the chain holds a version. What a transaction read counts only once it
 // commits, so a version also confirms its parent.
-func (h *history) extend(version uint32, by writer) error {
+func (h *history) extend(version uint32, by writer, round uint32) error {
 	if version == 0 {
 		return nil
 	}
@@ -86,10 +82,10 @@ func (h *history) extend(version uint32, by writer) error {
 	if !ok {
 		return fmt.Errorf("version %d is visible, but its attempt %d was refused or never made", version, by.attempt)
 	}
-	if err := h.extend(version-1, o.parent); err != nil {
+	if err := h.extend(version-1, o.parent, round); err != nil {
 		return err
 	}
-	h.commits = append(h.commits, commit{writer: by})
+	h.commits = append(h.commits, commit{writer: by, round: round})
 	h.known.Store(version)
 	return nil
 }
@@ -146,6 +142,16 @@ func (h *history) recordPurge(p purge) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.purges = append(h.purges, p)
+}
+
+// knownBefore reports whether a version was reported in a round before the given one.
+func (h *history) knownBefore(version, round uint32) bool {
+	if h.version() < version {
+		return false
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.commits[version-1].round < round
 }
 
 // version returns the newest version known to be committed. A nil history is an unwritten shipment.

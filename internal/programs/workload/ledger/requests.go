@@ -56,7 +56,7 @@ type client struct {
 
 // do returns an error if the request got no answer. A wrong answer is recorded instead.
 func (c *client) do(ctx context.Context, r request) error {
-	floor := c.slot(r.shipment).Load().version()
+	floor := c.floorNow(r.shipment)
 	switch r.kind {
 	case track:
 		return c.track(ctx, r.shipment, floor)
@@ -67,7 +67,7 @@ func (c *client) do(ctx context.Context, r request) error {
 	}
 }
 
-func (c *client) track(ctx context.Context, shipment, floor uint32) error {
+func (c *client) track(ctx context.Context, shipment uint32, floor floor) error {
 	row, err := c.store.Get(ctx, c.key(c.newKey(), stamp{kind: kindHeader, shipment: shipment}))
 	if err != nil {
 		return err
@@ -77,7 +77,7 @@ func (c *client) track(ctx context.Context, shipment, floor uint32) error {
 	return nil
 }
 
-func (c *client) timeline(ctx context.Context, shipment, floor uint32) error {
+func (c *client) timeline(ctx context.Context, shipment uint32, floor floor) error {
 	rows, err := c.store.Last(ctx, c.eventsKey(c.newKey(), shipment), timelineEvents, make([]Row, 0, timelineEvents))
 	if err != nil {
 		return err
@@ -86,14 +86,14 @@ func (c *client) timeline(ctx context.Context, shipment, floor uint32) error {
 	return nil
 }
 
-func (c *client) checkTimeline(rows []Row, shipment, floor uint32) error {
+func (c *client) checkTimeline(rows []Row, shipment uint32, newest floor) error {
 	if len(rows) != timelineEvents {
 		return fmt.Errorf("got %d events instead of %d", len(rows), timelineEvents)
 	}
 	var previous stamp
 	key := c.newKey()
 	for i, row := range rows {
-		s, err := c.checkCommitted(row, kindEvent, shipment, floor)
+		s, err := c.checkCommitted(row, kindEvent, shipment, newest)
 		if err != nil {
 			return err
 		}
@@ -103,14 +103,14 @@ func (c *client) checkTimeline(rows []Row, shipment, floor uint32) error {
 		if i > 0 && s.number+1 != previous.number {
 			return fmt.Errorf("got event %d right after event %d", s.number, previous.number)
 		}
-		previous, floor = s, 0
+		previous, newest = s, floor{}
 	}
 	return nil
 }
 
 // checkValue checks what any read must satisfy: the value is intact, is the row that was asked for,
 // and is no older than floor. It returns the version that wrote it.
-func (l *Ledger) checkValue(value []byte, want kind, shipment, floor uint32) (s stamp, version uint32, err error) {
+func (l *Ledger) checkValue(value []byte, want kind, shipment uint32, floor floor) (s stamp, version uint32, err error) {
 	s, ok := l.parse(value)
 	if !ok || s.kind != want || s.shipment != shipment {
 		return s, 0, fmt.Errorf("asked for its %s and got %s", kindNames[want], l.describe(value))
@@ -119,23 +119,24 @@ func (l *Ledger) checkValue(value []byte, want kind, shipment, floor uint32) (s 
 	if want == kindEvent {
 		version = max(s.number+1, l.firstEvents) - l.firstEvents
 	}
-	if version < floor {
-		return s, 0, fmt.Errorf("stale read: got version %d, but %d was committed before the request began", version, floor)
+	if version < floor.version {
+		return s, 0, fmt.Errorf("stale read: got version %d, but %d was committed before the request began", version, floor.version)
 	}
+	l.noteRead(shipment, version, floor)
 	return s, version, nil
 }
 
 // checkCommitted checks a row that was read outside a transaction, which proves it committed.
-func (l *Ledger) checkCommitted(row Row, want kind, shipment, floor uint32) (stamp, error) {
+func (l *Ledger) checkCommitted(row Row, want kind, shipment uint32, floor floor) (stamp, error) {
 	s, version, err := l.checkValue(row.Value, want, shipment, floor)
-	if err != nil || version == 0 {
-		return s, err
+	if err == nil && version > 0 {
+		l.noteConfirmed(shipment, version, s.writer, row.Timestamp)
 	}
-	return s, l.history(shipment).confirm(version, s.writer, row.Timestamp)
+	return s, err
 }
 
 // advance posts the shipment's next event and, if moves is set, hands it over to another depot.
-func (c *client) advance(ctx context.Context, shipment, floor uint32, moves bool) error {
+func (c *client) advance(ctx context.Context, shipment uint32, floor floor, moves bool) error {
 	l := c.Ledger
 	var pending offer // the attempt in progress, if its version is not zero
 	timestamp, err := c.store.Update(ctx, func(tx Txn) error {
@@ -156,7 +157,7 @@ func (c *client) advance(ctx context.Context, shipment, floor uint32, moves bool
 		if moves {
 			depot = (depot + 1 + uint16(mix(uint64(shipment)<<32|uint64(version))%(depots-1))) % depots
 		}
-		pending = l.history(shipment).offer(version+1, read.writer, depot)
+		pending = l.offer(shipment, version+1, read.writer, depot)
 		return l.write(tx, shipment, pending)
 	})
 	if unknown, ok := errors.AsType[*Unknown](err); ok {

@@ -3,7 +3,7 @@ package ledger
 // Record is what a ledger knows beyond its [Config], in a form that can be stored.
 type Record struct {
 	Imported uint64
-	// Histories has, for each shipment that was written to: its number, its attempts, and its counts of
+	// Histories has, for each shipment that was written to: its number, and its counts of
 	// commits and purges; then the attempt, depot and timestamp of each commit; then the bound and
 	// timestamp of each purge.
 	Histories []uint64
@@ -13,7 +13,7 @@ type Record struct {
 func (l *Ledger) Record() Record {
 	r := Record{Imported: l.imported.Load()}
 	for shipment, h := range l.written {
-		r.Histories = append(r.Histories, uint64(shipment), uint64(h.attempts), uint64(len(h.commits)), uint64(len(h.purges)))
+		r.Histories = append(r.Histories, uint64(shipment), uint64(len(h.commits)), uint64(len(h.purges)))
 		for _, c := range h.commits {
 			r.Histories = append(r.Histories, uint64(c.attempt), uint64(c.depot), c.timestamp)
 		}
@@ -34,10 +34,9 @@ func (l *Ledger) Resume(r Record) {
 	}
 	for len(rest) > 0 {
 		h := l.history(uint32(next()))
-		h.attempts = uint32(next())
 		h.commits, h.purges = make([]commit, next()), make([]purge, next())
 		for i := range h.commits {
-			h.commits[i] = commit{writer{uint32(next()), uint16(next())}, next()}
+			h.commits[i] = commit{writer: writer{uint32(next()), uint16(next())}, timestamp: next()}
 		}
 		for i := range h.purges {
 			h.purges[i] = purge{uint32(next()), next()}

@@ -11,8 +11,8 @@ const leastBlock = 128
 
 // Share is one process's part in a run of several. The zero value is the whole run.
 //
-// Blocks of shipments are dealt out in turn. A process sends all the requests for its shipments, and
-// no others, so it holds their whole record and judges each answer as a lone process would.
+// Every process sends requests for all shipments. The record is dealt out in blocks of shipments, and a process
+// sends a [Note] of each request to the one that keeps its block. See [Ledger.Confer].
 type Share struct {
 	Index, Of uint32
 	// Pool returns what all the processes give it. They call it in step, once in each audit: the
@@ -34,11 +34,15 @@ func (l *Ledger) deal() {
 		each := l.config.Shipments / l.share.Of
 		l.block = 1 << (bits.Len32(max(each/uint32(l.config.Ranges), leastBlock)) - 1)
 		l.block = min(l.block, shipmentsPerPiece, max(each/4, 1))
+		l.mail = newMail(l.share.Of)
 	}
 	l.histories = make([]atomic.Pointer[history], (l.config.Shipments/l.block/l.share.Of+1)*l.block)
 }
 
-func (l *Ledger) owns(shipment uint32) bool { return shipment/l.block%l.share.Of == l.share.Index }
+// keeper returns the share that keeps a shipment's record.
+func (l *Ledger) keeper(shipment uint32) uint32 { return shipment / l.block % l.share.Of }
+
+func (l *Ledger) owns(shipment uint32) bool { return l.keeper(shipment) == l.share.Index }
 
 // slot returns where the record of one of this share's shipments is kept.
 func (l *Ledger) slot(shipment uint32) *atomic.Pointer[history] {

@@ -25,11 +25,62 @@ func newShares(t *testing.T, mix Mix) (all shares) {
 	return all
 }
 
+// traffic has any share send any request. Each comes to a round at a time of its own.
 func (all shares) traffic(random *rand.Rand, requests int) {
+	var sent [][]Notes
 	for range requests {
-		r := all[0].draw(random, time.Now())
-		owner := all[slices.IndexFunc(all, func(b bench) bool { return b.owns(r.shipment) })]
-		require.NoError(owner, (&client{Ledger: owner.Ledger, store: owner.Ledger.store}).do(owner.Context(), r))
+		b := all[random.IntN(len(all))]
+		require.NoError(b, (&client{Ledger: b.Ledger, store: b.Ledger.store}).do(b.Context(), b.draw(random, time.Now())))
+		if random.IntN(10) == 0 {
+			sent = append(sent, all[len(sent)].mail.collect(false))
+		}
+		if len(sent) == len(all) {
+			all.endRound(sent, false)
+			sent = nil
+		}
+	}
+	all.endRound(sent, false)
+	all.endRound(nil, true)
+}
+
+// endRound takes the notes of the shares that have not sent theirs yet, and delivers them all.
+func (all shares) endRound(sent [][]Notes, last bool) {
+	for _, b := range all[len(sent):] {
+		sent = append(sent, b.mail.collect(last))
+	}
+	for i, b := range all {
+		var in []Notes
+		for _, out := range sent {
+			in = append(in, out[i])
+		}
+		b.receive(in)
+	}
+}
+
+func TestSharesCatchWrongAnswersAboutEachOthersWrites(t *testing.T) {
+	refuse := func(apply func() uint64) (uint64, error) { apply(); return 0, errRefused }
+	later := func(rows []Row) []Row { rows[0].Timestamp++; return rows }
+	for name, planted := range map[string]struct {
+		finding string
+		run     func(all shares, store *fake)
+	}{
+		"stale header":             {"stale read", func(all shares, s *fake) { all.endRound(nil, false); s.readLag = 1; all[2].send(track) }},
+		"stale timeline":           {"stale read", func(all shares, s *fake) { all.endRound(nil, false); s.readLag = 1; all[2].send(timeline) }},
+		"stale locking read":       {"stale read", func(all shares, s *fake) { all.endRound(nil, false); s.txnLag = 1; all[2].send(post) }},
+		"own write missed at once": {"stale read", func(all shares, s *fake) { s.readLag = 1; all[1].send(track) }},
+		"lost update":              {"both count as version 1", func(all shares, s *fake) { s.txnLag = 1; all[2].send(post) }},
+		"changed timestamp":        {"two timestamps", func(all shares, s *fake) { s.tamper = later; all[2].send(track) }},
+		"refused, then read":       {"refused", func(all shares, s *fake) { s.end = refuse; all[1].send(post); all[2].send(track) }},
+		"read, then refused":       {"refused", func(all shares, s *fake) { s.end = refuse; all[2].send(post); all[1].send(track) }},
+		"built on a refused write": {"refused", func(all shares, s *fake) { s.end = refuse; all[1].send(post); s.end = nil; all[2].send(post) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			all := newShares(t, Mixes()[0])
+			all[1].send(post)
+			planted.run(all, all[0].store)
+			all.endRound(nil, true)
+			require.Contains(t, all[0].found()+all[1].found()+all[2].found(), planted.finding)
+		})
 	}
 }
 

@@ -52,10 +52,10 @@ type lane struct {
 // Start begins to send rate requests a second. The caller must call [Traffic.Stop].
 // The rate is that of all the run's shares together.
 func (l *Ledger) Start(ctx context.Context, rate float64) *Traffic {
-	t := &Traffic{ledger: l, rate: rate, started: time.Now()}
+	t := &Traffic{ledger: l, rate: rate / float64(l.share.Of), started: time.Now()}
 	t.stoppedAt.Store(never)
 	ctx, t.cancel = context.WithCancel(ctx)
-	lanes := min(int(math.Ceil(t.rate/float64(l.share.Of)/ratePerLane)), runtime.GOMAXPROCS(0))
+	lanes := min(int(math.Ceil(t.rate/ratePerLane)), runtime.GOMAXPROCS(0))
 	for range lanes {
 		ln := &lane{Traffic: t, result: newResult()}
 		t.lanes = append(t.lanes, ln)
@@ -87,8 +87,6 @@ func (t *Traffic) Stop() Result {
 	return Merge(results...)
 }
 
-// schedule draws from the whole run's requests and keeps this share's, so a share with popular
-// shipments sends more than the others.
 func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
 	// A context of its own keeps the requests of other lanes off its lock.
 	ctx, cancel := context.WithCancel(ctx)
@@ -101,9 +99,6 @@ func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
 	for ctx.Err() == nil || ln.stoppedAt.Load() != never {
 		due += loadgen.Gap(random, rate)
 		r := ln.ledger.draw(random, ln.started.Add(due))
-		if !ln.ledger.owns(r.shipment) && due <= time.Duration(ln.stoppedAt.Load()) {
-			continue
-		}
 		now := ln.await(due)
 		if due > time.Duration(ln.stoppedAt.Load()) {
 			return

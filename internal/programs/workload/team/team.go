@@ -52,9 +52,10 @@ func Join(ctx context.Context, config Config) (*Team, context.Context, error) {
 	defer cancel()
 	var err error
 	if t.Index > 0 {
-		err = t.dial(meeting, config.Address)
+		t.links = make([]*link, 1)
+		t.links[0], err = t.dial(meeting, 0, config.Address)
 	} else if t.Size > 1 {
-		err = t.accept(meeting, config)
+		err = t.listen(meeting, config)
 	}
 	if err != nil {
 		t.Leave(err)
@@ -70,22 +71,23 @@ func Join(ctx context.Context, config Config) (*Team, context.Context, error) {
 	return t, ctx, nil
 }
 
-func (t *Team) dial(ctx context.Context, address string) error {
+func (t *Team) dial(ctx context.Context, member int, address string) (*link, error) {
 	for {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err == nil {
-			t.links = []*link{newLink(conn)}
-			return t.links[0].out.Encode(greeting{Index: t.Index, Size: t.Size})
+			l := newLink(conn)
+			l.member = member
+			return l, l.out.Encode(greeting{Index: t.Index, Size: t.Size})
 		}
 		select {
 		case <-time.After(redialAfter):
 		case <-ctx.Done():
-			return api.Errorf(api.Code_UNAVAILABLE, "client 0 does not listen at %s: %v", address, err)
+			return nil, api.Errorf(api.Code_UNAVAILABLE, "client %d does not listen at %s: %v", member, address, err)
 		}
 	}
 }
 
-func (t *Team) accept(ctx context.Context, config Config) error {
+func (t *Team) listen(ctx context.Context, config Config) error {
 	address, err := net.ResolveTCPAddr("tcp", config.Address)
 	if err != nil {
 		return api.Errorf(api.Code_INVALID, "invalid address to meet at: %v; write it as HOST:PORT", err)
@@ -98,12 +100,17 @@ func (t *Team) accept(ctx context.Context, config Config) error {
 		return err
 	}
 	defer listener.Close()
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	t.links = make([]*link, t.Size-1)
-	for joined := 1; joined < t.Size; {
+	return t.accept(ctx, listener, t.links)
+}
+
+// accept fills links with those from the members after this one.
+func (t *Team) accept(ctx context.Context, listener net.Listener, links []*link) error {
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	for joined := t.Index + 1; joined < t.Size; {
 		conn, err := listener.Accept()
 		if err != nil {
-			return api.Errorf(api.Code_UNAVAILABLE, "only %d of %d clients came to %s", joined, t.Size, config.Address)
+			return api.Errorf(api.Code_UNAVAILABLE, "only %d of %d clients came to %s", joined, t.Size, listener.Addr())
 		}
 		l := newLink(conn)
 		g, err := l.greeting()
@@ -111,12 +118,12 @@ func (t *Team) accept(ctx context.Context, config Config) error {
 			conn.Close() // not a member
 			continue
 		}
-		if g.Size != t.Size || g.Index < 1 || g.Index >= t.Size || t.links[g.Index-1] != nil {
+		if g.Size != t.Size || g.Index <= t.Index || g.Index >= t.Size || links[g.Index-t.Index-1] != nil {
 			err := api.Errorf(api.Code_INVALID, "client %d/%d does not fit among %d clients, or came twice", g.Index, g.Size, t.Size)
 			l.close(err)
 			return err
 		}
-		l.member, t.links[g.Index-1] = g.Index, l
+		l.member, links[g.Index-t.Index-1] = g.Index, l
 		joined++
 	}
 	return nil
@@ -131,6 +138,9 @@ func (t *Team) Leave(err error) {
 	}
 	t.cancel(err)
 }
+
+// Fail ends the context that [Join] returned.
+func (t *Team) Fail(err error) { t.cancel(err) }
 
 // Wait returns once every member has called it.
 func (t *Team) Wait(ctx context.Context) error {

@@ -47,6 +47,26 @@ func TestEveryMemberGetsEveryValue(t *testing.T) {
 	})...))
 }
 
+func TestAMeshGivesEachMemberItsOwnValuesUntilOneCloses(t *testing.T) {
+	require.NoError(t, errors.Join(together(t, func(ctx context.Context, team *Team) error {
+		mesh, err := Connect(ctx, team)
+		if err != nil {
+			return err
+		}
+		defer mesh.Close()
+		for me, round := team.Index, 0; round < 50; round++ {
+			in, err := Swap(mesh, [][3]int{{round, me, 0}, {round, me, 1}, {round, me, 2}})
+			assert.NoError(t, err)
+			assert.Equal(t, [][3]int{{round, 0, me}, {round, 1, me}, {round, 2, me}}, in)
+		}
+		if team.Index > 0 {
+			_, err := Swap(mesh, make([][3]int, 3))
+			assert.Error(t, err)
+		}
+		return nil
+	})...))
+}
+
 func TestOneMembersFailureEndsTheBusyOthers(t *testing.T) {
 	errs := together(t, func(ctx context.Context, team *Team) error {
 		if team.Index == 2 {
