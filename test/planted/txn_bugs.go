@@ -32,6 +32,16 @@ var txnBugs = []bug{
 		storeTests, "TestAbandonedPartFollowsItsAnchor",
 	},
 	{
+		"R2", "the applied index is stored without the records that were kept back",
+		[]edit{{"internal/ranges/replica/apply.go", "r.records.Save(batch)", ""}},
+		storeTests, "TestPartAndItsOutcomeOutlastTheirReplicas",
+	},
+	{
+		"X3", "a merged range does not know of the parts that came with its new keys",
+		[]edit{{"internal/ranges/replica/apply.go", "if err := r.loadRecords(); err != nil {", "if err := error(nil); err != nil {"}},
+		storeTests, "TestMergeKeepsRowsOutcomesAndParts",
+	},
+	{
 		"X4", "a resent commit is evaluated again",
 		[]edit{{"internal/ranges/holder/commit.go", "req, unseen); earlier != nil", "req, unseen); false"}},
 		storeTests, "TestResentCommitAppliesOnce",

@@ -172,8 +172,15 @@ func (h *Holder) attemptOutcome(state *command.State, id *wire.TxnID, attempt *w
 	return outcome, err
 }
 
+func (h *Holder) readRecord(name *command.Record) ([]byte, error) {
+	if value := h.records.Value(name); value != nil {
+		return value, nil
+	}
+	return h.env.Engine.Record(name.Kind, name.Key, name.Id)
+}
+
 func (h *Holder) readOutcome(name *command.Record) (*command.Outcome, error) {
-	value, err := h.env.Engine.Record(name.Kind, name.Key, name.Id)
+	value, err := h.readRecord(name)
 	if value == nil || err != nil {
 		return nil, err
 	}

@@ -97,7 +97,7 @@ func (h *Holder) listExpired(kind uint32, horizon hlc.Timestamp) (page []expired
 	h.mu.Lock()
 	bounds := h.state.Range.Span()
 	h.mu.Unlock()
-	err = h.env.Engine.Records(kind, bounds, func(key, id, value []byte) error {
+	visit := func(key, id, value []byte) error {
 		if born, _ := command.ParseRecordID(id); born >= horizon {
 			return nil
 		}
@@ -112,7 +112,13 @@ func (h *Holder) listExpired(kind uint32, horizon hlc.Timestamp) (page []expired
 			return errPageFull
 		}
 		return nil
-	})
+	}
+	err = h.env.Engine.Records(kind, bounds, visit)
+	for _, kept := range h.records.List(kind) {
+		if err == nil {
+			err = visit(kept.Key, kept.ID, kept.Value)
+		}
+	}
 	if errors.Is(err, errPageFull) {
 		err = nil
 	}

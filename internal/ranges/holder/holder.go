@@ -55,6 +55,8 @@ type Env struct {
 type Holder struct {
 	env  *Env
 	term uint64
+	// records is the replica's.
+	records *txn.Records
 	// wake asks the replica to call Take and Tick, and says whether others queue behind the work.
 	wake func(urgent bool)
 	// start is the floor at which the lease began. Nothing is served until the clock has passed it.
@@ -84,10 +86,10 @@ type Holder struct {
 }
 
 // New returns the holder of a lease whose record has just applied, leaving the range in state m.
-func New(env *Env, m command.Machine, quorum lease.Quorum, wake func(urgent bool)) (*Holder, error) {
+func New(env *Env, m command.Machine, records *txn.Records, quorum lease.Quorum, wake func(urgent bool)) (*Holder, error) {
 	floor := m.Progress.Floor
 	h := &Holder{
-		env: env, term: m.Progress.LeaseTerm, wake: wake, start: floor,
+		env: env, records: records, term: m.Progress.LeaseTerm, wake: wake, start: floor,
 		state: m.State, quorum: quorum, highWater: lease.HighWaterFrom(floor), written: floor, newest: m.Progress.Written,
 	}
 	h.followers.wanted, h.followers.keepUntil = env.Mono(), env.Mono()+heirPatience

@@ -39,7 +39,14 @@ func (h *Holder) addPart(part *command.Part) *txn.Intent {
 }
 
 func (h *Holder) loadParts(keys span.Span) error {
-	return h.env.Engine.Records(command.PartKind, keys, func(_, _, value []byte) error {
+	for _, record := range h.records.List(command.PartKind) {
+		if !keys.Contains(record.Key) {
+			continue
+		}
+		value, err := h.readRecord(&command.Record{Kind: record.Kind, Key: record.Key, Id: record.ID})
+		if err != nil {
+			return err
+		}
 		part := &command.Part{}
 		if err := part.UnmarshalVT(value); err != nil {
 			return err
@@ -48,8 +55,8 @@ func (h *Holder) loadParts(keys span.Span) error {
 		in := h.addPart(part)
 		// The time under earlier holders counts. If the clocks mislead, an attempt is only made again.
 		in.Durable, in.Due = true, in.Due-time.Duration(max(h.env.Clock.Now(), part.Vote)-part.Vote)
-		return nil
-	})
+	}
+	return nil
 }
 
 func (h *Holder) abandonedParts(mono time.Duration) (tasks []Task) {

@@ -198,7 +198,6 @@ func (h *Holder) Applied(quorum func() lease.Quorum) (err error) {
 	}
 	if state := p.command.State; state != nil {
 		if p.command.Absorb != 0 && !h.stopped {
-			// The range is paused, so nobody waits for this read of the disk.
 			if err = h.loadParts(span.Span{Start: h.state.Range.End, End: state.Range.End}); err != nil {
 				h.stop()
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
@@ -61,7 +62,7 @@ func (r *Replica) Stage(batch *mvcc.Batch) {
 			break
 		}
 		if r.advance(e.GetIndex(), e.GetTerm(), c).accepted {
-			write(batch, c)
+			write(batch, c, r.records.Apply)
 		}
 		if c.GetState() != nil || c.GetAcquire() != nil {
 			save = true
@@ -73,10 +74,11 @@ func (r *Replica) Stage(batch *mvcc.Batch) {
 	}
 }
 
-// Save adds the applied index to a batch unless the engine has it, and returns the index that the engine
-// will then have.
+// Save adds the applied index to a batch unless the engine has it, with the records that were kept back, and
+// returns the index that the engine will then have. The batch must be committed before the next call.
 func (r *Replica) Save(batch *mvcc.Batch) uint64 {
 	if index := r.machine.Progress.Index; index != r.saved && !r.busy && r.group != nil {
+		r.records.Save(batch)
 		batch.SetLocal(progressLocal(r.machine))
 		r.saved = index
 	}
@@ -100,7 +102,7 @@ func (r *Replica) advance(index, term uint64, c *command.Command) stagedEntry {
 	return staged
 }
 
-func write(batch *mvcc.Batch, c *command.Command) {
+func write(batch *mvcc.Batch, c *command.Command, apply func(*command.Record, txn.Engine)) {
 	for _, w := range c.Writes {
 		if w.Deleted {
 			batch.Delete(w.Key, c.Timestamp)
@@ -109,11 +111,7 @@ func write(batch *mvcc.Batch, c *command.Command) {
 		}
 	}
 	for _, record := range c.Records {
-		if len(record.Value) == 0 {
-			batch.DeleteRecord(record.Kind, record.Key, record.Id)
-		} else {
-			batch.SetRecord(record.Kind, record.Key, record.Id, record.Value)
-		}
+		apply(record, batch)
 	}
 	if c.State != nil {
 		batch.SetLocal(stateLocal(c.State))
@@ -204,6 +202,12 @@ func (r *Replica) reshape(old *wire.Descriptor, c *command.Command, own bool) {
 	d := r.desc()
 	r.group.Reconfigure(old, d)
 	r.strangers = nil
+	if !d.Span().Equal(old.Span()) {
+		if err := r.loadRecords(); err != nil {
+			r.env.Host.Fatal(err)
+			return
+		}
+	}
 	if own {
 		r.holderApplied()
 	}
@@ -223,6 +227,13 @@ func (r *Replica) reshape(old *wire.Descriptor, c *command.Command, own bool) {
 			r.tell(was, &wire.RangeMessage{Kind: wire.RangeMessage_REMOVED})
 		}
 	}
+}
+
+// loadRecords finds the range's parts, while the engine has all that has applied.
+func (r *Replica) loadRecords() error {
+	return r.records.Load(func(visit func(key, id, value []byte) error) error {
+		return r.env.Engine.Records(command.PartKind, r.desc().Span(), visit)
+	})
 }
 
 // openRight makes the replica of a split's new range, whose first holder should be this range's.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -133,7 +134,8 @@ func (r *Replica) suspend() {
 func (r *Replica) reopen(m command.Machine) (err error) {
 	r.machine, r.strangers = m, nil
 	r.saved = m.Progress.Index
-	if r.group, err = consensus.Open(r.env.Log, r.id, &r.machine); err != nil {
+	r.group, err = consensus.Open(r.env.Log, r.id, &r.machine)
+	if err = cmp.Or(err, r.loadRecords()); err != nil {
 		r.env.Host.Fatal(err)
 		return err
 	}

@@ -189,7 +189,7 @@ func (r *Replica) leaseRecord(c *command.Command, accepted bool, m command.Machi
 		r.claim(r.env.Mono())
 		return
 	}
-	h, err := holder.New(&r.env.Env, m, r.quorum(), r.wake)
+	h, err := holder.New(&r.env.Env, m, &r.records, r.quorum(), r.wake)
 	if err != nil {
 		r.env.Host.Fatal(err)
 		return

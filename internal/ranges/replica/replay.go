@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
@@ -47,7 +48,7 @@ func WriteStopped(ctx context.Context, engine *mvcc.Engine, m command.Machine, c
 	}
 	batch := engine.NewBatch()
 	defer batch.Close()
-	write(batch, c)
+	write(batch, c, txn.Store)
 	batch.SetLocal(progressLocal(m))
 	return batch.Commit()
 }

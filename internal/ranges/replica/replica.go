@@ -7,6 +7,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync/atomic"
@@ -24,6 +25,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/holder"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
@@ -81,6 +83,7 @@ type Replica struct {
 	urgent  atomic.Bool
 
 	machine command.Machine
+	records txn.Records
 	// group is nil while the replica's data is being replaced or removed.
 	group *consensus.Group
 	// strangers holds the stores of replicas that the descriptor here does not list yet.
@@ -148,7 +151,7 @@ func Open(env *Env, m command.Machine) (*Replica, error) {
 	var err error
 	r.group, err = consensus.Open(env.Log, r.id, &r.machine)
 	r.replayTo = env.Log.Group(r.id).State().Commit
-	return r, err
+	return r, cmp.Or(err, r.loadRecords())
 }
 
 func (r *Replica) peer(store wire.StoreID) lease.Peer { return r.env.Liveness.Peer(store) }

@@ -232,8 +232,11 @@ func TestResolvedAttemptIsForgotten(t *testing.T) {
 		l.prepare()
 		at := c.Must(l.decision()).Timestamp
 		c.Must(l.resolution(at))
+		ask := &wire.Request{Key: Key("a"), Settle: &wire.Settle{Id: l.whole.Commit.Id, Attempt: l.attempt}}
+		require.Equal(t, at, c.Must(ask).Timestamp)
 		c.Must(&wire.Request{Key: Key("a"), Finish: &wire.Finish{Id: l.whole.Commit.Id, Resolved: l.attempt}})
 		c.Must(Put("b", "v"))
+		requireCode(c, api.Code_NOT_FOUND, ask)
 		name := command.AttemptRecord(l.whole.Commit.Id, l.attempt)
 		record, err := c.Engine(1).Record(name.Kind, name.Key, name.Id)
 		require.NoError(t, err)

@@ -40,6 +40,12 @@ func TestPartsOfTheFirstReleaseAreSettled(t *testing.T) {
 			}
 			require.NoError(t, batch.Commit())
 			batch.Close()
+			require.NoError(t, c.Engine(store+1).Flush())
+		}
+		for store := range wire.StoreID(3) {
+			c.Crash(store + 1)
+			c.Restart(store + 1)
+			time.Sleep(5 * time.Second)
 		}
 		c.Transfer("a", 2)
 		c.Transfer("y", 3)

@@ -141,6 +141,32 @@ func TestAbandonedPartFollowsItsAnchor(t *testing.T) {
 	})
 }
 
+// R2, X2: the records of a part and of its attempt outlast a loss of power, whether they were in the engine or only
+// in the log.
+func TestPartAndItsOutcomeOutlastTheirReplicas(t *testing.T) {
+	for name, before := range map[string]func(*Cluster){
+		"in the log": func(*Cluster) {},
+		"saved":      func(c *Cluster) { c.Transfer("a", 2); c.Transfer("m", 2) },
+		"split":      func(c *Cluster) { c.Split("l") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 3, func(c *Cluster) {
+				c.Must(newCrossing(c).commit)
+				before(c)
+				time.Sleep(200 * time.Millisecond)
+				for store := range wire.StoreID(3) {
+					require.NoError(t, c.Engine(store+1).Flush())
+					c.Crash(store + 1)
+				}
+				for store := range wire.StoreID(3) {
+					c.Restart(store + 1)
+				}
+				require.Equal(t, "1", Value(c.Must(Get("m", 0))))
+			})
+		})
+	}
+}
+
 // X2: a part that has waited out a failover is not given its whole time again.
 func TestInheritedPartIsSettledByItsAge(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {

@@ -184,11 +184,9 @@ func (q *Queue) Sweep(now time.Duration) {
 func (q *Queue) Clear() { q.removeAll(func(*Queued) bool { return true }) }
 
 func (q *Queue) removeAll(leave func(*Queued) bool) {
-	for _, commits := range q.byID.items {
-		for _, c := range slices.Clone(commits) {
-			if leave(c) {
-				q.Remove(c, false)
-			}
+	for _, c := range q.byID.all() {
+		if leave(c) {
+			q.Remove(c, false)
 		}
 	}
 }
