@@ -9,8 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
-	"syscall"
 	"testing"
 
 	"github.com/prometheus/procfs"
@@ -58,18 +56,6 @@ func startCluster(t *testing.T) *cluster {
 		require.NoError(t, started.Crashed())
 	})
 	return &cluster{started, t}
-}
-
-// yield has the nodes give way to the clients on a machine that has no other cores for those. These tests are of
-// nodes that cannot keep up. A client that cannot is another matter, since its calls wait in its own scheduler.
-func (c *cluster) yield() {
-	const niceness = 10
-	if runtime.NumCPU() >= 4 {
-		return
-	}
-	for _, n := range c.Nodes {
-		require.NoError(c.t, syscall.Setpriority(syscall.PRIO_PGRP, n.PID(), niceness))
-	}
 }
 
 func (c *cluster) open() *waybill.DB {

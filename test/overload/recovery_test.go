@@ -24,7 +24,6 @@ const (
 // what is left of it at the end if the machine has grown busier.
 func requireRecovery(t *testing.T, disturb func(b *bank, capacity int)) (*bank, float64) {
 	b := openBank(startCluster(t))
-	b.yield()
 	capacity := b.capacity()
 	t.Logf("capacity: %d calls a second", capacity)
 	usual := capacity * 6 / 10
@@ -50,9 +49,7 @@ func (b *bank) freshCapacity() int {
 		require.NoError(b.t, n.Pause())
 		defer func() { require.NoError(b.t, n.Resume()) }()
 	}
-	fresh := openBank(startCluster(b.t))
-	fresh.yield()
-	return fresh.capacity()
+	return openBank(startCluster(b.t)).capacity()
 }
 
 func TestThreeTimesTheLoadKeepsGoodputAndMemoryAndLeavesNoTrace(t *testing.T) {
@@ -76,7 +73,6 @@ func TestRestartOfAllNodesLeavesNoTrace(t *testing.T) {
 		for _, n := range b.Nodes {
 			require.NoError(t, n.Start())
 		}
-		b.yield()
 		for _, n := range b.Nodes {
 			require.NoError(t, n.AwaitReady(t.Context()))
 		}

@@ -5,8 +5,13 @@ const requestTests = "./internal/node/kvservice"
 var admissionBugs = []bug{
 	{
 		"A1", "a sender ignores its credit",
-		[]edit{{"internal/base/admission/window.go", "w.inFlight*int(OneCall) >= int(w.credit)", "false"}},
+		[]edit{{"internal/base/admission/window.go", "w.inFlight*int(OneCall) < int(w.credit)", "true"}},
 		"./internal/base/admission", "TestThreeTimesTheLoadIsServedInTimeAndLeavesNoTrace",
+	},
+	{
+		"A1", "a client starts more calls than it can run",
+		[]edit{{"internal/base/admission/window.go", "!w.hasCredit() || w.heldBack()", "!w.hasCredit()"}},
+		"./internal/base/admission", "TestProcessThatIsBehindKeepsNewCallsInTheirWindows",
 	},
 	{
 		"A2", "the commit of a begun transaction waits behind new work",

@@ -57,7 +57,8 @@ type Backlog struct {
 	ticks    int
 	current  Flow
 	last     [steps]Flow
-	shedding int // steps
+	// shedding and steadied are in steps.
+	shedding, steadied int
 	// grace is the steps that are left of it, and graced how many it has lasted.
 	grace, graced int
 }
@@ -98,7 +99,7 @@ func (b *Backlog) step(latest Flow) {
 		if b.shedding++; b.shedding < sheddingSteps && (latest.growth() > latest.Sent/steadyShare || latest.Begun > smallBacklog) {
 			return
 		}
-		b.last, b.shedding, b.order = [steps]Flow{}, 0, NewestFirst
+		b.last, b.shedding, b.steadied, b.order = [steps]Flow{}, 0, 0, NewestFirst
 		return
 	}
 	copy(b.last[:], b.last[1:])
@@ -116,7 +117,9 @@ func (b *Backlog) step(latest Flow) {
 	case growing && !excused && (growth > smallBacklog+2*total.Sent/steadyShare || latest.Waiting > largeBacklog):
 		b.order = Shedding
 	case max(growth, -growth) > steady:
-		b.order = NewestFirst
+		b.order, b.steadied = NewestFirst, 0
+	case latest.Waiting > 0 && b.steadied < steps:
+		b.steadied++ // A backlog that is barely being worked off often looks steady for a moment.
 	default:
 		b.order = OldestFirst
 	}

@@ -61,6 +61,10 @@ type Window[T Call] struct {
 	inFlight int
 	// opened is when new work was last sent, while credit was under one call.
 	opened time.Duration
+	// While process is behind, only as many new calls may start as it has admitted. asking says that it has been asked for more.
+	process  *Process
+	admitted int
+	asking   bool
 
 	begun, fresh []waitingCall[T]
 	order        Order
@@ -72,6 +76,9 @@ type Window[T Call] struct {
 func NewWindow[T Call](credit Credit, now func() time.Duration) *Window[T] {
 	return &Window[T]{now: now, credit: max(credit, 1), opened: -time.Hour}
 }
+
+// Within makes the window one of a process's, which may then hold its new calls back too.
+func (w *Window[T]) Within(p *Process) { w.process = p }
 
 // InFlight returns the weight of the calls that have been sent and not released.
 func (w *Window[T]) InFlight() int { return w.inFlight }
@@ -129,7 +136,7 @@ func (w *Window[T]) mayFinish() bool {
 
 // open reports whether new work may be sent now, and takes it to be if so.
 func (w *Window[T]) open() bool {
-	if w.inFlight*int(OneCall) >= int(w.credit) {
+	if !w.hasCredit() || w.heldBack() {
 		return false
 	}
 	if w.credit < OneCall {
@@ -140,8 +147,25 @@ func (w *Window[T]) open() bool {
 		w.opened = now
 	}
 	w.flow.Sent++
+	w.admitted = max(w.admitted-1, 0)
 	return true
 }
+
+func (w *Window[T]) hasCredit() bool { return w.inFlight*int(OneCall) < int(w.credit) }
+
+func (w *Window[T]) heldBack() bool { return w.admitted == 0 && w.process != nil && w.process.Behind() }
+
+// Ask reports whether the owner must now ask the process to admit calls, and pass its answer to Admitted.
+func (w *Window[T]) Ask() bool {
+	if w.asking || !w.heldBack() {
+		return false
+	}
+	w.asking = true
+	return true
+}
+
+// Admitted lets some new calls start.
+func (w *Window[T]) Admitted(calls int) { w.admitted, w.asking = calls, false }
 
 // Next returns a call that has waited and is now to be sent. Call it until it has none, after each change.
 func (w *Window[T]) Next() (call T, ok bool) {
@@ -187,7 +211,7 @@ func takeLast[E any](queue []E) (last E, rest []E) {
 
 // Pause returns how soon Next must be called again, if only time stands between a call and the node.
 func (w *Window[T]) Pause() (time.Duration, bool) {
-	if len(w.fresh) == 0 || w.inFlight > 0 {
+	if len(w.fresh) == 0 || w.inFlight > 0 || w.asking {
 		return 0, false
 	}
 	return w.opened + w.credit.pause() - w.now(), true

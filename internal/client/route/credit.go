@@ -69,7 +69,12 @@ type credit struct {
 	*admission.Window[*waiter]
 	// resume has the owner call ready, once a pause is over.
 	resume *time.Timer
+	// admitted has a client's owner pass on to the window what the process has admitted, and call ready.
+	admitted func(calls int)
 }
+
+// process is shared by all the clients of a program, as its cores are. A node's own load limits its router.
+var process admission.Process
 
 func newCredit(r *Router, granted admission.Credit, resume func()) credit {
 	c := credit{Window: admission.NewWindow[*waiter](granted, r.mono), resume: time.AfterFunc(time.Hour, resume)}
@@ -84,7 +89,7 @@ func (c credit) offer(w *waiter) bool {
 	case admission.Wait:
 		probeWaited.Hit()
 		w.short.Store(true)
-		c.timePause()
+		c.arrange()
 	case admission.Shed:
 		w.shed()
 	}
@@ -96,11 +101,15 @@ func (c credit) ready(to []*waiter) []*waiter {
 	for w, ok := c.Next(); ok; w, ok = c.Next() {
 		to = append(to, w)
 	}
-	c.timePause()
+	c.arrange()
 	return to
 }
 
-func (c credit) timePause() {
+// arrange has the owner call ready again, if no answer will.
+func (c credit) arrange() {
+	if c.Ask() {
+		go process.Admit(c.admitted)
+	}
 	if pause, ok := c.Pause(); ok {
 		c.resume.Reset(pause)
 	}
@@ -108,7 +117,13 @@ func (c credit) timePause() {
 
 // tick first gives back to their callers the copies that wait for the wrong node, which may have little credit to give.
 func (c credit) tick(r *Router, order admission.Order) admission.Flow {
-	for _, w := range c.Remove(func(w *waiter) bool { return r.outdated(w.to) }) {
+	outdated := map[destination]bool{} // a backlog is for few ranges
+	for _, w := range c.Remove(func(w *waiter) bool {
+		if _, ok := outdated[w.to]; !ok {
+			outdated[w.to] = r.outdated(w.to)
+		}
+		return outdated[w.to]
+	}) {
 		w.replies <- reply{outdated: true}
 	}
 	shed, flow := c.Tick(order)
@@ -134,3 +149,10 @@ func (w *waiter) shed() {
 
 // Gone reports whether the caller of a copy that has not been sent has left.
 func (w *waiter) Gone() bool { return w.claimed.Load() }
+
+func (s *session) admitted(calls int) {
+	s.queueMu.Lock()
+	s.credit.Admitted(calls)
+	s.queueMu.Unlock()
+	s.release(0, 0)
+}

@@ -28,7 +28,11 @@ const (
 	enoughLinks = 32
 )
 
-var reconnect = retry.Policy{First: 50 * time.Millisecond, Max: 150 * time.Millisecond}
+// Clients are many, and their tries would take the cores from a node that is starting. It has no leases at first anyway.
+var (
+	nodeReconnect   = retry.Policy{First: 50 * time.Millisecond, Max: 150 * time.Millisecond}
+	clientReconnect = retry.Policy{First: 50 * time.Millisecond, Max: 600 * time.Millisecond}
+)
 
 // link is a router's way to one store. It connects again for as long as calls ask for it.
 type link struct {
@@ -162,6 +166,10 @@ func (l *link) hear(in *wire.ResponseBatch) {
 func (l *link) run(ctx context.Context) {
 	defer l.noteTried()
 	defer time.AfterFunc(firstConnectWait, l.noteTried).Stop()
+	reconnect := clientReconnect
+	if l.router.node != nil {
+		reconnect = nodeReconnect
+	}
 	for tries := 0; ; tries++ {
 		cause := l.connect(ctx, tries)
 		l.refused.Store(api.HasCode(cause, api.Code_REFUSED))
@@ -189,11 +197,6 @@ func (l *link) connect(ctx context.Context, tries int) error {
 	if !ok {
 		return errors.New("its address is not known")
 	}
-	conn, err := rpc.Dial(addr, l.router.rpc)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -207,6 +210,11 @@ func (l *link) connect(ctx context.Context, tries int) error {
 	if err != nil {
 		return err
 	}
+	conn, err := rpc.Dial(addr, l.router.rpc)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
 	s := newSession(l, conn, stream, granted)
 	sender.Go(s.send)
 	l.session.Store(s)

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -19,6 +20,8 @@ const (
 	rosterEvery  = 10 * time.Second
 	rosterAtMost = 500 * time.Millisecond
 )
+
+var askEndpointsAgain = retry.Policy{First: rosterAtMost, Max: 2 * time.Second}
 
 // nodeList is a client's list of the cluster's members.
 type nodeList struct {
@@ -75,11 +78,12 @@ func (r *Router) watchEndpoints(ctx context.Context, endpoints []string) {
 			})
 		}
 	}
-	for next, pause := time.Now(), time.Duration(0); pace.Sleep(ctx, pause); {
+	for next, pause, tries := time.Now(), time.Duration(0), 0; pace.Sleep(ctx, pause); {
 		if pause = rosterAtMost; !r.connected() {
 			ask(nil)
-			pause = askAgain.Max
-		} else if !time.Now().Before(next) {
+			tries++
+			pause = askEndpointsAgain.Delay(tries)
+		} else if tries = 0; !time.Now().Before(next) {
 			ask(r.nodeList.addresses())
 			next = time.Now().Add(rosterEvery)
 		}

@@ -56,6 +56,10 @@ func newSession(l *link, conn *grpc.ClientConn, stream *rpc.Stream, granted admi
 		sent: map[uint64]*waiter{}, watchers: map[uint64]context.CancelFunc{},
 	}
 	s.credit = newCredit(l.router, granted, func() { s.release(0, 0) })
+	if l.router.node == nil {
+		s.credit.Within(&process)
+		s.credit.admitted = s.admitted
+	}
 	return s
 }
 

@@ -54,7 +54,9 @@ func (r *Router) watchLinks(ctx context.Context) {
 		} else if !pace.Sleep(ctx, tickEvery) {
 			return
 		}
-		resting = r.node != nil
+		if resting = r.node != nil; !resting {
+			process.Check() // Answers that have come are also taken in first, so that no node is blamed for the client's own delay.
+		}
 		offsets = offsets[:0]
 		var flow admission.Flow
 		for _, l := range *r.links.Load() {

@@ -1,0 +1,73 @@
+package admission
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestProcessThatIsBehindKeepsNewCallsInTheirWindows(t *testing.T) {
+	var p Process
+	w := NewWindow[*call](MaxCredit, func() time.Duration { return 0 })
+	w.Within(&p)
+	require.Equal(t, Send, w.Offer(&call{}, 1, Fresh))
+	require.False(t, w.Ask())
+
+	p.note(time.Now().Add(-behindFrom))
+	for range 3 {
+		require.Equal(t, Wait, w.Offer(&call{}, 1, Fresh))
+	}
+	require.Equal(t, Send, w.Offer(&call{}, 1, Begun))
+	require.True(t, w.Ask())
+	require.False(t, w.Ask(), "once is enough")
+	w.Admitted(2)
+	for _, want := range []bool{true, true, false} {
+		_, ok := w.Next()
+		require.Equal(t, want, ok)
+	}
+
+	// A window that sheds has no queue, but must still ask, or it would fail every call.
+	require.True(t, w.Ask())
+	w.Admitted(1)
+	w.Next()
+	require.Zero(t, w.Waiting())
+	require.True(t, w.Ask())
+
+	p.behindAt.Add(-int64(2 * behindFor))
+	p.note(time.Now())
+	require.Equal(t, Send, w.Offer(&call{}, 1, Fresh))
+}
+
+func TestAdmittedCallsKeepTheRunQueueShort(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const calls, steps = 5000, 4
+	var p Process
+	var all sync.WaitGroup
+	var running, most atomic.Int64
+	for left := calls; left > 0; {
+		p.Admit(func(admitted int) {
+			for range min(admitted, left) {
+				left--
+				most.Store(max(most.Load(), running.Add(1)))
+				all.Go(func() {
+					defer running.Add(-1)
+					for range steps {
+						runtime.Gosched()
+					}
+				})
+			}
+		})
+	}
+	all.Wait()
+	assert.Less(t, most.Load(), int64(calls/5))
+}
+
+func TestLongLapsAdmitMoreCallsButCannotFeedThemselves(t *testing.T) {
+	assert.Equal(t, 2*callsPerLap, lapCalls(0, 2))
+	assert.Equal(t, 20*callsPerLap, lapCalls(100*shortLap, 2))
+}
