@@ -61,12 +61,12 @@ type Ledger struct {
 	// Audits cover the blocks in [narrowFrom, narrowTo), or everything if both are zero.
 	narrowFrom, narrowTo uint32
 
-	share     Share
-	block     uint32 // how many shipments in a row belong to one share
-	histories []atomic.Pointer[history]
-	mail      *mail // nil in a lone process
-	attempts  atomic.Uint64
-	imported  atomic.Uint64 // when the import committed; zero if it has not
+	share    Share
+	block    uint32 // how many shipments in a row belong to one share
+	record   record
+	mail     *mail // nil in a lone process
+	attempts atomic.Uint64
+	imported atomic.Uint64 // when the import committed; zero if it has not
 
 	mu         sync.Mutex
 	violations int
@@ -143,15 +143,6 @@ func (l *Ledger) Settle(ctx context.Context) (int, error) {
 		l.conclude(u.shipment, u.offer, committed, timestamp)
 	}
 	return l.settled, nil
-}
-
-// history returns a shipment's record, which takes memory only once the shipment is written to.
-func (l *Ledger) history(shipment uint32) *history {
-	slot := l.slot(shipment)
-	if slot.Load() == nil {
-		slot.CompareAndSwap(nil, &history{})
-	}
-	return slot.Load()
 }
 
 // RestartHotSet starts the hot set's clock anew. The shares of a run call it together, before any traffic.

@@ -54,7 +54,7 @@ func (l *Ledger) Stretches() (stretches []iter.Seq2[[]byte, []byte]) {
 	first, end := l.part(l.config.Shipments)
 	for from := first; from < end; from += shipmentsPerStretch {
 		add(func(yield func(stamp) bool) {
-			for shipment := from; shipment < min(from+shipmentsPerStretch, end) && l.shipmentRows(shipment, nil, 0, yield); {
+			for shipment := from; shipment < min(from+shipmentsPerStretch, end) && l.shipmentRows(shipment, history{slot: &slot{}}, 0, yield); {
 				shipment++
 			}
 		})

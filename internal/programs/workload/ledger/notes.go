@@ -52,7 +52,7 @@ type floor struct {
 // floorNow returns the floor of a request that begins now.
 func (l *Ledger) floorNow(shipment uint32) floor {
 	if l.mail == nil {
-		return floor{version: l.slot(shipment).Load().version()}
+		return floor{version: l.history(shipment).version()}
 	}
 	f := floor{round: l.mail.round.Load()}
 	if recent := l.mail.recent[shipment%recentSlots].Load(); uint32(recent>>32) == shipment {
@@ -107,7 +107,7 @@ func (l *Ledger) enter(n Note, round uint32) {
 	by := writer{attempt: n.Attempt, depot: n.Depot}
 	switch n.Kind {
 	case noteRead:
-		if l.slot(n.Shipment).Load().knownBefore(n.Version+1, uint32(n.Value)) {
+		if l.history(n.Shipment).knownBefore(n.Version+1, uint32(n.Value)) {
 			l.judge("read", n.Shipment, fmt.Errorf("stale read: got version %d, but a later one was committed before the request began", n.Version))
 		}
 	case noteConfirmed:

@@ -7,16 +7,65 @@ import (
 	"sync/atomic"
 )
 
-// history is the record of one shipment that has been written to. Version 0 is the loaded one, and
-// each transaction that commits reads version v and writes v+1, so versions form one chain.
-type history struct {
-	// known is len(commits). A read that starts now must see at least this version.
-	known atomic.Uint32
+// shards is enough that requests seldom meet at a lock.
+const shards = 256
 
-	mu      sync.Mutex
-	commits []commit // commits[i] is version i+1
-	offers  []offer  // attempts that may still commit
-	purges  []purge
+// record has the histories of a share's shipments. It holds no pointer for any of them, so however long a run
+// goes on, the garbage collector has no more to mark and holds up the requests no longer.
+type record struct {
+	slots  []slot
+	shards [shards]shard
+}
+
+// slot is one shipment's part of the record.
+type slot struct {
+	// known counts its commits. A read that starts now must see at least this version.
+	known atomic.Uint32
+	// at is where they lie among its shard's, with room up to the next power of two.
+	at uint32
+}
+
+// shard guards and holds the rest of some shipments' histories.
+type shard struct {
+	mu     sync.Mutex
+	all    []commit
+	offers []placedOffer // attempts that may still commit
+	purges map[purgeID]purge
+}
+
+type placedOffer struct {
+	index uint32
+	offer
+}
+
+// purgeID names a history's nth purge.
+type purgeID struct{ index, nth uint32 }
+
+// history is the record of one shipment. Version 0 is the loaded one, and each transaction that commits
+// reads version v and writes v+1, so versions form one chain.
+type history struct {
+	*shard
+	*slot
+	index uint32
+}
+
+func (r *record) history(index uint32) history {
+	return history{&r.shards[index%shards], &r.slots[index], index}
+}
+
+// commits returns the versions from 1 on. The caller holds h.mu.
+func (h history) commits() []commit { return h.all[h.at:][:h.version()] }
+
+// add appends the next version. The caller holds h.mu.
+func (h history) add(c commit) {
+	known := h.version()
+	if known&(known-1) == 0 {
+		end := uint32(len(h.all))
+		h.all = append(append(h.all, h.commits()...), make([]commit, max(known, 1))...)
+		h.at = end
+	}
+	h.all[h.at+known] = c
+	h.known.Store(known + 1)
 }
 
 // commit is a version that was acknowledged, or read outside a transaction.
@@ -39,25 +88,25 @@ type purge struct {
 	timestamp uint64
 }
 
-func (h *history) offer(o offer) {
+func (h history) offer(o offer) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.offers = append(h.offers, o)
+	h.offers = append(h.offers, placedOffer{h.index, o})
 }
 
 // withdraw records that the store has refused an attempt.
-func (h *history) withdraw(o offer) error {
+func (h history) withdraw(o offer) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.takeOffer(o.version, o.writer)
-	if int(o.version) <= len(h.commits) && h.commits[o.version-1].writer == o.writer {
+	if int(o.version) <= len(h.commits()) && h.commits()[o.version-1].writer == o.writer {
 		return fmt.Errorf("version %d was read, but its attempt %d was then refused", o.version, o.attempt)
 	}
 	return nil
 }
 
 // confirm records that the store has called a version committed, in a reply or by showing it.
-func (h *history) confirm(version uint32, by writer, timestamp uint64, round uint32) error {
+func (h history) confirm(version uint32, by writer, timestamp uint64, round uint32) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if err := h.extend(version, by, round); err != nil {
@@ -68,12 +117,12 @@ func (h *history) confirm(version uint32, by writer, timestamp uint64, round uin
 
 // extend makes sure that the chain holds a version. What a transaction read counts only once it
 // commits, so a version also confirms its parent.
-func (h *history) extend(version uint32, by writer, round uint32) error {
+func (h history) extend(version uint32, by writer, round uint32) error {
 	if version == 0 {
 		return nil
 	}
-	if int(version) <= len(h.commits) {
-		if other := h.commits[version-1].writer; other != by {
+	if int(version) <= len(h.commits()) {
+		if other := h.commits()[version-1].writer; other != by {
 			return fmt.Errorf("attempts %d and %d both count as version %d", other.attempt, by.attempt, version)
 		}
 		return nil
@@ -85,25 +134,24 @@ func (h *history) extend(version uint32, by writer, round uint32) error {
 	if err := h.extend(version-1, o.parent, round); err != nil {
 		return err
 	}
-	h.commits = append(h.commits, commit{writer: by, round: round})
-	h.known.Store(version)
+	h.add(commit{writer: by, round: round})
 	return nil
 }
 
-func (h *history) takeOffer(version uint32, by writer) (offer, bool) {
-	i := slices.IndexFunc(h.offers, func(o offer) bool { return o.version == version && o.writer == by })
+func (h history) takeOffer(version uint32, by writer) (offer, bool) {
+	i := slices.IndexFunc(h.offers, func(o placedOffer) bool { return o.index == h.index && o.version == version && o.writer == by })
 	if i < 0 {
 		return offer{}, false
 	}
-	o := h.offers[i]
+	o := h.offers[i].offer
 	h.offers = slices.Delete(h.offers, i, i+1)
 	return o, true
 }
 
 // date gives a confirmed version its timestamp, which never changes and rises along the chain.
-func (h *history) date(version uint32, timestamp uint64) error {
-	i := int(version) - 1
-	switch c := &h.commits[i]; {
+func (h history) date(version uint32, timestamp uint64) error {
+	i, commits := int(version)-1, h.commits()
+	switch c := &commits[i]; {
 	case timestamp == 0 || timestamp == c.timestamp:
 		return nil
 	case c.timestamp != 0:
@@ -111,8 +159,8 @@ func (h *history) date(version uint32, timestamp uint64) error {
 	default:
 		c.timestamp = timestamp
 	}
-	belowParent := i > 0 && timestamp <= h.commits[i-1].timestamp
-	aboveChild := i+1 < len(h.commits) && h.commits[i+1].timestamp != 0 && h.commits[i+1].timestamp <= timestamp
+	belowParent := i > 0 && timestamp <= commits[i-1].timestamp
+	aboveChild := i+1 < len(commits) && commits[i+1].timestamp != 0 && commits[i+1].timestamp <= timestamp
 	if belowParent || aboveChild {
 		return fmt.Errorf("the timestamp %d of version %d is out of order", timestamp, version)
 	}
@@ -120,17 +168,17 @@ func (h *history) date(version uint32, timestamp uint64) error {
 }
 
 // asOf returns the commits up to a timestamp, and the number below which events were purged by then.
-func (h *history) asOf(timestamp uint64) (commits []commit, purged uint32) {
-	if h == nil {
+func (h history) asOf(timestamp uint64) (commits []commit, purged uint32) {
+	if h.version() == 0 {
 		return nil, 0
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	commits = h.commits
+	commits = h.commits()
 	for len(commits) > 0 && commits[len(commits)-1].timestamp > timestamp {
 		commits = commits[:len(commits)-1]
 	}
-	for _, p := range h.purges {
+	for _, p := range h.purged() {
 		if p.timestamp <= timestamp {
 			purged = p.below
 		}
@@ -138,26 +186,35 @@ func (h *history) asOf(timestamp uint64) (commits []commit, purged uint32) {
 	return commits, purged
 }
 
-func (h *history) recordPurge(p purge) {
+func (h history) recordPurge(p purge) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.purges = append(h.purges, p)
+	if h.purges == nil {
+		h.purges = map[purgeID]purge{}
+	}
+	h.purges[purgeID{h.index, uint32(len(h.purged()))}] = p
+}
+
+// purged returns the shipment's purges, in order. The caller holds h.mu.
+func (h history) purged() (purges []purge) {
+	for {
+		p, ok := h.purges[purgeID{h.index, uint32(len(purges))}]
+		if !ok {
+			return purges
+		}
+		purges = append(purges, p)
+	}
 }
 
 // knownBefore reports whether a version was reported in a round before the given one.
-func (h *history) knownBefore(version, round uint32) bool {
+func (h history) knownBefore(version, round uint32) bool {
 	if h.version() < version {
 		return false
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.commits[version-1].round < round
+	return h.commits()[version-1].round < round
 }
 
-// version returns the newest version known to be committed. A nil history is an unwritten shipment.
-func (h *history) version() uint32 {
-	if h == nil {
-		return 0
-	}
-	return h.known.Load()
-}
+// version returns the newest version known to be committed.
+func (s *slot) version() uint32 { return s.known.Load() }

@@ -13,11 +13,11 @@ type Record struct {
 func (l *Ledger) Record() Record {
 	r := Record{Imported: l.imported.Load()}
 	for shipment, h := range l.written {
-		r.Histories = append(r.Histories, uint64(shipment), uint64(len(h.commits)), uint64(len(h.purges)))
-		for _, c := range h.commits {
+		r.Histories = append(r.Histories, uint64(shipment), uint64(len(h.commits())), uint64(len(h.purged())))
+		for _, c := range h.commits() {
 			r.Histories = append(r.Histories, uint64(c.attempt), uint64(c.depot), c.timestamp)
 		}
-		for _, p := range h.purges {
+		for _, p := range h.purged() {
 			r.Histories = append(r.Histories, uint64(p.below), p.timestamp)
 		}
 	}
@@ -34,13 +34,12 @@ func (l *Ledger) Resume(r Record) {
 	}
 	for len(rest) > 0 {
 		h := l.history(uint32(next()))
-		h.commits, h.purges = make([]commit, next()), make([]purge, next())
-		for i := range h.commits {
-			h.commits[i] = commit{writer: writer{uint32(next()), uint16(next())}, timestamp: next()}
+		commits, purges := next(), next()
+		for range commits {
+			h.add(commit{writer: writer{uint32(next()), uint16(next())}, timestamp: next()})
 		}
-		for i := range h.purges {
-			h.purges[i] = purge{uint32(next()), next()}
+		for range purges {
+			h.recordPurge(purge{uint32(next()), next()})
 		}
-		h.known.Store(uint32(len(h.commits)))
 	}
 }

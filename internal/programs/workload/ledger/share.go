@@ -3,7 +3,6 @@ package ledger
 import (
 	"context"
 	"math/bits"
-	"sync/atomic"
 )
 
 // leastBlock is enough shipments to be worth a scan's request.
@@ -36,7 +35,7 @@ func (l *Ledger) deal() {
 		l.block = min(l.block, shipmentsPerPiece, max(each/4, 1))
 		l.mail = newMail(l.share.Of)
 	}
-	l.histories = make([]atomic.Pointer[history], (l.config.Shipments/l.block/l.share.Of+1)*l.block)
+	l.record.slots = make([]slot, (l.config.Shipments/l.block/l.share.Of+1)*l.block)
 }
 
 // keeper returns the share that keeps a shipment's record.
@@ -44,16 +43,16 @@ func (l *Ledger) keeper(shipment uint32) uint32 { return shipment / l.block % l.
 
 func (l *Ledger) owns(shipment uint32) bool { return l.keeper(shipment) == l.share.Index }
 
-// slot returns where the record of one of this share's shipments is kept.
-func (l *Ledger) slot(shipment uint32) *atomic.Pointer[history] {
-	return &l.histories[shipment/l.block/l.share.Of*l.block+shipment%l.block]
+// history returns the record of one of this share's shipments.
+func (l *Ledger) history(shipment uint32) history {
+	return l.record.history(shipment/l.block/l.share.Of*l.block + shipment%l.block)
 }
 
-// written yields, in order, this share's shipments that have a record.
-func (l *Ledger) written(yield func(uint32, *history) bool) {
-	for i := range uint32(len(l.histories)) {
-		h := l.histories[i].Load()
-		if h != nil && !yield((i/l.block*l.share.Of+l.share.Index)*l.block+i%l.block, h) {
+// written yields, in order, this share's shipments that have had a commit.
+func (l *Ledger) written(yield func(uint32, history) bool) {
+	for i := range uint32(len(l.record.slots)) {
+		h := l.record.history(i)
+		if h.version() > 0 && !yield((i/l.block*l.share.Of+l.share.Index)*l.block+i%l.block, h) {
 			return
 		}
 	}

@@ -81,7 +81,7 @@ func (l *Ledger) moves(ctx context.Context, timestamp uint64) (moves []Move, err
 func (l *Ledger) blockPiece(block uint32, timestamp uint64) piece {
 	first, end := block*l.block, min((block+1)*l.block, l.config.Shipments)
 	p := piece{from: l.shipmentKey(nil, first), to: l.shipmentKey(nil, end), rows: func(yield func(stamp) bool) {
-		for shipment := first; shipment < end && l.shipmentRows(shipment, l.slot(shipment).Load(), timestamp, yield); {
+		for shipment := first; shipment < end && l.shipmentRows(shipment, l.history(shipment), timestamp, yield); {
 			shipment++
 		}
 	}}
@@ -102,7 +102,7 @@ func (l *Ledger) lastWriter(shipment uint32, commits []commit) writer {
 }
 
 // shipmentRows yields one shipment's rows, and returns false if yield did.
-func (l *Ledger) shipmentRows(shipment uint32, h *history, timestamp uint64, yield func(stamp) bool) bool {
+func (l *Ledger) shipmentRows(shipment uint32, h history, timestamp uint64, yield func(stamp) bool) bool {
 	commits, purged := h.asOf(timestamp)
 	for event := range l.firstEvents + uint32(len(commits)) {
 		if event < purged && !l.survives(shipment, event) {

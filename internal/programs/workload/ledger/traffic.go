@@ -17,6 +17,8 @@ const (
 	ratePerLane = 25_000
 	// requestsPerLane bounds those in flight. Later ones queue, and their latency shows it.
 	requestsPerLane = 16384
+	// A lane tallies outcomes after every tallyEvery requests.
+	tallyEvery = 64
 	// catchUpLimit is how long after the stop overdue requests are still sent. The rest are misses.
 	catchUpLimit = time.Second
 	// drainLimit is how long after the stop answers are awaited.
@@ -45,8 +47,22 @@ type Traffic struct {
 type lane struct {
 	*Traffic
 
-	mu     sync.Mutex
 	result Result
+	// inFlight counts the requests that are not in the result yet.
+	inFlight int
+	spare    []outcome
+
+	// Requests leave their outcomes here, and the lane's own goroutine tallies them, with the histograms in its cache.
+	mu       sync.Mutex
+	outcomes []outcome
+}
+
+// outcome is how a request ended.
+type outcome struct {
+	due, latency    time.Duration
+	err             error
+	kind            requestKind
+	disturbed, late bool
 }
 
 // Start begins to send rate requests a second. The caller must call [Traffic.Stop].
@@ -90,11 +106,10 @@ func (t *Traffic) Stop() Result {
 func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
 	// A context of its own keeps the requests of other lanes off its lock.
 	ctx, cancel := context.WithCancel(ctx)
-	var requests sync.WaitGroup
 	defer cancel()
-	defer requests.Wait()
-	inFlight := make(chan struct{}, requestsPerLane)
+	defer ln.drainTo(0)
 	var due time.Duration
+	var sent int
 	// After the stop, the schedule is played to its end even if ctx is over, so that no miss is lost.
 	for ctx.Err() == nil || ln.stoppedAt.Load() != never {
 		due += loadgen.Gap(random, rate)
@@ -104,17 +119,40 @@ func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
 			return
 		}
 		if now-catchUpLimit > time.Duration(ln.stoppedAt.Load()) {
-			ln.count(r, errNeverSent)
+			ln.count(ln.outcomeOf(r, errNeverSent))
 			continue
 		}
-		c := client{Ledger: ln.ledger, store: ln.ledger.clients[random.IntN(len(ln.ledger.clients))]}
-		inFlight <- struct{}{}
-		requests.Go(func() {
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			ln.count(r, c.do(ctx, r))
-			<-inFlight
-		})
+		if sent++; sent%tallyEvery == 0 || ln.inFlight == requestsPerLane {
+			ln.drainTo(requestsPerLane - 1)
+		}
+		ln.inFlight++
+		go ln.send(ctx, r, random.IntN(len(ln.ledger.clients)))
+	}
+}
+
+func (ln *lane) send(ctx context.Context, r request, handle int) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c := client{Ledger: ln.ledger, store: ln.ledger.clients[handle]}
+	ended := ln.outcomeOf(r, c.do(ctx, r))
+	ln.mu.Lock()
+	defer ln.mu.Unlock()
+	ln.outcomes = append(ln.outcomes, ended)
+}
+
+// drainTo tallies outcomes until no more than so many requests are in flight.
+func (ln *lane) drainTo(inFlight int) {
+	for {
+		ln.mu.Lock()
+		ln.spare, ln.outcomes = ln.outcomes, ln.spare[:0]
+		ln.mu.Unlock()
+		for _, o := range ln.spare {
+			ln.count(o)
+		}
+		if ln.inFlight -= len(ln.spare); ln.inFlight <= inFlight {
+			return
+		}
+		time.Sleep(time.Millisecond)
 	}
 }
 
@@ -129,17 +167,21 @@ func (ln *lane) await(due time.Duration) time.Duration {
 	}
 }
 
-func (ln *lane) count(r request, err error) {
+func (ln *lane) outcomeOf(r request, err error) outcome {
 	due, latency := r.due.Sub(ln.started), time.Since(r.due)
+	return outcome{
+		due: due, latency: latency, err: err, kind: r.kind,
+		disturbed: int64(due) < ln.calmSince.Load(), late: err == nil && int64(due+latency) > ln.stoppedAt.Load(),
+	}
+}
+
+func (ln *lane) count(o outcome) {
 	tally := ln.result.Calm
-	if int64(due) < ln.calmSince.Load() {
+	if o.disturbed {
 		tally = ln.result.Disturbed
 	}
-	ln.mu.Lock()
-	defer ln.mu.Unlock()
-	tally.add(r.kind, latency, err)
-	if err == nil && int64(due+latency) > ln.stoppedAt.Load() {
+	if tally.add(o.kind, o.latency, o.err); o.late {
 		ln.result.Late++
 	}
-	ln.result.Seconds.at(int(due/time.Second)).add(r.kind, latency, err)
+	ln.result.Seconds.at(int(o.due/time.Second)).add(o.kind, o.latency, o.err)
 }
