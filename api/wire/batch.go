@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -44,8 +45,7 @@ type Draft struct {
 // Set encodes a request, with timeoutMs in place of its own.
 func (d *Draft) Set(req *Request, timeoutMs uint32, forward bool) {
 	if req.PlainGet() && !forward {
-		b := binary.LittleEndian.AppendUint64(d.bytes[:0], req.Get.Timestamp)
-		d.tag, d.bytes = getsTag, append(binary.LittleEndian.AppendUint32(b, timeoutMs), req.Key...)
+		d.SetGet(req.Key, req.Get.Timestamp, timeoutMs)
 		return
 	}
 	if d.tag = requestsTag; forward {
@@ -60,6 +60,13 @@ func (d *Draft) Set(req *Request, timeoutMs uint32, forward bool) {
 	if timeoutMs != 0 {
 		d.bytes = protowire.AppendVarint(append(d.bytes, timeoutTag), uint64(timeoutMs))
 	}
+}
+
+// SetGet encodes a plain get.
+func (d *Draft) SetGet(key []byte, timestamp uint64, timeoutMs uint32) {
+	b := slices.Grow(d.bytes[:0], getHeader+len(key))
+	b = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(b, timestamp), timeoutMs)
+	d.tag, d.bytes = getsTag, append(b, key...)
 }
 
 // Size returns about how many bytes the request takes.
@@ -170,9 +177,13 @@ type Answer struct {
 // Found decodes a found row. Its value points into the answer.
 func (a *Answer) Found() Found {
 	b := a.Bytes
+	var value []byte
+	if len(b) > foundHeader {
+		value = slices.Clip(b[foundHeader:])
+	}
 	return Found{
 		ReadAt: binary.LittleEndian.Uint64(b[8:]), Timestamp: binary.LittleEndian.Uint64(b[16:]),
-		Deleted: b[foundHeader-1] != 0, Value: b[foundHeader:],
+		Deleted: b[foundHeader-1] != 0, Value: value,
 	}
 }
 

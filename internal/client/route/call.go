@@ -81,13 +81,22 @@ func (c *call) key() []byte {
 
 func (c *call) run(ctx context.Context) (resp *wire.Response, err error) {
 	r := c.router
+	if s, hint := r.direct(ctx, c.key(), c.req.Reverse()); s != nil {
+		return c.runDirect(ctx, s, hint)
+	}
 	if c.route, err = r.Locate(ctx, c.key(), c.req.Reverse()); err != nil {
 		return nil, err
 	}
-	defer c.stopSearching(false)
 	// While others look for the holder, a pass is as good as a retry.
 	c.disowned = r.searches.covers(c.route) && !r.retries.unserved.Budget.TrySpend()
-	for ask := !c.disowned; ; ask = true {
+	return c.makePasses(ctx, nil, !c.disowned)
+}
+
+// makePasses goes on until the call is served or fails. Unless ask is set, it begins at the end of a pass that came to resp.
+func (c *call) makePasses(ctx context.Context, resp *wire.Response, ask bool) (*wire.Response, error) {
+	r := c.router
+	defer c.stopSearching(false)
+	for ; ; ask = true {
 		if ask {
 			resp = c.tryReplicas(ctx)
 		}
@@ -123,24 +132,31 @@ func (c *call) tryReplicas(ctx context.Context) *wire.Response {
 		if c.searcher != nil && !h.forward && h.store == c.route.Holder && h.store != c.searcher.missed {
 			c.stopSearching(true)
 		}
-		resp := c.take(ctx, h)
-		switch {
-		case c.shed:
-			return nil
-		case resp == nil:
-			c.failed(h)
-		case resp.Redirect:
-			c.follow(h, resp.Routes)
-		case resp.Error.GetCode() == api.Code_OVERLOADED:
-			probeOverloaded.Hit()
-			c.cause, c.informant, c.refused = resp.Error, h.store, true
-			return nil
-		default:
-			c.served(h, resp)
+		if resp, over := c.heed(h, c.take(ctx, h)); over {
 			return resp
 		}
 	}
 	return nil
+}
+
+// heed acts on what a hop brought, and reports whether the pass is over. It returns resp if that is the call's result.
+func (c *call) heed(h hop, resp *wire.Response) (_ *wire.Response, over bool) {
+	switch {
+	case c.shed:
+		return nil, true
+	case resp == nil:
+		c.failed(h)
+	case resp.Redirect:
+		c.follow(h, resp.Routes)
+	case resp.Error.GetCode() == api.Code_OVERLOADED:
+		probeOverloaded.Hit()
+		c.cause, c.informant, c.refused = resp.Error, h.store, true
+		return nil, true
+	default:
+		c.served(h, resp)
+		return resp, true
+	}
+	return nil, false
 }
 
 // nextHop asks the picker, except that the first try goes by the grid if there is one.
@@ -169,10 +185,14 @@ func (c *call) take(ctx context.Context, h hop) *wire.Response {
 		}
 		probeForwarded.Hit()
 	}
-	got := c.exchange(ctx, h)
+	return c.responseOf(ctx, c.exchange(ctx, h))
+}
+
+// responseOf returns nil for a reply that counts as no answer, and notes why.
+func (c *call) responseOf(ctx context.Context, got reply) *wire.Response {
 	if got.outdated {
 		c.waited = true
-		if known := r.table.Find(c.key(), c.req.Reverse()); known != nil {
+		if known := c.router.table.Find(c.key(), c.req.Reverse()); known != nil {
 			c.hear(known)
 		}
 		return nil
@@ -269,10 +289,14 @@ func (c *call) exchange(ctx context.Context, h hop) reply {
 		return reply{err: err}
 	}
 	w := r.newCopy(ctx, c.req, h.forward, c.stage())
-	w.patience, w.to = patienceFor(w.request.Size(), c.silences), destination{c.route, h.store}
+	w.patience, w.to = patienceFor(w.request.Size(), c.silences), destination{route: c.route, store: h.store}
 	if h.forward {
 		w.to.store = c.route.Holder
 	}
+	return c.send(ctx, s, w)
+}
+
+func (c *call) send(ctx context.Context, s *session, w *waiter) reply {
 	// A call that has been sent on once has already waited for a pass.
 	if c.req.Urgent || c.sentOn {
 		c.sentOn = false
@@ -280,5 +304,5 @@ func (c *call) exchange(ctx context.Context, h hop) reply {
 	} else {
 		s.enqueue(w)
 	}
-	return r.await(ctx, s, w, c.result)
+	return c.result.decode(c.router.await(ctx, s, w))
 }

@@ -135,11 +135,12 @@ func (c credit) tick(r *Router, order admission.Order) admission.Flow {
 
 // outdated reports whether a store that was taken for a range's holder is now known not to be.
 func (r *Router) outdated(to destination) bool {
-	if to.route == nil || to.route.Holder != to.store {
+	route := to.decoded()
+	if route == nil || route.Holder != to.store {
 		return false
 	}
-	known := r.table.Find(to.route.Range.Start, false)
-	return known.GetHolder() != 0 && known.Holder != to.store && known.Range.Id == to.route.Range.Id && known.Term > to.route.Term
+	known := r.table.Find(route.Range.Start, false)
+	return known.GetHolder() != 0 && known.Holder != to.store && known.Range.Id == route.Range.Id && known.Term > route.Term
 }
 
 func (w *waiter) shed() {

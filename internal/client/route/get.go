@@ -5,7 +5,9 @@ import (
 	"sync"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/client/route/table"
 )
 
 // plainGet is the messages of one call to Get.
@@ -18,13 +20,37 @@ type plainGet struct {
 var plainGets = sync.Pool{New: func() any { return &plainGet{} }}
 
 // Get is Do for a read of one key as of at, or of the present if that is zero. An absent key is found
-// deleted. The most common call seldom allocates.
+// deleted. The most common call makes no message, and needs little stack.
 func (r *Router) Get(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Found, error) {
+	s, hint := r.direct(ctx, key, false)
+	if s == nil {
+		return r.getByMessage(ctx, key, at, hint, nil)
+	}
+	w := r.waiters.Get().(*waiter)
+	w.request.SetGet(key, at, timeoutOf(ctx))
+	w.renew(admission.Weight(len(key)), len(key), admission.Fresh)
+	w.to, w.reads, w.locks = destination{hint: hint, store: hint.Holder()}, true, false
+	s.enqueue(w)
+	got := r.await(ctx, s, w)
+	if !got.answer.IsFound {
+		return r.getByMessage(ctx, key, at, hint, &got)
+	}
+	r.retries.succeeded(false)
+	return got.answer.Found(), nil
+}
+
+// getByMessage goes on from the reply of the hint's holder, or begins anew without one.
+func (r *Router) getByMessage(ctx context.Context, key []byte, at hlc.Timestamp, hint table.Hint, first *reply) (_ wire.Found, err error) {
 	p := plainGets.Get().(*plainGet)
 	defer plainGets.Put(p)
 	p.req.Key, p.req.Get, p.get.Timestamp = key, &p.get, at
 	c := call{router: r, req: &p.req, result: &p.result}
-	resp, err := c.run(ctx)
+	var resp *wire.Response
+	if first == nil {
+		resp, err = c.run(ctx)
+	} else {
+		resp, err = c.afterDirect(ctx, hint, p.decode(*first))
+	}
 	switch {
 	case err != nil:
 		return wire.Found{}, err

@@ -86,7 +86,7 @@ func (c *call) exchangeLocally(ctx context.Context) reply {
 		return reply{err: err}
 	}
 	w := r.newWaiter(c.req, c.req.SizeVT(), c.stage())
-	w.to = destination{c.route, r.node.Self}
+	w.to = destination{route: c.route, store: r.node.Self}
 	if w.overdue == nil {
 		w.overdue = time.NewTimer(overdueTicks * tickEvery)
 	} else {

@@ -12,13 +12,13 @@ import (
 func (r *Router) TryReads(ctx context.Context, reads []*wire.Request) []*wire.Response {
 	sessions, waiters, bundles := make([]*session, len(reads)), make([]*waiter, len(reads)), map[*session][]*waiter{}
 	for i, req := range reads {
-		route := r.table.Find(req.Key, false)
-		if route.GetHolder() == 0 || r.isSelf(route.Holder) {
+		hint := r.table.Hint(req.Key, false)
+		if hint.Holder() == 0 || r.isSelf(hint.Holder()) {
 			continue
 		}
-		if s := r.link(route.Holder).up(); s != nil {
+		if s := r.link(hint.Holder()).up(); s != nil {
 			sessions[i], waiters[i] = s, r.newCopy(ctx, req, false, admission.Urgent)
-			waiters[i].to = destination{route, route.Holder}
+			waiters[i].to = destination{hint: hint, store: hint.Holder()}
 			bundles[s] = append(bundles[s], waiters[i])
 		}
 	}
@@ -31,7 +31,7 @@ func (r *Router) TryReads(ctx context.Context, reads []*wire.Request) []*wire.Re
 		if s == nil {
 			continue
 		}
-		if resp := r.await(ctx, s, waiters[i], &results[i]).resp; resp != nil && resp.Error == nil && !resp.Redirect {
+		if resp := results[i].decode(r.await(ctx, s, waiters[i])).resp; resp != nil && resp.Error == nil && !resp.Redirect {
 			responses[i] = resp
 		}
 	}

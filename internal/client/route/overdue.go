@@ -1,12 +1,14 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/route/table"
 )
 
 // A node whose disk hangs still answers pings, but it loses its leases. So an overdue request goes elsewhere once
@@ -23,7 +25,7 @@ var probeOverdue = probe.New("request_overdue")
 func (r *Router) leaseLeft(ctx context.Context, route *wire.Route, store wire.StoreID) bool {
 	start := route.Range.Start
 	left := func() bool {
-		holder := r.table.Find(start, false).GetHolder()
+		holder := r.table.Hint(start, false).Holder()
 		return holder != 0 && holder != store
 	}
 	if left() {
@@ -46,9 +48,13 @@ func (r *Router) leaseLeft(ctx context.Context, route *wire.Route, store wire.St
 
 // destination is the range of a request, and the store that is to serve it.
 type destination struct {
+	// One of route and hint is set.
 	route *wire.Route
+	hint  table.Hint
 	store wire.StoreID
 }
+
+func (to destination) decoded() *wire.Route { return cmp.Or(to.route, to.hint.Route()) }
 
 // sweep has overdue requests looked into. The caller holds s.mu.
 func (s *session) sweep() {
@@ -57,13 +63,13 @@ func (s *session) sweep() {
 	}
 	overdue := map[destination]bool{}
 	for _, w := range s.sent {
-		if w.to.route != nil && s.ticks-w.sentAt > overdueTicks {
+		if w.to != (destination{}) && s.ticks-w.sentAt > overdueTicks {
 			overdue[w.to] = true
 		}
 	}
 	s.sweeping = len(overdue) > 0 && s.link.router.tasks.Go(func(ctx context.Context) {
 		for to := range overdue {
-			overdue[to] = s.link.router.leaseLeft(ctx, to.route, to.store)
+			overdue[to] = s.link.router.leaseLeft(ctx, to.decoded(), to.store)
 		}
 		s.recall(func(w *waiter) bool { return overdue[w.to] })
 	})

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/slab"
 )
 
 // result has room for a response with one row, which then takes one allocation or none.
@@ -15,27 +14,23 @@ type result struct {
 	rows [1]*wire.Row
 }
 
-// decode returns the answer as a response, which lives in r. If the answer's bytes are lent, it copies what
-// it needs of them, in one piece.
-func (r *result) decode(a *wire.Answer, lent bool) reply {
+// decode turns a reply's answer, if it has one, into a response that lives in r.
+func (r *result) decode(got reply) reply {
+	a := &got.answer
+	if a.Bytes == nil {
+		return got
+	}
 	r.resp = wire.Response{Rows: r.rows[:0]}
 	resp := &r.resp
 	if a.IsFound {
 		found := a.Found()
 		if resp.Timestamp = found.ReadAt; found.Timestamp != 0 {
-			if lent || len(found.Value) == 0 {
-				found.Value = slab.Clone(found.Value)
-			}
-			r.row[0] = wire.Row{Value: slices.Clip(found.Value), Timestamp: found.Timestamp, Deleted: found.Deleted}
+			r.row[0] = wire.Row{Value: found.Value, Timestamp: found.Timestamp, Deleted: found.Deleted}
 			resp.Rows = append(resp.Rows, &r.row[0])
 		}
 		return reply{resp: resp}
 	}
-	encoded := a.Bytes
-	if lent {
-		encoded = slab.Clone(encoded)
-	}
-	if err := resp.Decode(encoded, r.row[:]); err != nil {
+	if err := resp.Decode(a.Bytes, r.row[:]); err != nil {
 		return reply{sent: true, err: api.Errorf(api.Code_UNAVAILABLE, "the node sent a malformed response: %v", err)}
 	}
 	// Callers may append to what they get, and routes outlive the response.

@@ -219,8 +219,7 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 	return taken, frames
 }
 
-// receive hands out answers until the stream ends. Their callers decode them, in parallel. It allocates
-// nothing for a small one, so that no call has to wait while this goroutine helps the garbage collector.
+// receive hands out answers until the stream ends. Their callers decode them, in parallel.
 func (s *session) receive() error {
 	var answers []wire.Answer
 	var waiters []*waiter

@@ -44,7 +44,7 @@ func (r *Router) TryAll(ctx context.Context, tries []*Try, serve func(*wire.Requ
 	for _, t := range tries {
 		switch {
 		case t.session != nil:
-			r.conclude(t, r.await(ctx, t.session, t.waiter, &t.result))
+			r.conclude(t, t.result.decode(r.await(ctx, t.session, t.waiter)))
 		case t.local != nil:
 			select {
 			case resp := <-t.local:
@@ -62,7 +62,7 @@ func (r *Router) start(ctx context.Context, t *Try, route *wire.Route) {
 		return
 	}
 	t.waiter = r.newCopy(ctx, t.Request, corner != 0, admission.Urgent)
-	if t.waiter.to = (destination{route, route.Holder}); t.Request.Urgent {
+	if t.waiter.to = (destination{route: route, store: route.Holder}); t.Request.Urgent {
 		t.session.hurry(t.waiter)
 	} else {
 		t.session.enqueue(t.waiter)

@@ -1,23 +1,23 @@
 package route
 
 import (
-	"bytes"
 	"context"
 	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/slab"
 )
 
-// A waiter that is reused keeps buffers of at most this size.
+// A waiter that is reused keeps a buffer of at most this size.
 const keptBytes = 4 << 10
 
 // reply is how one copy of a request ended.
 type reply struct {
 	resp *wire.Response
-	// answered stands for resp on the way from a session to the caller: the waiter has the answer.
-	answered bool
+	// answer stands for resp until the caller has decoded it. Its bytes are the caller's.
+	answer wire.Answer
 	// Without a response: why, and whether the node may have got the request.
 	err    error
 	sent   bool
@@ -44,8 +44,6 @@ type waiter struct {
 	// claimed is set by the sender or by a caller that leaves, whichever comes first.
 	claimed atomic.Bool
 	replies chan reply
-	answer  wire.Answer
-	buffer  []byte // holds the answer, if that is small
 	// For the router's own node: the request, and a timer that the first such call makes.
 	own     *wire.Request
 	overdue *time.Timer
@@ -53,14 +51,8 @@ type waiter struct {
 
 // deliver hands the caller a copy of an answer.
 func (w *waiter) deliver(a wire.Answer) {
-	if len(a.Bytes) <= keptBytes {
-		w.buffer = append(w.buffer[:0], a.Bytes...)
-		a.Bytes = w.buffer
-	} else {
-		a.Bytes = bytes.Clone(a.Bytes)
-	}
-	w.answer = a
-	w.replies <- reply{answered: true}
+	a.Bytes = slab.Clone(a.Bytes)
+	w.replies <- reply{answer: a}
 }
 
 func (r *Router) newWaiter(req *wire.Request, size int, stage admission.Stage) *waiter {
@@ -78,9 +70,13 @@ func (r *Router) newCopy(ctx context.Context, req *wire.Request, forward bool, s
 }
 
 func (w *waiter) reset(req *wire.Request, size int, stage admission.Stage) {
-	w.weight, w.stage, w.patience, w.to = weightOf(req, size), stage, patienceFor(size, 0), destination{}
+	w.renew(weightOf(req, size), size, stage)
 	w.locks = req.Get.GetLockOwner() != 0
 	w.reads = req.Scan != nil || req.Get != nil && !w.locks
+}
+
+func (w *waiter) renew(weight, size int, stage admission.Stage) {
+	w.weight, w.stage, w.patience, w.to = weight, stage, patienceFor(size, 0), destination{}
 	w.claimed.Store(false)
 	if w.short.Load() {
 		w.short.Store(false)
@@ -96,7 +92,8 @@ func (w *waiter) leave(unanswered error) reply {
 	return reply{sent: sent, err: unanswered}
 }
 
-func (r *Router) await(ctx context.Context, s *session, w *waiter, into *result) (got reply) {
+// await returns a copy's reply, whose answer is yet to be decoded.
+func (r *Router) await(ctx context.Context, s *session, w *waiter) (got reply) {
 	if done := ctx.Done(); done == nil {
 		got = <-w.replies
 	} else {
@@ -106,12 +103,7 @@ func (r *Router) await(ctx context.Context, s *session, w *waiter, into *result)
 			return w.leave(s.link.errorf("has not answered"))
 		}
 	}
-	if got.answered {
-		got = into.decode(&w.answer, len(w.answer.Bytes) <= keptBytes)
-	} else if !got.shed {
-		return got
-	}
-	if w.answer.Bytes = nil; w.request.Size() <= keptBytes {
+	if (got.answer.Bytes != nil || got.shed) && w.request.Size() <= keptBytes {
 		r.waiters.Put(w)
 	}
 	return got

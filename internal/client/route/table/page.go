@@ -1,6 +1,8 @@
 package table
 
 import (
+	"bytes"
+	"encoding/binary"
 	"iter"
 	"math"
 	"slices"
@@ -58,8 +60,12 @@ type page struct {
 	start, end []byte
 	data       []byte
 	rows       []row
-	decoded    []atomic.Pointer[wire.Route]
-	sequence   atomic.Uint64 // the highest of its rows'
+	// The rows' keys all start with the same shared bytes, and heads has the next eight of each. A search of those
+	// reads a third as many cache lines as one of the keys.
+	shared   int
+	heads    []uint64
+	decoded  [keptRoutes]atomic.Pointer[decodedRoute]
+	sequence atomic.Uint64 // the highest of its rows'
 }
 
 type row struct {
@@ -78,13 +84,17 @@ func newPage(entries []entry) *page {
 		}
 		size += len(e.start) + len(e.encoded)
 	}
-	p := &page{data: make([]byte, 0, size), rows: make([]row, len(entries)), decoded: make([]atomic.Pointer[wire.Route], len(entries))}
+	p := &page{data: make([]byte, 0, size), rows: make([]row, len(entries)), heads: make([]uint64, len(entries))}
+	first, last := entries[0].start, entries[len(entries)-1].start
+	for p.shared < len(first) && first[p.shared] == last[p.shared] {
+		p.shared++
+	}
 	var highest uint64
 	for i, e := range entries {
 		r := &p.rows[i]
 		r.id, r.generation, r.from, r.middle = e.id, e.generation, uint32(len(p.data)), uint32(len(p.data)+len(e.start))
 		p.data = append(append(p.data, e.start...), e.encoded...)
-		r.to = uint32(len(p.data))
+		r.to, p.heads[i] = uint32(len(p.data)), head(e.start[p.shared:])
 		r.lease.Store(uint64(e.lease))
 		r.sequence.Store(e.sequence)
 		highest = max(highest, e.sequence)
@@ -103,8 +113,21 @@ func (p *page) key(i int) []byte {
 	return p.data[r.from:r.middle:r.middle]
 }
 
+func head(key []byte) uint64 {
+	var padded [8]byte
+	copy(padded[:], key)
+	return binary.BigEndian.Uint64(padded[:])
+}
+
 func (p *page) search(key []byte, reverse bool) int {
-	return max(sort.Search(len(p.rows), func(i int) bool { return after(p.key(i), key, reverse) })-1, 0)
+	rest, shares := bytes.CutPrefix(key, p.start[:p.shared])
+	own := head(rest)
+	return max(sort.Search(len(p.heads), func(i int) bool {
+		if shares && p.heads[i] != own {
+			return p.heads[i] > own
+		}
+		return after(p.key(i), key, reverse)
+	})-1, 0)
 }
 
 func (p *page) entry(i int) entry {
@@ -113,23 +136,6 @@ func (p *page) entry(i int) entry {
 		start: p.key(i), end: p.key(i + 1), id: r.id, generation: r.generation,
 		lease: lease(r.lease.Load()), sequence: r.sequence.Load(), encoded: p.data[r.middle:r.to],
 	}
-}
-
-func (p *page) route(i int) *wire.Route {
-	r := &p.rows[i]
-	held, known := lease(r.lease.Load()), p.decoded[i].Load()
-	if r.id == 0 || known != nil && known.Holder == held.holder() && known.Term == held.term() {
-		return known
-	}
-	d := known.GetRange()
-	if d == nil {
-		d = &wire.Descriptor{}
-		_ = d.UnmarshalVT(p.data[r.middle:r.to]) // It is only a hint, even with no replicas.
-		d.Id, d.Generation, d.Start, d.End = r.id, r.generation, p.key(i), p.key(i+1)
-	}
-	route := &wire.Route{Range: d, Holder: held.holder(), Term: held.term()}
-	p.decoded[i].Store(route)
-	return route
 }
 
 // overlapping yields the rows that hold any of the keys from start up to end.

@@ -4,7 +4,7 @@
 // the higher term. So news may come in any order and any number of times, and tables that have heard the same
 // agree. A route that a newer one overlaps keeps the rest of its keys, since a split's halves start on the same stores.
 //
-// Routes lie encoded in pages with few pointers, about 100 bytes each, and are decoded when first asked for.
+// Routes lie encoded in pages with few pointers, about 100 bytes each, and are decoded when asked for.
 // Readers take no lock. A lease move changes one word, and any other change replaces a page.
 package table
 
@@ -51,13 +51,16 @@ func after(start, key []byte, orAt bool) bool {
 }
 
 // Find returns the route for key or, in reverse, for the keys just below it, or else nil.
-func (t *Table) Find(key []byte, reverse bool) *wire.Route {
+func (t *Table) Find(key []byte, reverse bool) *wire.Route { return t.Hint(key, reverse).Route() }
+
+// Hint is Find for a caller that seldom needs more than the holder. It allocates nothing.
+func (t *Table) Hint(key []byte, reverse bool) Hint {
 	if after(key, limit, !reverse) {
-		return nil
+		return Hint{}
 	}
 	ps := *t.pages.Load()
 	p := ps[ps.search(key, reverse)]
-	return p.route(p.search(key, reverse))
+	return p.hint(p.search(key, reverse))
 }
 
 // GapEnd returns the first key after key that has a route, or else end.
