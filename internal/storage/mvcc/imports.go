@@ -124,7 +124,7 @@ func (e *Engine) Leftovers(s span.Span, importID uint64, storedAbove hlc.Timesta
 	const farShare = 128
 	left, listing, passed, lastRow := Leftovers{End: s.End}, true, false, 0
 	c := e.spanCursor(s)
-	h := hint{c: c, above: storedAbove, upTo: hlc.Max, wanted: func(v rows.Entry) bool { return v.Import == importID }}
+	h := hint{c: c, above: storedAbove, upTo: hlc.Max, wanted: func(v rows.Entry) bool { return v.Import == importID && outcomes.hides(&v) }}
 	for c.first(); c.valid; {
 		shown := false
 		for c.hold(); c.onHeld(); c.next() {
