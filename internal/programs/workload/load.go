@@ -53,8 +53,8 @@ func (r *run) importStretches(ctx context.Context, atOnce int) error {
 	for _, rows := range r.ledger.Stretches() {
 		group.Go(func() error {
 			return persist(ctx, func() error {
-				// Skipping makes it safe to repeat one whose reply was lost.
-				_, err := r.db.ImportRows(ctx, importRows(rows), waybill.ImportOptions{OnExisting: waybill.SkipExisting})
+				// Replacing makes it safe to repeat one whose reply was lost.
+				_, err := r.db.ImportRows(ctx, importRows(rows), waybill.ImportOptions{OnExisting: waybill.ReplaceExisting})
 				return err
 			})
 		})
