@@ -43,7 +43,7 @@ func gcPercentFor(live uint64) int {
 
 // trimWhenIdle gives memory back to the system while the node has nothing to do. The runtime would
 // keep several times the live heap for as long as it pleased.
-func trimWhenIdle(ctx context.Context) {
+func trimWhenIdle(ctx context.Context, heap hugeHeap) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
@@ -51,12 +51,14 @@ func trimWhenIdle(ctx context.Context) {
 		metrics.Read(samples)
 		return samples[0].Value.Uint64(), samples[1].Value.Uint64() - samples[2].Value.Uint64()
 	}
-	var before, needed uint64
+	before, needed := read()
 	pace.Every(ctx, trimPeriod, func() {
 		allocated, kept := read()
 		if allocated-before >= idleBytes {
 			needed = 0
+			heap.prefer(true)
 		} else if kept > needed+spareBytes {
+			heap.prefer(false)
 			runtime.GC() // pooled buffers outlast one collection
 			debug.FreeOSMemory()
 			_, needed = read()

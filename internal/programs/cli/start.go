@@ -78,7 +78,7 @@ func (f *startFlags) run(ctx context.Context, a *app) error {
 	}
 	if os.Getenv("GOGC") == "" {
 		go paceCollector(tuning)
-		go trimWhenIdle(tuning)
+		go trimWhenIdle(tuning, reserveHugeHeap())
 	}
 	node, err := server.Start(cfg)
 	if err != nil {

@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"runtime/debug"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// mostHugeBytes covers the heap of all but the largest nodes.
+const mostHugeBytes = 2 << 30
+
+// hugeHeap is the part of the heap's address space that may get huge pages. They halve the cost of a cache miss in a
+// virtual machine, and most systems give them only on request, which Go does not make.
+type hugeHeap struct{ start, length uintptr }
+
+// reserveHugeHeap grows the heap by a block that is never touched. The runtime keeps those addresses mapped, and uses
+// them before any others.
+func reserveHugeHeap() hugeHeap {
+	block := make([]byte, min(mostHugeBytes, debug.SetMemoryLimit(-1)/2))
+	h := hugeHeap{uintptr(unsafe.Pointer(unsafe.SliceData(block))), uintptr(len(block))}
+	debug.FreeOSMemory()
+	h.prefer(true)
+	return h
+}
+
+// prefer asks for huge pages, or keeps the kernel from filling the holes of an idle heap with them.
+func (h hugeHeap) prefer(huge bool) {
+	advice := unix.MADV_NOHUGEPAGE
+	if huge {
+		advice = unix.MADV_HUGEPAGE
+	}
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, h.start, h.length, uintptr(advice))
+}
