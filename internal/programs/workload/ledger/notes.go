@@ -11,6 +11,8 @@ import (
 const (
 	// roundEvery is how often the shares swap notes. A read must see what another share had been told a round or two before.
 	roundEvery = 50 * time.Millisecond
+	// A round costs each share a packet to every other, so with many shares it takes this long for each.
+	roundPerShare = 3 * time.Millisecond
 	// recentSlots is several times the shipments that one share writes or reads in two rounds.
 	recentSlots = 1 << 16
 )
@@ -211,7 +213,7 @@ func (l *Ledger) Confer(swap func([]Notes) ([]Notes, error), fail func(error)) (
 	ended := make(chan error, 1)
 	go func() {
 		defer close(ended)
-		for ticks := time.Tick(roundEvery); ; <-ticks {
+		for ticks := time.Tick(max(roundEvery, roundPerShare*time.Duration(l.share.Of))); ; <-ticks {
 			in, err := swap(l.mail.collect(finishing.Load()))
 			if err != nil {
 				ended <- errors.Join(errors.New("the clients could not complete their record"), err)
