@@ -69,7 +69,7 @@ func (x Write_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Write_Kind.Descriptor instead.
 func (Write_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{13, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type ImportStep_Step int32
@@ -144,7 +144,7 @@ func (x ImportStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_Step.Descriptor instead.
 func (ImportStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{22, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // OnExisting is an import's rule for a key that has a live row when it commits.
@@ -201,7 +201,7 @@ func (x ImportStep_OnExisting) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_OnExisting.Descriptor instead.
 func (ImportStep_OnExisting) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{22, 1}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{23, 1}
 }
 
 type MergeStep_Step int32
@@ -267,7 +267,7 @@ func (x MergeStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeStep_Step.Descriptor instead.
 func (MergeStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{28, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // Request is one operation for the holder of one range. All keys carry their key-space tag.
@@ -300,6 +300,7 @@ type Request struct {
 	Refresh *Refresh `protobuf:"bytes,9,opt,name=refresh,proto3" json:"refresh,omitempty"`
 	Unlock  *Unlock  `protobuf:"bytes,10,opt,name=unlock,proto3" json:"unlock,omitempty"`
 	History *History `protobuf:"bytes,11,opt,name=history,proto3" json:"history,omitempty"`
+	Lookup  *Lookup  `protobuf:"bytes,45,opt,name=lookup,proto3" json:"lookup,omitempty"`
 	// For nodes only.
 	Prepare        *Prepare        `protobuf:"bytes,12,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	Resolve        *Resolve        `protobuf:"bytes,13,opt,name=resolve,proto3" json:"resolve,omitempty"`
@@ -453,6 +454,13 @@ func (x *Request) GetHistory() *History {
 	return nil
 }
 
+func (x *Request) GetLookup() *Lookup {
+	if x != nil {
+		return x.Lookup
+	}
+	return nil
+}
+
 func (x *Request) GetPrepare() *Prepare {
 	if x != nil {
 		return x.Prepare
@@ -544,6 +552,52 @@ func (x *Request) GetWitness() *Witness {
 	return nil
 }
 
+// Lookup is answered by any node, from its directory. It asks for the route that holds key or, in reverse, the keys
+// just below it, with some of its neighbours. If end is set, it asks for the first routes from key up to there.
+type Lookup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reverse       bool                   `protobuf:"varint,1,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lookup) Reset() {
+	*x = Lookup{}
+	mi := &file_api_wire_request_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lookup) ProtoMessage() {}
+
+func (x *Lookup) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_request_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
+func (*Lookup) Descriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Lookup) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
 // Response answers a Request.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -574,7 +628,7 @@ type Response struct {
 	Oldest uint64 `protobuf:"fixed64,12,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	// History and Export: with resume, go on with that key's versions below this timestamp.
 	ResumeBelow uint64 `protobuf:"fixed64,13,opt,name=resume_below,json=resumeBelow,proto3" json:"resume_below,omitempty"`
-	// Export: the page's versions, packed as package rows defines.
+	// Export: the page's versions, packed as package rows defines. Lookup: routes, as package table encodes them.
 	Block []byte `protobuf:"bytes,14,opt,name=block,proto3" json:"block,omitempty"`
 	// Export: the page is an introduction of the keys that it covers.
 	Introduced bool `protobuf:"varint,15,opt,name=introduced,proto3" json:"introduced,omitempty"`
@@ -605,7 +659,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_wire_request_proto_msgTypes[1]
+	mi := &file_api_wire_request_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +671,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[1]
+	mi := &file_api_wire_request_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +684,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{1}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Response) GetId() uint64 {
@@ -817,7 +871,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_wire_request_proto_msgTypes[2]
+	mi := &file_api_wire_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +883,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[2]
+	mi := &file_api_wire_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +896,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{2}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Row) GetKey() []byte {
@@ -899,7 +953,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_api_wire_request_proto_msgTypes[3]
+	mi := &file_api_wire_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +965,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[3]
+	mi := &file_api_wire_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +978,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Get) GetTimestamp() uint64 {
@@ -981,7 +1035,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_api_wire_request_proto_msgTypes[4]
+	mi := &file_api_wire_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1047,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[4]
+	mi := &file_api_wire_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1060,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Claim) GetSince() uint64 {
@@ -1058,7 +1112,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_api_wire_request_proto_msgTypes[5]
+	mi := &file_api_wire_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1124,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[5]
+	mi := &file_api_wire_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1137,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Scan) GetTimestamp() uint64 {
@@ -1123,7 +1177,7 @@ type Observe struct {
 
 func (x *Observe) Reset() {
 	*x = Observe{}
-	mi := &file_api_wire_request_proto_msgTypes[6]
+	mi := &file_api_wire_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1189,7 @@ func (x *Observe) String() string {
 func (*Observe) ProtoMessage() {}
 
 func (x *Observe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[6]
+	mi := &file_api_wire_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1202,7 @@ func (x *Observe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observe.ProtoReflect.Descriptor instead.
 func (*Observe) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{7}
 }
 
 // Refresh fails with CONFLICT if the span, or the one key if end is empty, changed in (from, to].
@@ -1163,7 +1217,7 @@ type Refresh struct {
 
 func (x *Refresh) Reset() {
 	*x = Refresh{}
-	mi := &file_api_wire_request_proto_msgTypes[7]
+	mi := &file_api_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1229,7 @@ func (x *Refresh) String() string {
 func (*Refresh) ProtoMessage() {}
 
 func (x *Refresh) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[7]
+	mi := &file_api_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1242,7 @@ func (x *Refresh) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refresh.ProtoReflect.Descriptor instead.
 func (*Refresh) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Refresh) GetFrom() uint64 {
@@ -1216,7 +1270,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_api_wire_request_proto_msgTypes[8]
+	mi := &file_api_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1282,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[8]
+	mi := &file_api_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1295,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Unlock) GetLockOwner() uint64 {
@@ -1271,7 +1325,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_wire_request_proto_msgTypes[9]
+	mi := &file_api_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1337,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[9]
+	mi := &file_api_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1350,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *History) GetTimestamp() uint64 {
@@ -1327,7 +1381,7 @@ type TxnID struct {
 
 func (x *TxnID) Reset() {
 	*x = TxnID{}
-	mi := &file_api_wire_request_proto_msgTypes[10]
+	mi := &file_api_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1393,7 @@ func (x *TxnID) String() string {
 func (*TxnID) ProtoMessage() {}
 
 func (x *TxnID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[10]
+	mi := &file_api_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1406,7 @@ func (x *TxnID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnID.ProtoReflect.Descriptor instead.
 func (*TxnID) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TxnID) GetAnchor() []byte {
@@ -1396,7 +1450,7 @@ type Txn struct {
 
 func (x *Txn) Reset() {
 	*x = Txn{}
-	mi := &file_api_wire_request_proto_msgTypes[11]
+	mi := &file_api_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1462,7 @@ func (x *Txn) String() string {
 func (*Txn) ProtoMessage() {}
 
 func (x *Txn) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[11]
+	mi := &file_api_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1475,7 @@ func (x *Txn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Txn.ProtoReflect.Descriptor instead.
 func (*Txn) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Txn) GetReadTimestamp() uint64 {
@@ -1487,7 +1541,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_wire_request_proto_msgTypes[12]
+	mi := &file_api_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1553,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[12]
+	mi := &file_api_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1566,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Condition) GetKey() []byte {
@@ -1556,7 +1610,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_api_wire_request_proto_msgTypes[13]
+	mi := &file_api_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1622,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[13]
+	mi := &file_api_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1635,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Write) GetKey() []byte {
@@ -1627,7 +1681,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_api_wire_request_proto_msgTypes[14]
+	mi := &file_api_wire_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1693,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[14]
+	mi := &file_api_wire_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1706,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{14}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Attempt) GetNonce() uint64 {
@@ -1703,7 +1757,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_api_wire_request_proto_msgTypes[15]
+	mi := &file_api_wire_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1769,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[15]
+	mi := &file_api_wire_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1782,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Commit) GetId() *TxnID {
@@ -1807,7 +1861,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_api_wire_request_proto_msgTypes[16]
+	mi := &file_api_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1873,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[16]
+	mi := &file_api_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1886,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Prepare) GetId() *TxnID {
@@ -1868,7 +1922,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_api_wire_request_proto_msgTypes[17]
+	mi := &file_api_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1934,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[17]
+	mi := &file_api_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1947,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Resolve) GetAttempt() uint64 {
@@ -1922,7 +1976,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_api_wire_request_proto_msgTypes[18]
+	mi := &file_api_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +1988,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[18]
+	mi := &file_api_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2001,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{18}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Finish) GetId() *TxnID {
@@ -1983,7 +2037,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_api_wire_request_proto_msgTypes[19]
+	mi := &file_api_wire_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2049,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[19]
+	mi := &file_api_wire_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2062,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{19}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Settle) GetId() *TxnID {
@@ -2064,7 +2118,7 @@ type Export struct {
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_api_wire_request_proto_msgTypes[20]
+	mi := &file_api_wire_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2130,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[20]
+	mi := &file_api_wire_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2143,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{20}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Export) GetStart() uint64 {
@@ -2164,7 +2218,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_api_wire_request_proto_msgTypes[21]
+	mi := &file_api_wire_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2230,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[21]
+	mi := &file_api_wire_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2243,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{21}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Witness) GetEnd() uint64 {
@@ -2246,7 +2300,7 @@ type ImportStep struct {
 
 func (x *ImportStep) Reset() {
 	*x = ImportStep{}
-	mi := &file_api_wire_request_proto_msgTypes[22]
+	mi := &file_api_wire_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2312,7 @@ func (x *ImportStep) String() string {
 func (*ImportStep) ProtoMessage() {}
 
 func (x *ImportStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[22]
+	mi := &file_api_wire_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2325,7 @@ func (x *ImportStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportStep.ProtoReflect.Descriptor instead.
 func (*ImportStep) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{22}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ImportStep) GetImport() uint64 {
@@ -2335,7 +2389,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_api_wire_request_proto_msgTypes[23]
+	mi := &file_api_wire_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2401,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[23]
+	mi := &file_api_wire_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2414,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Offer) GetStore() uint32 {
@@ -2400,7 +2454,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_api_wire_request_proto_msgTypes[24]
+	mi := &file_api_wire_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2466,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[24]
+	mi := &file_api_wire_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2479,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Split) GetRange() uint64 {
@@ -2462,7 +2516,7 @@ type TransferLease struct {
 
 func (x *TransferLease) Reset() {
 	*x = TransferLease{}
-	mi := &file_api_wire_request_proto_msgTypes[25]
+	mi := &file_api_wire_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2528,7 @@ func (x *TransferLease) String() string {
 func (*TransferLease) ProtoMessage() {}
 
 func (x *TransferLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[25]
+	mi := &file_api_wire_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2541,7 @@ func (x *TransferLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLease.ProtoReflect.Descriptor instead.
 func (*TransferLease) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TransferLease) GetStore() uint32 {
@@ -2517,7 +2571,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_api_wire_request_proto_msgTypes[26]
+	mi := &file_api_wire_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2583,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[26]
+	mi := &file_api_wire_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2596,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{26}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeReplicas) GetAdd() uint32 {
@@ -2575,7 +2629,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_api_wire_request_proto_msgTypes[27]
+	mi := &file_api_wire_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2641,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[27]
+	mi := &file_api_wire_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2654,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{28}
 }
 
 // MergeStep joins a range with the one on its right, which must have its voters on the same stores and
@@ -2621,7 +2675,7 @@ type MergeStep struct {
 
 func (x *MergeStep) Reset() {
 	*x = MergeStep{}
-	mi := &file_api_wire_request_proto_msgTypes[28]
+	mi := &file_api_wire_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2687,7 @@ func (x *MergeStep) String() string {
 func (*MergeStep) ProtoMessage() {}
 
 func (x *MergeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[28]
+	mi := &file_api_wire_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2700,7 @@ func (x *MergeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeStep.ProtoReflect.Descriptor instead.
 func (*MergeStep) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{28}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MergeStep) GetStep() MergeStep_Step {
@@ -2695,7 +2749,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_api_wire_request_proto_msgTypes[29]
+	mi := &file_api_wire_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2761,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[29]
+	mi := &file_api_wire_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2774,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{29}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Collect) GetOldest() uint64 {
@@ -2741,7 +2795,7 @@ type OwnIDs struct {
 
 func (x *OwnIDs) Reset() {
 	*x = OwnIDs{}
-	mi := &file_api_wire_request_proto_msgTypes[30]
+	mi := &file_api_wire_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2807,7 @@ func (x *OwnIDs) String() string {
 func (*OwnIDs) ProtoMessage() {}
 
 func (x *OwnIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[30]
+	mi := &file_api_wire_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2820,7 @@ func (x *OwnIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnIDs.ProtoReflect.Descriptor instead.
 func (*OwnIDs) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{30}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OwnIDs) GetUnknownUntil() uint64 {
@@ -2780,7 +2834,7 @@ var File_api_wire_request_proto protoreflect.FileDescriptor
 
 const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\xc1\t\n" +
+	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\xef\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -2799,7 +2853,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\arefresh\x18\t \x01(\v2\x15.waybill.wire.RefreshR\arefresh\x12,\n" +
 	"\x06unlock\x18\n" +
 	" \x01(\v2\x14.waybill.wire.UnlockR\x06unlock\x12/\n" +
-	"\ahistory\x18\v \x01(\v2\x15.waybill.wire.HistoryR\ahistory\x12/\n" +
+	"\ahistory\x18\v \x01(\v2\x15.waybill.wire.HistoryR\ahistory\x12,\n" +
+	"\x06lookup\x18- \x01(\v2\x14.waybill.wire.LookupR\x06lookup\x12/\n" +
 	"\aprepare\x18\f \x01(\v2\x15.waybill.wire.PrepareR\aprepare\x12/\n" +
 	"\aresolve\x18\r \x01(\v2\x15.waybill.wire.ResolveR\aresolve\x12,\n" +
 	"\x06finish\x18# \x01(\v2\x14.waybill.wire.FinishR\x06finish\x12,\n" +
@@ -2814,7 +2869,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"merge_step\x18\x16 \x01(\v2\x17.waybill.wire.MergeStepR\tmergeStep\x12/\n" +
 	"\acollect\x18\x17 \x01(\v2\x15.waybill.wire.CollectR\acollect\x12-\n" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
-	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\xc2\x05\n" +
+	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\"\n" +
+	"\x06Lookup\x12\x18\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\xc2\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -3037,101 +3094,103 @@ func file_api_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_api_wire_request_proto_goTypes = []any{
 	(Write_Kind)(0),            // 0: waybill.wire.Write.Kind
 	(ImportStep_Step)(0),       // 1: waybill.wire.ImportStep.Step
 	(ImportStep_OnExisting)(0), // 2: waybill.wire.ImportStep.OnExisting
 	(MergeStep_Step)(0),        // 3: waybill.wire.MergeStep.Step
 	(*Request)(nil),            // 4: waybill.wire.Request
-	(*Response)(nil),           // 5: waybill.wire.Response
-	(*Row)(nil),                // 6: waybill.wire.Row
-	(*Get)(nil),                // 7: waybill.wire.Get
-	(*Claim)(nil),              // 8: waybill.wire.Claim
-	(*Scan)(nil),               // 9: waybill.wire.Scan
-	(*Observe)(nil),            // 10: waybill.wire.Observe
-	(*Refresh)(nil),            // 11: waybill.wire.Refresh
-	(*Unlock)(nil),             // 12: waybill.wire.Unlock
-	(*History)(nil),            // 13: waybill.wire.History
-	(*TxnID)(nil),              // 14: waybill.wire.TxnID
-	(*Txn)(nil),                // 15: waybill.wire.Txn
-	(*Condition)(nil),          // 16: waybill.wire.Condition
-	(*Write)(nil),              // 17: waybill.wire.Write
-	(*Attempt)(nil),            // 18: waybill.wire.Attempt
-	(*Commit)(nil),             // 19: waybill.wire.Commit
-	(*Prepare)(nil),            // 20: waybill.wire.Prepare
-	(*Resolve)(nil),            // 21: waybill.wire.Resolve
-	(*Finish)(nil),             // 22: waybill.wire.Finish
-	(*Settle)(nil),             // 23: waybill.wire.Settle
-	(*Export)(nil),             // 24: waybill.wire.Export
-	(*Witness)(nil),            // 25: waybill.wire.Witness
-	(*ImportStep)(nil),         // 26: waybill.wire.ImportStep
-	(*Offer)(nil),              // 27: waybill.wire.Offer
-	(*Split)(nil),              // 28: waybill.wire.Split
-	(*TransferLease)(nil),      // 29: waybill.wire.TransferLease
-	(*ChangeReplicas)(nil),     // 30: waybill.wire.ChangeReplicas
-	(*Describe)(nil),           // 31: waybill.wire.Describe
-	(*MergeStep)(nil),          // 32: waybill.wire.MergeStep
-	(*Collect)(nil),            // 33: waybill.wire.Collect
-	(*OwnIDs)(nil),             // 34: waybill.wire.OwnIDs
-	(*api.Error)(nil),          // 35: waybill.v1.Error
-	(*Route)(nil),              // 36: waybill.wire.Route
-	(*Span)(nil),               // 37: waybill.wire.Span
-	(*Descriptor)(nil),         // 38: waybill.wire.Descriptor
+	(*Lookup)(nil),             // 5: waybill.wire.Lookup
+	(*Response)(nil),           // 6: waybill.wire.Response
+	(*Row)(nil),                // 7: waybill.wire.Row
+	(*Get)(nil),                // 8: waybill.wire.Get
+	(*Claim)(nil),              // 9: waybill.wire.Claim
+	(*Scan)(nil),               // 10: waybill.wire.Scan
+	(*Observe)(nil),            // 11: waybill.wire.Observe
+	(*Refresh)(nil),            // 12: waybill.wire.Refresh
+	(*Unlock)(nil),             // 13: waybill.wire.Unlock
+	(*History)(nil),            // 14: waybill.wire.History
+	(*TxnID)(nil),              // 15: waybill.wire.TxnID
+	(*Txn)(nil),                // 16: waybill.wire.Txn
+	(*Condition)(nil),          // 17: waybill.wire.Condition
+	(*Write)(nil),              // 18: waybill.wire.Write
+	(*Attempt)(nil),            // 19: waybill.wire.Attempt
+	(*Commit)(nil),             // 20: waybill.wire.Commit
+	(*Prepare)(nil),            // 21: waybill.wire.Prepare
+	(*Resolve)(nil),            // 22: waybill.wire.Resolve
+	(*Finish)(nil),             // 23: waybill.wire.Finish
+	(*Settle)(nil),             // 24: waybill.wire.Settle
+	(*Export)(nil),             // 25: waybill.wire.Export
+	(*Witness)(nil),            // 26: waybill.wire.Witness
+	(*ImportStep)(nil),         // 27: waybill.wire.ImportStep
+	(*Offer)(nil),              // 28: waybill.wire.Offer
+	(*Split)(nil),              // 29: waybill.wire.Split
+	(*TransferLease)(nil),      // 30: waybill.wire.TransferLease
+	(*ChangeReplicas)(nil),     // 31: waybill.wire.ChangeReplicas
+	(*Describe)(nil),           // 32: waybill.wire.Describe
+	(*MergeStep)(nil),          // 33: waybill.wire.MergeStep
+	(*Collect)(nil),            // 34: waybill.wire.Collect
+	(*OwnIDs)(nil),             // 35: waybill.wire.OwnIDs
+	(*api.Error)(nil),          // 36: waybill.v1.Error
+	(*Route)(nil),              // 37: waybill.wire.Route
+	(*Span)(nil),               // 38: waybill.wire.Span
+	(*Descriptor)(nil),         // 39: waybill.wire.Descriptor
 }
 var file_api_wire_request_proto_depIdxs = []int32{
-	7,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
-	9,  // 1: waybill.wire.Request.scan:type_name -> waybill.wire.Scan
-	19, // 2: waybill.wire.Request.commit:type_name -> waybill.wire.Commit
-	23, // 3: waybill.wire.Request.settle:type_name -> waybill.wire.Settle
-	10, // 4: waybill.wire.Request.observe:type_name -> waybill.wire.Observe
-	11, // 5: waybill.wire.Request.refresh:type_name -> waybill.wire.Refresh
-	12, // 6: waybill.wire.Request.unlock:type_name -> waybill.wire.Unlock
-	13, // 7: waybill.wire.Request.history:type_name -> waybill.wire.History
-	20, // 8: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
-	21, // 9: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
-	22, // 10: waybill.wire.Request.finish:type_name -> waybill.wire.Finish
-	24, // 11: waybill.wire.Request.export:type_name -> waybill.wire.Export
-	26, // 12: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
-	28, // 13: waybill.wire.Request.split:type_name -> waybill.wire.Split
-	29, // 14: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
-	30, // 15: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
-	31, // 16: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
-	32, // 17: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
-	33, // 18: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
-	34, // 19: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
-	25, // 20: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
-	35, // 21: waybill.wire.Response.error:type_name -> waybill.v1.Error
-	36, // 22: waybill.wire.Response.routes:type_name -> waybill.wire.Route
-	6,  // 23: waybill.wire.Response.rows:type_name -> waybill.wire.Row
-	8,  // 24: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
-	8,  // 25: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
-	37, // 26: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
-	16, // 27: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
-	17, // 28: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
-	8,  // 29: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
-	0,  // 30: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
-	14, // 31: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
-	15, // 32: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
-	18, // 33: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	6,  // 34: waybill.wire.Commit.results:type_name -> waybill.wire.Row
-	14, // 35: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	18, // 36: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	15, // 37: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	14, // 38: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
-	18, // 39: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
-	14, // 40: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	18, // 41: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	1,  // 42: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	2,  // 43: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	27, // 44: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
-	3,  // 45: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	38, // 46: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	8,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
+	10, // 1: waybill.wire.Request.scan:type_name -> waybill.wire.Scan
+	20, // 2: waybill.wire.Request.commit:type_name -> waybill.wire.Commit
+	24, // 3: waybill.wire.Request.settle:type_name -> waybill.wire.Settle
+	11, // 4: waybill.wire.Request.observe:type_name -> waybill.wire.Observe
+	12, // 5: waybill.wire.Request.refresh:type_name -> waybill.wire.Refresh
+	13, // 6: waybill.wire.Request.unlock:type_name -> waybill.wire.Unlock
+	14, // 7: waybill.wire.Request.history:type_name -> waybill.wire.History
+	5,  // 8: waybill.wire.Request.lookup:type_name -> waybill.wire.Lookup
+	21, // 9: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
+	22, // 10: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
+	23, // 11: waybill.wire.Request.finish:type_name -> waybill.wire.Finish
+	25, // 12: waybill.wire.Request.export:type_name -> waybill.wire.Export
+	27, // 13: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
+	29, // 14: waybill.wire.Request.split:type_name -> waybill.wire.Split
+	30, // 15: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
+	31, // 16: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
+	32, // 17: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
+	33, // 18: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
+	34, // 19: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
+	35, // 20: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
+	26, // 21: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
+	36, // 22: waybill.wire.Response.error:type_name -> waybill.v1.Error
+	37, // 23: waybill.wire.Response.routes:type_name -> waybill.wire.Route
+	7,  // 24: waybill.wire.Response.rows:type_name -> waybill.wire.Row
+	9,  // 25: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
+	9,  // 26: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
+	38, // 27: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	17, // 28: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
+	18, // 29: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
+	9,  // 30: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
+	0,  // 31: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
+	15, // 32: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
+	16, // 33: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
+	19, // 34: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
+	7,  // 35: waybill.wire.Commit.results:type_name -> waybill.wire.Row
+	15, // 36: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	19, // 37: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	16, // 38: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	15, // 39: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
+	19, // 40: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
+	15, // 41: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	19, // 42: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	1,  // 43: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	2,  // 44: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	28, // 45: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
+	3,  // 46: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	39, // 47: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }
@@ -3146,7 +3205,7 @@ func file_api_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_request_proto_rawDesc), len(file_api_wire_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

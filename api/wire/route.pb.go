@@ -223,122 +223,6 @@ func (x *ResponseBatch) GetGapUs() uint32 {
 	return 0
 }
 
-// LookupRequest asks for the route that holds key or, in reverse, the keys just below it, with some of its
-// neighbours. If end is set, it asks for the first routes from key up to there.
-type LookupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Reverse       bool                   `protobuf:"varint,2,opt,name=reverse,proto3" json:"reverse,omitempty"`
-	End           []byte                 `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LookupRequest) Reset() {
-	*x = LookupRequest{}
-	mi := &file_api_wire_route_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LookupRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LookupRequest) ProtoMessage() {}
-
-func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_route_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
-func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_route_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *LookupRequest) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *LookupRequest) GetReverse() bool {
-	if x != nil {
-		return x.Reverse
-	}
-	return false
-}
-
-func (x *LookupRequest) GetEnd() []byte {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
-type LookupResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those that the node knows, as package table encodes them.
-	Routes []byte `protobuf:"bytes,2,opt,name=routes,proto3" json:"routes,omitempty"`
-	// Where the rest of a span starts.
-	Resume        []byte `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LookupResponse) Reset() {
-	*x = LookupResponse{}
-	mi := &file_api_wire_route_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LookupResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LookupResponse) ProtoMessage() {}
-
-func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_route_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
-func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_route_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *LookupResponse) GetRoutes() []byte {
-	if x != nil {
-		return x.Routes
-	}
-	return nil
-}
-
-func (x *LookupResponse) GetResume() []byte {
-	if x != nil {
-		return x.Resume
-	}
-	return nil
-}
-
 // FollowRequest asks for the changes after a place in a node's sequence of them, which starts again with each session.
 type FollowRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -352,7 +236,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_api_wire_route_proto_msgTypes[4]
+	mi := &file_api_wire_route_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +248,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_route_proto_msgTypes[4]
+	mi := &file_api_wire_route_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +261,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_route_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_route_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FollowRequest) GetSession() uint64 {
@@ -415,7 +299,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_api_wire_route_proto_msgTypes[5]
+	mi := &file_api_wire_route_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +311,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_route_proto_msgTypes[5]
+	mi := &file_api_wire_route_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +324,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_route_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_route_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FollowResponse) GetSession() uint64 {
@@ -479,7 +363,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_api_wire_route_proto_msgTypes[6]
+	mi := &file_api_wire_route_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +375,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_route_proto_msgTypes[6]
+	mi := &file_api_wire_route_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +388,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_route_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_route_proto_rawDescGZIP(), []int{4}
 }
 
 type NodesResponse struct {
@@ -522,7 +406,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_api_wire_route_proto_msgTypes[7]
+	mi := &file_api_wire_route_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +418,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_route_proto_msgTypes[7]
+	mi := &file_api_wire_route_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +431,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_route_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_route_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodesResponse) GetCluster() string {
@@ -593,7 +477,7 @@ type NowRequest struct {
 
 func (x *NowRequest) Reset() {
 	*x = NowRequest{}
-	mi := &file_api_wire_route_proto_msgTypes[8]
+	mi := &file_api_wire_route_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +489,7 @@ func (x *NowRequest) String() string {
 func (*NowRequest) ProtoMessage() {}
 
 func (x *NowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_route_proto_msgTypes[8]
+	mi := &file_api_wire_route_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +502,7 @@ func (x *NowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowRequest.ProtoReflect.Descriptor instead.
 func (*NowRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_route_proto_rawDescGZIP(), []int{8}
+	return file_api_wire_route_proto_rawDescGZIP(), []int{6}
 }
 
 type NowResponse struct {
@@ -630,7 +514,7 @@ type NowResponse struct {
 
 func (x *NowResponse) Reset() {
 	*x = NowResponse{}
-	mi := &file_api_wire_route_proto_msgTypes[9]
+	mi := &file_api_wire_route_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +526,7 @@ func (x *NowResponse) String() string {
 func (*NowResponse) ProtoMessage() {}
 
 func (x *NowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_route_proto_msgTypes[9]
+	mi := &file_api_wire_route_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +539,7 @@ func (x *NowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowResponse.ProtoReflect.Descriptor instead.
 func (*NowResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_route_proto_rawDescGZIP(), []int{9}
+	return file_api_wire_route_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NowResponse) GetTimestamp() uint64 {
@@ -675,7 +559,7 @@ type NodesResponse_Node struct {
 
 func (x *NodesResponse_Node) Reset() {
 	*x = NodesResponse_Node{}
-	mi := &file_api_wire_route_proto_msgTypes[10]
+	mi := &file_api_wire_route_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +571,7 @@ func (x *NodesResponse_Node) String() string {
 func (*NodesResponse_Node) ProtoMessage() {}
 
 func (x *NodesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_route_proto_msgTypes[10]
+	mi := &file_api_wire_route_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +584,7 @@ func (x *NodesResponse_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse_Node.ProtoReflect.Descriptor instead.
 func (*NodesResponse_Node) Descriptor() ([]byte, []int) {
-	return file_api_wire_route_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_wire_route_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *NodesResponse_Node) GetStore() uint32 {
@@ -737,14 +621,7 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\x05store\x18\x05 \x01(\rR\x05store\x12\x14\n" +
 	"\x05found\x18\x06 \x03(\fR\x05found\x12\x16\n" +
 	"\x06credit\x18\a \x01(\rR\x06credit\x12\x15\n" +
-	"\x06gap_us\x18\x0f \x01(\rR\x05gapUs\"Y\n" +
-	"\rLookupRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
-	"\areverse\x18\x02 \x01(\bR\areverse\x12\x10\n" +
-	"\x03end\x18\x05 \x01(\fR\x03endJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"F\n" +
-	"\x0eLookupResponse\x12\x16\n" +
-	"\x06routes\x18\x02 \x01(\fR\x06routes\x12\x16\n" +
-	"\x06resume\x18\x03 \x01(\fR\x06resumeJ\x04\b\x01\x10\x02\"]\n" +
+	"\x06gap_us\x18\x0f \x01(\rR\x05gapUs\"]\n" +
 	"\rFollowRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
@@ -767,9 +644,8 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\n" +
 	"NowRequest\"+\n" +
 	"\vNowResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp2\x91\x02\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp2\xcc\x01\n" +
 	"\aRouting\x12C\n" +
-	"\x06Lookup\x12\x1b.waybill.wire.LookupRequest\x1a\x1c.waybill.wire.LookupResponse\x12C\n" +
 	"\x06Follow\x12\x1b.waybill.wire.FollowRequest\x1a\x1c.waybill.wire.FollowResponse\x12@\n" +
 	"\x05Nodes\x12\x1a.waybill.wire.NodesRequest\x1a\x1b.waybill.wire.NodesResponse\x12:\n" +
 	"\x03Now\x12\x18.waybill.wire.NowRequest\x1a\x19.waybill.wire.NowResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
@@ -786,39 +662,35 @@ func file_api_wire_route_proto_rawDescGZIP() []byte {
 	return file_api_wire_route_proto_rawDescData
 }
 
-var file_api_wire_route_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_wire_route_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_wire_route_proto_goTypes = []any{
 	(*RequestBatch)(nil),       // 0: waybill.wire.RequestBatch
 	(*ResponseBatch)(nil),      // 1: waybill.wire.ResponseBatch
-	(*LookupRequest)(nil),      // 2: waybill.wire.LookupRequest
-	(*LookupResponse)(nil),     // 3: waybill.wire.LookupResponse
-	(*FollowRequest)(nil),      // 4: waybill.wire.FollowRequest
-	(*FollowResponse)(nil),     // 5: waybill.wire.FollowResponse
-	(*NodesRequest)(nil),       // 6: waybill.wire.NodesRequest
-	(*NodesResponse)(nil),      // 7: waybill.wire.NodesResponse
-	(*NowRequest)(nil),         // 8: waybill.wire.NowRequest
-	(*NowResponse)(nil),        // 9: waybill.wire.NowResponse
-	(*NodesResponse_Node)(nil), // 10: waybill.wire.NodesResponse.Node
-	(*Request)(nil),            // 11: waybill.wire.Request
-	(*Response)(nil),           // 12: waybill.wire.Response
-	(*Move)(nil),               // 13: waybill.wire.Move
+	(*FollowRequest)(nil),      // 2: waybill.wire.FollowRequest
+	(*FollowResponse)(nil),     // 3: waybill.wire.FollowResponse
+	(*NodesRequest)(nil),       // 4: waybill.wire.NodesRequest
+	(*NodesResponse)(nil),      // 5: waybill.wire.NodesResponse
+	(*NowRequest)(nil),         // 6: waybill.wire.NowRequest
+	(*NowResponse)(nil),        // 7: waybill.wire.NowResponse
+	(*NodesResponse_Node)(nil), // 8: waybill.wire.NodesResponse.Node
+	(*Request)(nil),            // 9: waybill.wire.Request
+	(*Response)(nil),           // 10: waybill.wire.Response
+	(*Move)(nil),               // 11: waybill.wire.Move
 }
 var file_api_wire_route_proto_depIdxs = []int32{
-	11, // 0: waybill.wire.RequestBatch.requests:type_name -> waybill.wire.Request
-	11, // 1: waybill.wire.RequestBatch.forwarded:type_name -> waybill.wire.Request
-	12, // 2: waybill.wire.ResponseBatch.responses:type_name -> waybill.wire.Response
-	13, // 3: waybill.wire.ResponseBatch.moves:type_name -> waybill.wire.Move
-	10, // 4: waybill.wire.NodesResponse.nodes:type_name -> waybill.wire.NodesResponse.Node
-	2,  // 5: waybill.wire.Routing.Lookup:input_type -> waybill.wire.LookupRequest
-	4,  // 6: waybill.wire.Routing.Follow:input_type -> waybill.wire.FollowRequest
-	6,  // 7: waybill.wire.Routing.Nodes:input_type -> waybill.wire.NodesRequest
-	8,  // 8: waybill.wire.Routing.Now:input_type -> waybill.wire.NowRequest
-	3,  // 9: waybill.wire.Routing.Lookup:output_type -> waybill.wire.LookupResponse
-	5,  // 10: waybill.wire.Routing.Follow:output_type -> waybill.wire.FollowResponse
-	7,  // 11: waybill.wire.Routing.Nodes:output_type -> waybill.wire.NodesResponse
-	9,  // 12: waybill.wire.Routing.Now:output_type -> waybill.wire.NowResponse
-	9,  // [9:13] is the sub-list for method output_type
-	5,  // [5:9] is the sub-list for method input_type
+	9,  // 0: waybill.wire.RequestBatch.requests:type_name -> waybill.wire.Request
+	9,  // 1: waybill.wire.RequestBatch.forwarded:type_name -> waybill.wire.Request
+	10, // 2: waybill.wire.ResponseBatch.responses:type_name -> waybill.wire.Response
+	11, // 3: waybill.wire.ResponseBatch.moves:type_name -> waybill.wire.Move
+	8,  // 4: waybill.wire.NodesResponse.nodes:type_name -> waybill.wire.NodesResponse.Node
+	2,  // 5: waybill.wire.Routing.Follow:input_type -> waybill.wire.FollowRequest
+	4,  // 6: waybill.wire.Routing.Nodes:input_type -> waybill.wire.NodesRequest
+	6,  // 7: waybill.wire.Routing.Now:input_type -> waybill.wire.NowRequest
+	3,  // 8: waybill.wire.Routing.Follow:output_type -> waybill.wire.FollowResponse
+	5,  // 9: waybill.wire.Routing.Nodes:output_type -> waybill.wire.NodesResponse
+	7,  // 10: waybill.wire.Routing.Now:output_type -> waybill.wire.NowResponse
+	8,  // [8:11] is the sub-list for method output_type
+	5,  // [5:8] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -837,7 +709,7 @@ func file_api_wire_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_route_proto_rawDesc), len(file_api_wire_route_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

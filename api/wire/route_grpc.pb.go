@@ -19,7 +19,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Routing_Lookup_FullMethodName = "/waybill.wire.Routing/Lookup"
 	Routing_Follow_FullMethodName = "/waybill.wire.Routing/Follow"
 	Routing_Nodes_FullMethodName  = "/waybill.wire.Routing/Nodes"
 	Routing_Now_FullMethodName    = "/waybill.wire.Routing/Now"
@@ -31,8 +30,6 @@ const (
 //
 // Routing serves clients that find the holders of ranges by themselves.
 type RoutingClient interface {
-	// Lookup says which ranges hold some keys, from the node's memory.
-	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error)
 	// Follow gives another node the routes that have changed. It waits a few seconds for there to be any.
 	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (*FollowResponse, error)
 	// Nodes lists the cluster's members.
@@ -47,16 +44,6 @@ type routingClient struct {
 
 func NewRoutingClient(cc grpc.ClientConnInterface) RoutingClient {
 	return &routingClient{cc}
-}
-
-func (c *routingClient) Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(LookupResponse)
-	err := c.cc.Invoke(ctx, Routing_Lookup_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
 }
 
 func (c *routingClient) Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (*FollowResponse, error) {
@@ -95,8 +82,6 @@ func (c *routingClient) Now(ctx context.Context, in *NowRequest, opts ...grpc.Ca
 //
 // Routing serves clients that find the holders of ranges by themselves.
 type RoutingServer interface {
-	// Lookup says which ranges hold some keys, from the node's memory.
-	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	// Follow gives another node the routes that have changed. It waits a few seconds for there to be any.
 	Follow(context.Context, *FollowRequest) (*FollowResponse, error)
 	// Nodes lists the cluster's members.
@@ -113,9 +98,6 @@ type RoutingServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRoutingServer struct{}
 
-func (UnimplementedRoutingServer) Lookup(context.Context, *LookupRequest) (*LookupResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Lookup not implemented")
-}
 func (UnimplementedRoutingServer) Follow(context.Context, *FollowRequest) (*FollowResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Follow not implemented")
 }
@@ -144,24 +126,6 @@ func RegisterRoutingServer(s grpc.ServiceRegistrar, srv RoutingServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Routing_ServiceDesc, srv)
-}
-
-func _Routing_Lookup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(LookupRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(RoutingServer).Lookup(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Routing_Lookup_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RoutingServer).Lookup(ctx, req.(*LookupRequest))
-	}
-	return interceptor(ctx, in, info, handler)
 }
 
 func _Routing_Follow_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -225,10 +189,6 @@ var Routing_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "waybill.wire.Routing",
 	HandlerType: (*RoutingServer)(nil),
 	Methods: []grpc.MethodDesc{
-		{
-			MethodName: "Lookup",
-			Handler:    _Routing_Lookup_Handler,
-		},
 		{
 			MethodName: "Follow",
 			Handler:    _Routing_Follow_Handler,

@@ -55,7 +55,7 @@ func (f *fleet) crowd(ctx context.Context) error {
 	var clients errgroup.Group
 	for i := range handles {
 		clients.Go(func() (err error) {
-			if handles[i], err = f.cluster.Open(ctx); err == nil {
+			if handles[i], err = f.open(ctx); err == nil {
 				f.send(ctx, handles[i], began, seconds)
 			}
 			return err
@@ -66,7 +66,9 @@ func (f *fleet) crowd(ctx context.Context) error {
 		f.clients, f.rate, moves.Load()-movesBefore, probe.Counts()["request_redirected"]-redirects,
 		f.processCPU()-nodeCPU, admin.CPUSeconds()-ownCPU, machineLoad())
 	f.logf("read/transaction p99 in ms, and failures, by second: %s", summary(seconds))
-	f.logf("sockets by node %v; this process has %d MiB of live heap", f.sockets(), liveHeap()>>20)
+	if f.logf("this process has %d MiB of live heap", liveHeap()>>20); f.cluster != nil {
+		f.logf("sockets by node %v", f.sockets())
+	}
 	for _, db := range handles {
 		if db != nil {
 			db.Close()
@@ -117,8 +119,14 @@ func summary(seconds []second) string {
 	return strings.Join(parts, ", ")
 }
 
-// processCPU is cpuSeconds without calls to the nodes, which would make connections.
+// processCPU is cpuSeconds without calls to the nodes, which would make connections, if they are on this machine.
 func (f *fleet) processCPU() (sum float64) {
+	if f.cluster == nil {
+		nodes, _ := f.db.Nodes(context.Background())
+		for _, n := range nodes {
+			sum += n.CPUSeconds
+		}
+	}
 	for _, n := range f.running {
 		seconds, _ := n.CPUSeconds()
 		sum += seconds

@@ -23,7 +23,7 @@ const patience = 10 * time.Minute
 type fleet struct {
 	options
 	began   time.Time
-	cluster *dev.Cluster
+	cluster *dev.Cluster // nil if it is not the run's own
 	db      *waybill.DB
 	// running is the nodes that should be up, and spare those that have yet to join.
 	running, spare []*dev.Node
@@ -33,7 +33,18 @@ func (f *fleet) logf(format string, args ...any) {
 	fmt.Printf("%6.1fs  %s\n", time.Since(f.began).Seconds(), fmt.Sprintf(format, args...))
 }
 
-func (f *fleet) start(ctx context.Context) error {
+func (f *fleet) open(ctx context.Context) (*waybill.DB, error) {
+	if f.cluster == nil {
+		return waybill.Open(ctx, strings.Split(f.endpoints, ","))
+	}
+	return f.cluster.Open(ctx)
+}
+
+func (f *fleet) start(ctx context.Context) (err error) {
+	if f.endpoints != "" {
+		f.db, err = f.open(ctx)
+		return err
+	}
 	binary, err := os.Executable()
 	if err != nil {
 		return err
@@ -60,8 +71,9 @@ func (f *fleet) start(ctx context.Context) error {
 }
 
 func (f *fleet) close() {
-	f.db.Close()
-	f.cluster.Close()
+	if f.db.Close(); f.cluster != nil {
+		f.cluster.Close()
+	}
 }
 
 func (f *fleet) crashed() error {

@@ -29,7 +29,11 @@ type options struct {
 	duration            time.Duration
 	dir, cache, steps   string
 	stormCPUs, memory   string
+	endpoints           string
 }
+
+// remoteSteps need no process of the run's own.
+var remoteSteps = []string{"split", "level", "band", "burst", "crowd"}
 
 func main() {
 	os.Setenv("AWS_EC2_METADATA_DISABLED", "true")
@@ -50,6 +54,7 @@ func main() {
 	flag.StringVar(&o.memory, "memory", "", "each node's GOMEMLIMIT, such as 400MiB, where many must share the machine's memory")
 	flag.StringVar(&o.steps, "steps", "ledger,level,band,idle", "which of split, ledger, level, band, burst, crowd, storm, idle and stay to run, as `A,B`")
 	flag.StringVar(&o.stormCPUs, "storm-cpus", "", "the cores that the nodes keep from the storm on, as for taskset (default all)")
+	flag.StringVar(&o.endpoints, "endpoints", "", "a running cluster without TLS to use, as `HOST:PORT,...`, for the steps "+strings.Join(remoteSteps, ", "))
 	flag.IntVar(&o.port, "port", 0, "use ports from this one up (default free ones)")
 	flag.Parse()
 	if flag.NArg() > 0 || o.nodes < 3 {
@@ -73,6 +78,9 @@ func run(ctx context.Context, o options) error {
 	names := strings.Split(o.steps, ",")
 	if i := slices.IndexFunc(names, func(name string) bool { return steps[name] == nil }); i >= 0 {
 		return fmt.Errorf("there is no step %q", names[i])
+	}
+	if i := slices.IndexFunc(names, func(name string) bool { return !slices.Contains(remoteSteps, name) }); i >= 0 && o.endpoints != "" {
+		return fmt.Errorf("the step %q cannot run with --endpoints", names[i])
 	}
 	if f.dir == "" {
 		dir, err := os.MkdirTemp("", "waybill-scale-")

@@ -2,10 +2,14 @@ package route
 
 import (
 	"context"
+	"sync"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 // connTries is how often Conn waits for a link that is down, which comes to about half a second.
@@ -38,6 +42,44 @@ func (r *Router) AnyConn(ctx context.Context) (grpc.ClientConnInterface, error) 
 	}
 }
 
+// lazyConn is a session's gRPC connection. Most are never used, and even one that is idle has three goroutines.
+type lazyConn struct {
+	address string
+	options rpc.Options
+
+	mu     sync.Mutex
+	conn   *grpc.ClientConn
+	closed bool
+}
+
+func (c *lazyConn) get() (_ *grpc.ClientConn, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return nil, api.Errorf(api.Code_UNAVAILABLE, "the connection to %s has ended", c.address)
+	}
+	if c.conn == nil {
+		c.conn, err = rpc.Dial(c.address, c.options)
+	}
+	return c.conn, err
+}
+
+func (c *lazyConn) idle() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.conn == nil || c.conn.GetState() == connectivity.Idle
+}
+
+func (c *lazyConn) close() {
+	c.mu.Lock()
+	conn := c.conn
+	c.closed = true
+	c.mu.Unlock()
+	if conn != nil {
+		_ = conn.Close()
+	}
+}
+
 // nodeConn makes each call on the current connection to its link's store.
 type nodeConn struct{ link *link }
 
@@ -45,7 +87,7 @@ func (c nodeConn) current(ctx context.Context) (*grpc.ClientConn, error) {
 	for tries := 1; ; tries++ {
 		s, err := c.link.router.link(c.link.store).await(ctx)
 		if err == nil && s.use() {
-			return s.conn, nil
+			return s.conn.get()
 		} else if err == nil {
 			err = s.link.errorf("is being connected to again")
 		}
@@ -91,7 +133,11 @@ func (l *link) ask(ctx context.Context, ask func(context.Context, wire.RoutingCl
 	if err != nil {
 		return err
 	}
+	conn, err := s.conn.get()
+	if err != nil {
+		return err
+	}
 	ctx, release := s.watch(ctx)
 	defer release()
-	return ask(ctx, wire.NewRoutingClient(s.conn))
+	return ask(ctx, wire.NewRoutingClient(conn))
 }

@@ -19,9 +19,10 @@ import (
 // most of the list, and if they are not.
 const majorityWait, minorityWait = 100 * time.Millisecond, time.Second
 
-// Of a longer list, only firstEndpoints are asked unless they have settled nothing after restAfter. Every caller with
-// that list asks the same ones, so that they all come to the same cluster.
-const firstEndpoints, restAfter = 5, 200 * time.Millisecond
+// Of a longer list, only firstEndpoints are asked, and moreFactor times as many whenever those have settled nothing for
+// moreAfter. Every caller with that list asks the same ones, so that they all come to the same cluster. They may only be
+// slow because of a crowd of new clients, which asking everyone would make worse.
+const firstEndpoints, moreFactor, moreAfter = 5, 4, 200 * time.Millisecond
 
 var askAgain = retry.Policy{First: 20 * time.Millisecond, Max: 250 * time.Millisecond}
 
@@ -86,24 +87,26 @@ func findCluster(ctx context.Context, endpoints []string, options rpc.Options) (
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	replies := make(chan memberList)
-	ask := func(endpoints []string) {
-		p.endpoints = append(p.endpoints, endpoints...)
-		for _, endpoint := range endpoints {
+	sorted := slices.Compact(slices.Sorted(slices.Values(endpoints)))
+	var askMore <-chan time.Time
+	ask := func(count int) {
+		count = min(count, len(sorted))
+		for _, endpoint := range sorted[len(p.endpoints):count] {
 			wg.Go(func() { p.keepAsking(ctx, endpoint, replies) })
 		}
+		if p.endpoints = sorted[:count]; count < len(sorted) {
+			askMore = time.After(atMostHalf(ctx, moreAfter))
+		}
 	}
-	sorted := slices.Compact(slices.Sorted(slices.Values(endpoints)))
-	first := min(len(sorted), firstEndpoints)
-	ask(sorted[:first])
-	askRest := time.After(atMostHalf(ctx, restAfter))
+	ask(firstEndpoints)
 	var due <-chan time.Time
 	var dueAt time.Time
 	for overdue := false; ; {
 		select {
 		case reply := <-replies:
 			p.replies[reply.endpoint] = reply
-		case <-askRest:
-			ask(sorted[first:])
+		case <-askMore:
+			ask(moreFactor * len(p.endpoints))
 		case <-due:
 			overdue = true
 		case <-ctx.Done():

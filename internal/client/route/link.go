@@ -210,14 +210,12 @@ func (l *link) connect(ctx context.Context, tries int) error {
 	if err != nil {
 		return err
 	}
-	conn, err := rpc.Dial(addr, l.router.rpc)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
+	conn := &lazyConn{address: addr, options: l.router.rpc}
+	defer conn.close()
 	s := newSession(l, conn, stream, granted)
 	sender.Go(s.send)
 	l.session.Store(s)
+	l.router.lookups.newest.Store(l)
 	l.noteTried()
 	return s.receive()
 }

@@ -38,6 +38,7 @@ type lookups struct {
 	refreshes chan struct{} // one slot for each lookup in the background
 	count     atomic.Int64
 	pageDue   chan struct{}
+	newest    atomic.Pointer[link]
 }
 
 // Table returns the routes that the router knows.
@@ -112,31 +113,46 @@ func (r *Router) miss(ctx context.Context, key []byte, reverse bool, tries int) 
 	return r.lookup(ctx, key, reverse, tries, r.table.Merge)
 }
 
-// lookup gives take one node's answer.
-func (r *Router) lookup(ctx context.Context, key []byte, reverse bool, tries int, take func([]byte) error) error {
-	return r.askAny(ctx, tries, func(ctx context.Context, client wire.RoutingClient) error {
-		resp, err := client.Lookup(ctx, &wire.LookupRequest{Key: key, Reverse: reverse})
-		return cmp.Or(err, take(resp.GetRoutes()))
-	})
+// lookup gives take one node's answer. The first try asks the node that was connected to last, so that clients with
+// the same endpoints soon ask different ones.
+func (r *Router) lookup(ctx context.Context, key []byte, reverse bool, tries int, take func([]byte) error) (err error) {
+	l := r.lookups.newest.Load()
+	if l == nil || tries > 0 || l.up() == nil {
+		if l, err = r.anyLink(tries); err != nil {
+			return err
+		}
+	}
+	_, err = l.lookup(ctx, &wire.Request{Key: key, Lookup: &wire.Lookup{Reverse: reverse}}, take)
+	return err
+}
+
+// lookup goes by the request stream, since a gRPC call costs several times as much, and a connection of its own.
+func (l *link) lookup(ctx context.Context, req *wire.Request, take func([]byte) error) (resume []byte, err error) {
+	req.Urgent = true
+	c := call{router: l.router, req: req, result: &result{}}
+	got := c.exchange(ctx, hop{store: l.store})
+	if got.resp == nil {
+		return nil, got.err
+	}
+	if got.resp.Error != nil && got.resp.Error.Code == api.Code_OVERLOADED {
+		return nil, l.errorf("has no room for routes")
+	}
+	return got.resp.Resume, cmp.Or(got.resp.Err(), take(got.resp.Block))
 }
 
 // fetchAll gets every route of users' keys. Calls do not wait for it, but look up what it has not yet brought.
 func (r *Router) fetchAll(ctx context.Context) {
 	rest := keys.Txns.Start
-	fetchPage := func(ctx context.Context, client wire.RoutingClient) error {
-		resp, err := client.Lookup(ctx, &wire.LookupRequest{Key: rest, End: keys.Users.End})
-		if err != nil {
-			return err
-		}
-		rest = resp.Resume
-		return r.table.Merge(resp.Routes)
-	}
 	for range askAgain.Attempts(ctx) {
 		// Many clients may have been given one endpoint, so each takes its pages from a node of its own choice.
 		stores := r.Stores()
 		from := r.link(stores[rand.IntN(len(stores))])
-		for pages := 1; from.ask(ctx, fetchPage) == nil; pages++ {
-			if len(rest) == 0 {
+		for pages := 1; ; pages++ {
+			resume, err := from.lookup(ctx, &wire.Request{Key: rest, End: keys.Users.End, Lookup: &wire.Lookup{}}, r.table.Merge)
+			if err != nil {
+				break
+			}
+			if rest = resume; len(rest) == 0 {
 				return
 			}
 			pause := quickRest

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
@@ -22,7 +20,7 @@ const batchBytes = 256 << 10
 // made when it is first used.
 type session struct {
 	link     *link
-	conn     *grpc.ClientConn
+	conn     *lazyConn
 	stream   *rpc.Stream
 	wake     chan struct{} // the sender has something to do
 	ripe     atomic.Bool   // it should send the queue
@@ -50,7 +48,7 @@ type session struct {
 	idle     int // ticks with nothing to wait for
 }
 
-func newSession(l *link, conn *grpc.ClientConn, stream *rpc.Stream, granted admission.Credit) *session {
+func newSession(l *link, conn *lazyConn, stream *rpc.Stream, granted admission.Credit) *session {
 	s := &session{
 		link: l, conn: conn, stream: stream, wake: make(chan struct{}, 1), answered: make(chan struct{}, 1),
 		sent: map[uint64]*waiter{}, watchers: map[uint64]context.CancelFunc{},

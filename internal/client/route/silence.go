@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/connectivity"
-
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
@@ -136,7 +134,7 @@ func (s *session) pingEvery() int {
 func (s *session) retire() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.unused > retireTicks && s.conn.GetState() == connectivity.Idle {
+	if s.unused > retireTicks && s.conn.idle() {
 		s.link.retired.Store(true)
 	}
 	return s.link.retired.Load()

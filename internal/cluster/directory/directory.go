@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// reviewEvery is how often a node goes through all its replicas, for what a holder did not live to tell.
-	// It does so sooner after its start, while they are applying their logs.
-	reviewEvery, firstReview = 5 * time.Second, 100 * time.Millisecond
+	// reviewEvery is how often a node looks for changes that its replicas have not told of, such as those that came
+	// in a snapshot or with a log that was applied after a restart.
+	reviewEvery, firstReview = 2 * pace.Grain, 100 * time.Millisecond
 	// lookupBytes bounds the routes in an answer to a client, which others may have to wait behind.
 	lookupBytes = 64 << 10
 )
@@ -29,7 +29,7 @@ const (
 type Store interface {
 	// Lookup returns the route of a local replica, or nil.
 	Lookup(key []byte, reverse bool) *wire.Route
-	// Routes returns those of all local replicas, in key order.
+	// Routes returns those of all local replicas, in key order. One that changes is replaced by a new one.
 	Routes() []*wire.Route
 	// Changed is signalled when TakeChanged or MovesSince has news.
 	Changed() <-chan struct{}
@@ -69,21 +69,32 @@ func (d *Directory) Close() { d.tasks.Close() }
 func (d *Directory) watchStore(ctx context.Context) {
 	var moves []*wire.Move
 	var seq uint64
-	pause := firstReview
-	for review := time.After(pause); ; {
+	var reviewed []*wire.Route
+	for review := time.After(firstReview); ; {
 		select {
 		case <-d.store.Changed():
 			d.table.Learn(d.changedRoutes()...)
 			moves, seq = d.store.MovesSince(seq)
 			d.table.Move(moves)
 		case <-review:
-			d.table.Overhear(d.store.Routes()...)
-			pause = min(2*pause, reviewEvery)
-			review = time.After(pace.Coarse(pause))
+			routes := d.store.Routes()
+			d.table.Overhear(replaced(reviewed, routes)...)
+			reviewed, review = routes, time.After(pace.Coarse(reviewEvery))
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// replaced returns the routes that are not in the same place in an earlier list, whose memory it reuses.
+func replaced(earlier, routes []*wire.Route) []*wire.Route {
+	changed := earlier[:0]
+	for i, route := range routes {
+		if i >= len(earlier) || earlier[i] != route {
+			changed = append(changed, route)
+		}
+	}
+	return changed
 }
 
 // changedRoutes adds leases to the changed descriptors, which may be newer than those that the replicas show yet.
@@ -99,11 +110,11 @@ func (d *Directory) changedRoutes() (routes []*wire.Route) {
 }
 
 // Lookup answers a client.
-func (d *Directory) Lookup(req *wire.LookupRequest) *wire.LookupResponse {
+func (d *Directory) Lookup(req *wire.Request) *wire.Response {
 	if len(req.End) > 0 {
 		routes, resume := d.table.Encode(req.Key, req.End, 0, lookupBytes)
-		return &wire.LookupResponse{Routes: routes, Resume: resume}
+		return &wire.Response{Block: routes, Resume: resume}
 	}
-	d.table.Overhear(d.store.Lookup(req.Key, req.Reverse))
-	return &wire.LookupResponse{Routes: d.table.EncodeAround(req.Key, req.Reverse)}
+	d.table.Overhear(d.store.Lookup(req.Key, req.Lookup.Reverse))
+	return &wire.Response{Block: d.table.EncodeAround(req.Key, req.Lookup.Reverse)}
 }

@@ -26,6 +26,8 @@ const (
 	followRate, followBurst = 5, 10
 	followTimeout           = idleHold + 5*time.Second
 	followBytes             = 256 << 10
+	// partnersEvery is how often a node looks at who is live.
+	partnersEvery = 5 * time.Second
 )
 
 var followAgain = retry.Policy{First: 20 * time.Millisecond, Max: time.Second}
@@ -79,7 +81,7 @@ func (d *Directory) followPartners(ctx context.Context) {
 		select {
 		case <-changed:
 		case <-flipped:
-		case <-time.After(pace.Coarse(reviewEvery)): // Nothing announces that a member has fallen silent.
+		case <-time.After(pace.Coarse(partnersEvery)): // Nothing announces that a member has fallen silent.
 		case <-ctx.Done():
 			return
 		}

@@ -21,11 +21,11 @@ type service struct {
 	wire.UnimplementedRoutingServer
 }
 
-func (service) Lookup(_ context.Context, req *wire.LookupRequest) (*wire.LookupResponse, error) {
-	if len(req.Key) == 0 {
+func (service) Follow(_ context.Context, req *wire.FollowRequest) (*wire.FollowResponse, error) {
+	if len(req.Resume) == 0 {
 		return nil, fmt.Errorf("looking up: %w", api.Errorf(api.Code_SPAN_BUSY, "busy"))
 	}
-	return &wire.LookupResponse{Routes: req.Key}, nil
+	return &wire.FollowResponse{Routes: req.Resume}, nil
 }
 
 func start(t *testing.T) (*rpc.Server, *grpc.ClientConn, string) {
@@ -51,18 +51,18 @@ func requireError(t *testing.T, code api.Code, err error) {
 func TestErrorsKeepTheirCodes(t *testing.T) {
 	server, conn, _ := start(t)
 	client := wire.NewRoutingClient(conn)
-	_, err := client.Lookup(t.Context(), &wire.LookupRequest{})
+	_, err := client.Follow(t.Context(), &wire.FollowRequest{})
 	requireError(t, api.Code_SPAN_BUSY, err)
 	require.EqualError(t, err, "looking up: busy")
 
 	server.Stop()
-	_, err = client.Lookup(t.Context(), &wire.LookupRequest{})
+	_, err = client.Follow(t.Context(), &wire.FollowRequest{})
 	requireError(t, api.Code_UNAVAILABLE, err)
 }
 
 func TestLargestTransactionFitsAMessage(t *testing.T) {
 	_, conn, _ := start(t)
-	resp, err := wire.NewRoutingClient(conn).Lookup(t.Context(), &wire.LookupRequest{Key: make([]byte, api.MaxTxnBytes)})
+	resp, err := wire.NewRoutingClient(conn).Follow(t.Context(), &wire.FollowRequest{Resume: make([]byte, api.MaxTxnBytes)})
 	require.NoError(t, err)
 	require.Equal(t, api.MaxTxnBytes, len(resp.Routes))
 }
@@ -73,7 +73,7 @@ func TestPlainGRPCClientIsUnderstood(t *testing.T) {
 	require.NoError(t, err)
 	defer conn.Close()
 	ctx := metadata.AppendToOutgoingContext(t.Context(), "waybill-protocol", fmt.Sprintf("%d-%[1]d", protocol.Newest))
-	resp, err := wire.NewRoutingClient(conn).Lookup(ctx, &wire.LookupRequest{Key: []byte("k")})
+	resp, err := wire.NewRoutingClient(conn).Follow(ctx, &wire.FollowRequest{Resume: []byte("k")})
 	require.NoError(t, err)
 	require.Equal(t, []byte("k"), resp.Routes)
 }

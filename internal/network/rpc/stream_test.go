@@ -92,7 +92,7 @@ func TestStreamsAndGRPCShareAListenerAndItsTLS(t *testing.T) {
 	conn, err := rpc.Dial("example.com:1", options)
 	require.NoError(t, err)
 	defer conn.Close()
-	_, err = wire.NewRoutingClient(conn).Lookup(t.Context(), &wire.LookupRequest{Key: []byte("k")})
+	_, err = wire.NewRoutingClient(conn).Follow(t.Context(), &wire.FollowRequest{Resume: []byte("k")})
 	require.NoError(t, err)
 }
 

@@ -74,13 +74,13 @@ func TestHighestGenerationWins(t *testing.T) {
 	})
 }
 
-// R5: a range that has left all the stores that a client knows is found within a second if any replica
-// tells, and otherwise at the next review.
+// R5: a range that has left all the stores that a client knows is found within a second, even if no replica tells.
 func TestRangeThatLeftAllKnownStoresIsFound(t *testing.T) {
-	for told, limit := range map[bool]time.Duration{true: time.Second, false: 7 * time.Second} {
+	for phase := range 20 {
+		told := phase == 0
 		simulate(t, func(c *cluster) {
 			r := c.open(1)
-			time.Sleep(time.Minute)
+			time.Sleep(time.Minute + time.Duration(phase)*260*time.Millisecond)
 			c.mustGet(r, "z")
 			c.splitQuietly("m")
 			c.place(key("z"), 5, 4, 5)
@@ -89,7 +89,7 @@ func TestRangeThatLeftAllKnownStoresIsFound(t *testing.T) {
 				c.announce(4, c.route(key("z")).Range)
 			}
 			c.mustGet(r, "z")
-			require.Less(c.t, time.Since(began), limit)
+			require.Less(c.t, time.Since(began), time.Second)
 			time.Sleep(newsTime)
 			for _, n := range c.nodes {
 				require.Equal(c.t, c.route(key("z")).String(), n.router.Cached(key("z"), false).String())

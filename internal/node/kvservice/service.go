@@ -23,11 +23,17 @@ type routingService struct {
 	server *Server
 }
 
-func (r routingService) Lookup(_ context.Context, req *wire.LookupRequest) (*wire.LookupResponse, error) {
-	if err := checkBound(req.Key); err != nil {
-		return nil, err
+// answeredAsLookup answers on the stream's reader, since a lookup costs no more than a get from memory.
+func (st *stream) answeredAsLookup(req *wire.Request) bool {
+	if req.Lookup == nil {
+		return false
 	}
-	return r.server.Lookup(req), nil
+	if err := checkBound(req.Key); err != nil {
+		st.respond(req.Id, false, share{}, wire.Failure(err))
+	} else {
+		st.respond(req.Id, true, share{}, st.server.Lookup(req))
+	}
+	return true
 }
 
 func (r routingService) Follow(ctx context.Context, req *wire.FollowRequest) (*wire.FollowResponse, error) {

@@ -123,7 +123,9 @@ func (st *stream) takeBatch(in *wire.RequestBatch, frame share) (reading bool) {
 	for _, req := range in.Forwarded {
 		st.relay(req)
 	}
-	if !st.fromClient {
+	if st.fromClient {
+		in.Requests = slices.DeleteFunc(in.Requests, st.answeredAsLookup)
+	} else {
 		in.Requests = slices.DeleteFunc(in.Requests, st.startedAsBulk)
 	}
 	j := st.admit(st.peek(in.Gets, in.Requests))

@@ -30,7 +30,6 @@ var lesserMethods = map[string]auth.Role{
 	api.Admin_ListSettings_FullMethodName: auth.Read,
 	api.Jobs_ListJobs_FullMethodName:      auth.Read,
 	api.Jobs_GetJob_FullMethodName:        auth.Read,
-	wire.Routing_Lookup_FullMethodName:    auth.Read,
 	wire.Routing_Nodes_FullMethodName:     auth.Read,
 	wire.Routing_Now_FullMethodName:       auth.Read,
 }
