@@ -32,6 +32,16 @@ func TestDemoCleansUpWhenInterrupted(t *testing.T) {
 	c.requireGone(t)
 }
 
+func TestWorkloadInSeveralProcesses(t *testing.T) {
+	run := start(t, "workload", "ledger", "--json", "--nodes", "3", "--processes", "3", "--handles", "4",
+		"--quiet", "--shipments", "300", "--ranges", "6", "--duration", "2s", "--rate", "600").requireExit(0)
+	var report map[string]any
+	run.decode(&report)
+	require.InDelta(t, 600, report["requests_per_s"], 120, "the requests of all three count")
+	require.EqualValues(t, 0, report["violations"])
+	run.requireCleanedUp()
+}
+
 func TestWorkloadOnARunningCluster(t *testing.T) {
 	dir := t.TempDir()
 	start(t, "dev", "--dir", dir, "--port", "0")
@@ -65,7 +75,7 @@ func TestWorkloadOnARunningCluster(t *testing.T) {
 
 	for _, wrong := range [][]string{
 		{"--mix", "other"}, {"--rate", "0"}, {"--shipments", "-1"}, {"--ranges", "301"}, {"--duration", "0s"},
-		{"--backup-url", "/var/backups"}, {"--nodes", "3"}, {"--dir", dir},
+		{"--backup-url", "/var/backups"}, {"--nodes", "3"}, {"--dir", dir}, {"--processes", "2"},
 	} {
 		workload(wrong...).requireExit(2)
 	}

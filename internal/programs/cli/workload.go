@@ -22,7 +22,7 @@ import (
 
 func workloadCommands(a *app) []*cobra.Command {
 	group := &cobra.Command{Use: "workload", Short: "Load a cluster, measure it and check its answers"}
-	group.AddCommand(ledgerCommand(a), checkRestoreCommand(a))
+	group.AddCommand(ledgerCommand(a), checkRestoreCommand(a), workloadClientCommand(a))
 	return []*cobra.Command{demoCommand(a), group}
 }
 
@@ -87,6 +87,8 @@ To spread the run over several machines, give the same command on each, with --m
 		switch {
 		case nodes.Nodes == 0 && nodes != dev.Config{}:
 			return usagef("--dir, --node-cpus and --node-cache need --nodes")
+		case nodes.Nodes == 0 && config.Processes > 1:
+			return usagef("--processes needs --nodes; with --endpoints, start each process yourself with --client")
 		case nodes.Nodes != 0 && cmd.Flags().Changed("endpoints"):
 			return usagef("--nodes starts a new cluster, so it cannot go with --endpoints")
 		case nodes.Nodes != 0 && (client != "" || config.Record != ""):
@@ -101,6 +103,7 @@ To spread the run over several machines, give the same command on each, with --m
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long to send traffic; longer if the events need it")
 	flags.StringVar(&rate, "rate", "2000", "requests a second as `R|max`, where max finds the highest within the latency limits; with --quiet also a list")
 	flags.IntVar(&config.Handles, "handles", 16, "how many client handles to send through; each request takes any one")
+	flags.IntVar(&config.Processes, "processes", 1, "with --nodes, deal the handles out to this many client processes")
 	flags.BoolVar(&config.Quiet, "quiet", false, "send only traffic: no imports, purge, backups, faults or restores, and lease moves only if asked for")
 	flags.StringSliceVar(&config.Skip, "skip", nil, "leave out some `steps` of abort, purge, commit and restores")
 	flags.IntVar(&config.Backups, "backups", workload.DefaultBackups, "how many backups to spread over the duration")
@@ -116,6 +119,16 @@ To spread the run over several machines, give the same command on each, with --m
 	addNodeTuningFlags(cmd, &nodes)
 	addSeedFlag(cmd, &config.Seed)
 	return cmd
+}
+
+func workloadClientCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:    workload.ClientCommand + " ORDERS",
+		Short:  "Be one of the processes that 'workload ledger --processes' starts",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE:   a.local(func(ctx context.Context, args []string) error { return workload.RunClient(ctx, args[0], a.logf) }),
+	}
 }
 
 func checkRestoreCommand(a *app) *cobra.Command {

@@ -13,8 +13,9 @@ import (
 // access is how a cluster's processes are reached. Its zero value has no TLS.
 type access struct {
 	// flags go to each process.
-	flags []string
-	tls   *tls.Config
+	flags    []string
+	tls      *tls.Config
+	certsDir string
 }
 
 func newAccess(certsDir string) (a access, err error) {
@@ -24,7 +25,7 @@ func newAccess(certsDir string) (a access, err error) {
 	if certsDir, err = filepath.Abs(certsDir); err != nil {
 		return a, err
 	}
-	a.flags = []string{"--certs-dir", certsDir}
+	a.flags, a.certsDir = []string{"--certs-dir", certsDir}, certsDir
 	a.tls, err = waybill.LoadCerts(certsDir)
 	return a, err
 }

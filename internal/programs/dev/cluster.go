@@ -8,7 +8,6 @@ package dev
 import (
 	"context"
 	"io"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -89,16 +88,8 @@ func (c *Cluster) BackupURL() string {
 // ConsoleURL returns the first node's console.
 func (c *Cluster) ConsoleURL() string { return c.access.url(c.Nodes[0].HTTP) }
 
-// Open connects a client. It goes around the proxies, so it pays nothing for them, and it still
-// reaches a node that is cut off: such a node must refuse, rather than answer from old data.
-func (c *Cluster) Open(ctx context.Context) (*waybill.DB, error) {
-	return waybill.Open(ctx, c.Endpoints(), waybill.WithTLS(c.access.tls), waybill.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		if i := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Address == address }); i >= 0 {
-			address = c.Nodes[i].listen
-		}
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
-	}))
-}
+// Open is [Contact.Open].
+func (c *Cluster) Open(ctx context.Context) (*waybill.DB, error) { return c.Contact().Open(ctx) }
 
 // CutOff holds all traffic between a node and the others until heal is called. Connections stay
 // open and silent, as when a cable is pulled. One node can be cut off at a time.

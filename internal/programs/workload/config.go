@@ -42,6 +42,10 @@ type Config struct {
 	Then []float64
 	// Handles is how many client handles this process sends traffic through. Zero means one.
 	Handles int
+	// Processes, if above one, has [RunLocal] deal the handles out to so many.
+	Processes int
+	// Faults says that client 0 has started the nodes, and can spare one.
+	Faults bool
 	// Quiet leaves out the imports, purge, backups, faults and restores. Skip names steps to leave out.
 	Quiet bool
 	Skip  []string
@@ -62,7 +66,7 @@ type Config struct {
 	// Team places this process among the run's clients.
 	Team team.Config
 	// Logf is told of each step.
-	Logf func(format string, args ...any)
+	Logf func(format string, args ...any) `json:"-"`
 }
 
 // DefaultRanges returns a number of ranges that suits a number of shipments.
@@ -76,7 +80,7 @@ func (c Config) Validate() error {
 		return api.Errorf(api.Code_INVALID, "--shipments must be between %d and %d", minRanges, ledger.MaxShipments)
 	case c.Ranges < minRanges || c.Ranges > c.Shipments:
 		return api.Errorf(api.Code_INVALID, "--ranges must be between %d and the number of shipments", minRanges)
-	case c.Team.Size > c.Shipments/minRanges:
+	case max(c.Team.Size, c.Processes) > c.Shipments/minRanges:
 		return api.Errorf(api.Code_INVALID, "each client needs at least %d shipments", minRanges)
 	case c.Duration <= 0:
 		return api.Errorf(api.Code_INVALID, "--duration must be positive")
@@ -88,6 +92,8 @@ func (c Config) Validate() error {
 		return api.Errorf(api.Code_INVALID, "--reopen-at must lie within --duration")
 	case c.Handles < 0 || c.Handles > maxHandles:
 		return api.Errorf(api.Code_INVALID, "--handles must be between 1 and %d", maxHandles)
+	case c.Processes < 0 || c.Processes > max(c.Handles, 1):
+		return api.Errorf(api.Code_INVALID, "--processes must be between 1 and the number of handles")
 	case c.Backups < 0:
 		return api.Errorf(api.Code_INVALID, "--backups must be positive")
 	case len(c.Then) > 0 && !c.Quiet:

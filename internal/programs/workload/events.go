@@ -151,16 +151,21 @@ func (r *run) purge(ctx context.Context) error {
 // disturb applies the run's nth fault to a node that the seed picks, if the cluster is the
 // workload's own and can spare one.
 func (r *run) disturb(ctx context.Context, traffic *ledger.Traffic, nth uint64, fault func(context.Context, *dev.Node) error) error {
-	if r.cluster == nil || len(r.cluster.Nodes) < 3 {
+	if !r.Faults {
 		return nil
 	}
-	count := uint64(len(r.cluster.Nodes))
 	started, calm := time.Now(), traffic.Disturb()
 	defer func() {
 		calm()
 		r.report.DisturbedSeconds += rounded(time.Since(started).Seconds())
 	}()
-	if err := fault(ctx, r.cluster.Nodes[(r.Seed%count+nth)%count]); err != nil {
+	if err := r.team.Wait(ctx); err != nil {
+		return err
+	}
+	if _, err := team.Once(ctx, r.team, func() (bool, error) {
+		count := uint64(len(r.cluster.Nodes))
+		return true, fault(ctx, r.cluster.Nodes[(r.Seed%count+nth)%count])
+	}); err != nil {
 		return err
 	}
 	return pace.Wait(ctx, min(max(r.Duration/15, 2*time.Second), maxAftermath))

@@ -49,8 +49,17 @@ func RunLocal(ctx context.Context, nodes dev.Config, config Config) (Report, err
 	if config.BackupURL == "" {
 		config.BackupURL = cluster.BackupURL()
 	}
+	config.Faults = len(cluster.Nodes) >= 3
+	stopClients, err := startClients(nodes, cluster.Contact(), &config)
+	if err != nil {
+		return Report{}, err
+	}
 	r := &run{Config: config, db: db, cluster: cluster, open: cluster.Open}
-	return r.execute(ctx, r.steps)
+	report, err := r.execute(ctx, r.steps)
+	if crashes := stopClients(); err != nil {
+		return report, errors.Join(err, crashes)
+	}
+	return report, nil
 }
 
 // serveBlobs runs a blob server over a temporary directory, for a cluster on this machine.
