@@ -550,9 +550,11 @@ func (x *NowResponse) GetTimestamp() uint64 {
 }
 
 type NodesResponse_Node struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Store   uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Nodes that share ranges have the same cell. Zero if it is not known.
+	Cell          uint32 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +603,13 @@ func (x *NodesResponse_Node) GetAddress() string {
 	return ""
 }
 
+func (x *NodesResponse_Node) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 var File_api_wire_route_proto protoreflect.FileDescriptor
 
 const file_api_wire_route_proto_rawDesc = "" +
@@ -631,16 +640,17 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x16\n" +
 	"\x06routes\x18\x04 \x01(\fR\x06routes\"\x0e\n" +
-	"\fNodesRequest\"\xee\x01\n" +
+	"\fNodesRequest\"\x82\x02\n" +
 	"\rNodesResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x06R\x05clock\x126\n" +
 	"\x05nodes\x18\x04 \x03(\v2 .waybill.wire.NodesResponse.NodeR\x05nodes\x12'\n" +
-	"\x0fother_addresses\x18\x05 \x03(\tR\x0eotherAddresses\x1a6\n" +
+	"\x0fother_addresses\x18\x05 \x03(\tR\x0eotherAddresses\x1aJ\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\f\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04cell\x18\x03 \x01(\rR\x04cell\"\f\n" +
 	"\n" +
 	"NowRequest\"+\n" +
 	"\vNowResponse\x12\x1c\n" +

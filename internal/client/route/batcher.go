@@ -24,6 +24,7 @@ const (
 // A busy node with many routers also asks for a gap between flushes, since only it can see them all.
 type batcher struct {
 	pacer  *pace.Pacer
+	relays *relays
 	queued atomic.Int64 // calls since the last flush
 	// lastAdded is when the last one came.
 	lastAdded atomic.Int64
@@ -69,6 +70,7 @@ func (r *batcher) run(ctx context.Context) {
 		if !gaps.Worthwhile(now) {
 			gap = 0
 		}
+		r.relays.noteRound(now, last, gap > 0)
 		r.steady.Store(wide || gap > 0)
 		for _, s := range due {
 			s.flush()

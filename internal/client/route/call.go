@@ -81,7 +81,7 @@ func (c *call) key() []byte {
 
 func (c *call) run(ctx context.Context) (resp *wire.Response, err error) {
 	r := c.router
-	if s, hint := r.direct(ctx, c.key(), c.req.Reverse()); s != nil {
+	if s, hint := r.direct(ctx, c.key(), c.req.Reverse(), c.req.Urgent); s != nil {
 		return c.runDirect(ctx, s, hint)
 	}
 	if c.route, err = r.Locate(ctx, c.key(), c.req.Reverse()); err != nil {

@@ -7,9 +7,9 @@ import (
 	"github.com/tallowmere/waybill/internal/client/route/table"
 )
 
-// direct returns the session with a key's holder, if a client's first copy of a request can go straight there.
-// Nearly every call ends with that copy, and so never needs its route decoded.
-func (r *Router) direct(ctx context.Context, key []byte, reverse bool) (*session, table.Hint) {
+// direct returns the session for a client's first copy of a request, if it has one: with the key's holder or, unless the
+// request is urgent, with that node's relay. Nearly every call ends with that copy, and so never needs its route decoded.
+func (r *Router) direct(ctx context.Context, key []byte, reverse, urgent bool) (*session, table.Hint) {
 	if r.node != nil || r.ended(ctx) != nil {
 		return nil, table.Hint{}
 	}
@@ -17,22 +17,29 @@ func (r *Router) direct(ctx context.Context, key []byte, reverse bool) (*session
 	if hint.Holder() == 0 || r.searches.active.Load() > 0 && r.searches.covers(hint.Route()) {
 		return nil, hint
 	}
+	if s := r.relayFor(hint.Holder()); s != nil && !urgent {
+		return s, hint
+	}
 	return r.link(hint.Holder()).up(), hint
 }
 
 func (c *call) runDirect(ctx context.Context, s *session, hint table.Hint) (*wire.Response, error) {
-	w := c.router.newCopy(ctx, c.req, false, c.stage())
+	h := hop{store: s.link.store, forward: s.link.store != hint.Holder()}
+	if h.forward {
+		probeRelayed.Hit()
+	}
+	w := c.router.newCopy(ctx, c.req, h.forward, c.stage())
 	w.to = destination{hint: hint, store: hint.Holder()}
-	return c.afterDirect(ctx, hint, c.send(ctx, s, w))
+	return c.afterDirect(ctx, hint, h, c.send(ctx, s, w))
 }
 
-// afterDirect takes the reply of the hint's holder as the first hop of the call's first pass.
-func (c *call) afterDirect(ctx context.Context, hint table.Hint, got reply) (*wire.Response, error) {
+// afterDirect takes the reply to the first hop of the call's first pass.
+func (c *call) afterDirect(ctx context.Context, hint table.Hint, h hop, got reply) (*wire.Response, error) {
 	if resp := got.resp; resp != nil && resp.Error == nil && !resp.Redirect && len(resp.Routes) == 0 {
 		c.router.retries.succeeded(false)
 		return resp, nil
 	}
 	c.route = hint.Route()
-	resp, over := c.heed(hop{store: hint.Holder()}, c.responseOf(ctx, got))
+	resp, over := c.heed(h, c.responseOf(ctx, got))
 	return c.makePasses(ctx, resp, !over)
 }

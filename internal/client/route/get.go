@@ -22,8 +22,8 @@ var plainGets = sync.Pool{New: func() any { return &plainGet{} }}
 // Get is Do for a read of one key as of at, or of the present if that is zero. An absent key is found
 // deleted. The most common call makes no message, and needs little stack.
 func (r *Router) Get(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Found, error) {
-	s, hint := r.direct(ctx, key, false)
-	if s == nil {
+	s, hint := r.direct(ctx, key, false, false)
+	if s == nil || s.link.store != hint.Holder() {
 		return r.getByMessage(ctx, key, at, hint, nil)
 	}
 	w := r.waiters.Get().(*waiter)
@@ -49,7 +49,7 @@ func (r *Router) getByMessage(ctx context.Context, key []byte, at hlc.Timestamp,
 	if first == nil {
 		resp, err = c.run(ctx)
 	} else {
-		resp, err = c.afterDirect(ctx, hint, p.decode(*first))
+		resp, err = c.afterDirect(ctx, hint, hop{store: hint.Holder()}, p.decode(*first))
 	}
 	switch {
 	case err != nil:

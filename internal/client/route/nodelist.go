@@ -25,7 +25,8 @@ var askEndpointsAgain = retry.Policy{First: rosterAtMost, Max: 2 * time.Second}
 
 // nodeList is a client's list of the cluster's members.
 type nodeList struct {
-	stale chan struct{}
+	stale  chan struct{}
+	relays *relays
 
 	mu         sync.Mutex
 	advertised map[wire.StoreID]string
@@ -43,7 +44,7 @@ func Open(ctx context.Context, endpoints []string, options rpc.Options) (*Router
 	}
 	options.Cluster = lists[0].Cluster
 	r := newRouter(options, nil)
-	r.cluster, r.nodeList = options.Cluster, &nodeList{stale: make(chan struct{}, 1), seeds: map[wire.StoreID]string{}}
+	r.cluster, r.nodeList = options.Cluster, &nodeList{stale: make(chan struct{}, 1), relays: &r.relays, seeds: map[wire.StoreID]string{}}
 	r.clockOffset.Store(r.offsetOf(lists[0].Clock + uint64(time.Since(lists[0].received))))
 	for _, list := range slices.Backward(lists) {
 		r.nodeList.note(list.NodesResponse, list.endpoint)
@@ -126,6 +127,7 @@ func (r *Router) askNodes(ctx context.Context, client wire.RoutingClient) error 
 func (ro *nodeList) note(list *wire.NodesResponse, endpoint string) {
 	ro.mu.Lock()
 	defer ro.mu.Unlock()
+	ro.relays.choose(list.Nodes)
 	ro.advertised = map[wire.StoreID]string{}
 	for _, node := range list.Nodes {
 		ro.advertised[node.Store] = node.Address

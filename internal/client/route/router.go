@@ -15,6 +15,7 @@ package route
 
 import (
 	"context"
+	"hash/maphash"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,7 @@ type Router struct {
 	searches holderSearches
 	waiters  sync.Pool
 	batcher  batcher
+	relays   relays
 	retries  retries
 	backlog  backlog
 	askAt    atomic.Int64 // when other replicas may next be asked about an overdue request
@@ -81,6 +83,8 @@ type NodeConfig struct {
 	DirectPeers int
 	// OtherAddresses, if set, returns addresses that are the cluster's, though no member may have them.
 	OtherAddresses func() []string
+	// Cells, if set, numbers the cell of each store, from 1.
+	Cells func() map[wire.StoreID]uint32
 }
 
 // Local is the node that a router runs in, which it reaches without the network.
@@ -112,6 +116,7 @@ func newRouter(options rpc.Options, node *NodeConfig) *Router {
 		tasks:    NewTasks(),
 	}
 	r.waiters.New = func() any { return &waiter{replies: make(chan reply, 1)} }
+	r.relays.seed, r.batcher.relays = maphash.MakeSeed(), &r.relays
 	r.retries.init()
 	r.links.Store(&map[wire.StoreID]*link{})
 	r.tasks.Go(r.watchLinks)

@@ -48,9 +48,13 @@ func (r routingService) Now(ctx context.Context, _ *wire.NowRequest) (*wire.NowR
 func (r routingService) Nodes(context.Context, *wire.NodesRequest) (*wire.NodesResponse, error) {
 	s := r.server
 	list := &wire.NodesResponse{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Now()}
+	var cells map[wire.StoreID]uint32
+	if s.node.Cells != nil {
+		cells = s.node.Cells()
+	}
 	for _, store := range s.node.Members.Stores() {
 		if address, ok := s.node.Members.Address(store); ok {
-			list.Nodes = append(list.Nodes, &wire.NodesResponse_Node{Store: store, Address: address})
+			list.Nodes = append(list.Nodes, &wire.NodesResponse_Node{Store: store, Address: address, Cell: cells[store]})
 		}
 	}
 	if s.node.OtherAddresses != nil {

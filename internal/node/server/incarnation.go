@@ -24,6 +24,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/admin"
 	"github.com/tallowmere/waybill/internal/node/kvservice"
 	"github.com/tallowmere/waybill/internal/node/monitor"
+	"github.com/tallowmere/waybill/internal/placement/maintenance"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 	"github.com/tallowmere/waybill/internal/ranges/store"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
@@ -45,6 +46,7 @@ type incarnation struct {
 	store     *store.Store
 	db        *kv.DB
 	admin     *admin.Service
+	keeper    *maintenance.Maintainer
 	jobs      *job.Manager
 	api       http.Handler
 	console   http.Handler
@@ -114,7 +116,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	inc.onClose(inc.liveness.Close)
 	router := route.NewNode(route.NodeConfig{
 		Cluster: admin.ClusterName(inc.identity.Cluster), Self: self, Clock: n.clock, Members: inc.members, RPC: inc.cfg.rpcOptions(),
-		OtherAddresses: inc.otherAddresses, DirectPeers: inc.cfg.Limits.DirectPeers,
+		OtherAddresses: inc.otherAddresses, Cells: func() map[wire.StoreID]uint32 { return inc.keeper.Cells() }, DirectPeers: inc.cfg.Limits.DirectPeers,
 	})
 	inc.store, err = store.Open(store.Config{
 		ID: self, Engine: inc.storage.engine, Log: inc.storage.raft, Clock: n.clock, Liveness: inc.liveness,

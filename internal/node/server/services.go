@@ -56,6 +56,7 @@ func (inc *incarnation) startServices() {
 		ReadHolds:  func(ctx context.Context) (maintenance.Holds, error) { return backup.LoadHolds(ctx, inc.db) },
 		ReadPolicy: func(ctx context.Context) (*wire.Policy, error) { return policy.Read(ctx, inc.db) },
 	})
+	inc.keeper = keeper
 	wire.RegisterMaintenanceServer(inc.server, keeper)
 	inc.background(keeper.Run)
 

@@ -120,6 +120,17 @@ func NewCluster(stores []Store, limits Limits) *Cluster {
 	return c
 }
 
+// Cells numbers each store's cell, from 1.
+func (c *Cluster) Cells() map[wire.StoreID]uint32 {
+	numbers := map[wire.StoreID]uint32{}
+	for i, cell := range c.cells {
+		for _, s := range cell.stores {
+			numbers[s.ID] = uint32(i + 1)
+		}
+	}
+	return numbers
+}
+
 // fillCells puts each store in the first cell with room for its zone. Every node works out the same
 // cells, and a node that joins or dies moves no other.
 func fillCells(stores []*store) (cells []*cell) {

@@ -22,6 +22,12 @@ func (k *Maintainer) Places() splitmerge.Places {
 	return cluster
 }
 
+// Cells numbers each store's cell, from 1.
+func (k *Maintainer) Cells() map[wire.StoreID]uint32 {
+	cluster, _ := k.cluster()
+	return cluster.Cells()
+}
+
 // cluster returns the member table as the planner sees it, and how many stores are live.
 func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 	policy, settings := k.Members.Policy(), k.settings()

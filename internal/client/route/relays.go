@@ -1,0 +1,100 @@
+package route
+
+import (
+	"cmp"
+	"hash/maphash"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+)
+
+const (
+	// A client uses relays among at least relayCells cells, once it has relayRate calls a second for each. It
+	// gives them up at half that rate.
+	relayCells = 4
+	relayRate  = 1000
+	// relayPeriod is how often it decides.
+	relayPeriod = 250 * time.Millisecond
+)
+
+var probeRelayed = probe.New("request_sent_through_relay")
+
+// relays bounds a busy client's packets in a large cluster, where each of its rounds would otherwise go to every node.
+// It sends all its calls for a cell to one node there, which passes them on together with other clients'. Leases
+// stay within their cell, so the client need not follow them meanwhile.
+//
+// That adds a round to each call. So it is done only while the nodes ask for fewer packets, and the callers do not wait for each other.
+type relays struct {
+	seed maphash.Seed
+	// until is when the decision to use them runs out, and zero if they are not used.
+	until  atomic.Int64
+	chosen atomic.Pointer[chosenRelays]
+
+	// These belong to the batcher, and describe the period.
+	began  time.Duration
+	calls  int
+	gapped bool
+}
+
+type chosenRelays struct {
+	cells int
+	// byStore has the relay of each store's cell, and a second choice.
+	byStore map[wire.StoreID][]wire.StoreID
+}
+
+// choose picks each cell's relays at random, but always the same among the same nodes.
+func (r *relays) choose(nodes []*wire.NodesResponse_Node) {
+	cells := map[uint32][]wire.StoreID{}
+	for _, node := range nodes {
+		if node.Cell != 0 {
+			cells[node.Cell] = append(cells[node.Cell], node.Store)
+		}
+	}
+	chosen := &chosenRelays{cells: len(cells), byStore: map[wire.StoreID][]wire.StoreID{}}
+	for _, stores := range cells {
+		slices.SortFunc(stores, func(a, b wire.StoreID) int {
+			return cmp.Compare(maphash.Comparable(r.seed, a), maphash.Comparable(r.seed, b))
+		})
+		for _, store := range stores {
+			chosen.byStore[store] = stores[:min(2, len(stores))]
+		}
+	}
+	r.chosen.Store(chosen)
+}
+
+// noteRound is told of each of the batcher's rounds, and whether it leaves a gap that a node has asked for.
+func (r *relays) noteRound(now time.Duration, calls int, gapped bool) {
+	chosen := r.chosen.Load()
+	if chosen == nil || chosen.cells < relayCells {
+		return
+	}
+	if r.calls, r.gapped = r.calls+calls, r.gapped || gapped; now-r.began < relayPeriod {
+		return
+	}
+	needed := float64(relayRate * chosen.cells)
+	if r.until.Load() != 0 {
+		needed /= 2
+	}
+	until := time.Duration(0)
+	if r.gapped && float64(r.calls)/(now-r.began).Seconds() >= needed {
+		until = now + 2*relayPeriod
+	}
+	r.until.Store(int64(until))
+	r.began, r.calls, r.gapped = now, 0, false
+}
+
+// relayFor returns the session with the node that is to take a client's call for a holder, or nil if that goes directly.
+func (r *Router) relayFor(holder wire.StoreID) *session {
+	if until := r.relays.until.Load(); until == 0 || r.mono() > time.Duration(until) {
+		return nil
+	}
+	for _, store := range r.relays.chosen.Load().byStore[holder] {
+		if r.reachable(store) {
+			return r.link(store).up()
+		}
+	}
+	return nil
+}

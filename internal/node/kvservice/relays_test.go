@@ -1,0 +1,76 @@
+package kvservice_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/internal/programs/workload/loadgen"
+)
+
+// inCells puts stores 1 to 3 in one cell, and each other in a cell of its own.
+func inCells(config *route.NodeConfig) {
+	config.Cells = func() map[wire.StoreID]uint32 { return map[wire.StoreID]uint32{1: 1, 2: 1, 3: 1, 4: 2, 5: 3, 6: 4} }
+}
+
+func relayed() uint64 { return probe.Counts()["request_sent_through_relay"] }
+
+// crowd has twelve clients read and increment one key for a time. It returns the increments and the longest wait.
+func (c *cluster) crowd(clients []*route.Router, each float64, d time.Duration) (increments int64, longest time.Duration) {
+	var running sync.WaitGroup
+	var mu sync.Mutex
+	var done atomic.Int64
+	for _, r := range clients {
+		running.Go(func() {
+			loadgen.OpenLoop(c.t.Context(), time.Now(), d, each, func(due time.Time) {
+				var err error
+				if rand.IntN(100) > 0 {
+					_, err = r.Get(c.within(5*time.Second), key("a"), 0)
+				} else if _, err = r.Commit(c.within(5*time.Second), increment("a", rand.Uint64())); err == nil {
+					done.Add(1)
+				}
+				assert.NoError(c.t, err)
+				mu.Lock()
+				defer mu.Unlock()
+				longest = max(longest, time.Since(due))
+			})
+		})
+	}
+	running.Wait()
+	return done.Load(), longest
+}
+
+func TestBusyClientsGoThroughRelaysAndOutlastThem(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		var clients []*route.Router
+		for range 12 {
+			clients = append(clients, c.open(6))
+		}
+		before := relayed()
+		quiet, _ := c.crowd(clients, 800, 600*time.Millisecond)
+		require.Equal(c.t, before, relayed(), "a relay saves a quiet client no packets")
+
+		time.AfterFunc(600*time.Millisecond, func() { c.silence(2, client) })
+		time.AfterFunc(700*time.Millisecond, c.nodes[3].kill)
+		busy, longest := c.crowd(clients, 4500, 1500*time.Millisecond)
+		require.Greater(c.t, relayed(), before+1000)
+		require.Less(c.t, longest, 2*time.Second)
+		require.Equal(c.t, fmt.Sprint(quiet+busy), c.value("a"))
+
+		time.Sleep(time.Second)
+		before = relayed()
+		for _, r := range clients {
+			c.mustGet(r, "a")
+		}
+		require.Equal(c.t, before, relayed())
+	}, inCells)
+}
