@@ -35,6 +35,8 @@ func (n idealNode) Submit(_ *wire.Request, done func(*wire.Response)) {
 	done(&wire.Response{Timestamp: 1, Rows: []*wire.Row{{Value: n.value, Timestamp: 1}}})
 }
 
+func (idealNode) Prefetch([][]byte) {}
+
 func (n idealNode) Peek(keys [][]byte, answer func(int, rows.Entry, hlc.Timestamp)) {
 	for i := range keys {
 		answer(i, rows.Entry{Value: n.value, Timestamp: 1}, 1)

@@ -250,3 +250,5 @@ func (s *fakeStore) TakeChanged() (changed []*wire.Descriptor) {
 	changed, s.changed = s.changed, nil
 	return changed
 }
+
+func (*fakeStore) Prefetch([][]byte) {}

@@ -13,6 +13,7 @@ const (
 	helpAfter = 2 * time.Millisecond
 	// A job starts with one worker for this many requests.
 	requestsPerWorker = 256
+	prefetchRequests  = 16
 )
 
 // job is a batch of requests on its way to the store.
@@ -72,12 +73,23 @@ func (j *job) run() {
 		if i == 0 {
 			j.begin()
 		}
+		if i%prefetchRequests == 0 {
+			j.prefetch(j.requests[i:min(i+prefetchRequests, len(j.requests))])
+		}
 		st.serve(j.requests[i], waited)
 		served++
 	}
 	if served > 0 && j.left.Add(-served) == 0 {
 		j.end()
 	}
+}
+
+func (j *job) prefetch(requests []*wire.Request) {
+	keys := make([][]byte, len(requests))
+	for i, req := range requests {
+		keys[i] = req.Key
+	}
+	j.stream.server.store.Prefetch(keys)
 }
 
 func (j *job) begin() {

@@ -55,6 +55,8 @@ type Store interface {
 	Submit(req *wire.Request, done func(*wire.Response))
 	// Peek answers those current reads of keys that it can from memory, before it returns.
 	Peek(keys [][]byte, answer func(i int, v rows.Entry, at hlc.Timestamp))
+	// Prefetch makes requests for the keys cheaper, if they follow at once.
+	Prefetch(keys [][]byte)
 	MovesSince(seq uint64) (moves []*wire.Move, next uint64)
 }
 

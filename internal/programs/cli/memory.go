@@ -13,9 +13,13 @@ import (
 const (
 	// A node's heap is usually small beside its caches, so collecting less often costs little memory and
 	// saves much CPU. But the store's indexes and write buffers are on the heap, and a large node could not afford five of them.
-	mostGCPercent  = 400
+	usualGCPercent = 400
+	mostGCPercent  = 1600
 	leastGCPercent = 25
 	mostGarbage    = 1 << 30
+	// The room for garbage shrinks this slowly. If it followed the write buffers, the runtime would give pages back
+	// and take them again every few seconds.
+	peakSeconds = 64
 
 	trimPeriod = 5 * time.Second
 	// A process is idle while it allocates less than idleBytes in a period, and is trimmed once it
@@ -27,18 +31,22 @@ const (
 // paceCollector bounds the garbage between collections, until ctx ends.
 func paceCollector(ctx context.Context) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	var peak uint64
 	for percent := 0; ctx.Err() == nil; pace.Sleep(ctx, pace.Coarse(time.Second)) {
 		metrics.Read(live)
+		peak = max(live[0].Value.Uint64(), peak-peak/peakSeconds)
 		// A change stops the world for a moment.
-		if wanted := gcPercentFor(live[0].Value.Uint64()); wanted != percent {
+		if wanted := gcPercentFor(live[0].Value.Uint64(), peak); wanted != percent {
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}
 	}
 }
 
-func gcPercentFor(live uint64) int {
-	return max(int(min(100*mostGarbage/max(live, 1), mostGCPercent)), leastGCPercent)
+func gcPercentFor(live, peak uint64) int {
+	garbage := min(max(peak, 1)*usualGCPercent/100, mostGarbage)
+	percent := min(int(100*garbage/max(live, 1)), mostGCPercent)
+	return max(percent-percent%leastGCPercent, leastGCPercent)
 }
 
 // trimWhenIdle gives memory back to the system while the node has nothing to do. The runtime would

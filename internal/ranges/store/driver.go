@@ -121,6 +121,9 @@ func (s *Store) postReceipts(receipts []replica.Receipt) {
 // apply writes what the replicas have committed.
 func (d *driver) apply(l *loop, now time.Duration) error {
 	for _, r := range d.polled {
+		r.PrefetchStage()
+	}
+	for _, r := range d.polled {
 		r.Stage(d.batch)
 	}
 	if err := d.batch.Commit(); err != nil {

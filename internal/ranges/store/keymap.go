@@ -1,8 +1,8 @@
 package store
 
 import (
-	"sort"
-	"strings"
+	"encoding/binary"
+	"math/bits"
 	"sync/atomic"
 	"unsafe"
 
@@ -12,64 +12,106 @@ import (
 // keyMap is an unchanging copy of the index by key.
 //
 // Every request starts with a search here, which in the tree misses the processor's cache at each step. So a
-// keyMap that has served as many searches as it has ranges lays them out in one block of memory.
+// keyMap that has served as many searches as it has ranges makes a flatMap of them.
 type keyMap struct {
 	tree     *slots
 	searches atomic.Int64
-	flat     atomic.Pointer[[]mapEntry]
-}
-
-type mapEntry struct {
-	start, end string
-	replica    *replica.Replica
+	flat     atomic.Pointer[flatMap]
 }
 
 func text(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
 // find returns the replica that holds key or, if reverse, the keys just below it.
-func (a *keyMap) find(key []byte, reverse bool) *replica.Replica {
+func (a *keyMap) find(key []byte, reverse bool) (found *replica.Replica) {
 	k := text(key)
-	if t := a.lastBegun(k, reverse); k < t.end || reverse && k == t.end {
-		return t.replica
-	}
-	return nil
-}
-
-// lastBegun returns the last range that starts before key or, unless reverse, at it.
-func (a *keyMap) lastBegun(key string, reverse bool) (found mapEntry) {
-	begun := func(start string) bool { return start <= key && (!reverse || start != key) }
 	if flat := a.flat.Load(); flat != nil {
-		if n := sort.Search(len(*flat), func(i int) bool { return !begun((*flat)[i].start) }); n > 0 {
-			return (*flat)[n-1]
+		s := flat.begin()
+		for s.low < s.high {
+			flat.narrow(&s, k, reverse)
 		}
-		return mapEntry{}
+		return flat.owners[s.low]
 	}
 	if a.searches.Add(1) == int64(a.tree.Len()) {
-		a.flatten()
+		a.flat.Store(flatten(a.tree))
 	}
-	a.tree.Descend(key, func(start string, s *slot) bool {
-		if begun(start) {
-			found = mapEntry{start, text(s.desc.End), s.replica}
+	a.tree.Descend(k, func(start string, s *slot) bool {
+		if reverse && start == k {
+			return true
 		}
-		return found.replica == nil
+		if end := text(s.desc.End); k < end || reverse && k == end {
+			found = s.replica
+		}
+		return false
 	})
 	return found
 }
 
-func (a *keyMap) flatten() {
-	var keys strings.Builder
-	flat := make([]mapEntry, 0, a.tree.Len())
-	a.tree.Scan(func(start string, s *slot) bool {
-		keys.WriteString(start)
-		keys.Write(s.desc.End)
-		flat = append(flat, mapEntry{start, text(s.desc.End), s.replica})
+// flatMap cuts the key space at the bounds of the store's ranges. Its binary search compares one word at each step.
+type flatMap struct {
+	bounds []string
+	// owners has the replica, or nil, below each bound and above the last.
+	owners []*replica.Replica
+	// steps is the search's tree, in which 2i and 2i+1 follow i.
+	steps []searchStep
+}
+
+// searchStep has the word of its bound that follows the bytes which all keys that get so far have in common.
+type searchStep struct {
+	word   uint64
+	offset int
+}
+
+// search says that from low to high bounds lie below a key.
+type search struct{ low, high, step int }
+
+func flatten(tree *slots) *flatMap {
+	f := &flatMap{owners: []*replica.Replica{nil}}
+	tree.Scan(func(start string, s *slot) bool {
+		if n := len(f.bounds); n == 0 || f.bounds[n-1] != start {
+			f.bounds, f.owners = append(f.bounds, start), append(f.owners, nil)
+		}
+		f.owners[len(f.bounds)] = s.replica
+		f.bounds, f.owners = append(f.bounds, text(s.desc.End)), append(f.owners, nil)
 		return true
 	})
-	rest := keys.String()
-	for i := range flat {
-		t := &flat[i]
-		t.start, rest = rest[:len(t.start)], rest[len(t.start):]
-		t.end, rest = rest[:len(t.end)], rest[len(t.end):]
+	f.steps = make([]searchStep, 1<<bits.Len(uint(len(f.bounds))))
+	f.plan(f.begin())
+	return f
+}
+
+func (f *flatMap) plan(s search) {
+	if s.low == s.high {
+		return
 	}
-	a.flat.Store(&flat)
+	middle, shared := (s.low+s.high)/2, 0
+	if s.low > 0 && s.high < len(f.bounds) {
+		for a, b := f.bounds[s.low-1], f.bounds[s.high]; shared < min(len(a), len(b)) && a[shared] == b[shared]; {
+			shared++
+		}
+	}
+	f.steps[s.step] = searchStep{wordAt(f.bounds[middle], shared), shared}
+	f.plan(search{s.low, middle, 2 * s.step})
+	f.plan(search{middle + 1, s.high, 2*s.step + 1})
+}
+
+func (f *flatMap) begin() search { return search{0, len(f.bounds), 1} }
+
+// narrow takes one step of a search that has not ended.
+func (f *flatMap) narrow(s *search, key string, reverse bool) {
+	middle, step := (s.low+s.high)/2, f.steps[s.step]
+	word := wordAt(key, step.offset)
+	if word > step.word || word == step.word && (key > f.bounds[middle] || !reverse && key == f.bounds[middle]) {
+		s.low, s.step = middle+1, 2*s.step+1
+	} else {
+		s.high, s.step = middle, 2*s.step
+	}
+}
+
+func wordAt(key string, offset int) uint64 {
+	if offset+8 <= len(key) {
+		return binary.BigEndian.Uint64([]byte(key[offset : offset+8]))
+	}
+	var padded [8]byte
+	copy(padded[:], key[offset:])
+	return binary.BigEndian.Uint64(padded[:])
 }

@@ -119,6 +119,7 @@ func (l *loop) scheduleTick(r *replica.Replica, from time.Duration) {
 }
 
 func (l *loop) handle(events []event) {
+	prefetchEvents(events)
 	for _, e := range events {
 		switch {
 		case e.message != nil:
@@ -147,6 +148,11 @@ func (l *loop) tick() {
 		}
 	}
 	l.ticked = now
+	for _, r := range l.awake {
+		if r.Schedule.Due <= now {
+			r.Prefetch()
+		}
+	}
 	l.awake = slices.DeleteFunc(l.awake, func(r *replica.Replica) bool {
 		if schedule := &r.Schedule; schedule.Due <= now {
 			if schedule.Due = r.Tick(now); schedule.Due <= now || r.HasMail() {
