@@ -18,7 +18,7 @@ var storageBugs = []bug{
 	},
 	{
 		"I1", "an erasure is dropped above the row that it cancels",
-		[]edit{{"internal/storage/lsm/compact.go", "if ts != 0 {\n\t\t\treturn true", "if ts != 0 {\n\t\t\treturn false"}},
+		[]edit{{"internal/storage/lsm/merge.go", "if ts != 0 {\n\t\t\treturn true", "if ts != 0 {\n\t\t\treturn false"}},
 		versionTests, "TestTimeFilterDoesNotReviveClearedRows",
 	},
 	{

@@ -102,7 +102,7 @@ func (db *DB) CommitApart(b *Batch) error {
 		return b.err
 	}
 	db.holdBack(&b.owed, len(b.entries))
-	own := buffer.New()
+	own := buffer.New(int64(b.Len()))
 	own.Add(b.entries)
 	db.mu.Lock()
 	defer db.mu.Unlock()
@@ -131,7 +131,7 @@ func (db *DB) freeze(newer *buffer.Buffer) {
 	s := db.state.Load()
 	frozen := slices.DeleteFunc([]*buffer.Buffer{newer, s.active}, func(b *buffer.Buffer) bool { return b == nil || b.Bytes() == 0 })
 	if len(frozen) > 0 {
-		db.publish(&state{active: buffer.New(), frozen: append(frozen, s.frozen...), tree: s.tree})
+		db.publish(&state{active: buffer.New(db.opts.BufferBytes), frozen: append(frozen, s.frozen...), tree: s.tree})
 	}
 }
 

@@ -36,7 +36,16 @@ func (db *DB) NewBuilder() *Builder { return &Builder{db: db, tableBytes: db.opt
 
 // Add copies an entry, which must sort after all before it. Only Discard may follow an error.
 func (b *Builder) Add(e entry.Entry) error {
-	if b.w != nil && (b.w.Size() >= b.tableBytes || b.w.Keys() >= maxTableKeys) && !bytes.Equal(b.w.LastKey(), e.Key()) {
+	if err := b.prepare(e.Key()); err != nil {
+		return err
+	}
+	b.w.Add(e)
+	return b.w.Err()
+}
+
+// prepare makes sure of a table that has room for key.
+func (b *Builder) prepare(key []byte) error {
+	if b.w != nil && (b.w.Size() >= b.tableBytes || b.w.Keys() >= maxTableKeys) && !bytes.Equal(b.w.LastKey(), key) {
 		if err := b.Finish(); err != nil {
 			return err
 		}
@@ -48,10 +57,9 @@ func (b *Builder) Add(e entry.Entry) error {
 			return err
 		}
 		b.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-		b.w, b.first = table.NewWriter(b.file, b.db.BlockBytes()), bytes.Clone(e.Key())
+		b.w, b.first = table.NewWriter(b.file, b.db.BlockBytes()), bytes.Clone(key)
 	}
-	b.w.Add(e)
-	return b.w.Err()
+	return nil
 }
 
 // Finish makes what has been added durable.

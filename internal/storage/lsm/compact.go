@@ -2,7 +2,6 @@ package lsm
 
 import (
 	"cmp"
-	"runtime"
 	"slices"
 	"time"
 
@@ -11,8 +10,6 @@ import (
 
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
-	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
-	"github.com/tallowmere/waybill/internal/storage/lsm/table"
 )
 
 var probeOvertaken = probe.New("compaction_overtaken_by_a_replacement")
@@ -30,6 +27,7 @@ type job struct {
 type compaction struct {
 	jobs    []job
 	workers int
+	urgent  bool
 }
 
 func (db *DB) keepCompacting() {
@@ -58,7 +56,7 @@ func (db *DB) Compact() error {
 		return err
 	}
 	_, err := db.compact(func(t *tree) (compaction, error) {
-		return compaction{[]job{{target: len(t.runs) - 1, merged: Everything, emptied: Everything}}, 1}, nil
+		return compaction{[]job{{target: len(t.runs) - 1, merged: Everything, emptied: Everything}}, 1, true}, nil
 	})
 	return err
 }
@@ -84,13 +82,15 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 	var jobs errgroup.Group
 	jobs.SetLimit(c.workers)
 	for _, j := range c.jobs {
-		jobs.Go(func() error { return db.runJob(v.state.tree, j) })
+		jobs.Go(func() error {
+			return db.runJob(v.state.tree, j, func() bool { return c.urgent || db.backlog(db.state.Load().tree) >= urgentBacklog })
+		})
 	}
 	// The jobs that did succeed free their inputs' space, which may be what the others lacked.
 	return true, cmp.Or(jobs.Wait(), db.save())
 }
 
-func (db *DB) runJob(t *tree, j job) error {
+func (db *DB) runJob(t *tree, j job, hurried func() bool) error {
 	runs := t.runs[j.first : j.target+1]
 	out := &Builder{db: db, tableBytes: db.tableBytes(&t.runs[j.target])}
 	defer out.Discard()
@@ -100,7 +100,7 @@ func (db *DB) runJob(t *tree, j job) error {
 		for _, over := range it.runs[:it.usedRuns] {
 			over.Once = true
 		}
-		if err := db.merge(out, it, t.runs[j.target+1:]); err != nil {
+		if err := db.merge(out, it, t.runs[j.target+1:], hurried); err != nil {
 			return err
 		}
 		result = out.take()
@@ -146,48 +146,4 @@ func movable(runs []run, s span.Span) (only []slice, ok bool) {
 		}
 	}
 	return only, !slices.ContainsFunc(only, func(s slice) bool { return s.file.Erasures > 0 })
-}
-
-// merge writes all that an iterator has, but for erasures of what the runs below cannot hold. It closes the iterator.
-func (db *DB) merge(out *Builder, it *Iterator, below []run) (err error) {
-	// Requests that are ready to run should not wait for the scheduler to interrupt a merge.
-	const entriesPerYield = 1024
-	count := 0
-	for ok := it.SeekGE(it.bounds.Start); ok && err == nil; ok = it.Next() {
-		for e := it.written(entry.Latest); e != nil && err == nil; e = it.written(e.Timestamp() - 1) {
-			if !e.Erasure() || mayHold(below, e) {
-				err = out.Add(e)
-			}
-			if count++; count%entriesPerYield == 0 {
-				runtime.Gosched()
-				err = cmp.Or(err, db.closing.Err())
-			}
-			if e.Timestamp() == 0 {
-				break
-			}
-		}
-	}
-	if err := cmp.Or(it.Close(), err); err != nil {
-		return err
-	}
-	return out.Finish()
-}
-
-// mayHold reports false only if the runs have no entry with e's key and timestamp.
-func mayHold(runs []run, e entry.Entry) bool {
-	ts := e.Timestamp()
-	for i := range runs {
-		s := runs[i].holding(e.Key())
-		if s == nil || ts < s.file.Oldest || ts > s.file.Newest {
-			continue
-		}
-		// A key with timestamps is likely to have others there, so its filter is not worth reading.
-		if ts != 0 {
-			return true
-		}
-		if may, err := s.file.MayHold(table.Hash(e.Key())); may || err != nil {
-			return true
-		}
-	}
-	return false
 }

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,6 +24,9 @@ import (
 // ErrDamaged is wrapped by the error of a call that finds a table missing or changed.
 var ErrDamaged = table.ErrDamaged
 
+// ErrWouldWait ends a read of a brief View that needs the disk, or a large block.
+var ErrWouldWait = table.ErrWouldWait
+
 // Everything holds all keys.
 var Everything = span.Span{Start: []byte{}, End: []byte{0xff}}
 
@@ -31,7 +35,7 @@ type Options struct {
 	FS vfs.FS
 	// Dir is created if missing. Nothing else may use its tables or manifest meanwhile.
 	Dir string
-	// CacheBytes bounds the tables' indexes and filters in memory.
+	// CacheBytes bounds the pages of the tables' indexes and filters in memory.
 	CacheBytes int64
 	// BufferBytes is how much is written between flushes. All other sizes follow from it, so a small
 	// buffer gives little data the shape of much.
@@ -39,10 +43,15 @@ type Options struct {
 	Logger      *slog.Logger
 }
 
-const (
-	maxOpenFiles   = 8192
-	maxBufferBytes = 512 << 20
-)
+const maxBufferBytes = 512 << 20
+
+// openFiles returns how many tables may be open. It leaves half of the process's limit to sockets and the log.
+func openFiles() int {
+	const most = 32 << 10
+	limit := syscall.Rlimit{Cur: most}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for an unknown resource
+	return int(min(limit.Cur/2, most))
+}
 
 // DB is an open tree.
 type DB struct {
@@ -96,7 +105,7 @@ func (s signal) send() {
 func Open(o Options) (*DB, error) {
 	o.BufferBytes = min(o.BufferBytes, maxBufferBytes)
 	db := &DB{
-		opts: o, cache: table.NewCache(o.CacheBytes, maxOpenFiles),
+		opts: o, cache: table.NewCache(o.CacheBytes, openFiles()),
 		wakeFlusher: make(signal, 1), wakeCompactor: make(signal, 1), wakeSweep: make(signal, 1),
 	}
 	db.roomy.L = &db.mu
@@ -104,7 +113,7 @@ func Open(o Options) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	db.state.Store(&state{active: buffer.New(), tree: t})
+	db.state.Store(&state{active: buffer.New(o.BufferBytes), tree: t})
 	db.closing, db.stop = context.WithCancel(context.Background())
 	db.workers.Go(db.keepFlushing)
 	db.workers.Go(db.keepCompacting)

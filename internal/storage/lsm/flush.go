@@ -107,7 +107,7 @@ func (db *DB) flushRequested(idle, failedBefore bool) (err error) {
 func (db *DB) flushFrozen(requests []*flushRequest) error {
 	v := db.Pin()
 	defer v.Close()
-	last, replaces := buffer.New(), false
+	last, replaces := buffer.New(0), false
 	for _, request := range requests {
 		last.Add(request.batch.entries)
 		replaces = replaces || len(request.spans) > 0
@@ -116,9 +116,15 @@ func (db *DB) flushFrozen(requests []*flushRequest) error {
 	if len(frozen) == 0 && last.Bytes() == 0 && !replaces {
 		return db.save()
 	}
+	hurried := func() bool {
+		db.mu.Lock()
+		defer db.mu.Unlock()
+		s := db.state.Load()
+		return len(requests)+len(db.requests) > 0 || len(s.frozen) > 1 || s.active.Bytes() > db.opts.BufferBytes/2
+	}
 	out := db.NewBuilder()
 	defer out.Discard()
-	if err := db.merge(out, newIterator(last, last.End(), frozen, nil, Everything, 0), v.state.runs); err != nil {
+	if err := db.merge(out, newIterator(last, last.End(), frozen, nil, Everything, 0), v.state.runs, hurried); err != nil {
 		return err
 	}
 	db.edit(len(frozen), func(e *edit) {

@@ -28,7 +28,7 @@ func (db *DB) Ingest(content []byte, path string) error {
 	s := slice{file: db.newFile(db.lastFile.Add(1), info), bytes: info.DataBytes}
 	var target uint64
 	if err = db.putFile(db.tablePath(s.file.number), content, path); err == nil {
-		s.Span, err = keysOf(s.file.Table)
+		s.Span, err = keysOf(&s.file.Table)
 	}
 	if err == nil {
 		target, err = db.lowestRunFor(s.Span)

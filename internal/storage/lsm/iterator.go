@@ -23,10 +23,13 @@ type source interface {
 type input struct {
 	source
 	key []byte
+	// run is the source, if that is a run.
+	run *runIterator
 }
 
 // Iterator walks keys, and within each its entries from the newest on. It may stop at a key that has no entry left.
-// What it returns is valid until it moves. An error looks like the end of the data until Close returns it.
+// What it returns is valid until it moves, and an entry only until the next is asked for.
+// An error looks like the end of the data until Close returns it.
 type Iterator struct {
 	bounds span.Span
 	above  uint64
@@ -40,6 +43,8 @@ type Iterator struct {
 
 	// lookup is what a Find has yet to search.
 	lookup lookup
+	// touched keeps the compiler from dropping reads whose purpose is to fetch memory.
+	touched byte
 
 	// The sources are kept for the next use. So many of each are in use.
 	buffers               []*buffer.Iterator
@@ -52,7 +57,11 @@ var iterators = sync.Pool{New: func() any { return new(Iterator) }}
 // Scan returns an iterator over the keys in s, which must not change meanwhile. Unless above is zero, it shows only
 // entries with higher timestamps, reads little else, and may only move forward.
 func (v View) Scan(s span.Span, above uint64) *Iterator {
-	return newIterator(v.state.active, v.end, v.state.frozen, v.state.runs, s, above)
+	it := newIterator(v.state.active, v.end, v.state.frozen, v.state.runs, s, above)
+	for _, over := range it.runs[:it.usedRuns] {
+		over.Brief = v.Brief
+	}
+	return it
 }
 
 func newIterator(active *buffer.Buffer, end buffer.Position, frozen []*buffer.Buffer, runs []run, s span.Span, above uint64) *Iterator {
@@ -69,7 +78,8 @@ func newIterator(active *buffer.Buffer, end buffer.Position, frozen []*buffer.Bu
 	}
 	for i := range runs {
 		if len(runs[i].slices) > 0 {
-			it.inputs = append(it.inputs, input{source: it.overRun(&runs[i])})
+			over := it.overRun(&runs[i])
+			it.inputs = append(it.inputs, input{source: over, run: over})
 		}
 	}
 	return it
@@ -92,7 +102,7 @@ func (it *Iterator) overBuffer(b *buffer.Buffer, end buffer.Position) *buffer.It
 
 func (it *Iterator) overRun(r *run) *runIterator {
 	over := spare(&it.runs, &it.usedRuns)
-	over.run, over.bounds, over.Above, over.Once = r, it.bounds, it.above, false
+	over.run, over.bounds, over.Above, over.Once, over.Brief = r, it.bounds, it.above, false, false
 	return over
 }
 
@@ -132,6 +142,7 @@ func (it *Iterator) SeekGE(key []byte) bool {
 	if bytes.Compare(key, it.bounds.Start) < 0 {
 		key = it.bounds.Start
 	}
+	it.prefetch(key)
 	for i := range it.inputs {
 		it.moved(&it.inputs[i], it.inputs[i].SeekGE(key))
 	}
@@ -143,10 +154,23 @@ func (it *Iterator) SeekLT(key []byte) bool {
 	if bytes.Compare(key, it.bounds.End) > 0 {
 		key = it.bounds.End
 	}
+	it.prefetch(key)
 	for i := range it.inputs {
 		it.moved(&it.inputs[i], it.inputs[i].SeekLT(key))
 	}
 	return it.choose(-1)
+}
+
+// prefetch has the first seek wait for all runs' indexes at once, and not for one after another.
+func (it *Iterator) prefetch(key []byte) {
+	if it.key != nil || it.usedRuns < 2 {
+		return
+	}
+	for _, over := range it.runs[:it.usedRuns] {
+		if i := over.run.from(key); i < len(over.run.slices) {
+			it.touched += over.run.slices[i].file.TouchIndex(key)
+		}
+	}
 }
 
 // Next moves to the following key. It may follow only SeekGE or itself.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/waybill/internal/storage/lsm/buffer"
-	"github.com/tallowmere/waybill/internal/storage/lsm/table"
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
 
 // lookup is the slices that may hold a key, in order. Those from next on have not been searched.
@@ -14,31 +14,35 @@ type lookup struct {
 	hash   uint64
 	// unfiltered is a slice that is searched without asking its filter.
 	unfiltered *slice
+	brief      bool
 }
 
 // Find returns an iterator that is at key, which must not change meanwhile, and cannot move. It reads no table that has
 // only older entries than it is asked for. If the key is likely to exist, the lowest level's filter is not worth asking.
 func (v View) Find(key []byte, likely bool) *Iterator {
 	it := iterators.Get().(*Iterator)
-	it.key = key
-	it.findInBuffer(v.state.active, v.end)
-	for _, b := range v.state.frozen {
-		it.findInBuffer(b, b.End())
-	}
 	l, runs := &it.lookup, v.state.runs
+	it.key, l.hash, l.brief = key, entry.Hash(key), v.Brief
+	it.touched += v.state.active.TouchFilter(l.hash)
 	for i := range runs {
 		if s := runs[i].holding(key); s != nil {
 			if l.slices = append(l.slices, s); likely && i == len(runs)-1 {
 				l.unfiltered = s
+				it.touched += s.file.TouchIndex(key)
+			} else {
+				it.touched += s.file.TouchFilter(l.hash)
 			}
 		}
 	}
-	l.hash = table.Hash(key)
+	it.findInBuffer(v.state.active, v.end)
+	for _, b := range v.state.frozen {
+		it.findInBuffer(b, b.End())
+	}
 	return it
 }
 
 func (it *Iterator) findInBuffer(b *buffer.Buffer, end buffer.Position) {
-	if end == 0 {
+	if end == 0 || !b.MayHold(it.lookup.hash) {
 		return
 	}
 	if over := it.overBuffer(b, end); over.Find(it.key) {
@@ -59,13 +63,14 @@ func (it *Iterator) searchOn(found bool, at uint64) bool {
 		}
 		s, mayHold := l.slices[l.next], true
 		if l.next++; s != l.unfiltered {
-			mayHold, it.err = s.file.MayHold(l.hash)
+			mayHold, it.err = s.file.MayHold(l.hash, l.brief)
 		}
 		if !mayHold {
 			continue
 		}
 		over := it.overRun(nil)
-		if over.Reset(s.file.Table, s.Span); over.Find(it.key) {
+		over.Brief = l.brief
+		if over.Reset(&s.file.Table, s.Span); over.Find(it.key) {
 			it.addHere(over)
 			return true
 		}

@@ -40,7 +40,9 @@ func (db *DB) tablePath(number uint64) string {
 }
 
 func (db *DB) newFile(number uint64, info table.Info) *file {
-	return &file{Table: table.New(db.opts.FS, db.tablePath(number), info, db.cache), number: number}
+	f := &file{number: number}
+	f.Init(db.opts.FS, db.tablePath(number), info, db.cache)
+	return f
 }
 
 // remove deletes a table. What it cannot, the next Open does.
@@ -65,13 +67,12 @@ func (db *DB) save() error {
 	return nil
 }
 
-func (db *DB) writeManifest(t *tree) (err error) {
+func (db *DB) writeManifest(t *tree) error {
 	var content, fixed []byte
 	for i, r := range t.runs {
 		for _, s := range r.slices {
-			if fixed, err = binary.Append(fixed[:0], binary.LittleEndian, listing{s.file.number, s.bytes, s.file.Info}); err != nil {
-				return err
-			}
+			fixed = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(fixed[:0], s.file.number), uint64(s.bytes))
+			fixed = s.file.Append(fixed)
 			content = entry.Append(content, s.Start, uint64(len(t.runs)-1-i), fixed, s.End)
 		}
 	}
@@ -155,7 +156,7 @@ func (db *DB) parseManifest(content []byte) (*tree, map[uint64]*file, error) {
 		}
 		r := &e.runs[len(e.runs)-1-int(line.Timestamp())]
 		s := slice{span.Span{Start: bytes.Clone(line.Key()), End: bytes.Clone(line.Value()[n:])}, files[l.Number], l.Bytes}
-		r.slices = append(r.slices, s)
+		r.slices, r.ends = append(r.slices, s), append(r.ends, fenceOf(s.End))
 		e.account(r, []slice{s}, 1)
 	}
 	t, _ := e.finish()

@@ -15,7 +15,9 @@ const (
 	levelRatio = 8
 	// Young runs are merged once there are youngRuns of them, or they hold that many times BufferBytes.
 	youngRuns = 4
-	// They go to a level only if that is at most worthRatio times their size. Until then they merge with each other,
+	// From so many on, a compaction takes several cores, and no breaks.
+	urgentBacklog = 7
+	// Young runs go to a level only if that is at most worthRatio times their size. Until then they merge with each other,
 	// so frequent small flushes do not rewrite a large level.
 	worthRatio = 4
 	// wasteRatio is how many times larger the tables' data is than the part of it that may be in no slice.
@@ -86,7 +88,7 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 		}
 	}
 
-	if c.workers = 1; urgency >= 1.5 {
+	if c.workers, c.urgent = 1, urgency >= urgentBacklog/float64(youngRuns); c.urgent {
 		c.workers = min(max(cores.Available()/2, 1), 4)
 	}
 	switch {

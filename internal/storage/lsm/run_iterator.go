@@ -20,7 +20,7 @@ type runIterator struct {
 func (r *runIterator) enter() span.Span {
 	s := &r.run.slices[r.at]
 	within := s.Intersect(r.bounds)
-	r.Reset(s.file.Table, within)
+	r.Reset(&s.file.Table, within)
 	return within
 }
 

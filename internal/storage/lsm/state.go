@@ -35,6 +35,8 @@ type View struct {
 	db    *DB
 	state *state
 	end   buffer.Position
+	// Brief makes iterators fail with ErrWouldWait rather than wait for the disk.
+	Brief bool
 }
 
 // Pin returns a view of the present.
@@ -42,7 +44,7 @@ func (db *DB) Pin() View {
 	for {
 		s := db.state.Load()
 		s.readers.Add(1)
-		v := View{db, s, s.active.End()}
+		v := View{db: db, state: s, end: s.active.End()}
 		// Otherwise its tables may be gone, or its buffer hold batches that follow an ingest which it lacks.
 		if db.state.Load() == s {
 			return v

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 	"github.com/tallowmere/waybill/internal/storage/lsm/table"
 )
 
@@ -26,9 +27,29 @@ func (t *tree) young() []run { return t.runs[:len(t.runs)-levels] }
 
 // run is slices in key order, which do not overlap.
 type run struct {
-	id              uint64
-	slices          []slice
+	id     uint64
+	slices []slice
+	// ends has the start of each slice's end, so that a search stays in a few pages of memory.
+	ends            []fence
 	bytes, erasures int64
+}
+
+// fence is a key's first 32 bytes, as numbers. Of two keys, the lower never has the higher fence.
+type fence [4]uint64
+
+func fenceOf(key []byte) (f fence) {
+	for i := range f {
+		f[i] = entry.Abbreviate(key[min(8*i, len(key)):])
+	}
+	return f
+}
+
+func endsOf(all []slice) []fence {
+	ends := make([]fence, len(all))
+	for i, s := range all {
+		ends[i] = fenceOf(s.End)
+	}
+	return ends
 }
 
 // slice is the entries of a table within a span, of which there may be none.
@@ -45,7 +66,7 @@ func (s slice) erasures() int64 {
 
 // file is a table with its place in the tree, which db.editing guards.
 type file struct {
-	*table.Table
+	table.Table
 	number uint64
 	slices int
 	// It is in the trees whose generations are in [added, dropped).
@@ -54,12 +75,27 @@ type file struct {
 
 // from returns the index of the first slice that ends after key.
 func (r *run) from(key []byte) int {
-	return sort.Search(len(r.slices), func(i int) bool { return bytes.Compare(r.slices[i].End, key) > 0 })
+	if len(r.ends) == 0 {
+		return 0
+	}
+	sought := fenceOf(key)
+	return sort.Search(len(r.ends), func(i int) bool {
+		for word, end := range &r.ends[i] {
+			if end != sought[word] {
+				return end > sought[word]
+			}
+		}
+		return bytes.Compare(r.slices[i].End, key) > 0
+	})
 }
 
 // upTo returns the index of the first slice that starts at or after key.
 func (r *run) upTo(key []byte) int {
-	return sort.Search(len(r.slices), func(i int) bool { return bytes.Compare(r.slices[i].Start, key) >= 0 })
+	i := r.from(key)
+	if i < len(r.slices) && bytes.Compare(r.slices[i].Start, key) < 0 {
+		i++
+	}
+	return i
 }
 
 // holding returns the slice whose span holds key, or nil.
@@ -205,7 +241,7 @@ func (e *edit) put(r *run, within span.Span, with []slice) {
 	}
 	e.account(r, old, -1)
 	e.account(r, fresh, 1)
-	r.slices = slices.Concat(r.slices[:from], fresh, r.slices[to:])
+	r.slices, r.ends = slices.Concat(r.slices[:from], fresh, r.slices[to:]), slices.Concat(r.ends[:from], endsOf(fresh), r.ends[to:])
 }
 
 func (e *edit) account(r *run, changed []slice, sign int64) {

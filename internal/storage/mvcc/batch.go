@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"sync"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/rows"
@@ -23,6 +25,21 @@ var errNoTimestamp = api.Errorf(api.Code_INTERNAL, "a version needs a timestamp"
 
 // NewBatch returns an empty batch.
 func (e *Engine) NewBatch() *Batch { return &Batch{e: e} }
+
+var bulkBatches = sync.Pool{New: func() any { return new(Batch) }}
+
+// bulkBatch returns an empty batch that may have the memory of an earlier one. The caller must recycle it.
+func (e *Engine) bulkBatch() *Batch {
+	b := bulkBatches.Get().(*Batch)
+	b.e = e
+	return b
+}
+
+func (b *Batch) recycle() {
+	b.Close()
+	b.e = nil
+	bulkBatches.Put(b)
+}
 
 // Put writes a version of key.
 func (b *Batch) Put(key []byte, ts hlc.Timestamp, value []byte) {
@@ -112,18 +129,37 @@ func (b *Batch) Close() {
 
 // announce tells the caches of the versions in a committed batch.
 func (e *Engine) announce(written *lsm.Batch) error {
-	var v rows.Entry
+	var group [16]announcement
+	n := 0
 	for stored := range written.All() {
 		if stored.Erasure() || stored.Key()[0] != versionSpace {
 			continue
 		}
-		if err := decodeVersion(&v, stored); err != nil {
+		if err := decodeVersion(&group[n].Entry, stored); err != nil {
 			return err
 		}
-		e.newest.wrote(v)
+		group[n].hash = e.newest.prefetch(group[n].Key)
+		if n++; n == len(group) {
+			e.announceAll(group[:])
+			n = 0
+		}
+	}
+	e.announceAll(group[:n])
+	return nil
+}
+
+// announcement is a version whose place in the cache is being fetched from memory.
+type announcement struct {
+	rows.Entry
+	hash uint64
+}
+
+func (e *Engine) announceAll(group []announcement) {
+	for i := range group {
+		v := &group[i]
+		e.newest.wrote(v.Entry, v.hash)
 		if e.dead.wrote(v.Key); v.Deleted && v.Import == 0 {
 			e.noteDeletion(v.Key)
 		}
 	}
-	return nil
 }

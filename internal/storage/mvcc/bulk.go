@@ -18,7 +18,8 @@ func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals 
 	if err := checkIngest(block, ts, importID); err != nil {
 		return err
 	}
-	b := e.NewBatch()
+	b := e.bulkBatch()
+	defer b.recycle()
 	for row := range checkedRows(block) {
 		b.addVersion(row.Key, ts, appendTag(b.head[:0], row, importID), row.Value)
 		if row.Timestamp != 0 && row.Timestamp < ts {

@@ -66,22 +66,25 @@ type cursor struct {
 
 var cursors = sync.Pool{New: func() any { return new(cursor) }}
 
-func (e *Engine) spanCursor(s span.Span) *cursor { return e.cursorAbove(s, 0) }
+func (e *Engine) spanCursor(s span.Span) *cursor { return e.cursorAbove(s, 0, false) }
 
 // cursorAbove returns a cursor that has only the versions stored above a timestamp, and costs little more than they do.
-func (e *Engine) cursorAbove(s span.Span, above hlc.Timestamp) *cursor {
+// A brief one fails with ErrWouldWait rather than wait for the disk.
+func (e *Engine) cursorAbove(s span.Span, above hlc.Timestamp, brief bool) *cursor {
 	c := cursors.Get().(*cursor)
 	c.bounds = span.Span{Start: appendVersionKey(c.bounds.Start[:0], s.Start), End: appendVersionKey(c.bounds.End[:0], s.End)}
 	c.view = e.db.Pin()
+	c.view.Brief = brief
 	c.it = c.view.Scan(c.bounds, above)
 	return c
 }
 
 // keyCursor returns a cursor that is at key's newest version at or below ts. It cannot seek.
-func (e *Engine) keyCursor(key []byte, ts hlc.Timestamp) *cursor {
+func (e *Engine) keyCursor(key []byte, ts hlc.Timestamp, brief bool) *cursor {
 	c := cursors.Get().(*cursor)
 	c.oneKey, c.target = true, appendVersionKey(c.target[:0], key)
 	c.view = e.db.Pin()
+	c.view.Brief = brief
 	c.it = c.view.Find(c.target, true)
 	c.version(ts)
 	return c

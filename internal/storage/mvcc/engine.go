@@ -41,6 +41,9 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/storev2"
 )
 
+// ErrWouldWait ends a brief read that needs the disk, or would take long. It has no code, and is for no client.
+var ErrWouldWait = lsm.ErrWouldWait
+
 // Options configures an Engine. Sizes left at zero take their defaults.
 type Options struct {
 	FS vfs.FS
@@ -112,8 +115,8 @@ func (e *Engine) Metrics() lsm.Metrics { return e.db.Metrics() }
 
 // diskError gives an error from the tree or the file system its code. It returns nil for nil.
 func diskError(doing string, err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, ErrWouldWait) {
+		return err
 	}
 	if _, coded := errors.AsType[*api.Error](err); coded {
 		return err

@@ -61,7 +61,7 @@ func (e *Engine) Export(s span.Span, o ExportOptions) (ExportPage, error) {
 	}
 	if x.OnlyWrites = o.OnlyWrites && !o.Introduce; x.OnlyWrites {
 		x.Outcomes, x.StoredAbove = nil, o.Start
-		x.c = e.cursorAbove(x.span, o.Start)
+		x.c = e.cursorAbove(x.span, o.Start, false)
 	} else {
 		x.c = e.spanCursor(x.span)
 	}

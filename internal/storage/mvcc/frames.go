@@ -43,9 +43,7 @@ func newFrameWriter(w io.Writer, s span.Span, frameBytes int) (*frameWriter, err
 }
 
 func (f *frameWriter) add(stored entry.Entry) error {
-	start := len(f.frame)
 	f.frame = append(f.frame, stored[:stored.Len()]...)
-	entry.Entry(f.frame[start:]).SetHasOlder(false)
 	if len(f.frame) < f.frameBytes {
 		return nil
 	}

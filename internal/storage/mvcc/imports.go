@@ -162,7 +162,8 @@ func (e *Engine) Leftovers(s span.Span, importID uint64, storedAbove hlc.Timesta
 
 // Erase physically removes the hidden rows that a block names by key and position, atomically with the locals.
 func (e *Engine) Erase(block []byte, locals ...Local) error {
-	b := e.NewBatch()
+	b := e.bulkBatch()
+	defer b.recycle()
 	for row, err := range rows.All(block) {
 		if err != nil {
 			return err

@@ -6,6 +6,8 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"unsafe"
 
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -21,12 +23,16 @@ type newestCache struct {
 	seed   maphash.Seed
 	shards []newestShard
 	memory []byte
+	// buckets is how many each shard has.
+	buckets uint64
 }
 
 // newestShard writes entries round and round a ring. One that is read shortly before it would be
 // overwritten is written again.
 type newestShard struct {
-	mu     sync.Mutex
+	mu sync.Mutex
+	// unused is read only to fetch the lock's cache line.
+	unused atomic.Uint64
 	writes ticket
 	// head counts the bytes ever written to the ring. A position on that count is valid for one lap.
 	head uint64
@@ -37,7 +43,7 @@ type newestShard struct {
 	floor uint64
 	// voided is the head of the last void.
 	voided uint64
-	_      [16]byte // keeps shards on cache lines of their own
+	_      [8]byte // keeps shards on cache lines of their own
 }
 
 // void spoils the entries of a span that were written before head.
@@ -68,7 +74,7 @@ func newNewestCache(size int64) (*newestCache, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &newestCache{seed: maphash.MakeSeed(), shards: make([]newestShard, shards), memory: memory}
+	n := &newestCache{seed: maphash.MakeSeed(), shards: make([]newestShard, shards), memory: memory, buckets: uint64(buckets)}
 	for i := range n.shards {
 		s, own := &n.shards[i], memory[i*shardBytes:][:shardBytes]
 		s.index, s.ring = own[:buckets*bucketBytes], own[buckets*bucketBytes:]
@@ -79,11 +85,26 @@ func newNewestCache(size int64) (*newestCache, error) {
 
 func (n *newestCache) close() error { return unmapMemory(n.memory) }
 
-func (n *newestCache) lock(key []byte) (*newestShard, uint64) {
+func (n *newestCache) shard(hash uint64) *newestShard {
+	return &n.shards[(hash>>48)*uint64(len(n.shards))>>16]
+}
+
+// prefetch returns a key's hash, and starts to fetch its shard and its bucket from memory. Taking the shard's lock
+// would wait for each in turn, and for those of other keys.
+func (n *newestCache) prefetch(key []byte) uint64 {
 	hash := maphash.Bytes(n.seed, key)
-	s := &n.shards[(hash>>48)*uint64(len(n.shards))>>16]
+	i := (hash >> 48) * uint64(len(n.shards)) >> 16
+	bucket := i*n.buckets*indexShare + uint64(uint32(hash>>tagBits))*n.buckets>>32
+	// An atomic read is one that the compiler keeps.
+	atomic.LoadUint32((*uint32)(unsafe.Pointer(&n.memory[bucket*bucketBytes])))
+	n.shards[i].unused.Load()
+	return hash
+}
+
+func (n *newestCache) lock(hash uint64) *newestShard {
+	s := n.shard(hash)
 	s.mu.Lock()
-	return s, hash
+	return s
 }
 
 func (s *newestShard) bucket(hash uint64) []byte {
@@ -161,7 +182,8 @@ func (s *newestShard) forget(keys *span.Span) {
 
 // get returns key's newest version, with its value appended to buffer, or if that is not cached, a ticket for fill.
 func (n *newestCache) get(key, buffer []byte) (v rows.Entry, t ticket, ok bool) {
-	s, hash := n.lock(key)
+	hash := n.prefetch(key)
+	s := n.lock(hash)
 	defer s.mu.Unlock()
 	slot, v := s.find(hash, key)
 	if slot == nil {
@@ -180,7 +202,8 @@ func (n *newestCache) fill(v rows.Entry, t ticket) {
 	if v.Committed != 0 {
 		v.Timestamp, v.Import = v.Committed, 0
 	}
-	s, hash := n.lock(v.Key)
+	hash := maphash.Bytes(n.seed, v.Key)
+	s := n.lock(hash)
 	defer s.mu.Unlock()
 	if slot, _ := s.find(hash, v.Key); slot == nil && s.writes == t {
 		s.put(nil, hash, v)
@@ -188,8 +211,8 @@ func (n *newestCache) fill(v rows.Entry, t ticket) {
 }
 
 // wrote brings the cache up to date with a new version. It caches no key that was not cached.
-func (n *newestCache) wrote(v rows.Entry) {
-	s, hash := n.lock(v.Key)
+func (n *newestCache) wrote(v rows.Entry, hash uint64) {
+	s := n.lock(hash)
 	defer s.mu.Unlock()
 	s.writes++
 	slot, cached := s.find(hash, v.Key)

@@ -17,34 +17,41 @@ const latest hlc.Timestamp = math.MaxUint64
 // Get returns the version of key that a read at `at` sees, even a deletion. If there is none, the
 // entry is a deletion at timestamp zero. The entry's Key is key itself.
 func (e *Engine) Get(key []byte, at hlc.Timestamp, outcomes Outcomes) (rows.Entry, error) {
-	v, ticket, cached := e.newest.get(key, nil)
+	return e.get(key, nil, at, outcomes, false)
+}
+
+// briefValueBytes is the largest value that Peek copies from the tree.
+const briefValueBytes = 16 << 10
+
+// Peek is Get if that finds a small live row with no wait for the disk. The value is appended to buffer.
+func (e *Engine) Peek(key, buffer []byte, at hlc.Timestamp, outcomes Outcomes) (v rows.Entry, ok bool) {
+	v, err := e.get(key, buffer, at, outcomes, true)
+	return v, err == nil && !v.Deleted
+}
+
+func (e *Engine) get(key, buffer []byte, at hlc.Timestamp, outcomes Outcomes, brief bool) (rows.Entry, error) {
+	v, ticket, cached := e.newest.get(key, buffer)
 	if cached {
 		if v.Timestamp = outcomes.visible(&v, at); v.Timestamp != 0 {
 			return v, nil
 		}
 	}
 	v = rows.Entry{Key: key, Deleted: true}
-	c := e.keyCursor(key, latest)
+	c := e.keyCursor(key, latest, brief)
 	if c.valid {
 		if !cached && outcomes.visible(&c.Entry, latest) != 0 {
 			e.newest.fill(c.Entry, ticket)
 		}
-		if v.Timestamp = c.visibleHere(at, outcomes); v.Timestamp != 0 {
-			v.Value, v.Import, v.Deleted = cloneValue(c.Value), c.Import, c.Deleted
+		if v.Timestamp = c.visibleHere(at, outcomes); v.Timestamp != 0 && brief && len(c.Value) > briefValueBytes {
+			c.fail(ErrWouldWait)
+		} else if v.Timestamp != 0 {
+			v.Value, v.Import, v.Deleted = append(buffer, c.Value...), c.Import, c.Deleted
 		}
 	}
 	if err := c.close(); err != nil {
 		return rows.Entry{}, err
 	}
 	return v, nil
-}
-
-// Peek is Get if that needs no more than the cache of newest versions. The value is appended to buffer.
-func (e *Engine) Peek(key, buffer []byte, at hlc.Timestamp, outcomes Outcomes) (v rows.Entry, ok bool) {
-	if v, _, ok = e.newest.get(key, buffer); ok {
-		v.Timestamp = outcomes.visible(&v, at)
-	}
-	return v, v.Timestamp != 0
 }
 
 // cloneValue copies a row's value, giving nil for an empty one as a decoded message would.
@@ -76,7 +83,7 @@ func (e *Engine) Changed(s span.Span, from, to hlc.Timestamp, outcomes Outcomes)
 func (e *Engine) History(key []byte, at, below hlc.Timestamp, maxBytes int, outcomes Outcomes) (versions []*wire.Row, resumeBelow hlc.Timestamp, err error) {
 	room := cmp.Or(maxBytes, defaultPageBytes)
 	// A below of zero wraps round to no limit.
-	c := e.keyCursor(key, min(at, below-1))
+	c := e.keyCursor(key, min(at, below-1), false)
 	for ; c.valid; c.next() {
 		ts := outcomes.visible(&c.Entry, at)
 		if ts == 0 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -13,6 +14,8 @@ import (
 const (
 	defaultPageBytes   = 1 << 20
 	defaultPageScanned = 100_000
+	// A brief scan stops before it would search for the end of deleted rows.
+	briefScanned = fewestDead
 	// A scan allocates for fewRows at first, and later for up to manyRows or manyBytes.
 	fewRows, manyRows, manyBytes = 8, 256, 32 << 10
 )
@@ -30,6 +33,8 @@ type ScanOptions struct {
 	// entries visited. Zero means no limit, 1 MiB and 100,000.
 	Limit, MaxBytes, MaxScanned int
 	Outcomes                    Outcomes
+	// Brief makes the scan fail with ErrWouldWait rather than wait for the disk, or read more than a few rows.
+	Brief bool
 }
 
 // ScanPage is the live rows of a part of a span. It may have none and still not be the last.
@@ -48,8 +53,14 @@ func (e *Engine) Scan(s span.Span, o ScanOptions) (ScanPage, error) {
 	o.MaxBytes = cmp.Or(o.MaxBytes, defaultPageBytes)
 	o.MaxScanned = cmp.Or(o.MaxScanned, defaultPageScanned)
 	o.UncertainUntil = max(o.UncertainUntil, o.At)
-	sc := scanner{ScanOptions: o, c: e.spanCursor(s)}
+	if o.Brief {
+		o.MaxBytes, o.MaxScanned = min(o.MaxBytes, briefValueBytes), min(o.MaxScanned, briefScanned)
+	}
+	sc := scanner{ScanOptions: o, c: e.cursorAbove(s, 0, o.Brief)}
 	sc.run(&keyWalk{e: e, c: sc.c, span: s, reverse: o.Reverse, at: o.At, maxMoves: o.MaxScanned})
+	if o.Brief && sc.page.Resume != nil && len(sc.page.Rows) < sc.Limit {
+		sc.c.fail(ErrWouldWait)
+	}
 	if err := sc.c.close(); err != nil {
 		return ScanPage{}, err
 	}
@@ -80,6 +91,8 @@ func (s *scanner) add(ts hlc.Timestamp, value []byte, deleted bool) {
 	case ts > s.At:
 		s.page.Uncertain = max(s.page.Uncertain, ts)
 		s.Limit-- // the row would count at the higher timestamp
+	case s.Brief && ts != 0 && len(value) > briefValueBytes:
+		s.c.fail(ErrWouldWait)
 	case ts != 0 && !deleted:
 		row := s.newRow(s.c.Key, value)
 		row.Timestamp = ts
@@ -93,7 +106,7 @@ func (s *scanner) newRow(key, value []byte) *wire.Row {
 	n, size := len(key), len(key)+len(value)
 	ahead := min(max(len(s.page.Rows), fewRows), manyRows, max(s.Limit-len(s.page.Rows), 1))
 	if len(s.spareRows) == 0 {
-		s.spareRows = make([]wire.Row, ahead)
+		s.spareRows, s.page.Rows = make([]wire.Row, ahead), slices.Grow(s.page.Rows, ahead)
 	}
 	if len(s.spareBytes) < size {
 		s.spareBytes = make([]byte, max(size, min(size*ahead, manyBytes)))

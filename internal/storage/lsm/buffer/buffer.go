@@ -33,6 +33,8 @@ type chunk struct {
 type Buffer struct {
 	root   atomic.Pointer[node]
 	chunks atomic.Pointer[[]chunk]
+	// filter is a Bloom filter of the keys, with all of a key's bits in one word.
+	filter []atomic.Uint64
 	_      [64]byte // readers of the fields above do not share a cache line with the writer's
 	end    atomic.Uint32
 	bytes  atomic.Int64
@@ -44,9 +46,12 @@ type Buffer struct {
 	touched uint64
 }
 
-// New returns an empty buffer.
-func New() *Buffer {
-	b := &Buffer{}
+// bytesPerFilterWord gives a key of the smallest entries about ten bits.
+const bytesPerFilterWord = 512
+
+// New returns an empty buffer that is to take about so many bytes.
+func New(size int64) *Buffer {
+	b := &Buffer{filter: make([]atomic.Uint64, size/bytesPerFilterWord+1)}
 	b.root.Store(newNode())
 	b.chunks.Store(new([]chunk))
 	return b
@@ -57,6 +62,22 @@ func (b *Buffer) End() Position { return Position(b.end.Load()) }
 
 // Bytes returns about how much memory the buffer takes. It is zero only if the buffer is empty.
 func (b *Buffer) Bytes() int64 { return b.bytes.Load() }
+
+func (b *Buffer) filterBits(hash uint64) (word *atomic.Uint64, bits uint64) {
+	return &b.filter[hash>>32*uint64(len(b.filter))>>32], 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64)
+}
+
+// MayHold reports false only if no key below End has that entry.Hash.
+func (b *Buffer) MayHold(hash uint64) bool {
+	word, bits := b.filterBits(hash)
+	return word.Load()&bits == bits
+}
+
+// TouchFilter starts to fetch from memory what MayHold would read, and returns a byte of it.
+func (b *Buffer) TouchFilter(hash uint64) byte {
+	word, _ := b.filterBits(hash)
+	return byte(word.Load())
+}
 
 // Add copies a sequence of entries. Readers see all of them or none.
 func (b *Buffer) Add(entries []byte) {

@@ -25,7 +25,7 @@ func TestDeepTreeMatchesASortedList(t *testing.T) {
 		return key
 	}
 	for _, depth := range []int{2, 5, 9} {
-		b := New()
+		b := New(1 << 20)
 		var all []entry.Entry
 		for len(all) < 40_000 {
 			var batch []byte

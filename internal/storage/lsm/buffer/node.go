@@ -1,6 +1,7 @@
 package buffer
 
 import (
+	"bytes"
 	"math"
 	"sync"
 
@@ -74,28 +75,24 @@ func (b *Buffer) descend(path []step, key []byte, ts uint64) (*node, []step) {
 // groupEntries is about how many cache misses a processor can wait for at once.
 const groupEntries = 16
 
-// insert adds up to groupEntries stored entries to the tree. They go down it together, so that at each level their
-// nodes are fetched from memory at the same time.
+// insert adds up to groupEntries stored entries to the tree and the filter.
 func (b *Buffer) insert(group []Position) {
-	var nodes [groupEntries]*node
-	for i := range group {
-		nodes[i] = b.root.Load()
-	}
-	for nodes[0].inner != nil {
-		for i, at := range group {
-			e := b.entry(at)
-			nodes[i] = nodes[i].children[b.rank(nodes[i], e.Key(), e.Timestamp())].Load()
-		}
-		for _, n := range nodes[:len(group)] {
-			b.touched += n.touch()
-		}
-	}
+	var hashes [groupEntries]uint64
 	for i, at := range group {
-		e, leaf := b.entry(at), nodes[i]
+		hashes[i] = entry.Hash(b.entry(at).Key())
+		b.touched += uint64(b.TouchFilter(hashes[i]))
+	}
+	var leaves [groupEntries]*node
+	b.findLeaves(group, leaves[:len(group)])
+	for i, at := range group {
+		e, leaf := b.entry(at), leaves[i]
 		key, ts := e.Key(), e.Timestamp()
 		if leaf.n == fanout { // an earlier one of the group made it split
-			leaf, b.path = b.descend(b.path[:0], key, ts)
+			b.findLeaves(group[i:], leaves[i:len(group)])
+			leaf = leaves[i]
 		}
+		word, bits := b.filterBits(hashes[i])
+		word.Or(bits)
 		place := b.rank(leaf, key, ts)
 		leaf.mu.Lock()
 		leaf.put(place, key, at)
@@ -105,6 +102,44 @@ func (b *Buffer) insert(group []Position) {
 			b.split(leaf, b.path)
 		}
 	}
+}
+
+// findLeaves takes entries down the tree together, so that at each level their nodes are fetched from memory at the
+// same time. If they are in order, as an import's are, the first and the last show the way for as long as they agree.
+func (b *Buffer) findLeaves(group []Position, nodes []*node) {
+	child := func(n *node, at Position) *node {
+		e := b.entry(at)
+		return n.children[b.rank(n, e.Key(), e.Timestamp())].Load()
+	}
+	common := b.root.Load()
+	for ordered := b.ordered(group); ordered && common.inner != nil; {
+		first := child(common, group[0])
+		if ordered = first == child(common, group[len(group)-1]); ordered {
+			common = first
+		}
+	}
+	for i := range nodes {
+		nodes[i] = common
+	}
+	for nodes[0].inner != nil {
+		for i, at := range group {
+			nodes[i] = child(nodes[i], at)
+		}
+		for _, n := range nodes {
+			b.touched += n.touch()
+		}
+	}
+}
+
+// ordered reports whether there are several entries, with rising keys.
+func (b *Buffer) ordered(group []Position) bool {
+	const fewest = 4
+	for i := 1; i < len(group); i++ {
+		if bytes.Compare(b.entry(group[i-1]).Key(), b.entry(group[i]).Key()) >= 0 {
+			return false
+		}
+	}
+	return len(group) >= fewest
 }
 
 // touch reads from each of a node's cache lines.

@@ -1,4 +1,4 @@
-// Package entry defines the unit that a tree stores. It has one form in batches, buffers and tables, so
+// Package entry defines the unit that a tree stores. It has one form in batches, buffers and snapshots, so
 // moving it from one to the next is a copy.
 //
 // Entries sort by key, and then from the highest timestamp to the lowest.
@@ -10,9 +10,11 @@ import (
 	"iter"
 	"math"
 	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
 )
 
-// Entry is the key's length in 2 bytes, the value's length and two flags in 4, the key, the timestamp in 8, and the
+// Entry is the key's length in 2 bytes, the value's length and a flag in 4, the key, the timestamp in 8, and the
 // value. The slice may go on beyond it.
 type Entry []byte
 
@@ -22,14 +24,13 @@ const (
 	// MaxKey is the greatest length of a key.
 	MaxKey = math.MaxUint16
 	// MaxBytes is the greatest length of an entry, for a table to be able to locate its block.
-	MaxBytes = 1<<27 - 1<<17
+	MaxBytes = 1<<27 - 1<<18
 
 	headerBytes = 6
 	fixedBytes  = headerBytes + 8
 
 	erasureFlag = 1
-	olderFlag   = 2
-	flagBits    = 2
+	flagBits    = 1
 )
 
 // Append adds an entry whose value is the given parts, joined.
@@ -57,6 +58,9 @@ func appendHead(dst, key []byte, ts uint64, sizeAndFlags uint32) []byte {
 func (e Entry) keyLen() int   { return int(binary.LittleEndian.Uint16(e)) }
 func (e Entry) valueLen() int { return int(binary.LittleEndian.Uint32(e[2:]) >> flagBits) }
 
+// Size returns how many bytes an entry with a key and a value of those lengths takes.
+func Size(keyLen, valueLen int) int { return fixedBytes + keyLen + valueLen }
+
 // Len returns how many bytes the entry takes.
 func (e Entry) Len() int { return fixedBytes + e.keyLen() + e.valueLen() }
 
@@ -80,16 +84,6 @@ func (e Entry) Value() []byte {
 
 // Erasure reports whether AppendErasure made the entry.
 func (e Entry) Erasure() bool { return e[2]&erasureFlag != 0 }
-
-// HasOlder reports whether the table that holds the entry has more of its key.
-func (e Entry) HasOlder() bool { return e[2]&olderFlag != 0 }
-
-// SetHasOlder changes what HasOlder reports.
-func (e Entry) SetHasOlder(has bool) {
-	if e[2] &^= olderFlag; has {
-		e[2] |= olderFlag
-	}
-}
 
 // Before reports whether the entry sorts before one with that key and timestamp.
 func (e Entry) Before(key []byte, ts uint64) bool {
@@ -138,8 +132,16 @@ func Rank(sorted []uint64, x uint64) int {
 	return int(rank)
 }
 
+// Hash returns what filters know a key by.
+func Hash(key []byte) uint64 { return xxhash.Sum64(key) }
+
 // Shared returns the length of the longest prefix of both keys.
 func Shared(a, b []byte) (n int) {
+	for ; n+8 <= len(a) && n+8 <= len(b); n += 8 {
+		if differing := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differing != 0 {
+			return n + bits.TrailingZeros64(differing)/8
+		}
+	}
 	for n < len(a) && n < len(b) && a[n] == b[n] {
 		n++
 	}

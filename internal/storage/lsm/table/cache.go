@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 )
 
-// Cache bounds what a set of tables keeps: the bytes of their indexes and filters, and their open files.
+// Cache bounds what a set of tables keeps: the bytes of their indexes' and filters' pages, and their open files.
 type Cache struct{ pages, files clock }
 
 // NewCache returns a cache with those bounds.

@@ -1,7 +1,5 @@
 package table
 
-import "github.com/cespare/xxhash/v2"
-
 // A table's Bloom filter is divided into pages by hash, and all of a key's bits are in one cache line. So a probe
 // needs no index, and waits for memory once.
 const (
@@ -12,9 +10,6 @@ const (
 )
 
 type filterPage [filterPageBytes]byte
-
-// Hash returns what filters know a key by.
-func Hash(key []byte) uint64 { return xxhash.Sum64(key) }
 
 func filterPages(keys int) int64 { return int64(keys*bitsPerKey/(8*filterPageBytes) + 1) }
 

@@ -2,16 +2,15 @@
 //
 // A table has two streams of entries. One has the newest entry of each key, and the other has the rest, so that a
 // read of the present does not pay for history. Blocks of entries are not cached: each is one read of the file.
+// A block's keys lie apart from its values, so a seek decompresses nothing.
 // Indexes and filters are cached in small pages, which are reached by plain pointers.
 package table
 
 import (
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
-	"slices"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/cespare/xxhash/v2"
 )
 
 // ErrDamaged is wrapped by the error of a read that finds a file missing or changed.
@@ -34,8 +33,19 @@ type Info struct {
 
 const (
 	infoBytes   = 9 * 8
-	footerBytes = infoBytes + trailerBytes + len(magic)
+	footerBytes = infoBytes + checksumBytes + len(magic)
 )
+
+// Append adds the fields in order, as binary.Decode reads them in little-endian order.
+func (i *Info) Append(dst []byte) []byte {
+	for _, field := range [...]uint64{
+		uint64(i.Current), uint64(i.History), uint64(i.DataBytes), uint64(i.FilterPages), i.Oldest, i.Newest,
+		uint64(i.Entries), uint64(i.Erasures), uint64(i.FileBytes),
+	} {
+		dst = binary.LittleEndian.AppendUint64(dst, field)
+	}
+	return dst
+}
 
 // Recognize reports whether a file ends as this package's tables do.
 func Recognize(file []byte) bool {
@@ -48,14 +58,14 @@ func InfoOf(file []byte) (info Info, err error) {
 		return info, ErrDamaged
 	}
 	at := len(file) - footerBytes
-	footer, ok := unseal(file[at:len(file)-len(magic)], int64(at), new([]byte))
+	footer, ok := unseal(file[at:len(file)-len(magic)], int64(at))
 	if _, err := binary.Decode(footer, binary.LittleEndian, &info); !ok || err != nil {
 		return info, ErrDamaged
 	}
 	return info, nil
 }
 
-// Location is a block's offset in its file, and its length with its trailer.
+// Location is a block's offset in its file, and its length with its checksum.
 type Location uint64
 
 const lengthBits = 27
@@ -67,50 +77,19 @@ func (l Location) offset() int64 { return int64(l >> lengthBits) }
 func (l Location) length() int   { return int(l & (1<<lengthBits - 1)) }
 func (l Location) end() int64    { return l.offset() + int64(l.length()) }
 
-// A block ends with one of these and a checksum.
-const (
-	plain byte = iota
-	compressed
+const checksumBytes = 4
 
-	trailerBytes = 5
-)
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// checksum starts from a block's offset, so that a block in the wrong place fails too.
-func checksum(data []byte, offset int64) uint32 {
-	return crc32.Update(uint32(offset), castagnoli, data)
+// checksum includes a block's offset, so that a block in the wrong place fails too. Unlike a CRC, it needs no
+// tables, which a lone read would have to fetch from memory.
+func checksum(content []byte, offset int64) uint32 {
+	return uint32(xxhash.Sum64(content)) + uint32(offset)
 }
 
-// seal appends a block as it is stored at offset.
-func seal(dst, block []byte, offset int64, compress bool) []byte {
-	start := len(dst)
-	if compress {
-		dst = slices.Grow(dst, s2.MaxEncodedLen(len(block)))
-		if n := len(s2.Encode(dst[start:cap(dst)], block)); n < len(block)-len(block)/8 {
-			dst = append(dst[:start+n], compressed)
-		}
-	}
-	if len(dst) == start {
-		dst = append(append(dst, block...), plain)
-	}
-	return binary.LittleEndian.AppendUint32(dst, checksum(dst[start:], offset))
-}
-
-// unseal checks a stored block and returns its content, which is in stored or in the scratch space.
-func unseal(stored []byte, offset int64, scratch *[]byte) (block []byte, ok bool) {
-	n := len(stored) - trailerBytes
-	if n < 0 || checksum(stored[:n+1], offset) != binary.LittleEndian.Uint32(stored[n+1:]) {
+// unseal checks a stored block and returns its content.
+func unseal(stored []byte, offset int64) (content []byte, ok bool) {
+	n := len(stored) - checksumBytes
+	if n < 0 || checksum(stored[:n], offset) != binary.LittleEndian.Uint32(stored[n:]) {
 		return nil, false
 	}
-	if stored[n] == plain {
-		return stored[:n], true
-	}
-	size, err := s2.DecodedLen(stored[:n])
-	if err != nil {
-		return nil, false
-	}
-	*scratch = slices.Grow((*scratch)[:0], size)
-	block, err = s2.Decode((*scratch)[:size], stored[:n])
-	return block, err == nil
+	return stored[:n], true
 }

@@ -8,79 +8,79 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
 
+// groupItems is how many items an index's summary has one abbreviation for.
+const groupItems = 8
+
 // index lists blocks, or the pages of a lower index, by their last keys. It is stored as a block of entries whose
-// values are locations, and held in a form that is quicker to search.
+// values are locations, and held in a form that a search waits for only twice: for this, and for one group of items.
 type index struct {
 	// prefix is shared by all the keys. The abbreviations and suffixes are of what follows it.
-	prefix        []byte
-	abbreviations []uint64
-	// shortPrefix holds the prefix if it fits, which saves a search one wait for memory.
-	shortPrefix [40]byte
-	items       []item
-	suffixes    []byte
+	prefix []byte
+	// summary has the last abbreviation of each whole group.
+	summary []uint64
+	items   []item
 	// pages is, in a top index, what each item locates.
 	pages []slot[index]
+	// These hold the prefix and the summary if they fit.
+	shortPrefix  [40]byte
+	shortSummary [16]uint64
+
+	details  []detail
+	suffixes []byte
 }
 
 type item struct {
-	location Location
+	abbreviation uint64
+	location     Location
+}
+
+// detail is what a search seldom needs of an item.
+type detail struct {
 	// timestamp is the highest in a block of the current stream, and the last in one of history.
 	timestamp  uint64
 	start, end uint32
 }
 
-// parseIndex returns nil if the block is malformed.
-func parseIndex(block []byte) *index {
-	starts, ok := splitBlock(make([]uint32, 0, 128), block)
-	if !ok {
-		return nil
-	}
-	first := entry.Entry(block).Key()
-	shared := entry.Shared(first, entry.Entry(block[starts[len(starts)-1]:]).Key())
-	x := &index{abbreviations: make([]uint64, len(starts)), items: make([]item, len(starts))}
-	keyBytes := 0
-	for e := range entry.All(block) {
-		if len(e.Key()) < shared || len(e.Value()) != 8 {
-			return nil
+// parse fills an empty index, and reports whether the block is well formed.
+func (x *index) parse(b *block) bool {
+	n := b.len()
+	shared := entry.Shared(b.key(0), b.key(n-1))
+	x.prefix, x.summary = append(x.shortPrefix[:0], b.key(0)[:shared]...), x.shortSummary[:0]
+	x.items, x.details, x.suffixes = make([]item, n), make([]detail, n), make([]byte, 0, max(len(b.keys)-n*shared, 0))
+	for i := range n {
+		location, _ := b.value(i)
+		if len(b.key(i)) < shared || len(location) != 8 {
+			return false
 		}
-		keyBytes += len(e.Key()) - shared
-	}
-	keys := make([]byte, 0, keyBytes)
-	for i, start := range starts {
-		e := entry.Entry(block[start:])
-		suffix := e.Key()[shared:]
-		x.abbreviations[i] = entry.Abbreviate(suffix)
-		x.items[i] = item{Location(binary.LittleEndian.Uint64(e.Value())), e.Timestamp(), uint32(len(keys)), uint32(len(keys) + len(suffix))}
-		keys = append(keys, suffix...)
-	}
-	x.prefix, x.suffixes = append(x.shortPrefix[:0], first[:shared]...), keys
-	return x
-}
-
-// splitBlock appends where each entry starts. It reports whether the block is whole entries, and at least one.
-func splitBlock(starts []uint32, block []byte) (_ []uint32, ok bool) {
-	for at := 0; at < len(block); at += entry.Entry(block[at:]).Len() {
-		if !entry.Entry(block[at:]).Whole() {
-			return starts, false
+		suffix, start := b.key(i)[shared:], len(x.suffixes)
+		x.items[i] = item{entry.Abbreviate(suffix), Location(binary.LittleEndian.Uint64(location))}
+		x.details[i], x.suffixes = detail{b.heads[i].timestamp, uint32(start), uint32(start + len(suffix))}, append(x.suffixes, suffix...)
+		if (i+1)%groupItems == 0 {
+			x.summary = append(x.summary, x.items[i].abbreviation)
 		}
-		starts = append(starts, uint32(at))
 	}
-	return starts, len(block) > 0
+	return true
 }
 
 func (x *index) bytes() int64 {
-	const fixed, perItem = 192, 8 + 24
-	return int64(fixed + perItem*len(x.items) + len(x.prefix) + len(x.suffixes) + slotBytes*len(x.pages))
+	const fixed, perItem = 320, 16 + 16
+	return int64(fixed + perItem*len(x.items) + len(x.suffixes))
 }
 
-func (x *index) suffix(i int) []byte { return x.suffixes[x.items[i].start:x.items[i].end] }
+func (x *index) suffix(i int) []byte { return x.suffixes[x.details[i].start:x.details[i].end] }
 
 // compare orders item i's key against key.
 func (x *index) compare(i int, key []byte) int {
-	if rest, ok := bytes.CutPrefix(key, x.prefix); ok {
-		return bytes.Compare(x.suffix(i), rest)
+	rest, ok := bytes.CutPrefix(key, x.prefix)
+	if !ok {
+		return bytes.Compare(x.prefix, key)
 	}
-	return bytes.Compare(x.prefix, key)
+	if own, other := x.items[i].abbreviation, entry.Abbreviate(rest); own < other {
+		return -1
+	} else if own > other {
+		return 1
+	}
+	return bytes.Compare(x.suffix(i), rest)
 }
 
 // search returns the first item whose last entry is not before the key and timestamp, or the number of items.
@@ -94,15 +94,20 @@ func (x *index) search(key []byte, ts uint64) int {
 		return len(x.items)
 	}
 	abbreviation := entry.Abbreviate(rest)
-	low := entry.Rank(x.abbreviations, abbreviation)
-	if low == len(x.items) || x.abbreviations[low] != abbreviation {
+	low := entry.Rank(x.summary, abbreviation) * groupItems
+	for _, item := range x.items[low:min(low+groupItems, len(x.items))] {
+		if item.abbreviation < abbreviation {
+			low++
+		}
+	}
+	if low == len(x.items) || x.items[low].abbreviation != abbreviation {
 		return low
 	}
 	return low + sort.Search(len(x.items)-low, func(i int) bool {
-		if i += low; x.abbreviations[i] != abbreviation {
+		if i += low; x.items[i].abbreviation != abbreviation {
 			return true
 		}
 		order := bytes.Compare(x.suffix(i), rest)
-		return order > 0 || order == 0 && x.items[i].timestamp <= ts
+		return order > 0 || order == 0 && x.details[i].timestamp <= ts
 	})
 }

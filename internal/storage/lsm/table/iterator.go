@@ -16,12 +16,15 @@ type Iterator struct {
 	Above uint64
 	// Once says that the table is read through and then dropped, so that its index is not worth caching.
 	Once bool
-	err  error
+	// Brief makes a move fail with ErrWouldWait rather than wait for the disk.
+	Brief bool
+	err   error
 
-	// version is where Version has got to in the key. It is nil past the oldest.
-	key       []byte
-	version   entry.Entry
-	inHistory bool
+	key []byte
+	// versions is the stream in which Version has got to the key's entry. It is nil past the oldest. Unless it is
+	// empty, version is that entry.
+	versions *stream
+	version  entry.Entry
 
 	current, history stream
 }
@@ -35,15 +38,15 @@ type stream struct {
 	// block was read from loaded. Only if entered is set is it the block of this place.
 	loaded  Location
 	entered bool
-	block   []byte
-	starts  []uint32
-	reader
+	scratch
 }
 
 // Reset makes the iterator walk the keys of a table that lie within bounds. A nil table only lets go of the last.
 func (it *Iterator) Reset(t *Table, bounds span.Span) {
 	if it.bounds, it.err = bounds, nil; t != it.t {
-		it.t, it.key, it.version = t, nil, nil
+		if it.t, it.key, it.versions = t, nil, nil; cap(it.version) > keptBytes {
+			it.version = nil
+		}
 		it.current.reset()
 		it.history.reset()
 	}
@@ -51,7 +54,7 @@ func (it *Iterator) Reset(t *Table, bounds span.Span) {
 
 func (s *stream) reset() {
 	if s.top != nil {
-		s.top, s.page, s.block, s.loaded, s.entered = nil, nil, nil, 0, false
+		s.top, s.page, s.loaded, s.entered = nil, nil, 0, false
 		s.forget()
 	}
 }
@@ -77,7 +80,7 @@ func (it *Iterator) SeekGE(key []byte) []byte {
 // Next moves to the following key.
 func (it *Iterator) Next() []byte {
 	for s := &it.current; ; {
-		if s.at++; s.at == len(s.starts) {
+		if s.at++; s.at == s.len() {
 			if s.inPage++; !it.enterForward() {
 				return nil
 			}
@@ -86,7 +89,7 @@ func (it *Iterator) Next() []byte {
 		if bytes.Compare(it.arrive(), it.bounds.End) >= 0 {
 			return nil
 		}
-		if it.wants(it.version.Timestamp()) {
+		if it.wants(s.timestamp()) {
 			return it.key
 		}
 	}
@@ -118,7 +121,7 @@ func (it *Iterator) Prev() []byte {
 		if s.page.compare(s.inPage, it.bounds.Start) < 0 || !it.enter(s) {
 			return nil
 		}
-		s.at = len(s.starts) - 1
+		s.at = s.len() - 1
 	}
 	if bytes.Compare(it.arrive(), it.bounds.Start) < 0 {
 		return nil
@@ -126,39 +129,51 @@ func (it *Iterator) Prev() []byte {
 	return it.key
 }
 
-// Version returns the key's newest entry at or below ts, or nil. At one key, ts must not rise.
+// Version returns the key's newest entry at or below ts, or nil. At one key, ts must not rise. The entry is valid
+// until the next call.
 func (it *Iterator) Version(ts uint64) entry.Entry {
-	if it.version == nil || it.version.Timestamp() <= ts {
-		return it.version
+	if it.versions != nil && it.versions.timestamp() > ts {
+		it.versions, it.version = it.older(ts), it.version[:0]
 	}
-	s := &it.history
-	switch {
-	case !it.inHistory && !it.version.HasOlder():
-		it.version = nil
-	case it.inHistory && s.at+1 < len(s.starts) && !s.entry(s.at+1).Before(it.key, ts):
-		s.at++
-		it.arriveInHistory()
-	case it.seek(s, it.key, ts):
-		it.arriveInHistory()
-	default:
-		it.version = nil
+	s := it.versions
+	if s == nil {
+		return nil
+	}
+	if len(it.version) == 0 {
+		if it.version = s.appendEntry(it.version, s.at); it.version == nil {
+			it.err = it.t.damaged(s.loaded.offset())
+		}
 	}
 	return it.version
 }
 
-func (it *Iterator) arriveInHistory() {
-	if it.version, it.inHistory = it.history.entry(it.history.at), true; !bytes.Equal(it.version.Key(), it.key) {
-		it.version = nil
+// older returns the history stream at the key's newest entry at or below ts, or nil if there is none.
+func (it *Iterator) older(ts uint64) *stream {
+	s := &it.history
+	switch {
+	case it.versions != s && !it.current.hasOlder(it.current.at):
+		return nil
+	case it.versions == s && s.at+1 < s.len() && !s.before(s.at+1, it.key, ts):
+		s.at++
+	case !it.seek(s, it.key, ts):
+		return nil
 	}
+	if !bytes.Equal(s.key(s.at), it.key) {
+		return nil
+	}
+	return s
 }
 
 func (it *Iterator) arrive() []byte {
-	it.version, it.inHistory = it.current.entry(it.current.at), false
-	it.key = it.version.Key()
+	it.key, it.versions, it.version = it.current.key(it.current.at), &it.current, it.version[:0]
 	return it.key
 }
 
 func (it *Iterator) wants(ts uint64) bool { return it.Above == 0 || ts > it.Above }
+
+func (it *Iterator) wantsItem(x *index, i int) bool {
+	return it.Above == 0 || x.details[i].timestamp > it.Above
+}
 
 // seek moves a stream to the first entry that is not before the key and timestamp.
 func (it *Iterator) seek(s *stream, key []byte, ts uint64) bool {
@@ -173,11 +188,11 @@ func (it *Iterator) seek(s *stream, key []byte, ts uint64) bool {
 func (it *Iterator) locate(s *stream, key []byte, ts uint64) bool {
 	if s.entered = false; s.top == nil {
 		var r *root
-		if r, it.err = it.t.loadRoot(); it.err != nil {
+		if r, it.err = it.t.loadRoot(it.Brief); it.err != nil {
 			return false
 		}
-		if s.top = r.current; s == &it.history {
-			s.top = r.history
+		if s.top = &r.current; s == &it.history {
+			s.top = &r.history
 		}
 	}
 	if s.inTop = s.top.search(key, ts); s.inTop == len(s.top.items) || !it.openPage(s) {
@@ -191,12 +206,12 @@ func (it *Iterator) locate(s *stream, key []byte, ts uint64) bool {
 func (it *Iterator) enterForward() bool {
 	s := &it.current
 	for s.entered = false; s.inTop < len(s.top.items); s.inTop, s.inPage = s.inTop+1, 0 {
-		if it.wants(s.top.items[s.inTop].timestamp) {
+		if it.wantsItem(s.top, s.inTop) {
 			if !it.openPage(s) {
 				return false
 			}
 			for ; s.inPage < len(s.page.items); s.inPage++ {
-				if it.wants(s.page.items[s.inPage].timestamp) {
+				if it.wantsItem(s.page, s.inPage) {
 					return it.enter(s)
 				}
 				if s.page.compare(s.inPage, it.bounds.End) >= 0 {
@@ -214,7 +229,7 @@ func (it *Iterator) enterForward() bool {
 func (it *Iterator) openPage(s *stream) bool {
 	if s.page == nil || s.pageOf != s.inTop {
 		s.pageOf = s.inTop
-		if s.page, it.err = it.t.loadPage(s.top, s.inTop, !it.Once); it.err != nil {
+		if s.page, it.err = it.t.loadPage(s.top, s.inTop, !it.Once, it.Brief); it.err != nil {
 			return false
 		}
 	}
@@ -224,12 +239,7 @@ func (it *Iterator) openPage(s *stream) bool {
 func (it *Iterator) enter(s *stream) bool {
 	if at := s.page.items[s.inPage].location; at != s.loaded {
 		s.loaded = 0
-		if s.block, it.err = s.read(it.t, at); it.err != nil {
-			return false
-		}
-		var ok bool
-		if s.starts, ok = splitBlock(s.starts[:0], s.block); !ok {
-			it.err = it.t.damaged(at.offset())
+		if it.err = s.load(it.t, at, it.Brief); it.err != nil {
 			return false
 		}
 		s.loaded = at
@@ -238,21 +248,9 @@ func (it *Iterator) enter(s *stream) bool {
 	return true
 }
 
-func (s *stream) entry(i int) entry.Entry { return s.block[s.starts[i]:] }
+func (s *stream) timestamp() uint64 { return s.heads[s.at].timestamp }
 
 // holds reports whether a seek is sure to end in the block that the stream is in.
 func (s *stream) holds(key []byte, ts uint64) bool {
-	return s.entered && s.entry(0).Before(key, ts) && !s.entry(len(s.starts)-1).Before(key, ts)
-}
-
-func (s *stream) search(key []byte, ts uint64) int {
-	low, high := 0, len(s.starts)
-	for low < high {
-		if middle := (low + high) / 2; s.entry(middle).Before(key, ts) {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return low
+	return s.entered && s.before(0, key, ts) && !s.before(s.len()-1, key, ts)
 }

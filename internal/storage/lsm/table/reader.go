@@ -16,7 +16,6 @@ type reader struct {
 	// window is the file's content from windowAt on.
 	window   []byte
 	windowAt int64
-	decoded  []byte
 	// last is where the block before ended, and sequence how many before it were near each other.
 	last     int64
 	sequence int
@@ -24,30 +23,33 @@ type reader struct {
 
 // forget readies the reader for another table.
 func (r *reader) forget() {
-	if cap(r.window) > keptBytes || cap(r.decoded) > keptBytes {
+	if cap(r.window) > keptBytes {
 		*r = reader{}
 	}
 	r.window, r.last, r.sequence = r.window[:0], 0, 0
 }
 
-func (r *reader) read(t *Table, at Location) ([]byte, error) {
+func (r *reader) read(t *Table, at Location, brief bool) ([]byte, error) {
 	offset := at.offset()
+	if brief && at.length() > briefBytes {
+		return nil, ErrWouldWait
+	}
 	if r.sequence++; r.last == 0 || offset < r.last || offset > r.last+nearBytes {
 		r.sequence = 0
 	}
 	r.last = at.end()
 	if offset < r.windowAt || at.end() > r.windowAt+int64(len(r.window)) {
 		size := at.length()
-		if r.sequence >= 2 {
+		if r.sequence >= 2 && !brief {
 			size = max(size, int(min(firstAhead<<min(r.sequence/2, 8), mostAhead, t.FileBytes-offset)))
 		}
 		r.window, r.windowAt = slices.Grow(r.window[:0], size)[:size], offset
-		if err := t.readAt(r.window, offset); err != nil {
+		if err := t.readAt(r.window, offset, brief); err != nil {
 			r.window = r.window[:0]
 			return nil, err
 		}
 	}
-	block, ok := unseal(r.window[offset-r.windowAt:][:at.length()], offset, &r.decoded)
+	block, ok := unseal(r.window[offset-r.windowAt:][:at.length()], offset)
 	if !ok {
 		return nil, t.damaged(offset)
 	}

@@ -1,11 +1,8 @@
 package table
 
 import (
-	"errors"
-	"fmt"
-	"io"
-	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,174 +10,166 @@ import (
 )
 
 // Table is a finished file. It is opened when it is read, and is safe for concurrent use.
+//
+// A call that is told to be brief fails with ErrWouldWait rather than wait for the disk.
 type Table struct {
-	root slot[root]
+	root atomic.Pointer[root]
 	Info
+	file  handle
 	fs    vfs.FS
 	path  string
 	cache *Cache
-	file  handle
 }
 
-// root is the way to all of a table's cached pages.
+// root is the way to all of a table's cached pages. It is a three-thousandth of the table's size, and stays once it
+// is read: in a store whose roots outgrew the cache, most reads would load one.
 type root struct {
 	filter           []slot[filterPage]
-	current, history *index
+	current, history index
 }
 
-// handle is a file that the cache may close between reads.
-type handle struct {
-	mu   sync.RWMutex
-	open vfs.File
-	usage
-}
-
-func (h *handle) evict() {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.open != nil {
-		_ = h.open.Close() // it was only read
-		h.open = nil
-	}
-}
-
-// New returns the table in a file, without touching the disk.
-func New(disk vfs.FS, path string, info Info, cache *Cache) *Table {
-	return &Table{Info: info, fs: disk, path: path, cache: cache}
+// Init makes t the table in a file, without touching the disk.
+func (t *Table) Init(disk vfs.FS, path string, info Info, cache *Cache) {
+	t.Info, t.fs, t.path, t.cache = info, disk, path, cache
 }
 
 // Close closes the file, if it is open.
 func (t *Table) Close() {
 	t.file.evict()
-	t.root.evict()
+	t.root.Store(nil)
 }
 
-func (t *Table) damaged(offset int64) error {
-	return fmt.Errorf("%w: %s, at byte %d", ErrDamaged, t.path, offset)
+// scratch is memory for reading one block.
+type scratch struct {
+	reader
+	block
 }
 
-func (t *Table) readAt(into []byte, offset int64) (err error) {
-	h := &t.file
-	h.mu.RLock()
-	wasOpen := h.open != nil
-	if wasOpen {
-		h.use()
-		_, err = h.open.ReadAt(into, offset)
-	}
-	h.mu.RUnlock()
-	if !wasOpen {
-		err = t.openAndRead(into, offset)
-	}
-	if err != nil && (errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist)) {
-		return t.damaged(offset)
-	}
-	return err
+func (s *scratch) forget() {
+	s.reader.forget()
+	s.block.forget()
 }
 
-func (t *Table) openAndRead(into []byte, offset int64) error {
-	file, err := t.fs.Open(t.path)
-	if err != nil {
-		return err
-	}
-	_, err = file.ReadAt(into, offset)
-	h := &t.file
-	h.mu.Lock()
-	first := h.open == nil
-	if first {
-		h.open = file
-	}
-	h.mu.Unlock()
-	if !first {
-		return errors.Join(err, file.Close())
-	}
-	t.cache.files.add(h, 1)
-	return err
-}
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-var scratchSpaces = sync.Pool{New: func() any { return new(reader) }}
-
-// withBlock passes a block to use, which reports whether it is well formed.
-func (t *Table) withBlock(at Location, use func(block []byte) bool) error {
-	r := scratchSpaces.Get().(*reader)
-	defer scratchSpaces.Put(r)
-	defer r.forget()
-	block, err := r.read(t, at)
-	if err == nil && !use(block) {
+// load reads and parses a block.
+func (s *scratch) load(t *Table, at Location, brief bool) error {
+	content, err := s.read(t, at, brief)
+	if err == nil && !s.parse(content) {
 		return t.damaged(at.offset())
 	}
 	return err
 }
 
-func (t *Table) readIndex(at Location) (x *index, err error) {
-	err = t.withBlock(at, func(block []byte) bool {
-		x = parseIndex(block)
-		return x != nil
-	})
-	return x, err
+func (t *Table) readIndex(into *index, at Location, brief bool) error {
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	defer s.forget()
+	err := s.load(t, at, brief)
+	if err == nil && !into.parse(&s.block) {
+		return t.damaged(at.offset())
+	}
+	return err
 }
 
-func (t *Table) loadRoot() (*root, error) {
-	if r := t.root.get(); r != nil {
+func (t *Table) loadRoot(brief bool) (*root, error) {
+	if r := t.root.Load(); r != nil {
 		return r, nil
+	} else if brief {
+		return nil, ErrWouldWait
 	}
 	r := &root{filter: make([]slot[filterPage], t.FilterPages)}
-	var err error
-	if r.current, err = t.readTop(t.Current); err != nil {
+	if err := t.readTop(&r.current, t.Current); err != nil {
 		return nil, err
 	}
-	if r.history, err = t.readTop(t.History); err != nil {
+	if err := t.readTop(&r.history, t.History); err != nil {
 		return nil, err
 	}
-	t.root.fill(t.cache, r, r.current.bytes()+r.history.bytes()+slotBytes*t.FilterPages)
+	t.root.CompareAndSwap(nil, r)
 	return r, nil
 }
 
-func (t *Table) readTop(at Location) (*index, error) {
+func (t *Table) readTop(top *index, at Location) error {
 	if at == 0 {
-		return &index{}, nil
+		return nil
 	}
-	top, err := t.readIndex(at)
-	if err == nil {
-		top.pages = make([]slot[index], len(top.items))
-	}
-	return top, err
+	err := t.readIndex(top, at, false)
+	top.pages = make([]slot[index], len(top.items))
+	return err
 }
 
 // loadPage returns what item i of a top index locates. If that has to be read, keep says whether to cache it.
-func (t *Table) loadPage(top *index, i int, keep bool) (*index, error) {
+func (t *Table) loadPage(top *index, i int, keep, brief bool) (*index, error) {
 	if page := top.pages[i].get(); page != nil {
 		return page, nil
 	}
-	page, err := t.readIndex(top.items[i].location)
-	if err == nil && keep {
+	page := new(index)
+	if err := t.readIndex(page, top.items[i].location, brief); err != nil {
+		return nil, err
+	}
+	if keep {
 		top.pages[i].fill(t.cache, page, page.bytes())
 	}
-	return page, err
+	return page, nil
 }
 
-// MayHold reports false only if the table has no key with that Hash.
-func (t *Table) MayHold(hash uint64) (bool, error) {
-	r, err := t.loadRoot()
+// MayHold reports false only if the table has no key with that entry.Hash.
+func (t *Table) MayHold(hash uint64, brief bool) (bool, error) {
+	r, err := t.loadRoot(brief)
 	if err != nil {
 		return false, err
 	}
-	i := pageOf(hash, t.FilterPages)
+	i := pageOf(hash, int64(len(r.filter)))
 	page := r.filter[i].get()
 	if page == nil {
-		const stored = filterPageBytes + trailerBytes
-		read := new(filterPage)
-		if err := t.withBlock(locate(t.DataBytes+i*stored, stored), func(block []byte) bool { return copy(read[:], block) == len(read) }); err != nil {
+		if page, err = t.readFilter(i, brief); err != nil {
 			return false, err
 		}
-		page = read
 		r.filter[i].fill(t.cache, page, filterPageBytes)
 	}
 	return page.mayHold(hash), nil
 }
 
+// TouchFilter starts to fetch from memory what MayHold would read, and returns a byte of it. Several tables' fetches
+// overlap if nothing depends on those bytes.
+func (t *Table) TouchFilter(hash uint64) byte {
+	if r := t.root.Load(); r != nil {
+		if page := r.filter[pageOf(hash, int64(len(r.filter)))].page.Load(); page != nil {
+			line, _ := page.line(hash)
+			return line[0]
+		}
+	}
+	return 0
+}
+
+// TouchIndex is TouchFilter for the page of the index that a seek to key would read.
+func (t *Table) TouchIndex(key []byte) byte {
+	if r := t.root.Load(); r != nil {
+		if i := r.current.search(key, entry.Latest); i < len(r.current.pages) {
+			if page := r.current.pages[i].page.Load(); page != nil {
+				return byte(len(page.prefix)) + page.shortPrefix[0] + byte(page.shortSummary[0]+page.shortSummary[8]+page.shortSummary[15])
+			}
+		}
+	}
+	return 0
+}
+
+func (t *Table) readFilter(i int64, brief bool) (*filterPage, error) {
+	const stored = filterPageBytes + checksumBytes
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	defer s.forget()
+	content, err := s.read(t, locate(t.DataBytes+i*stored, stored), brief)
+	if err != nil {
+		return nil, err
+	}
+	page := filterPage(content)
+	return &page, nil
+}
+
 // Offset estimates how many of DataBytes hold the keys before key. A block counts as its last key's.
 func (t *Table) Offset(key []byte) (int64, error) {
-	r, err := t.loadRoot()
+	r, err := t.loadRoot(false)
 	if err != nil {
 		return 0, err
 	}
@@ -188,7 +177,7 @@ func (t *Table) Offset(key []byte) (int64, error) {
 	if i == len(r.current.items) {
 		return t.DataBytes, nil
 	}
-	page, err := t.loadPage(r.current, i, true)
+	page, err := t.loadPage(&r.current, i, true, false)
 	if err != nil {
 		return 0, err
 	}

@@ -28,6 +28,9 @@ type Writer struct {
 	written   int64
 
 	current, history streamWriter
+	// stretched lets the current stream's open block grow by half. It follows a copied one, so a few new entries
+	// do not shift the bounds of all later blocks, which could then not be copied.
+	stretched bool
 	// historyBytes is how much history the keys of the current stream's open block have.
 	historyBytes int
 	hashes       []uint64
@@ -35,23 +38,11 @@ type Writer struct {
 }
 
 // streamWriter is a stream's open block, open index page and top index.
-type streamWriter [3]openBlock
-
-type openBlock struct {
-	data          []byte
-	last, entries int
-	newest        uint64
-}
-
-func (b *openBlock) lastEntry() entry.Entry { return b.data[b.last:] }
-
-func (b *openBlock) note(ts uint64) {
-	b.last, b.entries, b.newest = len(b.data), b.entries+1, max(b.newest, ts)
-}
+type streamWriter [3]blockWriter
 
 var writers = sync.Pool{New: func() any { return new(Writer) }}
 
-// NewWriter starts a table whose blocks hold up to blockBytes, or one entry, before compression.
+// NewWriter starts a table whose blocks hold about blockBytes, or one entry, before compression.
 func NewWriter(file io.Writer, blockBytes int) *Writer {
 	w := writers.Get().(*Writer)
 	w.file, w.blockBytes, w.info.Oldest = file, blockBytes, entry.Latest
@@ -64,67 +55,139 @@ func (w *Writer) Size() int64 { return w.written + int64(len(w.unwritten)) }
 // Keys returns how many keys have been added.
 func (w *Writer) Keys() int { return len(w.hashes) }
 
-// LastKey returns the key that was added last, if any. It is valid until the next call.
-func (w *Writer) LastKey() []byte {
-	if len(w.hashes) == 0 {
-		return nil
-	}
-	return w.current[0].lastEntry().Key()
-}
+// LastKey returns the key that was added last, or an empty one. It is valid until the next call.
+func (w *Writer) LastKey() []byte { return w.current[0].lastKey }
 
 // Err returns the first error in writing the file.
 func (w *Writer) Err() error { return w.err }
 
 // Add copies an entry, which must sort after all before it.
 func (w *Writer) Add(e entry.Entry) {
-	e = e[:e.Len()]
-	s, full := &w.current, false
-	if bytes.Equal(w.LastKey(), e.Key()) {
-		w.current[0].lastEntry().SetHasOlder(true)
-		s, w.historyBytes = &w.history, w.historyBytes+len(e)
-	} else {
-		w.hashes = append(w.hashes, Hash(e.Key()))
-		// A key with a long history ends its block, so that Offset charges it and not its neighbours.
-		full = w.historyBytes > 4*w.blockBytes
+	key, b := e.Key(), &w.current[0]
+	shared := entry.Shared(b.lastKey, key)
+	if shared == len(key) {
+		b.heads[b.lastFlags] |= olderFlag
+		w.addHistory(e)
+		return
 	}
-	block := &s[0]
-	if block.entries > 0 && (full || len(block.data)+len(e) > w.blockBytes) {
-		w.closeBlock(s)
+	room := w.blockBytes
+	if w.stretched {
+		room += room / 2
 	}
-	ts := e.Timestamp()
-	block.note(ts)
-	block.data = append(block.data, e...)
-	block.lastEntry().SetHasOlder(false)
-	w.info.Oldest, w.info.Newest = min(w.info.Oldest, ts), max(w.info.Newest, ts)
-	if w.info.Entries++; e.Erasure() {
+	// A key with a long history ends its block, so that Offset charges it and not its neighbours.
+	if b.entries > 0 && (b.size+e.Len() > room || w.historyBytes > 4*w.blockBytes) {
+		w.closeBlock(&w.current)
+	}
+	w.hashes = append(w.hashes, entry.Hash(key))
+	w.addTo(b, e, shared)
+}
+
+func (w *Writer) addHistory(e entry.Entry) {
+	b := &w.history[0]
+	if w.historyBytes += e.Len(); b.entries > 0 && b.size+e.Len() > w.blockBytes {
+		w.closeBlock(&w.history)
+	}
+	w.addTo(b, e, entry.Shared(b.lastKey, e.Key()))
+}
+
+func (w *Writer) addTo(b *blockWriter, e entry.Entry, shared int) {
+	var flags uint64
+	if e.Erasure() {
+		flags = erasureFlag
 		w.info.Erasures++
 	}
+	b.add(e.Key(), shared, e.Timestamp(), e.Value(), flags)
+	w.count(b.last)
+}
+
+func (w *Writer) count(ts uint64) {
+	w.info.Entries, w.info.Oldest, w.info.Newest = w.info.Entries+1, min(w.info.Oldest, ts), max(w.info.Newest, ts)
+}
+
+// Copy adds the block that from.AtBlock has found as it is stored, which spares compressing it again, and those of
+// its keys' older entries that keep accepts. It leaves from at the block's last key. It declines, and changes
+// nothing of from, if a small block would come of it.
+func (w *Writer) Copy(from *Iterator, keep func(entry.Entry) bool) bool {
+	s, open := &from.current, &w.current[0]
+	if s.size() < w.blockBytes/2 || open.entries > 0 && open.size < w.blockBytes/3 {
+		w.stretched = true
+		return false
+	}
+	if open.entries > 0 {
+		w.closeBlock(&w.current)
+	}
+	var newest uint64
+	for i, h := range s.heads[:s.len()] {
+		w.hashes, newest = append(w.hashes, entry.Hash(s.key(i))), max(newest, h.timestamp)
+		if w.count(h.timestamp); !s.hasOlder(i) {
+			continue
+		}
+		s.at = i
+		from.arrive()
+		for ts := h.timestamp; ts > 0; {
+			e := from.Version(ts - 1)
+			if e == nil {
+				break
+			}
+			if ts = e.Timestamp(); keep(e) {
+				w.addHistory(e)
+			}
+		}
+		if from.err != nil {
+			w.err = from.err
+			return true
+		}
+	}
+	s.at = s.len() - 1
+	open.lastKey = append(open.lastKey[:0], from.arrive()...)
+	w.list(&w.current, 1, open.lastKey, newest, w.put(s.content))
+	w.closedBlock(&w.current)
+	w.stretched = true
+	return true
+}
+
+// AtBlock reports whether the iterator is at the first key of a block that has no erasures, and only keys that are
+// within its bounds and, unless that is nil, below before.
+func (it *Iterator) AtBlock(before []byte) bool {
+	s := &it.current
+	if s.at != 0 || s.erasures {
+		return false
+	}
+	last := s.key(s.len() - 1)
+	return bytes.Compare(last, it.bounds.End) < 0 && (before == nil || bytes.Compare(last, before) < 0)
 }
 
 func (w *Writer) closeBlock(s *streamWriter) {
-	if w.closeLevel(s, 0); s[1].entries >= max(w.blockBytes/bytesPerItem, 2) {
+	w.closeLevel(s, 0)
+	w.closedBlock(s)
+}
+
+func (w *Writer) closedBlock(s *streamWriter) {
+	if s[1].entries >= max(w.blockBytes/bytesPerItem, 2) {
 		w.closeLevel(s, 1)
 	}
 	if s == &w.current {
-		w.historyBytes = 0
+		w.historyBytes, w.stretched = 0, false
 	}
 }
 
 // closeLevel writes a stream's open block or page, and lists it in the index above.
 func (w *Writer) closeLevel(s *streamWriter, level int) {
-	block, above := &s[level], &s[level+1]
-	if block.entries == 0 {
+	b := &s[level]
+	if b.entries == 0 {
 		return
 	}
-	var location [8]byte
-	binary.LittleEndian.PutUint64(location[:], uint64(w.put(block.data, true)))
-	ts := block.newest
+	ts := b.newest
 	if s == &w.history {
-		ts = block.lastEntry().Timestamp()
+		ts = b.last
 	}
-	above.note(ts)
-	above.data = entry.Append(above.data, block.lastEntry().Key(), ts, location[:])
-	*block = openBlock{data: block.data[:0]}
+	w.list(s, level+1, b.lastKey, ts, w.putBlock(b))
+}
+
+func (w *Writer) list(s *streamWriter, level int, key []byte, ts uint64, at Location) {
+	var location [8]byte
+	binary.LittleEndian.PutUint64(location[:], uint64(at))
+	s[level].add(key, entry.Shared(s[level].lastKey, key), ts, location[:], 0)
 }
 
 func (w *Writer) closeStream(s *streamWriter) Location {
@@ -132,23 +195,37 @@ func (w *Writer) closeStream(s *streamWriter) Location {
 	if w.closeLevel(s, 1); s[2].entries == 0 {
 		return 0
 	}
-	return w.put(s[2].data, true)
+	return w.putBlock(&s[2])
 }
 
-func (w *Writer) put(block []byte, compress bool) Location {
-	if len(w.unwritten) >= writeBytes {
-		w.write()
-	}
+func (w *Writer) putBlock(b *blockWriter) Location {
 	offset := w.Size()
-	w.unwritten = seal(w.unwritten, block, offset, compress)
-	return locate(offset, int(w.Size()-offset))
+	w.unwritten = b.finish(w.unwritten)
+	return w.seal(offset)
 }
 
-func (w *Writer) write() {
-	if w.err == nil {
-		_, w.err = w.file.Write(w.unwritten)
+func (w *Writer) put(content []byte) Location {
+	offset := w.Size()
+	w.unwritten = append(w.unwritten, content...)
+	return w.seal(offset)
+}
+
+// seal ends the block that starts at offset.
+func (w *Writer) seal(offset int64) Location {
+	w.unwritten = binary.LittleEndian.AppendUint32(w.unwritten, checksum(w.unwritten[offset-w.written:], offset))
+	at := locate(offset, int(w.Size()-offset))
+	if len(w.unwritten) >= writeBytes {
+		// The operating system caches whole multiples in larger pages, which cost less to fill and to find.
+		w.write(len(w.unwritten) / writeBytes * writeBytes)
 	}
-	w.written, w.unwritten = w.Size(), w.unwritten[:0]
+	return at
+}
+
+func (w *Writer) write(n int) {
+	if w.err == nil {
+		_, w.err = w.file.Write(w.unwritten[:n])
+	}
+	w.written, w.unwritten = w.written+int64(n), append(w.unwritten[:0], w.unwritten[n:]...)
 }
 
 // Finish writes the rest of the table, which must have an entry, and ends the writer's use.
@@ -163,25 +240,21 @@ func (w *Writer) Finish() (Info, error) {
 		w.filter[pageOf(hash, w.info.FilterPages)].add(hash)
 	}
 	for i := range w.filter {
-		w.put(w.filter[i][:], false)
+		w.put(w.filter[i][:])
 	}
 	w.info.FileBytes = w.Size() + int64(footerBytes)
-	footer, err := binary.Append(nil, binary.LittleEndian, w.info)
-	if err != nil {
-		return Info{}, err
-	}
-	w.put(footer, false)
+	w.put(w.info.Append(nil))
 	w.unwritten = append(w.unwritten, magic...)
-	w.write()
+	w.write(len(w.unwritten))
 	return w.info, w.err
 }
 
 func (w *Writer) recycle() {
-	fresh := Writer{unwritten: w.unwritten[:0], hashes: w.hashes[:0], filter: w.filter}
+	*w = Writer{unwritten: w.unwritten, hashes: w.hashes[:0], filter: w.filter, current: w.current, history: w.history}
 	for level := range w.current {
-		fresh.current[level].data, fresh.history[level].data = w.current[level].data[:0], w.history[level].data[:0]
+		w.current[level].lastKey, w.history[level].lastKey = w.current[level].lastKey[:0], w.history[level].lastKey[:0]
 	}
-	if *w = fresh; cap(w.unwritten) <= 4*writeBytes {
+	if cap(w.unwritten) <= 4*writeBytes {
 		writers.Put(w)
 	}
 }

@@ -1,0 +1,190 @@
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
+)
+
+// A block starts with a varint: the length of its heads times two, plus one if its values are compressed. The heads and
+// the values follow. A head is four varints and the end of a key: how much the key shares with the one before, how much
+// follows, the value's length above two flags, and the timestamp's distance from the one before.
+const (
+	erasureFlag = 1
+	// olderFlag says that the history stream has more entries of the key.
+	olderFlag = 2
+	flagBits  = 2
+)
+
+// blockWriter gathers a block's entries.
+type blockWriter struct {
+	heads, values []byte
+	// lastKey outlasts the block.
+	lastKey []byte
+	// lastFlags is where in heads the last entry's flags are.
+	lastFlags int
+	// size is what the entries would take in a batch.
+	size, entries int
+	last, newest  uint64
+}
+
+// add takes an entry whose key shares so much with lastKey.
+func (b *blockWriter) add(key []byte, shared int, ts uint64, value []byte, flags uint64) {
+	if b.lastKey = append(b.lastKey[:shared], key[shared:]...); b.entries == 0 {
+		shared = 0
+	}
+	heads := binary.AppendUvarint(binary.AppendUvarint(b.heads, uint64(shared)), uint64(len(key)-shared))
+	b.lastFlags = len(heads)
+	heads = binary.AppendVarint(binary.AppendUvarint(heads, uint64(len(value))<<flagBits|flags), int64(ts-b.last))
+	b.heads, b.values = append(heads, key[shared:]...), append(b.values, value...)
+	b.size, b.entries, b.last, b.newest = b.size+entry.Size(len(key), len(value)), b.entries+1, ts, max(b.newest, ts)
+}
+
+// finish appends the block's content, and starts the next.
+func (b *blockWriter) finish(dst []byte) []byte {
+	start := len(dst)
+	dst = append(binary.AppendUvarint(dst, uint64(len(b.heads))<<1), b.heads...)
+	dst = slices.Grow(dst, s2.MaxEncodedLen(len(b.values)))
+	if n := len(s2.Encode(dst[len(dst):cap(dst)], b.values)); n < len(b.values)-len(b.values)/8 {
+		dst = dst[:len(dst)+n]
+		dst[start] |= 1
+	} else {
+		dst = append(dst, b.values...)
+	}
+	b.reset()
+	return dst
+}
+
+func (b *blockWriter) reset() {
+	*b = blockWriter{heads: b.heads[:0], values: b.values[:0], lastKey: b.lastKey}
+}
+
+// block is a block whose keys have been spelled out. Its values stay compressed until one is wanted.
+type block struct {
+	// heads has one more than there are entries, which says where the last ends.
+	heads []head
+	keys  []byte
+	// content is the block as it is stored, without its checksum.
+	content, values []byte
+	compressed      bool
+	erasures        bool
+	decompressed    []byte
+}
+
+type head struct {
+	timestamp uint64
+	// key and value say where those start. The value's offset lies above the flags.
+	key, value uint32
+}
+
+// uvarint reads a number at an offset, and returns the offset after it, or one beyond the data.
+func uvarint(data []byte, at int) (x uint64, next int) {
+	for shift := uint(0); at < len(data); shift += 7 {
+		b := data[at]
+		if x, at = x|uint64(b&0x7f)<<(shift&63), at+1; b < 0x80 {
+			return x, at
+		}
+	}
+	return 0, len(data) + 1
+}
+
+// parse reports whether the content is well formed and has an entry. The block points into it.
+func (b *block) parse(content []byte) bool {
+	first, at := uvarint(content, 0)
+	if at > len(content) || first>>1 > uint64(len(content)-at) {
+		return false
+	}
+	stored := content[:at+int(first>>1)]
+	heads, keys := b.heads[:0], b.keys[:0]
+	var ts, valueEnd, anyFlags uint64
+	for previous := 0; at < len(stored); {
+		var shared, rest, size, distance uint64
+		shared, at = uvarint(stored, at)
+		rest, at = uvarint(stored, at)
+		size, at = uvarint(stored, at)
+		distance, at = uvarint(stored, at)
+		start := len(keys)
+		if at > len(stored) || shared > uint64(start-previous) || rest > uint64(len(stored)-at) || valueEnd+size>>flagBits > entry.MaxBytes {
+			return false
+		}
+		ts += distance>>1 ^ -(distance & 1)
+		heads = append(heads, head{ts, uint32(start), uint32(valueEnd<<flagBits | size%(1<<flagBits))})
+		keys = append(append(keys, keys[previous:previous+int(shared)]...), stored[at:at+int(rest)]...)
+		previous, at, valueEnd, anyFlags = start, at+int(rest), valueEnd+size>>flagBits, anyFlags|size
+	}
+	b.heads, b.keys = append(heads, head{0, uint32(len(keys)), uint32(valueEnd << flagBits)}), keys
+	b.content, b.values, b.compressed, b.erasures = content, content[len(stored):], first&1 != 0, anyFlags&erasureFlag != 0
+	return len(heads) > 0 && (b.compressed || uint64(len(b.values)) == valueEnd)
+}
+
+// forget lets go of the content, and of more memory than an ordinary block needs.
+func (b *block) forget() {
+	if b.content, b.values = nil, nil; cap(b.decompressed) > keptBytes || cap(b.keys) > keptBytes {
+		*b = block{}
+	}
+}
+
+func (b *block) len() int             { return len(b.heads) - 1 }
+func (b *block) valueStart(i int) int { return int(b.heads[i].value >> flagBits) }
+func (b *block) hasOlder(i int) bool  { return b.heads[i].value&olderFlag != 0 }
+
+// size is what the entries would take in a batch.
+func (b *block) size() int {
+	return b.len()*entry.Size(0, 0) + len(b.keys) + b.valueStart(b.len())
+}
+
+func (b *block) key(i int) []byte {
+	end := b.heads[i+1].key
+	return b.keys[b.heads[i].key:end:end]
+}
+
+// before reports whether entry i sorts before one with that key and timestamp.
+func (b *block) before(i int, key []byte, ts uint64) bool {
+	order := bytes.Compare(b.key(i), key)
+	return order < 0 || order == 0 && b.heads[i].timestamp > ts
+}
+
+// search returns the first entry that is not before the key and timestamp, or the number of entries.
+func (b *block) search(key []byte, ts uint64) int {
+	low, high := 0, b.len()
+	for low < high {
+		if middle := (low + high) / 2; b.before(middle, key, ts) {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// value returns entry i's value, unless the values are malformed.
+func (b *block) value(i int) (_ []byte, ok bool) {
+	if b.compressed {
+		size := b.valueStart(b.len())
+		if stated, err := s2.DecodedLen(b.values); err != nil || stated != size {
+			return nil, false
+		}
+		b.decompressed = slices.Grow(b.decompressed[:0], size)
+		values, err := s2.Decode(b.decompressed[:size], b.values)
+		if err != nil {
+			return nil, false
+		}
+		b.values, b.compressed = values, false
+	}
+	return b.values[b.valueStart(i):b.valueStart(i+1)], true
+}
+
+// appendEntry returns nil if the values are malformed.
+func (b *block) appendEntry(dst []byte, i int) entry.Entry {
+	if b.heads[i].value&erasureFlag != 0 {
+		return entry.AppendErasure(dst, b.key(i), b.heads[i].timestamp)
+	}
+	if value, ok := b.value(i); ok {
+		return entry.Append(dst, b.key(i), b.heads[i].timestamp, value)
+	}
+	return nil
+}

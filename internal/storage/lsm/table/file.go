@@ -1,0 +1,91 @@
+package table
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrWouldWait ends a brief read that needs the disk, or a large block.
+var ErrWouldWait = errors.New("the read would have to wait")
+
+// briefBytes is the most that is read without telling Go's scheduler.
+const briefBytes = 16 << 10
+
+// handle is a file that the cache may close between reads.
+type handle struct {
+	mu sync.RWMutex
+	usage
+	fd   uintptr
+	open vfs.File
+}
+
+func (h *handle) evict() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.open != nil {
+		_ = h.open.Close() // it was only read
+		h.open = nil
+	}
+}
+
+func (t *Table) damaged(offset int64) error {
+	return fmt.Errorf("%w: %s, at byte %d", ErrDamaged, t.path, offset)
+}
+
+// readCached reports whether it could read from the operating system's cache, with no wait for the disk.
+func (h *handle) readCached(into []byte, offset int64) bool {
+	if len(into) > briefBytes || !h.mu.TryRLock() {
+		return false
+	}
+	defer h.mu.RUnlock()
+	h.use()
+	return h.open != nil && h.fd != vfs.InvalidFd && readCached(h.fd, into, offset)
+}
+
+func (t *Table) readAt(into []byte, offset int64, brief bool) (err error) {
+	h := &t.file
+	if h.readCached(into, offset) {
+		return nil
+	} else if brief {
+		return ErrWouldWait
+	}
+	h.mu.RLock()
+	wasOpen := h.open != nil
+	if wasOpen {
+		h.use()
+		_, err = h.open.ReadAt(into, offset)
+	}
+	h.mu.RUnlock()
+	if !wasOpen {
+		err = t.openAndRead(into, offset)
+	}
+	if err != nil && (errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist)) {
+		return t.damaged(offset)
+	}
+	return err
+}
+
+func (t *Table) openAndRead(into []byte, offset int64) error {
+	file, err := t.fs.Open(t.path)
+	if err != nil {
+		return err
+	}
+	_, err = file.ReadAt(into, offset)
+	h := &t.file
+	h.mu.Lock()
+	first := h.open == nil
+	if first {
+		h.open, h.fd = file, file.Fd()
+	}
+	h.mu.Unlock()
+	if !first {
+		return errors.Join(err, file.Close())
+	}
+	t.cache.files.add(h, 1)
+	return err
+}

@@ -1,0 +1,18 @@
+package table
+
+import (
+	"math/bits"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// readCached is a read that the kernel refuses rather than wait for the disk. So the thread need not offer its
+// processor to another, which costs more than the read.
+func readCached(fd uintptr, into []byte, offset int64) bool {
+	vector := unix.Iovec{Base: unsafe.SliceData(into)}
+	vector.SetLen(len(into))
+	high := uintptr(uint64(offset) >> (bits.UintSize - 1) >> 1)
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), high, unix.RWF_NOWAIT)
+	return errno == 0 && int(n) == len(into)
+}
