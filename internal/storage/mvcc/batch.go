@@ -130,7 +130,8 @@ func (b *Batch) Close() {
 // announce tells the caches of the versions in a committed batch.
 func (e *Engine) announce(written *lsm.Batch) error {
 	var group [16]announcement
-	n := 0
+	// A cache that becomes ready later is filled from reads that see this batch.
+	n, cached := 0, e.newest.ready.Load()
 	for stored := range written.All() {
 		if stored.Erasure() || stored.Key()[0] != versionSpace {
 			continue
@@ -138,13 +139,15 @@ func (e *Engine) announce(written *lsm.Batch) error {
 		if err := decodeVersion(&group[n].Entry, stored); err != nil {
 			return err
 		}
-		group[n].hash = e.newest.prefetch(group[n].Key)
+		if cached {
+			group[n].hash = e.newest.prefetch(group[n].Key)
+		}
 		if n++; n == len(group) {
-			e.announceAll(group[:])
+			e.announceAll(group[:], cached)
 			n = 0
 		}
 	}
-	e.announceAll(group[:n])
+	e.announceAll(group[:n], cached)
 	return nil
 }
 
@@ -154,10 +157,12 @@ type announcement struct {
 	hash uint64
 }
 
-func (e *Engine) announceAll(group []announcement) {
+func (e *Engine) announceAll(group []announcement, cached bool) {
 	for i := range group {
 		v := &group[i]
-		e.newest.wrote(v.Entry, v.hash)
+		if cached {
+			e.newest.wrote(v.Entry, v.hash)
+		}
 		if e.dead.wrote(v.Key); v.Deleted && v.Import == 0 {
 			e.noteDeletion(v.Key)
 		}

@@ -3,3 +3,5 @@
 package mvcc
 
 func preferHugePages([]byte) {}
+
+func populate([]byte) {}

@@ -25,6 +25,12 @@ type newestCache struct {
 	memory []byte
 	// buckets is how many each shard has.
 	buckets uint64
+
+	// The first touch of a huge page can take milliseconds, and a few hundred keys touch them all. So a large cache
+	// is not used until it has been missed often, and its memory has then been fetched off the requests' path.
+	ready      atomic.Bool
+	misses     atomic.Int64
+	populating sync.WaitGroup
 }
 
 // newestShard writes entries round and round a ring. One that is read shortly before it would be
@@ -55,6 +61,9 @@ type void struct {
 // ticket counts a shard's writes. What was read from the tree may be cached only if none came since.
 type ticket uint64
 
+// noTicket matches no shard's count.
+const noTicket = ^ticket(0)
+
 const (
 	slotBytes   = 8
 	bucketBytes = 8 * slotBytes
@@ -64,6 +73,8 @@ const (
 	// indexShare is the part of a shard, as a divisor, that goes to its index.
 	indexShare = 16
 	maxVoids   = 64
+	// A cache above readyBytes gets its memory after missesUntilWanted reads.
+	readyBytes, missesUntilWanted = 8 << 20, 1024
 )
 
 func newNewestCache(size int64) (*newestCache, error) {
@@ -80,10 +91,23 @@ func newNewestCache(size int64) (*newestCache, error) {
 		s.index, s.ring = own[:buckets*bucketBytes], own[buckets*bucketBytes:]
 		s.head = uint64(len(s.ring)) + 1 // so that an empty slot is too old
 	}
+	n.ready.Store(size <= readyBytes)
 	return n, nil
 }
 
-func (n *newestCache) close() error { return unmapMemory(n.memory) }
+func (n *newestCache) close() error {
+	n.populating.Wait()
+	return unmapMemory(n.memory)
+}
+
+func (n *newestCache) missedUnready() {
+	if n.misses.Add(1) == missesUntilWanted {
+		n.populating.Go(func() {
+			populate(n.memory)
+			n.ready.Store(true)
+		})
+	}
+}
 
 func (n *newestCache) shard(hash uint64) *newestShard {
 	return &n.shards[(hash>>48)*uint64(len(n.shards))>>16]
@@ -182,6 +206,10 @@ func (s *newestShard) forget(keys *span.Span) {
 
 // get returns key's newest version, with its value appended to buffer, or if that is not cached, a ticket for fill.
 func (n *newestCache) get(key, buffer []byte) (v rows.Entry, t ticket, ok bool) {
+	if !n.ready.Load() {
+		n.missedUnready()
+		return rows.Entry{}, noTicket, false
+	}
 	hash := n.prefetch(key)
 	s := n.lock(hash)
 	defer s.mu.Unlock()
@@ -199,7 +227,9 @@ func (n *newestCache) get(key, buffer []byte) (v rows.Entry, t ticket, ok bool) 
 
 // fill offers a key's newest version, which was read after t was taken.
 func (n *newestCache) fill(v rows.Entry, t ticket) {
-	if v.Committed != 0 {
+	if t == noTicket {
+		return
+	} else if v.Committed != 0 {
 		v.Timestamp, v.Import = v.Committed, 0
 	}
 	hash := maphash.Bytes(n.seed, v.Key)

@@ -63,3 +63,21 @@ func TestReplacingASpanSparesTheRestOfTheCache(t *testing.T) {
 	}
 	require.False(t, cached("idle"), "too old to be checked against every span since")
 }
+
+func TestLargeCacheIsUsedOnceItsMemoryIsThere(t *testing.T) {
+	cache, err := newNewestCache(2 * readyBytes)
+	require.NoError(t, err)
+	defer cache.close()
+	v := rows.Entry{Key: []byte("k"), Timestamp: 1}
+	var early ticket
+	for range missesUntilWanted {
+		_, early, _ = cache.get(v.Key, nil)
+	}
+	cache.populating.Wait()
+	cache.fill(v, early)
+	_, late, hit := cache.get(v.Key, nil)
+	require.False(t, hit, "a write may have come since that read, unannounced")
+	cache.fill(v, late)
+	_, _, hit = cache.get(v.Key, nil)
+	require.True(t, hit)
+}
