@@ -50,7 +50,11 @@ func (f *fleet) crowd(ctx context.Context) error {
 	if err := pace.Wait(ctx, time.Second); err != nil {
 		return err
 	}
-	nodeCPU, ownCPU, redirects, movesBefore := f.processCPU(), admin.CPUSeconds(), probe.Counts()["request_redirected"], moves.Load()
+	nodeCPU := f.processCPU()
+	if err := pace.Wait(ctx, time.Until(time.Now().Add(f.together).Truncate(f.together))); err != nil {
+		return err
+	}
+	ownCPU, redirects, movesBefore := admin.CPUSeconds(), probe.Counts()["request_redirected"], moves.Load()
 	seconds, began, handles := make([]second, crowdSeconds), time.Now(), make([]*waybill.DB, f.clients)
 	var clients errgroup.Group
 	for i := range handles {

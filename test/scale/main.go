@@ -26,7 +26,7 @@ type options struct {
 	nodes, ranges, port int
 	clients             int
 	rate, moves, band   float64
-	duration            time.Duration
+	duration, together  time.Duration
 	dir, cache, steps   string
 	stormCPUs, memory   string
 	endpoints           string
@@ -49,6 +49,7 @@ func main() {
 	flag.Float64Var(&o.moves, "lease-moves", 500, "lease moves a second during the ledger and the crowd")
 	flag.Float64Var(&o.band, "band-rate", 20000, "reads a second of the hot band")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "how long the ledger runs, at least")
+	flag.DurationVar(&o.together, "together", 0, "start the crowd at a multiple of this on the wall clock, as do runs on other machines")
 	flag.StringVar(&o.dir, "dir", "", "a directory for stores and logs, which is kept (default temporary)")
 	flag.StringVar(&o.cache, "cache", "16MiB", "each node's --cache")
 	flag.StringVar(&o.memory, "memory", "", "each node's GOMEMLIMIT, such as 400MiB, where many must share the machine's memory")

@@ -105,7 +105,10 @@ func NewCluster(stores []Store, limits Limits) *Cluster {
 	c.all.measure()
 	holders := filter(c.all.stores, (*store).takesLeases)
 	c.requests = newScale(holders, workTolerance, limits.SplitLoad/2, func(s *store) (float64, int) { return s.Load, s.Leases })
-	c.work = newScale(holders, workTolerance, limits.SplitLoad/2, func(s *store) (float64, int) { return s.work(), s.Leases })
+	c.work = newScale(holders, workTolerance, 0, func(s *store) (float64, int) { return s.work(), s.Leases })
+	// What is too few requests to be worth a move is so even if they are all writes.
+	perRequest := min(max(c.work.mean/max(c.requests.mean, 1), 1), 1+proposeCost+applyCost)
+	c.work.slack = max(c.work.slack, perRequest*limits.SplitLoad/2)
 	c.work.typical = newScale(holders, 0, 0, func(s *store) (float64, int) { return LeaseWork(s.Load, s.Proposals), s.Leases }).typical
 	c.bytes = newScale(filter(c.all.stores, (*store).takesReplicas), bytesTolerance, limits.RangeSize,
 		func(s *store) (float64, int) { return s.Bytes, s.Replicas })

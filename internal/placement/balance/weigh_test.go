@@ -238,3 +238,13 @@ func TestWrittenRangeSplitsBeforeOneThatIsRead(t *testing.T) {
 	require.Greater(t, c.Overload(2000, 4000), 1.0)
 	require.Less(t, c.Overload(900, 1800), 1.0, "below split_load")
 }
+
+func TestATrickleOfWritesMovesNothing(t *testing.T) {
+	s := settled(t, 6, 1, 600)
+	for _, r := range s.ranges {
+		if r.holder == 1 {
+			r.load, r.writes = 1, 1
+		}
+	}
+	require.Zero(t, s.settle(t))
+}

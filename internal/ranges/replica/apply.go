@@ -132,9 +132,9 @@ func (r *Replica) Applied() bool {
 	n := len(r.staged)
 	if n > 0 {
 		r.group.Applied(r.committed[:n:n])
-		r.traffic.entries.Add(uint64(n))
 		r.committed = slices.Delete(r.committed, 0, n)
 		for _, staged := range r.staged {
+			r.traffic.applied(staged.command)
 			if r.announce(staged); staged.command != nil && !staged.command.Slow() {
 				staged.command.ReturnToVTPool()
 			}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
 // traffic counts the reads and commits that a replica serves and, while asked to, samples their keys.
@@ -33,6 +34,13 @@ func (t *traffic) count(key []byte) {
 		case s.keys <- bytes.Clone(key):
 		default:
 		}
+	}
+}
+
+// applied leaves out the entries that only move the range or its lease. Counted as work, they would call for more moves.
+func (t *traffic) applied(c *command.Command) {
+	if c != nil && (c.State == nil && c.Acquire == nil && c.ReleaseTo == 0 || c.Ingest != nil || c.Clear != nil || c.Collect != nil) {
+		t.entries.Add(1)
 	}
 }
 

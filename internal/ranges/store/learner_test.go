@@ -93,3 +93,22 @@ func TestRepairHoldsUpAnOperatorsLeaseMoveButNotADrain(t *testing.T) {
 		require.Equal(t, wire.Replica_LEARNER, c.Route("m").Range.ReplicaOn(4).Role)
 	})
 }
+
+// Otherwise the balancer's own moves would call for more of them.
+func TestMovesCountAsNoWrites(t *testing.T) {
+	Run(t, 4, func(c *Cluster) {
+		writes := func() (n uint64) {
+			time.Sleep(2 * time.Second)
+			for _, r := range c.Store(3).Ranges() {
+				n += r.Applied
+			}
+			return n
+		}
+		before := writes()
+		c.ChangeReplicas("m", 4, 2)
+		c.Transfer("m", 4)
+		require.Equal(t, before, writes())
+		c.Must(Put("m", "1"))
+		require.Equal(t, before+1, writes())
+	})
+}
