@@ -1104,8 +1104,12 @@ type Scan struct {
 	Timestamp      uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	UncertainUntil uint64                 `protobuf:"fixed64,2,opt,name=uncertain_until,json=uncertainUntil,proto3" json:"uncertain_until,omitempty"`
 	// Zero means as many as fit a page.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Reverse       bool   `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	Limit   uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Reverse bool   `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// If not zero, younger transactions' writes to the page's keys wait until this owner's Commit, Prepare or
+	// Unlock. As with a Get, that only saves retries.
+	LockOwner     uint64 `protobuf:"fixed64,5,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
+	Claim         *Claim `protobuf:"bytes,6,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,6 +1170,20 @@ func (x *Scan) GetReverse() bool {
 		return x.Reverse
 	}
 	return false
+}
+
+func (x *Scan) GetLockOwner() uint64 {
+	if x != nil {
+		return x.LockOwner
+	}
+	return 0
+}
+
+func (x *Scan) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
 }
 
 // Observe returns a timestamp at or above every commit acknowledged in the span.
@@ -1259,7 +1277,7 @@ func (x *Refresh) GetTo() uint64 {
 	return 0
 }
 
-// Unlock gives up the lock that a Get took on key.
+// Unlock gives up the lock that a Get took on key, and those that Scans took in its range.
 type Unlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LockOwner     uint64                 `protobuf:"fixed64,1,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
@@ -2920,12 +2938,15 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\tconflicts\x18\x02 \x01(\rR\tconflicts\x12\x18\n" +
 	"\aseveral\x18\x03 \x01(\bR\aseveral\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\rR\bposition\x12\x12\n" +
-	"\x04keep\x18\x05 \x01(\bR\x04keep\"}\n" +
+	"\x04keep\x18\x05 \x01(\bR\x04keep\"\xc7\x01\n" +
 	"\x04Scan\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0funcertain_until\x18\x02 \x01(\x06R\x0euncertainUntil\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
-	"\areverse\x18\x04 \x01(\bR\areverse\"\t\n" +
+	"\areverse\x18\x04 \x01(\bR\areverse\x12\x1d\n" +
+	"\n" +
+	"lock_owner\x18\x05 \x01(\x06R\tlockOwner\x12)\n" +
+	"\x05claim\x18\x06 \x01(\v2\x13.waybill.wire.ClaimR\x05claim\"\t\n" +
 	"\aObserve\"-\n" +
 	"\aRefresh\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
@@ -3164,33 +3185,34 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	37, // 23: waybill.wire.Response.routes:type_name -> waybill.wire.Route
 	7,  // 24: waybill.wire.Response.rows:type_name -> waybill.wire.Row
 	9,  // 25: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
-	9,  // 26: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
-	38, // 27: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
-	17, // 28: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
-	18, // 29: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
-	9,  // 30: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
-	0,  // 31: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
-	15, // 32: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
-	16, // 33: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
-	19, // 34: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	7,  // 35: waybill.wire.Commit.results:type_name -> waybill.wire.Row
-	15, // 36: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	19, // 37: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	16, // 38: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	15, // 39: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
-	19, // 40: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
-	15, // 41: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	19, // 42: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	1,  // 43: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	2,  // 44: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	28, // 45: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
-	3,  // 46: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	39, // 47: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	9,  // 26: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
+	9,  // 27: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
+	38, // 28: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	17, // 29: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
+	18, // 30: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
+	9,  // 31: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
+	0,  // 32: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
+	15, // 33: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
+	16, // 34: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
+	19, // 35: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
+	7,  // 36: waybill.wire.Commit.results:type_name -> waybill.wire.Row
+	15, // 37: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	19, // 38: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	16, // 39: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	15, // 40: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
+	19, // 41: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
+	15, // 42: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	19, // 43: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	1,  // 44: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	2,  // 45: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	28, // 46: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
+	3,  // 47: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	39, // 48: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }

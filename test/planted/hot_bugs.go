@@ -45,7 +45,7 @@ var hotBugs = []bug{
 	},
 	{
 		"X8", "every locking read is early",
-		[]edit{{"internal/ranges/holder/queue.go", "get.Early && get.Timestamp == 0", "get.Timestamp == 0"}},
+		[]edit{{"internal/ranges/holder/locks.go", "get.Early && get.Timestamp == 0", "get.Timestamp == 0"}},
 		clientTests, "TestNoOtherReadSeesAPendingWrite",
 	},
 	{
@@ -65,7 +65,7 @@ var hotBugs = []bug{
 	},
 	{
 		"X9", "a current read passes below a part that has committed",
-		[]edit{{"internal/ranges/holder/read.go", "in != nil && in.Commit == 0", "in != nil"}},
+		[]edit{{"internal/ranges/holder/track.go", "c.Request.Get != nil && in.Commit == 0", "c.Request.Get != nil"}},
 		storeTests, "TestReadDoesNotPassBelowACommittedPart",
 	},
 	{

@@ -51,7 +51,7 @@ var leaseBugs = []bug{
 	},
 	{
 		"L5", "reads are not recorded",
-		[]edit{{"internal/ranges/holder/read.go", "	h.highWater.Record(r.at)\n", ""}},
+		[]edit{{"internal/ranges/holder/track.go", "	h.highWater.Record(r.at)\n", ""}},
 		storeTests, "TestNoWriteBeneathPredecessorsRead",
 	},
 	{
@@ -61,17 +61,17 @@ var leaseBugs = []bug{
 	},
 	{
 		"L8", "a split or replica change does not raise the floor",
-		[]edit{{"internal/ranges/holder/pipeline.go", "max(c.Timestamp, h.highWater.Summary())", "max(c.Timestamp, h.written)"}},
+		[]edit{{"internal/ranges/holder/core.go", "max(c.Timestamp, h.highWater.Summary())", "max(c.Timestamp, h.written)"}},
 		storeTests, "TestNoWriteBeneathPredecessorsRead/split",
 	},
 	{
 		"L8", "a merge leaves out the right range's high-water mark",
-		[]edit{{"internal/ranges/holder/merge.go", "Summary: frozen.Timestamp", "Summary: 0"}},
+		[]edit{{"internal/ranges/holder/reshape.go", "Summary: frozen.Timestamp", "Summary: 0"}},
 		storeTests, "TestNoWriteBeneathPredecessorsRead/merge",
 	},
 	{
 		"L8", "a freeze does not bind the range",
-		[]edit{{"internal/ranges/holder/holder.go", "case h.state.FrozenFor != 0 && req.MergeStep == nil:", "case false:"}},
+		[]edit{{"internal/ranges/holder/gate.go", "case g.frozen && req.MergeStep == nil:", "case false:"}},
 		storeTests, "TestFreezeBindsLaterHoldersUntilTheMergeIsGivenUp",
 	},
 	{
@@ -111,7 +111,7 @@ var leaseBugs = []bug{
 	},
 	{
 		"L7", "a handoff does not check its target",
-		[]edit{{"internal/ranges/holder/reshape.go", "if !h.ready(to) {", "if false {"}},
+		[]edit{{"internal/ranges/holder/shape.go", "if !s.ready(to) {", "if false {"}},
 		storeTests, "TestNoHandoffToLaggingReplica",
 	},
 	{
@@ -131,7 +131,7 @@ var leaseBugs = []bug{
 	},
 	{
 		"T1", "a client's timestamp may run ahead of the clock",
-		[]edit{{"internal/ranges/holder/holder.go", "if ts > h.highWater.Present(now) {", "if false {"}},
+		[]edit{{"internal/ranges/holder/gate.go", "if ts > g.highWater.Present(now) {", "if false {"}},
 		storeTests, "TestUncoveredTimesAreRefused",
 	},
 	{

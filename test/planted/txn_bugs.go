@@ -28,7 +28,7 @@ var txnBugs = []bug{
 	},
 	{
 		"X3", "a new holder does not load the prepared parts",
-		[]edit{{"internal/ranges/holder/holder.go", "return h, h.loadParts(m.State.Range.Span())", "return h, nil"}},
+		[]edit{{"internal/ranges/holder/holder.go", "return h, h.committer.loadParts(m.State.Range.Span())", "return h, nil"}},
 		storeTests, "TestAbandonedPartFollowsItsAnchor",
 	},
 	{
@@ -48,7 +48,7 @@ var txnBugs = []bug{
 	},
 	{
 		"X4", "a split does not pass on which transactions may have outcomes",
-		[]edit{{"internal/ranges/holder/pipeline.go", "c.Right.Born = c.State.Born", "_ = c"}},
+		[]edit{{"internal/ranges/holder/core.go", "c.Right.Born = c.State.Born", "_ = c"}},
 		storeTests, "TestResentCommitAppliesOnce",
 	},
 	{
@@ -72,8 +72,13 @@ var txnBugs = []bug{
 		storeTests, "TestFailureFromLostWriteIsNotReported",
 	},
 	{
+		"X5", "a current scan passes below a part, and so misses a commit that it has waited for",
+		[]edit{{"internal/ranges/holder/track.go", "c.Request.Scan != nil && in.Part == nil", "c.Request.Scan != nil && in.Commit == 0"}},
+		storeTests, "TestScanDoesNotPassBelowAPart",
+	},
+	{
 		"X5", "a read at a fixed timestamp passes a write in flight",
-		[]edit{{"internal/ranges/holder/read.go", "h.txns.Intents.Writer(r.span.Start, r.span.End, r.at)", "h.txns.Intents.Writer(r.span.Start, r.span.End, 0)"}},
+		[]edit{{"internal/ranges/holder/track.go", "h.txns.Intents.Writer(r.span.Start, r.span.End, r.at)", "h.txns.Intents.Writer(r.span.Start, r.span.End, 0)"}},
 		storeTests, "TestReadsAndWritesInFlight",
 	},
 }

@@ -1,41 +1,84 @@
 package coordinate
 
 import (
-	"context"
 	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
 
-// attempt is one try at a transaction.
-type attempt struct {
-	*transaction
-	cutting
-	id *wire.Attempt
+var (
+	probeInDoubt   = probe.New("attempt_settled_after_doubt")
+	probeCommitted = probe.New("failed_attempt_found_commit")
+)
 
+// exchange is a request and how it ended. With doubt, a copy went unanswered, and may take effect.
+type exchange struct {
+	req *wire.Request
+	// holder is where it is best tried first, or zero.
+	holder wire.StoreID
+
+	resp  *wire.Response
+	doubt bool
+	err   error
+}
+
+func (x *exchange) succeeded() bool { return x.err == nil && !x.resp.Yielded && !x.resp.CrossesRanges }
+
+// orders is what an attempt wants done, in the order of the fields.
+type orders struct {
+	// finish is for the anchor's holder, if that is still here.
+	finish *wire.Finish
+	// ended says that the attempt has its result: the reply for the client, or nil if another should be made.
+	ended bool
+	reply *wire.Response
+	// Once the exchanges in send have all ended, then gives the next orders. If it is nil, the attempt is over.
+	send []*exchange
+	then func(*attempt) orders
+}
+
+// attempt is one try at a transaction. It is a state machine, and does no I/O.
+type attempt struct {
+	cutting
+	commit *wire.Commit
+	id     *wire.Attempt
+	// hot is a key that one of its ranges has called contended.
+	hot []byte
+
+	// inquiry is the last request that asked the anchor about a failure or a doubt.
+	inquiry exchange
+	failure error
 	// undecided is set while the anchor's commit may have been sent and its fate is not known.
 	undecided bool
 	committed hlc.Timestamp
+	resolves  []*exchange
 }
 
-// run returns the response for the client, or nil if another attempt should be made.
-func (a *attempt) run(ctx context.Context) *wire.Response {
-	parts, err := cut(a.commit.Id.Anchor, a.commit.Txn, func(key []byte) (*wire.Descriptor, error) {
-		route, err := a.router.Locate(ctx, key, false)
-		return route.GetRange(), err
-	})
-	if err != nil {
-		return wire.Failure(err)
+func (a *attempt) noteHot(resp *wire.Response) {
+	if key := resp.GetHotKey(); len(key) > 0 {
+		a.hot = key
 	}
-	a.cutting = parts
+}
+
+func (a *attempt) askAnchor(x *exchange, req *wire.Request, then func(*attempt) orders) orders {
+	req.Key = a.commit.Id.Anchor
+	*x = exchange{req: req, holder: a.anchor.holder}
+	return orders{send: []*exchange{x}, then: then}
+}
+
+// prepare begins the attempt.
+func (a *attempt) prepare() orders {
 	prepares := make([]*exchange, len(a.others))
 	for i, p := range a.others {
 		p.req, prepares[i] = &wire.Request{Key: p.key, Prepare: &wire.Prepare{Id: a.commit.Id, Attempt: a.id, Txn: p.txn}}, &p.exchange
 	}
-	a.sendAll(ctx, prepares...)
+	return orders{send: prepares, then: (*attempt).voted}
+}
+
+func (a *attempt) voted() orders {
 	var failure error
 	prepared := true
 	for _, p := range a.others {
@@ -48,103 +91,165 @@ func (a *attempt) run(ctx context.Context) *wire.Response {
 	}
 	switch {
 	case prepared:
-		return a.decide(ctx)
+		return a.decide()
 	case failure == nil:
-		return nil
+		return a.end(nil)
 	case api.HasCode(failure, api.Code_UNAVAILABLE):
-		return wire.Failure(failure)
+		return a.end(wire.Failure(failure))
 	default:
-		return a.report(ctx, failure)
+		return a.report(failure)
 	}
 }
 
-func (p *part) succeeded() bool { return p.err == nil && !p.resp.Yielded && !p.resp.CrossesRanges }
-
 // decide commits the anchor's part.
-func (a *attempt) decide(ctx context.Context) *wire.Response {
+func (a *attempt) decide() orders {
 	p := a.anchor
-	commit := &wire.Commit{Id: a.commit.Id, Txn: p.txn, Digest: a.commit.Digest, Began: a.commit.Began, Attempt: a.id}
-	for _, other := range a.others {
-		commit.MinTimestamp = max(commit.MinTimestamp, other.resp.Timestamp)
-		commit.Parts = append(commit.Parts, other.key)
+	commit := &wire.Commit{Id: a.commit.Id, Txn: p.txn, Digest: a.commit.Digest, Began: a.commit.Began, Attempt: a.id, Parts: make([][]byte, len(a.others))}
+	for i, other := range a.others {
+		commit.MinTimestamp, commit.Parts[i] = max(commit.MinTimestamp, other.resp.Timestamp), other.key
 	}
 	if commit.Id.Born == 0 {
 		// Such an anchor has none of the transaction's keys, so all rows are known by now.
 		p.resp = &wire.Response{}
 		var err error
 		if commit.Results, err = a.merge(); err != nil {
-			return wire.Failure(err)
+			return a.end(wire.Failure(err))
 		}
 		if err := txn.CheckResults(commit.Results); err != nil {
-			return a.report(ctx, err)
+			return a.report(err)
 		}
 	}
-	p.exchange = a.send(ctx, &wire.Request{Commit: commit})
-	if a.noteHot(p.resp); p.succeeded() {
-		return a.succeed(p.resp)
-	}
-	if a.undecided = p.doubt; a.undecided {
-		if err := a.settle(ctx); err != nil {
-			return wire.Failure(api.Errorf(api.Code_OUTCOME_UNKNOWN, "the transaction may or may not have committed: %v", err))
-		}
-	}
-	switch {
-	case a.committed != 0:
-		return &wire.Response{Timestamp: a.committed, Rows: commit.Results, Repeated: true}
-	case p.err == nil:
-		return nil
-	case api.HasCode(p.err, api.Code_ABORTED):
-		return a.report(ctx, p.err)
-	default:
-		return wire.Failure(p.err)
-	}
+	return a.askAnchor(&p.exchange, &wire.Request{Commit: commit}, (*attempt).decided)
 }
 
-func (a *attempt) succeed(decision *wire.Response) *wire.Response {
-	if decision.Repeated {
+func (a *attempt) decided() orders {
+	p := a.anchor
+	switch a.noteHot(p.resp); {
+	case p.succeeded() && p.resp.Repeated:
 		a.undecided = true // it may be another attempt that committed
-		return &wire.Response{Timestamp: decision.Timestamp, Rows: decision.Rows, Repeated: true}
+		return a.end(&wire.Response{Timestamp: p.resp.Timestamp, Rows: p.resp.Rows, Repeated: true})
+	case p.succeeded():
+		a.committed = p.resp.Timestamp
+		rows, err := a.merge()
+		return a.end(&wire.Response{Timestamp: a.committed, Rows: rows, Repeated: err != nil})
+	case p.doubt:
+		a.undecided = true
+		return a.settle((*attempt).refused)
 	}
-	a.committed = decision.Timestamp
-	rows, err := a.merge()
-	return &wire.Response{Timestamp: a.committed, Rows: rows, Repeated: err != nil}
+	return a.refused()
 }
 
-// settle learns whether this attempt committed, and bars it if not.
-func (a *attempt) settle(ctx context.Context) error {
-	probeInDoubt.Hit()
-	x := a.send(ctx, &wire.Request{Settle: &wire.Settle{Id: a.commit.Id, Attempt: a.id, Bar: true}})
-	if x.err == nil {
-		a.committed = x.resp.Timestamp
-	} else if !api.HasCode(x.err, api.Code_ABORTED) {
-		return x.err
+// refused follows a commit that the anchor did not take, though an earlier copy of it may have applied.
+func (a *attempt) refused() orders {
+	switch p := a.anchor; {
+	case !a.settled():
+		return a.end(wire.Failure(api.Errorf(api.Code_OUTCOME_UNKNOWN, "the transaction may or may not have committed: %v", a.inquiry.err)))
+	case a.committed != 0:
+		return a.end(&wire.Response{Timestamp: a.committed, Rows: p.req.Commit.Results, Repeated: true})
+	case p.err == nil:
+		return a.end(nil)
+	case api.HasCode(p.err, api.Code_ABORTED):
+		return a.report(p.err)
+	default:
+		return a.end(wire.Failure(p.err))
 	}
-	a.undecided = false
-	return nil
+}
+
+// settle asks whether this attempt committed, and bars it if not.
+func (a *attempt) settle(then func(*attempt) orders) orders {
+	probeInDoubt.Hit()
+	return a.askAnchor(&a.inquiry, &wire.Request{Settle: &wire.Settle{Id: a.commit.Id, Attempt: a.id, Bar: true}}, then)
+}
+
+// settled takes the answer to settle, if there was a doubt, and reports whether the attempt's fate is known.
+func (a *attempt) settled() bool {
+	switch x := &a.inquiry; {
+	case !a.undecided:
+	case x.err == nil:
+		a.undecided, a.committed = false, x.resp.Timestamp
+	case api.HasCode(x.err, api.Code_ABORTED):
+		a.undecided = false
+	}
+	return !a.undecided
+}
+
+// report ends a failed attempt. The failure may be the work of this very transaction, if an earlier copy of it
+// has committed.
+func (a *attempt) report(failure error) orders {
+	if a.failure = failure; a.commit.Id.Born == 0 && api.HasCode(failure, api.Code_CONDITION_FAILED) {
+		return a.storeFailedCondition()
+	}
+	return a.askAnchor(&a.inquiry, &wire.Request{Settle: &wire.Settle{Id: a.commit.Id, Began: a.commit.Began}}, (*attempt).heardOutcome)
+}
+
+func (a *attempt) heardOutcome() orders {
+	switch resp, err := a.inquiry.resp, a.inquiry.err; {
+	case a.commit.Id.Born == 0 && (err == nil || api.HasCode(err, api.Code_CONDITION_FAILED)):
+		// The ID has an outcome, so this stores nothing, but the anchor does compare the digests.
+		a.failure = err
+		return a.storeFailedCondition()
+	case err == nil:
+		probeCommitted.Hit()
+		return a.end(&wire.Response{Timestamp: resp.Timestamp, Repeated: true})
+	case !api.HasCode(err, api.Code_NOT_FOUND):
+		return a.end(wire.Failure(err))
+	case api.HasCode(a.failure, api.Code_ABORTED):
+		return a.end(nil) // only the attempt was barred
+	default:
+		return a.end(wire.Failure(a.failure))
+	}
+}
+
+// storeFailedCondition makes a failed condition the outcome of a caller's own ID, unless that has one.
+func (a *attempt) storeFailedCondition() orders {
+	commit := &wire.Commit{Id: a.commit.Id, Digest: a.commit.Digest, Began: a.commit.Began, Txn: &wire.Txn{}, ConditionFailed: true}
+	return a.askAnchor(&a.inquiry, &wire.Request{Commit: commit}, (*attempt).storedFailure)
+}
+
+func (a *attempt) storedFailure() orders {
+	switch resp, err := a.inquiry.resp, a.inquiry.err; {
+	case err == nil:
+		probeCommitted.Hit()
+		return a.end(&wire.Response{Timestamp: resp.Timestamp, Rows: resp.Rows, Repeated: true})
+	case a.failure != nil && api.HasCode(err, api.Code_CONDITION_FAILED):
+		return a.end(wire.Failure(a.failure)) // which names the key
+	default:
+		return a.end(wire.Failure(err))
+	}
+}
+
+// end gives the attempt's result, and goes on to its parts.
+func (a *attempt) end(reply *wire.Response) (o orders) {
+	if a.undecided {
+		o = a.settle((*attempt).resolve)
+	} else {
+		o = a.resolve()
+	}
+	if o.ended, o.reply = true, reply; a.committed == 0 {
+		o.finish = &wire.Finish{Id: a.commit.Id}
+	}
+	return o
 }
 
 // resolve ends the parts that may be prepared. Those that it cannot end are settled by their holders.
-func (a *attempt) resolve(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
-	defer cancel()
-	if a.undecided && a.settle(ctx) != nil {
-		return
+func (a *attempt) resolve() orders {
+	if !a.settled() {
+		return orders{}
 	}
 	resolve := &wire.Resolve{Attempt: a.id.Nonce, Timestamp: a.committed}
-	resolves := make([]*exchange, 0, len(a.others))
+	a.resolves = make([]*exchange, 0, len(a.others))
 	for _, p := range a.others {
 		if p.doubt || p.succeeded() {
-			p.exchange = exchange{req: &wire.Request{Key: p.key, Resolve: resolve}}
-			resolves = append(resolves, &p.exchange)
+			p.exchange = exchange{req: &wire.Request{Key: p.key, Resolve: resolve}, holder: p.holder}
+			a.resolves = append(a.resolves, &p.exchange)
 		}
 	}
-	a.sendAll(ctx, resolves...)
-	if a.committed != 0 && !slices.ContainsFunc(resolves, func(x *exchange) bool { return x.err != nil }) {
-		a.finish(a.id)
-	}
+	return orders{send: a.resolves, then: (*attempt).resolved}
 }
 
-// finish tells the anchor's holder, if that is still here, that the attempt has failed or is wholly resolved.
-func (a *attempt) finish(resolved *wire.Attempt) {
-	a.store.Submit(&wire.Request{Key: a.commit.Id.Anchor, Finish: &wire.Finish{Id: a.commit.Id, Resolved: resolved}}, func(*wire.Response) {})
+func (a *attempt) resolved() orders {
+	if a.committed == 0 || slices.ContainsFunc(a.resolves, func(x *exchange) bool { return x.err != nil }) {
+		return orders{}
+	}
+	return orders{finish: &wire.Finish{Id: a.commit.Id, Resolved: a.id}}
 }

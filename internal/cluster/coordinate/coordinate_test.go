@@ -38,6 +38,12 @@ func (s *script) Time() hlc.Timestamp { return 100 }
 // TryAll leaves everything to Send.
 func (s *script) TryAll(context.Context, []*route.Try, func(*wire.Request, func(*wire.Response))) {}
 
+func (s *script) Node() *route.NodeConfig { return &route.NodeConfig{Self: 1} }
+
+func (s *script) Conclude(*route.Try, *wire.Response) { s.t.Error("no holder is known") }
+
+func (s *script) Cached([]byte, bool) *wire.Route { return nil }
+
 func (s *script) Locate(_ context.Context, key []byte, _ bool) (*wire.Route, error) {
 	return &wire.Route{Range: &wire.Descriptor{Id: uint64(key[0]), Start: key[:1], End: []byte{key[0] + 1}}}, nil
 }
@@ -169,7 +175,9 @@ type slowNode struct {
 
 func (n *slowNode) Time() hlc.Timestamp { return hlc.Timestamp(time.Now().UnixNano()) }
 
-func (n *slowNode) Submit(req *wire.Request, _ func(*wire.Response)) {
+func (n *slowNode) AskPeer(wire.StoreID, *wire.Request, func(*wire.Response)) bool { return false }
+
+func (n *slowNode) SubmitBrief(req *wire.Request, _ func(*wire.Response)) {
 	if req.Finish.Resolved != nil {
 		n.forgotten.Store(true)
 	}
@@ -235,9 +243,8 @@ func TestCutSplitsReadsAndMergeRestoresTheOrder(t *testing.T) {
 		Gets:          [][]byte{[]byte("c7"), []byte("a7"), []byte("c6")},
 		Writes:        []*wire.Write{{Key: []byte("c8"), Kind: wire.Write_ADD}, {Key: []byte("b8")}, {Key: []byte("a8"), Kind: wire.Write_ADD}},
 	}
-	parts, err := cut([]byte("b8"), txn, func(key []byte) (*wire.Descriptor, error) {
-		route, err := (&script{}).Locate(t.Context(), key, false)
-		return route.Range, err
+	parts, err := cut([]byte("b8"), txn, func(key []byte) (*wire.Route, error) {
+		return (&script{}).Locate(t.Context(), key, false)
 	})
 	require.NoError(t, err)
 	var reads []string

@@ -33,14 +33,14 @@ type cutting struct {
 type cutter struct {
 	cutting
 	whole  *wire.Txn
-	locate func(key []byte) (*wire.Descriptor, error)
+	locate func(key []byte) (*wire.Route, error)
 	// byKey holds the parts in key order. Routes may change during the cut, so each part keeps the bounds
 	// that it was made with: a holder knows a part by its first key, which no other part may share.
 	byKey []*part
 	err   error
 }
 
-func cut(anchor []byte, txn *wire.Txn, locate func(key []byte) (*wire.Descriptor, error)) (cutting, error) {
+func cut(anchor []byte, txn *wire.Txn, locate func(key []byte) (*wire.Route, error)) (cutting, error) {
 	c := cutter{whole: txn, locate: locate}
 	c.partOf(anchor)
 	for _, read := range txn.Reads {
@@ -96,18 +96,19 @@ func (c *cutter) partOf(key []byte) *part {
 
 // insertPart makes the i-th part, for those keys of key's range that no other part has.
 func (c *cutter) insertPart(i int, key []byte) error {
-	desc, err := c.locate(key)
+	route, err := c.locate(key)
 	if err != nil {
 		return err
 	}
-	free := desc.Span()
+	free := route.Range.Span()
 	if i > 0 {
 		free.Start = c.byKey[i-1].bounds.End
 	}
 	if i < len(c.byKey) {
 		free.End = c.byKey[i].bounds.Start
 	}
-	p := &part{key: key, bounds: desc.Span().Intersect(free), txn: &wire.Txn{ReadTimestamp: c.whole.ReadTimestamp, LockOwner: c.whole.LockOwner, Claim: c.whole.Claim}}
+	p := &part{key: key, bounds: route.Range.Span().Intersect(free), txn: &wire.Txn{ReadTimestamp: c.whole.ReadTimestamp, LockOwner: c.whole.LockOwner, Claim: c.whole.Claim}}
+	p.holder = route.Holder
 	c.byKey = slices.Insert(c.byKey, i, p)
 	if c.anchor == nil {
 		c.anchor = p
@@ -124,6 +125,9 @@ func (c *cutter) expectRow(p *part) {
 
 // merge puts the parts' rows in the transaction's order: its gets, then its counters.
 func (c cutting) merge() ([]*wire.Row, error) {
+	if c.rows == 0 {
+		return nil, nil
+	}
 	rows := make([]*wire.Row, c.rows)
 	for _, p := range append([]*part{c.anchor}, c.others...) {
 		if len(p.resp.Rows) != len(p.places) {

@@ -21,9 +21,9 @@ func TestRouteThatChangesDuringTheCutPutsNoKeyInTwoParts(t *testing.T) {
 		Conditions: []*wire.Condition{{Key: []byte("m"), Absent: true}},
 		Writes:     []*wire.Write{{Key: []byte("h")}, {Key: []byte("m")}},
 	}
-	parts, err := cut([]byte("a"), txn, func([]byte) (*wire.Descriptor, error) {
+	parts, err := cut([]byte("a"), txn, func([]byte) (*wire.Route, error) {
 		located++
-		return routes[min(located, len(routes))-1], nil
+		return &wire.Route{Range: routes[min(located, len(routes))-1]}, nil
 	})
 	require.NoError(t, err)
 	require.Len(t, parts.others, 2)

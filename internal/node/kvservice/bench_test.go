@@ -111,3 +111,7 @@ func BenchmarkGet(b *testing.B) {
 		})
 	}
 }
+
+func (n idealNode) SubmitBrief(req *wire.Request, done func(*wire.Response)) { n.Submit(req, done) }
+
+func (idealNode) AskPeer(wire.StoreID, *wire.Request, func(*wire.Response)) bool { return false }

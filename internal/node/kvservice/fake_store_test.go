@@ -252,3 +252,7 @@ func (s *fakeStore) TakeChanged() (changed []*wire.Descriptor) {
 }
 
 func (*fakeStore) Prefetch([][]byte) {}
+
+func (s *fakeStore) SubmitBrief(req *wire.Request, done func(*wire.Response)) { go s.Submit(req, done) }
+
+func (s *fakeStore) AskPeer(wire.StoreID, *wire.Request, func(*wire.Response)) bool { return false }

@@ -51,6 +51,7 @@ var (
 // Store is the node's replicas.
 type Store interface {
 	directory.Store
+	coordinate.Store
 	// Submit may read the disk, but waits for nothing else. It calls done once.
 	Submit(req *wire.Request, done func(*wire.Response))
 	// Peek answers those current reads of keys that it can from memory, before it returns.

@@ -14,11 +14,18 @@ type Call struct {
 	Request *wire.Request
 	// Done is given the response, once. It must not block.
 	Done func(*wire.Response)
+	// Host is nil for a call that cannot be parked.
+	Host Host
+	// Brief says that this try may neither read the disk nor wait for a call that does.
+	Brief bool
+	// Began is the monotonic time of its first try, and Patience how long it may be parked from then on.
+	Began, Patience time.Duration
 
 	// party is the call's standing among the range's transactions.
 	party txn.Party
-	// began is the monotonic time of its first try, and queued how much later a locking read took place.
-	began, queued time.Duration
+	place txn.Waiter
+	// queued is how long after Began a locking read took place.
+	queued time.Duration
 	// overtaker is the last write in flight that a commit has waited for, because it read one of its keys.
 	overtaker *txn.Intent
 	// arrival is the range's high-water mark when a current read first got this far.
@@ -34,6 +41,20 @@ type Call struct {
 	awaiting, beside *command.State
 }
 
+// Host is where calls come from.
+type Host interface {
+	// Resume gives a parked call its next try, or sends it back if its time is up. It must not block.
+	Resume(*Call)
+}
+
+// leaves returns when the call is to be sent back if it is still parked.
+func (c *Call) leaves() time.Duration {
+	if ms := c.Request.TimeoutMs; ms != 0 {
+		return c.Began + min(c.Patience, time.Duration(ms)*time.Millisecond) + 1
+	}
+	return c.Began + c.Patience + 1
+}
+
 // Wait says when to try a call again. The zero Wait means that the call was, or will be, answered.
 type Wait struct {
 	// On, if not nil, ends the wait early.
@@ -41,16 +62,18 @@ type Wait struct {
 	For time.Duration
 	// Unserved means that the range has no holder here, so another store may know better.
 	Unserved bool
+	// Parked means that the holder has kept the call, and will give it back to its host.
+	Parked bool
 }
 
-// longestWait is short enough for a waiter to keep its place in a lock's queue.
+// longestWait is how often a call that is not parked looks whether its range has changed.
 const longestWait = 40 * time.Millisecond
 
 var (
 	answered = Wait{}
 	// soon suits conditions that nothing announces.
 	soon = Wait{For: 2 * time.Millisecond}
-	// again is for a call that was overtaken by a change, and must start over.
+	// again is for a call that was overtaken by a change, or is not brief after all, and must start over.
 	again = Wait{For: time.Nanosecond}
 )
 
@@ -70,17 +93,22 @@ func (c *Call) fail(err error) Wait { return c.answer(wire.Failure(err)) }
 // verdict is the result of a step that runs under the holder's lock, where no call may be answered.
 // The zero verdict lets the request go on.
 type verdict struct {
-	wait     Wait
+	wait Wait
+	// signal, if set, is what the wait is for.
+	signal   *txn.Signal
 	response *wire.Response
 	// proposed means that the call will be answered when its command applies.
 	proposed bool
 }
 
 func waitFor(w Wait) verdict                  { return verdict{wait: w} }
+func await(s *txn.Signal) verdict             { return verdict{wait: soon, signal: s} }
 func respond(response *wire.Response) verdict { return verdict{response: response} }
 func refuse(err error) verdict                { return respond(wire.Failure(err)) }
 
-func (v verdict) stops() bool { return v.wait.Pending() || v.response != nil || v.proposed }
+func (v verdict) stops() bool {
+	return v.wait.Pending() || v.wait.Parked || v.response != nil || v.proposed
+}
 
 func (c *Call) conclude(v verdict) Wait {
 	if v.response != nil {

@@ -26,8 +26,10 @@ type History struct {
 	Importing bool
 }
 
-// History returns how much of the range's past is left.
-func (h *Holder) History() History {
+// collector removes the versions and outcomes that have grown old, and says what is left.
+type collector struct{ *core }
+
+func (h *collector) history() History {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	history := History{Oldest: h.state.Oldest, Collected: h.state.Collected, Written: h.newest}
@@ -43,7 +45,7 @@ func (h *Holder) History() History {
 
 // collect raises the oldest readable time in one command and removes versions in later ones, so that a
 // read under way notices the first before it can be harmed by the others.
-func (h *Holder) collect(c *Call) Wait {
+func (h *collector) collect(c *Call) Wait {
 	req, oldest := c.Request, c.Request.Collect.Oldest
 	var r reading
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) verdict {
@@ -58,7 +60,7 @@ func (h *Holder) collect(c *Call) Wait {
 			return h.change(&command.Command{State: withOldest(h.state, oldest)})
 		}
 		r = h.begin(req, 0)
-		return h.awaitExclusive()
+		return h.log.awaitExclusive()
 	}); v.stops() {
 		return c.conclude(v)
 	}

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -9,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
 var (
@@ -23,25 +25,14 @@ var (
 	errElsewhere    = api.Errorf(api.Code_CONDITION_FAILED, "a condition of the transaction is not met")
 )
 
-// commit decides a transaction, in one log entry that also stores its outcome (X4).
-func (h *Holder) commit(c *Call) Wait {
-	plan, err := txn.NewPlan(c.Request.Commit.Txn)
-	if err != nil {
-		return c.fail(err)
-	}
-	h.evaluating.Lock()
-	v := h.decide(c, plan)
-	h.evaluating.Unlock()
-	return c.conclude(v)
-}
-
-func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
+// decide ends a transaction, in one log entry that also stores its outcome (X4).
+func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 	req := c.Request.Commit
 	var e evaluation
 	var unseen bool
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) (v verdict) {
 		if in := h.txns.Intents.Deciding(req.Id); in != nil {
-			return waitFor(Until(in.Gone()))
+			return await(in.Gone())
 		}
 		if h.awaitsOwnID(c, req.Id) {
 			return waitFor(soon)
@@ -49,11 +40,14 @@ func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 		if v = h.adopt(req.MinTimestamp); v.stops() {
 			return v
 		}
-		unseen = h.births.Unseen(req.Id) && req.Id.Born >= h.env.Horizon.Load()
+		unseen = h.births.Unseen(req.Id) && req.Id.Born >= h.env.Horizon.Load() && (req.Attempt == nil || req.Attempt.Born >= h.state.Horizon)
 		e, v = h.lineUp(c, plan, now)
 		return v
 	}); v.stops() {
 		return v
+	}
+	if c.Brief && !unseen {
+		return waitFor(again)
 	}
 	if earlier := h.earlierAnswer(e.state, req, unseen); earlier != nil {
 		return h.leave(c, e, func(*Call, hlc.Timestamp) verdict {
@@ -62,6 +56,9 @@ func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 		})
 	}
 	results, err := h.run(&e)
+	if errors.Is(err, mvcc.ErrWouldWait) {
+		return waitFor(again)
+	}
 	if req.ConditionFailed {
 		err = errElsewhere
 	}
@@ -95,7 +92,7 @@ func (h *Holder) decide(c *Call, plan *txn.Plan) verdict {
 }
 
 // store proposes a command that holds an outcome of a transaction, or of one attempt of it.
-func (h *Holder) store(c *Call, id *wire.TxnID, cmd *command.Command, response *wire.Response) verdict {
+func (h *committer) store(c *Call, id *wire.TxnID, cmd *command.Command, response *wire.Response) verdict {
 	if err := outcomeToRow(id, cmd); err != nil {
 		return refuse(err)
 	}
@@ -106,15 +103,15 @@ func (h *Holder) store(c *Call, id *wire.TxnID, cmd *command.Command, response *
 	return h.propose(&proposal{command: cmd, intent: in, call: c, response: response})
 }
 
-func (h *Holder) storeRefusal(c *Call, id *wire.TxnID, record *command.Record, outcome *command.Outcome) verdict {
+func (h *committer) storeRefusal(c *Call, id *wire.TxnID, record *command.Record, outcome *command.Outcome) verdict {
 	cmd := &command.Command{Timestamp: outcome.Timestamp, Records: []*command.Record{record.With(outcome)}}
 	return h.store(c, id, cmd, wire.Failure(outcome.Refusal))
 }
 
 // earlierAnswer returns the response to a commit that must not be evaluated, or nil. If the transaction
 // is unseen, nothing is stored about it or its attempts, and the disk need not be asked.
-func (h *Holder) earlierAnswer(state *command.State, req *wire.Commit, unseen bool) *wire.Response {
-	if unseen && (req.Attempt == nil || req.Attempt.Born >= state.Horizon) {
+func (h *committer) earlierAnswer(state *command.State, req *wire.Commit, unseen bool) *wire.Response {
+	if unseen {
 		return nil
 	}
 	outcome, err := h.callOutcome(state, req.Id, req.Began)
@@ -138,7 +135,7 @@ func (h *Holder) earlierAnswer(state *command.State, req *wire.Commit, unseen bo
 }
 
 // txnOutcome returns how a transaction ended, or nil if it can still commit.
-func (h *Holder) txnOutcome(id *wire.TxnID) (*command.Outcome, error) {
+func (h *committer) txnOutcome(id *wire.TxnID) (*command.Outcome, error) {
 	if isOwn(id) {
 		return h.ownOutcome(id)
 	}
@@ -151,7 +148,7 @@ func (h *Holder) txnOutcome(id *wire.TxnID) (*command.Outcome, error) {
 }
 
 // callOutcome is txnOutcome for the call that began at a time, if one is given. It may have been barred alone.
-func (h *Holder) callOutcome(state *command.State, id *wire.TxnID, began hlc.Timestamp) (*command.Outcome, error) {
+func (h *committer) callOutcome(state *command.State, id *wire.TxnID, began hlc.Timestamp) (*command.Outcome, error) {
 	outcome, err := h.txnOutcome(id)
 	switch {
 	case outcome != nil || err != nil || began == 0:
@@ -164,7 +161,7 @@ func (h *Holder) callOutcome(state *command.State, id *wire.TxnID, began hlc.Tim
 
 // attemptOutcome returns how an attempt ended, or nil if it can still commit. One that is forgotten has
 // no prepared part left but late copies, which are right to abort.
-func (h *Holder) attemptOutcome(state *command.State, id *wire.TxnID, attempt *wire.Attempt) (*command.Outcome, error) {
+func (h *committer) attemptOutcome(state *command.State, id *wire.TxnID, attempt *wire.Attempt) (*command.Outcome, error) {
 	outcome, err := h.readOutcome(command.AttemptRecord(id, attempt))
 	if outcome == nil && err == nil && attempt.Born < state.Horizon {
 		return &command.Outcome{Refusal: errBarred}, nil
@@ -172,14 +169,7 @@ func (h *Holder) attemptOutcome(state *command.State, id *wire.TxnID, attempt *w
 	return outcome, err
 }
 
-func (h *Holder) readRecord(name *command.Record) ([]byte, error) {
-	if value := h.records.Value(name); value != nil {
-		return value, nil
-	}
-	return h.env.Engine.Record(name.Kind, name.Key, name.Id)
-}
-
-func (h *Holder) readOutcome(name *command.Record) (*command.Outcome, error) {
+func (h *committer) readOutcome(name *command.Record) (*command.Outcome, error) {
 	value, err := h.readRecord(name)
 	if value == nil || err != nil {
 		return nil, err
@@ -189,19 +179,19 @@ func (h *Holder) readOutcome(name *command.Record) (*command.Outcome, error) {
 }
 
 // settle reports an outcome, after making one if asked to (X2).
-func (h *Holder) settle(c *Call) Wait {
+func (h *committer) settle(c *Call) Wait {
 	h.evaluating.Lock()
 	v := h.findOrBar(c)
 	h.evaluating.Unlock()
 	return c.conclude(v)
 }
 
-func (h *Holder) findOrBar(c *Call) verdict {
+func (h *committer) findOrBar(c *Call) verdict {
 	req := c.Request.Settle
 	var r reading
 	if v := h.admitted(c, func(c *Call, _ hlc.Timestamp) verdict {
 		if in := h.txns.Intents.Deciding(req.Id); in != nil {
-			return waitFor(Until(in.Gone()))
+			return await(in.Gone())
 		}
 		if req.Attempt == nil && h.awaitsOwnID(c, req.Id) {
 			return waitFor(soon)

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"cmp"
+	"sync"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -14,8 +15,15 @@ import (
 
 var (
 	attemptYielded = probe.New("attempt_yielded")
+	writeRaced     = probe.New("write_raced_handoff")
 	usedUnapplied  = probe.New("commit_used_unapplied_write")
 )
+
+// committer serves commits, and the prepares, resolutions and inquiries of transactions across ranges.
+type committer struct {
+	*core
+	evaluating sync.Mutex
+}
 
 // evaluation is a commit or prepare between its admission and its proposal. The evaluating lock is
 // held throughout, so no new intent can appear.
@@ -23,6 +31,7 @@ type evaluation struct {
 	plan    *txn.Plan
 	state   *command.State
 	version uint64
+	brief   bool
 	// written is at or above every version in the range.
 	written hlc.Timestamp
 	// unapplied holds the writes in flight that the plan's lookups must see.
@@ -35,14 +44,30 @@ type evaluation struct {
 	expected map[string]*wire.Row
 }
 
+// evaluate runs a commit or prepare, after those that came before it.
+func (h *committer) evaluate(c *Call, t *wire.Txn, run func(*Call, *txn.Plan) verdict) Wait {
+	plan, err := txn.NewPlan(t)
+	if err != nil {
+		return c.fail(err)
+	}
+	if !c.Brief {
+		h.evaluating.Lock()
+	} else if !h.evaluating.TryLock() {
+		return again
+	}
+	v := run(c, plan)
+	h.evaluating.Unlock()
+	return c.conclude(v)
+}
+
 // enter makes a plan wait until nothing under way stands against it, unless it is already known to conflict
 // on the contested key. It runs under mu.
-func (h *Holder) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contested []byte, now hlc.Timestamp) (evaluation, verdict) {
+func (h *committer) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contested []byte, now hlc.Timestamp) (evaluation, verdict) {
 	// A hot key always has a write in flight, so a doomed commit cannot wait until there is none.
 	if in := c.overtaker; contested == nil && in != nil && in.Durable && in.Timestamp > plan.Txn.ReadTimestamp {
 		contested = in.Overwrites(plan)
 	}
-	e := evaluation{plan: plan, state: h.state, version: h.version.Load(), written: h.written, contested: contested}
+	e := evaluation{plan: plan, brief: c.Brief, state: h.state, version: h.version.Load(), written: h.written, contested: contested}
 	if contested != nil {
 		return e, verdict{}
 	}
@@ -58,7 +83,7 @@ func (h *Holder) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contested
 	switch in := h.txns.Intents.Blocker(plan); {
 	case in == nil:
 		e.unapplied = h.txns.Intents.Unapplied(plan)
-		return e, h.room()
+		return e, h.log.room()
 	case in.Part == nil && plan.Txn.Claim != nil:
 		e.contested = in.Overwrites(plan)
 		return e, verdict{}
@@ -71,12 +96,12 @@ func (h *Holder) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contested
 		} else {
 			h.txns.NoteAwaited(in.Overwrites(plan))
 		}
-		return e, waitFor(Until(in.Gone()))
+		return e, await(in.Gone())
 	}
 }
 
 // run validates the plan's reads and runs it against the present versions (X1).
-func (h *Holder) run(e *evaluation) ([]*wire.Row, error) {
+func (h *committer) run(e *evaluation) ([]*wire.Row, error) {
 	if err := h.writable(e); err != nil {
 		return nil, err
 	}
@@ -85,7 +110,7 @@ func (h *Holder) run(e *evaluation) ([]*wire.Row, error) {
 	}
 	if t := e.plan.Txn; t.ReadTimestamp < e.written {
 		for _, read := range t.Reads {
-			if err := h.unchanged(e.state, read, t.ReadTimestamp, hlc.Max); err != nil {
+			if err := h.unchanged(e.brief, e.state, read, t.ReadTimestamp, hlc.Max); err != nil {
 				e.contested = read.Start
 				return nil, err
 			}
@@ -96,12 +121,12 @@ func (h *Holder) run(e *evaluation) ([]*wire.Row, error) {
 			usedUnapplied.Hit()
 			return row, nil
 		}
-		v, err := h.env.Engine.Get(key, hlc.Max, e.state.Committed)
+		v, err := h.stored(e.brief, e.state, key, hlc.Max)
 		return &wire.Row{Key: key, Value: v.Value, Timestamp: v.Timestamp, Deleted: v.Deleted}, err
 	})
 }
 
-func (h *Holder) writable(e *evaluation) error {
+func (h *committer) writable(e *evaluation) error {
 	noRoom := h.checkDisks(e.state.Range)
 	for _, w := range e.plan.Writes {
 		if imp := e.state.Undecided(w.Key, nil, (*command.Import).Reserves); imp != nil {
@@ -114,19 +139,9 @@ func (h *Holder) writable(e *evaluation) error {
 	return nil
 }
 
-// checkDisks fails if any replica's disk is nearly full, since a follower cannot refuse what it is sent.
-func (h *Holder) checkDisks(d *wire.Descriptor) error {
-	for _, r := range d.Replicas {
-		if h.env.DiskFull(r.Store) {
-			return api.Errorf(api.Code_DISK_FULL, "the disk of node %d is nearly full: free some space or add nodes", wire.NodeOf(r.Store))
-		}
-	}
-	return nil
-}
-
 // leave ends an evaluation with a step that runs only if the range is still as it was at the start,
 // and gives up the transaction's locks.
-func (h *Holder) leave(c *Call, e evaluation, last step) verdict {
+func (h *committer) leave(c *Call, e evaluation, last step) verdict {
 	v := h.admitted(c, func(c *Call, now hlc.Timestamp) verdict {
 		if h.version.Load() != e.version {
 			return waitFor(again)
@@ -134,7 +149,12 @@ func (h *Holder) leave(c *Call, e evaluation, last step) verdict {
 		if !h.txns.Locks.Empty() {
 			h.txns.Release(&c.party, e.plan, h.env.Mono())
 		}
-		return last(c, now)
+		v := last(c, now)
+		// What a scan has read is not safe in the queue, so its locks stay until the decision.
+		if owner := e.plan.Txn.LockOwner; owner != 0 && (e.trial == nil || h.txns.Queue.Find(e.trial.ID) == nil) {
+			h.txns.Spans.Release(owner, h.env.Mono())
+		}
+		return v
 	})
 	if v.wait.Unserved {
 		writeRaced.Hit()
@@ -144,7 +164,7 @@ func (h *Holder) leave(c *Call, e evaluation, last step) verdict {
 
 // report gives an evaluation's failure to its caller. If it may stem from a write that has not
 // applied, it first follows that write through the log (X5). A conflict tells the caller nothing of the data.
-func (h *Holder) report(c *Call, e evaluation, failure error) verdict {
+func (h *committer) report(c *Call, e evaluation, failure error) verdict {
 	if api.HasCode(failure, api.Code_CONFLICT) {
 		return respond(&wire.Response{Error: api.AsError(failure), HotKey: e.contested})
 	}

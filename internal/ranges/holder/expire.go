@@ -38,9 +38,7 @@ type expired struct {
 	outcome *command.Outcome
 }
 
-// Expire removes the records of attempts born before horizon, and the outcomes under callers' own IDs
-// that are a day older. It blocks, and must not run twice at once. What it leaves goes the next time.
-func (h *Holder) Expire(ctx context.Context, ask Ask, horizon hlc.Timestamp) error {
+func (h *collector) expire(ctx context.Context, ask Ask, horizon hlc.Timestamp) error {
 	for _, kind := range []uint32{command.AttemptKind, command.NamedKind} {
 		for full := true; full; {
 			page, err := h.listExpired(kind, horizon)
@@ -62,7 +60,7 @@ func (h *Holder) Expire(ctx context.Context, ask Ask, horizon hlc.Timestamp) err
 
 // expireOwnIDs deletes the rows of old outcomes as a transaction would, so that backups see them go. A restored
 // row's age counts from its restore.
-func (h *Holder) expireOwnIDs(ctx context.Context, ask Ask, horizon hlc.Timestamp) error {
+func (h *collector) expireOwnIDs(ctx context.Context, ask Ask, horizon hlc.Timestamp) error {
 	h.mu.Lock()
 	rest := h.state.Range.Span().Intersect(keys.Txns)
 	h.mu.Unlock()
@@ -93,7 +91,7 @@ func (h *Holder) expireOwnIDs(ctx context.Context, ask Ask, horizon hlc.Timestam
 	return nil
 }
 
-func (h *Holder) listExpired(kind uint32, horizon hlc.Timestamp) (page []expired, err error) {
+func (h *collector) listExpired(kind uint32, horizon hlc.Timestamp) (page []expired, err error) {
 	h.mu.Lock()
 	bounds := h.state.Range.Span()
 	h.mu.Unlock()
@@ -152,7 +150,7 @@ func resolveParts(ctx context.Context, ask Ask, page []expired) (settled []*comm
 }
 
 // forget removes records, once the range that holds key refuses every attempt as old as theirs.
-func (h *Holder) forget(ctx context.Context, key []byte, names []*command.Record, horizon hlc.Timestamp) error {
+func (h *collector) forget(ctx context.Context, key []byte, names []*command.Record, horizon hlc.Timestamp) error {
 	responses := make(chan *wire.Response, 1)
 	c := &Call{Request: &wire.Request{Key: key}, Done: func(r *wire.Response) { responses <- r }}
 	remove := func(c *Call, _ hlc.Timestamp) verdict {

@@ -21,7 +21,7 @@ var (
 // A clear is stamped above the high-water mark and an export waits for one at or below its end. So an export
 // either sees the stamp with the cleared rows gone, or ends below the stamp and leaves it to the next
 // link (B5).
-func (h *Holder) export(c *Call) Wait {
+func (h *reader) export(c *Call) Wait {
 	req, export := c.Request, c.Request.Export
 	if export.End == 0 || export.Start > export.End || len(req.End) == 0 {
 		return c.fail(api.Errorf(api.Code_INVALID, "an export needs a span, and an end at or after its start"))

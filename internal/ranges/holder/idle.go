@@ -6,9 +6,8 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-// Idle does an export that needs neither the disk nor a wait to find no version in (since, until]. It returns the
-// keys that this covers, which are none for any other export.
-func (h *Holder) Idle(s span.Span, since, until hlc.Timestamp) (idle span.Span) {
+// idle is [Holder.Idle].
+func (h *reader) idle(s span.Span, since, until hlc.Timestamp) (idle span.Span) {
 	c := &Call{Request: &wire.Request{Key: s.Start, End: s.End}}
 	h.admitted(c, func(c *Call, now hlc.Timestamp) verdict {
 		if h.newest > since || h.state.LearntSince(since) || h.reach(c.Request, since, now).stops() {

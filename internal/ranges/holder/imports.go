@@ -22,7 +22,10 @@ var (
 	importMadeWay = probe.New("import_made_way_for_part")
 )
 
-func (h *Holder) importStep(c *Call) Wait {
+// importer serves the steps of imports.
+type importer struct{ *core }
+
+func (h *importer) importStep(c *Call) Wait {
 	req := c.Request
 	if req.ImportStep.Import == 0 || len(req.End) == 0 {
 		return c.fail(api.Errorf(api.Code_INVALID, "an import step needs an import and a span"))
@@ -59,7 +62,7 @@ func outOfStep(req *wire.ImportStep, imp *command.Import) verdict {
 
 // stepDone answers a step that has nothing more to do in this range. A range that knows nothing of the import
 // says so through the log, since a holder that has been replaced unawares would know nothing either.
-func (h *Holder) stepDone(c *Call, ts hlc.Timestamp) verdict {
+func (h *importer) stepDone(c *Call, ts hlc.Timestamp) verdict {
 	response := &wire.Response{Timestamp: ts, Resume: resume(c.Request, h.state.Range.Span(), nil)}
 	if h.state.Import(c.Request.ImportStep.Import) == nil {
 		return h.confirm(c, response)
@@ -67,28 +70,17 @@ func (h *Holder) stepDone(c *Call, ts hlc.Timestamp) verdict {
 	return respond(response)
 }
 
-func (h *Holder) enterPhase(id uint64, phase command.Import_Phase, ts hlc.Timestamp) verdict {
-	return h.change(&command.Command{Timestamp: ts, State: h.state.WithImport(id, func(imp *command.Import) { imp.Enter(phase, ts) })})
-}
-
 // drained makes a step wait for the parts that were prepared before the import's phase began. After that,
 // nothing more is written at or below the phase's timestamp.
-func (h *Holder) drained(imp *command.Import) verdict {
+func (h *importer) drained(imp *command.Import) verdict {
 	if in := h.txns.Intents.Find(func(in *txn.Intent) bool { return in.Timestamp <= imp.Timestamp }); in != nil {
-		return waitFor(Until(in.Gone()))
+		return await(in.Gone())
 	}
 	return verdict{}
 }
 
-// makeWay gives an import another position, because a part has committed at the one that it has. No row
-// is there yet, since the import waits for that part.
-func (h *Holder) makeWay(imp *command.Import) verdict {
-	importMadeWay.Hit()
-	return h.enterPhase(imp.Id, imp.Phase, h.highWater.Summary()+1)
-}
-
 // openImport adds s to the keys that the range knows an import to cover.
-func (h *Holder) openImport(step *wire.ImportStep, s span.Span, now hlc.Timestamp) verdict {
+func (h *importer) openImport(step *wire.ImportStep, s span.Span, now hlc.Timestamp) verdict {
 	if forgotten := h.state.ImportsForgotten; forgotten != 0 && step.StatusTime <= forgotten && h.state.Import(step.Import) == nil {
 		beganLate.Hit()
 		return refuse(api.Errorf(api.Code_CONFLICT, "job %d may have been decided since it asked to begin", step.Import))
@@ -108,7 +100,7 @@ func (h *Holder) openImport(step *wire.ImportStep, s span.Span, now hlc.Timestam
 	})})
 }
 
-func (h *Holder) beginImport(c *Call) Wait {
+func (h *importer) beginImport(c *Call) Wait {
 	req, step := c.Request, c.Request.ImportStep
 	var r reading
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) verdict {
@@ -125,7 +117,7 @@ func (h *Holder) beginImport(c *Call) Wait {
 		}
 		// No new write gets into the span now. Once the prepared ones are in, its rows stand still.
 		if in := h.txns.Intents.Writer(r.span.Start, r.span.End, hlc.Max); in != nil {
-			return waitFor(Until(in.Gone()))
+			return await(in.Gone())
 		}
 		return verdict{}
 	}); v.stops() {
@@ -147,7 +139,7 @@ func exists(row rows.Entry) *wire.Response {
 
 // ingest adds hidden rows. They all go to the import's one position, so a block that is sent again adds
 // nothing, and no write has to be held up.
-func (h *Holder) ingest(c *Call) Wait {
+func (h *importer) ingest(c *Call) Wait {
 	req, step := c.Request, c.Request.ImportStep
 	var r reading
 	ready := func(*Call, hlc.Timestamp) verdict {
@@ -162,7 +154,7 @@ func (h *Holder) ingest(c *Call) Wait {
 		if v := h.drained(imp); v.stops() {
 			return v
 		}
-		return h.awaitExclusive()
+		return h.log.awaitExclusive()
 	}
 	if v := h.admitted(c, ready); v.stops() {
 		return c.conclude(v)
@@ -190,7 +182,7 @@ func (h *Holder) ingest(c *Call) Wait {
 			return h.proposeBulk(c, cmd, response)
 		}
 		// No transaction is likely to wait behind it, and nothing else is made from its rows until a later phase.
-		if v := h.room(); v.stops() {
+		if v := h.log.room(); v.stops() {
 			return v
 		}
 		return h.propose(&proposal{command: cmd, call: c, response: response})
@@ -198,7 +190,7 @@ func (h *Holder) ingest(c *Call) Wait {
 }
 
 // pack makes a large block into a file, which replicas only have to write down.
-func (h *Holder) pack(id uint64, r reading, block []byte) (cmd *command.Command, err error) {
+func (h *importer) pack(id uint64, r reading, block []byte) (cmd *command.Command, err error) {
 	if len(block) < 2*h.env.Engine.SmallBytes() {
 		return &command.Command{Timestamp: r.at, Ingest: command.NewIngest(id, r.span, block)}, nil
 	}
@@ -207,15 +199,9 @@ func (h *Holder) pack(id uint64, r reading, block []byte) (cmd *command.Command,
 	return cmd, err
 }
 
-func (h *Holder) proposeBulk(c *Call, cmd *command.Command, response *wire.Response) verdict {
-	h.log.bulks++
-	h.log.exclusive = &proposal{command: cmd, call: c, response: response}
-	return h.propose(h.log.exclusive)
-}
-
 // share returns the rows of an INGEST step that this range takes now, and the response that says so. Among live
 // rows it takes only a few, so that transactions get their turns in between.
-func (h *Holder) share(req *wire.Request, r reading) (block []byte, _ *wire.Response, err error) {
+func (h *importer) share(req *wire.Request, r reading) (block []byte, _ *wire.Response, err error) {
 	if block, err = rowsIn(req.ImportStep.Block, r.span, r.state.Import(req.ImportStep.Import).Covered()); err != nil {
 		return nil, nil, err
 	}
@@ -230,7 +216,7 @@ func (h *Holder) share(req *wire.Request, r reading) (block []byte, _ *wire.Resp
 
 // applyRule returns a block as it is to be stored, and a response that also says what the import's rule made of it.
 // A row that is skipped lies dormant, in case its key is deleted before the commit.
-func (h *Holder) applyRule(id uint64, state *command.State, block []byte, response *wire.Response) ([]byte, *wire.Response, error) {
+func (h *importer) applyRule(id uint64, state *command.State, block []byte, response *wire.Response) ([]byte, *wire.Response, error) {
 	imp := state.Import(id)
 	if imp.OnExisting == wire.ImportStep_REPLACE || imp.Reserves() {
 		return block, response, nil
@@ -285,7 +271,7 @@ func rowsIn(block []byte, s span.Span, covered span.Set) ([]byte, error) {
 	return block[from:to], nil
 }
 
-func (h *Holder) commitImport(c *Call, now hlc.Timestamp) verdict {
+func (h *importer) commitImport(c *Call, now hlc.Timestamp) verdict {
 	step := c.Request.ImportStep
 	imp := h.state.Import(step.Import)
 	if imp == nil || imp.Phase == command.Import_COMMITTED {
@@ -305,7 +291,7 @@ func (h *Holder) commitImport(c *Call, now hlc.Timestamp) verdict {
 }
 
 // fenceImport refuses the import from now on. Its rows can never be seen, so nothing waits for it (I1).
-func (h *Holder) fenceImport(c *Call, now hlc.Timestamp) verdict {
+func (h *importer) fenceImport(c *Call, now hlc.Timestamp) verdict {
 	step := c.Request.ImportStep
 	switch imp := h.state.Import(step.Import); imp.GetPhase() {
 	case command.Import_FENCED:

@@ -36,7 +36,7 @@ func outcomeToRow(id *wire.TxnID, cmd *command.Command) error {
 }
 
 // ownOutcome returns the outcome in an own ID's row, or else in the record that the first release kept for it.
-func (h *Holder) ownOutcome(id *wire.TxnID) (*command.Outcome, error) {
+func (h *committer) ownOutcome(id *wire.TxnID) (*command.Outcome, error) {
 	h.mu.Lock()
 	state := h.state
 	h.mu.Unlock()
@@ -52,7 +52,7 @@ func (h *Holder) ownOutcome(id *wire.TxnID) (*command.Outcome, error) {
 }
 
 // awaitsOwnID reports whether a call must stop for a restore that may be bringing its ID's outcome back (I2).
-func (h *Holder) awaitsOwnID(c *Call, id *wire.TxnID) bool {
+func (h *committer) awaitsOwnID(c *Call, id *wire.TxnID) bool {
 	return isOwn(id) && h.awaits(c, id.Anchor, nil, hlc.Max)
 }
 
@@ -62,7 +62,7 @@ func ownIDsKnownFrom(state *command.State) hlc.Timestamp {
 }
 
 // withKnown adds to a Settle's refusal the times for which the lack of a commit can be trusted (X7).
-func (h *Holder) withKnown(refusal error, id *wire.TxnID, now hlc.Timestamp) error {
+func (h *committer) withKnown(refusal error, id *wire.TxnID, now hlc.Timestamp) error {
 	from := max(h.state.KnownFrom, h.env.Horizon.Load(), h.state.Restored(id.Anchor))
 	if id.Born == 0 {
 		from = ownIDsKnownFrom(h.state)
@@ -76,7 +76,7 @@ func (h *Holder) withKnown(refusal error, id *wire.TxnID, now hlc.Timestamp) err
 }
 
 // ownIDs says from when a backup of the range holds every outcome under an own ID, after raising that time.
-func (h *Holder) ownIDs(c *Call) Wait {
+func (h *collector) ownIDs(c *Call) Wait {
 	req := c.Request
 	var r reading
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) verdict {

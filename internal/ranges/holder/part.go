@@ -2,6 +2,7 @@ package holder
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -11,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
 var (
@@ -28,7 +30,7 @@ const (
 	mostPatience  = 10 * time.Second
 )
 
-func (h *Holder) addPart(part *command.Part) *txn.Intent {
+func (h *committer) addPart(part *command.Part) *txn.Intent {
 	struggled := time.Duration(max(part.Attempt.Born, part.Attempt.Priority) - part.Attempt.Priority)
 	in := &txn.Intent{
 		Timestamp: part.Vote, Writes: part.Writes, Part: part,
@@ -38,7 +40,7 @@ func (h *Holder) addPart(part *command.Part) *txn.Intent {
 	return in
 }
 
-func (h *Holder) loadParts(keys span.Span) error {
+func (h *committer) loadParts(keys span.Span) error {
 	for _, record := range h.records.List(command.PartKind) {
 		if !keys.Contains(record.Key) {
 			continue
@@ -59,7 +61,7 @@ func (h *Holder) loadParts(keys span.Span) error {
 	return nil
 }
 
-func (h *Holder) abandonedParts(mono time.Duration) (tasks []Task) {
+func (h *committer) abandonedParts(mono time.Duration) (tasks []Task) {
 	h.txns.Intents.Find(func(in *txn.Intent) bool {
 		if in.Durable && !in.Resolving && in.Due <= mono && (in.Awaited() || in.Due+mostPatience <= mono) {
 			partAbandoned.Hit()
@@ -85,20 +87,9 @@ func settlePart(part *command.Part) Task {
 	}
 }
 
-// prepare validates one range's part of a transaction, and replicates it as a lock on all that it
+// vote validates one range's part of a transaction, and replicates it as a lock on all that it
 // reads and writes (X1). Its writes stay outside the versioned data until it is resolved (X3).
-func (h *Holder) prepare(c *Call) Wait {
-	plan, err := txn.NewPlan(c.Request.Prepare.Txn)
-	if err != nil {
-		return c.fail(err)
-	}
-	h.evaluating.Lock()
-	v := h.vote(c, plan)
-	h.evaluating.Unlock()
-	return c.conclude(v)
-}
-
-func (h *Holder) vote(c *Call, plan *txn.Plan) verdict {
+func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 	key, req := c.Request.Key, c.Request.Prepare
 	plan.Anchor, plan.Born = req.Id.Anchor, req.Attempt.Born
 	var e evaluation
@@ -110,7 +101,7 @@ func (h *Holder) vote(c *Call, plan *txn.Plan) verdict {
 		} else if in != nil {
 			return waitFor(soon)
 		}
-		if !plan.Within(h.state.Range.Span()) {
+		if !plan.Within(h.bounds) {
 			return h.crossesRanges()
 		}
 		h.identifyCommit(c, req.Id, plan.Txn)
@@ -120,6 +111,9 @@ func (h *Holder) vote(c *Call, plan *txn.Plan) verdict {
 		return v
 	}
 	results, err := h.run(&e)
+	if errors.Is(err, mvcc.ErrWouldWait) {
+		return waitFor(again)
+	}
 	return h.leave(c, e, func(c *Call, now hlc.Timestamp) verdict {
 		if err != nil {
 			return h.report(c, e, err)
@@ -146,7 +140,7 @@ func (h *Holder) vote(c *Call, plan *txn.Plan) verdict {
 // resolve writes or drops a part. A commit may lie below the floor, since the part's locks kept every
 // read and write that it could disturb away. It raises the floor in turn, which protects the part's
 // reads up to the commit timestamp (X1).
-func (h *Holder) resolve(c *Call, _ hlc.Timestamp) verdict {
+func (h *committer) resolve(c *Call, _ hlc.Timestamp) verdict {
 	req := c.Request.Resolve
 	in := h.txns.Intents.Part(c.Request.Key, req.Attempt)
 	if in == nil {
@@ -157,7 +151,7 @@ func (h *Holder) resolve(c *Call, _ hlc.Timestamp) verdict {
 		return respond(&wire.Response{})
 	}
 	if in.Resolving {
-		return waitFor(Until(in.Gone()))
+		return await(in.Gone())
 	}
 	cmd := &command.Command{Records: []*command.Record{command.PartRecord(in.Part)}}
 	if req.Timestamp >= in.Part.Vote {
@@ -170,7 +164,7 @@ func (h *Holder) resolve(c *Call, _ hlc.Timestamp) verdict {
 		in.Decide(req.Timestamp)
 		if earlier := h.txns.Intents.Before(in); earlier != nil {
 			partsOrdered.Hit()
-			return waitFor(Until(earlier.Changed()))
+			return await(earlier.Changed())
 		}
 		cmd.Timestamp, cmd.Writes = req.Timestamp, in.Writes
 	} else if req.Timestamp != 0 {
@@ -184,7 +178,7 @@ func (h *Holder) resolve(c *Call, _ hlc.Timestamp) verdict {
 }
 
 // hurryFor has a part replicated at once if its transaction holds up a queue in another range.
-func (h *Holder) hurryFor(urgent bool) {
+func (h *committer) hurryFor(urgent bool) {
 	if urgent {
 		h.hurry()
 	}

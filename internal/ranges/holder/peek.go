@@ -30,18 +30,19 @@ func (p *Peeker) Begin(env *Env) {
 // Peek is a current read of one key that gives up rather than wait or go to the disk. It returns the
 // version, whose value lasts until p is used again, and the read's timestamp.
 func (h *Holder) Peek(p *Peeker, key []byte) (v rows.Entry, at hlc.Timestamp, ok bool) {
+	c := &h.core
 	p.request.Key, p.call = key, Call{Request: &p.request}
-	h.mu.Lock()
-	r, stop := reading{}, waitFor(h.admit(&p.request, p.now, p.mono))
+	c.mu.Lock()
+	r, stop := reading{}, waitFor(c.admit(&p.request, p.now, p.mono))
 	if !stop.stops() {
-		r, stop = h.pick(&p.call, p.now, 0, 0)
+		r, stop = c.pick(&p.call, p.now, 0, 0)
 	}
-	h.mu.Unlock()
+	c.mu.Unlock()
 	if stop.stops() {
 		return rows.Entry{}, 0, false
 	}
-	if v, ok = h.env.Engine.Peek(key, p.value[:0], r.at, r.state.Committed); ok {
+	if v, ok = c.env.Engine.Peek(key, p.value[:0], r.at, r.state.Committed); ok {
 		p.value = v.Value
 	}
-	return v, r.at, ok && h.version.Load() == r.version
+	return v, r.at, ok && c.version.Load() == r.version
 }

@@ -17,19 +17,9 @@ var (
 	metImport    = probe.New("request_waited_for_import")
 )
 
-// awaits reports whether a call that touches [start, end) at ts must stop for a promised import (I2). It
-// runs under mu, so it goes by the import's spans, and leaves it to passImport to look at the rows.
-func (h *Holder) awaits(c *Call, start, end []byte, ts hlc.Timestamp) bool {
-	if c.beside == h.state || !h.state.Awaits(start, end, ts) {
-		return false
-	}
-	c.awaiting = h.state
-	return true
-}
-
 // planAwaits is awaits for a transaction, which reads and writes at a timestamp that is yet to be chosen.
-func (h *Holder) planAwaits(c *Call, plan *txn.Plan) bool {
-	return h.state.HasPromised() &&
+func (h *committer) planAwaits(c *Call, plan *txn.Plan) bool {
+	return h.promised &&
 		slices.ContainsFunc(touched(plan), func(s span.Span) bool { return h.awaits(c, s.Start, s.End, hlc.Max) })
 }
 
@@ -44,18 +34,31 @@ func touched(plan *txn.Plan) []span.Span {
 	return spans
 }
 
-// passImport lets a call that stopped for a promised import go on, if it touches none of the import's rows.
+func (h *core) enterPhase(id uint64, phase command.Import_Phase, ts hlc.Timestamp) verdict {
+	return h.change(&command.Command{Timestamp: ts, State: h.state.WithImport(id, func(imp *command.Import) { imp.Enter(phase, ts) })})
+}
+
+// makeWay gives an import another position, because a part has committed at the one that it has. No row
+// is there yet, since the import waits for that part.
+func (h *core) makeWay(imp *command.Import) verdict {
+	importMadeWay.Hit()
+	return h.enterPhase(imp.Id, imp.Phase, h.highWater.Summary()+1)
+}
+
+// pass lets a call that stopped for a promised import go on, if it touches none of the import's rows.
 // Which keys have rows is final before an import is promised, so the answer holds as long as the state does.
-func (h *Holder) passImport(c *Call, wait Wait) Wait {
+func (h *importer) pass(c *Call, wait Wait, serve func(*Call) Wait) Wait {
 	state := c.awaiting
-	c.awaiting = nil
+	if c.awaiting = nil; c.Brief {
+		return again
+	}
 	switch meets, err := h.meetsRow(c.Request, state); {
 	case err != nil:
 		return c.fail(err)
 	case !meets:
 		passedImport.Hit()
 		c.beside = state
-		return h.serve(c)
+		return serve(c)
 	}
 	metImport.Hit()
 	// An attempt may have parts elsewhere, for which the import waits in turn.
@@ -65,7 +68,7 @@ func (h *Holder) passImport(c *Call, wait Wait) Wait {
 	return wait
 }
 
-func (h *Holder) meetsRow(req *wire.Request, state *command.State) (bool, error) {
+func (h *importer) meetsRow(req *wire.Request, state *command.State) (bool, error) {
 	spans := []span.Span{req.Span()}
 	if req.Commit != nil || req.Prepare != nil {
 		plan, err := txn.NewPlan(cmp.Or(req.Commit.GetTxn(), req.Prepare.GetTxn()))

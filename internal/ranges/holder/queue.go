@@ -4,35 +4,20 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
 
 var (
-	readEarly    = probe.New("locking_read_saw_write_in_flight")
 	queuedBehind = probe.New("commit_waited_behind_another")
 	chainBroken  = probe.New("queued_commit_failed")
 )
 
-// identify notes, at a call's first try, whose locks it uses.
-func (h *Holder) identify(c *Call, id uint64, claim *wire.Claim) {
-	if c.party.ID != 0 {
-		return
-	}
-	c.began = h.env.Mono()
-	c.party.Owner = txn.Owner{ID: id, Claim: claim, Early: c.Request.Get.GetEarly()}
-	if ms := c.Request.TimeoutMs; ms != 0 {
-		c.party.Deadline = c.began + time.Duration(ms)*time.Millisecond
-	}
-}
-
 // identifyCommit gives a transaction that took no locks a standing in their queues, by its ID.
-func (h *Holder) identifyCommit(c *Call, id *wire.TxnID, t *wire.Txn) {
+func (h *committer) identifyCommit(c *Call, id *wire.TxnID, t *wire.Txn) {
 	claim := t.Claim
 	if claim == nil && t.LockOwner == 0 && c.party.ID == 0 {
 		claim = &wire.Claim{Since: cmp.Or(id.Born, c.Request.Commit.GetBegan())}
@@ -40,44 +25,11 @@ func (h *Holder) identifyCommit(c *Call, id *wire.TxnID, t *wire.Txn) {
 	h.identify(c, cmp.Or(t.LockOwner, txn.OwnerID(id)), claim)
 }
 
-// lock lets a locking read go on once it has the lock and nothing is left that writes the key. An early one
-// is answered with what is left instead (X8).
-func (h *Holder) lock(c *Call, now hlc.Timestamp) (hot bool, v verdict) {
-	key, get, mono := c.Request.Key, c.Request.Get, h.env.Mono()
-	h.identify(c, get.LockOwner, get.Claim)
-	if h.txns.Locks.Crowded(key, c.party.Owner) {
-		full := api.Errorf(api.Code_OVERLOADED, "too many transactions queue for key %q", keys.Bare(key))
-		return false, respond(&wire.Response{Error: full, Contended: true})
-	}
-	if turn := h.txns.Locks.Acquire(key, c.party.Owner, mono); turn != nil {
-		return false, waitFor(Until(turn))
-	}
-	if hot = h.txns.Locks.Hot(key); c.timestamp == 0 {
-		c.queued = mono - c.began
-	}
-	row, wait := h.txns.LockingRead(key, get.Early && get.Timestamp == 0 && !h.state.HasPromised(), mono)
-	switch {
-	case wait != nil:
-		return hot, waitFor(Until(wait))
-	case row != nil:
-		readEarly.Hit()
-		rows := []*wire.Row{{Value: row.Value, Deleted: row.Deleted}}
-		return hot, respond(&wire.Response{Early: true, Timestamp: h.highWater.Present(now), Rows: rows, Contended: hot, QueuedUs: uint32(c.queued.Microseconds())})
-	}
-	return hot, verdict{}
-}
-
-func (h *Holder) unlock(c *Call, _ hlc.Timestamp) verdict {
-	req := c.Request.Unlock
-	h.txns.Locks.Release(c.Request.Key, txn.Owner{ID: req.LockOwner, Claim: req.Claim}, h.env.Mono())
-	return respond(&wire.Response{})
-}
-
 // lineUp begins a commit's evaluation, once those that came first for its keys are out of the way. If there
 // are any, or if it crosses ranges, the evaluation is only a trial, after which it joins the queue. So a doomed
 // transaction fails before anything is replicated.
-func (h *Holder) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evaluation, v verdict) {
-	req, bounds, mono := c.Request.Commit, h.state.Range.Span(), h.env.Mono()
+func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evaluation, v verdict) {
+	req, bounds, mono := c.Request.Commit, h.bounds, h.env.Mono()
 	h.identifyCommit(c, req.Id, whole.Txn)
 	crosses := !whole.Within(bounds)
 	if crosses && (req.Attempt != nil || req.Id.Born == 0) {
@@ -94,10 +46,10 @@ func (h *Holder) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evaluati
 	}
 	plan, blind := whole, false
 	if crosses {
-		plan, blind = whole.Clip(bounds)
+		plan, blind = whole.Clip(h.state.Range.Span())
 	}
 	if turn := h.txns.AwaitLocks(&c.party, plan, mono); turn != nil {
-		return e, waitFor(Until(turn))
+		return e, await(turn)
 	}
 	e, v = h.enter(c, plan, nil, h.contested(c, req.Id, plan), now)
 	if v.stops() || !crosses && h.txns.Queue.Empty() {
@@ -113,7 +65,7 @@ func (h *Holder) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evaluati
 // contested returns a key on which a transaction is better off failing now, or nil. That is a guess, and another
 // copy of the transaction might still commit. The router bars the copies of a generated ID before it reports
 // a conflict, but a caller that repeats its own ID takes one as proof that none can commit (X4).
-func (h *Holder) contested(c *Call, id *wire.TxnID, plan *txn.Plan) []byte {
+func (h *committer) contested(c *Call, id *wire.TxnID, plan *txn.Plan) []byte {
 	if id.Born == 0 {
 		return nil
 	}
@@ -121,7 +73,7 @@ func (h *Holder) contested(c *Call, id *wire.TxnID, plan *txn.Plan) []byte {
 }
 
 // enqueue ends a trial.
-func (h *Holder) enqueue(c *Call, trial *txn.Queued, failed bool) verdict {
+func (h *committer) enqueue(c *Call, trial *txn.Queued, failed bool) verdict {
 	trial.Doubtful = failed
 	h.txns.Queue.Add(trial)
 	if v := h.awaitPlace(c, trial, h.env.Mono()); v.stops() {
@@ -132,13 +84,13 @@ func (h *Holder) enqueue(c *Call, trial *txn.Queued, failed bool) verdict {
 
 // awaitPlace lets a queued commit go on once it is the first on its keys. One across ranges goes to its
 // coordinator sooner, and comes back for the decision.
-func (h *Holder) awaitPlace(c *Call, queued *txn.Queued, mono time.Duration) verdict {
+func (h *committer) awaitPlace(c *Call, queued *txn.Queued, mono time.Duration) verdict {
 	var ahead *txn.Queued
 	switch {
 	case c.Request.Commit.Attempt != nil:
 		ahead = h.txns.Queue.Ahead(queued, mono)
 	case queued.Preparing:
-		return waitFor(Until(queued.Gone())) // This is another copy of it.
+		return await(queued.Gone()) // This is another copy of it.
 	case !queued.Crosses:
 		ahead = h.txns.Queue.Ahead(queued, mono)
 	default:
@@ -148,17 +100,17 @@ func (h *Holder) awaitPlace(c *Call, queued *txn.Queued, mono time.Duration) ver
 		}
 	}
 	if !queued.Preparing {
-		queued.Expires = c.party.Until(mono, txn.LockTime)
+		queued.Expires = c.party.Stays(mono)
 	}
 	if ahead == nil {
 		return verdict{}
 	}
 	queuedBehind.Hit()
-	return waitFor(Until(ahead.Gone()))
+	return await(ahead.Gone())
 }
 
 // dequeue takes a transaction's commit out of the queue, if it is there, and reports whether it was.
-func (h *Holder) dequeue(id *wire.TxnID, proposed bool) bool {
+func (h *committer) dequeue(id *wire.TxnID, proposed bool) bool {
 	queued := h.txns.Queue.Find(id)
 	if queued == nil {
 		return false
@@ -170,7 +122,7 @@ func (h *Holder) dequeue(id *wire.TxnID, proposed bool) bool {
 	return true
 }
 
-func (h *Holder) crossesRanges() verdict {
+func (h *committer) crossesRanges() verdict {
 	v := h.describe()
 	v.response.CrossesRanges = true
 	return v
@@ -178,7 +130,7 @@ func (h *Holder) crossesRanges() verdict {
 
 // finishAttempt drops what the range keeps for a coordinator: a place in the queue if the attempt failed, and
 // otherwise its record, which no part needs any more (X2). The record goes with the range's next entry.
-func (h *Holder) finishAttempt(c *Call, _ hlc.Timestamp) verdict {
+func (h *committer) finishAttempt(c *Call, _ hlc.Timestamp) verdict {
 	if req := c.Request.Finish; req.Resolved == nil {
 		h.dequeue(req.Id, false)
 	} else {

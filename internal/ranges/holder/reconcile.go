@@ -23,7 +23,7 @@ var (
 //
 // RECONCILE does so as of the moment when the import was closed, while writes go on. PROMISE does so for
 // good, since by then nothing can write those keys, and votes above all their reads and writes (I2).
-func (h *Holder) reconcile(c *Call) Wait {
+func (h *importer) reconcile(c *Call) Wait {
 	req, step := c.Request, c.Request.ImportStep
 	var r reading
 	var bulks uint64
@@ -62,7 +62,7 @@ func (h *Holder) reconcile(c *Call) Wait {
 }
 
 // readyToReconcile takes the import to the step's phase, and waits for what was under way when that began.
-func (h *Holder) readyToReconcile(c *Call, now hlc.Timestamp) verdict {
+func (h *importer) readyToReconcile(c *Call, now hlc.Timestamp) verdict {
 	step := c.Request.ImportStep
 	from, to := command.Import_OPEN, command.Import_CLOSED
 	if step.Step == wire.ImportStep_PROMISE {
@@ -85,11 +85,11 @@ func (h *Holder) readyToReconcile(c *Call, now hlc.Timestamp) verdict {
 	if v := h.drained(imp); v.stops() {
 		return v
 	}
-	return h.awaitExclusive()
+	return h.log.awaitExclusive()
 }
 
 // rivalPromised reports whether another import's outcome may yet change the keys that imp covers.
-func (h *Holder) rivalPromised(imp *command.Import) bool {
+func (h *importer) rivalPromised(imp *command.Import) bool {
 	for _, s := range imp.Spans {
 		if h.state.Awaits(s.Start, s.End, hlc.Max) {
 			return true

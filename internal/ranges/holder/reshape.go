@@ -1,14 +1,11 @@
 package holder
 
 import (
-	"bytes"
-	"slices"
+	"context"
 	"time"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
@@ -16,100 +13,123 @@ import (
 
 var splitMetPart = probe.New("split_waited_for_part")
 
-// Followers is what the leader knows of the range's other replicas.
-type Followers struct {
-	// Live stores exchange support with this one.
-	Live []wire.StoreID
-	// Ready ones also back the lease, keep up with the log, and have applied the descriptor of the
-	// given generation.
-	Ready      []wire.StoreID
-	Generation uint64
+// mergeTime is how long a merge may keep the right range frozen before it is given up.
+const mergeTime = 2 * time.Second
+
+// reshaper carries out a shaper's moves.
+type reshaper struct {
+	*core
+	shaper shaper
+	// merging says that a task is seeing to the range's merge.
+	merging bool
+	// placed is when an operator last asked for the lease to be here.
+	placed time.Time
 }
 
-type followerState struct {
-	Followers
-	// wanted is when a request last asked for the replica change that is under way.
-	wanted time.Duration
-	// keepUntil is when a learner is dropped, unless a request asks for it first.
-	keepUntil time.Duration
+// informed returns the shaper, ready for a decision.
+func (h *reshaper) informed(mono time.Duration) *shaper {
+	s := &h.shaper
+	s.state, s.now, s.highWater = h.state, mono, h.highWater.Summary()
+	return s
 }
 
-func (h *Holder) ready(store wire.StoreID) bool {
-	return store == h.env.Store || h.followers.Generation == h.state.Range.Generation && slices.Contains(h.followers.Ready, store)
+func (h *reshaper) serve(c *Call, _ hlc.Timestamp) verdict {
+	if t := c.Request.TransferLease; t.GetStore() == h.env.Store && !t.Automatic {
+		h.placed = time.Now()
+	}
+	return h.carryOut(c, h.informed(h.env.Mono()).decide(c))
 }
 
-// split hands the keys from the request's on to a new range, whose floor is the high-water mark (L8).
-func (h *Holder) split(c *Call, _ hlc.Timestamp) verdict {
-	key, req, d := c.Request.Key, c.Request.Split, h.state.Range
-	if bytes.Equal(key, d.Start) && (d.Pinned || !req.Pinned) {
-		return h.describe()
-	}
-	if d.Joint() || h.state.Merge != nil {
-		return waitFor(soon)
-	}
-	if bytes.Equal(key, d.Start) {
-		return h.reconfigure(func(d *wire.Descriptor) { d.Pinned = true })
-	}
-	if req.Range < keys.FirstFreeRangeID {
-		return refuse(api.Errorf(api.Code_INVALID, "range %d cannot be split into range %d", d.Id, req.Range))
-	}
-	if req.Generation < h.state.Merged {
+// finishReplicaChange sees to a change that nobody is asking for any more.
+func (h *reshaper) finishReplicaChange(mono time.Duration) {
+	h.carryOut(nil, h.informed(mono).finishReplicaChange())
+}
+
+func (h *reshaper) carryOut(c *Call, m move) verdict {
+	switch {
+	case m.describe:
 		v := h.describe()
-		v.response.Error = api.Errorf(api.Code_REFUSED, "range %d has merged since the split was planned", d.Id)
+		v.response.Error = m.verdict.response.GetError()
 		return v
+	case m.confirm:
+		return h.confirm(c, &wire.Response{})
+	case m.handOff != 0:
+		return h.handOff(m.handOff)
+	case m.change != nil:
+		if v := h.readyFor(m.change); v.stops() {
+			return v
+		}
+		if m.begins {
+			c.begun = true
+		}
+		return h.change(m.change)
+	case m.nudge:
+		h.wake(false)
 	}
-	left, right := h.state.Split(key, req.Range, req.Pinned)
+	return m.verdict
+}
+
+// readyFor makes a change wait for the last one, a split for the parts that it would cut in two, and a merge for
+// the other range's reads to be covered.
+func (h *reshaper) readyFor(cmd *command.Command) verdict {
 	if in := h.txns.Intents.Find(func(in *txn.Intent) bool {
-		return in.Part != nil && !in.Within(left.Range.Span()) && !in.Within(right.Range.Span())
+		return cmd.Right != nil && in.Part != nil && !in.Within(cmd.State.Range.Span()) && !in.Within(cmd.Right.Range.Span())
 	}); in != nil {
 		splitMetPart.Hit()
-		return waitFor(Until(in.Gone()))
+		return await(in.Gone())
 	}
-	return h.change(&command.Command{State: left, Right: right})
-}
-
-func (h *Holder) transferLease(c *Call, _ hlc.Timestamp) verdict {
-	to, d := c.Request.TransferLease.Store, h.state.Range
-	if to == h.env.Store {
-		if !c.Request.TransferLease.Automatic {
-			h.placed = time.Now()
+	if cmd.Absorb != 0 {
+		if v := h.adopt(cmd.Timestamp); v.stops() {
+			return v
 		}
-		return h.describe()
 	}
-	if r := d.ReplicaOn(to); r == nil || r.Role == wire.Replica_LEARNER || r.Role == wire.Replica_OUTGOING {
-		return refuse(api.Errorf(api.Code_REFUSED, "node %d has no voting replica of range %d", wire.NodeOf(to), d.Id))
-	}
-	if !slices.Contains(h.followers.Live, to) {
-		return refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d: it is not in touch with the holder", wire.NodeOf(to), d.Id))
-	}
-	if !c.Request.TransferLease.Automatic && h.repairing() {
-		return h.yieldToRepair(c)
-	}
-	if !h.ready(to) {
-		h.wake(false)
-		return waitFor(soon)
-	}
-	return h.handOff(to)
-}
-
-// Placed returns when an operator last asked for the lease to be here, or the zero time.
-func (h *Holder) Placed() time.Time {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.placed
+	return h.log.awaitExclusive()
 }
 
 // handOff stops serving and only then takes the high-water mark, which the last command of the lease
 // raises the floor to. Earlier proposals drain by being ahead of it in the log (L7).
-func (h *Holder) handOff(to wire.StoreID) verdict {
-	// A store that has just died still looks ready, and a handoff to it leaves the range unserved for a while.
-	if !h.env.Heard(to) {
-		return waitFor(Wait{For: longestWait})
-	}
-	if v := h.awaitExclusive(); v.stops() {
+func (h *reshaper) handOff(to wire.StoreID) verdict {
+	if v := h.log.awaitExclusive(); v.stops() {
 		return v
 	}
 	h.stop()
 	h.propose(&proposal{command: &command.Command{Timestamp: h.highWater.Summary(), ReleaseTo: to}})
 	return waitFor(again)
+}
+
+// mergeTask returns the work that the range's merge needs next, unless that is being done.
+func (h *reshaper) mergeTask() []Task {
+	left, intent := h.state.Range, h.state.Merge
+	if intent == nil || h.merging {
+		return nil
+	}
+	h.merging = true
+	return []Task{func(ctx context.Context, ask Ask) {
+		driveMerge(ctx, ask, left, intent)
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.merging = false
+	}}
+}
+
+func driveMerge(ctx context.Context, ask Ask, left *wire.Descriptor, intent *command.Merge) {
+	send := func(key []byte, step *wire.MergeStep) (*wire.Response, error) {
+		ctx, cancel := context.WithTimeout(ctx, mergeTime)
+		defer cancel()
+		step.Right = intent.Right
+		return ask(ctx, &wire.Request{Key: key, MergeStep: step})
+	}
+	if intent.Aborted {
+		if _, err := send(left.End, &wire.MergeStep{Step: wire.MergeStep_THAW}); err == nil {
+			_, _ = send(left.Start, &wire.MergeStep{Step: wire.MergeStep_END})
+		}
+		return
+	}
+	frozen, err := send(left.End, &wire.MergeStep{Step: wire.MergeStep_FREEZE, LeftGeneration: left.Generation})
+	if err == nil {
+		_, err = send(left.Start, &wire.MergeStep{Step: wire.MergeStep_FINISH, State: frozen.Block, Summary: frozen.Timestamp})
+	}
+	if err != nil {
+		_, _ = send(left.Start, &wire.MergeStep{Step: wire.MergeStep_ABORT})
+	}
 }

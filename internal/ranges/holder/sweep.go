@@ -11,7 +11,7 @@ import (
 )
 
 // sweep counts, or physically removes, one page of a decided import's rows that will never show (I1).
-func (h *Holder) sweep(c *Call) Wait {
+func (h *importer) sweep(c *Call) Wait {
 	req, step := c.Request, c.Request.ImportStep
 	var r reading
 	if v := h.admitted(c, func(*Call, hlc.Timestamp) verdict {
@@ -23,7 +23,7 @@ func (h *Holder) sweep(c *Call) Wait {
 		covered := imp.Covered()
 		if i := slices.IndexFunc(covered, r.span.Overlaps); i >= 0 {
 			r.span = r.span.Intersect(covered[i])
-			return h.awaitExclusive()
+			return h.log.awaitExclusive()
 		}
 		return h.stepDone(c, 0)
 	}); v.stops() {

@@ -10,7 +10,7 @@ import (
 // witness records a link in the log, behind every version up to the link's end. It is a read at that end,
 // and raises the floor to it. So a replica that has the record has exactly the history that the link gets,
 // whatever became of the disks and clocks since (B10).
-func (h *Holder) witness(c *Call, now hlc.Timestamp) verdict {
+func (h *reader) witness(c *Call, now hlc.Timestamp) verdict {
 	req, link := c.Request, c.Request.Witness
 	if link.End == 0 || len(req.End) == 0 {
 		return refuse(api.Errorf(api.Code_INVALID, "a link to witness needs a span and an end"))
@@ -20,7 +20,7 @@ func (h *Holder) witness(c *Call, now hlc.Timestamp) verdict {
 	if v.stops() {
 		return v
 	}
-	if v := h.awaitExclusive(); v.stops() {
+	if v := h.log.awaitExclusive(); v.stops() {
 		return v
 	}
 	response := &wire.Response{Resume: resume(req, r.span, nil), Diverged: link.Parent != 0 && !h.state.HasWitnessed(link.Parent, r.span)}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -264,16 +265,16 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 		r.auditIfLonely(now)
 	}
 	busy := r.claim(now)
-	if h != nil {
-		busy = r.tickHolder(h, now) || busy
+	if due = Never; h != nil {
+		due = cmp.Or(r.tickHolder(h, now), Never)
 	}
 	switch busy = r.probe(now) || busy || lead.deadline != 0; {
 	case busy:
 		return now
 	case !r.group.OwesCommit():
-		return Never
+		return due
 	case now < lead.proposed+quietTime:
-		return lead.proposed + quietTime
+		return min(due, lead.proposed+quietTime)
 	}
 	r.group.Announce()
 	return now
@@ -302,7 +303,7 @@ func (r *Replica) probe(now time.Duration) (behind bool) {
 }
 
 // tickHolder tells the holder how its followers are doing, and runs its background tasks.
-func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) bool {
+func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) (due time.Duration) {
 	d := r.desc()
 	followers := holder.Followers{Generation: d.Generation}
 	r.group.Followers(func(f consensus.Follower) {
@@ -315,9 +316,9 @@ func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) bool {
 			followers.Ready = append(followers.Ready, store)
 		}
 	})
-	tasks, busy := h.Tick(followers)
+	tasks, due := h.Tick(followers)
 	for _, task := range tasks {
 		r.env.Host.Go(func(ctx context.Context) { task(ctx, r.env.Host.Ask) })
 	}
-	return busy
+	return due
 }

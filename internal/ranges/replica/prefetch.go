@@ -8,7 +8,9 @@ func (r *Replica) Prefetch() {
 		prefetch.Struct(member)
 	}
 	prefetch.Struct(r.lead)
-	prefetch.Struct(r.holder)
+	if r.holder != nil {
+		r.holder.PrefetchLog()
+	}
 	prefetch.Slice(r.mail)
 	prefetch.Slice(r.committed)
 	if r.group != nil {
@@ -32,5 +34,7 @@ func (r *Replica) PrefetchStage() {
 func (r *Replica) PrefetchHolder() {
 	v := r.view.Load()
 	prefetch.Struct(&r.traffic)
-	prefetch.Struct(v.holder)
+	if v.holder != nil {
+		v.holder.PrefetchRead()
+	}
 }

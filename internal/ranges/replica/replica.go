@@ -211,7 +211,7 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 	v := r.view.Load()
 	wait := holder.Until(nil)
 	if v.holder != nil {
-		if wait = v.holder.Serve(c); !wait.Pending() {
+		if wait = v.holder.Serve(c); !wait.Pending() && !wait.Parked {
 			r.traffic.note(c.Request)
 		}
 		if !wait.Unserved {

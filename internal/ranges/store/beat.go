@@ -58,6 +58,7 @@ func (d *driver) driveAll() {
 			pace.Signal(l.called)
 		}
 	}
+	d.outgoing.Mail = d.store.courier.takeMail(d.outgoing.Mail)
 	d.drive(taken...)
 }
 

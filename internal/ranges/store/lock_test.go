@@ -199,6 +199,25 @@ func TestReadDoesNotPassBelowACommittedPart(t *testing.T) {
 	})
 }
 
+// X5, P5: nor may a scan pass below a part on another key, whose vote lies under a commit that it has waited for.
+func TestScanDoesNotPassBelowAPart(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		startChains(c)
+		c.Transfer("z", 2)
+		c.Skew(200*time.Millisecond, 1)
+		first := startLink(c, "1", true)
+		first.prepare()
+		acknowledged := c.Must(first.decision()).Timestamp
+		scan := c.Start(2, scanOf("y", "zz"))
+		time.Sleep(time.Millisecond)
+		other := &wire.Prepare{Id: NewID(Key("b")), Attempt: &wire.Attempt{Nonce: 1, Born: acknowledged, Priority: acknowledged}, Txn: Put("y", "v").Commit.Txn}
+		require.Less(t, c.Must(&wire.Request{Key: Key("y"), Prepare: other}).Timestamp, acknowledged)
+		c.Must(first.resolution(acknowledged))
+		c.Must(&wire.Request{Key: Key("y"), Resolve: &wire.Resolve{Attempt: 1}})
+		require.Equal(t, "1", Value(<-scan))
+	})
+}
+
 // A resolution that nobody waits for shares the range's next messages.
 func TestResolutionWaitsForTheNextEntryOrAReader(t *testing.T) {
 	for name, next := range map[string]*wire.Request{"a write": Put("y", "v"), "a reader": Get("z", 0), "nothing": nil} {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -22,20 +23,43 @@ const (
 
 const longestPoll = 40 * time.Millisecond
 
-// Submit starts a request, which it does not modify. It may read the disk, but never waits. done is
+// Submit starts a request, which it does not modify and may keep. It may read the disk, but never waits. done is
 // called once with a response that it may keep and change, perhaps before Submit returns and perhaps on
 // an event loop, so it must not block.
 func (s *Store) Submit(req *wire.Request, done func(*wire.Response)) {
+	s.serve(&holder.Call{Request: req, Done: done, Host: host{s}, Patience: holdLimit(req, holder.Wait{})})
+}
+
+// SubmitBrief is Submit for a caller that must not block, such as another request's done. What needs the disk,
+// or much time, gets a goroutine.
+func (s *Store) SubmitBrief(req *wire.Request, done func(*wire.Response)) {
+	s.serve(&holder.Call{Request: req, Done: done, Host: host{s}, Patience: holdLimit(req, holder.Wait{}), Brief: true})
+}
+
+// Resume takes back a call that a holder has parked.
+func (h host) Resume(c *holder.Call) {
+	if c.Brief = true; h.overdue(c, holder.Wait{}) {
+		h.sendBack(c, holder.Wait{})
+	} else {
+		h.serve(c)
+	}
+}
+
+func (s *Store) serve(c *holder.Call) {
 	if !s.enter() {
-		done(&wire.Response{Redirect: true})
-		return
-	}
-	c := &holder.Call{Request: req, Done: done}
-	if wait := s.try(c); wait.Pending() {
+		c.Done(&wire.Response{Redirect: true})
+	} else if wait := s.try(c); wait.Pending() {
 		go s.hold(c, wait)
-		return
+	} else {
+		s.leave()
 	}
-	s.leave()
+}
+
+// overdue reports whether a call has waited too long. A prepare that outlived its coordinator's wait would lock
+// its keys until it counts as abandoned.
+func (s *Store) overdue(c *holder.Call, wait holder.Wait) bool {
+	waited := s.env.Mono() - c.Began
+	return waited > holdLimit(c.Request, wait) || c.Request.Expired(waited)
 }
 
 var peekers = sync.Pool{New: func() any { return new(holder.Peeker) }}
@@ -77,27 +101,34 @@ func (s *Store) try(c *holder.Call) holder.Wait {
 	return r.Serve(c)
 }
 
-// hold tries a call again and again, until it is answered or its time is up. Waits are short, so it leaves
+// hold tries a call again and again, until it is answered or parked or its time is up. Waits are short, so it leaves
 // it to the next try to notice that the store has closed: thousands of selects on one channel contend.
 func (s *Store) hold(c *holder.Call, wait holder.Wait) {
 	defer s.leave()
-	began := time.Now()
+	c.Began = cmp.Or(c.Began, s.env.Mono())
+	if c.Brief {
+		c.Brief = false
+		if wait = s.try(c); !wait.Pending() {
+			return
+		}
+	}
 	timer := time.NewTimer(wait.For)
 	defer timer.Stop()
 	watch := leaseWatch{store: s}
 	defer watch.end()
 	for ; wait.Pending(); wait = s.try(c) {
-		if time.Since(began) > holdLimit(c.Request, wait) {
+		if s.overdue(c, wait) {
 			s.sendBack(c, wait)
 			return
 		}
 		// A call that polls does so ever more rarely, or those that wait would take the CPU from what they wait for.
+		waited := s.env.Mono() - c.Began
 		if wait.For >= time.Millisecond {
-			wait.For = max(wait.For, min(time.Since(began)/4, longestPoll))
+			wait.For = max(wait.For, min(waited/4, longestPoll))
 		}
 		watched := watch.join(c, wait)
 		if watched != nil {
-			wait.For = unservedHoldTime - time.Since(began) + time.Millisecond
+			wait.For = unservedHoldTime - waited + time.Millisecond
 		}
 		timer.Reset(wait.For)
 		select {
@@ -105,8 +136,7 @@ func (s *Store) hold(c *holder.Call, wait holder.Wait) {
 		case <-watched:
 		case <-timer.C:
 		}
-		// A prepare that outlived its coordinator's wait would lock its keys until it counts as abandoned.
-		if c.Request.Expired(time.Since(began)) {
+		if c.Request.Expired(s.env.Mono() - c.Began) {
 			s.sendBack(c, wait)
 			return
 		}

@@ -69,6 +69,7 @@ type Store struct {
 	index   index
 	early   earlyMessages
 	news    news
+	courier courier
 	horizon horizon
 	// watches has, for each replica that calls wait to be served by, what ends when the first of them stops waiting.
 	watches sync.Map

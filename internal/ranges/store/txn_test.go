@@ -86,7 +86,7 @@ func TestFailureFromLostWriteIsNotReported(t *testing.T) {
 	})
 }
 
-// X5, P3: only a current read of one key may pass a write in flight, and then it reads below it.
+// X5, P3: only a current read may pass a write in flight, and then it reads below it.
 func TestReadsAndWritesInFlight(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
 		c.Must(Put("k", "old"))
@@ -94,6 +94,9 @@ func TestReadsAndWritesInFlight(t *testing.T) {
 		write := c.Start(1, Put("k", "new"))
 		time.Sleep(10 * time.Millisecond)
 		current := <-c.Start(1, Get("k", 0))
+		scanned := <-c.Start(1, scanOf("a", "z"))
+		require.Equal(t, "old", Value(scanned))
+		require.Equal(t, current.Timestamp, scanned.Timestamp)
 		fixed := c.Start(1, Get("k", uint64(time.Now().UnixNano())))
 		time.Sleep(10 * time.Millisecond)
 		c.SetFilter(nil)
@@ -101,6 +104,10 @@ func TestReadsAndWritesInFlight(t *testing.T) {
 		require.Less(t, current.Timestamp, (<-write).Timestamp)
 		require.Equal(t, "new", Value(<-fixed))
 	})
+}
+
+func scanOf(from, to string) *wire.Request {
+	return &wire.Request{Key: Key(from), End: Key(to), Scan: &wire.Scan{}}
 }
 
 // crossing is a transaction anchored at "a" with a part that reads "r" and increments "m".

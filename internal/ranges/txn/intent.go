@@ -30,21 +30,21 @@ type Intent struct {
 
 	// inWay says that some request has met it, and blocking that a commit or prepare has.
 	inWay, blocking bool
-	gone, changed   signal
+	gone, changed   Signal
 	// slot is one more than its position in the table's list, or zero.
 	slot int
 }
 
-// Gone returns a channel that is closed when the intent leaves its table.
-func (in *Intent) Gone() <-chan struct{} {
+// Gone returns a signal for when the intent leaves its table.
+func (in *Intent) Gone() *Signal {
 	in.inWay = true
-	return in.gone.wait()
+	return &in.gone
 }
 
-// Changed returns a channel that is closed by the next call of Decide or Resolve, or when the intent is gone.
-func (in *Intent) Changed() <-chan struct{} {
+// Changed returns a signal for the next call of Decide or Resolve, or when the intent is gone.
+func (in *Intent) Changed() *Signal {
 	in.inWay = true
-	return in.changed.wait()
+	return &in.changed
 }
 
 // Awaited reports whether the intent has been in any request's way.
@@ -108,21 +108,4 @@ func Yields(a *wire.Attempt, to *Intent) bool {
 	}
 	other := to.Part.Attempt
 	return a.Priority > other.Priority || a.Priority == other.Priority && a.Nonce > other.Nonce
-}
-
-// signal wakes those who wait for something. It costs nothing while nobody does.
-type signal chan struct{}
-
-func (s *signal) wait() <-chan struct{} {
-	if *s == nil {
-		*s = make(signal)
-	}
-	return *s
-}
-
-func (s *signal) fire() {
-	if *s != nil {
-		close(*s)
-		*s = nil
-	}
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -9,7 +10,7 @@ import (
 )
 
 // LockTime is how long an owner may keep others waiting in its first run, and how long a waiter keeps its
-// place without asking again.
+// place after its call has been sent back.
 const LockTime = 100 * time.Millisecond
 
 const (
@@ -31,6 +32,8 @@ type Owner struct {
 	Early bool
 	// Deadline is the monotonic time at which its caller gives up, or zero.
 	Deadline time.Duration
+	// Leaves is when its call is sent back, if that is still waiting.
+	Leaves time.Duration
 }
 
 // compare puts the older first.
@@ -43,6 +46,9 @@ func (o Owner) Until(now, d time.Duration) time.Duration {
 	return min(now+d, cmp.Or(o.Deadline, now+d))
 }
 
+// Stays returns until when the owner keeps a place that it has at the time now.
+func (o Owner) Stays(now time.Duration) time.Duration { return o.Until(max(now, o.Leaves), LockTime) }
+
 func (o Owner) lockTime() time.Duration {
 	return LockTime << min(max(o.Claim.GetConflicts(), 1)-1, maxDoublings)
 }
@@ -54,7 +60,7 @@ func (o Owner) lockTime() time.Duration {
 // has other locks too waits only for an older owner, and takes the lock from a younger one, so none wait
 // in a circle.
 type Locks struct {
-	locks map[string]*lock
+	locks index[*lock]
 	// sweep is when to look for locks that were never released.
 	sweep time.Duration
 	// contended says that a hot key's lock has passed to an owner that waits for replication.
@@ -62,18 +68,19 @@ type Locks struct {
 }
 
 type lock struct {
+	key     []byte
 	owner   Owner
 	expires time.Duration
 	// commits counts those that have used the lock and kept it, and kept announces each.
 	commits uint32
-	kept    signal
+	kept    Signal
 	waiters []*waiter // oldest first
 }
 
 type waiter struct {
 	Owner
 	expires time.Duration
-	granted signal
+	granted Signal
 }
 
 func (k *lock) search(o Owner) (int, bool) {
@@ -92,17 +99,26 @@ func (k *lock) grant(o Owner, expires time.Duration) {
 	k.kept.fire()
 }
 
+func (l *Locks) find(key []byte) *lock {
+	for _, k := range l.locks.findKey(key) {
+		if bytes.Equal(k.key, key) {
+			return k
+		}
+	}
+	return nil
+}
+
 // current returns a key's lock, after passing it on if it has expired, or nil.
 func (l *Locks) current(key []byte, now time.Duration) *lock {
-	k := l.locks[string(key)]
+	k := l.find(key)
 	if k != nil && k.expires <= now && !l.pass(k, now) {
-		delete(l.locks, string(key))
 		return nil
 	}
 	return k
 }
 
-// pass gives a lock to the oldest waiter that is still there, and reports whether there was one.
+// pass gives a lock to the oldest waiter that is still there, and reports whether there was one. Otherwise
+// the lock is gone.
 func (l *Locks) pass(k *lock, now time.Duration) bool {
 	for len(k.waiters) > 0 {
 		next := k.waiters[0]
@@ -114,23 +130,24 @@ func (l *Locks) pass(k *lock, now time.Duration) bool {
 		}
 	}
 	k.kept.fire()
+	l.locks.remove(hashOf(k.key), k)
 	return false
 }
 
 // Acquire takes the lock on key at the monotonic time now, and returns nil. Otherwise it queues the owner,
-// and returns a channel that is closed when it should ask again, which it must within LockTime anyway.
-func (l *Locks) Acquire(key []byte, o Owner, now time.Duration) <-chan struct{} {
-	l.expire(now)
+// and returns a signal for when it should ask again.
+func (l *Locks) Acquire(key []byte, o Owner, now time.Duration) *Signal {
+	if now >= l.sweep {
+		l.expire(now)
+	}
 	k := l.current(key, now)
 	switch {
 	case k == nil:
-		if k = new(lock); l.locks == nil {
-			l.locks = map[string]*lock{}
-		}
-		l.locks[string(key)] = k
+		k = &lock{key: key}
+		l.locks.add(hashOf(key), k)
 	case k.owner.ID == o.ID:
 		if k.commits < o.Claim.GetPosition() {
-			return k.kept.wait()
+			return &k.kept
 		}
 	case o.Claim.GetSeveral() && o.compare(k.owner) < 0:
 		k.dropWaiter(o)
@@ -139,32 +156,39 @@ func (l *Locks) Acquire(key []byte, o Owner, now time.Duration) <-chan struct{} 
 		if !found {
 			k.waiters = slices.Insert(k.waiters, i, &waiter{Owner: o})
 		}
-		k.waiters[i].expires = o.Until(now, LockTime)
-		return k.waiters[i].granted.wait()
+		k.waiters[i].expires = o.Stays(now)
+		return &k.waiters[i].granted
 	}
 	k.grant(o, o.Until(now, o.lockTime()))
 	return nil
 }
 
-// Earlier returns a channel to wait on if commits that use the same lock before this one have yet to come.
-func (l *Locks) Earlier(key []byte, o Owner, now time.Duration) <-chan struct{} {
+// Earlier returns a signal to wait for if commits that use the same lock before this one have yet to come.
+func (l *Locks) Earlier(key []byte, o Owner, now time.Duration) *Signal {
 	if k := l.current(key, now); k != nil && k.owner.ID == o.ID && k.commits < o.Claim.GetPosition() {
-		return k.kept.wait()
+		return &k.kept
 	}
 	return nil
 }
 
 // Release takes the owner out of the key's queue, unless its claim is to keep the lock for another commit.
 func (l *Locks) Release(key []byte, o Owner, now time.Duration) {
-	switch k := l.locks[string(key)]; {
+	switch k := l.find(key); {
 	case k == nil:
 	case k.owner.ID != o.ID:
 		k.dropWaiter(o)
 	case o.Claim.GetKeep():
 		k.commits = max(k.commits, o.Claim.Position+1)
 		k.kept.fire()
-	case !l.pass(k, now):
-		delete(l.locks, string(key))
+	default:
+		l.pass(k, now)
+	}
+}
+
+// keep has an owner's lock last for as long as its call may wait here.
+func (l *Locks) keep(key []byte, o Owner) {
+	if k := l.find(key); k != nil && k.owner.ID == o.ID {
+		k.expires = max(k.expires, o.Stays(0))
 	}
 }
 
@@ -186,21 +210,18 @@ func (o Owner) Outranks(other Owner) bool {
 }
 
 func (l *Locks) expire(now time.Duration) {
-	if now < l.sweep {
-		return
-	}
 	l.sweep = now + time.Second
-	for key := range l.locks {
-		l.current([]byte(key), now)
+	for _, k := range l.locks.all() {
+		l.current(k.key, now)
 	}
 }
 
 // Empty reports whether no key is locked.
-func (l *Locks) Empty() bool { return len(l.locks) == 0 }
+func (l *Locks) Empty() bool { return l.locks.size == 0 }
 
 // Hot reports whether so many wait for key's lock that its owner should hurry.
 func (l *Locks) Hot(key []byte) bool {
-	k := l.locks[string(key)]
+	k := l.find(key)
 	return k != nil && len(k.waiters) >= hotWaiters
 }
 
@@ -213,7 +234,7 @@ func (l *Locks) Contended() (contended bool) {
 
 // Crowded reports whether so many queue for key that a new owner should be turned away.
 func (l *Locks) Crowded(key []byte, o Owner) bool {
-	k := l.locks[string(key)]
+	k := l.find(key)
 	if k == nil || len(k.waiters) < maxWaiters || k.owner.ID == o.ID {
 		return false
 	}
@@ -223,11 +244,11 @@ func (l *Locks) Crowded(key []byte, o Owner) bool {
 
 // Clear wakes all waiters and forgets every lock.
 func (l *Locks) Clear() {
-	for _, k := range l.locks {
+	for _, k := range l.locks.all() {
 		k.kept.fire()
 		for _, w := range k.waiters {
 			w.granted.fire()
 		}
 	}
-	l.locks = nil
+	l.locks = index[*lock]{}
 }

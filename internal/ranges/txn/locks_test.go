@@ -18,7 +18,7 @@ func TestLockPassesToTheOldestOnReleaseOrExpiry(t *testing.T) {
 	key := []byte("m")
 	require.Nil(t, locks.Acquire(key, aged(5), 0))
 	require.Nil(t, locks.Acquire([]byte("other"), aged(2), 0))
-	third, second := locks.Acquire(key, aged(3), 0), locks.Acquire(key, aged(2), 0)
+	third, second := watch(locks.Acquire(key, aged(3), 0)), watch(locks.Acquire(key, aged(2), 0))
 	locks.Release(key, aged(9), 0)
 	require.False(t, closed(second))
 
@@ -28,7 +28,7 @@ func TestLockPassesToTheOldestOnReleaseOrExpiry(t *testing.T) {
 	require.NotNil(t, locks.Acquire(key, aged(3), LockTime-1))
 	require.Nil(t, locks.Acquire(key, aged(3), LockTime))
 
-	last := locks.Acquire(key, aged(4), LockTime)
+	last := watch(locks.Acquire(key, aged(4), LockTime))
 	locks.Clear()
 	require.True(t, closed(last))
 }
@@ -80,7 +80,7 @@ func TestKeptLockTakesItsCommitsInOrder(t *testing.T) {
 		return Owner{ID: 7, Claim: &wire.Claim{Position: position, Keep: keep}}
 	}
 	require.Nil(t, locks.Acquire(key, at(0, false), 0))
-	other, third, second := locks.Acquire(key, aged(1), 0), locks.Earlier(key, at(2, false), 0), locks.Acquire(key, at(1, false), 0)
+	other, third, second := watch(locks.Acquire(key, aged(1), 0)), watch(locks.Earlier(key, at(2, false), 0)), watch(locks.Acquire(key, at(1, false), 0))
 	require.False(t, closed(second) || closed(third))
 	locks.Release(key, at(0, true), 0)
 	require.True(t, closed(second))

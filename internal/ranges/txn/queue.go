@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
@@ -43,11 +44,11 @@ type Queued struct {
 	// Expires is the monotonic time from which others need not wait for it.
 	Expires time.Duration
 
-	gone signal
+	gone Signal
 }
 
-// Gone returns a channel that is closed when the commit leaves its queue.
-func (c *Queued) Gone() <-chan struct{} { return c.gone.wait() }
+// Gone returns a signal for when the commit leaves its queue.
+func (c *Queued) Gone() *Signal { return &c.gone }
 
 // Empty reports whether no commit is queued.
 func (q *Queue) Empty() bool { return q.byID.size == 0 }
@@ -178,6 +179,16 @@ func (q *Queue) Sweep(now time.Duration) {
 		q.sweep = now + time.Second
 		q.removeAll(func(c *Queued) bool { return c.Expires+forgetTime <= now })
 	}
+}
+
+// WriterIn returns a commit that may write some of the keys, or nil.
+func (q *Queue) WriterIn(keys span.Span, now time.Duration) *Queued {
+	for _, c := range q.byID.all() {
+		if c.Expires > now && find(c.Writes, keys.Start, keys.End) != nil {
+			return c
+		}
+	}
+	return nil
 }
 
 // Clear wakes all waiters and forgets every commit.

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,18 +21,20 @@ var (
 )
 
 // Scheduler is all that a holder knows of the transactions under way in its range, and decides which of them
-// goes next. Safety rests on Intents alone: the other two only save retries.
+// goes next. Safety rests on Intents alone: the locks and the queue only save retries.
 type Scheduler struct {
 	Intents Table
 	Locks   Locks
 	Queue   Queue
+	Spans   SpanLocks
+	Room    Room
 	// awaited has the hashes of the last few keys on which requests waited for a part.
 	awaited [4]uint64
 }
 
 // LockingRead says how a locking read goes on once it has its lock: with a row that is not yet durable, after a
 // wait or, if both are nil, as any other read.
-func (s *Scheduler) LockingRead(key []byte, early bool, now time.Duration) (*wire.Row, <-chan struct{}) {
+func (s *Scheduler) LockingRead(key []byte, early bool, now time.Duration) (*wire.Row, *Signal) {
 	if early && s.Intents.PreparedWriter(key, nil, anyTime) == nil {
 		if s.Queue.Len(key)+len(s.Intents.byKey.findKey(key)) >= MaxChain {
 			chainFull.Hit()
@@ -62,13 +65,41 @@ type Party struct {
 	Owner
 	// queuedFor is the key whose lock a commit that took none of its own has had to ask for.
 	queuedFor []byte
+	// holds is the key whose lock the call got at its last try.
+	holds []byte
 }
 
-// AwaitLocks returns a channel to wait on if it is not yet the commit's turn. That is so if it shares its lock
-// with commits that come before it, or if it read nothing and writes a key that another has locked.
-func (s *Scheduler) AwaitLocks(a *Party, p *Plan, now time.Duration) <-chan struct{} {
-	if s.Locks.Empty() {
-		return nil
+// Acquire is [Locks.Acquire] for a call that may have to wait for something else once it has the lock.
+func (s *Scheduler) Acquire(key []byte, a *Party, now time.Duration) *Signal {
+	turn := s.Locks.Acquire(key, a.Owner, now)
+	if a.holds = nil; turn == nil {
+		a.holds = key
+	}
+	return turn
+}
+
+// Park has a call wait for a signal. It keeps its lock meanwhile.
+func (s *Scheduler) Park(w *Waiter, on *Signal, a *Party) {
+	if a.holds != nil {
+		s.Locks.keep(a.holds, a.Owner)
+	}
+	s.Room.Park(w, on)
+}
+
+// Expire wakes the calls that have waited too long, or for a lock or a queued commit whose time is up.
+func (s *Scheduler) Expire(now time.Duration) {
+	s.Locks.expire(now)
+	s.Spans.Release(0, now)
+	s.Queue.removeAll(func(c *Queued) bool { return c.Expires <= now && c.gone.awaited() })
+	s.Room.WakeOverdue(now)
+}
+
+// AwaitLocks returns a signal to wait for if it is not yet the commit's turn. That is so if it shares its lock
+// with commits that come before it, if it writes among keys that an older one has locked by a scan, or if it read
+// nothing and writes a key that another has locked.
+func (s *Scheduler) AwaitLocks(a *Party, p *Plan, now time.Duration) *Signal {
+	if scan := s.Spans.Against(p.Writes, a.Owner, now); scan != nil || s.Locks.Empty() {
+		return scan
 	}
 	if key := p.EarlyKey(); key != nil {
 		return s.Locks.Earlier(key, a.Owner, now)
@@ -85,7 +116,7 @@ func (s *Scheduler) AwaitLocks(a *Party, p *Plan, now time.Duration) <-chan stru
 	if a.queuedFor == nil {
 		return nil
 	}
-	return s.Locks.Acquire(a.queuedFor, a.Owner, now)
+	return s.Acquire(a.queuedFor, a, now)
 }
 
 // Contested returns a key that the plan should leave to others, or nil: one that it read and would write, but
@@ -110,6 +141,9 @@ func (s *Scheduler) Contested(a *Party, p *Plan, now time.Duration) []byte {
 // GivesWay reports whether an attempt that began at the given time should be made again later, rather than have
 // its part spoil an older transaction: one that is queued, or that has a lock and has lost before.
 func (s *Scheduler) GivesWay(p *Plan, began hlc.Timestamp, now time.Duration) bool {
+	if len(s.Spans.locks) > 0 && s.Spans.Against(p.Writes, Owner{ID: p.Txn.LockOwner, Claim: cmp.Or(p.Txn.Claim, &wire.Claim{Since: began})}, now) != nil {
+		return true
+	}
 	if s.Locks.Empty() && s.Queue.Empty() {
 		return false
 	}
@@ -147,8 +181,9 @@ func (s *Scheduler) Places(a *Party, p *Plan, now time.Duration) (keys [][]byte,
 	return keys, behind
 }
 
-// Release gives up the locks that a commit or prepare has in the range.
+// Release gives up the locks that a commit or prepare has on single keys.
 func (s *Scheduler) Release(a *Party, p *Plan, now time.Duration) {
+	a.holds = nil
 	if a.queuedFor != nil {
 		s.Locks.Release(a.queuedFor, a.Owner, now)
 		a.queuedFor = nil
@@ -184,9 +219,16 @@ func (s *Scheduler) Awaited(writes []*command.Version) []byte {
 	return nil
 }
 
-// Clear wakes all waiters and forgets everything.
-func (s *Scheduler) Clear() {
+// Restart wakes all waiters, and forgets all but the intents.
+func (s *Scheduler) Restart() {
 	s.Locks.Clear()
 	s.Queue.Clear()
+	s.Spans.remove(func(*SpanLock) bool { return true })
+	s.Room.WakeAll()
+}
+
+// Clear wakes all waiters and forgets everything.
+func (s *Scheduler) Clear() {
+	s.Restart()
 	s.Intents.Remove(func(*Intent) bool { return true })
 }

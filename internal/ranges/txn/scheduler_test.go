@@ -32,7 +32,7 @@ func TestCommitsLeaveTheQueueInOrderOnEachKey(t *testing.T) {
 	require.Same(t, second, q.Ahead(third, 0))
 	require.Same(t, third, q.Find(third.ID.CloneVT()))
 
-	gone := first.Gone()
+	gone := watch(first.Gone())
 	q.Remove(first, true)
 	require.True(t, closed(gone))
 	require.Nil(t, q.Ahead(second, 0))
@@ -185,7 +185,7 @@ func TestBlindPartsShareAKeyAndAreWrittenInTimestampOrder(t *testing.T) {
 	second, third := part(20), part(40)
 	first.Decide(30)
 	require.Same(t, second, table.Before(first))
-	changed := second.Changed()
+	changed := watch(second.Changed())
 	second.Decide(25)
 	require.True(t, closed(changed))
 	require.Same(t, second, table.Before(first))

@@ -136,10 +136,10 @@ func TestReadsMeetTheOldestWriteInFlightAndLookupsTheNewest(t *testing.T) {
 	require.Nil(t, table.PreparedWriter([]byte("m"), nil, hlc.Max))
 	require.Equal(t, "2", string(table.Unapplied(plan(t, adding("m", 1)))["m"].Value))
 
-	gone := first.Gone()
+	gone := watch(first.Gone())
 	table.Delete(first)
 	require.True(t, closed(gone))
-	require.False(t, closed(second.Gone()))
+	require.False(t, closed(watch(second.Gone())))
 }
 
 func TestOfTwoAttemptsExactlyOneYields(t *testing.T) {
@@ -153,11 +153,12 @@ func TestOfTwoAttemptsExactlyOneYields(t *testing.T) {
 	}
 }
 
-func closed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
+// watch parks a call on a signal.
+func watch(on *Signal) *Room {
+	room := new(Room)
+	room.Park(new(Waiter), on)
+	return room
 }
+
+// closed reports whether that call has been woken.
+func closed(room *Room) bool { return room.Empty() }

@@ -1,0 +1,148 @@
+package coordinate
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/client/route"
+)
+
+var probeRetried = probe.New("attempt_made_again")
+
+var (
+	errStopping  = api.Errorf(api.Code_UNAVAILABLE, "the node is shutting down")
+	errContended = api.Errorf(api.Code_UNAVAILABLE, "the transaction kept meeting older transactions or changing ranges")
+	errNoRoute   = api.Errorf(api.Code_UNAVAILABLE, "the key's range is not known")
+)
+
+// transaction is one copy of a client's commit. It carries out the orders of one attempt after another, each on
+// the goroutine that ended the last ones.
+type transaction struct {
+	*Coordinator
+	attempt
+	// done is nil once the client has its answer.
+	done     func(*wire.Response)
+	priority hlc.Timestamp
+	// urgent has its requests skip all batching, because a hot key's next turn waits for them.
+	urgent bool
+	// small says that it is not worth a goroutine, and young that it is given up if the node is cut off.
+	small, young bool
+	// deadline is when it is handed back, unless it is stranded before.
+	deadline time.Time
+	stranded atomic.Bool
+	failures int
+
+	// open counts the exchanges that must end before then is called. resolving says that the attempt has its result.
+	open      atomic.Int32
+	then      func(*attempt) orders
+	resolving bool
+}
+
+// knownRoute finds a key's range without waiting. A replica here knows best.
+func (t *transaction) knownRoute(key []byte) (*wire.Route, error) {
+	if route := t.store.Lookup(key, false); route.GetRange() != nil && route.Holder != 0 {
+		return route, nil
+	}
+	if route := t.router.Cached(key, false); route != nil {
+		return route, nil
+	}
+	return nil, errNoRoute
+}
+
+// start makes the first attempt.
+func (t *transaction) start() {
+	if t.small {
+		if parts, err := cut(t.commit.Id.Anchor, t.commit.Txn, t.knownRoute); err == nil {
+			t.begin(parts)
+			return
+		}
+	}
+	t.startAside()
+}
+
+// startAside makes an attempt on a goroutine, after a pause if others have failed.
+func (t *transaction) startAside() {
+	started := t.tasks.Go(func(ctx context.Context) {
+		ctx, cancel := t.context(ctx)
+		defer cancel()
+		if t.failures > 0 && !route.Soon.Wait(ctx, t.failures) {
+			t.answer(wire.Failure(errContended))
+			return
+		}
+		parts, err := cut(t.commit.Id.Anchor, t.commit.Txn, func(key []byte) (*wire.Route, error) { return t.router.Locate(ctx, key, false) })
+		if err != nil {
+			t.finish(&wire.Finish{Id: t.commit.Id})
+			t.answer(wire.Failure(err))
+			return
+		}
+		t.begin(parts)
+	})
+	if !started {
+		t.answer(wire.Failure(errStopping))
+	}
+}
+
+func (t *transaction) begin(parts cutting) {
+	id := &wire.Attempt{Nonce: rand.Uint64() | 1, Born: t.router.Time(), Priority: t.priority}
+	t.attempt = attempt{cutting: parts, commit: t.commit, id: id, hot: t.hot}
+	t.carryOut(t.prepare())
+}
+
+func (t *transaction) carryOut(o orders) {
+	if o.finish != nil {
+		t.finish(o.finish)
+	}
+	if o.ended {
+		if t.resolving = true; o.reply != nil {
+			t.answer(o.reply)
+		} else if t.stranded.Load() || time.Now().After(t.deadline) {
+			t.answer(wire.Failure(errContended))
+		}
+	}
+	if t.then = o.then; t.then != nil {
+		t.send(o.send)
+	} else if t.done != nil {
+		probeRetried.Hit()
+		t.failures, t.resolving = t.failures+1, false
+		t.startAside()
+	}
+}
+
+// ended is told of exchanges that have. After the last, the transaction goes on.
+func (t *transaction) ended(exchanges int) {
+	if t.open.Add(-int32(exchanges)) == 0 {
+		t.carryOut(t.then(&t.attempt))
+	}
+}
+
+func (t *transaction) finish(f *wire.Finish) {
+	t.store.SubmitBrief(&wire.Request{Key: f.Id.Anchor, Finish: f}, func(*wire.Response) {})
+}
+
+func (t *transaction) answer(resp *wire.Response) {
+	done := t.done
+	t.done, resp.HotKey = nil, t.hot
+	done(resp)
+}
+
+// context bounds whatever the transaction must wait for on a goroutine.
+func (t *transaction) context(parent context.Context) (context.Context, context.CancelFunc) {
+	if t.resolving {
+		return context.WithTimeout(parent, resolveTimeout)
+	}
+	ctx, cancel := context.WithDeadline(parent, t.deadline)
+	if t.stranded.Load() {
+		cancel()
+	}
+	if !t.young {
+		return ctx, cancel
+	}
+	watch := t.watch(ctx, t.commit.Id.Anchor, func() { t.stranded.Store(true); cancel() })
+	return ctx, func() { watch.Stop(); cancel() }
+}

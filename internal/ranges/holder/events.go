@@ -1,0 +1,140 @@
+package holder
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
+)
+
+// This file has what the replica tells and asks its holder.
+
+// upkeepTime is how often a holder looks at transactions under way that are in nobody's way.
+const upkeepTime = 200 * time.Millisecond
+
+// Ask sends a request to whichever store serves it.
+type Ask func(context.Context, *wire.Request) (*wire.Response, error)
+
+// Task is work with other ranges, to be run in the background. If it fails, a later Tick returns it again.
+type Task func(context.Context, Ask)
+
+// Tick does the holder's upkeep, and returns the monotonic time of the next that it needs, or zero.
+func (h *Holder) Tick(followers Followers) (tasks []Task, due time.Duration) {
+	c := &h.core
+	now, mono := c.env.Clock.Now(), c.env.Mono()
+	defer c.resumeWoken()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h.reshaper.shaper.followers = followers
+	if c.stopped {
+		return nil, mono
+	}
+	if c.pause == nil && now >= c.start && !c.state.Range.Settled() && c.covered(mono, c.highWater.Next(now)) {
+		h.reshaper.finishReplicaChange(mono)
+	}
+	if mono >= c.log.keptUntil {
+		c.flush()
+	}
+	c.txns.Queue.Sweep(mono)
+	switch due = c.log.nextTick(mono); {
+	case !c.txns.Room.Empty() || !c.state.Range.Settled() || c.state.Merge != nil || c.frozen:
+		due = mono
+	case due == 0 && (!c.txns.Queue.Empty() || !c.txns.Intents.Empty()):
+		due = mono + upkeepTime
+	}
+	return append(h.committer.abandonedParts(mono), h.reshaper.mergeTask()...), due
+}
+
+// Take returns the commands that were proposed since it last gave any, unless all are being kept back.
+func (h *Holder) Take() []*command.Command {
+	h.core.mu.Lock()
+	defer h.core.mu.Unlock()
+	return h.core.log.take()
+}
+
+// Applied tells the holder that its next command's effects can now be read. If that command changed
+// the range's state, quorum gives the backers under the new descriptor.
+func (h *Holder) Applied(quorum func() lease.Quorum) (err error) {
+	c := &h.core
+	c.mu.Lock()
+	p := c.log.pop()
+	if p == nil {
+		c.mu.Unlock()
+		return nil
+	}
+	if p == c.pause {
+		c.pause = nil
+	}
+	if in := p.intent; in != nil {
+		if in.Durable = true; in.Part == nil || !p.command.Fresh {
+			c.txns.Intents.Delete(in)
+		}
+	} else if p.command.State != nil {
+		err = h.changed(p.command, quorum())
+	}
+	c.mu.Unlock()
+	if p.call != nil {
+		p.call.Done(p.response)
+	}
+	c.resumeWoken()
+	return err
+}
+
+// changed acts on a new state.
+func (h *Holder) changed(cmd *command.Command, quorum lease.Quorum) (err error) {
+	c, old, bounds := &h.core, h.core.state.Range.Span(), cmd.State.Range.Span()
+	if cmd.Absorb != 0 && !c.stopped {
+		if err = h.committer.loadParts(span.Span{Start: old.End, End: bounds.End}); err != nil {
+			c.stop()
+		}
+	}
+	if !bounds.Equal(old) {
+		c.txns.Restart()
+	}
+	c.open(cmd.State, quorum)
+	c.births.AddAll(cmd.State.Born)
+	c.version.Add(1)
+	c.txns.Intents.Remove(func(in *txn.Intent) bool { return in.Part != nil && !in.Within(bounds) })
+	return err
+}
+
+// SetQuorum tells the holder of new backers.
+func (h *Holder) SetQuorum(q lease.Quorum) {
+	h.core.mu.Lock()
+	defer h.core.mu.Unlock()
+	h.core.backers = q
+}
+
+// Stop ends serving for good, and returns the high-water mark.
+func (h *Holder) Stop() hlc.Timestamp {
+	c := &h.core
+	defer c.resumeWoken()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stop()
+	return c.highWater.Summary()
+}
+
+// Waiting reports whether any proposal's fate is still open.
+func (h *Holder) Waiting() bool {
+	h.core.mu.Lock()
+	defer h.core.mu.Unlock()
+	return h.core.log.first != nil
+}
+
+// Abandon answers the calls whose commands a stopped holder has not seen apply. If lost is true they
+// are known never to apply.
+func (h *Holder) Abandon(lost bool, route *wire.Route) {
+	h.core.mu.Lock()
+	unanswered := h.core.log.abandon(lost, route)
+	h.core.pause = nil
+	h.core.mu.Unlock()
+	for _, p := range unanswered {
+		p.call.Done(p.response)
+	}
+}

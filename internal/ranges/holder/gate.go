@@ -1,0 +1,125 @@
+package holder
+
+import (
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
+)
+
+var (
+	metHandoff = probe.New("request_met_handoff")
+	metPause   = probe.New("request_met_range_change")
+	metFreeze  = probe.New("request_met_frozen_range")
+	metFloor   = probe.New("request_waited_for_floor")
+	metNoCover = probe.New("request_met_lapsed_lease")
+)
+
+// Backers says what a majority's support allows at present.
+type Backers interface{ Cover() lease.Cover }
+
+// gate decides whether the lease lets a request be served, and at which timestamps. It does no I/O.
+//
+// Every read passes it, and few ranges are in the processor's cache. So it has its own copy of what it needs of the state.
+type gate struct {
+	stopped bool
+	// frozen, promised and merged are as in the state.
+	frozen, promised bool
+	merged           uint64
+	// start is the floor at which the lease began. Nothing is served until the clock has passed it.
+	start     hlc.Timestamp
+	cover     lease.Cover
+	highWater lease.HighWater
+	// pause is the proposal that must apply before anything more is served (L8), if any.
+	pause *proposal
+	state *command.State
+	// bounds must not be kept, since its bytes change with the state.
+	bounds     span.Span
+	boundsRoom [64]byte
+	backers    Backers
+}
+
+// open starts a lease, or goes on with it after a change of state.
+func (g *gate) open(state *command.State, backers Backers) {
+	g.state, g.backers, g.cover = state, backers, lease.Cover{}
+	g.frozen, g.promised, g.merged = state.FrozenFor != 0, state.HasPromised(), state.Merged
+	start := state.Range.Start
+	both := append(append(g.boundsRoom[:0], start...), state.Range.End...)
+	g.bounds = span.Span{Start: both[:len(start)], End: both[len(start):]}
+}
+
+// lapsed is the wait for support to come back.
+var lapsed = Wait{For: 4 * time.Millisecond, Unserved: true}
+
+// admit returns the zero Wait if the lease covers the clock's reading and the next write.
+func (g *gate) admit(req *wire.Request, now hlc.Timestamp, mono time.Duration) Wait {
+	switch {
+	case g.stopped:
+		metHandoff.Hit()
+		return Wait{For: longestWait, Unserved: true}
+	case g.pause != nil:
+		metPause.Hit()
+		return Wait{On: g.pause.ended(), For: longestWait, Unserved: !g.covered(mono, 0)}
+	case !addresses(req, g.bounds):
+		return soon
+	case g.frozen && req.MergeStep == nil:
+		metFreeze.Hit()
+		return Wait{For: 5 * time.Millisecond, Unserved: true}
+	case now < g.start:
+		metFloor.Hit()
+		return waitForClock(now, g.start)
+	case !g.covered(mono, g.highWater.Next(now)):
+		metNoCover.Hit()
+		return lapsed
+	}
+	return answered
+}
+
+// covered reports whether a majority's support allows serving at ts (L4). A grant is a promise, so
+// the last one seen is good until it runs out.
+func (g *gate) covered(mono time.Duration, ts hlc.Timestamp) bool {
+	if !g.cover.Allows(mono, ts) {
+		g.cover = g.backers.Cover()
+	}
+	return g.cover.Allows(mono, ts)
+}
+
+// addresses reports whether a request is for the range with the given bounds (R5).
+func addresses(req *wire.Request, bounds span.Span) bool {
+	if req.Reverse() {
+		return string(bounds.Start) < string(req.End) && string(req.End) <= string(bounds.End)
+	}
+	return bounds.Contains(req.Key)
+}
+
+func waitForClock(now, ts hlc.Timestamp) Wait { return Wait{For: hlc.Pause(now, ts)} }
+
+// reach lets a request go on at a timestamp that a client named, once the range has got there by
+// itself. A client can thus neither raise a clock nor push writes into the future (T1).
+func (g *gate) reach(req *wire.Request, ts, now hlc.Timestamp) verdict {
+	oldest := g.state.Oldest
+	if ts < oldest {
+		oldest = g.state.OldestIn(req.Span())
+	}
+	if ts < oldest || ts > hlc.Add(g.highWater.Present(now), hlc.MaxOffset) {
+		return refuse(notCovered(ts, oldest, now))
+	}
+	if ts > g.highWater.Present(now) {
+		return waitFor(waitForClock(now, ts))
+	}
+	return verdict{}
+}
+
+func notCovered(ts, oldest, now hlc.Timestamp) error {
+	err := api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: the cluster covers %s to %s",
+		showTime(ts), showTime(oldest), showTime(now))
+	err.Windows = []*api.Window{{Start: oldest, End: now}}
+	return err
+}
+
+func showTime(ts hlc.Timestamp) string { return hlc.Time(min(ts, hlc.Max)).Format(time.RFC3339Nano) }

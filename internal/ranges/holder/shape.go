@@ -1,0 +1,134 @@
+package holder
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+)
+
+// Followers is what the leader knows of the range's other replicas.
+type Followers struct {
+	// Live stores exchange support with this one.
+	Live []wire.StoreID
+	// Ready ones also back the lease, keep up with the log, and have applied the descriptor of the
+	// given generation.
+	Ready      []wire.StoreID
+	Generation uint64
+}
+
+// shaper decides the steps of splits, merges, lease moves and changes of replicas. It does no I/O.
+type shaper struct {
+	self wire.StoreID
+	// heard reports whether another store has answered a heartbeat lately.
+	heard func(wire.StoreID) bool
+
+	// These are set before each decision.
+	state     *command.State
+	now       time.Duration
+	highWater hlc.Timestamp
+	followers Followers
+
+	// wanted is when a request last asked for the replica change that is under way.
+	wanted time.Duration
+	// keepUntil is when a learner is dropped, unless a request asks for it first.
+	keepUntil time.Duration
+}
+
+func newShaper(self wire.StoreID, heard func(wire.StoreID) bool, now time.Duration) shaper {
+	return shaper{self: self, heard: heard, wanted: now, keepUntil: now + heirPatience}
+}
+
+// move is a shaper's decision. The zero move is to do nothing.
+type move struct {
+	// verdict is the request's, if nothing below is set. With nudge, the followers should be asked how they are.
+	verdict verdict
+	nudge   bool
+	// describe answers with the range's route and any refusal, and confirm answers through the log.
+	describe, confirm bool
+	// change has a new state. If it begins what the request asks for, that is noted once it is proposed.
+	change *command.Command
+	begins bool
+	// handOff is the store that is to have the lease.
+	handOff wire.StoreID
+}
+
+func (s *shaper) decide(c *Call) move {
+	switch req := c.Request; {
+	case req.Split != nil:
+		return s.split(c)
+	case req.TransferLease != nil:
+		return s.transferLease(c)
+	case req.ChangeReplicas != nil:
+		return s.changeReplicas(c)
+	default:
+		return s.mergeStep(c)
+	}
+}
+
+func (s *shaper) ready(store wire.StoreID) bool {
+	return store == s.self || s.followers.Generation == s.state.Range.Generation && slices.Contains(s.followers.Ready, store)
+}
+
+// nextGeneration returns an edited copy of the state, with a new descriptor.
+func (s *shaper) nextGeneration(edit func(*command.State)) *command.State {
+	state := s.state.CloneVT()
+	state.Range.Generation++
+	edit(state)
+	return state
+}
+
+// split hands the keys from the request's on to a new range, whose floor is the high-water mark (L8).
+func (s *shaper) split(c *Call) move {
+	key, req, d := c.Request.Key, c.Request.Split, s.state.Range
+	if bytes.Equal(key, d.Start) && (d.Pinned || !req.Pinned) {
+		return move{describe: true}
+	}
+	if d.Joint() || s.state.Merge != nil {
+		return move{verdict: waitFor(soon)}
+	}
+	if bytes.Equal(key, d.Start) {
+		return s.reconfigure(func(d *wire.Descriptor) { d.Pinned = true })
+	}
+	if req.Range < keys.FirstFreeRangeID {
+		return move{verdict: refuse(api.Errorf(api.Code_INVALID, "range %d cannot be split into range %d", d.Id, req.Range))}
+	}
+	if req.Generation < s.state.Merged {
+		return move{describe: true, verdict: refuse(api.Errorf(api.Code_REFUSED, "range %d has merged since the split was planned", d.Id))}
+	}
+	left, right := s.state.Split(key, req.Range, req.Pinned)
+	return move{change: &command.Command{State: left, Right: right}}
+}
+
+func (s *shaper) transferLease(c *Call) move {
+	to, d := c.Request.TransferLease.Store, s.state.Range
+	if to == s.self {
+		return move{describe: true}
+	}
+	if r := d.ReplicaOn(to); r == nil || r.Role == wire.Replica_LEARNER || r.Role == wire.Replica_OUTGOING {
+		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d has no voting replica of range %d", wire.NodeOf(to), d.Id))}
+	}
+	if !slices.Contains(s.followers.Live, to) {
+		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d: it is not in touch with the holder", wire.NodeOf(to), d.Id))}
+	}
+	if !c.Request.TransferLease.Automatic && s.repairing() {
+		return s.yieldToRepair(c)
+	}
+	if !s.ready(to) {
+		return move{verdict: waitFor(soon), nudge: true}
+	}
+	return s.handOff(to)
+}
+
+func (s *shaper) handOff(to wire.StoreID) move {
+	// A store that has just died still looks ready, and a handoff to it leaves the range unserved for a while.
+	if !s.heard(to) {
+		return move{verdict: waitFor(Wait{For: longestWait})}
+	}
+	return move{handOff: to}
+}

@@ -1,0 +1,74 @@
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+)
+
+// maxSpanLocks bounds the locks that each commit must look through.
+const maxSpanLocks = 256
+
+// SpanLocks keeps younger transactions from writing what an older one has scanned, after that has lost
+// several times. Any number may lock the same keys. A lock holds up nothing of an older transaction, so none
+// wait in a circle, and the oldest gets through (X10).
+type SpanLocks struct{ locks []*SpanLock }
+
+// SpanLock is a lock on the keys of one page.
+type SpanLock struct {
+	// Keys may be narrowed once the page has been read.
+	Keys    span.Span
+	owner   Owner
+	expires time.Duration
+	gone    Signal
+}
+
+// Acquire locks keys. If there are too many locks, the youngest owner loses one, which may be this one.
+func (l *SpanLocks) Acquire(keys span.Span, o Owner, now time.Duration) *SpanLock {
+	var lock *SpanLock
+	for _, other := range l.locks {
+		if other.owner.ID != o.ID {
+			continue
+		}
+		// A long scan keeps its first pages.
+		if other.expires = o.Until(now, o.lockTime()); other.Keys.Equal(keys) {
+			lock = other
+		}
+	}
+	if lock == nil {
+		lock = &SpanLock{Keys: keys, owner: o, expires: o.Until(now, o.lockTime())}
+		l.locks = append(l.locks, lock)
+	}
+	if len(l.locks) > maxSpanLocks {
+		youngest := slices.MaxFunc(l.locks, func(a, b *SpanLock) int { return a.owner.compare(b.owner) })
+		l.remove(func(k *SpanLock) bool { return k == youngest })
+	}
+	return lock
+}
+
+// Against returns what a transaction must wait for before it makes the writes, or nil.
+func (l *SpanLocks) Against(writes []*command.Version, o Owner, now time.Duration) *Signal {
+	for _, k := range l.locks {
+		if k.expires > now && k.owner.ID != o.ID && k.owner.compare(o) < 0 && find(writes, k.Keys.Start, k.Keys.End) != nil {
+			return &k.gone
+		}
+	}
+	return nil
+}
+
+// Release gives up all of an owner's locks, and removes the expired ones.
+func (l *SpanLocks) Release(owner uint64, now time.Duration) {
+	l.remove(func(k *SpanLock) bool { return k.owner.ID == owner || k.expires <= now })
+}
+
+func (l *SpanLocks) remove(leave func(*SpanLock) bool) {
+	l.locks = slices.DeleteFunc(l.locks, func(k *SpanLock) bool {
+		leaves := leave(k)
+		if leaves {
+			k.gone.fire()
+		}
+		return leaves
+	})
+}
