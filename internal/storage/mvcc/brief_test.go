@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"runtime"
 	"sync/atomic"
@@ -47,6 +48,8 @@ func readBriefly(t *testing.T, e *Engine, around func(brief func())) (answered i
 				peeked = v.Value
 			}
 			page, scanErr = e.Scan(keys, o)
+			changed, err := e.Reads(true).Changed(span.Prefix(briefKey(i)), 2, 3, nil)
+			require.True(t, errors.Is(err, ErrWouldWait) || err == nil && changed == (i%3 == 0))
 		})
 		o.Brief = false
 		want, err := e.Scan(keys, o)

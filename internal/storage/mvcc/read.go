@@ -14,16 +14,30 @@ import (
 // latest is at or above every version.
 const latest hlc.Timestamp = math.MaxUint64
 
+// Reads is an engine's lookups. Brief ones fail with ErrWouldWait rather than wait for the disk, or do much work.
+type Reads struct {
+	e     *Engine
+	brief bool
+}
+
+// Reads returns lookups that are brief or not. The engine's own methods of the same names are not.
+func (e *Engine) Reads(brief bool) Reads { return Reads{e, brief} }
+
+// briefValueBytes is the largest value that a brief read copies from the tree.
+const briefValueBytes = 16 << 10
+
 // Get returns the version of key that a read at `at` sees, even a deletion. If there is none, the
 // entry is a deletion at timestamp zero. The entry's Key is key itself.
+func (r Reads) Get(key []byte, at hlc.Timestamp, outcomes Outcomes) (rows.Entry, error) {
+	return r.e.get(key, nil, at, outcomes, r.brief)
+}
+
+// Get is Reads.Get.
 func (e *Engine) Get(key []byte, at hlc.Timestamp, outcomes Outcomes) (rows.Entry, error) {
 	return e.get(key, nil, at, outcomes, false)
 }
 
-// briefValueBytes is the largest value that Peek copies from the tree.
-const briefValueBytes = 16 << 10
-
-// Peek is Get if that finds a small live row with no wait for the disk. The value is appended to buffer.
+// Peek is a brief Get that succeeds only for a live row. The value is appended to buffer.
 func (e *Engine) Peek(key, buffer []byte, at hlc.Timestamp, outcomes Outcomes) (v rows.Entry, ok bool) {
 	v, err := e.get(key, buffer, at, outcomes, true)
 	return v, err == nil && !v.Deleted
@@ -57,21 +71,29 @@ func (e *Engine) get(key, buffer []byte, at hlc.Timestamp, outcomes Outcomes, br
 // cloneValue copies a row's value, giving nil for an empty one as a decoded message would.
 func cloneValue(value []byte) []byte { return append([]byte(nil), value...) }
 
-// Changed reports whether a read of s at `to` sees any version, even a deletion, above `from`.
+// Changed is Reads.Changed.
 func (e *Engine) Changed(s span.Span, from, to hlc.Timestamp, outcomes Outcomes) (bool, error) {
+	return e.Reads(false).Changed(s, from, to, outcomes)
+}
+
+// Changed reports whether a read of s at `to` sees any version, even a deletion, above `from`.
+func (r Reads) Changed(s span.Span, from, to hlc.Timestamp, outcomes Outcomes) (bool, error) {
 	if from >= to {
 		return false, nil
 	}
 	if s.IsKey() {
-		v, err := e.Get(s.Start, to, outcomes)
+		v, err := r.Get(s.Start, to, outcomes)
 		return v.Timestamp > from, err
 	}
 	// No time filter helps here: a row ingested before `from` may have been committed after it.
-	c := e.spanCursor(s)
-	w := keyWalk{e: e, c: c, span: s, at: from, maxMoves: math.MaxInt32}
+	c := r.e.cursorAbove(s, 0, r.brief)
+	w := keyWalk{e: r.e, c: c, span: s, at: from, maxMoves: math.MaxInt32}
 	for found := w.first(); found; found = w.next() {
 		if c.visibleHere(to, outcomes) > from {
 			return true, c.close()
+		} else if r.brief && c.moves >= briefScanned {
+			c.fail(ErrWouldWait)
+			break
 		}
 	}
 	return false, c.close()

@@ -9,9 +9,15 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
 
-// Record returns a record's value, or nil if it does not exist.
+// Record is Reads.Record.
 func (e *Engine) Record(kind uint32, key, id []byte) ([]byte, error) {
-	view := e.db.Pin()
+	return e.Reads(false).Record(kind, key, id)
+}
+
+// Record returns a record's value, or nil if it does not exist.
+func (r Reads) Record(kind uint32, key, id []byte) ([]byte, error) {
+	view := r.e.db.Pin()
+	view.Brief = r.brief
 	defer view.Close()
 	return valueAt(view, appendRecordKey(make([]byte, 0, recordPrefix+len(key)+2+len(id)), kind, key, id))
 }
