@@ -6,7 +6,7 @@ const (
 	// sampleTime is how long a rate is measured for.
 	sampleTime = 200 * time.Millisecond
 	// A gap that would gather fewer items than this saves too little for the time that it costs.
-	worthItems = 8
+	worthItems = 12
 	// Gaps are given up if the rate falls below this share of what it is without them.
 	keptShare = 0.8
 	// A verdict stands for verdictTime. One against gaps stands twice as long each time that it is repeated.

@@ -40,7 +40,6 @@ func (q *queue) addMessages(messages []*wire.RangeMessage) {
 		q.messages, q.bytes = append(q.messages, m), q.bytes+m.Weight()
 	}
 	q.mu.Unlock()
-	pace.Signal(q.filled)
 }
 
 func (q *queue) addHeartbeat(h *wire.Heartbeat) {

@@ -170,8 +170,15 @@ func (t *Transport) Close() {
 	t.wg.Wait()
 }
 
-// Send queues messages, which must not be changed afterwards. They leave at once, together.
+// Send queues messages, which must not be changed afterwards. They leave at once, together with any that are queued.
 func (t *Transport) Send(to wire.StoreID, messages ...*wire.RangeMessage) {
+	q := t.link(to).ranges.queue
+	q.addMessages(messages)
+	pace.Signal(q.filled)
+}
+
+// Queue is Send, except that the messages wait for the next Send.
+func (t *Transport) Queue(to wire.StoreID, messages ...*wire.RangeMessage) {
 	t.link(to).ranges.queue.addMessages(messages)
 }
 

@@ -36,6 +36,23 @@ type Held struct {
 // Empty reports whether nothing waits.
 func (h *Held) Empty() bool { return !h.due }
 
+// HasMessages reports whether any wait.
+func (h *Held) HasMessages() bool { return h.reply != nil || len(h.raft) > 0 }
+
+// TakeAck takes out a steady follower's acknowledgement of entries, if there is one. The caller sends it once the write
+// is durable. It stays true whatever happens to the group meanwhile, like one that the network has delayed.
+func (h *Held) TakeAck() (ack *wire.RangeMessage) {
+	if raftpb.MessageType(h.reply.GetType()) == raftpb.MsgAppResp {
+		ack, h.reply = h.reply, nil
+	}
+	return ack
+}
+
+// AwaitsStored reports whether Stored may let the group go on. If not, it need only be called before the next Step or Poll.
+func (g *Group) AwaitsStored() bool {
+	return g.node != nil || g.unsynced > 1 || g.steady.awaitsStored()
+}
+
 // Poll replaces out, whose slices it reuses, with what the group wants done. If its role has changed, it may have more.
 //
 // Unless prompt, followers are not sent a message just to tell them that entries are committed. That

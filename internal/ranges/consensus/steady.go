@@ -247,6 +247,12 @@ func (s *steady) stored(term, index uint64) {
 	}
 }
 
+// awaitsStored reports whether a commit, an application or an election may be waiting for nothing but the disk.
+func (s *steady) awaitsStored() bool {
+	return s.role == succeeding || s.state.Commit > s.synced || s.role == leading &&
+		(len(s.followers) == 0 || slices.ContainsFunc(s.followers, func(f follower) bool { return f.match > s.synced }))
+}
+
 // takeCommitted appends the entries that may be applied now, once each.
 func (s *steady) takeCommitted(committed []*raftpb.Entry) []*raftpb.Entry {
 	first := s.last.Index + 1 - uint64(len(s.tail))

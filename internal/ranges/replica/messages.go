@@ -17,42 +17,28 @@ type Envelope struct {
 // Outgoing collects, over all replicas of a loop's iteration, what goes to the network and waits for the log together.
 type Outgoing struct {
 	Mail []Envelope
-	// Receipts are to be delivered on the loop once all that the log has been given is durable.
-	Receipts []Receipt
-	// Entries counts those that the replicas have added to the log.
-	Entries int
-	output  consensus.Output
+	// Sync is nil until something waits for the log.
+	Sync   *Sync
+	output consensus.Output
 }
 
-// Receipt holds a replica's messages that wait for the log.
-type Receipt struct {
-	Replica *Replica
-	group   *consensus.Group
-	held    consensus.Held
-	reports []*wire.RangeMessage
+func (o *Outgoing) sync() *Sync {
+	if o.Sync == nil {
+		o.Sync = &Sync{}
+	}
+	return o.Sync
 }
 
-// Deliver releases the messages.
-func (rc *Receipt) Deliver() {
-	r := rc.Replica
-	if r.group != rc.group {
-		return
-	}
-	if !rc.held.Empty() {
-		r.group.Stored(&rc.held, r.send)
-	}
-	for _, m := range rc.reports {
-		r.send(m)
-	}
-}
+func (o *Outgoing) addReceipt(r Receipt) { o.sync().Receipts = append(o.sync().Receipts, r) }
 
 // Poll takes new proposals to Raft, and adds the replica's messages and receipts to outgoing.
 func (r *Replica) Poll(outgoing *Outgoing, now time.Duration) {
 	if r.group != nil {
+		r.noticeSync()
 		r.proposeQueued(now)
 		r.pollGroup(outgoing, now)
 		if len(r.reports) > 0 {
-			outgoing.Receipts = append(outgoing.Receipts, Receipt{Replica: r, group: r.group, reports: r.reports})
+			outgoing.addReceipt(Receipt{Replica: r, group: r.group, reports: r.reports})
 			r.reports = nil
 		}
 	}
@@ -74,10 +60,7 @@ func (r *Replica) pollGroup(outgoing *Outgoing, now time.Duration) {
 		for _, m := range out.Messages {
 			r.send(m)
 		}
-		if !out.Held.Empty() {
-			outgoing.Receipts = append(outgoing.Receipts, Receipt{Replica: r, group: r.group, held: out.Held})
-			outgoing.Entries += out.Held.Entries
-		}
+		r.awaitSync(outgoing, &out.Held)
 		r.committed = append(r.committed, out.Committed...)
 		for _, serial := range out.Stranded {
 			r.strand(serial)
@@ -101,16 +84,23 @@ func (r *Replica) send(m *wire.RangeMessage) {
 	if consensus.GrantsVote(m) {
 		r.election.giveWay(r.env.Mono(), r.stretched(electionTime))
 	}
-	if to := r.member(m.To); to != nil && consensus.IsHandoffVote(m) && m.Term > r.hint.Term {
+	if to := r.member(m.To); consensus.IsHandoffVote(m) && to != nil && m.Term > r.hint.Term {
 		// The successor has had the order for as long as the vote took to sync, and now holds requests itself.
 		r.setHint(lease.ID{Holder: to.Store, Term: m.Term})
 	}
+	r.mail = r.address(r.mail, m)
+}
+
+// address adds a message to mail, unless its receiver's store is unknown.
+func (r *Replica) address(mail []Envelope, m *wire.RangeMessage) []Envelope {
 	m.Urgent = r.Urgent()
 	if to := r.member(m.To); to != nil {
-		r.mail = append(r.mail, Envelope{to.Store, m})
-	} else if store, ok := r.strangers[m.To]; ok {
-		r.mail = append(r.mail, Envelope{store, m})
+		return append(mail, Envelope{to.Store, m})
 	}
+	if store, ok := r.strangers[m.To]; ok {
+		return append(mail, Envelope{store, m})
+	}
+	return mail
 }
 
 func (r *Replica) tell(to *wire.Replica, m *wire.RangeMessage) {
@@ -126,6 +116,7 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
 	if r.group == nil || m.To != r.id.Serial {
 		return
 	}
+	r.noticeSync()
 	from := r.member(m.From)
 	if from == nil {
 		from = &wire.Replica{Store: store, Serial: m.From}

@@ -21,8 +21,12 @@ type driver struct {
 	events   []event
 	polled   []*replica.Replica
 	outgoing replica.Outgoing
-	packet   []*wire.RangeMessage
 	batch    *mvcc.Batch
+	// A patient driver's ordinary mail waits for its sync, to share a packet with the acknowledgements.
+	patient bool
+	// lastSync is the one that it asked for last, and queued has the stores whose mail waits for that.
+	lastSync *replica.Sync
+	queued   []wire.StoreID
 }
 
 func newDriver(s *Store) *driver { return &driver{store: s, batch: s.cfg.Engine.NewBatch()} }
@@ -43,7 +47,7 @@ func (d *driver) drive(loops ...*loop) {
 			more = d.step(l, stepEvents, !more && i == len(loops)-1) || more
 		}
 	}
-	d.flush()
+	d.flush(d.patient)
 	for _, l := range loops {
 		l.release()
 	}
@@ -59,8 +63,8 @@ func (d *driver) step(l *loop, limit int, last bool) (more bool) {
 	for len(l.dirty) > 0 && d.store.ctx.Err() == nil {
 		d.polled, l.dirty = l.dirty, d.polled[:0]
 		now := d.poll()
-		if urgent || last && !more || len(d.outgoing.Mail) >= maxOutgoing {
-			d.flush()
+		if urgent || last && !more && !d.patient || len(d.outgoing.Mail) >= maxOutgoing {
+			d.flush(false)
 		}
 		if err := d.apply(l, now); err != nil {
 			l.failed = true
@@ -82,31 +86,59 @@ func (d *driver) poll() (now time.Duration) {
 	return now
 }
 
-// flush sends the outgoing messages, and has the log sync its writes.
-func (d *driver) flush() {
-	s, outgoing := d.store, &d.outgoing
-	d.send(outgoing.Mail)
-	if receipts := outgoing.Receipts; len(receipts) > 0 {
-		s.cfg.Log.Append(nil, func() { s.postReceipts(receipts) })
-		s.beat.entries.Add(int64(outgoing.Entries))
-		outgoing.Receipts, outgoing.Entries = make([]replica.Receipt, 0, len(receipts)), 0
+// flush has the log sync its writes, and sends the outgoing messages: at once, or if patient, after that sync.
+func (d *driver) flush(patient bool) {
+	s, mail, sync := d.store, d.outgoing.Mail, d.outgoing.Sync
+	d.outgoing.Mail, d.outgoing.Sync = mail[:0], nil
+	queued := s.queue(mail, nil)
+	if sync == nil || !patient {
+		s.sendQueued(queued)
+		queued = nil
 	}
-	outgoing.Mail = outgoing.Mail[:0]
+	if sync == nil {
+		return
+	}
+	d.lastSync, d.queued = sync, append(d.queued, queued...)
+	s.beat.entries.Add(int64(sync.Entries))
+	s.cfg.Log.Append(nil, func() {
+		acks, receipts := sync.Finish()
+		s.sendQueued(s.queue(acks, queued))
+		s.postReceipts(receipts)
+	})
 }
 
-// send gives the network each peer's mail at once, so that it makes one packet. It spoils the slice.
-func (d *driver) send(mail []replica.Envelope) {
+// awaited reports whether the last sync is over. If it is not, the mail stops waiting for it.
+func (d *driver) awaited() bool {
+	over := d.lastSync == nil || d.lastSync.Done()
+	if !over {
+		d.store.sendQueued(d.queued)
+	}
+	d.queued = d.queued[:0]
+	return over
+}
+
+// queue gives the network mail, which it spoils, and adds the stores that it is for to a set.
+func (s *Store) queue(mail []replica.Envelope, stores []wire.StoreID) []wire.StoreID {
+	packet := make([]*wire.RangeMessage, 0, len(mail))
 	for len(mail) > 0 {
 		to := mail[0].To
 		mail = slices.DeleteFunc(mail, func(l replica.Envelope) bool {
 			if l.To == to {
-				d.packet = append(d.packet, l.Message)
+				packet = append(packet, l.Message)
 			}
 			return l.To == to
 		})
-		d.store.cfg.Network.Send(to, d.packet...)
-		clear(d.packet)
-		d.packet = d.packet[:0]
+		s.cfg.Network.Queue(to, packet...)
+		if packet = packet[:0]; !slices.Contains(stores, to) {
+			stores = append(stores, to)
+		}
+	}
+	return stores
+}
+
+func (s *Store) sendQueued(stores []wire.StoreID) {
+	for _, to := range stores {
+		s.cfg.Network.Send(to)
 	}
 }
 

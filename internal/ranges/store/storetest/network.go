@@ -65,6 +65,8 @@ func (n network) heartbeat(to wire.StoreID, h *wire.Heartbeat) {
 	n.deliver(to, func(p *process, _ bool) { p.live.Receive(n.node.id, h) })
 }
 
+func (n network) Queue(to wire.StoreID, messages ...*wire.RangeMessage) { n.Send(to, messages...) }
+
 func (n network) Send(to wire.StoreID, messages ...*wire.RangeMessage) {
 	for _, m := range messages {
 		if m, lag := m.CloneVT(), n.cluster.node(to).lag.Load(); lag > 0 {
