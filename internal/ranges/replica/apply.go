@@ -32,6 +32,9 @@ type stagedEntry struct {
 	before *command.State
 }
 
+// routine stands for a staged command that changes neither the lease nor the state.
+var routine = &command.Command{}
+
 // Stage adds the effects of committed entries to a batch that the loop shares among its replicas.
 // Once that is committed, Applied must be called.
 //
@@ -68,6 +71,11 @@ func (r *Replica) Stage(batch *mvcc.Batch) {
 			save = true
 			break
 		}
+		if c != nil {
+			// The next entry is decoded into the same memory, which is in the processor's cache.
+			r.staged[len(r.staged)-1].command = routine
+			c.ReturnToVTPool()
+		}
 	}
 	if save || r.machine.Progress.Index >= r.saved+saveEvery {
 		r.Save(batch)
@@ -99,6 +107,7 @@ func (r *Replica) advance(index, term uint64, c *command.Command) stagedEntry {
 	staged := stagedEntry{term: term, command: c, before: r.machine.State}
 	staged.accepted = r.machine.Apply(index, term, c)
 	r.staged = append(r.staged, staged)
+	r.traffic.applied(c)
 	return staged
 }
 
@@ -134,10 +143,7 @@ func (r *Replica) Applied() bool {
 		r.group.Applied(r.committed[:n:n])
 		r.committed = slices.Delete(r.committed, 0, n)
 		for _, staged := range r.staged {
-			r.traffic.applied(staged.command)
-			if r.announce(staged); staged.command != nil && !staged.command.Slow() {
-				staged.command.ReturnToVTPool()
-			}
+			r.announce(staged)
 		}
 		r.staged = slices.Delete(r.staged, 0, n)
 	}

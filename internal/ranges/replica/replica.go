@@ -93,7 +93,8 @@ type Replica struct {
 	unusual bool
 
 	// mail leaves with the next poll.
-	mail []Envelope
+	mail      []Envelope
+	unnoticed unnoticed
 
 	// committed holds the entries that are still to apply, and staged those in the loop's batch.
 	committed []*raftpb.Entry

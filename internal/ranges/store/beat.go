@@ -10,11 +10,11 @@ import (
 // An iteration costs a sync and a packet to each peer, however few entries it has. So a busy store leaves a gap
 // between iterations, which grows with its peers.
 const (
-	gapForSync = 500 * time.Microsecond
-	gapPerPeer = 500 * time.Microsecond
+	gapForSync = 2 * time.Millisecond
+	gapPerPeer = 250 * time.Microsecond
 	longestGap = 4 * time.Millisecond
 	// A loop with this many events is worth a core of its own.
-	parallelFrom = 96
+	parallelFrom = 192
 	maxLoops     = 4
 )
 
@@ -40,9 +40,11 @@ func (s *Store) keepBeat() {
 		began := s.env.Mono()
 		d.driveAll()
 		gap := min(gapForSync+time.Duration(s.index.peers.Load())*gapPerPeer, longestGap)
-		if governor.Waits(began, s.beat.entries.Swap(0), gap) {
+		waits := governor.Waits(began, s.beat.entries.Swap(0), gap)
+		if waits {
 			time.Sleep(began + gap - s.env.Mono())
 		}
+		d.patient = d.awaited() && waits
 	}
 }
 

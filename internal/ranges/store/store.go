@@ -29,6 +29,8 @@ import (
 type Network interface {
 	// Send never blocks, and may drop messages. It keeps them, but not their slice.
 	Send(to wire.StoreID, messages ...*wire.RangeMessage)
+	// Queue is Send, except that the messages may wait for the next Send to that store, which need have none.
+	Queue(to wire.StoreID, messages ...*wire.RangeMessage)
 	// SendSnapshot returns once the other store's ReceiveSnapshot has.
 	SendSnapshot(ctx context.Context, to wire.StoreID, write wire.SnapshotSource) error
 }
