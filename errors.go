@@ -33,4 +33,6 @@ const (
 	MaxKeyBytes   = api.MaxKeyBytes
 	MaxValueBytes = api.MaxValueBytes
 	MaxTxnBytes   = api.MaxTxnBytes
+	// MaxTxnRows counts a transaction's writes, conditions, gets and reads.
+	MaxTxnRows = api.MaxTxnRows
 )

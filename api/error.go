@@ -16,7 +16,17 @@ const (
 	MaxKeyBytes   = 4 << 10
 	MaxValueBytes = 1 << 20
 	MaxTxnBytes   = 16 << 20
+	// MaxTxnRows counts a transaction's writes, conditions, gets and reads.
+	MaxTxnRows = 1 << 20
 )
+
+// CheckTxnRows refuses a transaction of more than MaxTxnRows.
+func CheckTxnRows(rows int) error {
+	if rows > MaxTxnRows {
+		return Errorf(Code_INVALID, "the transaction is over the limit of %d writes, conditions and reads; split it, or use an import", MaxTxnRows)
+	}
+	return nil
+}
 
 // Errorf returns an error with the given code.
 func Errorf(code Code, format string, args ...any) *Error {

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -113,7 +114,7 @@ func startClusterWith(t *testing.T, nodes int, command func(i int, store string)
 		front, address, store := listen(t), freeAddress(t), filepath.Join(dir, strconv.Itoa(i))
 		c.network.Forward(front, proxy.Party(i), address)
 		c.endpoints = append(c.endpoints, front.Addr().String())
-		c.nodes = append(c.nodes, &dev.Process{Log: store + ".log", Command: append(command(i, store),
+		c.nodes = append(c.nodes, &dev.Process{Log: store + ".log", Command: append(capped(command(i, store)),
 			"--store", store, "--listen", address, "--http", freeAddress(t), "--advertise", front.Addr().String(),
 		)})
 	}
@@ -132,6 +133,14 @@ func startClusterWith(t *testing.T, nodes int, command func(i int, store string)
 	t.Cleanup(func() { c.Close() })
 	c.awaitHealth()
 	return c
+}
+
+// capped has the kernel end a node that needs more memory than the cap.
+func capped(command []string) []string {
+	if raced || runtime.GOOS != "linux" {
+		return command
+	}
+	return append([]string{"prlimit", fmt.Sprintf("--data=%d", memoryCapMiB<<20)}, command...)
 }
 
 func (c *cluster) awaitHealth() {

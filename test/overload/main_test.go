@@ -21,6 +21,8 @@ import (
 var (
 	binary = flag.String("binary", "", "the waybill program; by default it is built")
 	cpus   = flag.String("cpus", "", "the nodes' cores; by default the last two that the test may use")
+	// The kernel ends a node that needs more, and so fails the test.
+	memoryCap = flag.Int64("cap", 1024, "each node's memory, in MiB")
 )
 
 func TestMain(m *testing.M) {
@@ -49,13 +51,15 @@ func startCluster(t *testing.T) *cluster {
 	if allowed := status(t, os.Getpid()).CpusAllowedList; cores == "" {
 		cores = fmt.Sprintf("%d,%d", allowed[max(len(allowed)-2, 0)], allowed[len(allowed)-1])
 	}
-	started, err := dev.Start(t.Context(), dev.Config{Binary: *binary, Dir: t.TempDir(), Nodes: 3, CPUs: cores, Cache: "64MiB"})
+	started, err := dev.Start(t.Context(), dev.Config{Binary: *binary, Dir: t.TempDir(), Nodes: 3, CPUs: cores, Cache: "64MiB", MemoryCap: *memoryCap << 20})
 	require.NoError(t, err)
+	c := &cluster{started, t}
 	t.Cleanup(func() {
 		defer started.Close()
 		require.NoError(t, started.Crashed())
+		t.Logf("the largest node had %d MiB", c.peakMiB())
 	})
-	return &cluster{started, t}
+	return c
 }
 
 func (c *cluster) open() *waybill.DB {

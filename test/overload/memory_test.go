@@ -5,13 +5,16 @@ package overload
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -21,25 +24,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
 )
-
-// The nodes keep their heaps to heapLimit, as they would by themselves under a cap of memoryCap MiB.
-var heapLimit = flag.String("heap", "700MiB", "the nodes' GOMEMLIMIT")
-
-const memoryCap = 1024
-
-func startCapped(t *testing.T) *cluster {
-	t.Setenv("GOMEMLIMIT", *heapLimit)
-	c := startCluster(t)
-	t.Cleanup(func() {
-		t.Logf("the largest node had %d MiB", c.peakMiB())
-		assert.Less(t, c.peakMiB(), memoryCap)
-	})
-	return c
-}
 
 func (c *cluster) post(path string, body io.Reader) (status int, answer string) {
 	resp, err := http.Post("http://"+c.Nodes[0].HTTP+path, "application/json", body)
@@ -60,14 +49,28 @@ func writes(size int, item func(i int) string) []byte {
 	return append(body, "]}"...)
 }
 
+func tinyKey(i int) []byte {
+	return []byte{'0' + byte(i>>18&63), '0' + byte(i>>12&63), '0' + byte(i>>6&63), '0' + byte(i&63)}
+}
+
+func tinyRow(i int) string { return fmt.Sprintf(`{"put":{"key":%q,"value":""}}`, tinyKey(i)) }
+
+func (c *cluster) stub(node int, options ...grpc.DialOption) api.KVClient {
+	conn, err := grpc.NewClient(c.Nodes[node].Address, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))...)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = conn.Close() })
+	return api.NewKVClient(conn)
+}
+
 func TestHugeBodiesAreRefusedWithinTheCap(t *testing.T) {
-	c := startCapped(t)
+	c := startCluster(t)
 	const size = 120 << 20
 	for name, body := range map[string]func() []byte{
 		"empty writes": func() []byte { return writes(size, func(int) string { return "{}" }) },
 		"small rows": func() []byte {
 			return writes(size, func(i int) string { return fmt.Sprintf(`{"put":{"key":"k%09d","value":"v"}}`, i) })
 		},
+		"tiny rows": func() []byte { return writes(size, tinyRow) },
 		"one value": func() []byte {
 			return writes(0, func(int) string { return `{"put":{"key":"k","value":"` + strings.Repeat("v", size) + `"}}` })
 		},
@@ -78,7 +81,7 @@ func TestHugeBodiesAreRefusedWithinTheCap(t *testing.T) {
 }
 
 func TestManyLargeTransactionsAllCommitWithinTheCap(t *testing.T) {
-	c := startCapped(t)
+	c := startCluster(t)
 	const each, rows = 20, 8
 	value := strings.Repeat("v", api.MaxValueBytes)
 	var calls sync.WaitGroup
@@ -99,6 +102,123 @@ func TestManyLargeTransactionsAllCommitWithinTheCap(t *testing.T) {
 		})
 	}
 	calls.Wait()
+}
+
+// mostRows returns how many rows the nodes' memory allows in a transaction, as their refusal says.
+func (c *cluster) mostRows() int {
+	txn := waybill.NewTxn()
+	txn.Gets = slices.Repeat([][]byte{[]byte("k")}, api.MaxTxnRows)
+	_, err := c.open().Exec(c.t.Context(), txn)
+	if err == nil {
+		return api.MaxTxnRows
+	}
+	require.ErrorIs(c.t, err, waybill.ErrInvalid)
+	rows, err := strconv.Atoi(regexp.MustCompile(`\d+`).FindString(err.Error()))
+	require.NoError(c.t, err)
+	return rows
+}
+
+// largestBody returns 120 MiB of JSON for as many bytes as a transaction may have, with every byte of its values escaped.
+func largestBody(first, rows int) []byte {
+	value, body := strings.Repeat(`\u0001`, api.MaxTxnBytes/rows-len(tinyKey(0))), []byte(`{"then":[`)
+	for i := range rows {
+		body = fmt.Appendf(body, "%*s", 120<<20/rows, fmt.Sprintf(`{"put":{"key":%q,"value":"%s"}},`, tinyKey(first+i), value))
+	}
+	return append(body[:len(body)-1], "]}"...)
+}
+
+func TestTheLargestValidBodyCommitsWithinTheCap(t *testing.T) {
+	c := startCluster(t)
+	rows := c.mostRows()
+	body, began := largestBody(0, rows), time.Now()
+	status, answer := c.post("/v1/txn", bytes.NewReader(body))
+	t.Logf("%d rows in %d MiB took %v", rows, len(body)>>20, time.Since(began))
+	require.Equal(t, http.StatusOK, status, answer)
+	c.requireRows(rows)
+}
+
+// A holder cannot make another node's request wait.
+func TestTheMostRowsThroughEveryNodeAtOnceCommitWithinTheCap(t *testing.T) {
+	c := startCluster(t)
+	rows := c.mostRows()
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	var calls sync.WaitGroup
+	for i := range c.Nodes {
+		stub, req := c.stub(i), &api.TxnRequest{}
+		for row := range rows {
+			req.Writes = append(req.Writes, &api.TxnRequest_Write{Key: tinyKey(i*rows + row), Value: make([]byte, api.MaxTxnBytes/rows-len(tinyKey(0)))})
+		}
+		calls.Go(func() {
+			_, err := stub.Txn(ctx, req)
+			assert.NoError(t, err)
+		})
+	}
+	calls.Wait()
+	c.requireRows(len(c.Nodes) * rows)
+}
+
+func (c *cluster) requireRows(rows int) {
+	sum, err := c.open().Fingerprint(c.t.Context(), waybill.Span{})
+	require.NoError(c.t, err)
+	require.EqualValues(c.t, rows, sum.Rows)
+}
+
+// Their bytes would all fit at once, but not their rows.
+func TestManyTransactionsOfTinyRowsAllCommitWithinTheCap(t *testing.T) {
+	c := startCluster(t)
+	const each, rows = 10, 100_000
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	var calls sync.WaitGroup
+	for i := range each {
+		db, txn, stub, req := c.open(), waybill.NewTxn(), c.stub(i%len(c.Nodes)), &api.TxnRequest{}
+		for row := range rows {
+			txn.Put(tinyKey(2*i*rows+row), nil)
+			req.Writes = append(req.Writes, &api.TxnRequest_Write{Key: tinyKey((2*i+1)*rows + row)})
+		}
+		calls.Go(func() {
+			_, err := db.Exec(ctx, txn)
+			assert.NoError(t, err)
+		})
+		calls.Go(func() {
+			_, err := stub.Txn(ctx, req)
+			assert.NoError(t, err)
+		})
+	}
+	calls.Wait()
+	c.requireRows(2 * each * rows)
+}
+
+// Together they are twice the cap. Each fails its condition, which spares the disk.
+func TestManyLargeGRPCRequestsAreAllAnsweredWithinTheCap(t *testing.T) {
+	c := startCluster(t)
+	req := &api.TxnRequest{Conditions: []*api.TxnRequest_Condition{{Key: []byte("absent"), Value: []byte("v")}}}
+	for i := range 8 {
+		req.Writes = append(req.Writes, &api.TxnRequest_Write{Key: tinyKey(i), Value: make([]byte, api.MaxValueBytes)})
+	}
+	message, err := proto.Marshal(req)
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	stub := c.stub(0, grpc.WithDefaultCallOptions(grpc.ForceCodec(sameMessage(message))))
+	var calls sync.WaitGroup
+	for range 256 {
+		calls.Go(func() {
+			_, err := stub.Txn(ctx, req)
+			assert.ErrorContains(t, err, "is not met")
+		})
+	}
+	calls.Wait()
+}
+
+// sameMessage spares the test a copy of it for each call.
+type sameMessage []byte
+
+func (sameMessage) Name() string                  { return "proto" }
+func (m sameMessage) Marshal(any) ([]byte, error) { return m, nil }
+func (sameMessage) Unmarshal(data []byte, v any) error {
+	return proto.Unmarshal(data, v.(proto.Message))
 }
 
 const (
@@ -129,7 +249,7 @@ func (c *cluster) requireServing() {
 }
 
 func TestUnreadHTTPScansStayWithinTheCapAndCanBeReadLater(t *testing.T) {
-	c := startCapped(t)
+	c := startCluster(t)
 	c.fill()
 	var scans []*bufio.Reader
 	for range unreadScans {
@@ -164,14 +284,12 @@ func TestUnreadHTTPScansStayWithinTheCapAndCanBeReadLater(t *testing.T) {
 }
 
 func TestUnreadGRPCScansStayWithinTheCapAndCanBeReadLater(t *testing.T) {
-	c := startCapped(t)
+	c := startCluster(t)
 	c.fill()
-	conn, err := grpc.NewClient(c.Nodes[0].Address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
-	require.NoError(t, err)
-	defer conn.Close()
+	stub := c.stub(0, grpc.WithStaticStreamWindowSize(64<<10))
 	var scans []api.KV_ScanClient
 	for range unreadScans {
-		scan, err := api.NewKVClient(conn).Scan(t.Context(), &api.ScanRequest{Reverse: true})
+		scan, err := stub.Scan(t.Context(), &api.ScanRequest{Reverse: true})
 		require.NoError(t, err)
 		scans = append(scans, scan)
 	}

@@ -24,6 +24,16 @@ var admissionBugs = []bug{
 		requestTests, "TestLargeCommitsAreNotReadUntilThereIsRoom",
 	},
 	{
+		"A3", "a client's rows are decoded before there is room for them",
+		[]edit{{"internal/node/kvservice/admit.go", "RowsCost(wire.BatchRows(frame))", "RowsCost(0)"}},
+		requestTests, "TestCommitsOfManyRowsAreNotDecodedUntilThereIsRoom",
+	},
+	{
+		"A3", "gRPC takes in requests that have no room",
+		[]edit{{"internal/network/rpc/server.go", "grpc.StaticStreamWindowSize(UnreadBytes)", "grpc.StaticStreamWindowSize(streamWindow)"}},
+		"./internal/node/gateway", "TestLargeGRPCRequestIsNotSentUntilThereIsRoom",
+	},
+	{
 		"A4", "a slow request is sent again",
 		[]edit{{"internal/client/route/overdue.go", "return holder != 0 && holder != store", "return holder != 0"}},
 		requestTests, "TestSlowRequestIsSentOnce",

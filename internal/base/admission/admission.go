@@ -1,5 +1,5 @@
 // Package admission decides what work a node takes on. Whoever will hold the bytes or spend the CPU admits
-// the work before it is read or begun, across all senders, from one budget of calls and bytes and in one
+// the work before it is read or begun, across all senders, from one budget and in one
 // order of classes. Work that finds no room waits for it: nothing here polls, and nothing is refused.
 //
 // The budget bounds memory. Time is kept short by credit: the [Controller] measures how late clients' work is,
@@ -9,7 +9,7 @@
 //
 // Work that holds budget must not wait for more of the same class, on this node or through another, since
 // all of the class's share may be held by work that does the same. It takes all it needs at once, or uses Charge.
-// Only work that holds just calls may go on to wait for just bytes.
+// But it may go on from calls to just bytes, and from those to just rows.
 package admission
 
 import (
@@ -20,11 +20,15 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/cores"
 )
 
-// DefaultLimit is a node's budget.
-var DefaultLimit = Cost{Calls: 32 << 10, Bytes: 512 << 20}
+// DefaultLimit is a node's budget. A decoded row takes about 500 bytes.
+var DefaultLimit = Cost{Calls: 32 << 10, Bytes: 512 << 20, Rows: api.MaxTxnRows / 2}
+
+// Up to fewRows of a transaction are covered by its call.
+const fewRows = 32
 
 // Controller is a node's one budget. It is safe for concurrent use.
 type Controller struct {
@@ -38,7 +42,7 @@ type Controller struct {
 
 // NewController returns a controller of a budget. Zeros in it mean the defaults.
 func NewController(limit Cost) *Controller {
-	c := &Controller{limit: Cost{cmp.Or(limit.Calls, DefaultLimit.Calls), cmp.Or(limit.Bytes, DefaultLimit.Bytes)}}
+	c := &Controller{limit: Cost{cmp.Or(limit.Calls, DefaultLimit.Calls), cmp.Or(limit.Bytes, DefaultLimit.Bytes), cmp.Or(limit.Rows, DefaultLimit.Rows)}}
 	c.budget.limit, c.setLoad = c.limit, c.noteLoad
 	c.regulator = newRegulator(min(burstPerCore*int64(min(runtime.NumCPU(), cores.Available())), c.limit.Calls/2))
 	c.credit.Store(uint32(c.regulator.credit()))
@@ -47,6 +51,24 @@ func NewController(limit Cost) *Controller {
 
 // Limit returns the budget.
 func (c *Controller) Limit() Cost { return c.limit }
+
+// RowsCost returns the cost of a transaction's rows, which are of the class Finishing. The largest takes enough to be
+// admitted alone, but need not wait for all small ones to end.
+func (c *Controller) RowsCost(rows int) Cost {
+	if rows <= fewRows {
+		return Cost{}
+	}
+	return Cost{Rows: min(int64(rows), c.limit.Rows*3/4)}
+}
+
+// CheckRows refuses a transaction that could take more memory than the node has. The default budget refuses none that is valid.
+func (c *Controller) CheckRows(rows int) error {
+	if most := 2 * c.limit.Rows; int64(rows) > most && most < api.MaxTxnRows {
+		return api.Errorf(api.Code_INVALID, "the transaction is over the limit of %d writes, conditions and reads "+
+			"that this node's memory allows; split it, or give the node more", most)
+	}
+	return nil
+}
 
 // HasRoom reports whether work would be admitted now.
 func (c *Controller) HasRoom(class Class, cost Cost) bool {

@@ -22,21 +22,22 @@ const (
 func (c Class) String() string { return [...]string{"replication", "finishing", "new", "bulk"}[c] }
 
 // Cost is what work holds of a node, from when it is admitted until it is released.
-type Cost struct{ Calls, Bytes int64 }
+// Rows are those of transactions, which take far more memory once decoded than their bytes say.
+type Cost struct{ Calls, Bytes, Rows int64 }
 
 // Plus returns the sum.
-func (c Cost) Plus(d Cost) Cost { return Cost{c.Calls + d.Calls, c.Bytes + d.Bytes} }
+func (c Cost) Plus(d Cost) Cost { return Cost{c.Calls + d.Calls, c.Bytes + d.Bytes, c.Rows + d.Rows} }
 
 // Minus returns the difference.
-func (c Cost) Minus(d Cost) Cost { return Cost{c.Calls - d.Calls, c.Bytes - d.Bytes} }
+func (c Cost) Minus(d Cost) Cost { return Cost{c.Calls - d.Calls, c.Bytes - d.Bytes, c.Rows - d.Rows} }
 
-func (c Cost) sixteenths(n int64) Cost { return Cost{c.Calls * n / 16, c.Bytes * n / 16} }
+func (c Cost) sixteenths(n int64) Cost { return Cost{c.Calls * n / 16, c.Bytes * n / 16, c.Rows * n / 16} }
 
-// hasRoom reports whether more can be added within a limit. Calls and bytes are judged apart, and what holds
+// hasRoom reports whether more can be added within a limit. Calls, bytes and rows are judged apart, and what holds
 // none of one has room for any amount of it, so that nothing is too large ever to be admitted.
 func (c Cost) hasRoom(more, limit Cost) bool {
 	fits := func(used, more, limit int64) bool { return more == 0 || used == 0 || used+more <= limit }
-	return fits(c.Calls, more.Calls, limit.Calls) && fits(c.Bytes, more.Bytes, limit.Bytes)
+	return fits(c.Calls, more.Calls, limit.Calls) && fits(c.Bytes, more.Bytes, limit.Bytes) && fits(c.Rows, more.Rows, limit.Rows)
 }
 
 // shares are in sixteenths of the budget. A class may always hold its reserve, so none is starved. Beyond
@@ -63,15 +64,21 @@ type budget struct {
 	loaded bool
 	used   [Classes]Cost
 	total  Cost
-	// A class has a queue for work without bytes, so that a few large calls hold up no small ones, and one for the rest.
-	queues [Classes][2]list.List
+	// A class has a queue for work of just calls, so that a few large ones hold up no small ones, one for work with
+	// bytes, and one for work with rows, which may hold the bytes that the others wait for.
+	queues [Classes][3]list.List
 }
 
 func (b *budget) queue(class Class, cost Cost) *list.List {
-	return &b.queues[class][min(cost.Bytes, 1)]
+	return &b.queues[class][max(min(cost.Bytes, 1), 2*min(cost.Rows, 1))]
 }
 
-func (b *budget) waiting(class Class) int { return b.queues[class][0].Len() + b.queues[class][1].Len() }
+func (b *budget) waiting(class Class) (n int) {
+	for i := range b.queues[class] {
+		n += b.queues[class][i].Len()
+	}
+	return n
+}
 
 func (b *budget) charge(class Class, cost Cost) {
 	b.used[class], b.total = b.used[class].Plus(cost), b.total.Plus(cost)

@@ -11,7 +11,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-var small = Cost{Calls: 160, Bytes: 1600}
+var small = Cost{Calls: 160, Bytes: 1600, Rows: 160}
 
 func TestEarlierClassesGoFirst(t *testing.T) {
 	c, one := NewController(small), Cost{Bytes: 10}
@@ -80,7 +80,7 @@ func TestAnyHistoryIsBoundedAndDrains(t *testing.T) {
 			if len(held) > 0 && rapid.IntRange(0, 2).Draw(t, "finish") == 0 {
 				finish(rapid.IntRange(0, len(held)-1).Draw(t, "which"))
 			} else {
-				cost := Cost{rapid.Int64Range(0, 30).Draw(t, "calls"), rapid.Int64Range(0, largest).Draw(t, "bytes")}
+				cost := Cost{rapid.Int64Range(0, 30).Draw(t, "calls"), rapid.Int64Range(0, largest).Draw(t, "bytes"), rapid.Int64Range(0, 30).Draw(t, "rows")}
 				b.enqueue(&Ticket{class: Class(rapid.IntRange(0, int(Classes)-1).Draw(t, "class")), cost: cost})
 				asked++
 			}

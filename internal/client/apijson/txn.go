@@ -40,8 +40,13 @@ type read struct {
 // ReadTxn reads a one-shot transaction: {"id", "if", "then", "get", "read_timestamp", "reads"}.
 // It stops reading at the first mistake, or once the transaction is too large.
 func ReadTxn(r io.Reader) (*api.TxnRequest, error) {
+	return ReadAdmittedTxn(r, func(int) error { return nil })
+}
+
+// ReadAdmittedTxn is ReadTxn, and asks admit for room before it decodes all the rows.
+func ReadAdmittedTxn(r io.Reader, admit func(rows int) error) (*api.TxnRequest, error) {
 	// Earlier pieces are kept encoded, which is far smaller, since the whole may yet be refused.
-	last, earlier, size := &api.TxnRequest{}, []byte(nil), 0
+	last, earlier, size, rows := &api.TxnRequest{}, []byte(nil), 0, 0
 	err := inPieces(r, []string{"if", "then", "get", "reads"}, func(text io.Reader) (err error) {
 		if earlier, err = (proto.MarshalOptions{}).MarshalAppend(earlier, last); err != nil {
 			return err
@@ -52,8 +57,12 @@ func ReadTxn(r io.Reader) (*api.TxnRequest, error) {
 		if size += rowBytes(last); size > api.MaxTxnBytes {
 			return invalid("the transaction is over the limit of %d bytes (16 MiB); split it, or use an import", api.MaxTxnBytes)
 		}
-		return nil
+		rows += len(last.Conditions) + len(last.Writes) + len(last.Gets) + len(last.ReadKeys) + len(last.ReadSpans)
+		return api.CheckTxnRows(rows)
 	})
+	if err == nil {
+		err = admit(rows)
+	}
 	if err != nil || len(earlier) == 0 {
 		return last, err
 	}
@@ -63,21 +72,19 @@ func ReadTxn(r io.Reader) (*api.TxnRequest, error) {
 	return req, err
 }
 
-// rowBytes counts keys and values. A key counts as at least leastKeyBytes, since a transaction can be full of
-// shorter ones only by naming them again and again.
+// rowBytes counts keys and values.
 func rowBytes(t *api.TxnRequest) (n int) {
-	const leastKeyBytes = 3
 	for _, c := range t.Conditions {
-		n += max(len(c.Key)+len(c.Value), leastKeyBytes)
+		n += len(c.Key) + len(c.Value)
 	}
 	for _, w := range t.Writes {
-		n += max(len(w.Key)+len(w.Value), leastKeyBytes)
+		n += len(w.Key) + len(w.Value)
 	}
 	for _, key := range slices.Concat(t.Gets, t.ReadKeys) {
-		n += max(len(key), leastKeyBytes)
+		n += len(key)
 	}
 	for _, s := range t.ReadSpans {
-		n += max(len(s.From)+len(s.To), 2*leastKeyBytes)
+		n += len(s.From) + len(s.To)
 	}
 	return n
 }

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -36,7 +37,7 @@ func (db *DB) Delete(ctx context.Context, key []byte) (hlc.Timestamp, error) {
 
 // commit sends a transaction. ownID is the caller's name for it, if it has one.
 func (db *DB) commit(ctx context.Context, ownID string, c *wire.Commit, urgent bool) (*wire.Response, error) {
-	if err := checkTxnBytes(c.Txn.Bytes()); err != nil {
+	if err := cmp.Or(checkTxnBytes(c.Txn.Bytes()), api.CheckTxnRows(c.Txn.Rows())); err != nil {
 		return nil, err
 	}
 	resp, err := db.router.SendCommit(ctx, c, urgent)

@@ -34,3 +34,12 @@ func TestRepeatedGetsOfAShortKeyCountTowardsTheLimit(t *testing.T) {
 	require.ErrorIs(t, err, waybill.ErrInvalid)
 	require.ErrorContains(t, err, "16 MiB")
 }
+
+func TestTransactionOfTooManyRowsIsRefused(t *testing.T) {
+	f := start(t, 1, nil)
+	txn := waybill.NewTxn()
+	txn.Gets = slices.Repeat([][]byte{[]byte("k")}, waybill.MaxTxnRows+1)
+	_, err := f.Exec(f.ctx, txn)
+	require.ErrorIs(t, err, waybill.ErrInvalid)
+	require.ErrorContains(t, err, "1048576 writes, conditions and reads")
+}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -9,20 +10,19 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 const (
 	// A request of up to smallBytes is covered by its call.
 	smallBytes = 16 << 10
-	// Each byte of a larger one is held this many times over, on its way from the socket to the engine. In
-	// protobuf, a row may be a few bytes, and takes rowBytes more.
-	copies   = 8
-	rowBytes = 512
+	// Each byte of a larger one is held this many times over, on its way from the socket to the engine.
+	copies = 8
 )
 
 // callCost is that of six calls on a stream, since this one also has a goroutine and buffers.
@@ -40,19 +40,50 @@ func (s *service) admit(call func() error) error {
 	return call()
 }
 
-// hold waits until the node has room for some bytes. Nothing takes more than half of the budget, so that the
-// largest request need not wait for all other work to end.
-func (s *service) hold(ctx context.Context, bytes int64) (release func(), err error) {
-	cost := admission.Cost{Bytes: min(bytes, s.budget.Limit().Bytes/2)}
-	if !s.budget.TryAcquire(admission.New, cost) {
-		ctx, cancel := withDeadline(ctx)
-		defer cancel()
-		if s.budget.Acquire(ctx, admission.New, cost) != nil {
-			return nil, errOverloaded
+// holding is what one request has of the budget.
+type holding struct {
+	*service
+	held [admission.Classes]admission.Cost
+}
+
+func (h *holding) release() {
+	for class, cost := range h.held {
+		if cost != (admission.Cost{}) {
+			h.budget.Release(admission.Class(class), cost)
 		}
 	}
-	s.admitted.Add(1)
-	return func() { s.budget.Release(admission.New, cost) }, nil
+}
+
+// takeBytes waits until the node has room for some. Nothing takes more than half of the budget, so that the
+// largest request need not wait for all other work to end.
+func (h *holding) takeBytes(ctx context.Context, bytes int64) error {
+	err := h.take(ctx, admission.New, admission.Cost{Bytes: min(bytes, h.budget.Limit().Bytes/2)})
+	if err == nil {
+		h.admitted.Add(1)
+	}
+	return err
+}
+
+func (h *holding) takeRows(ctx context.Context, rows int) error {
+	if err := cmp.Or(api.CheckTxnRows(rows), h.budget.CheckRows(rows)); err != nil {
+		return err
+	}
+	if cost := h.budget.RowsCost(rows); cost.Rows > 0 {
+		return h.take(ctx, admission.Finishing, cost)
+	}
+	return nil
+}
+
+func (h *holding) take(ctx context.Context, class admission.Class, cost admission.Cost) error {
+	if !h.budget.TryAcquire(class, cost) {
+		ctx, cancel := withDeadline(ctx)
+		defer cancel()
+		if h.budget.Acquire(ctx, class, cost) != nil {
+			return errOverloaded
+		}
+	}
+	h.held[class] = h.held[class].Plus(cost)
+	return nil
 }
 
 func withDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -63,7 +94,7 @@ func withDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
 }
 
 // admitBody waits until the node has room for an HTTP request's body, before that is read.
-func (s *service) admitBody(w http.ResponseWriter, r *http.Request) (release func(), err error) {
+func (h *holding) admitBody(w http.ResponseWriter, r *http.Request) error {
 	size := r.ContentLength
 	if size < 0 {
 		// Its length is not known, so unless it ends soon it may be the longest.
@@ -73,10 +104,10 @@ func (s *service) admitBody(w http.ResponseWriter, r *http.Request) (release fun
 		}
 	}
 	if size <= smallBytes {
-		return func() {}, nil
+		return nil
 	}
 	r.Body = io.NopCloser(steadyBody{r.Body, http.NewResponseController(w)})
-	return s.hold(r.Context(), copies*min(size, maxBodyBytes))
+	return h.takeBytes(r.Context(), copies*min(size, maxBodyBytes))
 }
 
 // steadyBody fails if its sender stalls, who would keep the budget from others.
@@ -91,55 +122,64 @@ func (b steadyBody) Read(p []byte) (int, error) {
 	return b.Reader.Read(p)
 }
 
-// admitting returns the KV service, with each large request admitted before it is decoded.
+// admitting returns the KV service, with each large request admitted before it is read.
 func (s *service) admitting(desc grpc.ServiceDesc) *grpc.ServiceDesc {
-	desc.Methods = slices.Clone(desc.Methods)
+	desc.Methods, desc.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
 	for i, method := range desc.Methods {
-		desc.Methods[i].Handler = func(server any, ctx context.Context, decode func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
-			in := &encoded{admit: func(data []byte) (func(), error) { return s.admitMessage(ctx, data) }, release: func() {}}
-			defer func() { in.release() }()
-			return method.Handler(server, ctx, func(into any) error {
-				in.into = into.(proto.Message)
-				if err := decode(in); err != nil {
-					return err
-				}
-				return in.refusal
-			}, next)
+		desc.Methods[i].Handler = func(server any, ctx context.Context, _ func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
+			h := holding{service: s}
+			defer h.release()
+			return method.Handler(server, ctx, func(into any) error { return h.receive(ctx, into.(proto.Message)) }, next)
 		}
+	}
+	for i, stream := range desc.Streams {
+		desc.Streams[i].Handler = func(server any, in grpc.ServerStream) error { return stream.Handler(server, admittingStream{in, s}) }
 	}
 	return &desc
 }
 
-// admitMessage waits for room to decode a request. gRPC has read it already, so only so many may wait.
-func (s *service) admitMessage(ctx context.Context, data []byte) (release func(), err error) {
-	size := int64(len(data))
-	defer s.undecoded.Add(-size)
-	if waiting := s.undecoded.Add(size); waiting > size && waiting > s.budget.Limit().Bytes/2 {
-		return nil, errOverloaded
-	}
-	cost := copies * size
-	for n := 1; n > 0 && len(data) > 0; cost += rowBytes {
-		_, _, n = protowire.ConsumeField(data)
-		data = data[max(n, 0):]
-	}
-	return s.hold(ctx, cost)
+type admittingStream struct {
+	grpc.ServerStream
+	service *service
 }
 
-// encoded stands in for a request while gRPC's codec decodes it.
-type encoded struct {
-	into    proto.Message
-	admit   func([]byte) (release func(), err error)
-	release func()
-	refusal error
+// RecvMsg keeps nothing, since the call goes on to wait for room for its pages.
+func (s admittingStream) RecvMsg(into any) error {
+	h := holding{service: s.service}
+	defer h.release()
+	return h.receive(s.Context(), into.(proto.Message))
 }
 
-func (e *encoded) UnmarshalVT(data []byte) error {
-	if len(data) > smallBytes {
-		release, err := e.admit(data)
-		if e.refusal = err; err != nil {
-			return nil //nolint:nilerr // gRPC would answer with an internal error
-		}
-		e.release = release
+// receive reads a gRPC request once there is room for its bytes, and decodes it once there is room for its rows.
+func (h *holding) receive(ctx context.Context, into proto.Message) error {
+	data, err := h.read(ctx)
+	if err != nil {
+		return err
 	}
-	return proto.Unmarshal(data, e.into)
+	const otherFields = 2 // a transaction's ID and read timestamp
+	if err := h.takeRows(ctx, wire.Fields(data)-otherFields); err != nil {
+		return err
+	}
+	if err := proto.Unmarshal(data, into); err != nil {
+		return api.Errorf(api.Code_INVALID, "the request is not valid: %v", err)
+	}
+	return nil
+}
+
+func (h *holding) read(ctx context.Context) ([]byte, error) {
+	request, err := rpc.NextRequest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if request.Size <= smallBytes {
+		return request.ReadSmall()
+	}
+	// The start of a request that waits is in memory, so only so many may.
+	if err = errOverloaded; h.unread.Add(rpc.UnreadBytes) <= h.budget.Limit().Bytes/2 {
+		err = h.takeBytes(ctx, copies*int64(request.Size))
+	}
+	if h.unread.Add(-rpc.UnreadBytes); err != nil {
+		return nil, err
+	}
+	return request.Read(stallLimit)
 }

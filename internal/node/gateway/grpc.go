@@ -27,8 +27,8 @@ type service struct {
 	db     *kv.DB
 	budget *admission.Controller
 	feeds  atomic.Int64
-	// undecoded is the bytes of the gRPC requests that wait for room, and stalled of the messages that wait for slow callers.
-	undecoded, stalled atomic.Int64
+	// unread is the bytes of the gRPC requests that wait for room, and stalled of the messages that wait for slow callers.
+	unread, stalled atomic.Int64
 	// admitted counts the times that bytes were.
 	admitted atomic.Int64
 }

@@ -62,11 +62,11 @@ func (s *service) post(handle func(http.ResponseWriter, *http.Request) error) ht
 }
 
 func (s *service) serveAdmitted(w http.ResponseWriter, r *http.Request, handle func(http.ResponseWriter, *http.Request) error) error {
-	release, err := s.admitBody(w, r)
-	if err != nil {
+	h := holding{service: s}
+	defer h.release()
+	if err := h.admitBody(w, r); err != nil {
 		return err
 	}
-	defer release()
 	return handle(w, r)
 }
 
@@ -161,7 +161,9 @@ func endStream(w http.ResponseWriter, err error) {
 }
 
 func (s *service) httpTxn(w http.ResponseWriter, r *http.Request) error {
-	req, err := apijson.ReadTxn(r.Body)
+	h := holding{service: s}
+	defer h.release()
+	req, err := apijson.ReadAdmittedTxn(r.Body, func(rows int) error { return h.takeRows(r.Context(), rows) })
 	if err != nil {
 		return err
 	}

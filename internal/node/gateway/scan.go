@@ -76,11 +76,11 @@ type sending struct {
 
 // sendPages goes on from the scan's position until it is done, the caller proves slow, or others wait for room.
 func (sc *scan) sendPages(ctx context.Context) (slow *sending, err error) {
-	release, err := sc.hold(ctx, pagesBytes)
-	if err != nil {
+	h := holding{service: sc.service}
+	defer h.release()
+	if err := h.takeBytes(ctx, pagesBytes); err != nil {
 		return nil, err
 	}
-	defer release()
 	options, read := sc.options, 0
 	strided := sc.stride > 0 && (options.Limit == 0 || sc.stride < options.Limit)
 	if strided {

@@ -9,8 +9,8 @@ import (
 )
 
 // This file is all that the request path knows of admission. A stream's reader calls awaitFrame before it reads a
-// frame and admit for what it could not answer at once. A request's share goes back with its
-// response, through the outbox.
+// frame, awaitRows before it decodes it, and admit for what it could not answer at once. A request's share goes
+// back with its response, through the outbox.
 
 const (
 	// Frames and requests of up to smallBytes are covered by their calls.
@@ -27,27 +27,27 @@ const (
 var probeQueued = probe.New("request_waited_for_budget")
 
 // share is what some requests hold of the node's budget. Bytes are admitted before they are read, when their
-// class is not known, so they all count as finishing work.
+// class is not known, so they all count as finishing work. So do rows, which are admitted before they are decoded.
 type share struct {
 	new, finishing int32
-	bytes          int64
+	bytes, rows    int64
 }
 
 func (s share) plus(t share) share {
-	return share{s.new + t.new, s.finishing + t.finishing, s.bytes + t.bytes}
+	return share{s.new + t.new, s.finishing + t.finishing, s.bytes + t.bytes, s.rows + t.rows}
 }
 
 func (s share) newCost() admission.Cost { return admission.Cost{Calls: int64(s.new)} }
 
 func (s share) finishingCost() admission.Cost {
-	return admission.Cost{Calls: int64(s.finishing), Bytes: s.bytes}
+	return admission.Cost{Calls: int64(s.finishing), Bytes: s.bytes, Rows: s.rows}
 }
 
 func (s share) release(c *admission.Controller) {
 	if s.new > 0 {
 		c.Release(admission.New, s.newCost())
 	}
-	if s.finishing > 0 || s.bytes > 0 {
+	if s.finishingCost() != (admission.Cost{}) {
 		c.Release(admission.Finishing, s.finishingCost())
 	}
 }
@@ -66,8 +66,17 @@ func (st *stream) shareOf(req *wire.Request) (s share) {
 		if size := req.SizeVT(); size > smallBytes {
 			s.bytes = copies * int64(size)
 		}
+		s.rows = st.server.admission.RowsCost(req.Rows()).Rows
 	}
 	return s
+}
+
+// checkSize refuses a client's transaction that is too large for this node. Its parts are not judged again.
+func (st *stream) checkSize(req *wire.Request) error {
+	if req.Commit == nil || req.Commit.Attempt != nil {
+		return nil
+	}
+	return st.server.admission.CheckRows(req.Rows())
 }
 
 // awaitFrame waits for the next frame, and until the node has room for it. The caller releases what it returns
@@ -77,28 +86,42 @@ func (st *stream) awaitFrame() (held share, err error) {
 	if err != nil || size <= smallBytes {
 		return share{}, err
 	}
-	held.bytes = copies * int64(size)
-	switch c := st.server.admission; {
+	return st.await(share{bytes: copies * int64(size)})
+}
+
+// awaitRows waits until the node has room to decode a frame, if awaitFrame had to make room to read it.
+func (st *stream) awaitRows(frame []byte, held share) (share, error) {
+	if held.bytes == 0 {
+		return held, nil
+	}
+	rows, err := st.await(share{rows: st.server.admission.RowsCost(wire.BatchRows(frame)).Rows})
+	return held.plus(rows), err
+}
+
+// await returns what it holds, even if the stream has ended.
+func (st *stream) await(wanted share) (share, error) {
+	switch c, cost := st.server.admission, wanted.finishingCost(); {
+	case wanted == share{}:
 	case !st.fromClient:
-		c.Charge(admission.Finishing, held.finishingCost())
-	case !c.TryAcquire(admission.Finishing, held.finishingCost()):
+		c.Charge(admission.Finishing, cost)
+	case !c.TryAcquire(admission.Finishing, cost):
 		probeQueued.Hit()
 		admitted := make(chan struct{})
-		ticket := c.Enqueue(admission.Finishing, held.finishingCost(), func() { close(admitted) })
+		ticket := c.Enqueue(admission.Finishing, cost, func() { close(admitted) })
 		for ; ; st.reassure() {
 			select {
 			case <-admitted:
-				return held, nil
+				return wanted, nil
 			case <-time.After(reassureEvery):
 			case <-st.conn.Context().Done():
 				if c.Cancel(ticket) {
-					held = share{}
+					wanted = share{}
 				}
-				return held, st.conn.Context().Err()
+				return wanted, st.conn.Context().Err()
 			}
 		}
 	}
-	return held, nil
+	return wanted, nil
 }
 
 // reassure tells the router that the node is there, whose pings are stuck behind a large frame.
@@ -128,7 +151,7 @@ func (st *stream) admit(requests []*wire.Request) *job {
 		total = total.plus(st.shareOf(req))
 	}
 	c := st.server.admission
-	if total.finishing > 0 || total.bytes > 0 {
+	if total.finishingCost() != (admission.Cost{}) {
 		c.Charge(admission.Finishing, total.finishingCost())
 	}
 	if total.new == 0 || c.TryAcquire(admission.New, total.newCost()) {

@@ -120,5 +120,5 @@ func checkTxnSize(txn *wire.Txn) error {
 	if size := txn.Bytes(); size > api.MaxTxnBytes {
 		return invalid("the transaction has %d bytes, over the limit of %d", size, api.MaxTxnBytes)
 	}
-	return nil
+	return api.CheckTxnRows(txn.Rows())
 }

@@ -65,7 +65,7 @@ func simulate(t *testing.T, test func(*cluster), options ...func(*route.NodeConf
 				option(&config)
 			}
 			n.router = route.NewNode(config)
-			n.budget = admission.NewController(admission.Cost{Calls: maxInFlight, Bytes: budgetBytes})
+			n.budget = admission.NewController(admission.Cost{Calls: maxInFlight, Bytes: budgetBytes, Rows: 100_000})
 			n.server = kvservice.Start(kvservice.Config{Store: n.store, Router: n.router, Admission: n.budget})
 			rpcServer := rpc.NewServer(rpc.Options{})
 			n.server.Register(rpcServer)

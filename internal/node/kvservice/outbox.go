@@ -90,7 +90,7 @@ func (o *outbox) add(resp *wire.Response, read bool, held share) {
 	o.grow(len(f.Bytes) - before)
 	o.count++
 	now := resp.Contended || resp.Redirect && o.corks == 0 || len(f.Bytes) >= frameBytes || o.corks == 0 && !o.hold(last)
-	if held, o.freed = (share{}), o.freed.plus(held); o.freed.bytes > 0 || o.freed.new+o.freed.finishing >= freedCalls {
+	if held, o.freed = (share{}), o.freed.plus(held); o.freed.bytes+o.freed.rows > 0 || o.freed.new+o.freed.finishing >= freedCalls {
 		held, o.freed = o.freed, held
 	}
 	o.mu.Unlock()

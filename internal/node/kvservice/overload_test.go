@@ -3,6 +3,7 @@ package kvservice_test
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -266,6 +267,27 @@ func TestLargeCommitsAreNotReadUntilThereIsRoom(t *testing.T) {
 		release()
 		calls.Wait()
 		require.Equal(c.t, clients+1, read+c.takeRequests(), "a node that is not reading is not silent")
+		c.requireBudgetIsFree()
+	})
+}
+
+func TestCommitsOfManyRowsAreNotDecodedUntilThereIsRoom(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const clients, fit = 12, 4
+		release := c.keep("a")
+		var calls sync.WaitGroup
+		for i := range uint64(clients) {
+			r, commit := c.open(1), increment("a", i+1)
+			commit.Txn.Gets = slices.Repeat([][]byte{key("a")}, int(c.nodes[1].budget.Limit().Rows/fit)-10)
+			calls.Go(func() {
+				_, err := r.Commit(c.t.Context(), commit)
+				assert.NoError(c.t, err)
+			})
+		}
+		time.Sleep(time.Second)
+		require.Equal(c.t, fit, c.takeRequests())
+		release()
+		calls.Wait()
 		c.requireBudgetIsFree()
 	})
 }

@@ -1,6 +1,7 @@
 package kvservice
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -108,6 +109,9 @@ func (st *stream) read(into *wire.RequestBatch) (held share, err error) {
 	if st.readingSince = 0; err != nil {
 		return held, err
 	}
+	if held, err = st.awaitRows(frame, held); err != nil {
+		return held, err
+	}
 	return held, into.Split(frame)
 }
 
@@ -181,7 +185,7 @@ func (st *stream) serve(req *wire.Request, waited time.Duration) {
 		resp.Contended = resp.Contended || req.Urgent && req.Prepare != nil
 		st.respond(id, read, held, resp)
 	}
-	if err := st.check(req); err != nil {
+	if err := cmp.Or(st.check(req), st.checkSize(req)); err != nil {
 		done(wire.Failure(err))
 		return
 	}

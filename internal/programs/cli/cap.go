@@ -3,7 +3,7 @@ package cli
 import (
 	"math"
 	"runtime/debug"
-	"slices"
+	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
@@ -12,21 +12,30 @@ import (
 )
 
 const (
-	// writeBuffers is the engine's memory beside its cache.
-	writeBuffers = 128 << 20
 	// A default cache takes no more than this share of the cap, and admitted work of the heap.
 	cacheShare, admittedShare = 4, 3
+	// The budget has a row for each heapPerRow bytes. Other nodes may each bring a transaction of twice its rows.
+	heapPerRow = 4 << 10
+	// This share of the cache lies outside the heap.
+	offHeapShare = 2
 )
 
-// memoryCap returns the memory that the process's control group or its machine allows.
+// memoryCap returns the memory that the process's control group, its limit on data or its machine allows.
 func memoryCap() int64 {
 	limit := uint64(math.MaxInt64)
-	for _, provider := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem} {
+	for _, provider := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem, fromDataLimit} {
 		if found, err := provider(); err == nil && found > 0 {
 			limit = min(limit, found)
 		}
 	}
 	return int64(limit)
+}
+
+// fromDataLimit reads `ulimit -d`. That also counts memory which was never touched or has been given back.
+func fromDataLimit() (uint64, error) {
+	var limit syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_DATA, &limit)
+	return limit.Cur / 4 * 3, err
 }
 
 func defaultCacheBytes() uint64 { return uint64(min(server.DefaultCacheBytes, memoryCap()/cacheShare)) }
@@ -36,15 +45,10 @@ func defaultCacheBytes() uint64 { return uint64(min(server.DefaultCacheBytes, me
 func limitHeap(cacheBytes int64) admission.Cost {
 	limit := debug.SetMemoryLimit(-1)
 	if limit == math.MaxInt64 {
-		info, _ := debug.ReadBuildInfo()
-		offHeap := cacheBytes + writeBuffers
-		if info == nil || !slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
-			offHeap = 0
-		}
-		limit = heapLimit(memoryCap(), offHeap)
+		limit = heapLimit(memoryCap(), cacheBytes/offHeapShare)
 		debug.SetMemoryLimit(limit)
 	}
-	return admission.Cost{Bytes: min(admission.DefaultLimit.Bytes, limit/admittedShare)}
+	return admission.Cost{Bytes: min(admission.DefaultLimit.Bytes, limit/admittedShare), Rows: min(admission.DefaultLimit.Rows, limit/heapPerRow)}
 }
 
 // heapLimit leaves a fifth for sockets, stacks of threads and the program itself.

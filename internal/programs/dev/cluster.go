@@ -37,6 +37,8 @@ type Config struct {
 	Partitionable bool
 	// CPUs pins the nodes to a list of cores such as "0-11", with taskset.
 	CPUs string
+	// MemoryCap, in bytes, is set as each node's limit on data, with prlimit. A node that needs more dies.
+	MemoryCap int64
 	// Cache is each node's --cache, if not the default.
 	Cache string
 	// CertsDir turns on TLS for all processes. It holds a node's and an administrator's certificate.

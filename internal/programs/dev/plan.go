@@ -146,6 +146,9 @@ func (n *Node) command(config Config, join string) []string {
 	if config.CPUs != "" {
 		command = []string{"taskset", "-c", config.CPUs}
 	}
+	if config.MemoryCap != 0 {
+		command = append(command, "prlimit", fmt.Sprintf("--data=%d", config.MemoryCap))
+	}
 	command = append(command, config.Binary, "start", "--store", n.Store, "--listen", n.listen, "--http", n.HTTP, "--join", join)
 	if n.listen != n.Address {
 		command = append(command, "--advertise", n.Address)

@@ -1,0 +1,43 @@
+package wire
+
+import "google.golang.org/protobuf/encoding/protowire"
+
+// Rows returns how many writes, conditions, gets and reads the transaction has. It may be nil.
+func (t *Txn) Rows() int {
+	return len(t.GetWrites()) + len(t.GetConditions()) + len(t.GetGets()) + len(t.GetReads())
+}
+
+// Rows returns those of the request's transaction, if it has one.
+func (r *Request) Rows() int { return r.Commit.GetTxn().Rows() + r.Prepare.GetTxn().Rows() }
+
+// nesting says which fields of a message lead to a transaction. Nil is the transaction itself.
+type nesting map[protowire.Number]nesting
+
+var (
+	txnsOfRequest = nesting{6: {2: nil}, 12: {3: nil}}
+	txnsOfBatch   = nesting{1: txnsOfRequest, 2: txnsOfRequest}
+)
+
+// BatchRows returns about how many rows the transactions of an encoded RequestBatch have, without decoding it.
+func BatchRows(frame []byte) int { return txnsOfBatch.count(frame) }
+
+// Fields returns how many fields an encoded message has, up to any damage. A list has one for each item.
+func Fields(message []byte) int { return nesting(nil).count(message) }
+
+func (path nesting) count(message []byte) (rows int) {
+	for len(message) > 0 {
+		number, kind, n := protowire.ConsumeField(message)
+		if n < 0 {
+			break
+		}
+		if path == nil {
+			rows++
+		} else if inner, ok := path[number]; ok && kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(message)
+			value, _ := protowire.ConsumeBytes(message[tag:])
+			rows += inner.count(value)
+		}
+		message = message[n:]
+	}
+	return rows
+}

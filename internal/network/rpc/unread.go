@@ -1,0 +1,86 @@
+package rpc
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+const (
+	// UnreadBytes is as much of a gRPC request as a server takes in before its handler reads it.
+	UnreadBytes = 64 << 10
+	// pieceBytes is how much of a larger one the caller may send at a time.
+	pieceBytes = 256 << 10
+)
+
+// messageReader is the part of gRPC's own stream that can tell a message's size without reading the message.
+type messageReader interface {
+	ReadMessageHeader(header []byte) error
+	Read(n int) (mem.BufferSlice, error)
+}
+
+// Unread is a gRPC request whose sender is waiting to send the rest.
+type Unread struct {
+	Size   int
+	stream messageReader
+}
+
+// NextRequest reads the size of a handler's request. It takes the place of gRPC's own reading and decoding.
+func NextRequest(ctx context.Context) (Unread, error) {
+	stream := grpc.ServerTransportStreamFromContext(ctx).(messageReader)
+	var header [5]byte // whether it is compressed, and its size
+	if err := stream.ReadMessageHeader(header[:]); err != nil {
+		return Unread{}, unreadable(err)
+	}
+	size := binary.BigEndian.Uint32(header[1:])
+	switch {
+	case header[0] != 0:
+		return Unread{}, api.Errorf(api.Code_INVALID, "the request is compressed; send it plain")
+	case size > MaxMessageBytes:
+		return Unread{}, api.Errorf(api.Code_INVALID, "the request has %d bytes, over the limit of %d", size, MaxMessageBytes)
+	}
+	return Unread{int(size), stream}, nil
+}
+
+// Read returns the request, or fails once a piece of it has taken longer than patience.
+func (u Unread) Read(patience time.Duration) ([]byte, error) {
+	data := make([]byte, u.Size)
+	for rest := data; len(rest) > 0; rest = rest[min(len(rest), pieceBytes):] {
+		piece, done := rest[:min(len(rest), pieceBytes)], make(chan error, 1)
+		go func() { done <- u.fill(piece) }() // It ends with the call at the latest.
+		select {
+		case err := <-done:
+			if err != nil {
+				return nil, err
+			}
+		case <-time.After(patience):
+			return nil, api.Errorf(api.Code_UNAVAILABLE, "the rest of the request has not come for %v", patience)
+		}
+	}
+	return data, nil
+}
+
+// ReadSmall is Read with endless patience.
+func (u Unread) ReadSmall() ([]byte, error) {
+	data := make([]byte, u.Size)
+	return data, u.fill(data)
+}
+
+func (u Unread) fill(piece []byte) error {
+	got, err := u.stream.Read(len(piece))
+	if err != nil {
+		return unreadable(err)
+	}
+	got.CopyTo(piece)
+	got.Free()
+	return nil
+}
+
+func unreadable(err error) error {
+	return api.Errorf(api.Code_INVALID, "reading the request: %v", err)
+}
