@@ -103,7 +103,9 @@ type meter struct {
 }
 
 func (m *meter) highest(ctx context.Context, duration time.Duration) (p point) {
-	rate := ledger.HighestRate(ctx, func(rate float64) ledger.Verdict { return m.run(ctx, rate, trialTime).Calm.Verdict() })
+	rate := ledger.HighestRate(ctx, func(rate float64) ledger.Verdict {
+		return m.measure(rate, func() ledger.Result { return m.ledger.StartTrial(ctx, rate).StopAfter(ctx, trialTime) }).Calm.Verdict()
+	})
 	for rate := range ledger.SlowerRates(rate) {
 		if p = m.run(ctx, rate, duration); p.Calm.WithinLimits() {
 			break
@@ -113,8 +115,12 @@ func (m *meter) highest(ctx context.Context, duration time.Duration) (p point) {
 }
 
 func (m *meter) run(ctx context.Context, rate float64, duration time.Duration) point {
+	return m.measure(rate, func() ledger.Result { return m.ledger.Run(ctx, rate, duration) })
+}
+
+func (m *meter) measure(rate float64, traffic func() ledger.Result) point {
 	before := m.read()
-	result := m.ledger.Run(ctx, rate, duration)
+	result := traffic()
 	after := m.read()
 	p := point{name: m.name, offered: rate, Result: result, usage: usage{
 		Usage:  system.Usage{CPUSeconds: after.CPUSeconds - before.CPUSeconds, Resident: after.Resident},

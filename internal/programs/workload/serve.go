@@ -35,7 +35,7 @@ func (r *run) serve(ctx context.Context) (err error) {
 	if r.Rate == 0 {
 		return r.serveHighest(ctx)
 	}
-	first, err := r.sendFor(ctx, r.Rate, min(coldStart, r.Duration))
+	first, err := r.sendFor(ctx, r.ledger.Start, r.Rate, min(coldStart, r.Duration))
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (r *run) serveHighest(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	highest := ledger.HighestRate(ctx, func(rate float64) ledger.Verdict {
-		result, err := r.sendFor(ctx, rate, min(trialTime, r.Duration))
+		result, err := r.sendFor(ctx, r.ledger.StartTrial, rate, min(trialTime, r.Duration))
 		if err != nil {
 			fail(err)
 			return ledger.Swamped
@@ -74,16 +74,19 @@ func (r *run) serveHighest(ctx context.Context) error {
 	return nil
 }
 
-func (r *run) sendFor(ctx context.Context, rate float64, duration time.Duration) (ledger.Result, error) {
-	return r.send(ctx, rate, func(*ledger.Traffic) error { return pace.Wait(ctx, duration) })
+// starter begins traffic at a rate.
+type starter func(context.Context, float64) *ledger.Traffic
+
+func (r *run) sendFor(ctx context.Context, start starter, rate float64, duration time.Duration) (ledger.Result, error) {
+	return r.send(ctx, start, rate, func(*ledger.Traffic) error { return pace.Wait(ctx, duration) })
 }
 
 // send has all clients send traffic until each has done some work, and merges their results.
-func (r *run) send(ctx context.Context, rate float64, meanwhile func(*ledger.Traffic) error) (ledger.Result, error) {
+func (r *run) send(ctx context.Context, start starter, rate float64, meanwhile func(*ledger.Traffic) error) (ledger.Result, error) {
 	if err := r.team.Wait(ctx); err != nil {
 		return ledger.Result{}, err
 	}
-	traffic := r.ledger.Start(ctx, rate)
+	traffic := start(ctx, rate)
 	err := meanwhile(traffic)
 	if err == nil {
 		err = r.team.Wait(ctx)
@@ -109,7 +112,7 @@ func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict
 	var started time.Time
 	var moves moveCounts
 	var probes *Probes
-	result, err := r.send(ctx, rate, func(traffic *ledger.Traffic) error {
+	result, err := r.send(ctx, r.ledger.Start, rate, func(traffic *ledger.Traffic) error {
 		started, moves = time.Now(), r.moves.since(moveCounts{})
 		if r.Probes > 0 && r.team.Index == 0 {
 			bounds := r.ledger.SplitKeys()

@@ -20,12 +20,16 @@ const (
 
 // Run sends rate requests a second for a time, or until ctx ends.
 func (l *Ledger) Run(ctx context.Context, rate float64, duration time.Duration) Result {
-	traffic := l.Start(ctx, rate)
+	return l.Start(ctx, rate).StopAfter(ctx, duration)
+}
+
+// StopAfter is Stop after a time, or once ctx ends.
+func (t *Traffic) StopAfter(ctx context.Context, duration time.Duration) Result {
 	select {
 	case <-time.After(duration):
 	case <-ctx.Done():
 	}
-	return traffic.Stop()
+	return t.Stop()
 }
 
 // Verdict is how a store coped with a rate.

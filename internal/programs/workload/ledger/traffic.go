@@ -17,6 +17,8 @@ const (
 	ratePerLane = 25_000
 	// requestsPerLane bounds those in flight. Later ones queue, and their latency shows it.
 	requestsPerLane = 16384
+	// trialRequestsPerLane is twice what a lane has in flight if all its requests are at the latency limits.
+	trialRequestsPerLane = 640
 	// A lane tallies outcomes after every tallyEvery requests.
 	tallyEvery = 64
 	// catchUpLimit is how long after the stop overdue requests are still sent. The rest are misses.
@@ -34,6 +36,7 @@ type Traffic struct {
 	ledger  *Ledger
 	rate    float64
 	started time.Time
+	perLane int
 	lanes   []*lane
 	running sync.WaitGroup
 	cancel  context.CancelFunc
@@ -68,7 +71,17 @@ type outcome struct {
 // Start begins to send rate requests a second. The caller must call [Traffic.Stop].
 // The rate is that of all the run's shares together.
 func (l *Ledger) Start(ctx context.Context, rate float64) *Traffic {
-	t := &Traffic{ledger: l, rate: rate / float64(l.share.Of), started: time.Now()}
+	return l.start(ctx, rate, requestsPerLane)
+}
+
+// StartTrial is Start for a search, which goes on until it has swamped the store. Late requests queue sooner. If each
+// had a goroutine, the runtime would keep them all, and its collections would hold up every later run.
+func (l *Ledger) StartTrial(ctx context.Context, rate float64) *Traffic {
+	return l.start(ctx, rate, trialRequestsPerLane)
+}
+
+func (l *Ledger) start(ctx context.Context, rate float64, perLane int) *Traffic {
+	t := &Traffic{ledger: l, perLane: perLane, rate: rate / float64(l.share.Of), started: time.Now()}
 	t.stoppedAt.Store(never)
 	ctx, t.cancel = context.WithCancel(ctx)
 	lanes := min(int(math.Ceil(t.rate/ratePerLane)), runtime.GOMAXPROCS(0))
@@ -122,8 +135,8 @@ func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
 			ln.count(ln.outcomeOf(r, errNeverSent))
 			continue
 		}
-		if sent++; sent%tallyEvery == 0 || ln.inFlight == requestsPerLane {
-			ln.drainTo(requestsPerLane - 1)
+		if sent++; sent%tallyEvery == 0 || ln.inFlight == ln.perLane {
+			ln.drainTo(ln.perLane - 1)
 		}
 		ln.inFlight++
 		go ln.send(ctx, r, random.IntN(len(ln.ledger.clients)))
