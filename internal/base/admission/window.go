@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -39,6 +40,8 @@ const (
 	oldestEvery = 8
 	// maxWaiting bounds a window's new calls in any case.
 	maxWaiting = 128 << 10
+	// A sweep looks at this many new calls, which takes about a millisecond.
+	sweptCalls = 2048
 )
 
 // Call is what a Window keeps.
@@ -219,6 +222,24 @@ func (w *Window[T]) Pause() (time.Duration, bool) {
 
 // Remove takes out and returns the waiting calls that match.
 func (w *Window[T]) Remove(match func(T) bool) (removed []T) {
+	return w.removeFrom(0, len(w.fresh), match)
+}
+
+// Sweep is Remove for what may as well be found a little later. Of a long queue it looks at a random part, and at another
+// for as long as that pays. Looking at all of it on every tick would hold up the owner so much that it never got shorter.
+func (w *Window[T]) Sweep(match func(T) bool) (removed []T) {
+	for len(w.fresh) > sweptCalls {
+		from := rand.IntN(len(w.fresh)+sweptCalls) - sweptCalls
+		found := w.removeFrom(max(from, 0), min(from+sweptCalls, len(w.fresh)), match)
+		if removed = append(removed, found...); len(found) < sweptCalls/8 {
+			return removed
+		}
+	}
+	return append(removed, w.Remove(match)...)
+}
+
+// removeFrom looks at all begun calls, and at the new ones between two places.
+func (w *Window[T]) removeFrom(from, to int, match func(T) bool) (removed []T) {
 	remove := func(c waitingCall[T]) bool {
 		if !match(c.call) {
 			return false
@@ -226,14 +247,15 @@ func (w *Window[T]) Remove(match func(T) bool) (removed []T) {
 		removed = append(removed, c.call)
 		return true
 	}
-	w.begun, w.fresh = slices.DeleteFunc(w.begun, remove), slices.DeleteFunc(w.fresh, remove)
+	w.begun = slices.DeleteFunc(w.begun, remove)
+	w.fresh = slices.Delete(w.fresh, from+len(slices.DeleteFunc(w.fresh[from:to], remove)), to)
 	return removed
 }
 
 // Tick takes up the sender's order if this window's queue is standing, and returns the calls that are to fail
 // for it. It also returns what has happened since the last Tick, for the sender's Backlog.
 func (w *Window[T]) Tick(order Order) (shed []T, flow Flow) {
-	w.Remove(T.Gone)
+	w.Sweep(T.Gone)
 	if standing := len(w.fresh) > 0 && w.now()-w.fresh[0].since >= standingAfter; standing || order == OldestFirst {
 		w.order = order
 	} else if w.order != Shedding || order != Shedding {

@@ -118,7 +118,7 @@ func (c credit) arrange() {
 // tick first gives back to their callers the copies that wait for the wrong node, which may have little credit to give.
 func (c credit) tick(r *Router, order admission.Order) admission.Flow {
 	outdated := map[destination]bool{} // a backlog is for few ranges
-	for _, w := range c.Remove(func(w *waiter) bool {
+	for _, w := range c.Sweep(func(w *waiter) bool {
 		if _, ok := outdated[w.to]; !ok {
 			outdated[w.to] = r.outdated(w.to)
 		}
