@@ -69,6 +69,9 @@ func (d *Draft) SetGet(key []byte, timestamp uint64, timeoutMs uint32) {
 	d.tag, d.bytes = getsTag, append(b, key...)
 }
 
+// Bytes returns what has been encoded.
+func (d *Draft) Bytes() []byte { return d.bytes }
+
 // Size returns about how many bytes the request takes.
 func (d *Draft) Size() int { return len(d.bytes) }
 

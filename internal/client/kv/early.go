@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/client/route"
 )
 
 var (
@@ -26,14 +27,16 @@ func (tx *Tx) ValueForUpdate(key []byte) ([]byte, error) {
 		row, err := tx.GetForUpdate(key)
 		return row.GetValue(), err
 	}
-	row, err := tx.readEarly(key)
+	m := route.BorrowMessages()
+	defer m.Release()
+	row, err := tx.readEarly(key, m)
 	if err == nil {
 		row, err = live(row)
 	}
 	return row.GetValue(), err
 }
 
-func (tx *Tx) readEarly(key []byte) (*wire.Row, error) {
+func (tx *Tx) readEarly(key []byte, m *route.Messages) (*wire.Row, error) {
 	if tx.claim.Conflicts == 0 {
 		var from *handover
 		if tx.batch, from = tx.db.batches.join(tx.ctx, key); from != nil {
@@ -43,10 +46,10 @@ func (tx *Tx) readEarly(key []byte) (*wire.Row, error) {
 		}
 	}
 	tx.willLock(key)
-	req := tx.getRequest(key, 0, 0, true)
-	req.Get.Early = true
+	m.Request.Key, m.Request.Get, m.Get.Early = key, &m.Get, true
+	tx.own(&m.Request, true)
 	asked := time.Now()
-	resp, err := tx.db.router.Do(tx.ctx, req)
+	resp, err := tx.db.router.DoIn(tx.ctx, m)
 	if err != nil {
 		tx.leaveBatch()
 		return nil, tx.lockFailed(err)

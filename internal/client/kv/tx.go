@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/client/route"
 )
 
 // unlockTimeout bounds the wait to give back locks, which would also end by themselves.
@@ -126,7 +127,11 @@ func (tx *Tx) uncertainUntil(read *wire.Span, lock bool) hlc.Timestamp {
 }
 
 func (tx *Tx) getRequest(key []byte, at, uncertainUntil hlc.Timestamp, lock bool) *wire.Request {
-	req := getRequest(key, at, uncertainUntil)
+	return tx.own(getRequest(key, at, uncertainUntil), lock)
+}
+
+// own makes a get the transaction's.
+func (tx *Tx) own(req *wire.Request, lock bool) *wire.Request {
 	if req.Urgent, req.Begun = tx.urgent, tx.snapshot.at != 0; lock {
 		req.Get.LockOwner, req.Get.Claim = tx.lockOwner, &tx.claim
 	}
@@ -198,7 +203,10 @@ func (tx *Tx) Commit() (hlc.Timestamp, error) {
 			reads = append(reads, &wire.Span{Start: key})
 		}
 	}
-	txn := &wire.Txn{ReadTimestamp: tx.snapshot.at, Reads: reads, Writes: tx.writes.list, LockOwner: tx.lockOwner}
+	m := route.BorrowMessages()
+	defer m.Release()
+	txn := &m.Txn
+	txn.ReadTimestamp, txn.Reads, txn.Writes, txn.LockOwner = tx.snapshot.at, reads, tx.writes.list, tx.lockOwner
 	if tx.early != nil {
 		txn.Conditions = []*wire.Condition{tx.early}
 	}
@@ -207,7 +215,8 @@ func (tx *Tx) Commit() (hlc.Timestamp, error) {
 	}
 	id := tx.txnID()
 	tx.handOver(id.Anchor)
-	resp, err := tx.db.commit(tx.ctx, "", &wire.Commit{Id: id, Txn: txn}, tx.urgent)
+	m.Commit.Id, m.Commit.Txn = id, txn
+	resp, err := tx.db.commit(tx.ctx, "", &m.Commit, tx.urgent)
 	if tx.claim.Keep {
 		tx.lockOwner, tx.claim.Position, tx.claim.Keep = 0, 0, false // The lock is another's now.
 	}

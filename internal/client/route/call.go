@@ -25,7 +25,11 @@ func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Response, err
 // Send is Do that also reports doubt: whether a copy of the request went unanswered, and so may have
 // taken effect, or may yet, whatever the last copy's answer says.
 func (r *Router) Send(ctx context.Context, req *wire.Request) (resp *wire.Response, doubt bool, err error) {
-	c := call{router: r, req: req, result: &result{}}
+	return r.send(ctx, req, &result{})
+}
+
+func (r *Router) send(ctx context.Context, req *wire.Request, into *result) (resp *wire.Response, doubt bool, err error) {
+	c := call{router: r, req: req, result: into}
 	if resp, err = c.run(ctx); err != nil {
 		return nil, c.doubt, err
 	}

@@ -25,7 +25,10 @@ func (r *Router) SendCommit(ctx context.Context, commit *wire.Commit, urgent boo
 	if commit.Id.Born == 0 {
 		commit.Began = r.Time()
 	}
-	req := &wire.Request{Key: commit.Id.Anchor, Commit: commit, Urgent: urgent}
+	m := BorrowMessages()
+	defer m.Release()
+	req := &m.Request
+	req.Key, req.Commit, req.Urgent = commit.Id.Anchor, commit, urgent
 	resp, doubt, err := r.Send(ctx, req)
 	switch {
 	case err == nil || !doubt || api.HasCode(err, api.Code_OUTCOME_UNKNOWN):

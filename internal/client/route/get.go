@@ -2,22 +2,12 @@ package route
 
 import (
 	"context"
-	"sync"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/client/route/table"
 )
-
-// plainGet is the messages of one call to Get.
-type plainGet struct {
-	req wire.Request
-	get wire.Get
-	result
-}
-
-var plainGets = sync.Pool{New: func() any { return &plainGet{} }}
 
 // Get is Do for a read of one key as of at, or of the present if that is zero. An absent key is found
 // deleted. The most common call makes no message, and needs little stack.
@@ -41,15 +31,15 @@ func (r *Router) Get(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Fo
 
 // getByMessage goes on from the reply of the hint's holder, or begins anew without one.
 func (r *Router) getByMessage(ctx context.Context, key []byte, at hlc.Timestamp, hint table.Hint, first *reply) (_ wire.Found, err error) {
-	p := plainGets.Get().(*plainGet)
-	defer plainGets.Put(p)
-	p.req.Key, p.req.Get, p.get.Timestamp = key, &p.get, at
-	c := call{router: r, req: &p.req, result: &p.result}
+	m := BorrowMessages()
+	defer m.Release()
+	m.Request.Key, m.Request.Get, m.Get.Timestamp = key, &m.Get, at
+	c := call{router: r, req: &m.Request, result: &m.result}
 	var resp *wire.Response
 	if first == nil {
 		resp, err = c.run(ctx)
 	} else {
-		resp, err = c.afterDirect(ctx, hint, hop{store: hint.Holder()}, p.decode(*first))
+		resp, err = c.afterDirect(ctx, hint, hop{store: hint.Holder()}, m.decode(*first))
 	}
 	switch {
 	case err != nil:

@@ -62,7 +62,7 @@ func (s *session) sweep() {
 		return
 	}
 	overdue := map[destination]bool{}
-	for _, w := range s.sent {
+	for _, w := range s.sent.all {
 		if w.to != (destination{}) && s.ticks-w.sentAt > overdueTicks {
 			overdue[w.to] = true
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -37,21 +38,21 @@ type session struct {
 	credit        credit
 	err           error // set once the stream has ended
 
-	mu       sync.Mutex
-	lastID   uint64
-	sent     map[uint64]*waiter
-	watchers map[uint64]context.CancelFunc
-	sweeping bool
-	ticks    int
-	unused   int // ticks since the last call
-	quiet    int // ticks since a ping that is still unanswered
-	idle     int // ticks with nothing to wait for
+	mu          sync.Mutex
+	sent        unanswered
+	lastWatcher uint64
+	watchers    map[uint64]context.CancelFunc
+	sweeping    bool
+	ticks       int
+	unused      int // ticks since the last call
+	quiet       int // ticks since a ping that is still unanswered
+	idle        int // ticks with nothing to wait for
 }
 
 func newSession(l *link, conn *lazyConn, stream *rpc.Stream, granted admission.Credit) *session {
 	s := &session{
 		link: l, conn: conn, stream: stream, wake: make(chan struct{}, 1), answered: make(chan struct{}, 1),
-		sent: map[uint64]*waiter{}, watchers: map[uint64]context.CancelFunc{},
+		watchers: map[uint64]context.CancelFunc{},
 	}
 	s.credit = newCredit(l.router, granted, func() { s.release(0, 0) })
 	if l.router.node == nil {
@@ -159,7 +160,7 @@ func (s *session) write(frames []*rpc.Frame) (ok bool) {
 func (s *session) unanswered() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.sent)
+	return s.sent.count()
 }
 
 // takeBatches encodes a queue, which goes on in spare, and appends it to frames. From here on, its
@@ -182,6 +183,12 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 	case <-s.answered:
 	default:
 	}
+	for _, w := range taken {
+		prefetch.Struct(w)
+	}
+	for _, w := range taken {
+		prefetch.Slice(w.request.Bytes())
+	}
 	f, gets, unused := rpc.NewFrame(), 0, 0
 	for _, w := range taken {
 		if w.claimed.Swap(true) {
@@ -191,9 +198,8 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 		if w.reads {
 			gets++
 		}
-		s.lastID++
-		s.sent[s.lastID], w.sentAt, s.unused = w, s.ticks, 0
-		if f.Bytes = w.request.AppendTo(f.Bytes, s.lastID); f.Size() >= batchBytes {
+		w.sentAt, s.unused = s.ticks, 0
+		if f.Bytes = w.request.AppendTo(f.Bytes, s.sent.add(w)); f.Size() >= batchBytes {
 			// The ping keeps a node audible while it takes in a long queue.
 			f.Bytes = wire.AppendPing(f.Bytes)
 			frames, f = append(frames, f), rpc.NewFrame()
@@ -254,9 +260,8 @@ func (s *session) claim(answers []wire.Answer, granted admission.Credit, waiters
 	defer s.mu.Unlock()
 	weight := 0
 	for _, a := range answers {
-		w := s.sent[a.ID]
+		w := s.sent.take(a.ID)
 		if waiters = append(waiters, w); w != nil {
-			delete(s.sent, a.ID)
 			weight += w.weight
 		}
 	}
@@ -278,9 +283,9 @@ func (s *session) end(err error) {
 // failSent fails the sent calls that match. The caller holds s.mu.
 func (s *session) failSent(failure reply, match func(*waiter) bool) {
 	weight := 0
-	for id, w := range s.sent {
+	for id, w := range s.sent.all {
 		if match(w) {
-			delete(s.sent, id)
+			s.sent.take(id)
 			weight += w.weight
 			w.replies <- failure
 		}

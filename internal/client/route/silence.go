@@ -101,7 +101,7 @@ func (s *session) tick(passed int) (waiting, dead bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unused += passed
-	calls := len(s.sent) > 0 || len(s.watchers) > 0
+	calls := s.sent.count() > 0 || len(s.watchers) > 0
 	if s.ticks++; s.ticks%sweepTicks == 0 {
 		s.sweep()
 	}
@@ -120,7 +120,7 @@ func (s *session) tick(passed int) (waiting, dead bool) {
 	default:
 		s.idle += passed
 	}
-	return calls || s.quiet > 0, s.quiet >= deadTicks && len(s.sent) == 0
+	return calls || s.quiet > 0, s.quiet >= deadTicks && s.sent.count() == 0
 }
 
 func (s *session) pingEvery() int {
@@ -155,7 +155,7 @@ func (s *session) tickCredit(order admission.Order) admission.Flow {
 	flow := s.credit.tick(s.link.router, order)
 	s.queueMu.Unlock()
 	weight := 0
-	for _, w := range s.sent {
+	for _, w := range s.sent.all {
 		if age := s.ticks - w.sentAt; age >= parkedTicks || w.locks && age >= lockTicks {
 			weight, w.weight = weight+w.weight, 0
 		}
@@ -181,8 +181,8 @@ func (s *session) watch(ctx context.Context) (context.Context, context.CancelFun
 	ctx, cancel := context.WithCancel(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.lastID++
-	id := s.lastID
+	s.lastWatcher++
+	id := s.lastWatcher
 	s.watchers[id] = cancel
 	pace.Signal(s.link.router.used)
 	return ctx, func() {
