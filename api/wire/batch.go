@@ -18,6 +18,7 @@ const (
 	getsTag      = 4<<3 | byte(protowire.BytesType)
 	steadyTag    = 5<<3 | byte(protowire.VarintType)
 	inFlightTag  = 6<<3 | byte(protowire.VarintType)
+	relayTag     = 7<<3 | byte(protowire.VarintType)
 
 	responsesTag = 1<<3 | byte(protowire.BytesType)
 	foundTag     = 6<<3 | byte(protowire.BytesType)
@@ -92,6 +93,9 @@ func AppendPing(batch []byte) []byte { return append(batch, pingTag, 1) }
 
 // AppendSteady marks an encoded RequestBatch as steady.
 func AppendSteady(batch []byte) []byte { return append(batch, steadyTag, 1) }
+
+// AppendRelay lets the gets of an encoded RequestBatch be passed on.
+func AppendRelay(batch []byte) []byte { return append(batch, relayTag, 1) }
 
 // AppendInFlight tells in an encoded RequestBatch how much of its credit the router is using.
 func AppendInFlight(batch []byte, calls int) []byte {

@@ -37,7 +37,9 @@ type RequestBatch struct {
 	// that batch's.
 	Steady bool `protobuf:"varint,5,opt,name=steady,proto3" json:"steady,omitempty"`
 	// How much of its credit the router is using, in calls.
-	InFlight      uint32 `protobuf:"varint,6,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
+	InFlight uint32 `protobuf:"varint,6,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
+	// The node is the router's relay, and passes on the gets that it does not hold.
+	Relay         bool `protobuf:"varint,7,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +114,13 @@ func (x *RequestBatch) GetInFlight() uint32 {
 		return x.InFlight
 	}
 	return 0
+}
+
+func (x *RequestBatch) GetRelay() bool {
+	if x != nil {
+		return x.Relay
+	}
+	return false
 }
 
 // ResponseBatch is whatever a node had queued for one router. Responses and found rows are encoded first,
@@ -614,14 +623,15 @@ var File_api_wire_route_proto protoreflect.FileDescriptor
 
 const file_api_wire_route_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/wire/route.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xd3\x01\n" +
+	"\x14api/wire/route.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xe9\x01\n" +
 	"\fRequestBatch\x121\n" +
 	"\brequests\x18\x01 \x03(\v2\x15.waybill.wire.RequestR\brequests\x123\n" +
 	"\tforwarded\x18\x02 \x03(\v2\x15.waybill.wire.RequestR\tforwarded\x12\x12\n" +
 	"\x04ping\x18\x03 \x01(\bR\x04ping\x12\x12\n" +
 	"\x04gets\x18\x04 \x03(\fR\x04gets\x12\x16\n" +
 	"\x06steady\x18\x05 \x01(\bR\x06steady\x12\x1b\n" +
-	"\tin_flight\x18\x06 \x01(\rR\binFlight\"\xfa\x01\n" +
+	"\tin_flight\x18\x06 \x01(\rR\binFlight\x12\x14\n" +
+	"\x05relay\x18\a \x01(\bR\x05relay\"\xfa\x01\n" +
 	"\rResponseBatch\x124\n" +
 	"\tresponses\x18\x01 \x03(\v2\x16.waybill.wire.ResponseR\tresponses\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12(\n" +

@@ -124,7 +124,7 @@ func (c credit) tick(r *Router, order admission.Order) admission.Flow {
 		}
 		return outdated[w.to]
 	}) {
-		w.replies <- reply{outdated: true}
+		w.end(reply{outdated: true})
 	}
 	shed, flow := c.Tick(order)
 	for _, w := range shed {
@@ -145,7 +145,7 @@ func (r *Router) outdated(to destination) bool {
 
 func (w *waiter) shed() {
 	probeShed.Hit()
-	w.replies <- reply{err: errShed, shed: true}
+	w.end(reply{err: errShed, shed: true})
 }
 
 // Gone reports whether the caller of a copy that has not been sent has left.

@@ -23,11 +23,12 @@ func (r *Router) direct(ctx context.Context, key []byte, reverse, urgent bool) (
 	return r.link(hint.Holder()).up(), hint
 }
 
+func hopTo(s *session, hint table.Hint) hop {
+	return hop{store: s.link.store, forward: s.link.store != hint.Holder()}
+}
+
 func (c *call) runDirect(ctx context.Context, s *session, hint table.Hint) (*wire.Response, error) {
-	h := hop{store: s.link.store, forward: s.link.store != hint.Holder()}
-	if h.forward {
-		probeRelayed.Hit()
-	}
+	h := hopTo(s, hint)
 	w := c.router.newCopy(ctx, c.req, h.forward, c.stage())
 	w.to = destination{hint: hint, store: hint.Holder()}
 	return c.afterDirect(ctx, hint, h, c.send(ctx, s, w))

@@ -13,24 +13,29 @@ import (
 // deleted. The most common call makes no message, and needs little stack.
 func (r *Router) Get(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Found, error) {
 	s, hint := r.direct(ctx, key, false, false)
-	if s == nil || s.link.store != hint.Holder() {
-		return r.getByMessage(ctx, key, at, hint, nil)
+	if s == nil {
+		return r.getByMessage(ctx, key, at, hint, hop{}, nil)
 	}
-	w := r.waiters.Get().(*waiter)
-	w.request.SetGet(key, at, timeoutOf(ctx))
-	w.renew(admission.Weight(len(key)), len(key), admission.Fresh)
-	w.to, w.reads, w.locks = destination{hint: hint, store: hint.Holder()}, true, false
+	w := r.newGet(key, at, timeoutOf(ctx), hint)
 	s.enqueue(w)
 	got := r.await(ctx, s, w)
 	if !got.answer.IsFound {
-		return r.getByMessage(ctx, key, at, hint, &got)
+		return r.getByMessage(ctx, key, at, hint, hopTo(s, hint), &got)
 	}
 	r.retries.succeeded(false)
 	return got.answer.Found(), nil
 }
 
-// getByMessage goes on from the reply of the hint's holder, or begins anew without one.
-func (r *Router) getByMessage(ctx context.Context, key []byte, at hlc.Timestamp, hint table.Hint, first *reply) (_ wire.Found, err error) {
+func (r *Router) newGet(key []byte, at hlc.Timestamp, timeoutMs uint32, hint table.Hint) *waiter {
+	w := r.waiters.Get().(*waiter)
+	w.request.SetGet(key, at, timeoutMs)
+	w.renew(admission.Weight(len(key)), len(key), admission.Fresh)
+	w.to, w.reads, w.locks = destination{hint: hint, store: hint.Holder()}, true, false
+	return w
+}
+
+// getByMessage goes on from the reply to a first hop, or begins anew without one.
+func (r *Router) getByMessage(ctx context.Context, key []byte, at hlc.Timestamp, hint table.Hint, h hop, first *reply) (_ wire.Found, err error) {
 	m := BorrowMessages()
 	defer m.Release()
 	m.Request.Key, m.Request.Get, m.Get.Timestamp = key, &m.Get, at
@@ -39,7 +44,7 @@ func (r *Router) getByMessage(ctx context.Context, key []byte, at hlc.Timestamp,
 	if first == nil {
 		resp, err = c.run(ctx)
 	} else {
-		resp, err = c.afterDirect(ctx, hint, hop{store: hint.Holder()}, m.decode(*first))
+		resp, err = c.afterDirect(ctx, hint, h, m.decode(*first))
 	}
 	switch {
 	case err != nil:

@@ -85,7 +85,7 @@ func (s *session) recall(match func(*waiter) bool) {
 	unsent := s.credit.Remove(match)
 	s.queueMu.Unlock()
 	for _, w := range unsent {
-		w.replies <- reply{err: err}
+		w.end(reply{err: err})
 	}
 	s.failSent(reply{err: err, sent: true}, func(w *waiter) bool {
 		overdue := match(w) && s.ticks-w.sentAt > overdueTicks

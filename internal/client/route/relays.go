@@ -20,7 +20,7 @@ const (
 	relayPeriod = 250 * time.Millisecond
 )
 
-var probeRelayed = probe.New("request_sent_through_relay")
+var probeRelayed = probe.New("get_passed_on_by_relay")
 
 // relays bounds a busy client's packets in a large cluster, where each of its rounds would otherwise go to every node.
 // It sends all its calls for a cell to one node there, which passes them on together with other clients'. Leases
@@ -86,9 +86,14 @@ func (r *relays) noteRound(now time.Duration, calls int, gapped bool) {
 	r.began, r.calls, r.gapped = now, 0, false
 }
 
+func (r *Router) relaying() bool {
+	until := r.relays.until.Load()
+	return until != 0 && r.mono() <= time.Duration(until)
+}
+
 // relayFor returns the session with the node that is to take a client's call for a holder, or nil if that goes directly.
 func (r *Router) relayFor(holder wire.StoreID) *session {
-	if until := r.relays.until.Load(); until == 0 || r.mono() > time.Duration(until) {
+	if !r.relaying() {
 		return nil
 	}
 	for _, store := range r.relays.chosen.Load().byStore[holder] {
@@ -97,4 +102,34 @@ func (r *Router) relayFor(holder wire.StoreID) *session {
 		}
 	}
 	return nil
+}
+
+// GetSource is where a relay has gets from.
+type GetSource interface {
+	// Passed is given the holder's answer, whose bytes it may not keep, or one without bytes if none will come. It must not wait.
+	Passed(id uint64, answer wire.Answer)
+}
+
+type passedGet struct {
+	router *Router
+	to     GetSource
+	id     uint64
+}
+
+// PassGet has a node's router send a client's get once to another node that holds its key, with no goroutine and no
+// message. It reports whether it knows of one.
+func (r *Router) PassGet(get wire.PlainGet, from GetSource) bool {
+	hint := r.table.Hint(get.Key, false)
+	if hint.Holder() == 0 || r.isSelf(hint.Holder()) || !r.reachable(hint.Holder()) {
+		return false
+	}
+	s := r.link(hint.Holder()).up()
+	if s == nil {
+		return false
+	}
+	probeRelayed.Hit()
+	w := r.newGet(get.Key, get.Timestamp, get.TimeoutMs, hint)
+	w.passed = passedGet{r, from, get.ID}
+	s.enqueue(w)
+	return true
 }

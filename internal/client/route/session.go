@@ -85,7 +85,7 @@ func (s *session) hurryIfCredit(waiters []*waiter) {
 		return
 	}
 	for _, w := range waiters {
-		w.replies <- reply{err: errShed, shed: true}
+		w.end(reply{err: errShed, shed: true})
 	}
 }
 
@@ -97,7 +97,7 @@ func (s *session) push(queue *[]*waiter, waiters ...*waiter) (first, added bool)
 	before := len(*queue)
 	for _, w := range waiters {
 		if s.err != nil {
-			w.replies <- reply{err: s.err}
+			w.end(reply{err: s.err})
 		} else if s.credit.offer(w) {
 			*queue = append(*queue, w)
 		}
@@ -213,6 +213,9 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 		f.Bytes = wire.AppendPing(f.Bytes)
 	}
 	if f.Size() > 0 {
+		if s.link.router.relaying() {
+			f.Bytes = wire.AppendRelay(f.Bytes)
+		}
 		f.Bytes = wire.AppendInFlight(f.Bytes, inFlight)
 		frames = append(frames, f)
 	}
@@ -287,7 +290,7 @@ func (s *session) failSent(failure reply, match func(*waiter) bool) {
 		if match(w) {
 			s.sent.take(id)
 			weight += w.weight
-			w.replies <- failure
+			w.end(failure)
 		}
 	}
 	s.release(weight, 0)
@@ -304,6 +307,6 @@ func (s *session) failQueue(err error) {
 	s.queue, s.urgent = nil, nil
 	s.queueMu.Unlock()
 	for _, w := range queue {
-		w.replies <- reply{err: err}
+		w.end(reply{err: err})
 	}
 }

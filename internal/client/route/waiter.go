@@ -44,6 +44,8 @@ type waiter struct {
 	// claimed is set by the sender or by a caller that leaves, whichever comes first.
 	claimed atomic.Bool
 	replies chan reply
+	// passed takes the reply in place of a caller, if the copy is a get that a relay passes on.
+	passed passedGet
 	// For the router's own node: the request, and a timer that the first such call makes.
 	own     *wire.Request
 	overdue *time.Timer
@@ -51,8 +53,20 @@ type waiter struct {
 
 // deliver hands the caller a copy of an answer.
 func (w *waiter) deliver(a wire.Answer) {
-	a.Bytes = slab.Clone(a.Bytes)
-	w.replies <- reply{answer: a}
+	if w.passed.to == nil {
+		a.Bytes = slab.Clone(a.Bytes)
+	}
+	w.end(reply{answer: a})
+}
+
+// end gives the copy its reply.
+func (w *waiter) end(got reply) {
+	if p := w.passed; p.to == nil {
+		w.replies <- got
+	} else if p.to.Passed(p.id, got.answer); got.answer.Bytes != nil {
+		w.passed = passedGet{}
+		p.router.waiters.Put(w)
+	}
 }
 
 func (r *Router) newWaiter(req *wire.Request, size int, stage admission.Stage) *waiter {

@@ -67,6 +67,11 @@ func (o *outbox) congested() bool {
 	return bytes > o.budget.Limit().Bytes/streamShare || bytes > frameBytes && !o.budget.HasRoom(admission.New, admission.Cost{Bytes: frameBytes})
 }
 
+// overflows reports whether a read's answer of some size must be dropped.
+func (o *outbox) overflows(size int) bool {
+	return size > smallBytes && o.bytes.Load() > o.budget.Limit().Bytes/overflowShare
+}
+
 // add never waits for the network, since it may run on one of the store's loops. Many reads that were
 // waiting may be answered at once, far past congestion, and their rows are then exchanged for refusals.
 func (o *outbox) add(resp *wire.Response, read bool, held share) {
@@ -78,7 +83,7 @@ func (o *outbox) add(resp *wire.Response, read bool, held share) {
 		held.release(o.budget)
 		return
 	}
-	if read && size > smallBytes && o.bytes.Load() > o.budget.Limit().Bytes/overflowShare {
+	if read && o.overflows(size) {
 		probeOverflow.Hit()
 		resp = &wire.Response{Id: resp.Id, Error: errOverflow}
 		size = resp.SizeVT()
@@ -138,6 +143,23 @@ func (o *outbox) addFound(found *rpc.Frame, count int) {
 		f.Bytes = append(f.Bytes, found.Payload()...)
 		o.grow(found.Size())
 		o.count += count
+	}
+}
+
+// addPassed adds another node's answer to a get, as a late response.
+func (o *outbox) addPassed(id uint64, found wire.Found) {
+	last := o.owed.Add(-1) == 0
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed {
+		return
+	}
+	f := o.open()
+	before := len(f.Bytes)
+	f.Bytes = found.AppendTo(f.Bytes, id)
+	o.grow(len(f.Bytes) - before)
+	if o.count++; len(f.Bytes) >= frameBytes || o.corks == 0 && !o.hold(last) {
+		o.hurry()
 	}
 }
 

@@ -22,7 +22,7 @@ func inCells(config *route.NodeConfig) {
 	config.Cells = func() map[wire.StoreID]uint32 { return map[wire.StoreID]uint32{1: 1, 2: 1, 3: 1, 4: 2, 5: 3, 6: 4} }
 }
 
-func relayed() uint64 { return probe.Counts()["request_sent_through_relay"] }
+func relayed() uint64 { return probe.Counts()["get_passed_on_by_relay"] }
 
 // crowd has twelve clients read and increment one key for a time. It returns the increments and the longest wait.
 func (c *cluster) crowd(clients []*route.Router, each float64, d time.Duration) (increments int64, longest time.Duration) {

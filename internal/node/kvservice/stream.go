@@ -124,6 +124,9 @@ func (st *stream) takeBatch(in *wire.RequestBatch, frame share) (reading bool) {
 	if in.Ping {
 		st.pinged.Store(true)
 	}
+	if in.Relay {
+		in.Gets = slices.DeleteFunc(in.Gets, st.passedOn)
+	}
 	for _, req := range in.Forwarded {
 		st.relay(req)
 	}
