@@ -86,9 +86,8 @@ func (d *Directory) watchStore(ctx context.Context) {
 	}
 }
 
-// replaced returns the routes that are not in the same place in an earlier list, whose memory it reuses.
-func replaced(earlier, routes []*wire.Route) []*wire.Route {
-	changed := earlier[:0]
+// replaced returns the routes that are not in the same place in an earlier list.
+func replaced(earlier, routes []*wire.Route) (changed []*wire.Route) {
 	for i, route := range routes {
 		if i >= len(earlier) || earlier[i] != route {
 			changed = append(changed, route)

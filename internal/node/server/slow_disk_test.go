@@ -57,7 +57,7 @@ func (c cluster) awaitNode(i int, ok func(waybill.Node) bool) {
 
 func TestNodeWithASlowDiskHoldsNoLeaseUntilItIsWell(t *testing.T) {
 	c, syncTimes := startWithSlowDisks(t)
-	syncTimes[0].Store(int64(300 * time.Millisecond))
+	syncTimes[0].Store(int64(350 * time.Millisecond))
 	began := time.Now()
 	c.awaitNode(0, func(n waybill.Node) bool { return n.DiskSlow && n.Leases == 0 })
 	t.Logf("its leases were gone after %v", time.Since(began))
@@ -82,7 +82,7 @@ func TestNodeWithASlowDiskHoldsNoLeaseUntilItIsWell(t *testing.T) {
 func TestNoNodeGivesItsLeasesAwayIfAllDisksAreSlow(t *testing.T) {
 	c, syncTimes := startWithSlowDisks(t)
 	for i := range syncTimes {
-		syncTimes[i].Store(int64(time.Duration(150+50*i) * time.Millisecond))
+		syncTimes[i].Store(int64(time.Duration(300+50*i) * time.Millisecond))
 	}
 	for began := time.Now(); time.Since(began) < 4*time.Second; {
 		c.put("v")

@@ -39,7 +39,7 @@ type Range struct {
 	Fresh       bool
 	// Writes is the entries a second that the replica applies.
 	Writes float64
-	// Young says that the replica split or arrived within the last few seconds.
+	// Young says that the replica split, arrived or grew fast within the last few seconds.
 	Young bool
 	// Unheld says that the replica knows of no holder.
 	Unheld bool
@@ -114,7 +114,7 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range, strained b
 	if r.shedWrites(); !calm {
 		return r.moves
 	}
-	// While its ranges multiply, a store cannot tell where its count will end, nor what a range will become.
+	// While its ranges multiply or fill, a store cannot tell where its count will end, nor what a range will become.
 	if r.young <= 2+r.replicas/50 {
 		r.passRanges()
 		r.giveReplicas()

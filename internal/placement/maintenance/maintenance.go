@@ -40,7 +40,7 @@ type Members interface {
 // Store is this node's replicas.
 type Store interface {
 	Ranges() []store.RangeInfo
-	// Stirred reports whether any replica has done anything since the last call.
+	// Stirred reports whether the replicas have done more than a few reads since the last call.
 	Stirred() bool
 	// Lost sums the time by which the store has been late for its replicas.
 	Lost() time.Duration
@@ -86,9 +86,11 @@ type Config struct {
 }
 
 const (
-	// period is how often a node looks at its ranges, and idlePeriod how often while they do nothing.
-	period     = time.Second
-	idlePeriod = 5 * period
+	// period is how often a node looks at its ranges. Once they have done nothing for idlePeriod, it waits that
+	// long, or half the time for which they have been idle, up to longestPeriod.
+	period        = time.Second
+	idlePeriod    = 5 * period
+	longestPeriod = 30 * period
 	// policyPeriod is how often the holder of the policy's row reads it.
 	policyPeriod = 5 * time.Second
 	// stepTimeout bounds a split, a page of a collection, or a read of the cluster's tables.
@@ -127,15 +129,15 @@ func (k *Maintainer) Run(ctx context.Context) {
 }
 
 // keepMeasuring measures the replicas, and then says that the chores are due. A walk over all replicas
-// is most of what an idle node does, so it is rare unless one has stirred.
+// is most of what an idle node does, so it is rare unless one has stirred or the members have changed.
 func (k *Maintainer) keepMeasuring(ctx context.Context, due []chan struct{}) {
 	k.measure(ctx)
-	stirred, measured := time.Now(), time.Now()
+	stirred, measured, changed := time.Now(), time.Now(), k.Members.Changed()
 	pace.Every(ctx, period, func() {
-		if k.Store.Stirred() {
-			stirred = time.Now()
+		if latest := k.Members.Changed(); k.Store.Stirred() || latest != changed {
+			stirred, changed = time.Now(), latest
 		}
-		if time.Since(stirred) > idlePeriod && time.Since(measured) < idlePeriod-period/2 {
+		if idle := time.Since(stirred); idle > idlePeriod && time.Since(measured) < min(max(idle/2, idlePeriod), longestPeriod)-period/2 {
 			return
 		}
 		measured = time.Now()

@@ -23,6 +23,8 @@ const (
 	// then flushed at every flushPeriod.
 	flushedBelow = 64 << 20
 	flushPeriod  = 3 * time.Second
+	// A replica is growing fast if between two sizings it gains leastGrowth, and this part of its size, as a divisor.
+	leastGrowth, growthShare = 1 << 20, 16
 	// loadTime is about how far back a load is averaged.
 	loadTime = 3 * time.Second
 	// quietShare is the part of the load at which a range splits, as a divisor, below which it is quiet.
@@ -44,6 +46,8 @@ type usage struct {
 	served float64
 	// shaped is when the replica arrived or last split, and quiet when it last had any load to speak of.
 	shaped, quiet time.Time
+	// grown is when it was last found to be much larger than before.
+	grown time.Time
 	// mergeRest is the time before which no merge is tried again.
 	mergeRest time.Time
 
@@ -209,6 +213,11 @@ func (k *Maintainer) takeSizes(ctx context.Context) {
 	for _, u := range due[:min(len(due), sizedPerPeriod)] {
 		bytes, err := k.Engine.Size(u.desc().Span())
 		k.failed(ctx, "measured", u.desc(), err)
-		k.meter.edit(u.desc().Id, func(known *usage) { known.bytes, known.sized, known.sizedApplied = bytes, now, u.Applied })
+		k.meter.edit(u.desc().Id, func(known *usage) {
+			if !known.sized.IsZero() && bytes > known.bytes+known.bytes/growthShare+leastGrowth {
+				known.grown = now
+			}
+			known.bytes, known.sized, known.sizedApplied = bytes, now, u.Applied
+		})
 	}
 }

@@ -22,8 +22,8 @@ const (
 	// placedRest is how long a lease stays where an operator put it.
 	placedRest = time.Minute
 
-	// youngTime is how long a replica counts as young after it split or arrived.
-	youngTime = 4 * time.Second
+	// youngTime is how long a replica counts as young after it split or arrived, and growingTime after it grew fast.
+	youngTime, growingTime = 4 * time.Second, 15 * time.Second
 
 	// A store is strained while it loses more than this part of its time, as a divisor, and for strainTime after.
 	strainShare = 5
@@ -104,14 +104,15 @@ func (m *mover) wait(ctx context.Context, least, pause time.Duration, changed, m
 // runCycle starts the moves that are called for, and returns when the next cycle is due at the latest.
 func (m *mover) runCycle(ctx context.Context) time.Duration {
 	cluster, live := m.cluster()
-	next := 2 * idlePeriod
+	next := 2 * longestPeriod
 	infos := m.Store.Ranges()
 	ranges := make([]balance.Range, len(infos))
 	for i, info := range infos {
 		u := m.meter.of(info)
 		ranges[i] = balance.Range{
 			Descriptor: info.Route.Range, Held: info.Held, Unheld: info.Route.Holder == 0, Placed: time.Since(info.Placed) < placedRest,
-			Load: u.load, Writes: u.writes, Bytes: float64(u.bytes), Fresh: u.readings == 0, Young: u.Route == nil || time.Since(u.shaped) < youngTime,
+			Load: u.load, Writes: u.writes, Bytes: float64(u.bytes), Fresh: u.readings == 0,
+			Young: u.Route == nil || time.Since(u.shaped) < youngTime || time.Since(u.grown) < growingTime,
 		}
 		if info.Held && len(info.Route.Range.Replicas) < min(live, balance.Replicas) {
 			next = retryPeriod

@@ -25,7 +25,7 @@ const (
 	// A process is idle while it allocates less than idleBytes in a period, and is trimmed once it
 	// keeps spareBytes more than it needs.
 	idleBytes  = 8 << 20
-	spareBytes = 48 << 20
+	spareBytes = 24 << 20
 )
 
 // paceCollector bounds the garbage between collections, until ctx ends.

@@ -4,12 +4,13 @@ import "time"
 
 const (
 	// A write is slow if it takes slowWrite, and slowFactor times as long as those of most peers.
-	// A disk that has been found slow must get below half of both.
-	slowWrite  = 100 * time.Millisecond
-	slowFactor = 4
-	// Each tick with a slow write adds two to a disk's score, and each other tick takes one off. At slowScore
-	// the disk is slow, which takes a second and a half at least.
-	slowScore = 12
+	// A disk that has been found slow must get below half of each.
+	slowWrite, verySlowWrite = 100 * time.Millisecond, 300 * time.Millisecond
+	slowFactor               = 4
+	// A disk is slow at slowScore, to which each tick adds a step. That takes a second and a half of very slow writes,
+	// but 15 s of slow ones with hardly a break, since a sound disk has spells of those while it takes in an import.
+	slowScore                         = 120
+	verySlowStep, slowStep, quickStep = 20, 2, -10
 	// A slow disk is well again once its score has stayed low for a probation. That doubles each time that
 	// it relapses within longestProbation.
 	firstProbation   = 5 * time.Second
@@ -30,11 +31,7 @@ type diskHealth struct {
 // judgeDisk is called at each tick.
 func (m *machine) judgeDisk(now instant) {
 	d := &m.disk
-	if m.writesSlowly(now) {
-		d.score = min(d.score+2, slowScore)
-	} else {
-		d.score = max(d.score-1, 0)
-	}
+	d.score = min(max(d.score+m.diskStep(now), 0), slowScore)
 	switch {
 	case !d.slow && d.score == slowScore:
 		if now.mono-d.failed > d.probation+longestProbation {
@@ -48,7 +45,7 @@ func (m *machine) judgeDisk(now instant) {
 	}
 }
 
-func (m *machine) writesSlowly(now instant) bool {
+func (m *machine) diskStep(now instant) int {
 	took := m.disk.writeTime
 	if m.writing != nil {
 		took = max(took, now.mono-m.writing.began)
@@ -66,5 +63,11 @@ func (m *machine) writesSlowly(now instant) bool {
 			faster++
 		}
 	}
-	return took >= slowWrite && 2*faster > peers
+	switch {
+	case took < slowWrite || 2*faster <= peers:
+		return quickStep
+	case took < verySlowWrite:
+		return slowStep
+	}
+	return verySlowStep
 }

@@ -22,11 +22,13 @@ func (w *world) slowTime(s *store, d time.Duration) (slow time.Duration, changes
 }
 
 func TestDiskIsSlowSoonAndWellAfterAProbation(t *testing.T) {
-	for _, syncTime := range []time.Duration{120 * time.Millisecond, 450 * time.Millisecond, 3 * time.Second} {
+	for syncTime, within := range map[time.Duration]time.Duration{
+		120 * time.Millisecond: 16 * time.Second, 450 * time.Millisecond: 2500 * time.Millisecond, 3 * time.Second: 2500 * time.Millisecond,
+	} {
 		w := newWorld(t, 0, 3)
 		s := w.stores[0]
 		s.syncTime = syncTime
-		w.run(2 * time.Second)
+		w.run(within)
 		slow, _ := w.slowTime(s, time.Minute)
 		require.Equal(t, time.Minute, slow)
 		require.False(t, w.stores[1].m.disk.slow)
@@ -61,6 +63,18 @@ func TestHiccupsMakeNoDiskSlow(t *testing.T) {
 		s.syncTime = 0
 		slow, _ := w.slowTime(s, 4*time.Second)
 		require.Zero(t, slow)
+	}
+}
+
+func TestSpellsOfBusyWritingMakeNoDiskSlow(t *testing.T) {
+	w := newWorld(t, 0, 3)
+	s := w.stores[0]
+	for range 20 {
+		s.syncTime = 240 * time.Millisecond
+		slow, _ := w.slowTime(s, 6*time.Second)
+		require.Zero(t, slow)
+		s.syncTime = 0
+		w.run(2 * time.Second)
 	}
 }
 

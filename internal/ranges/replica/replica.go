@@ -38,6 +38,8 @@ type Env struct {
 	// LonelyAudits limits how often replicas without a leader ask about themselves. When a cluster is in
 	// trouble that is all of them, and the questions would keep it there.
 	LonelyAudits *rate.Limiter
+	// Published counts the routes that replicas have replaced.
+	Published atomic.Uint64
 }
 
 // Host is what a replica needs from its store. No method blocks but Ask and SendCopy.
@@ -171,6 +173,7 @@ func (r *Replica) publish() {
 	if old := r.view.Swap(next); old != nil {
 		close(old.changed)
 	}
+	r.env.Published.Add(1)
 }
 
 func (r *Replica) setHint(hint lease.ID) {

@@ -77,7 +77,7 @@ func (d *driver) step(l *loop, limit int, last bool) (more bool) {
 
 // poll adds the replicas' messages to the outgoing ones.
 func (d *driver) poll() (now time.Duration) {
-	d.store.stir()
+	d.store.stirBy(fewRequests)
 	now = d.store.env.Mono()
 	for _, r := range d.polled {
 		r.Schedule.Dirty = false

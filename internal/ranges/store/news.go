@@ -18,10 +18,18 @@ type news struct {
 	signal chan struct{}
 	// moveCount is the number of moves so far.
 	moveCount atomic.Uint64
+	listed    atomic.Pointer[routeList]
 
 	mu          sync.Mutex
 	moves       [keptMoves]*wire.Move
 	descriptors map[uint64]*wire.Descriptor
+}
+
+// routeList is all routes as of some state of the store. It spares an idle one the walk over its replicas.
+type routeList struct {
+	routes    []*wire.Route
+	keys      *keyMap
+	published uint64
 }
 
 func (n *news) moved(m *wire.Move) {
@@ -69,12 +77,17 @@ func (s *Store) TakeChanged() []*wire.Descriptor {
 	return descriptors
 }
 
-// Routes returns what the store's replicas know of their ranges, in key order.
+// Routes returns what the store's replicas know of their ranges, in key order. The list is shared.
 func (s *Store) Routes() []*wire.Route {
+	keys, published := s.index.byKey.Load(), s.env.Published.Load()
+	if last := s.news.listed.Load(); last != nil && last.keys == keys && last.published == published {
+		return last.routes
+	}
 	replicas := s.index.all()
 	routes := make([]*wire.Route, len(replicas))
 	for i, r := range replicas {
 		routes[i] = r.Route()
 	}
+	s.news.listed.Store(&routeList{routes, keys, published})
 	return routes
 }

@@ -75,8 +75,8 @@ type Store struct {
 	horizon horizon
 	// watches has, for each replica that calls wait to be served by, what ends when the first of them stops waiting.
 	watches sync.Map
-	// stirred is set by every request and iteration of a loop.
-	stirred atomic.Bool
+	// stirs counts requests up to fewRequests. An iteration of a loop counts as that many.
+	stirs atomic.Int64
 	// lost sums the nanoseconds by which the loops' ticks were late.
 	lost atomic.Int64
 
@@ -193,13 +193,18 @@ func (s *Store) Ranges() []RangeInfo {
 	return infos
 }
 
-// Stirred reports whether any replica has done anything since the last call.
-func (s *Store) Stirred() bool { return s.stirred.Swap(false) }
+// fewRequests is more than the nodes of an idle cluster read from its own tables in a second.
+const fewRequests = 16
 
-// stir only reads while the flag is set, so that cores do not fight over it.
-func (s *Store) stir() {
-	if !s.stirred.Load() {
-		s.stirred.Store(true)
+// Stirred reports whether the replicas have done more than a few reads since the last call.
+func (s *Store) Stirred() bool { return s.stirs.Swap(0) >= fewRequests }
+
+func (s *Store) stir() { s.stirBy(1) }
+
+// stirBy only reads once the count is full, so that cores do not fight over it.
+func (s *Store) stirBy(requests int64) {
+	if s.stirs.Load() < fewRequests {
+		s.stirs.Add(requests)
 	}
 }
 
