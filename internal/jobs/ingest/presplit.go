@@ -46,7 +46,7 @@ func (p *Protocol) Presplit(ctx context.Context, samples []Sample) error {
 		ends = append(ends, r.Range.End)
 	}
 	// Many ranges share the work already, so only those with well over their part are cut.
-	if len(ends) >= wantedRanges {
+	if len(ends) >= wantedRanges/2 {
 		share = min(max(share, 2*total/uint64(len(ends))), p.limits.MaxSplitBytes)
 	}
 	for _, end := range ends {

@@ -10,8 +10,12 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 )
 
-// placeTime keeps a store that is down from holding up a job.
-const placeTime = 500 * time.Millisecond
+// A store that is down, or that will not take a range, holds up a job for so long at most: once for moving
+// the empty range, and once for its lease.
+const (
+	moveTime  = 15 * time.Second
+	placeTime = 500 * time.Millisecond
+)
 
 // Scatter deals out the ranges at some keys, which are empty and about to be filled, over all stores.
 func Scatter(ctx context.Context, router Router, places Places, starts [][]byte) {
@@ -28,7 +32,7 @@ func Scatter(ctx context.Context, router Router, places Places, starts [][]byte)
 	for i := range starts {
 		groups[i] = starts[i : i+1]
 	}
-	scatter(ctx, router, groups, starts, homes)
+	scatter(ctx, router, groups, starts, homes, moveTime)
 	place(ctx, router, starts, func(i int, _ *wire.Descriptor) wire.StoreID { return homes[i][0] })
 }
 

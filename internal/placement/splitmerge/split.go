@@ -77,7 +77,7 @@ func placeFirstRanges(ctx context.Context, router Router, sorted [][]byte, homes
 	if err := bisect(ctx, router, [][][]byte{starts}, pinned, stores); err != nil {
 		return nil, err
 	}
-	scatter(ctx, router, groups, starts, chosen)
+	scatter(ctx, router, groups, starts, chosen, scatterTime)
 	return groups, nil
 }
 
@@ -110,8 +110,8 @@ func bisect(ctx context.Context, router Router, groups [][][]byte, pinned bool, 
 }
 
 // scatter moves the range at each start to its home, if all of its group of keys are still in it. The
-// balancer makes up for any that it fails to move.
-func scatter(ctx context.Context, router Router, groups [][][]byte, starts [][]byte, homes [][]wire.StoreID) {
+// balancer makes up for any that it fails to move within the time for each.
+func scatter(ctx context.Context, router Router, groups [][][]byte, starts [][]byte, homes [][]wire.StoreID, each time.Duration) {
 	limit := scatterTime
 	if deadline, ok := ctx.Deadline(); ok {
 		limit = min(limit, time.Until(deadline)/3)
@@ -122,6 +122,8 @@ func scatter(ctx context.Context, router Router, groups [][][]byte, starts [][]b
 	g.SetLimit(max(splitsAtOnce, len(homes)/seedsPerStore) / 2)
 	for _, i := range rand.Perm(len(starts)) { // neighbours leave the same stores
 		g.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, each)
+			defer cancel()
 			return pursue(ctx, router, func() (*wire.Request, bool, error) {
 				r, err := describe(ctx, router, starts[i])
 				if err != nil || !r.Range.Span().Contains(groups[i][len(groups[i])-1]) {

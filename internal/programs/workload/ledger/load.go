@@ -52,9 +52,12 @@ func (l *Ledger) Stretches() (stretches []iter.Seq2[[]byte, []byte]) {
 		add(p.rows)
 	}
 	first, end := l.part(l.config.Shipments)
-	for from := first; from < end; from += shipmentsPerStretch {
+	// They are equal, since a loader may cut a small last one's ranges to spread its work.
+	count := max((end-first+shipmentsPerStretch/2)/shipmentsPerStretch, 1)
+	each := (end - first + count - 1) / count
+	for from := first; from < end; from += each {
 		add(func(yield func(stamp) bool) {
-			for shipment := from; shipment < min(from+shipmentsPerStretch, end) && l.shipmentRows(shipment, history{slot: &slot{}}, 0, yield); {
+			for shipment := from; shipment < min(from+each, end) && l.shipmentRows(shipment, history{slot: &slot{}}, 0, yield); {
 				shipment++
 			}
 		})
