@@ -73,12 +73,15 @@ func (p *Pacer) Hold(until <-chan struct{}) {
 	}
 }
 
-// Pause lets the queue grow for a time after the last batch, unless it fills up. It reports whether
+// Pause lets the queue grow for about a gap after the last batch, unless it fills up. It reports whether
 // anything came meanwhile, and the whole time has passed. The next Wait holds nothing back.
+//
+// Gaps end at their multiples on the wall clock. So a late timer does not lengthen the next one, and the batches of
+// many senders find their receiver awake.
 func (p *Pacer) Pause(gap time.Duration) bool {
 	p.fill.Store(int64(p.full))
 	defer p.fill.Store(0)
-	p.timer.Reset(gap - time.Since(p.lastSent))
+	p.timer.Reset(min(time.Until(p.lastSent.Add(gap/4).Truncate(gap).Add(gap)), gap+gap/4))
 	defer p.timer.Stop()
 	select {
 	case <-p.ripe:

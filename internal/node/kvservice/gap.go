@@ -10,9 +10,9 @@ const (
 	// A node that gets fewer requests a second than this can afford a packet for each.
 	busyRate = 5000
 	// Otherwise its routers share about this many packets a second.
-	packetRate = 8000
+	packetRate = 5000
 	// Timers cannot keep a shorter gap, and a longer one would take too much of a read's time.
-	shortestGap, longestGap = time.Millisecond, 3 * time.Millisecond
+	shortestGap, longestGap = time.Millisecond, 4 * time.Millisecond
 )
 
 // gapMeter works out the gap that the node asks its routers to leave between batches. A packet costs as much as
@@ -27,8 +27,8 @@ func (m *gapMeter) note(now time.Duration, lastPeriod *int64, requests int) {
 	period := int64(now / gapPeriod)
 	if last := m.period.Load(); period > last && m.period.CompareAndSwap(last, period) {
 		seconds := float64(period-last) * gapPeriod.Seconds()
-		gap := min(time.Duration(m.streams.Swap(0))*time.Second/packetRate, longestGap)
-		if float64(m.requests.Swap(0))/seconds < busyRate || gap < shortestGap {
+		gap := min(time.Duration(m.streams.Swap(0))*time.Second/packetRate, longestGap).Truncate(shortestGap)
+		if float64(m.requests.Swap(0))/seconds < busyRate {
 			gap = 0
 		}
 		m.gap.Store(int64(gap))

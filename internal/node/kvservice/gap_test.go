@@ -19,7 +19,7 @@ func TestOnlyABusyNodeWithManyRoutersAsksForGaps(t *testing.T) {
 		return m.wanted()
 	}
 	require.Zero(t, after(1, 100_000))
-	require.Equal(t, 2*time.Millisecond, after(16, 50_000))
+	require.Equal(t, 3*time.Millisecond, after(16, 50_000))
 	require.Equal(t, longestGap, after(200, 50_000))
 	require.Zero(t, after(200, 1000))
 }
