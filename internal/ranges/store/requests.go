@@ -75,6 +75,7 @@ func (s *Store) Peek(keys [][]byte, answer func(i int, v rows.Entry, at hlc.Time
 	p := peekers.Get().(*holder.Peeker)
 	defer peekers.Put(p)
 	p.Begin(&s.env.Env)
+	s.cfg.Engine.Prefetch(keys)
 	for i, key := range keys {
 		if r := s.index.find(key, false); r != nil {
 			if v, at, ok := r.Peek(p, key); ok {

@@ -96,6 +96,13 @@ func (db *DB) Commit(b *Batch) error {
 	return nil
 }
 
+// Note is Commit for a small and rare batch, whose writer must not wait even for a full disk.
+func (db *DB) Note(b *Batch) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.state.Load().active.Add(b.entries)
+}
+
 // CommitApart is Commit for a large batch. It holds up no other writer while it is sorted, and brings on a flush.
 func (db *DB) CommitApart(b *Batch) error {
 	if b.err != nil || b.Empty() {

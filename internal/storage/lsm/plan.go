@@ -13,13 +13,14 @@ import (
 const (
 	// levelRatio is how many times larger each level is than the one above.
 	levelRatio = 8
-	// Young runs are merged once there are youngRuns of them, or they hold that many times BufferBytes.
-	youngRuns = 4
+	// Young runs are merged once there are youngRuns of them, or they hold levelBuffers times BufferBytes. That is
+	// also the size of the smallest level worth having.
+	youngRuns, levelBuffers = 4, 8
 	// From so many on, a compaction takes several cores, and no breaks.
 	urgentBacklog = 7
 	// Young runs go to a level only if that is at most worthRatio times their size. Until then they merge with each other,
-	// so frequent small flushes do not rewrite a large level.
-	worthRatio = 4
+	// so flushes do not keep rewriting a large level.
+	worthRatio = 2
 	// wasteRatio is how many times larger the tables' data is than the part of it that may be in no slice.
 	wasteRatio = 16
 )
@@ -36,13 +37,15 @@ func (db *DB) manySlices() int { return int(max(db.opts.BufferBytes>>12, 16)) }
 // garbage estimates how much a run's erasures would free.
 func (t *tree) garbage(r *run) int64 { return r.erasures * t.dataBytes / max(t.entries, 1) }
 
+func (db *DB) smallestLevel() int64 { return levelBuffers * db.opts.BufferBytes }
+
 // backlog measures the young runs, by their number or size.
 func (db *DB) backlog(t *tree) int64 {
 	var size int64
 	for _, r := range t.young() {
 		size += r.bytes
 	}
-	return max(int64(len(t.young())), size/db.opts.BufferBytes)
+	return max(int64(len(t.young())), size*youngRuns/db.smallestLevel())
 }
 
 // targets returns the size that each level should have, and the level that young runs go to.
@@ -53,7 +56,7 @@ func (db *DB) targets(t *tree) (sizes [levels]int64, base int) {
 		sizes[base] = max(sizes[base], r.bytes)
 	}
 	for i := levels - 2; i >= 0; i-- {
-		if sizes[i] = sizes[i+1] / levelRatio; sizes[i] >= db.opts.BufferBytes || len(all[i].slices) > 0 {
+		if sizes[i] = sizes[i+1] / levelRatio; sizes[i] >= db.smallestLevel() || len(all[i].slices) > 0 {
 			base = i
 		}
 	}
@@ -68,7 +71,7 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 	for i := range young {
 		size, garbage = size+t.runs[i].bytes, garbage+t.garbage(&t.runs[i])
 	}
-	worthwhile := size+garbage >= min(t.runs[young+base].bytes/worthRatio, youngRuns*db.opts.BufferBytes)
+	worthwhile := size+garbage >= min(t.runs[young+base].bytes/worthRatio, db.smallestLevel())
 	urgency, from := float64(db.backlog(t))/youngRuns, -1
 	if worthwhile && garbage >= max(size, db.idleBytes()) {
 		urgency = max(urgency, 1)
@@ -79,8 +82,8 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 	}
 	for level := base; level < levels-1; level++ {
 		r := &t.runs[young+level]
-		over := float64(r.bytes+t.garbage(r)) / float64(max(sizes[level], db.opts.BufferBytes))
-		if sizes[level] < db.opts.BufferBytes/2 && len(r.slices) > 0 {
+		over := float64(r.bytes+t.garbage(r)) / float64(max(sizes[level], db.smallestLevel()))
+		if sizes[level] < db.smallestLevel()/2 && len(r.slices) > 0 {
 			over = max(over, 1) // the tree has shrunk, and no longer needs this level
 		}
 		if over > urgency {

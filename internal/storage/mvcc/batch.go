@@ -129,42 +129,24 @@ func (b *Batch) Close() {
 
 // announce tells the caches of the versions in a committed batch.
 func (e *Engine) announce(written *lsm.Batch) error {
-	var group [16]announcement
-	// A cache that becomes ready later is filled from reads that see this batch.
-	n, cached := 0, e.newest.ready.Load()
+	var group [fetchedAtOnce]rows.Entry
+	n := 0
 	for stored := range written.All() {
 		if stored.Erasure() || stored.Key()[0] != versionSpace {
 			continue
 		}
-		if err := decodeVersion(&group[n].Entry, stored); err != nil {
+		v := &group[n]
+		if err := decodeVersion(v, stored); err != nil {
 			return err
-		}
-		if cached {
-			group[n].hash = e.newest.prefetch(group[n].Key)
-		}
-		if n++; n == len(group) {
-			e.announceAll(group[:], cached)
-			n = 0
-		}
-	}
-	e.announceAll(group[:n], cached)
-	return nil
-}
-
-// announcement is a version whose place in the cache is being fetched from memory.
-type announcement struct {
-	rows.Entry
-	hash uint64
-}
-
-func (e *Engine) announceAll(group []announcement, cached bool) {
-	for i := range group {
-		v := &group[i]
-		if cached {
-			e.newest.wrote(v.Entry, v.hash)
 		}
 		if e.dead.wrote(v.Key); v.Deleted && v.Import == 0 {
 			e.noteDeletion(v.Key)
 		}
+		if n++; n == len(group) {
+			e.newest.wrote(group[:]...)
+			n = 0
+		}
 	}
+	e.newest.wrote(group[:n]...)
+	return nil
 }

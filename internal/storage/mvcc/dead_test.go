@@ -1,12 +1,15 @@
 package mvcc
 
 import (
+	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -41,6 +44,37 @@ func TestFirstScanBehindDeletedRowsIsShort(t *testing.T) {
 		require.Equal(t, numbered(n/2), head(t, e, ScanOptions{At: 2, Reverse: reverse, MaxScanned: 10}))
 	}
 	require.Equal(t, numbered(0), head(t, e, ScanOptions{At: 1, MaxScanned: 10}))
+}
+
+func TestFirstScanAfterARestartOrASnapshotIsShort(t *testing.T) {
+	const n = 30_000
+	options := Options{FS: vfs.NewMem(), Dir: "store", CacheBytes: 1 << 20, MemTableBytes: 256 << 10}
+	e, err := Open(options)
+	require.NoError(t, err)
+	fill(t, e, n+1, 1, 1)
+	commit(t, e, func(b *Batch) {
+		for i := range n {
+			b.Delete(numbered(i), 2)
+		}
+	})
+	e.deletions.done.Wait()
+	require.NoError(t, e.Close())
+	e, err = Open(options)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, e.Close()) }()
+
+	var snapshot bytes.Buffer
+	view, err := e.Pin()
+	require.NoError(t, errors.Join(err, view.WriteSnapshot(&snapshot, everything)))
+	view.Close()
+	other := open(t)
+	staged, err := other.Stage(&snapshot, everything)
+	require.NoError(t, err)
+	require.NoError(t, staged.Apply(everything))
+	for _, e := range []*Engine{e, other} {
+		e.deletions.done.Wait()
+		require.Equal(t, numbered(n), head(t, e, ScanOptions{At: 2, MaxScanned: 10}))
+	}
 }
 
 // The reads are some way in the past, as those of a transaction are.

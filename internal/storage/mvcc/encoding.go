@@ -12,6 +12,7 @@ import (
 
 // The first byte of a stored key names its key space. docs/storage-format.md has the whole layout.
 const (
+	hintSpace    = 'h'
 	localSpace   = 'l'
 	recordSpace  = 'r'
 	versionSpace = 'v'

@@ -93,6 +93,7 @@ func Open(o Options) (*Engine, error) {
 	if e.newest, err = newNewestCache(e.opts.CacheBytes / newestShare); err != nil {
 		return nil, diskError("making the cache", errors.Join(err, e.db.Close()))
 	}
+	e.recallDeadSpans()
 	return e, nil
 }
 
@@ -103,6 +104,7 @@ func Migrate(o Options) error {
 
 // Close flushes and closes the engine. All other calls must have returned, and all Views be closed.
 func (e *Engine) Close() error {
+	e.deletions.closing.Store(true)
 	e.deletions.done.Wait()
 	return errors.Join(diskError("closing the store", e.db.Close()), e.newest.close())
 }

@@ -36,10 +36,8 @@ type newestCache struct {
 // newestShard writes entries round and round a ring. One that is read shortly before it would be
 // overwritten is written again.
 type newestShard struct {
-	mu sync.Mutex
-	// unused is read only to fetch the lock's cache line.
-	unused atomic.Uint64
-	writes ticket
+	mu     sync.Mutex
+	writes atomic.Uint64
 	// head counts the bytes ever written to the ring. A position on that count is valid for one lap.
 	head uint64
 	// index is buckets of slots. A slot is a position, shifted above a few bits of its key's hash.
@@ -49,7 +47,7 @@ type newestShard struct {
 	floor uint64
 	// voided is the head of the last void.
 	voided uint64
-	_      [8]byte // keeps shards on cache lines of their own
+	_      [16]byte // keeps shards on cache lines of their own
 }
 
 // void spoils the entries of a span that were written before head.
@@ -109,21 +107,53 @@ func (n *newestCache) missedUnready() {
 	}
 }
 
-func (n *newestCache) shard(hash uint64) *newestShard {
-	return &n.shards[(hash>>48)*uint64(len(n.shards))>>16]
+func (n *newestCache) shardOf(hash uint64) uint64     { return (hash >> 48) * uint64(len(n.shards)) >> 16 }
+func (n *newestCache) shard(hash uint64) *newestShard { return &n.shards[n.shardOf(hash)] }
+
+func bucketOf(hash, buckets uint64) uint64 { return uint64(uint32(hash>>tagBits)) * buckets >> 32 }
+
+// bucketAt returns where in memory a key's bucket is.
+func (n *newestCache) bucketAt(hash uint64) uint64 {
+	return (n.shardOf(hash)*n.buckets*indexShare + bucketOf(hash, n.buckets)) * bucketBytes
 }
 
-// prefetch returns a key's hash, and starts to fetch its shard and its bucket from memory. Taking the shard's lock
-// would wait for each in turn, and for those of other keys.
-func (n *newestCache) prefetch(key []byte) uint64 {
-	hash := maphash.Bytes(n.seed, key)
-	i := (hash >> 48) * uint64(len(n.shards)) >> 16
-	bucket := i*n.buckets*indexShare + uint64(uint32(hash>>tagBits))*n.buckets>>32
-	// An atomic read is one that the compiler keeps.
-	atomic.LoadUint32((*uint32)(unsafe.Pointer(&n.memory[bucket*bucketBytes])))
-	n.shards[i].unused.Load()
-	return hash
+func (n *newestCache) hash(key []byte) uint64 { return maphash.Bytes(n.seed, key) }
+
+// fetchedAtOnce is about how many cache misses a processor can wait for at once.
+const fetchedAtOnce = 16
+
+// fetch brings some keys' shards and buckets into the processor's cache together. Taking the shards' locks would
+// wait for each in turn.
+func (n *newestCache) fetch(hashes ...uint64) {
+	for _, hash := range hashes {
+		n.shard(hash).writes.Load()
+		n.word(n.bucketAt(hash))
+	}
 }
+
+// fetchEntries follows fetch. It looks at the buckets with no lock, which at worst fetches the wrong memory.
+func (n *newestCache) fetchEntries(hashes []uint64) {
+	const lineBytes, lines = 64, 5
+	starts := make([]uint64, 0, fetchedAtOnce)
+	for _, hash := range hashes {
+		bucket, indexBytes := n.bucketAt(hash), n.buckets*bucketBytes
+		for at := bucket; at < bucket+bucketBytes; at += slotBytes {
+			if packed := binary.LittleEndian.Uint64(n.memory[at:]); (packed^hash)<<(64-tagBits) == 0 {
+				ring := n.shardOf(hash)*indexBytes*indexShare + indexBytes
+				starts = append(starts, ring+packed>>tagBits%(indexBytes*(indexShare-1)))
+				break
+			}
+		}
+	}
+	for _, start := range starts {
+		for at := start; at < min(start+lines*lineBytes, uint64(len(n.memory))); at += lineBytes {
+			n.word(at &^ 7)
+		}
+	}
+}
+
+// word reads from memory in a way that the compiler keeps.
+func (n *newestCache) word(at uint64) { atomic.LoadUint32((*uint32)(unsafe.Pointer(&n.memory[at]))) }
 
 func (n *newestCache) lock(hash uint64) *newestShard {
 	s := n.shard(hash)
@@ -132,8 +162,7 @@ func (n *newestCache) lock(hash uint64) *newestShard {
 }
 
 func (s *newestShard) bucket(hash uint64) []byte {
-	i := uint64(uint32(hash>>tagBits)) * uint64(len(s.index)/bucketBytes) >> 32
-	return s.index[i*bucketBytes:][:bucketBytes]
+	return s.index[bucketOf(hash, uint64(len(s.index)/bucketBytes))*bucketBytes:][:bucketBytes]
 }
 
 // age returns how many bytes ago a slot's entry was written. It is gone once that exceeds the ring.
@@ -200,7 +229,7 @@ func (s *newestShard) forget(keys *span.Span) {
 	if len(s.voids) == maxVoids {
 		s.floor, s.voids = s.voids[0].head, slices.Delete(s.voids, 0, 1)
 	}
-	s.writes++
+	s.writes.Add(1)
 	s.voids, s.voided = append(s.voids, void{keys, s.head}), s.head
 }
 
@@ -210,12 +239,13 @@ func (n *newestCache) get(key, buffer []byte) (v rows.Entry, t ticket, ok bool) 
 		n.missedUnready()
 		return rows.Entry{}, noTicket, false
 	}
-	hash := n.prefetch(key)
+	hash := n.hash(key)
+	n.fetch(hash)
 	s := n.lock(hash)
 	defer s.mu.Unlock()
 	slot, v := s.find(hash, key)
 	if slot == nil {
-		return rows.Entry{}, s.writes, false
+		return rows.Entry{}, ticket(s.writes.Load()), false
 	}
 	v.Value = append(buffer, v.Value...)
 	// Written again, an entry is neither about to be overwritten nor older than any void.
@@ -232,19 +262,33 @@ func (n *newestCache) fill(v rows.Entry, t ticket) {
 	} else if v.Committed != 0 {
 		v.Timestamp, v.Import = v.Committed, 0
 	}
-	hash := maphash.Bytes(n.seed, v.Key)
+	hash := n.hash(v.Key)
 	s := n.lock(hash)
 	defer s.mu.Unlock()
-	if slot, _ := s.find(hash, v.Key); slot == nil && s.writes == t {
+	if slot, _ := s.find(hash, v.Key); slot == nil && ticket(s.writes.Load()) == t {
 		s.put(nil, hash, v)
 	}
 }
 
-// wrote brings the cache up to date with a new version. It caches no key that was not cached.
-func (n *newestCache) wrote(v rows.Entry, hash uint64) {
-	s := n.lock(hash)
-	defer s.mu.Unlock()
-	s.writes++
+// wrote brings the cache up to date with up to fetchedAtOnce new versions. It caches no key that was not cached.
+func (n *newestCache) wrote(versions ...rows.Entry) {
+	if !n.ready.Load() {
+		return // Once it is, it is filled from reads that see these.
+	}
+	var hashes [fetchedAtOnce]uint64
+	for i := range versions {
+		hashes[i] = n.hash(versions[i].Key)
+	}
+	n.fetch(hashes[:len(versions)]...)
+	for i := range versions {
+		s := n.lock(hashes[i])
+		s.wrote(versions[i], hashes[i])
+		s.mu.Unlock()
+	}
+}
+
+func (s *newestShard) wrote(v rows.Entry, hash uint64) {
+	s.writes.Add(1)
 	slot, cached := s.find(hash, v.Key)
 	switch {
 	case slot == nil || v.Timestamp < cached.Timestamp && v.Import == 0:

@@ -30,7 +30,7 @@ func TestCacheOfNewestVersionsIsNeverStale(t *testing.T) {
 		case draw < 300 || !written:
 			v := rows.Entry{Key: key, Timestamp: ts, Value: fmt.Appendf(nil, "%*d", 8+50*random.IntN(3), ts), Deleted: draw%10 == 0}
 			newest[string(key)] = v
-			cache.wrote(v, cache.prefetch(key))
+			cache.wrote(v)
 		default:
 			got, ticket, hit := cache.get(key, nil)
 			if !hit {

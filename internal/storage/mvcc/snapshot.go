@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"errors"
 	"io"
 
@@ -55,8 +56,11 @@ type Staged struct {
 	held []byte
 	size int
 	// last has the key and timestamp of the entry that was added last.
-	last  entry.Entry
-	spent bool
+	last entry.Entry
+	// deleted is samples of the deleted keys, and deletions counts those.
+	deleted   [][]byte
+	deletions int
+	spent     bool
 }
 
 func (e *Engine) newStaged(s span.Span) *Staged {
@@ -87,6 +91,11 @@ func (st *Staged) add(stored entry.Entry) error {
 	}
 	if stored.Key()[0] == recordSpace && (st.last == nil || recordKind(st.last.Key()) != recordKind(stored.Key())) {
 		st.kinds = append(st.kinds, recordBounds(recordKind(stored.Key()), st.span))
+	}
+	if stored.Timestamp() != 0 && stored.Value()[0] == deletedFlag {
+		if st.deletions++; st.deletions%deletionsPerSample == 0 && len(st.deleted) < maxSamples {
+			st.deleted = append(st.deleted, bytes.Clone(key))
+		}
 	}
 	st.last = entry.Append(st.last[:0], stored.Key(), stored.Timestamp())
 	if st.size += len(stored); st.size <= st.e.opts.BulkBytes {
@@ -138,6 +147,7 @@ func (st *Staged) Apply(replaced span.Span, locals ...Local) error {
 		return api.Errorf(api.Code_INTERNAL, "a snapshot of %v applies once, to a span that covers it, not to %v", st.span, replaced)
 	}
 	e := st.e
+	defer e.searchAround(st.deleted...)
 	view := e.db.Pin()
 	stored, err := storedSpans(view, replaced)
 	view.Close()

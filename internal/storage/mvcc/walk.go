@@ -2,8 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"sync"
-	"sync/atomic"
 
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
@@ -151,57 +149,4 @@ func (e *Engine) walkDead(c *cursor, s span.Span, reverse bool, at hlc.Timestamp
 	}
 	stretch.Span = beyond(s, span.Key(bytes.Clone(c.held)), !reverse, true)
 	return stretch, known
-}
-
-// deletions searches around one in every so many deleted keys as they are written, so that even the first scan
-// behind them is quick, on any replica.
-type deletions struct {
-	count   atomic.Uint64
-	mu      sync.Mutex
-	samples [][]byte
-	running bool
-	done    sync.WaitGroup
-}
-
-const (
-	deletionsPerSample = 256
-	maxSamples         = 4096
-	movesPerSample     = 16 * deletionsPerSample
-)
-
-func (e *Engine) noteDeletion(key []byte) {
-	d := &e.deletions
-	if d.count.Add(1)%deletionsPerSample != 0 {
-		return
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if len(d.samples) < maxSamples {
-		d.samples = append(d.samples, bytes.Clone(key))
-	}
-	if !d.running {
-		d.running = true
-		d.done.Go(e.searchSamples)
-	}
-}
-
-func (e *Engine) searchSamples() {
-	all := span.Span{Start: []byte{0}, End: []byte{0xff, 0xff}}
-	for d := &e.deletions; ; {
-		d.mu.Lock()
-		samples := d.samples
-		d.samples, d.running = nil, len(samples) > 0
-		d.mu.Unlock()
-		if len(samples) == 0 {
-			return
-		}
-		for _, key := range samples {
-			if _, known := e.dead.around(key, false, latest); known {
-				continue
-			}
-			for _, reverse := range []bool{true, false} {
-				_, _, _ = e.searchDead(beyond(all, span.Key(key), reverse, true), reverse, latest, movesPerSample) // a read will meet any error
-			}
-		}
-	}
 }

@@ -80,7 +80,9 @@ func (b *Buffer) insert(group []Position) {
 	var hashes [groupEntries]uint64
 	for i, at := range group {
 		hashes[i] = entry.Hash(b.entry(at).Key())
-		b.touched += uint64(b.TouchFilter(hashes[i]))
+	}
+	for _, hash := range hashes[:len(group)] {
+		b.touched += uint64(b.TouchFilter(hash))
 	}
 	var leaves [groupEntries]*node
 	b.findLeaves(group, leaves[:len(group)])
@@ -91,8 +93,9 @@ func (b *Buffer) insert(group []Position) {
 			b.findLeaves(group[i:], leaves[i:len(group)])
 			leaf = leaves[i]
 		}
-		word, bits := b.filterBits(hashes[i])
-		word.Or(bits)
+		if word, bits := b.filterBits(hashes[i]); word.Load()&bits != bits {
+			word.Or(bits)
+		}
 		place := b.rank(leaf, key, ts)
 		leaf.mu.Lock()
 		leaf.put(place, key, at)
@@ -128,6 +131,23 @@ func (b *Buffer) findLeaves(group []Position, nodes []*node) {
 		for _, n := range nodes {
 			b.touched += n.touch()
 		}
+	}
+	if common.inner != nil {
+		b.touchTies(group, nodes)
+	}
+}
+
+// touchTies fetches the entry that each of a group will be compared with first, if its abbreviation is not enough.
+func (b *Buffer) touchTies(group []Position, leaves []*node) {
+	ties := make([]entry.Entry, 0, groupEntries)
+	for i, n := range leaves {
+		x := entry.Abbreviate(b.entry(group[i]).Key()[n.shared:])
+		if place := entry.Rank(n.abbreviations[:], x); place < int(n.n) && n.abbreviations[place] == x {
+			ties = append(ties, b.entry(n.entries[place]))
+		}
+	}
+	for _, e := range ties {
+		b.touched += uint64(e[0])
 	}
 }
 
