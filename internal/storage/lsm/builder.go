@@ -18,10 +18,14 @@ const (
 	bytesPerSync = 1 << 20
 )
 
+// CompactionWrites is the category with which compactions create their tables. A disk may refuse them before others.
+const CompactionWrites vfs.DiskWriteCategory = "compaction"
+
 // Builder writes entries to new tables, which are no part of the tree until Replace takes them.
 type Builder struct {
 	db         *DB
 	tableBytes int64
+	category   vfs.DiskWriteCategory
 	made       []slice
 
 	// The rest describes the table that is being written, if w is not nil.
@@ -32,7 +36,9 @@ type Builder struct {
 }
 
 // NewBuilder returns an empty builder. The caller must Discard it.
-func (db *DB) NewBuilder() *Builder { return &Builder{db: db, tableBytes: db.opts.BufferBytes} }
+func (db *DB) NewBuilder() *Builder {
+	return &Builder{db: db, tableBytes: db.opts.BufferBytes, category: vfs.WriteCategoryUnspecified}
+}
 
 // Add copies an entry, which must sort after all before it. Only Discard may follow an error.
 func (b *Builder) Add(e entry.Entry) error {
@@ -52,7 +58,7 @@ func (b *Builder) prepare(key []byte) error {
 	}
 	if b.w == nil {
 		b.number = b.db.lastFile.Add(1)
-		file, err := b.db.opts.FS.Create(b.db.tablePath(b.number), vfs.WriteCategoryUnspecified)
+		file, err := b.db.opts.FS.Create(b.db.tablePath(b.number), b.category)
 		if err != nil {
 			return err
 		}

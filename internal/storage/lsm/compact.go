@@ -92,7 +92,7 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 
 func (db *DB) runJob(t *tree, j job, hurried func() bool) error {
 	runs := t.runs[j.first : j.target+1]
-	out := &Builder{db: db, tableBytes: db.tableBytes(&t.runs[j.target])}
+	out := &Builder{db: db, tableBytes: db.tableBytes(&t.runs[j.target]), category: CompactionWrites}
 	defer out.Discard()
 	result, moves := movable(runs, j.merged)
 	if !moves {
