@@ -38,10 +38,8 @@ const (
 	// The sender still backs the addressed replica's term, though another asks for votes. A store that no
 	// longer has that replica answers with RELEASE.
 	RangeMessage_DOUBT RangeMessage_Kind = 6
-	// These go between stores, and name no range. The context is a Prepare or Resolve request, or the Response
-	// to the one that had the same index.
-	RangeMessage_REQUEST  RangeMessage_Kind = 7
-	RangeMessage_RESPONSE RangeMessage_Kind = 8
+	// From one store to another, and for no range. The context has prepares, resolutions and their answers.
+	RangeMessage_PARCEL RangeMessage_Kind = 7
 )
 
 // Enum value maps for RangeMessage_Kind.
@@ -54,19 +52,17 @@ var (
 		4: "REMOVED",
 		5: "RELEASE",
 		6: "DOUBT",
-		7: "REQUEST",
-		8: "RESPONSE",
+		7: "PARCEL",
 	}
 	RangeMessage_Kind_value = map[string]int32{
-		"RAFT":     0,
-		"CLAIM":    1,
-		"BACKING":  2,
-		"MISSING":  3,
-		"REMOVED":  4,
-		"RELEASE":  5,
-		"DOUBT":    6,
-		"REQUEST":  7,
-		"RESPONSE": 8,
+		"RAFT":    0,
+		"CLAIM":   1,
+		"BACKING": 2,
+		"MISSING": 3,
+		"REMOVED": 4,
+		"RELEASE": 5,
+		"DOUBT":   6,
+		"PARCEL":  7,
 	}
 )
 
@@ -570,7 +566,7 @@ var File_api_wire_message_proto protoreflect.FileDescriptor
 
 const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\x8d\x06\n" +
+	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\xfe\x05\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -599,7 +595,7 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\x06urgent\x18\x14 \x01(\bR\x06urgent\x12\x16\n" +
 	"\x06notice\x18\x15 \x01(\bR\x06notice\x12\x18\n" +
 	"\ahandoff\x18\x16 \x01(\bR\ahandoff\x122\n" +
-	"\bwithheld\x18\x1e \x01(\v2\x16.waybill.wire.WithheldR\bwithheld\"u\n" +
+	"\bwithheld\x18\x1e \x01(\v2\x16.waybill.wire.WithheldR\bwithheld\"f\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +
 	"\x05CLAIM\x10\x01\x12\v\n" +
@@ -607,9 +603,9 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\aMISSING\x10\x03\x12\v\n" +
 	"\aREMOVED\x10\x04\x12\v\n" +
 	"\aRELEASE\x10\x05\x12\t\n" +
-	"\x05DOUBT\x10\x06\x12\v\n" +
-	"\aREQUEST\x10\a\x12\f\n" +
-	"\bRESPONSE\x10\b\"Y\n" +
+	"\x05DOUBT\x10\x06\x12\n" +
+	"\n" +
+	"\x06PARCEL\x10\a\"Y\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

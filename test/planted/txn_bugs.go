@@ -18,7 +18,7 @@ var txnBugs = []bug{
 	},
 	{
 		"X4", "a call that was reported as refused can still commit",
-		[]edit{{"internal/ranges/holder/commit.go", "h.callOutcome(state, req.Id, req.Began)", "h.txnOutcome(req.Id)"}},
+		[]edit{{"internal/ranges/holder/commit.go", "e.brief}\n\toutcome, err := stored.ofCall(req.Id, req.Began)", "e.brief}\n\toutcome, err := stored.ofTxn(req.Id)"}},
 		storeTests, "TestBarredCallLeavesItsOwnIDUsable",
 	},
 	{
@@ -43,7 +43,7 @@ var txnBugs = []bug{
 	},
 	{
 		"X4", "a resent commit is evaluated again",
-		[]edit{{"internal/ranges/holder/commit.go", "req, unseen); earlier != nil", "req, unseen); false"}},
+		[]edit{{"internal/ranges/holder/commit.go", "if earlier != nil {", "if false {"}},
 		storeTests, "TestResentCommitAppliesOnce",
 	},
 	{
@@ -58,7 +58,7 @@ var txnBugs = []bug{
 	},
 	{
 		"X4", "a retry whose outcome has expired is evaluated again",
-		[]edit{{"internal/ranges/holder/commit.go", "id.Born < h.env.Horizon.Load()", "false"}},
+		[]edit{{"internal/ranges/holder/outcomes.go", "id.Born < o.core.env.Horizon.Load()", "false"}},
 		storeTests, "TestRetryTooOldToBeRecognisedIsRefused",
 	},
 	{

@@ -6,8 +6,12 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 )
 
-// Conclude ends a try whose response came another way than through the router.
-func (r *Router) Conclude(t *Try, resp *wire.Response) { r.conclude(t, reply{resp: resp}) }
+// Conclude takes the response, or nil, to a request that went another way than through the router, and returns what a [Try] would have.
+func (r *Router) Conclude(resp *wire.Response) (served *wire.Response, doubt bool) {
+	var t Try
+	r.conclude(&t, reply{resp: resp, sent: true})
+	return t.Response, t.Doubt
+}
 
 // TimeoutUntil returns the timeout_ms of a request that is sent now.
 func TimeoutUntil(deadline time.Time) uint32 {

@@ -41,7 +41,7 @@ var probeStranded = probe.New("transaction_left_stranded_coordinator")
 type Router interface {
 	Send(context.Context, *wire.Request) (resp *wire.Response, doubt bool, err error)
 	TryAll(ctx context.Context, tries []*route.Try, serve func(*wire.Request, func(*wire.Response)))
-	Conclude(*route.Try, *wire.Response)
+	Conclude(*wire.Response) (served *wire.Response, doubt bool)
 	Cached(key []byte, reverse bool) *wire.Route
 	Locate(ctx context.Context, key []byte, reverse bool) (*wire.Route, error)
 	Time() hlc.Timestamp

@@ -40,7 +40,7 @@ func (s *script) TryAll(context.Context, []*route.Try, func(*wire.Request, func(
 
 func (s *script) Node() *route.NodeConfig { return &route.NodeConfig{Self: 1} }
 
-func (s *script) Conclude(*route.Try, *wire.Response) { s.t.Error("no holder is known") }
+func (s *script) Conclude(resp *wire.Response) (*wire.Response, bool) { return resp, resp == nil }
 
 func (s *script) Cached([]byte, bool) *wire.Route { return nil }
 

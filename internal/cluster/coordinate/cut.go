@@ -10,6 +10,9 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
+// typicalParts is how many parts, the anchor's among them, lie together in memory.
+const typicalParts = 3
+
 // part is what a transaction reads and writes in one range.
 type part struct {
 	key    []byte // its first key
@@ -20,6 +23,10 @@ type part struct {
 
 	// How its Prepare or Commit ended.
 	exchange
+
+	// Room for a typical part.
+	txnRoom   wire.Txn
+	writeRoom [2]*wire.Write
 }
 
 // cutting is a transaction cut at the bounds of ranges.
@@ -37,11 +44,17 @@ type cutter struct {
 	// byKey holds the parts in key order. Routes may change during the cut, so each part keeps the bounds
 	// that it was made with: a holder knows a part by its first key, which no other part may share.
 	byKey []*part
+	spare []part
 	err   error
 }
 
 func cut(anchor []byte, txn *wire.Txn, locate func(key []byte) (*wire.Route, error)) (cutting, error) {
-	c := cutter{whole: txn, locate: locate}
+	room := new(struct {
+		parts         [typicalParts]part
+		byKey, others [typicalParts]*part
+	})
+	c := cutter{whole: txn, locate: locate, byKey: room.byKey[:0], spare: room.parts[:]}
+	c.others = room.others[:0]
 	c.partOf(anchor)
 	for _, read := range txn.Reads {
 		c.addRead(read)
@@ -107,8 +120,12 @@ func (c *cutter) insertPart(i int, key []byte) error {
 	if i < len(c.byKey) {
 		free.End = c.byKey[i].bounds.Start
 	}
-	p := &part{key: key, bounds: route.Range.Span().Intersect(free), txn: &wire.Txn{ReadTimestamp: c.whole.ReadTimestamp, LockOwner: c.whole.LockOwner, Claim: c.whole.Claim}}
-	p.holder = route.Holder
+	if len(c.spare) == 0 {
+		c.spare = make([]part, typicalParts)
+	}
+	p, t := &c.spare[0], &c.spare[0].txnRoom
+	t.ReadTimestamp, t.LockOwner, t.Claim, t.Writes = c.whole.ReadTimestamp, c.whole.LockOwner, c.whole.Claim, p.writeRoom[:0]
+	p.key, p.bounds, p.holder, p.txn, c.spare = key, route.Range.Span().Intersect(free), route.Holder, t, c.spare[1:]
 	c.byKey = slices.Insert(c.byKey, i, p)
 	if c.anchor == nil {
 		c.anchor = p

@@ -36,11 +36,8 @@ func (t *transaction) send(all []*exchange) {
 // try reports whether it has found a way for an exchange that needs no goroutine.
 func (t *transaction) try(x *exchange) bool {
 	done := func(resp *wire.Response) {
-		try := route.Try{Doubt: resp == nil}
-		if resp != nil {
-			t.router.Conclude(&try, resp)
-		}
-		if x.take(&try) {
+		t.prefetch()
+		if x.take(t.router.Conclude(resp)) {
 			t.ended(1)
 		} else {
 			t.route([]*exchange{x}, false)
@@ -60,8 +57,8 @@ func (t *transaction) try(x *exchange) bool {
 }
 
 // take reports whether a try has ended the exchange.
-func (x *exchange) take(try *route.Try) bool {
-	if x.resp, x.doubt = try.Response, try.Doubt; x.resp != nil {
+func (x *exchange) take(resp *wire.Response, doubt bool) bool {
+	if x.resp, x.doubt = resp, doubt; x.resp != nil {
 		x.err = x.resp.Err()
 	}
 	return x.resp != nil
@@ -95,7 +92,7 @@ func (t *transaction) tryAll(ctx context.Context, all []*exchange) (left []*exch
 	}
 	t.router.TryAll(ctx, tries, t.store.SubmitBrief)
 	for i, x := range all {
-		if !x.take(&room[i]) {
+		if !x.take(room[i].Response, room[i].Doubt) {
 			left = append(left, x)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/route"
 )
@@ -75,7 +76,12 @@ func (t *transaction) startAside() {
 			t.answer(wire.Failure(errContended))
 			return
 		}
-		parts, err := cut(t.commit.Id.Anchor, t.commit.Txn, func(key []byte) (*wire.Route, error) { return t.router.Locate(ctx, key, false) })
+		parts, err := cut(t.commit.Id.Anchor, t.commit.Txn, func(key []byte) (*wire.Route, error) {
+			if route, err := t.knownRoute(key); err == nil && t.failures == 0 {
+				return route, nil
+			}
+			return t.router.Locate(ctx, key, false)
+		})
 		if err != nil {
 			t.finish(&wire.Finish{Id: t.commit.Id})
 			t.answer(wire.Failure(err))
@@ -112,6 +118,17 @@ func (t *transaction) carryOut(o orders) {
 		t.failures, t.resolving = t.failures+1, false
 		t.startAside()
 	}
+}
+
+// prefetch brings the transaction into the processor's cache, which it has left while it waited.
+func (t *transaction) prefetch() {
+	prefetch.Struct(t)
+	prefetch.Struct(t.anchor)
+	for _, p := range t.others {
+		prefetch.Struct(p)
+	}
+	prefetch.Struct(t.commit)
+	prefetch.Struct(t.id)
 }
 
 // ended is told of exchanges that have. After the last, the transaction goes on.

@@ -92,3 +92,9 @@ func (c *Command) bulkSpan() *wire.Span {
 	}
 	return cmp.Or(c.GetClear().GetSpan(), c.GetCollect())
 }
+
+// Proposal is a command on its way to the log. One that only writes rows and records may come as its encoding alone.
+type Proposal struct {
+	Command *Command
+	Encoded []byte
+}

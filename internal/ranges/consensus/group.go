@@ -216,6 +216,23 @@ func (g *Group) Propose(commands ...*command.Command) bool {
 	for i, c := range commands {
 		entries[i] = encode(c, g.machine.State.Range)
 	}
+	return g.propose(entries)
+}
+
+// ProposeAll is Propose for commands of which some are encoded already.
+func (g *Group) ProposeAll(proposals []command.Proposal) bool {
+	entries := make([]*wire.Entry, len(proposals))
+	for i, p := range proposals {
+		if p.Command == nil {
+			entries[i] = &wire.Entry{Data: p.Encoded}
+		} else {
+			entries[i] = encode(p.Command, g.machine.State.Range)
+		}
+	}
+	return g.propose(entries)
+}
+
+func (g *Group) propose(entries []*wire.Entry) bool {
 	if g.node == nil && g.steady.propose(entries) {
 		g.carryOut()
 		return true

@@ -46,10 +46,11 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 	}); v.stops() {
 		return v
 	}
-	if c.Brief && !unseen {
+	earlier, err := h.earlierAnswer(&e, req, unseen)
+	if err != nil {
 		return waitFor(again)
 	}
-	if earlier := h.earlierAnswer(e.state, req, unseen); earlier != nil {
+	if earlier != nil {
 		return h.leave(c, e, func(*Call, hlc.Timestamp) verdict {
 			h.dequeue(req.Id, false)
 			return respond(earlier)
@@ -80,7 +81,7 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 			}
 			// Those who queue for its keys are likely to read as it did, and so to wait until it is durable.
 			defer h.hurryFor(c.Request.Urgent && plan.EarlyKey() == nil)
-			return h.store(c, req.Id, cmd, &wire.Response{Timestamp: ts, Rows: results})
+			return h.store(c, req.Id, cmd, results, nil)
 		case req.Id.Born == 0 && api.HasCode(err, api.Code_CONDITION_FAILED):
 			// A caller's own ID keeps its first outcome, even this one.
 			outcome.Refusal = api.AsError(err)
@@ -91,33 +92,49 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 	})
 }
 
-// store proposes a command that holds an outcome of a transaction, or of one attempt of it.
-func (h *committer) store(c *Call, id *wire.TxnID, cmd *command.Command, response *wire.Response) verdict {
+// store proposes a command that holds an outcome of a transaction, or of one attempt of it. The call gets
+// the refusal, if there is one, and otherwise the timestamp and results.
+func (h *committer) store(c *Call, id *wire.TxnID, cmd *command.Command, results []*wire.Row, refusal error) verdict {
 	if err := outcomeToRow(id, cmd); err != nil {
 		return refuse(err)
 	}
 	cmd.Fresh, cmd.Born = true, id.Born
 	h.births.Add(id)
-	in := &txn.Intent{Timestamp: cmd.Timestamp, Writes: cmd.Writes, Decides: id}
-	h.txns.Intents.Add(in)
-	return h.propose(&proposal{command: cmd, intent: in, call: c, response: response})
+	both := &struct {
+		proposal
+		in txn.Intent
+	}{proposal{call: c, timestamp: cmd.Timestamp, rows: results}, txn.Intent{Timestamp: cmd.Timestamp, Writes: cmd.Writes, Decides: id}}
+	if both.intent = &both.in; refusal != nil {
+		both.response = wire.Failure(refusal)
+	}
+	h.txns.Intents.Add(both.intent)
+	return h.proposeAs(&both.proposal, cmd)
 }
 
 func (h *committer) storeRefusal(c *Call, id *wire.TxnID, record *command.Record, outcome *command.Outcome) verdict {
 	cmd := &command.Command{Timestamp: outcome.Timestamp, Records: []*command.Record{record.With(outcome)}}
-	return h.store(c, id, cmd, wire.Failure(outcome.Refusal))
+	return h.store(c, id, cmd, nil, outcome.Refusal)
 }
 
 // earlierAnswer returns the response to a commit that must not be evaluated, or nil. If the transaction
-// is unseen, nothing is stored about it or its attempts, and the disk need not be asked.
-func (h *committer) earlierAnswer(state *command.State, req *wire.Commit, unseen bool) *wire.Response {
+// is unseen, nothing is stored about it or its attempts, and the disk need not be asked. It fails only if a
+// brief try cannot tell.
+func (h *committer) earlierAnswer(e *evaluation, req *wire.Commit, unseen bool) (*wire.Response, error) {
 	if unseen {
-		return nil
+		return nil, nil
 	}
-	outcome, err := h.callOutcome(state, req.Id, req.Began)
+	stored := outcomes{h.core, e.state, e.brief}
+	outcome, err := stored.ofCall(req.Id, req.Began)
 	if outcome == nil && err == nil && req.Attempt != nil {
-		outcome, err = h.attemptOutcome(state, req.Id, req.Attempt)
+		outcome, err = stored.ofAttempt(req.Id, req.Attempt)
 	}
+	if errors.Is(err, mvcc.ErrWouldWait) {
+		return nil, err
+	}
+	return answerTo(req, outcome, err), nil
+}
+
+func answerTo(req *wire.Commit, outcome *command.Outcome, err error) *wire.Response {
 	switch {
 	case err != nil:
 		return wire.Failure(err)
@@ -132,50 +149,6 @@ func (h *committer) earlierAnswer(state *command.State, req *wire.Commit, unseen
 		commitRepeated.Hit()
 		return &wire.Response{Timestamp: outcome.Timestamp, Rows: outcome.Results, Repeated: true}
 	}
-}
-
-// txnOutcome returns how a transaction ended, or nil if it can still commit.
-func (h *committer) txnOutcome(id *wire.TxnID) (*command.Outcome, error) {
-	if isOwn(id) {
-		return h.ownOutcome(id)
-	}
-	outcome, err := h.readOutcome(command.OutcomeRecord(id))
-	// The horizon is raised before outcomes are dropped, so it is read after them.
-	if outcome == nil && err == nil && id.Born != 0 && id.Born < h.env.Horizon.Load() {
-		return nil, errTooOld
-	}
-	return outcome, err
-}
-
-// callOutcome is txnOutcome for the call that began at a time, if one is given. It may have been barred alone.
-func (h *committer) callOutcome(state *command.State, id *wire.TxnID, began hlc.Timestamp) (*command.Outcome, error) {
-	outcome, err := h.txnOutcome(id)
-	switch {
-	case outcome != nil || err != nil || began == 0:
-		return outcome, err
-	case began < state.Horizon:
-		return nil, errTooOld
-	}
-	return h.readOutcome(command.CallRecord(id, began))
-}
-
-// attemptOutcome returns how an attempt ended, or nil if it can still commit. One that is forgotten has
-// no prepared part left but late copies, which are right to abort.
-func (h *committer) attemptOutcome(state *command.State, id *wire.TxnID, attempt *wire.Attempt) (*command.Outcome, error) {
-	outcome, err := h.readOutcome(command.AttemptRecord(id, attempt))
-	if outcome == nil && err == nil && attempt.Born < state.Horizon {
-		return &command.Outcome{Refusal: errBarred}, nil
-	}
-	return outcome, err
-}
-
-func (h *committer) readOutcome(name *command.Record) (*command.Outcome, error) {
-	value, err := h.readRecord(name)
-	if value == nil || err != nil {
-		return nil, err
-	}
-	outcome := &command.Outcome{}
-	return outcome, outcome.UnmarshalVT(value)
 }
 
 // settle reports an outcome, after making one if asked to (X2).
@@ -202,13 +175,14 @@ func (h *committer) findOrBar(c *Call) verdict {
 		return v
 	}
 	record := command.OutcomeRecord(req.Id)
-	outcome, err := h.callOutcome(r.state, req.Id, req.Began)
+	stored := outcomes{core: h.core, state: r.state}
+	outcome, err := stored.ofCall(req.Id, req.Began)
 	if req.Began != 0 {
 		record = command.CallRecord(req.Id, req.Began)
 	}
 	if req.Attempt != nil {
 		record = command.AttemptRecord(req.Id, req.Attempt)
-		outcome, err = h.attemptOutcome(r.state, req.Id, req.Attempt)
+		outcome, err = stored.ofAttempt(req.Id, req.Attempt)
 	}
 	return h.admitted(c, func(c *Call, now hlc.Timestamp) verdict {
 		switch {
@@ -221,7 +195,7 @@ func (h *committer) findOrBar(c *Call) verdict {
 		case outcome == nil:
 			bar := record.With(&command.Outcome{Timestamp: h.highWater.Next(now), Refusal: errBarred})
 			cmd := &command.Command{Timestamp: h.highWater.Next(now), Records: []*command.Record{bar}}
-			return h.store(c, req.Id, cmd, wire.Failure(h.withKnown(errBarred, req.Id, now)))
+			return h.store(c, req.Id, cmd, nil, h.withKnown(errBarred, req.Id, now))
 		case outcome.Refusal != nil:
 			return refuse(h.withKnown(outcome.Refusal, req.Id, now))
 		}

@@ -84,12 +84,15 @@ func (h *core) stop() {
 	h.txns.Clear()
 }
 
-func (h *core) propose(p *proposal) verdict {
-	due := h.log.add(p, h.bounds, h.env.Mono)
-	h.highWater.Record(p.command.Timestamp)
-	h.written = max(h.written, p.command.Timestamp)
-	if p.command.AddsVersions() {
-		h.newest = max(h.newest, p.command.Timestamp)
+func (h *core) propose(p *proposal) verdict { return h.proposeAs(p, p.command) }
+
+// proposeAs is propose for a proposal that need not keep its command.
+func (h *core) proposeAs(p *proposal, cmd *command.Command) verdict {
+	due := h.log.add(p, cmd, h.bounds, h.env.Mono)
+	h.highWater.Record(cmd.Timestamp)
+	h.written = max(h.written, cmd.Timestamp)
+	if cmd.AddsVersions() {
+		h.newest = max(h.newest, cmd.Timestamp)
 	}
 	// Other requests wait for a contended key's write and a pause.
 	if h.txns.Locks.Contended() || h.pause != nil {
@@ -146,18 +149,18 @@ func (h *core) proposeBulk(c *Call, cmd *command.Command, response *wire.Respons
 }
 
 // checkDisks fails if any replica's disk is nearly full, since a follower cannot refuse what it is sent.
-func (h *core) checkDisks(d *wire.Descriptor) error {
-	for _, r := range d.Replicas {
-		if h.env.DiskFull(r.Store) {
-			return api.Errorf(api.Code_DISK_FULL, "the disk of node %d is nearly full: free some space or add nodes", wire.NodeOf(r.Store))
+func (h *core) checkDisks() error {
+	for _, store := range h.stores {
+		if h.env.DiskFull(store) {
+			return api.Errorf(api.Code_DISK_FULL, "the disk of node %d is nearly full: free some space or add nodes", wire.NodeOf(store))
 		}
 	}
 	return nil
 }
 
-func (h *core) readRecord(name *command.Record) ([]byte, error) {
+func (h *core) readRecord(brief bool, name *command.Record) ([]byte, error) {
 	if value := h.records.Value(name); value != nil {
 		return value, nil
 	}
-	return h.env.Engine.Record(name.Kind, name.Key, name.Id)
+	return h.env.Engine.Reads(brief).Record(name.Kind, name.Key, name.Id)
 }

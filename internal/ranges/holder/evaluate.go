@@ -32,6 +32,8 @@ type evaluation struct {
 	state   *command.State
 	version uint64
 	brief   bool
+	// noRoom is set if a replica's disk is nearly full.
+	noRoom error
 	// written is at or above every version in the range.
 	written hlc.Timestamp
 	// unapplied holds the writes in flight that the plan's lookups must see.
@@ -67,7 +69,7 @@ func (h *committer) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contes
 	if in := c.overtaker; contested == nil && in != nil && in.Durable && in.Timestamp > plan.Txn.ReadTimestamp {
 		contested = in.Overwrites(plan)
 	}
-	e := evaluation{plan: plan, brief: c.Brief, state: h.state, version: h.version.Load(), written: h.written, contested: contested}
+	e := evaluation{plan: plan, brief: c.Brief, state: h.state, version: h.version.Load(), written: h.written, noRoom: h.checkDisks(), contested: contested}
 	if contested != nil {
 		return e, verdict{}
 	}
@@ -121,19 +123,18 @@ func (h *committer) run(e *evaluation) ([]*wire.Row, error) {
 			usedUnapplied.Hit()
 			return row, nil
 		}
-		v, err := h.stored(e.brief, e.state, key, hlc.Max)
+		v, err := h.env.Engine.Reads(e.brief).Get(key, hlc.Max, e.state.Committed)
 		return &wire.Row{Key: key, Value: v.Value, Timestamp: v.Timestamp, Deleted: v.Deleted}, err
 	})
 }
 
 func (h *committer) writable(e *evaluation) error {
-	noRoom := h.checkDisks(e.state.Range)
 	for _, w := range e.plan.Writes {
 		if imp := e.state.Undecided(w.Key, nil, (*command.Import).Reserves); imp != nil {
 			return api.Errorf(api.Code_SPAN_BUSY, "key %q takes no writes until job %d, a restore, has ended", keys.Bare(w.Key), imp.Id)
 		}
-		if !w.Deleted && keys.Users.Contains(w.Key) && noRoom != nil {
-			return noRoom
+		if !w.Deleted && keys.Users.Contains(w.Key) && e.noRoom != nil {
+			return e.noRoom
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
@@ -50,11 +51,11 @@ func (h *Holder) Tick(followers Followers) (tasks []Task, due time.Duration) {
 	return append(h.committer.abandonedParts(mono), h.reshaper.mergeTask()...), due
 }
 
-// Take returns the commands that were proposed since it last gave any, unless all are being kept back.
-func (h *Holder) Take() []*command.Command {
+// Take appends the commands that were proposed since it last gave any, unless all are being kept back.
+func (h *Holder) Take(taken []command.Proposal) []command.Proposal {
 	h.core.mu.Lock()
 	defer h.core.mu.Unlock()
-	return h.core.log.take()
+	return h.core.log.take(taken)
 }
 
 // Applied tells the holder that its next command's effects can now be read. If that command changed
@@ -67,11 +68,12 @@ func (h *Holder) Applied(quorum func() lease.Quorum) (err error) {
 		c.mu.Unlock()
 		return nil
 	}
+	prefetch.Struct(p.intent)
 	if p == c.pause {
 		c.pause = nil
 	}
 	if in := p.intent; in != nil {
-		if in.Durable = true; in.Part == nil || !p.command.Fresh {
+		if in.Durable = true; !p.stays {
 			c.txns.Intents.Delete(in)
 		}
 	} else if p.command.State != nil {
@@ -79,7 +81,7 @@ func (h *Holder) Applied(quorum func() lease.Quorum) (err error) {
 	}
 	c.mu.Unlock()
 	if p.call != nil {
-		p.call.Done(p.response)
+		p.answer()
 	}
 	c.resumeWoken()
 	return err
@@ -135,6 +137,6 @@ func (h *Holder) Abandon(lost bool, route *wire.Route) {
 	h.core.pause = nil
 	h.core.mu.Unlock()
 	for _, p := range unanswered {
-		p.call.Done(p.response)
+		p.answer()
 	}
 }

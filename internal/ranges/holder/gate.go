@@ -42,12 +42,19 @@ type gate struct {
 	bounds     span.Span
 	boundsRoom [64]byte
 	backers    Backers
+	// stores have the range's replicas.
+	stores     []wire.StoreID
+	storesRoom [4]wire.StoreID
 }
 
 // open starts a lease, or goes on with it after a change of state.
 func (g *gate) open(state *command.State, backers Backers) {
 	g.state, g.backers, g.cover = state, backers, lease.Cover{}
 	g.frozen, g.promised, g.merged = state.FrozenFor != 0, state.HasPromised(), state.Merged
+	g.stores = g.storesRoom[:0]
+	for _, r := range state.Range.Replicas {
+		g.stores = append(g.stores, r.Store)
+	}
 	start := state.Range.Start
 	both := append(append(g.boundsRoom[:0], start...), state.Range.End...)
 	g.bounds = span.Span{Start: both[:len(start)], End: both[len(start):]}

@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
@@ -71,6 +72,9 @@ func New(env *Env, m command.Machine, records *txn.Records, quorum lease.Quorum,
 func (h *Holder) Serve(c *Call) Wait {
 	if c.Brief && !mayBeBrief(c.Request) {
 		return again
+	}
+	if c.Request.Scan == nil {
+		prefetch.Struct(h)
 	}
 	defer h.core.resumeWoken()
 	wait := h.serve(c)

@@ -147,7 +147,7 @@ func (h *importer) ingest(c *Call) Wait {
 		if imp == nil || imp.Phase != command.Import_OPEN {
 			return outOfStep(step, imp)
 		}
-		if err := h.checkDisks(h.state.Range); err != nil {
+		if err := h.checkDisks(); err != nil {
 			return refuse(err)
 		}
 		r = h.begin(req, imp.Opened)

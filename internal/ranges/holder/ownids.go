@@ -35,22 +35,6 @@ func outcomeToRow(id *wire.TxnID, cmd *command.Command) error {
 	return nil
 }
 
-// ownOutcome returns the outcome in an own ID's row, or else in the record that the first release kept for it.
-func (h *committer) ownOutcome(id *wire.TxnID) (*command.Outcome, error) {
-	h.mu.Lock()
-	state := h.state
-	h.mu.Unlock()
-	row, err := h.env.Engine.Get(id.Anchor, hlc.Max, state.Committed)
-	switch {
-	case err != nil:
-		return nil, err
-	case row.Timestamp == 0 || row.Deleted:
-		return h.readOutcome(command.OutcomeRecord(id))
-	}
-	outcome := &command.Outcome{}
-	return outcome, outcome.UnmarshalVT(row.Value)
-}
-
 // awaitsOwnID reports whether a call must stop for a restore that may be bringing its ID's outcome back (I2).
 func (h *committer) awaitsOwnID(c *Call, id *wire.TxnID) bool {
 	return isOwn(id) && h.awaits(c, id.Anchor, nil, hlc.Max)

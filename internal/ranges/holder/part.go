@@ -45,7 +45,7 @@ func (h *committer) loadParts(keys span.Span) error {
 		if !keys.Contains(record.Key) {
 			continue
 		}
-		value, err := h.readRecord(&command.Record{Kind: record.Kind, Key: record.Key, Id: record.ID})
+		value, err := h.readRecord(false, &command.Record{Kind: record.Kind, Key: record.Key, Id: record.ID})
 		if err != nil {
 			return err
 		}
@@ -130,10 +130,11 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 		record.Value = command.Encode(part)
 		h.txns.Queue.Overtake(plan.Writes)
 		defer h.hurryFor(c.Request.Urgent)
-		return h.propose(&proposal{
-			command: &command.Command{Timestamp: part.Vote, Fresh: true, Records: []*command.Record{record}},
-			intent:  h.addPart(part), call: c, response: &wire.Response{Timestamp: part.Vote, Rows: results, HotKey: h.txns.Awaited(plan.Writes)},
-		})
+		p := &proposal{intent: h.addPart(part), stays: true, call: c, timestamp: part.Vote, rows: results}
+		if hot := h.txns.Awaited(plan.Writes); hot != nil {
+			p.response = &wire.Response{Timestamp: part.Vote, Rows: results, HotKey: hot}
+		}
+		return h.proposeAs(p, &command.Command{Timestamp: part.Vote, Fresh: true, Records: []*command.Record{record}})
 	})
 }
 
@@ -174,7 +175,7 @@ func (h *committer) resolve(c *Call, _ hlc.Timestamp) verdict {
 	}
 	in.Resolve()
 	defer h.hurryFor(c.Request.Urgent && in.Awaited())
-	return h.propose(&proposal{command: cmd, intent: in, call: c, response: &wire.Response{}, idle: !in.Awaited()})
+	return h.proposeAs(&proposal{intent: in, call: c, idle: !in.Awaited()}, cmd)
 }
 
 // hurryFor has a part replicated at once if its transaction holds up a queue in another range.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
@@ -25,17 +26,29 @@ const keepTime = 100 * time.Millisecond
 
 // proposal is a command on its way through the log.
 type proposal struct {
-	next    *proposal
+	next *proposal
+	// A transaction's command is encoded at once, while it is in the processor's cache, and only that is kept.
 	command *command.Command
+	encoded []byte
 	size    int
-	// intent is the one that the command adds to the range or, for a part, takes out.
+	// intent is the one that the command adds to the range or, unless it stays, takes out again.
 	intent *txn.Intent
-	// call, if set, gets response when the command applies.
-	call     *Call
-	response *wire.Response
+	stays  bool
 	// idle says that nobody waits for it, so it may be kept back.
 	idle bool
-	end  chan struct{}
+	// call, if set, gets response when the command applies or, if that is nil, the timestamp and rows.
+	call      *Call
+	response  *wire.Response
+	timestamp hlc.Timestamp
+	rows      []*wire.Row
+	end       chan struct{}
+}
+
+func (p *proposal) answer() {
+	if p.response == nil {
+		p.response = &wire.Response{Timestamp: p.timestamp, Rows: p.rows}
+	}
+	p.call.Done(p.response)
 }
 
 // ended returns a channel that is closed once the proposal has applied or is given up.
@@ -64,19 +77,22 @@ type pipeline struct {
 	bulks uint64
 }
 
-// add numbers a proposal, and reports whether the replica must now be asked to take it.
-func (l *pipeline) add(p *proposal, bounds span.Span, mono func() time.Duration) (ask bool) {
+// add numbers a proposal's command, and reports whether the replica must now be asked to take it.
+func (l *pipeline) add(p *proposal, cmd *command.Command, bounds span.Span, mono func() time.Duration) (ask bool) {
 	l.sequence++
-	p.command.Sequence = l.sequence
-	if len(l.obsolete) > 0 && (p.intent != nil || p.command.ReleaseTo != 0) {
+	cmd.Sequence = l.sequence
+	if len(l.obsolete) > 0 && (p.intent != nil || cmd.ReleaseTo != 0) {
 		for _, name := range l.obsolete {
 			if bounds.Contains(name.Key) {
-				p.command.Records = append(p.command.Records, name)
+				cmd.Records = append(cmd.Records, name)
 			}
 		}
 		l.obsolete = nil
 	}
-	p.size = p.command.SizeVT()
+	if p.size = cmd.SizeVT(); p.command == nil {
+		p.encoded = make([]byte, p.size)
+		_, _ = cmd.MarshalToSizedBufferVT(p.encoded) // The generated encoders have no way to fail.
+	}
 	if l.last == nil {
 		l.first = p
 	} else {
@@ -98,16 +114,17 @@ func (l *pipeline) release() (ask bool) {
 	return ask
 }
 
-// take returns the commands that it has not given before, unless all are being kept back.
-func (l *pipeline) take() (commands []*command.Command) {
+// take appends the commands that it has not given before, unless all are being kept back.
+func (l *pipeline) take(taken []command.Proposal) []command.Proposal {
 	if !l.due {
-		return nil
+		return taken
 	}
 	for ; l.untaken != nil; l.untaken = l.untaken.next {
-		commands = append(commands, l.untaken.command)
+		taken = append(taken, command.Proposal{Command: l.untaken.command, Encoded: l.untaken.encoded})
+		l.untaken.encoded = nil
 	}
 	l.due = false
-	return commands
+	return taken
 }
 
 // pop takes out the first proposal, which has applied or never will. It returns nil if there is none.

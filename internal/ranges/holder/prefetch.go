@@ -15,4 +15,5 @@ func (h *Holder) PrefetchLog() {
 	prefetch.Struct(&h.core.pause)
 	prefetch.Struct(&h.core.log)
 	prefetch.Struct(&h.core.txns.Room)
+	prefetch.Struct(&h.core.txns.Intents)
 }

@@ -54,7 +54,7 @@ func (h *reader) get(c *Call) Wait {
 	if v.stops() {
 		return c.conclude(v)
 	}
-	e, err := h.stored(c.Brief, r.state, c.Request.Key, max(r.at, uncertainUntil(get.Timestamp, get.UncertainUntil)))
+	e, err := h.env.Engine.Reads(c.Brief).Get(c.Request.Key, max(r.at, uncertainUntil(get.Timestamp, get.UncertainUntil)), r.state.Committed)
 	if errors.Is(err, mvcc.ErrWouldWait) {
 		return again
 	}

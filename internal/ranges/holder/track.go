@@ -6,11 +6,9 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
-	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
 // This file has what every request that reads goes through.
@@ -140,35 +138,13 @@ func (h *core) awaits(c *Call, start, end []byte, ts hlc.Timestamp) bool {
 	return true
 }
 
-// stored returns the version of a key that a read at ts sees. A brief try fails unless that is in memory.
-func (h *core) stored(brief bool, state *command.State, key []byte, ts hlc.Timestamp) (rows.Entry, error) {
-	if !brief {
-		return h.env.Engine.Get(key, ts, state.Committed)
-	}
-	if v, ok := h.env.Engine.Peek(key, nil, ts, state.Committed); ok {
-		return v, nil
-	}
-	return rows.Entry{}, mvcc.ErrWouldWait
-}
-
 // unchanged returns a conflict if a span has a version in (from, to]. That the history is gone is no
 // conflict, since an earlier copy of the same commit may have passed, and clients take a conflict as final.
 func (h *core) unchanged(brief bool, state *command.State, s *wire.Span, from, to hlc.Timestamp) error {
 	if from < state.Oldest {
 		return notCovered(from, state.Oldest, h.env.Clock.Now())
 	}
-	var changed bool
-	var err error
-	switch {
-	case len(s.End) == 0:
-		var v rows.Entry
-		v, err = h.stored(brief, state, s.Start, to)
-		changed = v.Timestamp > from
-	case brief:
-		err = mvcc.ErrWouldWait
-	default:
-		changed, err = h.env.Engine.Changed(s.Span(), from, to, state.Committed)
-	}
+	changed, err := h.env.Engine.Reads(brief).Changed(s.Span(), from, to, state.Committed)
 	if err == nil && changed {
 		return txn.Conflict(s.Start)
 	}

@@ -222,19 +222,19 @@ func (r *Replica) proposeQueued(now time.Duration) {
 	if r.lead == nil || r.holderTerm != r.lead.Term {
 		return
 	}
-	commands := r.holder.Take()
-	if len(commands) == 0 {
+	proposals := r.holder.Take(make([]command.Proposal, 0, 4))
+	if len(proposals) == 0 {
 		return
 	}
 	r.lead.proposed = now
-	if slices.ContainsFunc(commands, func(c *command.Command) bool { return c.State != nil || c.Slow() || c.ReleaseTo != 0 }) {
+	if slices.ContainsFunc(proposals, followersActOn) {
 		r.lead.promptUntil = now + promptTime
 	}
-	if !r.group.Propose(commands...) {
+	if !r.group.ProposeAll(proposals) {
 		r.noteRole()
 		return
 	}
-	if to := commands[len(commands)-1].ReleaseTo; to != 0 {
+	if to := proposals[len(proposals)-1].Command.GetReleaseTo(); to != 0 {
 		r.lead.handingOff, r.lead.deadline = true, now+handoffTime
 		if r.group.Transfer(r.desc().ReplicaOn(to).Serial) {
 			r.noteRole()
@@ -242,6 +242,11 @@ func (r *Replica) proposeQueued(now time.Duration) {
 			r.election.successor, r.election.successorEpoch = to, r.peer(to).Grant().Epoch
 		}
 	}
+}
+
+func followersActOn(p command.Proposal) bool {
+	c := p.Command
+	return c != nil && (c.State != nil || c.Slow() || c.ReleaseTo != 0)
 }
 
 func (r *Replica) leadTick(now time.Duration) (due time.Duration) {

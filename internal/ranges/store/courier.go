@@ -2,14 +2,16 @@ package store
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 )
 
@@ -22,13 +24,20 @@ const (
 	// A request that is unanswered for longer than a store would hold it was probably lost.
 	courierPatience = holdTime + 500*time.Millisecond
 	courierLook     = 50 * time.Millisecond
+	// A parcel starts with room for firstParcelBytes, and takes nothing more once it has parcelBytes.
+	firstParcelBytes = 512
+	parcelBytes      = 32 << 10
+	// answerBit marks the number of an item in a parcel that answers the request with that number.
+	answerBit = 1
 )
 
 // courier carries small prepares and resolutions to the store's peers, and their answers back, in the packets
 // that replication sends anyway. A packet of their own would cost more than serving them.
+//
+// A parcel is a list of items. Each is a number, as a varint, and then the length and bytes of a Request or a Response.
 type courier struct {
 	mu sync.Mutex
-	// mail leaves with the next beat.
+	// mail is the parcels that leave with the next beat.
 	mail []replica.Envelope
 	// lastID starts at random, so that an answer to an earlier incarnation is not taken for another's.
 	lastID  uint64
@@ -49,32 +58,59 @@ func (s *Store) AskPeer(to wire.StoreID, req *wire.Request, done func(*wire.Resp
 		return false
 	}
 	courierCarried.Hit()
-	c, m := &s.courier, &wire.RangeMessage{Kind: wire.RangeMessage_REQUEST, Context: command.Encode(req), Urgent: req.Urgent}
+	c := &s.courier
 	c.mu.Lock()
 	if c.asked == nil {
-		c.asked, c.lastID = map[uint64]question{}, rand.Uint64()>>8
+		c.asked, c.lastID = map[uint64]question{}, rand.Uint64()>>24&^answerBit
 	}
-	c.lastID++
-	m.Index, c.asked[c.lastID] = c.lastID, question{to, s.env.Mono(), done}
+	c.lastID += 2
+	id := c.lastID
+	c.asked[id] = question{to, s.env.Mono(), done}
 	if !c.looking {
 		c.looking = true
 		time.AfterFunc(courierLook, s.giveUpQuestions)
 	}
 	c.mu.Unlock()
-	s.tell(to, m)
+	s.pack(to, id, req, req.Urgent)
 	return true
 }
 
-func (s *Store) tell(to wire.StoreID, m *wire.RangeMessage) {
-	if m.Urgent {
-		s.cfg.Network.Send(to, m)
+type item interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+func appendItem(parcel []byte, id uint64, m item) []byte {
+	size := m.SizeVT()
+	parcel = protowire.AppendVarint(protowire.AppendVarint(parcel, id), uint64(size))
+	parcel = slices.Grow(parcel, size)[:len(parcel)+size]
+	_, _ = m.MarshalToSizedBufferVT(parcel[len(parcel)-size:]) // The generated encoders have no way to fail.
+	return parcel
+}
+
+// pack sends an item with the next beat or, if it is urgent, at once.
+func (s *Store) pack(to wire.StoreID, id uint64, m item, urgent bool) {
+	if urgent {
+		s.cfg.Network.Send(to, &wire.RangeMessage{Kind: wire.RangeMessage_PARCEL, Urgent: true, Context: appendItem(nil, id, m)})
 		return
 	}
 	c := &s.courier
 	c.mu.Lock()
-	c.mail = append(c.mail, replica.Envelope{To: to, Message: m})
+	i := len(c.mail) - 1
+	for i >= 0 && c.mail[i].To != to {
+		i--
+	}
+	first := len(c.mail) == 0
+	if i < 0 || len(c.mail[i].Message.Context) >= parcelBytes {
+		parcel := &wire.RangeMessage{Kind: wire.RangeMessage_PARCEL, Context: make([]byte, 0, firstParcelBytes)}
+		i, c.mail = len(c.mail), append(c.mail, replica.Envelope{To: to, Message: parcel})
+	}
+	parcel := c.mail[i].Message
+	parcel.Context = appendItem(parcel.Context, id, m)
 	c.mu.Unlock()
-	pace.Signal(s.beat.due)
+	if first {
+		pace.Signal(s.beat.due)
+	}
 }
 
 // takeMail appends what is to leave with this beat.
@@ -87,13 +123,29 @@ func (c *courier) takeMail(mail []replica.Envelope) []replica.Envelope {
 	return mail
 }
 
-// serveQuestion serves a peer's request.
-func (s *Store) serveQuestion(from wire.StoreID, m *wire.RangeMessage) {
-	id, urgent, req := m.Index, m.Urgent, &wire.Request{}
-	answer := func(resp *wire.Response) {
-		s.tell(from, &wire.RangeMessage{Kind: wire.RangeMessage_RESPONSE, Index: id, Context: command.Encode(resp), Urgent: urgent})
+// unpack serves the requests in a peer's parcel, and passes on its answers.
+func (s *Store) unpack(from wire.StoreID, m *wire.RangeMessage) {
+	for rest := m.Context; len(rest) > 0; {
+		id, n := protowire.ConsumeVarint(rest)
+		if n < 0 {
+			return
+		}
+		data, size := protowire.ConsumeBytes(rest[n:])
+		if size < 0 {
+			return
+		}
+		if rest = rest[n+size:]; id&answerBit == 0 {
+			s.serveQuestion(from, id, data, m.Urgent)
+		} else {
+			s.takeAnswer(from, id-answerBit, data)
+		}
 	}
-	err := req.UnmarshalVT(m.Context)
+}
+
+func (s *Store) serveQuestion(from wire.StoreID, id uint64, data []byte, urgent bool) {
+	answer := func(resp *wire.Response) { s.pack(from, id+answerBit, resp, urgent) }
+	req := &wire.Request{}
+	err := req.UnmarshalVTUnsafe(data)
 	if p := req.Prepare; err != nil || req.Operations() != 1 || req.Resolve == nil && (p.GetId() == nil || p.Attempt == nil || p.Txn == nil) {
 		answer(wire.Failure(api.Errorf(api.Code_INVALID, "a store's request must be a whole prepare or resolution")))
 		return
@@ -101,15 +153,15 @@ func (s *Store) serveQuestion(from wire.StoreID, m *wire.RangeMessage) {
 	s.SubmitBrief(req, answer)
 }
 
-func (s *Store) takeAnswer(from wire.StoreID, m *wire.RangeMessage) {
+func (s *Store) takeAnswer(from wire.StoreID, id uint64, data []byte) {
 	c, resp := &s.courier, &wire.Response{}
-	if resp.UnmarshalVT(m.Context) != nil {
+	if resp.UnmarshalVT(data) != nil {
 		return
 	}
 	c.mu.Lock()
-	q := c.asked[m.Index]
+	q := c.asked[id]
 	if q.to == from {
-		delete(c.asked, m.Index)
+		delete(c.asked, id)
 	}
 	c.mu.Unlock()
 	if q.to == from {

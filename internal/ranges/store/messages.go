@@ -14,10 +14,8 @@ func (s *Store) Deliver(from wire.StoreID, messages []*wire.RangeMessage) {
 	events := make([]event, 0, len(messages))
 	for _, m := range messages {
 		switch r := s.index.get(m.Range); {
-		case m.Kind == wire.RangeMessage_REQUEST:
-			s.serveQuestion(from, m)
-		case m.Kind == wire.RangeMessage_RESPONSE:
-			s.takeAnswer(from, m)
+		case m.Kind == wire.RangeMessage_PARCEL:
+			s.unpack(from, m)
 		case m.Kind == wire.RangeMessage_DOUBT:
 			// A replica that has led and is gone has stopped for good, but cannot say so itself (L10).
 			if r == nil || r.ID().Serial > m.To {

@@ -7,7 +7,7 @@ import (
 
 // fewItems is how many items an index holds in place. Most ranges have no more than that under way, and
 // are seldom in the processor's cache, where a map would take three misses more.
-const fewItems = 6
+const fewItems = 8
 
 var keySeed = maphash.MakeSeed()
 
@@ -100,6 +100,23 @@ func (x *index[T]) remove(hash uint64, item T) {
 		x.many[hash] = without(items, item)
 	}
 	x.size--
+}
+
+// drop removes an item under all its hashes, and reports whether it could without being told them.
+func (x *index[T]) drop(item T) bool {
+	if x.many != nil {
+		return false
+	}
+	kept := 0
+	for i, other := range x.items[:x.size] {
+		if other != item {
+			x.hashes[kept], x.items[kept] = x.hashes[i], other
+			kept++
+		}
+	}
+	clear(x.items[kept:x.size])
+	x.size = kept
+	return true
 }
 
 // without removes an item, at no cost if it is the first.

@@ -30,6 +30,7 @@ type Intent struct {
 
 	// inWay says that some request has met it, and blocking that a commit or prepare has.
 	inWay, blocking bool
+	wide            bool
 	gone, changed   Signal
 	// slot is one more than its position in the table's list, or zero.
 	slot int

@@ -81,8 +81,10 @@ func (q *Queue) Remove(c *Queued, proposed bool) {
 		q.doubtBehind(c)
 	}
 	q.byID.remove(idHash(c.ID), c)
-	for _, key := range c.Keys {
-		q.byKey.remove(hashOf(key), c)
+	if !q.byKey.drop(c) {
+		for _, key := range c.Keys {
+			q.byKey.remove(hashOf(key), c)
+		}
 	}
 	c.gone.fire()
 }

@@ -67,7 +67,7 @@ func (t *Table) Add(in *Intent) {
 	t.all = append(t.all, in)
 	in.slot = len(t.all)
 	t.byNonce.add(in.nonce(), in)
-	if in.isWide() {
+	if in.wide = in.isWide(); in.wide {
 		t.wide = append(t.wide, in)
 	} else {
 		in.eachKey(t.byKey.add)
@@ -83,10 +83,12 @@ func (t *Table) Delete(in *Intent) {
 	t.all[in.slot-1], t.all[last].slot = t.all[last], in.slot
 	t.all[last], in.slot = nil, 0
 	t.all = t.all[:last]
-	t.byNonce.remove(in.nonce(), in)
-	if in.isWide() {
+	if !t.byNonce.drop(in) {
+		t.byNonce.remove(in.nonce(), in)
+	}
+	if in.wide {
 		t.wide = without(t.wide, in)
-	} else {
+	} else if !t.byKey.drop(in) {
 		in.eachKey(t.byKey.remove)
 	}
 	in.gone.fire()
