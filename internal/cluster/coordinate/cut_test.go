@@ -31,3 +31,17 @@ func TestRouteThatChangesDuringTheCutPutsNoKeyInTwoParts(t *testing.T) {
 	require.Equal(t, txn.Writes[1:], parts.others[0].txn.Writes)
 	require.Equal(t, txn.Writes[:1], parts.others[1].txn.Writes)
 }
+
+// splittingNode finds every key under a replica that has just given it away.
+type splittingNode struct{ slowNode }
+
+func (*splittingNode) Lookup([]byte, bool) *wire.Route {
+	return &wire.Route{Holder: 1, Range: &wire.Descriptor{Start: []byte("a"), End: []byte("b")}}
+}
+
+// A key that lay outside its part's bounds would get a second part when it came up again.
+func TestRouteOfAReplicaThatHasSplitIsNotUsed(t *testing.T) {
+	n := &splittingNode{}
+	_, err := (&transaction{Coordinator: New(n, n)}).knownRoute([]byte("m"))
+	require.ErrorIs(t, err, errNoRoute)
+}

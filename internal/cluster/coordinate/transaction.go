@@ -45,9 +45,9 @@ type transaction struct {
 	resolving bool
 }
 
-// knownRoute finds a key's range without waiting. A replica here knows best.
+// knownRoute finds a key's range without waiting. A replica here knows best, unless it is just splitting.
 func (t *transaction) knownRoute(key []byte) (*wire.Route, error) {
-	if route := t.store.Lookup(key, false); route.GetRange() != nil && route.Holder != 0 {
+	if route := t.store.Lookup(key, false); route.GetRange() != nil && route.Holder != 0 && route.Range.Span().Contains(key) {
 		return route, nil
 	}
 	if route := t.router.Cached(key, false); route != nil {
