@@ -94,23 +94,3 @@ func (db *DB) Merge(ctx context.Context, key []byte) error {
 		return err
 	})
 }
-
-// TransferLease returns once the node serves the range that holds key. If the node has no replica of
-// that range, one is moved there first.
-func (db *DB) TransferLease(ctx context.Context, key []byte, node int) error {
-	if err := checkNode(node); err != nil {
-		return err
-	}
-	return db.transferLease(ctx, key, node)
-}
-
-// MoveLease returns once the range that holds key is served by another of its replicas. It fails with
-// [ErrRefused] if none can take over.
-func (db *DB) MoveLease(ctx context.Context, key []byte) error { return db.transferLease(ctx, key, 0) }
-
-func (db *DB) transferLease(ctx context.Context, key []byte, node int) error {
-	return db.administer(ctx, func(admin api.AdminClient) error {
-		_, err := admin.TransferLease(ctx, &api.TransferLeaseRequest{Key: key, Node: uint32(node)})
-		return err
-	})
-}

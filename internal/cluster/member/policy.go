@@ -28,6 +28,11 @@ func (t *Table) setPolicy(p *wire.Policy) {
 	t.announce()
 }
 
+// Active reports whether a store is live and not draining.
+func (t *Table) Active(store wire.StoreID) bool {
+	return t.Live(store) && !Draining(t.Policy(), t.Node(wire.NodeOf(store)))
+}
+
 // Removed reports whether the store's node has been decommissioned.
 func (t *Table) Removed(store wire.StoreID) bool { return removed(t.Policy(), store) }
 

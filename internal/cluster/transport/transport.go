@@ -183,6 +183,16 @@ func (t *Transport) Queue(to wire.StoreID, messages ...*wire.RangeMessage) {
 	t.link(to).ranges.queue.addMessages(messages)
 }
 
+// Connected reports whether heartbeats have a connection to a store. A process that dies loses those at once.
+func (t *Transport) Connected(to wire.StoreID) bool {
+	l, known := t.links.Load(to)
+	if !known {
+		return false
+	}
+	s := l.(*link).heartbeats.current.Load()
+	return s != nil && s.ctx.Err() == nil
+}
+
 // SendHeartbeat queues a heartbeat, which must not be changed afterwards.
 func (t *Transport) SendHeartbeat(to wire.StoreID, h *wire.Heartbeat) {
 	t.link(to).heartbeats.queue.addHeartbeat(h)

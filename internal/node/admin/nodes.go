@@ -96,8 +96,7 @@ func errRemoved(node uint32) error {
 
 // active reports whether a store is live and takes leases.
 func (s *Service) active(store wire.StoreID) bool {
-	members := s.cfg.Members
-	return members.Live(store) && !member.Draining(members.Policy(), members.Node(wire.NodeOf(store)))
+	return s.cfg.Members.Active(store)
 }
 
 // answers reports whether a store is live. Gossip may not know yet that it is back.

@@ -61,6 +61,10 @@ func TestLoneCallerWaitsForNoFlushAfterManyReads(t *testing.T) {
 
 func TestLateResponseGoesWithASteadyRoutersNextBatchOrSoonAfter(t *testing.T) {
 	simulate(t, func(c *cluster) {
+		store := c.nodes[1].store
+		store.mu.Lock()
+		store.interceptIsBrief = true
+		store.mu.Unlock()
 		c.intercept(1, func(req *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
 			if req.Commit != nil {
 				time.AfterFunc(time.Millisecond, func() { done(serve()) })

@@ -115,3 +115,8 @@ func BenchmarkGet(b *testing.B) {
 func (n idealNode) SubmitBrief(req *wire.Request, done func(*wire.Response)) { n.Submit(req, done) }
 
 func (idealNode) AskPeer(wire.StoreID, *wire.Request, func(*wire.Response)) bool { return false }
+
+func (n idealNode) TryBrief(req *wire.Request, done func(*wire.Response)) func() {
+	n.Submit(req, done)
+	return nil
+}

@@ -24,7 +24,7 @@ func (s *Server) startBulk(req *wire.Request, done func(*wire.Response)) {
 	cost, arrived := admission.Cost{Calls: 1, Bytes: int64(len(req.ImportStep.GetBlock()))}, s.mono()
 	s.admission.Charge(admission.Bulk, cost)
 	s.bulk.add(func() {
-		s.submit(req, s.mono()-arrived, func(resp *wire.Response) {
+		s.submit(req, s.mono()-arrived, s.store.Submit, func(resp *wire.Response) {
 			s.admission.Release(admission.Bulk, cost)
 			done(resp)
 		})

@@ -10,6 +10,33 @@ import (
 
 var errNodesOnly = api.Errorf(api.Code_PERMISSION_DENIED, "clients may only read and write users' keys")
 
+// check refuses what the stream's router may not ask for.
+func (st *stream) check(req *wire.Request) error {
+	switch role := st.conn.Role(); {
+	case role < auth.Write:
+		return checkForReader(req)
+	case !st.fromClient:
+		return check(req)
+	case role >= auth.Admin && (req.Describe != nil || req.TransferLease != nil):
+		return st.server.checkHandoff(req)
+	}
+	return checkForClient(req)
+}
+
+// checkHandoff admits the two requests with which an administrator's client moves a lease among a range's replicas.
+func (s *Server) checkHandoff(req *wire.Request) error {
+	if err := check(req); err != nil {
+		return err
+	}
+	switch transfer := req.TransferLease; {
+	case !within(keys.Users, req.Key, req.End) || transfer.GetAutomatic():
+		return errNodesOnly
+	case transfer != nil && transfer.Store != s.node.Self && (s.takesLeases == nil || !s.takesLeases(transfer.Store)):
+		return api.Errorf(api.Code_REFUSED, "node %d takes no leases now", wire.NodeOf(transfer.Store))
+	}
+	return nil
+}
+
 // checkForClient is check, and also refuses what only nodes may do.
 func checkForClient(req *wire.Request) error {
 	if err := check(req); err != nil {

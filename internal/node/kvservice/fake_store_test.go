@@ -171,6 +171,8 @@ type fakeStore struct {
 	moves     []*wire.Move
 	changed   []*wire.Descriptor
 	signal    chan struct{}
+
+	interceptIsBrief bool
 }
 
 func (s *fakeStore) Submit(req *wire.Request, done func(*wire.Response)) {
@@ -256,3 +258,15 @@ func (*fakeStore) Prefetch([][]byte) {}
 func (s *fakeStore) SubmitBrief(req *wire.Request, done func(*wire.Response)) { go s.Submit(req, done) }
 
 func (s *fakeStore) AskPeer(wire.StoreID, *wire.Request, func(*wire.Response)) bool { return false }
+
+// TryBrief takes whatever stands before the store for the disk, unless a test says that it never blocks.
+func (s *fakeStore) TryBrief(req *wire.Request, done func(*wire.Response)) (rest func()) {
+	s.mu.Lock()
+	slow := s.intercept != nil && !s.interceptIsBrief
+	s.mu.Unlock()
+	if slow {
+		return func() { s.Submit(req, done) }
+	}
+	s.Submit(req, done)
+	return nil
+}

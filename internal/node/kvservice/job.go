@@ -13,7 +13,8 @@ const (
 	helpAfter = 2 * time.Millisecond
 	// A job starts with one worker for this many requests.
 	requestsPerWorker = 256
-	prefetchRequests  = 16
+	// A stream's reader serves a job of up to inlineRequests itself.
+	inlineRequests = 128
 )
 
 // job is a batch of requests on its way to the store.
@@ -30,7 +31,6 @@ type job struct {
 	taken    atomic.Int64
 	left     atomic.Int64 // requests whose Submit has yet to return
 	corked   atomic.Bool
-	reading  atomic.Bool // the stream's reader serves the job, and has not been relieved
 	slow     atomic.Pointer[time.Timer]
 }
 
@@ -42,6 +42,45 @@ func newJob(st *stream, requests []*wire.Request) *job {
 		j.entry = st.server.admission.Enter(admission.Batches)
 	}
 	return j
+}
+
+// startInline has the stream's reader serve what it can without waiting, unless the node is behind. Passing a job to a
+// worker and its responses to the sender takes two wake-ups, which cost more than a dozen requests.
+func (j *job) startInline() {
+	st, s := j.stream, j.stream.server
+	if behind := s.workers.busy() || st.conn.Buffered(); len(j.requests) > inlineRequests || behind && !j.requests[0].Urgent {
+		j.start()
+		return
+	}
+	st.keys = st.keys[:0]
+	for _, req := range j.requests {
+		st.keys = append(st.keys, req.Key)
+	}
+	s.store.Prefetch(st.keys)
+	clear(st.keys)
+	all := j.requests
+	j.requests = all[:0]
+	try := j.tryBrief
+	for _, req := range all {
+		st.serve(req, 0, try)
+	}
+	if j.left.Store(int64(len(j.requests))); len(j.requests) > 0 {
+		j.start()
+	} else {
+		j.end()
+	}
+}
+
+// tryBrief keeps a plain read that needs a worker in the job, to start afresh there once the stream has room for its rows.
+func (j *job) tryBrief(req *wire.Request, done func(*wire.Response)) {
+	s := j.stream.server
+	switch rest := s.store.TryBrief(req, done); {
+	case rest == nil:
+	case isRead(req) && req.Get.GetLockOwner() == 0 && req.Scan.GetLockOwner() == 0:
+		j.requests = append(j.requests, req)
+	default:
+		s.workers.add(rest, true)
+	}
 }
 
 // start hands the job to the workers. If they are stuck, it sends its requests to the other replicas.
@@ -73,10 +112,7 @@ func (j *job) run() {
 		if i == 0 {
 			j.begin()
 		}
-		if i%prefetchRequests == 0 {
-			j.prefetch(j.requests[i:min(i+prefetchRequests, len(j.requests))])
-		}
-		st.serve(j.requests[i], waited)
+		st.serve(j.requests[i], waited, st.server.store.Submit)
 		served++
 	}
 	if served > 0 && j.left.Add(-served) == 0 {
@@ -84,16 +120,8 @@ func (j *job) run() {
 	}
 }
 
-func (j *job) prefetch(requests []*wire.Request) {
-	keys := make([][]byte, len(requests))
-	for i, req := range requests {
-		keys[i] = req.Key
-	}
-	j.stream.server.store.Prefetch(keys)
-}
-
 func (j *job) begin() {
-	if len(j.requests) == 1 || j.reading.Load() {
+	if len(j.requests) == 1 {
 		return
 	}
 	j.stream.out.cork()

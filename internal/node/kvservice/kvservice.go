@@ -4,8 +4,8 @@
 // client's stream unless it is a client operation on users' keys. A commit that the store finds to
 // cross ranges goes on to the node's coordinator.
 //
-// A stream's reader answers the gets that are in the store's memory, and serves a few other requests
-// itself. Larger batches go to workers.
+// A stream's reader takes each small request as far as it can go without waiting, and writes the answers
+// itself. Only what needs the disk, or much time, goes to workers.
 //
 // Each response tells its router how many calls it may have in flight, so under overload the excess waits there. What
 // does arrive is charged to the node's budget, and waits if it finds no room. See admit.go.
@@ -16,7 +16,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -54,6 +53,8 @@ type Store interface {
 	coordinate.Store
 	// Submit may read the disk, but waits for nothing else. It calls done once.
 	Submit(req *wire.Request, done func(*wire.Response))
+	// TryBrief is Submit that never blocks. If it would have to, it returns a function that goes on with the request.
+	TryBrief(req *wire.Request, done func(*wire.Response)) (rest func())
 	// Peek answers those current reads of keys that it can from memory, before it returns.
 	Peek(keys [][]byte, answer func(i int, v rows.Entry, at hlc.Timestamp))
 	// Prefetch makes requests for the keys cheaper, if they follow at once.
@@ -68,7 +69,9 @@ type Config struct {
 	Router *route.Router
 	// ClockOK reports whether the node's clock agrees with its peers' (T1). Nil means always.
 	ClockOK func() bool
-	Logger  *slog.Logger
+	// TakesLeases reports whether another store is there to be given a lease now. Nil means never.
+	TakesLeases func(wire.StoreID) bool
+	Logger      *slog.Logger
 	// Admission is the node's budget.
 	Admission *admission.Controller
 	// Fetch gets the blocks that ingests offer, for which Disk must have room.
@@ -93,6 +96,7 @@ type Server struct {
 	router      *route.Router
 	node        *route.NodeConfig
 	clockOK     func() bool
+	takesLeases func(wire.StoreID) bool
 	meter       Meter
 	coordinator *coordinate.Coordinator
 	tasks       *route.Tasks
@@ -100,7 +104,6 @@ type Server struct {
 
 	peekers       sync.Pool
 	gaps          gapMeter
-	inlineSlots   inlineSlots
 	admission     *admission.Controller
 	workers, bulk workers
 	offers        offers
@@ -114,12 +117,12 @@ func Start(config Config) *Server {
 		coordinator: coordinate.New(config.Router, config.Store),
 		tasks:       route.NewTasks(),
 		started:     time.Now(),
+		takesLeases: config.TakesLeases,
 		admission:   config.Admission,
 		offers:      offers{fetch: config.Fetch, disk: config.Disk, taking: map[uint64][]func(*wire.Response){}},
 	}
 	available := cores.Available()
 	s.peekers.New = func() any { return &peeker{} }
-	s.inlineSlots.jobs = make([]atomic.Pointer[job], available)
 	s.workers.start(s, min(max(minWorkers, workersPerCore*available), maxWorkers))
 	s.bulk.allowed = s.bulkWorkersAllowed
 	s.bulk.start(s, max(minBulkWorkers, available))
@@ -149,11 +152,11 @@ func (s *Server) Submit(req *wire.Request, done func(*wire.Response)) {
 	case s.workers.stuck():
 		done(sentAway())
 	case !req.UsesCredit():
-		s.workers.add(func() { s.submit(req, s.mono()-arrived, done) }, true)
+		s.workers.add(func() { s.submit(req, s.mono()-arrived, s.store.Submit, done) }, true)
 	default:
 		entry := s.admission.Enter(admission.Batches)
 		s.workers.add(func() {
-			s.submit(req, s.mono()-arrived, done)
+			s.submit(req, s.mono()-arrived, s.store.Submit, done)
 			s.admission.Leave(entry, s.mono()-arrived, true)
 		}, !req.Begins())
 	}
@@ -165,8 +168,11 @@ func sentAway() *wire.Response {
 	return &wire.Response{Redirect: true}
 }
 
+// submitter is a way into the store.
+type submitter func(req *wire.Request, done func(*wire.Response))
+
 // submit serves a request that has been checked, unless it has waited for longer than its caller would.
-func (s *Server) submit(req *wire.Request, waited time.Duration, done func(*wire.Response)) {
+func (s *Server) submit(req *wire.Request, waited time.Duration, to submitter, done func(*wire.Response)) {
 	if s.meter != nil {
 		done = s.meter.Watch(req, waited, done)
 	}
@@ -175,20 +181,20 @@ func (s *Server) submit(req *wire.Request, waited time.Duration, done func(*wire
 		probeAbandoned.Hit()
 		done(&wire.Response{Error: errExpired})
 	case req.Commit != nil && req.Commit.Attempt == nil:
-		s.commit(req, done)
+		s.commit(req, to, done)
 	default:
-		s.store.Submit(req, done)
+		to(req, done)
 	}
 }
 
-func (s *Server) commit(req *wire.Request, done func(*wire.Response)) {
+func (s *Server) commit(req *wire.Request, to submitter, done func(*wire.Response)) {
 	began := s.mono()
 	entry := s.admission.Enter(admission.Commits)
 	finish := func(resp *wire.Response) {
 		s.admission.Leave(entry, s.mono()-began, resp.Error == nil && !resp.Redirect)
 		done(resp)
 	}
-	s.store.Submit(req, func(resp *wire.Response) {
+	to(req, func(resp *wire.Response) {
 		if !resp.CrossesRanges {
 			finish(resp)
 			return

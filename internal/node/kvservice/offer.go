@@ -80,7 +80,7 @@ func (s *Server) takeOffer(ctx context.Context, req *wire.Request) *wire.Respons
 		return wire.Failure(err)
 	}
 	answered := make(chan *wire.Response, 1)
-	s.bulk.add(func() { s.submit(whole, 0, func(resp *wire.Response) { answered <- resp }) }, false)
+	s.bulk.add(func() { s.submit(whole, 0, s.store.Submit, func(resp *wire.Response) { answered <- resp }) }, false)
 	select {
 	case resp := <-answered:
 		return resp

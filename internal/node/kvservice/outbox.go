@@ -17,7 +17,7 @@ const (
 	frameBytes = 256 << 10
 	// Answered requests keep no more calls than this while the sender is behind.
 	freedCalls = 16
-	// Late responses, such as commits', wait for company until busyHold after a crowd was sent, or until
+	// Late responses, other than those to a steady router's reads, wait for company until busyHold after a crowd was sent, or until
 	// steadyHold after a steady batch came.
 	busyHold   = 2 * time.Millisecond
 	steadyHold = 5 * time.Millisecond
@@ -94,7 +94,7 @@ func (o *outbox) add(resp *wire.Response, read bool, held share) {
 	f.Append(resp, size)
 	o.grow(len(f.Bytes) - before)
 	o.count++
-	now := resp.Contended || resp.Redirect && o.corks == 0 || len(f.Bytes) >= frameBytes || o.corks == 0 && !o.hold(last)
+	now := resp.Contended || len(f.Bytes) >= frameBytes || o.corks == 0 && (resp.Redirect || read && o.steady || !o.hold(last))
 	if held, o.freed = (share{}), o.freed.plus(held); o.freed.bytes+o.freed.rows > 0 || o.freed.new+o.freed.finishing >= freedCalls {
 		held, o.freed = o.freed, held
 	}

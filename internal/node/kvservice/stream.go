@@ -12,7 +12,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -29,15 +28,14 @@ type stream struct {
 	server     *Server
 	conn       *rpc.Stream
 	fromClient bool
-	check      func(*wire.Request) error
 	out        outbox
 	pinged     atomic.Bool
 	sent       chan struct{} // what was in the outbox has been written
-	inlineFrom atomic.Int64  // when the reader may serve a job again
 
 	// readingSince is not zero while the reader takes in a large frame.
 	readingSince time.Duration
 	gapPeriod    int64
+	keys         [][]byte
 
 	// writing has a token while the sender or the reader writes, and guards what they write with. Simulated
 	// time would stand still while a mutex was waited for.
@@ -55,13 +53,7 @@ type stream struct {
 
 func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	defer context.AfterFunc(s.tasks.Context(), conn.Close)()
-	st := &stream{server: s, conn: conn, fromClient: fromClient, check: check, sent: make(chan struct{}, 1), writing: make(chan struct{}, 1)}
-	if fromClient {
-		st.check = checkForClient
-	}
-	if conn.Role() < auth.Write {
-		st.check = checkForReader
-	}
+	st := &stream{server: s, conn: conn, fromClient: fromClient, sent: make(chan struct{}, 1), writing: make(chan struct{}, 1)}
 	defer s.admission.AddSender()()
 	st.out.init(s.admission)
 	conn.OnProgress(st.noteProgress)
@@ -70,16 +62,14 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	if conn.Send(&wire.ResponseBatch{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Now(), Credit: uint32(st.granted)}) != nil {
 		return nil
 	}
-	st.startReader()
+	s.tasks.Go(func(context.Context) { st.receive() })
 	st.send()
 	st.writing <- struct{}{} // for good
 	st.out.close()
 	return nil
 }
 
-func (st *stream) startReader() { st.server.tasks.Go(func(context.Context) { st.receive() }) }
-
-// receive reads the stream until it ends, or until another goroutine has taken over.
+// receive reads the stream until it ends.
 func (st *stream) receive() {
 	var gets [][]byte
 	for in := new(wire.RequestBatch); st.awaitRoom(); {
@@ -90,9 +80,8 @@ func (st *stream) receive() {
 			st.conn.Close()
 			return
 		}
-		if gets = in.Gets; !st.takeBatch(in, held) {
-			return
-		}
+		gets = in.Gets
+		st.takeBatch(in, held)
 		clear(gets)
 	}
 }
@@ -115,8 +104,8 @@ func (st *stream) read(into *wire.RequestBatch) (held share, err error) {
 	return held, into.Split(frame)
 }
 
-// takeBatch reports whether its goroutine is still the stream's reader.
-func (st *stream) takeBatch(in *wire.RequestBatch, frame share) (reading bool) {
+// takeBatch serves what it can of a batch without waiting, and leaves the rest to the workers.
+func (st *stream) takeBatch(in *wire.RequestBatch, frame share) {
 	st.server.admission.NoteUse(in.InFlight)
 	requests := len(in.Gets) + len(in.Requests) + len(in.Forwarded)
 	st.server.gaps.note(st.server.mono(), &st.gapPeriod, requests)
@@ -137,16 +126,11 @@ func (st *stream) takeBatch(in *wire.RequestBatch, frame share) (reading bool) {
 	}
 	j := st.admit(st.peek(in.Gets, in.Requests))
 	if frame.release(st.server.admission); j != nil {
-		if served, reading := st.serveInline(j); !reading {
-			return false
-		} else if !served {
-			j.start()
-		}
+		j.startInline()
 	}
 	if st.out.uncork() || in.Ping {
 		st.flush()
 	}
-	return true
 }
 
 // awaitRoom returns false if the stream ends first.
@@ -171,7 +155,7 @@ func (st *stream) startedAsBulk(req *wire.Request) bool {
 }
 
 // serve runs on a worker or on the stream's reader, with the request's share of the budget.
-func (st *stream) serve(req *wire.Request, waited time.Duration) {
+func (st *stream) serve(req *wire.Request, waited time.Duration, to submitter) {
 	id, held, read := req.Id, st.shareOf(req), isRead(req)
 	if st.conn.Context().Err() != nil {
 		probeAbandoned.Hit()
@@ -192,7 +176,7 @@ func (st *stream) serve(req *wire.Request, waited time.Duration) {
 		done(wire.Failure(err))
 		return
 	}
-	st.server.submit(req, waited, done)
+	st.server.submit(req, waited, to, done)
 }
 
 // isRead reports whether the request returns rows, and leaves nothing behind that its router must hear of.

@@ -83,6 +83,9 @@ func Until(closed <-chan struct{}) Wait { return Wait{On: closed, For: longestWa
 // Pending reports whether the call must be tried again.
 func (w Wait) Pending() bool { return w.For != 0 }
 
+// AtOnce reports whether there is nothing to wait for, so that only a try that is not brief may get further.
+func (w Wait) AtOnce() bool { return w == again }
+
 func (c *Call) answer(response *wire.Response) Wait {
 	c.Done(response)
 	return answered

@@ -33,7 +33,27 @@ func (s *Store) Submit(req *wire.Request, done func(*wire.Response)) {
 // SubmitBrief is Submit for a caller that must not block, such as another request's done. What needs the disk,
 // or much time, gets a goroutine.
 func (s *Store) SubmitBrief(req *wire.Request, done func(*wire.Response)) {
-	s.serve(&holder.Call{Request: req, Done: done, Host: host{s}, Patience: holdLimit(req, holder.Wait{}), Brief: true})
+	if rest := s.TryBrief(req, done); rest != nil {
+		go rest()
+	}
+}
+
+// TryBrief is SubmitBrief that returns such work, for the caller to have run.
+func (s *Store) TryBrief(req *wire.Request, done func(*wire.Response)) (rest func()) {
+	if !s.enter() {
+		done(&wire.Response{Redirect: true})
+		return nil
+	}
+	c := &holder.Call{Request: req, Done: done, Host: host{s}, Patience: holdLimit(req, holder.Wait{}), Brief: true}
+	switch wait := s.try(c); {
+	case wait.AtOnce():
+		c.Brief, rest = false, func() { s.serve(c) }
+	case wait.Pending():
+		go s.hold(c, wait)
+		return nil
+	}
+	s.leave()
+	return rest
 }
 
 // Resume takes back a call that a holder has parked.
