@@ -99,7 +99,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 // startRanges starts the store, and the paths by which messages and requests reach it.
 func (inc *incarnation) startRanges(n *Node) (err error) {
 	self, markStale := inc.identity.Store, sync.OnceFunc(func() { close(inc.stale) })
-	inc.disk = diskspace.New(inc.cfg.FS, inc.cfg.Dir, wire.NodeOf(self))
+	inc.disk = inc.storage.disk
 	network := transport.New(transport.Config{
 		Cluster: inc.identity.Cluster, Self: self, Members: inc.members, Clock: n.clock, Position: inc.storage.raft.Position,
 		RPC: inc.cfg.rpcOptions(), Superseded: markStale, Limits: inc.cfg.Limits.Transport, Logger: inc.log,

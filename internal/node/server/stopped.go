@@ -57,5 +57,5 @@ func OpenStopped(disk vfs.FS, dir string) (_ *Stopped, err error) {
 
 // Close makes all changes durable, and releases the directory.
 func (s *Stopped) Close() error {
-	return errors.Join(storage{s.Engine, s.Log}.close(), s.dir.Close())
+	return errors.Join(storage{engine: s.Engine, raft: s.Log}.close(), s.dir.Close())
 }

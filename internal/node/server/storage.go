@@ -14,6 +14,8 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/store"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
+	"github.com/tallowmere/waybill/internal/storage/lsm"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
@@ -28,14 +30,15 @@ func ownerLabel(id *wire.Identity) []byte { return fmt.Appendf(nil, "%016x/%d", 
 type storage struct {
 	engine *mvcc.Engine
 	raft   *raftlog.Log
+	disk   *diskspace.Disk
 }
 
 func (s storage) close() error { return errors.Join(s.raft.Close(), s.engine.Close()) }
 
-func (n *Node) openHalves(paths datadir.Paths, log *slog.Logger) (storage, error) {
-	limits := n.cfg.Limits
+func (n *Node) openHalves(paths datadir.Paths, id *wire.Identity, log *slog.Logger) (storage, error) {
+	limits, disk := n.cfg.Limits, diskspace.New(n.cfg.FS, n.cfg.Dir, wire.NodeOf(id.Store))
 	engine, err := mvcc.Open(mvcc.Options{
-		FS: n.cfg.FS, Dir: paths.Engine, Logger: log,
+		FS: disk.Reserving(lsm.CompactionWrites, diskspace.Compacted), Dir: paths.Engine, Logger: log,
 		CacheBytes: limits.CacheBytes, MemTableBytes: limits.MemTableBytes, BulkBytes: limits.BulkBytes,
 	})
 	if err != nil {
@@ -48,7 +51,7 @@ func (n *Node) openHalves(paths datadir.Paths, log *slog.Logger) (storage, error
 	if err != nil {
 		return storage{}, errors.Join(err, engine.Close())
 	}
-	return storage{engine, raft}, nil
+	return storage{engine, raft, disk}, nil
 }
 
 // openStorage opens the current store. It fails with DAMAGED unless both halves are that store's.
@@ -59,7 +62,7 @@ func (n *Node) openStorage(id *wire.Identity, log *slog.Logger) (storage, error)
 			return storage{}, api.Errorf(api.Code_DAMAGED, "%s is missing", half)
 		}
 	}
-	s, err := n.openHalves(paths, log)
+	s, err := n.openHalves(paths, id, log)
 	if err != nil {
 		return storage{}, err
 	}
@@ -78,7 +81,7 @@ func (n *Node) createStore(paths datadir.Paths, id *wire.Identity, table *wire.G
 	if err := member.Save(n.cfg.FS, paths.Members, table); err != nil {
 		return err
 	}
-	s, err := n.openHalves(paths, n.cfg.Logger)
+	s, err := n.openHalves(paths, id, n.cfg.Logger)
 	if err != nil {
 		return err
 	}

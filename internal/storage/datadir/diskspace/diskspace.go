@@ -21,11 +21,16 @@ const (
 	// Replicated is that for what a range has accepted already. Its replicas must take it to get to the
 	// deletes and aborts that come after it. The rest is left for flushes and the log.
 	Replicated Limit = 99
+	// Compacted is that for compactions, which may be what frees space.
+	Compacted Limit = 100
 )
 
 // leastSlack is what new data leaves of a small disk, unless that is over a third of it. The log's next segment and
 // the engine's flushes reserve nothing, and need as much on any disk.
 const leastSlack = 192 << 20
+
+// logSlack is what compactions leave for the log, unless that is over a sixteenth of the disk.
+const logSlack = 64 << 20
 
 // Disk is one node's reservations. It is safe for concurrent use. A nil Disk always has room.
 type Disk struct {
@@ -90,8 +95,12 @@ func (d *Disk) room(limit Limit) uint64 {
 		return math.MaxUint64
 	}
 	most := total * uint64(limit) / 100
-	if limit == NewData {
+	switch limit {
+	case NewData:
 		most = min(most, total-min(leastSlack, total/3))
+	case Compacted:
+		most -= min(logSlack, total/16)
+	default:
 	}
 	return most - min(usage.UsedBytes, most)
 }

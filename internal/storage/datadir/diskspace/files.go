@@ -1,0 +1,70 @@
+package diskspace
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// stepBytes is how much a file reserves at a time.
+const stepBytes = 1 << 20
+
+// Reserving returns the disk's file system, on which the files of a category reserve space as they grow. It is for
+// writers that cannot tell how much they will need, and lose nothing by failing halfway.
+func (d *Disk) Reserving(category vfs.DiskWriteCategory, limit Limit) vfs.FS {
+	return reservingFS{d.fs, d, category, limit}
+}
+
+type reservingFS struct {
+	vfs.FS
+	disk     *Disk
+	category vfs.DiskWriteCategory
+	limit    Limit
+}
+
+func (fs reservingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || category != fs.category {
+		return file, err
+	}
+	return &reservingFile{File: file, fs: fs, release: func() {}}, nil
+}
+
+type reservingFile struct {
+	vfs.File
+	fs      reservingFS
+	left    int
+	release func()
+}
+
+func (f *reservingFile) Write(p []byte) (int, error) {
+	if len(p) > f.left {
+		if err := f.reserve(max(len(p), stepBytes)); err != nil {
+			return 0, err
+		}
+	}
+	f.left -= len(p)
+	return f.File.Write(p)
+}
+
+// reserve does not wait for other reservations, whose owners may be waiting for this file.
+func (f *reservingFile) reserve(bytes int) error {
+	f.release()
+	f.left, f.release = 0, func() {}
+	now, cancel := context.WithCancel(context.Background())
+	cancel()
+	release, err := f.fs.disk.Reserve(now, uint64(bytes), f.fs.limit)
+	if err != nil {
+		return fmt.Errorf("the rest of the disk is reserved: %w", syscall.ENOSPC)
+	}
+	f.left, f.release = bytes, release
+	return nil
+}
+
+func (f *reservingFile) Close() error {
+	defer f.release()
+	f.release = func() {}
+	return f.File.Close()
+}
