@@ -29,6 +29,8 @@ type options struct {
 	pause             time.Duration
 	binary, dir, only string
 	port              int
+	// apart runs one fault at a time, and times the recovery from each.
+	apart bool
 	// failoverLimit is how soon a lost holder's ranges must serve again. Zero only measures.
 	failoverLimit time.Duration
 	// endpoints, http and backupURL name a cluster whose faults come from outside.
@@ -52,6 +54,7 @@ func main() {
 	flag.StringVar(&o.binary, "binary", "", "run this waybill program, and leave out the faults that need the test node")
 	flag.StringVar(&o.dir, "dir", "", "a new directory for stores, logs and evidence (default temporary, kept after a failure)")
 	flag.StringVar(&o.only, "only", "", "use only these faults, as `A,B`")
+	flag.BoolVar(&o.apart, "apart", false, "run one fault at a time, and require the old rate within 5 s of each one's end")
 	flag.IntVar(&o.port, "port", 0, "use ports from this one up (default free ones)")
 	flag.DurationVar(&o.failoverLimit, "failover-limit", 3*time.Second, "fail if a lost holder's ranges take longer to serve; 0 only measures")
 	flag.StringVar(&o.endpoints, "endpoints", "", "check this running cluster in one round, and cause no faults: they must end with --duration")

@@ -135,6 +135,9 @@ func newNemesis(s *suite, c *cluster) (*nemesis, error) {
 			continue
 		}
 		d := &n.decks[f.traits&beside]
+		if s.apart {
+			d = &n.decks[0]
+		}
 		d.all = append(d.all, f)
 	}
 	return n, nil
@@ -190,12 +193,15 @@ func (s *strike) run() error {
 	s.suite.totals.addFault(s.name)
 	err := s.do(s)
 	s.logf("over")
-	if s.traits&beside == 0 && err == nil {
+	if (s.traits&beside == 0 || s.suite.apart) && err == nil {
 		for _, m := range s.members {
 			err = errors.Join(err, m.Crashed())
 		}
-		// Otherwise the next fault meets a cluster that is still recovering, and the next check is for both.
-		if err == nil && s.oneIn(2) {
+		switch {
+		case err != nil:
+		case s.suite.apart:
+			err = s.awaitOwnRecovery(s.ctx, s.name)
+		case s.oneIn(2): // Otherwise the next fault meets a cluster that is still recovering, and the next check is for both.
 			err = s.awaitRecovery(s.ctx, s.name, s.traits&alone != 0)
 		}
 	}

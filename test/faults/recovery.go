@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,8 +22,9 @@ const (
 	steadyGap     = 5 * time.Millisecond
 	steadyTimeout = 15 * time.Second
 	// The old rate is back once nine in ten of those in a sampleTime are answered within prompt.
-	sampleTime = 500 * time.Millisecond
-	prompt     = time.Second
+	sampleTime    = 500 * time.Millisecond
+	prompt        = time.Second
+	steadySamples = 3
 	// It must be so within recoveryLimit if the run has time limits, and within patience in any case.
 	recoveryLimit = 5 * time.Second
 	memoryLimit   = 2 << 30
@@ -116,6 +118,24 @@ func (n *nemesis) awaitRecovery(ctx context.Context, name string, hasTurn bool) 
 	}
 	n.suite.totals.addRecovery(name, took.Round(time.Millisecond))
 	return n.checkMemory()
+}
+
+// awaitOwnRecovery checks P10 for a fault that ran alone. The time runs from its end, whatever the status says, and
+// the old rate must last until the cluster is healthy, and for steadySamples at least.
+func (n *nemesis) awaitOwnRecovery(ctx context.Context, name string) error {
+	ended, took, healthy := time.Now(), time.Duration(0), make(chan error, 1)
+	go func() { healthy <- n.awaitHealth(ctx) }()
+	for good := 0; good < steadySamples || len(healthy) == 0; good++ {
+		if !n.steady.atOldRate(ctx) {
+			good, took = -1, time.Since(ended)
+		}
+		if ctx.Err() != nil || took > patience {
+			return cmp.Or(ctx.Err(), <-healthy, fmt.Errorf("P10: %v after the fault, the cluster still does not keep up with its clients", patience))
+		}
+	}
+	n.suite.log.Printf("  %s: the old rate was back after %v", name, took.Round(time.Millisecond))
+	n.suite.totals.addRecovery(name, took.Round(time.Millisecond))
+	return errors.Join(<-healthy, n.checkMemory())
 }
 
 func (n *nemesis) checkMemory() error {

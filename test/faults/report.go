@@ -79,7 +79,7 @@ func (t *totals) print(out io.Writer) {
 	}
 	printCounts(out, "Faults", t.faults)
 	if len(t.recoveries) > 0 {
-		fmt.Fprintf(out, "The old rate was back within %v of a healthy status in all of %d checks; the slowest was after %s\n",
+		fmt.Fprintf(out, "The old rate was back within %v in all of %d checks; the slowest was after %s\n",
 			slices.Max(t.recoveries), len(t.recoveries), t.slowest)
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.failovers)) {
