@@ -309,3 +309,28 @@ func TestUnreadGRPCScansStayWithinTheCapAndCanBeReadLater(t *testing.T) {
 	}
 	require.Zero(t, left)
 }
+
+// Package coordinate's own test judges their cost.
+func TestSixteenThousandCommitsAcrossRangesAllSucceedWithinTheCap(t *testing.T) {
+	c := startCluster(t)
+	db, rows := c.open(), 0
+	require.NoError(t, db.Split(t.Context(), []byte("a"), []byte("z")))
+	for node, key := range []string{"a", "z"} {
+		require.NoError(t, db.TransferLease(t.Context(), []byte(key), c.Nodes[node].ID))
+	}
+	for _, commits := range []int{4000, 16_000} {
+		var calls sync.WaitGroup
+		began := time.Now()
+		for range commits {
+			txn := waybill.NewTxn().Add(fmt.Appendf(nil, "a%d", rows), 1).Add(fmt.Appendf(nil, "z%d", rows), 1)
+			rows += 2
+			calls.Go(func() {
+				_, err := db.Exec(t.Context(), txn)
+				assert.NoError(t, err)
+			})
+		}
+		calls.Wait()
+		t.Logf("%d commits took %v", commits, time.Since(began))
+	}
+	c.requireRows(rows)
+}

@@ -14,8 +14,6 @@ const (
 	recoverySeconds = 5
 	judgedSeconds   = 3
 	burstSeconds    = 10
-	// Clients take this long to tell overload from a burst.
-	onsetSeconds = 3
 	// Rates may fall this short, since the machine's other work can change between two of them.
 	slack = 0.7
 )
@@ -58,7 +56,7 @@ func TestThreeTimesTheLoadKeepsGoodputAndMemoryAndLeavesNoTrace(t *testing.T) {
 		memory = b.peakMiB()
 		burst = b.hold(3*capacity, burstSeconds)
 	})
-	during := b.ratesOf(burst+onsetSeconds, burstSeconds-onsetSeconds)
+	during := b.ratesOf(burst, burstSeconds)
 	t.Logf("during: %v; largest node %d MiB, and %d before", during, b.peakMiB(), memory)
 	assert.Greater(t, float64(during.txns), slack*0.8**txnShare*peak, "transactions a second in the burst")
 	assert.Less(t, b.peakMiB(), memory+256)
