@@ -63,6 +63,21 @@ The first version counted the silence from the last thing heard. Two stores that
 | Before | 8 | 3.14 | 3.53 |
 | With the first version | 9 | 2.15 | 2.50 |
 
+## The wait of 12 s was the client's
+
+One run of the main job on a crowded machine had a [longest wait of 12.1 s](overload.md#failovers), after the killed node had returned. We suspected the
+returning node. But giving the clients' process 4 cores, of which it needs three, brought it back in two runs of two (47d04ca):
+
+```sh
+taskset -c 14-17 waybill workload ledger --nodes 3 --node-cpus 0-11 --shipments 500000 --ranges 1500 --rate 100000 --duration 26s \
+    --skip restores,purge,commit,abort --probes 200
+```
+
+Probes showed the ranges back after 2.2 and 2.3 s, while requests waited for up to 21 s and the nodes were half idle. The failover leaves 65,536 calls
+waiting for credit, and a process with that many is slower: scanning their stacks took a quarter of its CPU, and sweeping them for moved leases every 100 ms
+an eighth. Two fifths were on their second try, since their lease had moved while they queued. So it served less than it was offered, and never caught up.
+The first run was not profiled, so this cause fits it but is not proven.
+
 ## Wrong guesses
 
 - *A returning node takes leases before it has caught up.* No trace showed it. A handoff waits for the target's log, and

@@ -47,3 +47,20 @@ processes in three zones settled within 16 s of 1,500 splits, at 730–774 repli
 and their counts then stayed the same for the 40 s that they were watched.
 
 Load, bytes, splits and merges are in [upkeep](upkeep.md).
+
+## Slow disks
+
+On the fleet, a disk limited to 20 operations a second kept its leases, and raised the transactions' p99 for as long as that lasted. A disk that hangs
+loses its support, but one that takes 450 ms over a sync still asks in time.
+
+| Option | |
+|---|---|
+| A fixed limit on sync time | Every node sheds when all disks are slow, onto others that shed too |
+| Compare by gossip | Its figures are up to 16 s old, so the first of many slow nodes to notice sheds onto the rest |
+| **Compare in heartbeats** | Chosen. Each request for support follows a write, and says how long that took. Only the verdict goes by gossip |
+
+A handoff needs the old holder's synced vote, so each takes as long as a sync. At 32 at a time, 500 leases would take 8 to 16 s, so a slow
+node starts them all at once. With 300 ms syncs on one of three real nodes, its 50 leases were gone 1.7 s after the fault began.
+
+The first version took 100 ms for a second and a half as slow. On 26 two-core machines under a bulk load, six at a time then gave their leases away and
+took them back, with writes of 140 to 280 ms. Such writes must now last for 15 s.

@@ -36,6 +36,13 @@ leases, mostly to followers that do the same work already. Writes are instead a 
 shed as bytes are. In the simulation of that case the busiest of 120 nodes went from 6.6 times the mean to 1.5 in 30 s, with three
 times the fewest possible moves. It has a wide tolerance and waits five seconds more, since a replica can be half a gigabyte.
 
+That left leases blind. A node could be 29% above the mean in writes and 14% in requests, and a range of prepares split no sooner than one of reads. So leases
+are now levelled by *work* after all, but a follower's part counts as a base that no lease move takes away, and such a node gets fewer reads instead.
+The weights, ten reads for an entry on each replica and ten more on the holder, come from a post's 200 µs on three nodes and are not tuned.
+
+The first version moved replicas for ever on 27 idle nodes, at 14 to 26% of a core each. A move is several entries, so the node that moved the most looked the busiest.
+The simulation could not show it, since its moves cost nothing. Entries that only move a range or a lease no longer count.
+
 ## Fifteen thousand splits
 
 Ranges are born on their parent's stores. On 30 nodes, 15,000 splits left three nodes with nearly all

@@ -20,7 +20,7 @@ const (
 	deadTicks = 60
 	// A link with no calls is pinged every idleTicks, and more rarely once it has had none for unusedTicks.
 	idleTicks   = 20
-	unusedTicks = 300
+	unusedTicks = 30
 	rareTicks   = 200
 	// A node closes one that has had none for retireTicks, so that asking every node once costs nothing for long.
 	retireTicks = 600
