@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -56,10 +57,10 @@ func RunLocal(ctx context.Context, nodes dev.Config, config Config) (Report, err
 	}
 	r := &run{Config: config, db: db, cluster: cluster, open: cluster.Open}
 	report, err := r.execute(ctx, r.steps)
-	if crashes := stopClients(); err != nil {
-		return report, errors.Join(err, crashes)
+	if crashes := stopClients(); errors.Is(err, io.EOF) {
+		err = errors.Join(err, crashes) // A client that only fails says why itself.
 	}
-	return report, nil
+	return report, err
 }
 
 // serveBlobs runs a blob server over a temporary directory, for a cluster on this machine.

@@ -3,11 +3,14 @@ package driver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"iter"
+	"time"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 )
 
@@ -15,9 +18,21 @@ import (
 func New(db *waybill.DB) ledger.Store { return driver{func() (*waybill.DB, error) { return db, nil }} }
 
 // driver asks for its handle at each call, since that may be replaced.
+var afterOverload = retry.Policy{First: 100 * time.Millisecond, Max: 2 * time.Second}
+
 type driver struct{ handle func() (*waybill.DB, error) }
 
-func (d driver) Load(ctx context.Context, rows []ledger.Row) error {
+// Load waits out an overload, which many loading clients bring about.
+func (d driver) Load(ctx context.Context, rows []ledger.Row) (err error) {
+	for range afterOverload.Attempts(ctx) {
+		if err = d.put(ctx, rows); !errors.Is(err, waybill.ErrOverloaded) {
+			return err
+		}
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+func (d driver) put(ctx context.Context, rows []ledger.Row) error {
 	db, err := d.handle()
 	if err != nil {
 		return err
