@@ -82,7 +82,7 @@ type upload struct {
 func New(cfg Config) *Service {
 	cfg.IdleLimit = cmp.Or(cfg.IdleLimit, time.Minute)
 	scratch := extsort.NewScratch(cfg.FS, cfg.Dir, cfg.Sort)
-	scratch.Disk = cfg.Disk
+	scratch.Disk, scratch.Throttle = cfg.Disk, cfg.Protocol.Throttle
 	s := &Service{
 		cfg: cfg, scratch: scratch, runSets: runSets{scratch: scratch, byJob: map[uint64]*runSet{}},
 		small: semaphore.NewWeighted(smallAtOnce),

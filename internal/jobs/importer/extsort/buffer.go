@@ -1,6 +1,7 @@
 package extsort
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
 // A record, in a buffer or a run, is the key's size, the value's size and the order, and then the
@@ -37,6 +39,10 @@ type buffer struct {
 	slots []slot
 	// limit is the size at which it counts as full.
 	limit int
+	// prefix is what all keys start with.
+	prefix []byte
+	// outdated is how many of the first slots were made when it was longer.
+	outdated int
 }
 
 type slot struct {
@@ -82,8 +88,8 @@ func (b *buffer) addFrame(packed []byte, wanted func(order uint64) bool) error {
 		if len(rest) < recordHead || len(rest) < recordSize(rest) {
 			return errMalformedFrame
 		}
-		if wanted(rowOf(rest).Order) {
-			b.slots = append(b.slots, slot{offset: len(b.data) - len(rest)})
+		if row := rowOf(rest); wanted(row.Order) {
+			b.addSlot(row.Key, len(b.data)-len(rest))
 		}
 	}
 	return nil
@@ -91,43 +97,45 @@ func (b *buffer) addFrame(packed []byte, wanted func(order uint64) bool) error {
 
 func (b *buffer) add(row Row) {
 	b.reserve(recordHead + len(row.Key) + len(row.Value))
-	b.slots = append(b.slots, slot{offset: len(b.data)})
+	b.addSlot(row.Key, len(b.data))
 	b.data = appendRecord(b.data, &row)
+}
+
+// addSlot abbreviates a key while it is in the processor's cache.
+func (b *buffer) addSlot(key []byte, offset int) {
+	if len(b.slots) == 0 {
+		b.prefix, b.outdated = append(b.prefix[:0], key...), 0
+	}
+	for !bytes.HasPrefix(key, b.prefix) {
+		b.prefix, b.outdated = b.prefix[:len(b.prefix)-1], len(b.slots)
+	}
+	b.slots = append(b.slots, slot{b.abbreviate(key), offset})
+}
+
+func (b *buffer) abbreviate(key []byte) uint64 {
+	var short [8]byte
+	copy(short[:], key[len(b.prefix):])
+	return binary.BigEndian.Uint64(short[:])
 }
 
 func (b *buffer) size() int      { return len(b.data) + slotBytes*len(b.slots) }
 func (b *buffer) reset()         { b.data, b.slots = b.data[:0], b.slots[:0] }
 func (b *buffer) row(s slot) Row { return rowOf(b.data[s.offset:]) }
 
-func (b *buffer) sort() {
-	shared := b.sharedPrefix()
-	for i, s := range b.slots {
-		var short [8]byte
-		copy(short[:], b.row(s).Key[shared:])
-		b.slots[i].short = binary.BigEndian.Uint64(short[:])
+func (b *buffer) sort(breaks *pace.Breaks) {
+	for i, s := range b.slots[:min(b.outdated, len(b.slots))] {
+		b.slots[i].short = b.abbreviate(b.row(s).Key)
+		breaks.Did(1)
 	}
+	b.outdated = 0
 	slices.SortFunc(b.slots, func(x, y slot) int {
+		breaks.Did(1)
 		if x.short != y.short {
 			return cmp.Compare(x.short, y.short)
 		}
 		xRow, yRow := b.row(x), b.row(y)
 		return compareRows(&xRow, &yRow)
 	})
-}
-
-func (b *buffer) sharedPrefix() int {
-	if len(b.slots) == 0 {
-		return 0
-	}
-	shared := b.row(b.slots[0]).Key
-	for _, s := range b.slots {
-		key, n := b.row(s).Key, 0
-		for n < len(shared) && n < len(key) && shared[n] == key[n] {
-			n++
-		}
-		shared = shared[:n]
-	}
-	return len(shared)
 }
 
 func (b *buffer) cursor() cursor { return &bufferCursor{buffer: b, rest: b.slots} }

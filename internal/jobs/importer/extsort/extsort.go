@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/internal/base/cores"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
@@ -47,11 +48,13 @@ type Limits struct {
 type Scratch struct {
 	Limits
 	// Disk, if it is set before use, gives the room for the files.
-	Disk    *diskspace.Disk
-	fs      vfs.FS
-	dir     string
-	files   atomic.Uint64
-	buffers sync.Pool
+	Disk *diskspace.Disk
+	// Throttle, if it is set before use, says when sorts must take breaks for the sake of requests.
+	Throttle *pace.Throttle
+	fs       vfs.FS
+	dir      string
+	files    atomic.Uint64
+	buffers  sync.Pool
 }
 
 // NewScratch empties dir, which it creates when it is needed.
@@ -69,6 +72,10 @@ func NewScratch(fs vfs.FS, dir string, limits Limits) *Scratch {
 func (s *Scratch) newRun() *run {
 	const framesInBuffer = 1024
 	return &run{fs: s.fs, disk: s.Disk, path: s.fs.PathJoin(s.dir, fmt.Sprint(s.files.Add(1))), frameBytes: s.RunBytes/framesInBuffer + 1}
+}
+
+func (s *Scratch) breaks() *pace.Breaks {
+	return &pace.Breaks{Hurried: func() bool { return !s.Throttle.Busy() }}
 }
 
 func (s *Scratch) recycle(b *buffer) {
@@ -125,8 +132,8 @@ func (s *Sorter) startRun() {
 	s.runs = append(s.runs, out)
 	s.workers.Go(func() error {
 		defer s.scratch.recycle(full)
-		full.sort()
-		return out.write(s.ctx, full.cursor())
+		full.sort(s.scratch.breaks())
+		return out.write(s.ctx, full.cursor(), s.scratch.breaks())
 	})
 	s.filling = s.scratch.buffers.Get().(*buffer)
 }
@@ -141,9 +148,10 @@ func (s *Sorter) Spill() error {
 
 // Sorted ends the input, and calls take with each row in order, until it fails. A row is valid only during its call.
 func (s *Sorter) Sorted(take func(*Row) error) (err error) {
-	s.filling.sort()
+	breaks := s.scratch.breaks()
+	s.filling.sort(breaks)
 	if len(s.runs) == 0 {
-		return drain(s.filling.cursor(), take)
+		return drain(s.filling.cursor(), take, breaks)
 	}
 	if err := s.workers.Wait(); err != nil {
 		return err
@@ -156,7 +164,7 @@ func (s *Sorter) Sorted(take func(*Row) error) (err error) {
 		return err
 	}
 	defer m.close()
-	return drain(m, take)
+	return drain(m, take, breaks)
 }
 
 // Close waits for the workers, and removes the files that no run set has taken.

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
 // cursor gives rows in order.
@@ -14,8 +16,8 @@ type cursor interface {
 	next() (*Row, error)
 }
 
-func drain(c cursor, take func(*Row) error) error {
-	for {
+func drain(c cursor, take func(*Row) error, breaks *pace.Breaks) error {
+	for ; ; breaks.Did(1) {
 		row, err := c.next()
 		if row == nil {
 			return err
@@ -54,7 +56,7 @@ func (s *Scratch) mergeRuns(ctx context.Context, group []*run) ([]*run, error) {
 		return group, err
 	}
 	merged := []*run{s.newRun()}
-	err = merged[0].write(ctx, m)
+	err = merged[0].write(ctx, m, s.breaks())
 	m.close()
 	if err != nil {
 		removeRuns(merged)

@@ -15,6 +15,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
@@ -51,14 +52,14 @@ func removeRuns(runs []*run) {
 	}
 }
 
-func (r *run) write(ctx context.Context, rows cursor) error {
+func (r *run) write(ctx context.Context, rows cursor, breaks *pace.Breaks) error {
 	err := r.fs.MkdirAll(r.fs.PathDir(r.path), 0o700)
 	w := runWriter{run: r, ctx: ctx}
 	if err == nil {
 		w.file, err = r.fs.Create(r.path, vfs.WriteCategoryUnspecified)
 	}
 	if err == nil {
-		err = cmp.Or(drain(rows, w.add), w.endFrame(0), w.file.Close())
+		err = cmp.Or(drain(rows, w.add, breaks), w.endFrame(0), w.file.Close())
 	}
 	switch {
 	case err == nil:
