@@ -79,6 +79,16 @@ var hotBugs = []bug{
 		"./internal/ranges/txn", "TestLocksNeverWaitInACircle",
 	},
 	{
+		"X10", "a scan's lock holds up no commit",
+		[]edit{{"internal/ranges/txn/scheduler.go", "s.Spans.Against(p.Writes, a.Owner, now)", "s.Spans.Against(nil, a.Owner, now)"}},
+		clientTests, "TestScanningTransactionDoesNotStarve",
+	},
+	{
+		"X10", "a scan's lock holds up no prepare",
+		[]edit{{"internal/ranges/txn/scheduler.go", "if len(s.Spans.locks) > 0 &&", "if false &&"}},
+		clientTests, "TestScanningTransactionDoesNotStarve",
+	},
+	{
 		"X10", "a run after a conflict takes no locks",
 		[]edit{{"internal/client/kv/retry.go", "return c != nil && (", "return false && ("}},
 		clientTests, "TestSlowTransactionDoesNotStarve",

@@ -260,6 +260,57 @@ func TestSlowTransactionDoesNotStarve(t *testing.T) {
 	require.NoError(t, errors.Join(err, group.Wait()))
 }
 
+// X10: nor does one that scans keys among which others keep writing, in one range or across several.
+func TestScanningTransactionDoesNotStarve(t *testing.T) {
+	for name, reverse := range map[string]bool{"forward": false, "reverse": true} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, 1, []string{"m", "t"})
+			f.put("a", "0", "n", "0")
+			ctx, stop := context.WithCancel(f.ctx)
+			var group errgroup.Group
+			fresh := func(prefix string) []byte { return fmt.Append(nil, prefix, rand.N(50)) }
+			for _, write := range []func() error{
+				func() error { _, err := f.Put(ctx, fresh("b"), nil); return err },
+				func() error { _, err := f.Exec(ctx, waybill.NewTxn().Put(fresh("u"), nil).Put(fresh("o"), nil)); return err },
+				func() error { _, err := f.Exec(ctx, waybill.NewTxn().Put(fresh("c"), nil).Put(fresh("v"), nil)); return err },
+				func() error {
+					_, err := f.Update(ctx, func(tx *waybill.Tx) error { return add(tx, tx.GetForUpdate, "a", 1) })
+					return err
+				},
+			} {
+				group.Go(func() error {
+					for ; ; time.Sleep(time.Millisecond) {
+						if err := write(); ctx.Err() != nil {
+							return nil
+						} else if err != nil {
+							return err
+						}
+					}
+				})
+			}
+			var options []waybill.ScanOption
+			if reverse {
+				options = append(options, waybill.Reverse())
+			}
+			runs := 0
+			_, err := f.Update(f.ctx, func(tx *waybill.Tx) error {
+				if runs++; runs > 12 {
+					return errors.New("starved")
+				}
+				for _, err := range tx.Scan(waybill.Between(nil, []byte("t")), options...) {
+					if err != nil {
+						return err
+					}
+				}
+				time.Sleep(txn.LockTime / 2)
+				return errors.Join(add(tx, tx.GetForUpdate, "a", 1), tx.Put([]byte("total"), nil))
+			})
+			stop()
+			require.NoError(t, errors.Join(err, group.Wait()))
+		})
+	}
+}
+
 // The anchor is the key that others contend for, in whatever order the writes come.
 func TestAnchorIsTheContendedKey(t *testing.T) {
 	f := start(t, 1, []string{"m"})

@@ -69,6 +69,10 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 		early = early && tries < earlyRuns && tx.spoilt == nil
 		if s := &tx.snapshot; s.lost != nil {
 			wanted, lost = s.set(append(wanted, s.lost.Span())...), lost+1
+			// A fresh snapshot was not enough. A locking read moves it up, and finds the earlier reads changed.
+			if lost > 1 && !readOnly {
+				hot = &contested{all: true}
+			}
 		} else {
 			wanted, lost, hot = nil, 0, hot.after(tx)
 		}

@@ -27,6 +27,8 @@ type Tx struct {
 
 	lockOwner uint64
 	locked    [][]byte
+	// scanned has a key from each page that a scan has locked.
+	scanned [][]byte
 	// urgent is set once others are known to queue for one of the transaction's locks.
 	urgent bool
 	claim  wire.Claim
@@ -97,13 +99,18 @@ func (tx *Tx) get(key []byte, lock bool) (*wire.Row, error) {
 	return live(rowOf(key, resp))
 }
 
-func (tx *Tx) willLock(key []byte) {
+// ownLocks gives the transaction its standing in the queues for locks.
+func (tx *Tx) ownLocks() {
 	if tx.lockOwner == 0 {
 		tx.lockOwner = nonce()
 	}
 	if tx.claim.Since == 0 {
 		tx.claim.Since = tx.db.router.Time()
 	}
+}
+
+func (tx *Tx) willLock(key []byte) {
+	tx.ownLocks()
 	tx.claim.Several = tx.claim.Several || len(tx.locked) > 0 && !bytes.Equal(tx.locked[0], key)
 	tx.locked = append(tx.locked, key)
 }
@@ -226,7 +233,7 @@ func (tx *Tx) Commit() (hlc.Timestamp, error) {
 	if err != nil {
 		return 0, tx.uncovered(nil, err)
 	}
-	if tx.locked = nil; tx.early != nil {
+	if tx.locked, tx.scanned = nil, nil; tx.early != nil {
 		tx.early, tx.snapshot.at = nil, resp.Timestamp-1
 	}
 	return resp.Timestamp, nil
@@ -235,8 +242,8 @@ func (tx *Tx) Commit() (hlc.Timestamp, error) {
 // Rollback ends the transaction without applying it. After Commit it does nothing.
 func (tx *Tx) Rollback() {
 	tx.leaveBatch()
-	locked := tx.locked
-	tx.err, tx.locked = errEnded, nil
+	locked := append(tx.locked, tx.scanned...)
+	tx.err, tx.locked, tx.scanned = errEnded, nil, nil
 	if len(locked) == 0 {
 		return
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -42,6 +44,9 @@ func (s *txScan) next(yield func(*wire.Row, error) bool) error {
 		return err
 	}
 	covered := s.pass(resp)
+	if s.locks() {
+		s.tx.scanned = append(s.tx.scanned, keyIn(covered))
+	}
 	// The loop's body may read, and so move the snapshot up. Rows that are fetched but not yet
 	// yielded must be checked then too, so the whole page counts as read until the scan stops.
 	read := wire.NewSpan(covered)
@@ -67,12 +72,33 @@ func (s *txScan) next(yield func(*wire.Row, error) bool) error {
 	return nil
 }
 
+// locks reports whether the transaction has lost so often that it keeps others from writing what it scans (X10).
+func (s *txScan) locks() bool { return s.tx.contested != nil && s.tx.contested.all }
+
+func (s *txScan) pageRequest(at, uncertainUntil hlc.Timestamp) *wire.Request {
+	req := s.request(at, uncertainUntil)
+	if tx := s.tx; s.locks() {
+		tx.ownLocks()
+		req.Scan.LockOwner, req.Scan.Claim, tx.claim.Several = tx.lockOwner, &tx.claim, true
+	}
+	return req
+}
+
+// keyIn returns a key in the range of a page. Its start may be the empty key, which no request may name.
+func keyIn(page span.Span) []byte {
+	if len(keys.Bare(page.Start)) == 0 {
+		return span.Next(page.Start)
+	}
+	return page.Start
+}
+
 func (s *txScan) fetch() (*wire.Response, error) {
 	for s.tx.err == nil {
 		wanted := wire.NewSpan(s.rest)
 		s.begun = s.tx.snapshot.at != 0
-		vouched := s.fresh.Overlaps(s.rest)
-		resp, bound, err := s.tx.read(wanted, vouched || s.tx.snapshot.isFresh(wanted), s.request)
+		// A lock is no use on stale rows, so a locking scan is never certain.
+		vouched := s.fresh.Overlaps(s.rest) && !s.locks()
+		resp, bound, err := s.tx.read(wanted, vouched || s.tx.snapshot.isFresh(wanted) && !s.locks(), s.pageRequest)
 		if err != nil {
 			return nil, err
 		}
