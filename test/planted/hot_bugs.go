@@ -9,6 +9,16 @@ var hotBugs = []bug{
 		"./internal/cluster/coordinate", "TestPartsFollowTheAnchorsDecision",
 	},
 	{
+		"X1", "a store takes an answer to its earlier incarnation for a vote",
+		[]edit{{"internal/ranges/store/courier.go", "rand.Uint64()>>24", "rand.Uint64()>>64"}},
+		storeTests, "TestAnswerToAnEarlierIncarnationIsIgnored",
+	},
+	{
+		"X2", "a prepare whose answer was lost is taken for one that never came",
+		[]edit{{"internal/client/route/conclude.go", "sent: true", "sent: false"}},
+		"./internal/cluster/coordinate", "TestSmallTransaction",
+	},
+	{
 		"X4", "a caller's own ID is told of a conflict that is only expected",
 		[]edit{{"internal/ranges/holder/queue.go", "	if id.Born == 0 {", "	if false {"}},
 		storeTests, "TestOwnIDConflictsOnlyWithWhatHasCommitted",

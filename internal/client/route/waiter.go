@@ -129,5 +129,5 @@ func timeoutOf(ctx context.Context) uint32 {
 	if !ok {
 		return 0
 	}
-	return uint32(min(max(time.Until(deadline), 0), time.Hour)/time.Millisecond) + 1
+	return TimeoutUntil(deadline)
 }

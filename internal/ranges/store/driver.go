@@ -47,6 +47,10 @@ func (d *driver) drive(loops ...*loop) {
 			more = d.step(l, stepEvents, !more && i == len(loops)-1) || more
 		}
 	}
+	if d.patient {
+		// Nothing has left yet, so the votes that have just become durable need not wait for the next beat.
+		d.outgoing.Mail = d.store.courier.takeMail(d.outgoing.Mail)
+	}
 	d.flush(d.patient)
 	for _, l := range loops {
 		l.release()

@@ -1,0 +1,94 @@
+package coordinate
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/client/route"
+)
+
+// directNode holds the keys that start with "a" or "b", and has a peer that holds the others. Its store answers
+// from a script, and its router from another.
+type directNode struct {
+	script
+	direct   script
+	finished []*wire.Finish
+}
+
+func (n *directNode) Lookup(key []byte, _ bool) *wire.Route {
+	found, _ := n.Locate(context.Background(), key, false)
+	if found.Holder = 1; key[0] > 'b' {
+		found.Holder = 2
+	}
+	return found
+}
+
+func (n *directNode) Conclude(resp *wire.Response) (*wire.Response, bool) {
+	return new(route.Router).Conclude(resp)
+}
+
+func (n *directNode) SubmitBrief(req *wire.Request, done func(*wire.Response)) {
+	if req.Finish != nil {
+		n.finished = append(n.finished, req.Finish)
+		return
+	}
+	n.AskPeer(1, req, done)
+}
+
+func (n *directNode) AskPeer(to wire.StoreID, req *wire.Request, done func(*wire.Response)) bool {
+	require.Equal(n.t, n.Lookup(req.Key, false).Holder, to)
+	if resp, lost, _ := n.direct.Send(context.Background(), req); lost {
+		done(nil)
+	} else {
+		done(resp)
+	}
+	return true
+}
+
+func TestSmallTransactionNeedsTheRouterOnlyWhenSomethingGoesWrong(t *testing.T) {
+	local, remote, decision := step{request: "prepare b", resp: at(5)}, step{request: "prepare c", resp: at(7)}, step{request: "commit [b c] from 7", resp: at(9)}
+	resolveB, resolveC := step{request: "resolve b at 9", resp: at(0)}, step{request: "resolve c at 9", resp: at(0)}
+	lost := func(s step) step { return step{s.request, s.resp, true} }
+	moved := func(s step) step { return step{request: s.request, resp: &wire.Response{Redirect: true}} }
+	for name, test := range map[string]struct {
+		direct, routed []step
+		want           api.Code
+	}{
+		"all is well":         {direct: []step{local, remote, decision, resolveB, resolveC}},
+		"a part's lease left": {direct: []step{local, moved(remote), decision, resolveB, moved(resolveC)}, routed: []step{remote, resolveC}},
+		"a vote is lost":      {direct: []step{local, lost(remote), decision, resolveB, resolveC}, routed: []step{remote}},
+		"and never comes": {
+			direct: []step{local, lost(remote), {request: "resolve b at 0", resp: at(0)}, {request: "resolve c at 0", resp: at(0)}},
+			routed: []step{{request: "prepare c", resp: fails(api.Code_UNAVAILABLE)}}, want: api.Code_UNAVAILABLE,
+		},
+		"the decision is in doubt": {
+			direct: []step{local, remote, {request: decision.request, resp: fails(api.Code_OUTCOME_UNKNOWN)}, {request: "bar attempt", resp: at(9)}, resolveB, resolveC},
+			routed: []step{{request: decision.request, resp: fails(api.Code_UNAVAILABLE)}},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := &directNode{script: script{t: t, steps: test.routed}, direct: script{t: t, steps: test.direct}}
+				c := New(n, n)
+				defer c.Close()
+				answers := make(chan *wire.Response, 2)
+				writes := []*wire.Write{{Key: []byte("a")}, {Key: []byte("b")}, {Key: []byte("c")}}
+				c.Commit(&wire.Commit{Id: &wire.TxnID{Anchor: []byte("a"), Born: 50}, Txn: &wire.Txn{Writes: writes}}, false, func(resp *wire.Response) { answers <- resp })
+				if len(test.routed) > 0 {
+					synctest.Wait()
+				}
+				require.Len(t, answers, 1)
+				require.Equal(t, test.want, (<-answers).Error.GetCode())
+				require.Empty(t, n.steps)
+				require.Empty(t, n.direct.steps)
+				require.Len(t, n.finished, 1)
+				require.Equal(t, test.want == 0, n.finished[0].Resolved != nil)
+			})
+		})
+	}
+}
