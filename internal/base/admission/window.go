@@ -42,6 +42,8 @@ const (
 	maxWaiting = 128 << 10
 	// A sweep looks at this many new calls, which takes about a millisecond.
 	sweptCalls = 2048
+	// A queue is moving if it would all be sent in this many ticks.
+	movingTicks = 30
 )
 
 // Call is what a Window keeps.
@@ -225,9 +227,13 @@ func (w *Window[T]) Remove(match func(T) bool) (removed []T) {
 	return w.removeFrom(0, len(w.fresh), match)
 }
 
-// Sweep is Remove for what may as well be found a little later. Of a long queue it looks at a random part, and at another
-// for as long as that pays. Looking at all of it on every tick would hold up the owner so much that it never got shorter.
+// Sweep is Remove for what may as well be found a little later, or at its turn. It leaves alone a queue that is moving.
+// Of a long one it looks at a random part, and at another for as long as that pays. Looking at all of it on every tick
+// would hold up the owner so much that it never got shorter.
 func (w *Window[T]) Sweep(match func(T) bool) (removed []T) {
+	if w.flow.Taken*movingTicks >= w.Waiting() {
+		return nil
+	}
 	for len(w.fresh) > sweptCalls {
 		from := rand.IntN(len(w.fresh)+sweptCalls) - sweptCalls
 		found := w.removeFrom(max(from, 0), min(from+sweptCalls, len(w.fresh)), match)

@@ -40,3 +40,17 @@ func TestSweepOfALongQueueIsShortAndFindsAllInTheEnd(t *testing.T) {
 	}
 	require.Zero(t, w.Waiting())
 }
+
+func TestQueueThatIsMovingIsNotSwept(t *testing.T) {
+	w := NewWindow[numberedCall](OneCall, func() time.Duration { return 0 })
+	require.True(t, w.Try(1, Fresh))
+	for n := range numberedCall(movingTicks) {
+		w.Offer(n, 1, Fresh)
+	}
+	all := func(numberedCall) bool { return true }
+	w.Release(1)
+	w.Next()
+	require.Empty(t, w.Sweep(all))
+	w.Tick(OldestFirst)
+	require.Len(t, w.Sweep(all), movingTicks-1)
+}

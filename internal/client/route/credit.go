@@ -48,7 +48,8 @@ func (c *call) stage() admission.Stage {
 	switch {
 	case c.req.Urgent || !c.req.UsesCredit():
 		return admission.Urgent
-	case !c.req.Begins() || c.doubt || c.searcher != nil:
+	// One that is sent on to a new holder has had its turn.
+	case !c.req.Begins() || c.doubt || c.searcher != nil || c.sentOn:
 		return admission.Begun
 	case c.waited:
 		return admission.Retried
