@@ -17,6 +17,8 @@ const (
 	mostGCPercent  = 1600
 	leastGCPercent = 25
 	mostGarbage    = 1 << 30
+	// Few cores make little garbage, and gain nothing from more room than this for each, or than the heap's own size.
+	garbagePerCore = 128 << 20
 	// The room for garbage shrinks this slowly. If it followed the write buffers, the runtime would give pages back
 	// and take them again every few seconds.
 	peakSeconds = 64
@@ -36,15 +38,15 @@ func paceCollector(ctx context.Context) {
 		metrics.Read(live)
 		peak = max(live[0].Value.Uint64(), peak-peak/peakSeconds)
 		// A change stops the world for a moment.
-		if wanted := gcPercentFor(live[0].Value.Uint64(), peak); wanted != percent {
+		if wanted := gcPercentFor(live[0].Value.Uint64(), peak, runtime.NumCPU()); wanted != percent {
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}
 	}
 }
 
-func gcPercentFor(live, peak uint64) int {
-	garbage := min(max(peak, 1)*usualGCPercent/100, mostGarbage)
+func gcPercentFor(live, peak uint64, cores int) int {
+	garbage := min(max(peak, 1)*usualGCPercent/100, max(uint64(cores)*garbagePerCore, peak), mostGarbage)
 	percent := min(int(100*garbage/max(live, 1)), mostGCPercent)
 	return max(percent-percent%leastGCPercent, leastGCPercent)
 }
