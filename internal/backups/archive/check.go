@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,11 +20,11 @@ import (
 )
 
 const (
-	// requestCost is how many bytes a request counts as, and a listing takes one for every listPage objects.
+	// requestCost is how many bytes a request counts as, and a listing takes one for each server and for every listPage objects.
 	requestCost = 128 << 10
 	listPage    = 1000
-	// listWholeBytes is the size up to which a link's objects are listed at once, and not writer by writer.
-	listWholeBytes = 4 << 30
+	// listBytes is about the most of a link that one listing takes from each server.
+	listBytes = 4 << 30
 )
 
 // LinkDamage is what [Check] has found in one link.
@@ -79,25 +81,24 @@ func goAround(c chain.Chain, number *uint32, budget int, step func(l chain.Link,
 // listLink compares the size of a link's objects with that in its manifest.
 func listLink(ctx context.Context, store blob.Store, l chain.Link, at *wire.CheckCursor, budget *int) (done bool, err error) {
 	writers := slices.Sorted(slices.Values(l.Writers))
-	prefixes := writers
-	if l.Bytes <= listWholeBytes && len(writers) > 1 {
-		prefixes = []string{chain.DataPrefix(l.Job)}
-	}
-	for ; int(at.ListedWriters) < len(prefixes); at.ListedWriters++ {
+	servers := serversOf(store)
+	atOnce := max(uint64(len(writers))*uint64(servers)*listBytes/max(l.Bytes, 1), 1)
+	for int(at.ListedWriters) < len(writers) {
 		if *budget <= 0 {
 			return false, nil
 		}
+		prefix, group := nextWriters(writers, int(at.ListedWriters), len(chain.DataPrefix(l.Job)), atOnce)
 		objects, bytes := 0, uint64(0)
-		for object, err := range store.List(ctx, prefixes[at.ListedWriters]) {
+		for object, err := range store.List(ctx, prefix) {
 			if err != nil {
 				return false, err
 			}
-			if objects++; madeBy(writers, object.Name) {
+			if objects++; madeBy(group, object.Name) {
 				bytes += uint64(object.Size)
 			}
 		}
-		at.ListedBytes += bytes
-		*budget -= requestCost * (1 + objects/listPage)
+		at.ListedWriters, at.ListedBytes = at.ListedWriters+uint32(len(group)), at.ListedBytes+bytes
+		*budget -= requestCost * (servers + objects/listPage)
 	}
 	found := at.ListedBytes
 	if at.ListedWriters, at.ListedBytes = 0, 0; len(writers) > 0 && found < l.Bytes {
@@ -105,6 +106,20 @@ func listLink(ctx context.Context, store blob.Store, l chain.Link, at *wire.Chec
 			chain.DataPrefix(l.Job), found, l.Bytes)
 	}
 	return true, nil
+}
+
+// nextWriters returns the shortest prefix of writers[from], of at least some length, that at most so many writers
+// share, and those of them from there on. The writers are sorted.
+func nextWriters(writers []string, from, shortest int, most uint64) (prefix string, group []string) {
+	for n := shortest; n < len(writers[from]); n++ {
+		prefix = writers[from][:n]
+		first, _ := slices.BinarySearch(writers, prefix)
+		end := from + sort.Search(len(writers)-from, func(i int) bool { return !strings.HasPrefix(writers[from+i], prefix) })
+		if uint64(end-first) <= most {
+			return prefix, writers[from:end]
+		}
+	}
+	return writers[from], writers[from : from+1]
 }
 
 // readLink fetches a link's blocks, from the cursor's key on, and checks their hashes.

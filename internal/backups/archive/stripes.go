@@ -1,10 +1,10 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"hash/crc32"
 	"iter"
+	"sync"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob"
@@ -71,33 +71,66 @@ func (s striped) Delete(ctx context.Context, name string) error {
 }
 
 func (s striped) List(ctx context.Context, prefix string) iter.Seq2[blob.Object, error] {
-	all := s[0].List(ctx, prefix)
-	if n := min(len(prefix), len(chain.ObjectsPrefix)); prefix[:n] == chain.ObjectsPrefix[:n] {
-		for _, server := range s[1:] {
-			all = interleave(all, server.List(ctx, prefix))
-		}
+	if n := min(len(prefix), len(chain.ObjectsPrefix)); prefix[:n] != chain.ObjectsPrefix[:n] {
+		return s[0].List(ctx, prefix)
 	}
-	return all
-}
-
-// interleave joins two listings, and yields a name that both have once.
-func interleave(a, b iter.Seq2[blob.Object, error]) iter.Seq2[blob.Object, error] {
 	return func(yield func(blob.Object, error) bool) {
-		next, stop := iter.Pull2(b)
-		defer stop()
-		other, failure, more := next()
-		for object, err := range a {
-			for ; err == nil && more && failure == nil && other.Name <= object.Name; other, failure, more = next() {
-				if other.Name != object.Name && !yield(other, nil) {
-					return
-				}
-			}
-			if err = cmp.Or(err, failure); !yield(object, err) || err != nil {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		listings, names := make([]listing, len(s)), make([][]byte, len(s))
+		var first sync.WaitGroup
+		for i, server := range s {
+			next, stop := iter.Pull2(server.List(ctx, prefix))
+			defer stop()
+			listings[i].next = next
+			// One after another, a hundred servers would take a second to say that they have nothing.
+			first.Go(func() { names[i] = listings[i].advance() })
+		}
+		first.Wait()
+		for _, l := range listings {
+			if l.err != nil {
+				yield(blob.Object{}, l.err)
 				return
 			}
 		}
-		for more && yield(other, failure) {
-			other, failure, more = next()
+		order, last := newTournament(names, 0), ""
+		for i, more := order.winner(); more; i, more = order.winner() {
+			l := &listings[i]
+			if l.at.Name != last && !yield(l.at, nil) {
+				return
+			}
+			last = l.at.Name
+			if order.replace(l.advance()); l.err != nil {
+				yield(blob.Object{}, l.err)
+				return
+			}
 		}
 	}
+}
+
+// listing is the position in one server's.
+type listing struct {
+	next func() (blob.Object, error, bool)
+	at   blob.Object
+	err  error
+}
+
+// advance returns the next name, or nil at the end or after an error.
+func (l *listing) advance() []byte {
+	var more bool
+	if l.at, l.err, more = l.next(); !more || l.err != nil {
+		return nil
+	}
+	return []byte(l.at.Name)
+}
+
+// serversOf returns how many requests it takes to list a few of a store's objects.
+func serversOf(store blob.Store) int {
+	switch s := store.(type) {
+	case striped:
+		return len(s)
+	case *encrypted:
+		return serversOf(s.Store)
+	}
+	return 1
 }
