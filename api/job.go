@@ -6,11 +6,15 @@ import (
 	"time"
 )
 
+const jobIDRandomBits = 22
+
 // NewJobID returns an ID for a new job. IDs sort by the time at which they were made.
 func NewJobID() uint64 {
-	const randomBits = 22
-	return uint64(time.Now().UnixMilli())<<randomBits | rand.Uint64N(1<<randomBits)
+	return uint64(time.Now().UnixMilli())<<jobIDRandomBits | rand.Uint64N(1<<jobIDRandomBits)
 }
+
+// JobIDTime returns when an ID of [NewJobID] was made.
+func JobIDTime(id uint64) time.Time { return time.UnixMilli(int64(id >> jobIDRandomBits)) }
 
 // Name returns the state as users see it, such as "running".
 func (s Job_State) Name() string { return strings.ToLower(s.String()) }

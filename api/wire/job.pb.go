@@ -571,6 +571,67 @@ func (x *ImportCheckpoint) GetSoFar() *api.ImportResult {
 	return nil
 }
 
+// The lowest and highest IDs of the jobs that have been retired. No job can begin under one between them.
+type RetiredJobs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	First         uint64                 `protobuf:"fixed64,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"fixed64,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetiredJobs) Reset() {
+	*x = RetiredJobs{}
+	mi := &file_api_wire_job_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetiredJobs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetiredJobs) ProtoMessage() {}
+
+func (x *RetiredJobs) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_job_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetiredJobs.ProtoReflect.Descriptor instead.
+func (*RetiredJobs) Descriptor() ([]byte, []int) {
+	return file_api_wire_job_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RetiredJobs) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RetiredJobs) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *RetiredJobs) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type JobRoster_Claim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -588,7 +649,7 @@ type JobRoster_Claim struct {
 
 func (x *JobRoster_Claim) Reset() {
 	*x = JobRoster_Claim{}
-	mi := &file_api_wire_job_proto_msgTypes[6]
+	mi := &file_api_wire_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +661,7 @@ func (x *JobRoster_Claim) String() string {
 func (*JobRoster_Claim) ProtoMessage() {}
 
 func (x *JobRoster_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[6]
+	mi := &file_api_wire_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +732,7 @@ type JobOwner_Running struct {
 
 func (x *JobOwner_Running) Reset() {
 	*x = JobOwner_Running{}
-	mi := &file_api_wire_job_proto_msgTypes[7]
+	mi := &file_api_wire_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +744,7 @@ func (x *JobOwner_Running) String() string {
 func (*JobOwner_Running) ProtoMessage() {}
 
 func (x *JobOwner_Running) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[7]
+	mi := &file_api_wire_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +846,11 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\bingested\x18\x03 \x01(\v2\x18.waybill.v1.ImportResultR\bingested\x12\x14\n" +
 	"\x05empty\x18\x04 \x01(\bR\x05empty\x12&\n" +
 	"\x04done\x18\x05 \x03(\v2\x12.waybill.wire.SpanR\x04done\x12/\n" +
-	"\x06so_far\x18\x06 \x01(\v2\x18.waybill.v1.ImportResultR\x05soFarB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\x06so_far\x18\x06 \x01(\v2\x18.waybill.v1.ImportResultR\x05soFar\"Q\n" +
+	"\vRetiredJobs\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x06R\x04lastB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_job_proto_rawDescOnce sync.Once
@@ -800,7 +865,7 @@ func file_api_wire_job_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_job_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_wire_job_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_wire_job_proto_goTypes = []any{
 	(ImportEntry_Outcome)(0),   // 0: waybill.wire.ImportEntry.Outcome
 	(*JobRecord)(nil),          // 1: waybill.wire.JobRecord
@@ -809,25 +874,26 @@ var file_api_wire_job_proto_goTypes = []any{
 	(*ImportEntry)(nil),        // 4: waybill.wire.ImportEntry
 	(*ImportCommits)(nil),      // 5: waybill.wire.ImportCommits
 	(*ImportCheckpoint)(nil),   // 6: waybill.wire.ImportCheckpoint
-	(*JobRoster_Claim)(nil),    // 7: waybill.wire.JobRoster.Claim
-	(*JobOwner_Running)(nil),   // 8: waybill.wire.JobOwner.Running
-	(*api.Job)(nil),            // 9: waybill.v1.Job
-	(ImportStep_OnExisting)(0), // 10: waybill.wire.ImportStep.OnExisting
-	(*api.ImportResult)(nil),   // 11: waybill.v1.ImportResult
-	(*Span)(nil),               // 12: waybill.wire.Span
-	(*api.Progress)(nil),       // 13: waybill.v1.Progress
+	(*RetiredJobs)(nil),        // 7: waybill.wire.RetiredJobs
+	(*JobRoster_Claim)(nil),    // 8: waybill.wire.JobRoster.Claim
+	(*JobOwner_Running)(nil),   // 9: waybill.wire.JobOwner.Running
+	(*api.Job)(nil),            // 10: waybill.v1.Job
+	(ImportStep_OnExisting)(0), // 11: waybill.wire.ImportStep.OnExisting
+	(*api.ImportResult)(nil),   // 12: waybill.v1.ImportResult
+	(*Span)(nil),               // 13: waybill.wire.Span
+	(*api.Progress)(nil),       // 14: waybill.v1.Progress
 }
 var file_api_wire_job_proto_depIdxs = []int32{
-	9,  // 0: waybill.wire.JobRecord.job:type_name -> waybill.v1.Job
-	7,  // 1: waybill.wire.JobRoster.claims:type_name -> waybill.wire.JobRoster.Claim
-	8,  // 2: waybill.wire.JobOwner.running:type_name -> waybill.wire.JobOwner.Running
+	10, // 0: waybill.wire.JobRecord.job:type_name -> waybill.v1.Job
+	8,  // 1: waybill.wire.JobRoster.claims:type_name -> waybill.wire.JobRoster.Claim
+	9,  // 2: waybill.wire.JobOwner.running:type_name -> waybill.wire.JobOwner.Running
 	0,  // 3: waybill.wire.ImportEntry.outcome:type_name -> waybill.wire.ImportEntry.Outcome
-	10, // 4: waybill.wire.ImportEntry.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	11, // 4: waybill.wire.ImportEntry.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
 	4,  // 5: waybill.wire.ImportCommits.imports:type_name -> waybill.wire.ImportEntry
-	11, // 6: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
-	12, // 7: waybill.wire.ImportCheckpoint.done:type_name -> waybill.wire.Span
-	11, // 8: waybill.wire.ImportCheckpoint.so_far:type_name -> waybill.v1.ImportResult
-	13, // 9: waybill.wire.JobOwner.Running.progress:type_name -> waybill.v1.Progress
+	12, // 6: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
+	13, // 7: waybill.wire.ImportCheckpoint.done:type_name -> waybill.wire.Span
+	12, // 8: waybill.wire.ImportCheckpoint.so_far:type_name -> waybill.v1.ImportResult
+	14, // 9: waybill.wire.JobOwner.Running.progress:type_name -> waybill.v1.Progress
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -849,7 +915,7 @@ func file_api_wire_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_job_proto_rawDesc), len(file_api_wire_job_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,6 +31,11 @@ var importBugs = []bug{
 		storeTests, "TestFenceFollowsSplitsAndLeases",
 	},
 	{
+		"I7", "a retired import can be decided again",
+		[]edit{{"internal/jobs/job/retire.go", "err != nil || refusal == nil", "err != nil || refusal != nil"}},
+		"./internal/jobs/restore", "TestRetiredImportsLeaveTheTablesAndChangeNoRestore",
+	},
+	{
 		"I2", "reads do not wait for a promised import",
 		[]edit{{"internal/ranges/command/imports.go", "imp.Phase == Import_PROMISED && imp.Timestamp <= ts", "ts == 0"}},
 		storeTests, "TestImportAppearsAtItsCommitTimestamp",

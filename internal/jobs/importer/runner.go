@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/retry"
+	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -41,6 +42,9 @@ type task struct {
 	// leave frees the place that enterRanges took, if it took one.
 	leave func()
 }
+
+// Retire implements job.Retirer.
+func (r runner) Retire(tx *kv.Tx, id uint64) (bool, error) { return r.cfg.Protocol.Retire(tx, id) }
 
 func (r runner) Undo(ctx context.Context, h *job.Handle) error {
 	// The checkpoint is saved before the import begins, and the save is fenced.

@@ -45,7 +45,9 @@ type outcomes map[uint64]*chainpb.Outcome
 func (o outcomes) addChanges(ctx context.Context, db *kv.DB, period feed.Options) error {
 	for batch, err := range feed.Read(ctx, db, period) {
 		for _, v := range batch.Versions {
-			err = cmp.Or(err, o.add(v.Value, v.Timestamp))
+			if !v.Deleted { // or else the import was retired
+				err = cmp.Or(err, o.add(v.Value, v.Timestamp))
+			}
 		}
 		if err != nil {
 			return err

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
 const (
@@ -52,6 +53,9 @@ func (l statusTable) open(ctx context.Context, id uint64, s span.Span, rule wire
 		case err != nil:
 			return err
 		case entry == nil:
+			if err := job.CheckKnown(tx, id); err != nil {
+				return err
+			}
 			return systable.Put(tx, entryKey(id), &wire.ImportEntry{Version: statusVersion, Id: id, Start: s.Start, End: s.End, OnExisting: rule})
 		case entry.Outcome == wire.ImportEntry_ABORTED:
 			return errAborted(id)
@@ -123,6 +127,9 @@ func (l statusTable) update(ctx context.Context, id uint64, allowed func(*wire.I
 			return err
 		}
 		if entry == nil {
+			if err := job.CheckKnown(tx, id); err != nil {
+				return err
+			}
 			entry = &wire.ImportEntry{Version: statusVersion, Id: id}
 		}
 		if !allowed(entry) {
@@ -146,4 +153,14 @@ func endCommit(tx *kv.Tx, id uint64) error {
 	}
 	commits.Imports = slices.DeleteFunc(commits.Imports, func(e *wire.ImportEntry) bool { return e.Id == id })
 	return systable.Put(tx, commitsKey(), commits)
+}
+
+// Retire deletes a finished job's entry, unless that is undecided. Its ranges have all had the outcome, and a
+// backup that meets its rows takes their commit timestamp from those.
+func (p *Protocol) Retire(tx *kv.Tx, id uint64) (bool, error) {
+	entry, err := decodeEntry(tx.Get(entryKey(id)))
+	if err != nil || entry != nil && entry.Outcome == wire.ImportEntry_UNDECIDED {
+		return false, err
+	}
+	return true, tx.Delete(entryKey(id))
 }

@@ -83,14 +83,20 @@ func (t *table) write(batch []*change) (taken int) {
 		if roster == nil {
 			roster = &wire.JobRoster{Version: formatVersion}
 		}
-		records, err := tx.GetMany(recordKeys)
+		records, err := tx.GetMany(append(recordKeys, retiredKey()))
 		if err != nil {
 			return err
 		}
+		var retired *wire.RetiredJobs
+		if row := records[len(recordKeys)]; !row.Deleted {
+			if retired, err = decodeRetired(row, nil); err != nil {
+				return err
+			}
+		}
 		bytes := 0
-		for taken = 0; taken < len(records) && bytes < batchBytes; taken++ {
+		for taken = 0; taken < len(recordKeys) && bytes < batchBytes; taken++ {
 			c := batch[taken]
-			if c.state, c.err = c.apply(tx, roster, records[taken]); c.err == nil {
+			if c.state, c.err = c.apply(tx, roster, retired, records[taken]); c.err == nil {
 				bytes += c.state.record.SizeVT()
 			}
 		}
@@ -109,7 +115,7 @@ func (t *table) write(batch []*change) (taken int) {
 }
 
 // apply leaves the roster as it was if it fails.
-func (c *change) apply(tx *kv.Tx, roster *wire.JobRoster, row *wire.Row) (_ *state, err error) {
+func (c *change) apply(tx *kv.Tx, roster *wire.JobRoster, retired *wire.RetiredJobs, row *wire.Row) (_ *state, err error) {
 	var record *wire.JobRecord
 	if !row.Deleted {
 		if record, err = systable.Unmarshal[wire.JobRecord](row.Value, formatVersion); err != nil {
@@ -119,6 +125,9 @@ func (c *change) apply(tx *kv.Tx, roster *wire.JobRoster, row *wire.Row) (_ *sta
 	was := claimIndex(roster, c.id)
 	s := &state{now: tx.ReadTimestamp(), record: record, claim: claimOf(roster, c.id).CloneVT()}
 	if err := c.edit(tx, s); err != nil {
+		return nil, err
+	}
+	if err := refuseRetired(retired, c.id); err != nil && record == nil {
 		return nil, err
 	}
 	if was < 0 && s.claim != nil && len(roster.Claims) >= maxUnfinished {

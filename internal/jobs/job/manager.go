@@ -79,6 +79,7 @@ func (m *Manager) Register(kind string, r Runner) { m.runners[kind] = r }
 // Start begins to renew this node's claims and to adopt abandoned jobs.
 func (m *Manager) Start() {
 	m.tasks.Go(m.keepRenewing)
+	m.tasks.Go(m.keepRetiring)
 	m.repeat(func() time.Duration { return renewEvery }, m.heed)
 	m.repeat(m.nextLook, m.adoptLapsed)
 }

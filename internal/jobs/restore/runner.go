@@ -66,6 +66,9 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	return result.MarshalVT()
 }
 
+// Retire implements job.Retirer.
+func (r runner) Retire(tx *kv.Tx, id uint64) (bool, error) { return r.Protocol.Retire(tx, id) }
+
 func (r runner) Undo(ctx context.Context, h *job.Handle) error {
 	err := r.Protocol.Undo(ctx, h)
 	if err == nil && h.Checkpoint() != nil {
