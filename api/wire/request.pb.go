@@ -652,7 +652,9 @@ type Response struct {
 	// Commit and Prepare: a key for which others contend. It would be the best anchor for the next transaction.
 	HotKey []byte `protobuf:"bytes,36,opt,name=hot_key,json=hotKey,proto3" json:"hot_key,omitempty"`
 	// Get with a lock: how many microseconds the holder kept the request before it read.
-	QueuedUs      uint32 `protobuf:"varint,37,opt,name=queued_us,json=queuedUs,proto3" json:"queued_us,omitempty"`
+	QueuedUs uint32 `protobuf:"varint,37,opt,name=queued_us,json=queuedUs,proto3" json:"queued_us,omitempty"`
+	// Prepare: if not zero, the part is not durable yet, and the vote holds only for a commit at or below this.
+	VoteUntil     uint64 `protobuf:"fixed64,38,opt,name=vote_until,json=voteUntil,proto3" json:"vote_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +853,13 @@ func (x *Response) GetHotKey() []byte {
 func (x *Response) GetQueuedUs() uint32 {
 	if x != nil {
 		return x.QueuedUs
+	}
+	return 0
+}
+
+func (x *Response) GetVoteUntil() uint64 {
+	if x != nil {
+		return x.VoteUntil
 	}
 	return 0
 }
@@ -1763,6 +1772,8 @@ type Commit struct {
 	Attempt *Attempt `protobuf:"bytes,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The highest vote. The commit is at or above it.
 	MinTimestamp uint64 `protobuf:"fixed64,5,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
+	// If not zero, the lowest vote_until. The attempt yields rather than commit above it.
+	MaxTimestamp uint64 `protobuf:"fixed64,10,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
 	// The Request.key of each prepared part.
 	Parts [][]byte `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
 	// A condition failed in another part. The failure is stored as the outcome of a caller's own ID.
@@ -1845,6 +1856,13 @@ func (x *Commit) GetMinTimestamp() uint64 {
 	return 0
 }
 
+func (x *Commit) GetMaxTimestamp() uint64 {
+	if x != nil {
+		return x.MaxTimestamp
+	}
+	return 0
+}
+
 func (x *Commit) GetParts() [][]byte {
 	if x != nil {
 		return x.Parts
@@ -1869,10 +1887,12 @@ func (x *Commit) GetResults() []*Row {
 // Prepare validates and locks one range's part, whose first key is Request.key.
 // Response.timestamp is its vote.
 type Prepare struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *TxnID                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Attempt       *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Txn           *Txn                   `protobuf:"bytes,3,opt,name=txn,proto3" json:"txn,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      *TxnID                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Attempt *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Txn     *Txn                   `protobuf:"bytes,3,opt,name=txn,proto3" json:"txn,omitempty"`
+	// A part that writes nothing may vote before it is durable.
+	MayVoteEarly  bool `protobuf:"varint,4,opt,name=may_vote_early,json=mayVoteEarly,proto3" json:"may_vote_early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1926,6 +1946,13 @@ func (x *Prepare) GetTxn() *Txn {
 		return x.Txn
 	}
 	return nil
+}
+
+func (x *Prepare) GetMayVoteEarly() bool {
+	if x != nil {
+		return x.MayVoteEarly
+	}
+	return false
 }
 
 // Resolve ends the part that was prepared under Request.key, if it is still there.
@@ -2889,7 +2916,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
 	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\xc2\x05\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\xe1\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -2918,7 +2945,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\tcontended\x18\x1f \x01(\bR\tcontended\x12\x14\n" +
 	"\x05early\x18# \x01(\bR\x05early\x12\x17\n" +
 	"\ahot_key\x18$ \x01(\fR\x06hotKey\x12\x1b\n" +
-	"\tqueued_us\x18% \x01(\rR\bqueuedUs\"}\n" +
+	"\tqueued_us\x18% \x01(\rR\bqueuedUs\x12\x1d\n" +
+	"\n" +
+	"vote_until\x18& \x01(\x06R\tvoteUntil\"}\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
@@ -2991,21 +3020,24 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aAttempt\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x1a\n" +
-	"\bpriority\x18\x03 \x01(\x06R\bpriority\"\xc4\x02\n" +
+	"\bpriority\x18\x03 \x01(\x06R\bpriority\"\xe9\x02\n" +
 	"\x06Commit\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12#\n" +
 	"\x03txn\x18\x02 \x01(\v2\x11.waybill.wire.TxnR\x03txn\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x14\n" +
 	"\x05began\x18\t \x01(\x06R\x05began\x12/\n" +
 	"\aattempt\x18\x04 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12#\n" +
-	"\rmin_timestamp\x18\x05 \x01(\x06R\fminTimestamp\x12\x14\n" +
+	"\rmin_timestamp\x18\x05 \x01(\x06R\fminTimestamp\x12#\n" +
+	"\rmax_timestamp\x18\n" +
+	" \x01(\x06R\fmaxTimestamp\x12\x14\n" +
 	"\x05parts\x18\x06 \x03(\fR\x05parts\x12)\n" +
 	"\x10condition_failed\x18\a \x01(\bR\x0fconditionFailed\x12+\n" +
-	"\aresults\x18\b \x03(\v2\x11.waybill.wire.RowR\aresults\"\x84\x01\n" +
+	"\aresults\x18\b \x03(\v2\x11.waybill.wire.RowR\aresults\"\xaa\x01\n" +
 	"\aPrepare\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12/\n" +
 	"\aattempt\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12#\n" +
-	"\x03txn\x18\x03 \x01(\v2\x11.waybill.wire.TxnR\x03txn\"A\n" +
+	"\x03txn\x18\x03 \x01(\v2\x11.waybill.wire.TxnR\x03txn\x12$\n" +
+	"\x0emay_vote_early\x18\x04 \x01(\bR\fmayVoteEarly\"A\n" +
 	"\aResolve\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"`\n" +

@@ -113,6 +113,7 @@ func (m *Response) CloneVT() *Response {
 	r.Contended = m.Contended
 	r.Early = m.Early
 	r.QueuedUs = m.QueuedUs
+	r.VoteUntil = m.VoteUntil
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -485,6 +486,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.Began = m.Began
 	r.Attempt = m.Attempt.CloneVT()
 	r.MinTimestamp = m.MinTimestamp
+	r.MaxTimestamp = m.MaxTimestamp
 	r.ConditionFailed = m.ConditionFailed
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -526,6 +528,7 @@ func (m *Prepare) CloneVT() *Prepare {
 	r.Id = m.Id.CloneVT()
 	r.Attempt = m.Attempt.CloneVT()
 	r.Txn = m.Txn.CloneVT()
+	r.MayVoteEarly = m.MayVoteEarly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1228,6 +1231,14 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.VoteUntil != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VoteUntil))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.QueuedUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedUs))
@@ -2269,6 +2280,12 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MaxTimestamp))
+		i--
+		dAtA[i] = 0x51
+	}
 	if m.Began != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Began))
@@ -2381,6 +2398,16 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayVoteEarly {
+		i--
+		if m.MayVoteEarly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Txn != nil {
 		size, err := m.Txn.MarshalToSizedBufferVT(dAtA[:i])
@@ -3410,6 +3437,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.QueuedUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedUs))
 	}
+	if m.VoteUntil != 0 {
+		n += 10
+	}
 	if m.Origin != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Origin))
 	}
@@ -3757,6 +3787,9 @@ func (m *Commit) SizeVT() (n int) {
 	if m.Began != 0 {
 		n += 9
 	}
+	if m.MaxTimestamp != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3778,6 +3811,9 @@ func (m *Prepare) SizeVT() (n int) {
 	if m.Txn != nil {
 		l = m.Txn.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MayVoteEarly {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5710,6 +5746,16 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 38:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoteUntil", wireType)
+			}
+			m.VoteUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VoteUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
@@ -7654,6 +7700,16 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Began = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxTimestamp", wireType)
+			}
+			m.MaxTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MaxTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7813,6 +7869,26 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayVoteEarly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayVoteEarly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11024,6 +11100,16 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 38:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoteUntil", wireType)
+			}
+			m.VoteUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VoteUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
@@ -12942,6 +13028,16 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Began = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxTimestamp", wireType)
+			}
+			m.MaxTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MaxTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13101,6 +13197,26 @@ func (m *Prepare) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayVoteEarly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayVoteEarly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -84,6 +84,31 @@ var hotBugs = []bug{
 		"./internal/ranges/txn", "TestBlindPartsShareAKey",
 	},
 	{
+		"X11", "an early vote holds beyond the lease's ceiling",
+		[]edit{{"internal/ranges/holder/gate.go", "earlyVoteTime), g.cover.Ceiling)", "earlyVoteTime), hlc.Max)"}},
+		"./internal/ranges/holder", "TestEarlyVote",
+	},
+	{
+		"X11", "a holder that steps down leaves its early votes out of its summary",
+		[]edit{{"internal/ranges/holder/events.go", "return c.summary()", "return c.highWater.Summary()"}},
+		"./internal/ranges/holder", "TestEarlyVote",
+	},
+	{
+		"X11", "the anchor commits above an early vote",
+		[]edit{{"internal/ranges/holder/commit.go", "req.MaxTimestamp != 0 && ts", "false && ts"}},
+		storeTests, "TestEarlyVote",
+	},
+	{
+		"X11", "a part that writes votes early",
+		[]edit{{"internal/ranges/holder/part.go", "len(plan.Writes) == 0 && ", ""}},
+		storeTests, "TestEarlyVote",
+	},
+	{
+		"X11", "a part votes early on a write that may be lost",
+		[]edit{{"internal/ranges/holder/part.go", " && len(e.unapplied) == 0", ""}},
+		storeTests, "TestEarlyVote",
+	},
+	{
 		"X10", "an owner of other locks waits for a younger one",
 		[]edit{{"internal/ranges/txn/locks.go", "case o.Claim.GetSeveral() &&", "case false &&"}},
 		"./internal/ranges/txn", "TestLocksNeverWaitInACircle",

@@ -1,6 +1,7 @@
 package coordinate
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallowmere/waybill/api"
@@ -69,11 +70,11 @@ func (a *attempt) askAnchor(x *exchange, req *wire.Request, then func(*attempt) 
 	return orders{send: []*exchange{x}, then: then}
 }
 
-// prepare begins the attempt.
-func (a *attempt) prepare() orders {
+// prepare begins the attempt. Only a first one takes early votes, which may run out.
+func (a *attempt) prepare(first bool) orders {
 	prepares := make([]*exchange, len(a.others))
 	for i, p := range a.others {
-		p.req, prepares[i] = &wire.Request{Key: p.key, Prepare: &wire.Prepare{Id: a.commit.Id, Attempt: a.id, Txn: p.txn}}, &p.exchange
+		p.req, prepares[i] = &wire.Request{Key: p.key, Prepare: &wire.Prepare{Id: a.commit.Id, Attempt: a.id, Txn: p.txn, MayVoteEarly: first}}, &p.exchange
 	}
 	return orders{send: prepares, then: (*attempt).voted}
 }
@@ -107,6 +108,9 @@ func (a *attempt) decide() orders {
 	commit := &wire.Commit{Id: a.commit.Id, Txn: p.txn, Digest: a.commit.Digest, Began: a.commit.Began, Attempt: a.id, Parts: make([][]byte, len(a.others))}
 	for i, other := range a.others {
 		commit.MinTimestamp, commit.Parts[i] = max(commit.MinTimestamp, other.resp.Timestamp), other.key
+		if until := other.resp.VoteUntil; until != 0 {
+			commit.MaxTimestamp = min(cmp.Or(commit.MaxTimestamp, until), until)
+		}
 	}
 	if commit.Id.Born == 0 {
 		// Such an anchor has none of the transaction's keys, so all rows are known by now.

@@ -54,6 +54,9 @@ func (s *script) Send(_ context.Context, req *wire.Request) (*wire.Response, boo
 	if attempt := req.Prepare.GetAttempt(); attempt != nil && !slices.Contains(s.attempts, attempt) {
 		s.attempts = append(s.attempts, attempt)
 	}
+	if req.Prepare.GetMayVoteEarly() && len(s.attempts) > 1 {
+		s.t.Error("a later attempt takes early votes")
+	}
 	i := slices.IndexFunc(s.steps, func(st step) bool { return st.request == describe(req) })
 	if i < 0 {
 		s.t.Errorf("unexpected request: %s", describe(req))
@@ -72,6 +75,8 @@ func describe(req *wire.Request) string {
 		return fmt.Sprintf("resolve %s at %d", req.Key, req.Resolve.Timestamp)
 	case req.Commit.GetConditionFailed():
 		return "store failed condition"
+	case req.Commit.GetMaxTimestamp() != 0:
+		return fmt.Sprintf("commit %s from %d to %d", req.Commit.Parts, req.Commit.MinTimestamp, req.Commit.MaxTimestamp)
 	case req.Commit != nil:
 		return fmt.Sprintf("commit %s from %d", req.Commit.Parts, req.Commit.MinTimestamp)
 	case req.Settle.Attempt != nil && req.Settle.Bar:
@@ -112,10 +117,14 @@ func TestPartsFollowTheAnchorsDecision(t *testing.T) {
 		steps []step
 		want  *wire.Response
 	}{
-		"commit":                       {steps: success, want: at(9)},
-		"a part stays unresolved":      {steps: decision(at(9), false, resolved(9)[0], step{"resolve c1 at 9", unavailable, true}), want: at(9)},
-		"anchor refuses":               {steps: append(decision(conflict, false), resolved(0)...), want: conflict},
-		"anchor has split":             {steps: slices.Concat(decision(&wire.Response{CrossesRanges: true}, false), resolved(0), success), want: at(9)},
+		"commit":                  {steps: success, want: at(9)},
+		"a part stays unresolved": {steps: decision(at(9), false, resolved(9)[0], step{"resolve c1 at 9", unavailable, true}), want: at(9)},
+		"anchor refuses":          {steps: append(decision(conflict, false), resolved(0)...), want: conflict},
+		"anchor has split":        {steps: slices.Concat(decision(&wire.Response{CrossesRanges: true}, false), resolved(0), success), want: at(9)},
+		"early votes run out": {want: at(9), steps: slices.Concat([]step{
+			{request: "prepare b1", resp: &wire.Response{Timestamp: 5, VoteUntil: 8}}, {request: "prepare c1", resp: &wire.Response{Timestamp: 7, VoteUntil: 20}},
+			{request: "commit [b1 c1] from 7 to 8", resp: &wire.Response{Yielded: true}},
+		}, resolved(0), success)},
 		"part yields":                  {steps: onePartFails(&wire.Response{Yielded: true}, success...), want: at(9)},
 		"resent and committed":         {steps: append(decision(repeated, true, bar(at(9))), resolved(9)...), want: repeated},
 		"another attempt committed":    {steps: append(decision(repeated, false, bar(aborted)), resolved(0)...), want: repeated},

@@ -15,6 +15,7 @@ import (
 
 var (
 	commitRepeated = probe.New("commit_repeated")
+	voteRanOut     = probe.New("early_vote_ran_out")
 	commitBarred   = probe.New("commit_met_bar")
 )
 
@@ -67,10 +68,14 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 		if e.trial != nil && (err == nil || len(e.expected) > 0 && !api.HasCode(err, api.Code_CONFLICT)) {
 			return h.enqueue(c, e.trial, err != nil)
 		}
+		ts := max(h.highWater.Next(now), req.MinTimestamp)
+		if req.MaxTimestamp != 0 && ts > req.MaxTimestamp {
+			voteRanOut.Hit()
+			return respond(&wire.Response{Yielded: true})
+		}
 		if !h.dequeue(req.Id, err == nil) && err == nil {
 			h.txns.Queue.Overtake(plan.Writes)
 		}
-		ts := max(h.highWater.Next(now), req.MinTimestamp)
 		outcome := &command.Outcome{Timestamp: ts, Digest: req.Digest}
 		switch {
 		case err == nil:

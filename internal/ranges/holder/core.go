@@ -100,7 +100,7 @@ func (h *core) proposeAs(p *proposal, cmd *command.Command) verdict {
 	} else if due {
 		h.wake(false)
 	}
-	if p.call == nil {
+	if p.call == nil && p.intent == nil {
 		return waitFor(Until(p.ended()))
 	}
 	return verdict{proposed: true}

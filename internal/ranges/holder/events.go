@@ -112,14 +112,14 @@ func (h *Holder) SetQuorum(q lease.Quorum) {
 	h.core.backers = q
 }
 
-// Stop ends serving for good, and returns the high-water mark.
+// Stop ends serving for good, and returns a bound on the reads that the lease has served or protected.
 func (h *Holder) Stop() hlc.Timestamp {
 	c := &h.core
 	defer c.resumeWoken()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.stop()
-	return c.highWater.Summary()
+	return c.summary()
 }
 
 // Waiting reports whether any proposal's fate is still open.

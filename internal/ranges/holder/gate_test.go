@@ -97,3 +97,12 @@ func TestGateLetsNoClientNameATimeThatTheRangeHasNotReached(t *testing.T) {
 	}
 	require.Zero(t, g.highWater.Summary())
 }
+
+// X11.
+func TestEarlyVoteStaysUnderTheCeilingAndInTheSummary(t *testing.T) {
+	var h Holder
+	h.core.cover.Ceiling = hlc.Timestamp(time.Minute)
+	require.Equal(t, hlc.Add(1, earlyVoteTime), h.core.vouchFrom(1))
+	require.Equal(t, h.core.cover.Ceiling, h.core.vouchFrom(h.core.cover.Ceiling-1))
+	require.Equal(t, h.core.cover.Ceiling, h.Stop())
+}

@@ -19,6 +19,7 @@ var (
 	partInherited = probe.New("part_inherited_with_lease")
 	partAbandoned = probe.New("part_abandoned")
 	partsOrdered  = probe.New("part_waited_for_earlier_part")
+	votedEarly    = probe.New("part_voted_before_it_was_durable")
 	partRepeated  = probe.New("part_prepared_after_commit")
 )
 
@@ -129,12 +130,20 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 		record := command.PartRecord(part)
 		record.Value = command.Encode(part)
 		h.txns.Queue.Overtake(plan.Writes)
+		cmd := &command.Command{Timestamp: part.Vote, Fresh: true, Records: []*command.Record{record}}
+		p := &proposal{intent: h.addPart(part), stays: true}
+		if req.MayVoteEarly && len(plan.Writes) == 0 && len(e.unapplied) == 0 {
+			votedEarly.Hit()
+			p.idle = true
+			h.proposeAs(p, cmd)
+			return respond(&wire.Response{Timestamp: part.Vote, Rows: results, VoteUntil: h.vouchFrom(part.Vote)})
+		}
 		defer h.hurryFor(c.Request.Urgent)
-		p := &proposal{intent: h.addPart(part), stays: true, call: c, timestamp: part.Vote, rows: results}
+		p.call, p.timestamp, p.rows = c, part.Vote, results
 		if hot := h.txns.Awaited(plan.Writes); hot != nil {
 			p.response = &wire.Response{Timestamp: part.Vote, Rows: results, HotKey: hot}
 		}
-		return h.proposeAs(p, &command.Command{Timestamp: part.Vote, Fresh: true, Records: []*command.Record{record}})
+		return h.proposeAs(p, cmd)
 	})
 }
 
