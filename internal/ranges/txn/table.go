@@ -18,6 +18,8 @@ const maxIndexedKeys = 64
 // there are. Searching a span passes over them all.
 type Table struct {
 	all []*Intent
+	// parts counts those among them. Without any, a search may stop early, since commits come in timestamp order.
+	parts int
 	// byKey has each intent under the keys that it writes and, if it is a part, those that it read. The
 	// ones with many keys or with a span are in wide instead.
 	byKey index[*Intent]
@@ -62,10 +64,13 @@ func sameID(a, b *wire.TxnID) bool {
 	return a != nil && a.Nonce == b.Nonce && a.Born == b.Born && bytes.Equal(a.Anchor, b.Anchor)
 }
 
-// Add puts in a new intent, whose keys, Part and Decides must not change afterwards.
+// Add puts in a new intent, whose keys, Part and Decides must not change afterwards. A commit must lie above
+// all earlier ones.
 func (t *Table) Add(in *Intent) {
 	t.all = append(t.all, in)
-	in.slot = len(t.all)
+	if in.slot = len(t.all); in.Part != nil {
+		t.parts++
+	}
 	t.byNonce.add(in.nonce(), in)
 	if in.wide = in.isWide(); in.wide {
 		t.wide = append(t.wide, in)
@@ -82,7 +87,9 @@ func (t *Table) Delete(in *Intent) {
 	last := len(t.all) - 1
 	t.all[in.slot-1], t.all[last].slot = t.all[last], in.slot
 	t.all[last], in.slot = nil, 0
-	t.all = t.all[:last]
+	if t.all = t.all[:last]; in.Part != nil {
+		t.parts--
+	}
 	if !t.byNonce.drop(in) {
 		t.byNonce.remove(in.nonce(), in)
 	}
@@ -117,7 +124,7 @@ func first(intents []*Intent, match func(*Intent) bool) *Intent {
 	return nil
 }
 
-// writers visits the intents that write in [start, end).
+// writers visits the intents that write in [start, end). It may leave out commits later than one that it has visited.
 func (t *Table) writers(start, end []byte, visit func(*Intent)) {
 	if t.Empty() {
 		return
@@ -129,7 +136,9 @@ func (t *Table) writers(start, end []byte, visit func(*Intent)) {
 	for _, list := range lists {
 		for _, in := range list {
 			if find(in.Writes, start, end) != nil {
-				visit(in)
+				if visit(in); t.parts == 0 && len(end) == 0 {
+					break
+				}
 			}
 		}
 	}
@@ -148,6 +157,9 @@ func (t *Table) Writer(start, end []byte, ts hlc.Timestamp) (earliest *Intent) {
 // PreparedWriter is Writer for parts alone. Unlike a commit in flight, a part may belong to a
 // transaction that was already acknowledged.
 func (t *Table) PreparedWriter(start, end []byte, ts hlc.Timestamp) (part *Intent) {
+	if t.parts == 0 {
+		return nil
+	}
 	t.writers(start, end, func(in *Intent) {
 		if in.Part != nil && in.Timestamp <= ts {
 			part, ts = in, in.Timestamp
@@ -170,12 +182,15 @@ func (t *Table) Deciding(id *wire.TxnID) *Intent {
 // that it read and wrote (X1). A commit in flight only holds up the validation of reads: writes and
 // lookups may follow it through the log (X5).
 func (t *Table) Blocker(p *Plan) (blocker *Intent) {
+	if t.parts == 0 && len(p.Txn.Reads) == 0 {
+		return nil
+	}
 	t.near(p, func(in *Intent) bool {
 		if in.blocks(p) {
 			in.inWay, in.blocking, blocker = true, true, cmp.Or(blocker, in)
 		}
 		// A large plan would meet a large intent again for each of their keys.
-		return blocker != nil && len(p.Reads)+len(p.Writes) > maxIndexedKeys
+		return blocker != nil && (t.parts == 0 || len(p.Reads)+len(p.Writes) > maxIndexedKeys)
 	})
 	return blocker
 }
@@ -212,11 +227,16 @@ func (t *Table) near(p *Plan, match func(*Intent) bool) *Intent {
 // Newest returns a key's newest version among the commits in flight, or nil.
 func (t *Table) Newest(key []byte) *wire.Row {
 	var newest *Intent
-	t.writers(key, nil, func(in *Intent) {
-		if in.Part == nil && (newest == nil || in.Timestamp > newest.Timestamp) {
-			newest = in
+	for _, list := range [2][]*Intent{t.byKey.findKey(key), t.wide} {
+		for _, in := range slices.Backward(list) {
+			if in.Part == nil && find(in.Writes, key, nil) != nil {
+				if newest == nil || in.Timestamp > newest.Timestamp {
+					newest = in
+				}
+				break
+			}
 		}
-	})
+	}
 	if newest == nil {
 		return nil
 	}
