@@ -41,6 +41,7 @@ func (db *DB) keepCompacting() {
 			_ = afterFailure.Wait(db.closing, failures) // the loop looks at db.closing
 		case worked:
 			failures = 0
+			db.sweep() // the next may need the space
 		default:
 			select {
 			case <-db.wakeCompactor:

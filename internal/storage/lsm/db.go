@@ -83,6 +83,8 @@ type DB struct {
 	// compacting is held for each compaction. resume is, for each level, where the next into it starts.
 	compacting sync.Mutex
 	resume     [levels][]byte
+	// lowered is how far the young runs have been merged into a level, while that is under way.
+	lowered []byte
 
 	flushes, ingests, compacted           atomic.Int64
 	wakeFlusher, wakeCompactor, wakeSweep signal

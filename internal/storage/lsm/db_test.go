@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	crand "crypto/rand"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -157,6 +158,38 @@ func TestLargeTreeHasFewRunsAndRewritesLittle(t *testing.T) {
 		t.Logf("%+v", m)
 		require.LessOrEqual(t, m.Runs, youngRuns+3)
 		require.Less(t, m.CompactedBytes, 15*m.TableBytes)
+	})
+}
+
+func TestCompactionTakesLittleSpareSpace(t *testing.T) {
+	var peak atomic.Int64
+	var disk atomic.Pointer[DB]
+	inBubble(t, 32<<10, func(op errorfs.Op) error {
+		if db := disk.Load(); db != nil && op.Kind == errorfs.OpCreate {
+			db.mu.Lock()
+			defer db.mu.Unlock()
+			var spare int64
+			for _, f := range db.obsolete {
+				spare += f.FileBytes
+			}
+			peak.Store(max(peak.Load(), spare))
+		}
+		return nil
+	}, func(t *testing.T, db *DB, _ vfs.FS) {
+		fill(t, db, 10_000, 1)
+		require.NoError(t, db.Compact())
+		disk.Store(db)
+		before := db.Metrics()
+		for ts := range uint64(30) {
+			var b Batch
+			for i := range 200 {
+				b.Set(numbered(i*50), 2+ts, []byte(crand.Text()+crand.Text()+crand.Text()+crand.Text()))
+			}
+			require.NoError(t, db.Commit(&b))
+			synctest.Wait()
+		}
+		require.Greater(t, db.Metrics().CompactedBytes-before.CompactedBytes, before.TableBytes)
+		require.Less(t, peak.Load(), before.TableBytes/3)
 	})
 }
 

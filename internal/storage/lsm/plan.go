@@ -21,6 +21,8 @@ const (
 	// Young runs go to a level only if that is at most worthRatio times their size. Until then they merge with each other,
 	// so flushes do not keep rewriting a large level.
 	worthRatio = 2
+	// A compaction into a level has at most mostWorkers jobs, since its inputs take space until the last has ended.
+	mostWorkers = 4
 	// wasteRatio is how many times larger the tables' data is than the part of it that may be in no slice.
 	wasteRatio = 16
 )
@@ -80,6 +82,11 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 	if !worthwhile && similar < 2 {
 		urgency = 0
 	}
+	if young == 0 {
+		db.lowered = nil
+	} else if db.lowered != nil {
+		worthwhile, urgency = true, max(float64(db.backlog(t))/youngRuns, 1)
+	}
 	for level := base; level < levels-1; level++ {
 		r := &t.runs[young+level]
 		over := float64(r.bytes+t.garbage(r)) / float64(max(sizes[level], db.smallestLevel()))
@@ -92,7 +99,7 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 	}
 
 	if c.workers, c.urgent = 1, urgency >= urgentBacklog/float64(youngRuns); c.urgent {
-		c.workers = min(max(cores.Available()/2, 1), 4)
+		c.workers = min(max(cores.Available()/2, 1), mostWorkers)
 	}
 	switch {
 	case urgency < 1:
@@ -100,8 +107,9 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 	case from >= 0:
 		c.jobs, err = db.divide(t, young+from, young+from+1, &db.resume[from+1], c.workers)
 	case worthwhile:
-		const mostJobs = 64
-		c.jobs, err = db.divide(t, 0, young+base, &db.resume[base], mostJobs)
+		if c.jobs, err = db.divide(t, 0, young+base, &db.lowered, mostWorkers); bytes.Equal(db.lowered, Everything.End) {
+			db.lowered = nil
+		}
 	default:
 		c.jobs, err = db.divide(t, 0, similar-1, new([]byte), math.MaxInt)
 	}

@@ -167,6 +167,7 @@ func BenchmarkLedger(b *testing.B) {
 	measure("import", 1, func() { l.load(b) })
 	measure("post", *posts, func() { l.post(b) })
 	must(b, l.batch.Commit())
+	fmt.Printf("%+v\n", l.Metrics())
 	measure("cold get", 30_000, func() { get(l.rand.IntN(*shipments)) })
 	measure("timeline", 10_000, func() { timeline(l.skewed()) })
 	measure("missing record", 30_000, func() {
