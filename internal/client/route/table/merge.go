@@ -62,9 +62,13 @@ func (t *Table) merge(news []entry, trusted trust) {
 	defer t.mu.Unlock()
 	ps, c := *t.pages.Load(), t.begin(trusted)
 	newer := news[:0]
+	rest := ps
 	for _, e := range news {
+		if after(e.start, rest[0].end, true) {
+			rest = rest[rest.search(e.start, false):]
+		}
 		wins := false
-		for p, i := range ps.overlapping(e.start, e.end) {
+		for p, i := range rest.overlapping(e.start, e.end) {
 			r := &p.rows[i]
 			if wins = wins || c.prefers(&e, r.id, r.generation); r.id == e.id {
 				c.setLease(p, i, e.lease)
@@ -107,8 +111,13 @@ func (c *change) apply(ps pages, news []entry) pages {
 // overlay appends the pages' entries, with the news in place of each piece that it is newer than.
 func (c *change) overlay(merged []entry, ps pages, news []entry) []entry {
 	for _, p := range ps {
-		for i := range p.rows {
+		// The rows below untouched end before the next news starts.
+		for i, untouched := 0, 0; i < len(p.rows); i++ {
 			old := p.entry(i)
+			if i < untouched {
+				merged = append(merged, old)
+				continue
+			}
 			for at := old.start; after(old.end, at, false); {
 				for len(news) > 0 && after(at, news[0].end, true) {
 					news = news[1:]
@@ -123,6 +132,9 @@ func (c *change) overlay(merged []entry, ps pages, news []entry) []entry {
 				}
 				piece.start, piece.end, at = at, end, end
 				merged = appendPiece(merged, piece)
+			}
+			if untouched = len(p.rows); len(news) > 0 {
+				untouched = p.search(news[0].start, false)
 			}
 		}
 	}

@@ -138,10 +138,13 @@ func (p *page) entry(i int) entry {
 	}
 }
 
-// overlapping yields the rows that hold any of the keys from start up to end.
+// overlapping yields the rows that hold any of the keys from start up to end. It is quickest if they begin in the first page.
 func (ps pages) overlapping(start, end []byte) iter.Seq2[*page, int] {
 	return func(yield func(*page, int) bool) {
-		first := ps.search(start, false)
+		first := 0
+		if after(start, ps[0].end, true) {
+			first = ps.search(start, false)
+		}
 		i := ps[first].search(start, false)
 		for _, p := range ps[first:] {
 			for ; i < len(p.rows); i++ {
