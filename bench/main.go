@@ -78,6 +78,7 @@ func rootCommand() *cobra.Command {
 		{"traffic", "The simple mix on each system: its highest rate within the latency limits", b.traffic},
 		{"bulk", "Import, backup and restore, against COPY, pg_dump and etcd's restore", b.bulk},
 		{"chain", "Incremental backups, and the restore of a long chain against that of a full backup", b.chain},
+		{"queue", "A scan for one row behind deleted ones, before and after a restart", b.queue},
 		{"hot", "Commits a second to one key, on each system", b.hot},
 		{"contended", "Commits a second as ever more callers contend for a few rows", b.contended},
 		{"handover", "The CPU time of a hand-over, against that of a post", b.handover},

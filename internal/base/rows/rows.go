@@ -45,9 +45,20 @@ func Append(block []byte, e Entry) []byte {
 	}
 	block = binary.AppendUvarint(block, uint64(len(e.Key)))
 	block = binary.AppendUvarint(block, size)
-	block = binary.AppendUvarint(block, e.Timestamp)
-	block = binary.AppendUvarint(block, e.Import)
+	block = appendLongUvarint(block, e.Timestamp)
+	block = appendLongUvarint(block, e.Import)
 	return append(append(block, e.Key...), e.Value...)
+}
+
+// appendLongUvarint is to binary.AppendUvarint as longUvarint is to binary.Uvarint.
+func appendLongUvarint(b []byte, x uint64) []byte {
+	if x>>56 == 0 || x>>63 != 0 {
+		return binary.AppendUvarint(b, x)
+	}
+	low := x&0x0fffffff | x<<4&0x0fffffff00000000
+	low = low&0x00003fff00003fff | low<<2&0x3fff00003fff0000
+	low = low&0x007f007f007f007f | low<<1&0x7f007f007f007f00
+	return append(binary.LittleEndian.AppendUint64(b, low|0x8080808080808080), byte(x>>56))
 }
 
 var errMalformed = api.Errorf(api.Code_DAMAGED, "a block of rows is malformed")

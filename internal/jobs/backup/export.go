@@ -82,6 +82,7 @@ func (s *spill) add(ctx context.Context, e rows.Entry) error {
 // addPage uses up a page.
 func (s *spill) addPage(ctx context.Context, page []byte, covered span.Span) error {
 	defer rows.Recycle(page)
+	var noted uint64
 	for e, err := range rows.All(page) {
 		if err != nil {
 			return err
@@ -89,8 +90,8 @@ func (s *spill) addPage(ctx context.Context, page []byte, covered span.Span) err
 		if !covered.Contains(e.Key) {
 			return api.Errorf(api.Code_INTERNAL, "a page for %v holds the key %q", covered, e.Key)
 		}
-		if e.Import != 0 {
-			s.imports[e.Import] = e.Timestamp
+		if e.Import != 0 && e.Import != noted {
+			s.imports[e.Import], noted = e.Timestamp, e.Import
 		}
 		if err := s.add(ctx, e); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -18,8 +19,8 @@ func NewIngest(id uint64, s span.Span, block []byte) *Ingest {
 	return &Ingest{Import: id, Span: wire.NewSpan(s), Packed: s2.Encode(nil, block)}
 }
 
-// Block returns the rows to store.
-func (in *Ingest) Block() ([]byte, error) { return s2.Decode(nil, in.Packed) }
+// Block returns the rows to store. They may be given to rows.Recycle.
+func (in *Ingest) Block() ([]byte, error) { return s2.Decode(rows.Spare(), in.Packed) }
 
 // TableBytes returns the size of the table that ends an encoded command, or zero.
 func TableBytes(data []byte) int {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/retry"
+	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
@@ -52,6 +53,7 @@ func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *comm
 		if err != nil {
 			return err
 		}
+		defer rows.Recycle(block)
 		return engine.Ingest(block, c.Timestamp, c.Ingest.Import, locals...)
 	case c.Clear != nil && !c.Clear.Search:
 		return engine.Erase(c.Clear.Keys, locals...)

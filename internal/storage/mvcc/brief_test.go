@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -95,6 +97,26 @@ func TestBriefReadsUseTheSystemsCache(t *testing.T) {
 		}
 	}
 	t.Fatal("some reads declined, though all files were open and cached")
+}
+
+func TestPeekThatMissesTheCacheAllocatesNothing(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has a read that refuses to wait")
+	}
+	e := briefStore(t, vfs.Default, t.TempDir())
+	key, buffer := briefKey(1), make([]byte, 0, 100)
+	_, err := e.Get(key, 3, nil)
+	require.NoError(t, err)
+	least := math.Inf(1)
+	for range 20 { // Under the race detector, pools drop some of what they are given.
+		least = min(least, testing.AllocsPerRun(1, func() {
+			e.newest.wrote(rows.Entry{Key: key, Timestamp: 9, Deleted: true})
+			if _, ok := e.Peek(key, buffer, 3, nil); !ok {
+				t.Fatal("declined")
+			}
+		}))
+	}
+	require.Zero(t, least)
 }
 
 func TestBriefReadsLeaveLargeWork(t *testing.T) {

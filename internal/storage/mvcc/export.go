@@ -55,6 +55,7 @@ type ExportPage struct {
 func (e *Engine) Export(s span.Span, o ExportOptions) (ExportPage, error) {
 	o.MaxBytes = cmp.Or(o.MaxBytes, defaultPageBytes)
 	o.MaxScanned = cmp.Or(o.MaxScanned, defaultPageScanned)
+	o.Outcomes = o.Outcomes.remembering()
 	x := exporter{ExportOptions: o, span: s}
 	if o.Below != 0 {
 		x.span = s.Intersect(span.Key(s.Start))
@@ -77,6 +78,21 @@ func (e *Engine) Export(s span.Span, o ExportOptions) (ExportPage, error) {
 		x.page.Resume = x.span.End
 	}
 	return x.page, nil
+}
+
+// remembering returns outcomes that look up an import once for all its rows that follow each other.
+func (o Outcomes) remembering() Outcomes {
+	if o == nil {
+		return nil
+	}
+	var last uint64
+	var committed hlc.Timestamp
+	return func(importID uint64) hlc.Timestamp {
+		if importID != last {
+			last, committed = importID, o(importID)
+		}
+		return committed
+	}
 }
 
 type exporter struct {
