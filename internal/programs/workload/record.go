@@ -21,7 +21,7 @@ import (
 	"github.com/tallowmere/waybill/internal/programs/workload/team"
 )
 
-const recordVersion = 3
+const recordVersion = 4
 
 // identity decides a run's keys and values, and who keeps which part of the record.
 type identity struct {

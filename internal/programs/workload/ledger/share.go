@@ -2,11 +2,7 @@ package ledger
 
 import (
 	"context"
-	"math/bits"
 )
-
-// leastBlock is enough shipments to be worth a scan's request.
-const leastBlock = 128
 
 // Share is one process's part in a run of several. The zero value is the whole run.
 //
@@ -29,10 +25,8 @@ type Move struct {
 func (l *Ledger) deal() {
 	l.share, l.block = l.config.Share, shipmentsPerPiece
 	if l.share.Of = max(l.share.Of, 1); l.share.Of > 1 {
-		// Every share has a block in each range, if those are large enough, and several blocks in any case.
-		each := l.config.Shipments / l.share.Of
-		l.block = 1 << (bits.Len32(max(each/uint32(l.config.Ranges), leastBlock)) - 1)
-		l.block = min(l.block, shipmentsPerPiece, max(each/4, 1))
+		// Every share has several blocks.
+		l.block = min(l.block, max(l.config.Shipments/l.share.Of/4, 1))
 		l.mail = newMail(l.share.Of)
 	}
 	l.record.slots = make([]slot, (l.config.Shipments/l.block/l.share.Of+1)*l.block)
