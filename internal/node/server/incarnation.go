@@ -131,7 +131,9 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	requests := kvservice.Start(kvservice.Config{
 		Store: inc.store, Fetch: network.Fetch, Disk: inc.disk, Router: router, ClockOK: inc.liveness.ClockOK, Logger: inc.log,
 		Meter: &inc.meter, Admission: inc.admission,
-		TakesLeases: func(store wire.StoreID) bool { return inc.members.Active(store) && network.Connected(store) },
+		TakesLeases: func(store wire.StoreID) bool {
+			return inc.members.Active(store) && !inc.members.Node(wire.NodeOf(store)).GetDiskSlow() && network.Connected(store)
+		},
 	})
 	requests.Register(inc.server)
 	network.Start(inc.server, inc.liveness, inc.store, inc.admission.Loaded)
