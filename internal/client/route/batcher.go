@@ -77,10 +77,28 @@ func (r *batcher) run(ctx context.Context) {
 		}
 		r.pacer.Share(len(due), hold)
 		if gap > 0 && r.pacer.Pause(gap) {
-			gaps.Left(now, time.Duration(r.lastAdded.Load()), due[0].link.router.mono())
+			router := due[0].link.router
+			gaps.Left(now, time.Duration(r.lastAdded.Load()), router.mono(), r.underWay(router, due))
 		}
 		clear(due)
 	}
+}
+
+// underWay counts the calls that are queued or unanswered. Among many nodes, it asks only those of the last flush.
+func (r *batcher) underWay(router *Router, flushed []*session) int {
+	calls, links := int(r.queued.Load()), *router.links.Load()
+	if len(links) >= wideFlush {
+		for _, s := range flushed {
+			calls += s.unanswered()
+		}
+		return calls
+	}
+	for _, l := range links {
+		if s := l.up(); s != nil {
+			calls += s.unanswered()
+		}
+	}
+	return calls
 }
 
 func (r *batcher) first() *session {
