@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,19 +16,22 @@ import (
 )
 
 // queue times a scan for one row behind no deleted row and behind all but one of the bulk rows, before and after
-// every node is killed.
+// every node is killed. Imported rows lie in many ranges, and written ones in few.
 func (b *bench) queue(ctx context.Context) error {
 	w, err := b.StartWaybill(ctx, false)
 	if err != nil {
 		return err
 	}
 	defer w.Close()
-	for _, prefix := range []string{"full/", "emptied/"} {
+	if err := loadRows(ctx, w.Store(), slices.Collect(b.bulkRows("written/"))); err != nil {
+		return err
+	}
+	for _, prefix := range []string{"live/", "imported/"} {
 		if _, err := b.importCSV(ctx, w, "import", prefix, false); err != nil {
 			return err
 		}
 	}
-	if err := timed("waybill", "delete", func() error { return deleteRows(ctx, w.DB, "emptied/", b.rows-1) }); err != nil {
+	if err := errors.Join(deleteRows(ctx, w.DB, "written/", b.rows-1), deleteRows(ctx, w.DB, "imported/", b.rows-1)); err != nil {
 		return err
 	}
 	if err := b.scanHeads(ctx, w, ""); err != nil {
@@ -70,7 +74,7 @@ func (b *bench) scanHeads(ctx context.Context, w *system.Waybill, when string) e
 	for _, c := range []struct {
 		name, prefix string
 		head         int
-	}{{"none", "full/", 0}, {"deleted", "emptied/", b.rows - 1}} {
+	}{{"none", "live/", 0}, {"written", "written/", b.rows - 1}, {"imported", "imported/", b.rows - 1}} {
 		// These wait for the leases, and teach the client its routes.
 		for i := 0; i < b.rows; i += b.rows / scans {
 			if _, err := w.DB.GetMany(ctx, [][]byte{bulkKey(c.prefix, i)}); err != nil {
@@ -89,6 +93,13 @@ func (b *bench) scanHeads(ctx context.Context, w *system.Waybill, when string) e
 				return fmt.Errorf("the first row of %s is %q, so no figure counts", c.prefix, head)
 			}
 		}
+		ranges := 0
+		for _, err := range w.DB.Ranges(ctx, waybill.Between([]byte(c.prefix), append(bulkKey(c.prefix, c.head), 0))) {
+			if ranges++; err != nil {
+				return err
+			}
+		}
+		report("waybill", "ranges-behind-"+c.name+when, float64(ranges), "")
 		report("waybill", "first-behind-"+c.name+when, ms(took[0]), "ms")
 		report("waybill", "p50-behind-"+c.name+when, ms(took.Percentile(50)), "ms")
 	}
