@@ -18,8 +18,10 @@ import (
 const (
 	// partners is how many peers a node calls. About as many call it.
 	partners = 2
-	// exchangeInterval is the time between two exchanges with a partner when nothing is urgent.
-	exchangeInterval = 500 * time.Millisecond
+	// exchangeInterval is the time between two exchanges with a partner when nothing is urgent. Exchanges are
+	// most of what an idle node of a large cluster does, so it grows by intervalPerNode, up to longestInterval.
+	exchangeInterval                 = 500 * time.Millisecond
+	intervalPerNode, longestInterval = 16 * time.Millisecond, time.Second
 	// minExchangeGap is the least time between them, in which a burst of changes gathers.
 	minExchangeGap = 20 * time.Millisecond
 	// tenure is how long a partner is kept, so that no accident of choice lasts.
@@ -101,7 +103,7 @@ func (g *Gossip) seek(ctx context.Context) {
 		if live, silent := g.addresses(); len(silent) > 0 || len(live) == 0 {
 			g.call(ctx, append(silent, g.cfg.Seeds...), 0)
 		}
-		wait(ctx, exchangeInterval, nil)
+		wait(ctx, g.cfg.Table.Interval(), nil)
 	}
 }
 
@@ -147,7 +149,7 @@ func (g *Gossip) call(ctx context.Context, addresses []string, period time.Durat
 			return true
 		}
 		wait(ctx, minExchangeGap, nil)
-		wait(ctx, exchangeInterval-minExchangeGap, changed)
+		wait(ctx, g.cfg.Table.Interval()-minExchangeGap, changed)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -34,6 +35,7 @@ type Table struct {
 
 	mu             sync.RWMutex
 	nodes          map[uint32]*entry
+	ordered        []*entry // by node number
 	policy         *wire.Policy
 	policySequence uint64
 	sequence       uint64 // counts changes, so that a peer can ask for those it lacks
@@ -76,14 +78,11 @@ func (t *Table) Members() []*wire.Member {
 // Everyone is Members with the nodes that have been removed.
 func (t *Table) Everyone() []*wire.Member {
 	t.mu.RLock()
-	members := make([]*wire.Member, 0, len(t.nodes))
-	for _, e := range t.nodes {
-		members = append(members, e.record)
+	defer t.mu.RUnlock()
+	members := make([]*wire.Member, len(t.ordered))
+	for i, e := range t.ordered {
+		members[i] = e.record
 	}
-	t.mu.RUnlock()
-	slices.SortFunc(members, func(a, b *wire.Member) int {
-		return cmp.Compare(wire.NodeOf(a.Store), wire.NodeOf(b.Store))
-	})
 	return members
 }
 
@@ -122,8 +121,8 @@ func (t *Table) Superseded(store wire.StoreID) bool {
 // Retired is closed once gossip shows that this node's own store is superseded.
 func (t *Table) Retired() <-chan struct{} { return t.superseded }
 
-// Live reports whether the store gave a sign of life lately: within 3 s in a cluster of three, 6 s
-// at 120 nodes and 16 s at 1,000.
+// Live reports whether the store gave a sign of life lately: within 3 s in a cluster of three, 10 s
+// at 120 nodes and 21 s at 1,000.
 func (t *Table) Live(store wire.StoreID) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
@@ -133,12 +132,23 @@ func (t *Table) Live(store wire.StoreID) bool {
 
 func (t *Table) live(e *entry) bool {
 	hops := time.Duration(bits.Len(uint(len(t.nodes))))
-	return e.record.Store == t.self || time.Since(e.heard) < time.Second+2*t.beatPeriod()+hops*exchangeInterval
+	return e.record.Store == t.self || time.Since(e.heard) < time.Second+2*t.beatPeriod()+hops*t.interval()
+}
+
+// Interval returns the time between two exchanges with a partner when nothing is urgent.
+func (t *Table) Interval() time.Duration {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.interval()
+}
+
+func (t *Table) interval() time.Duration {
+	return min(max(time.Duration(len(t.nodes))*intervalPerNode, exchangeInterval), longestInterval)
 }
 
 // beatPeriod grows with the cluster, which caps the records that a node takes in at 200 a second.
 func (t *Table) beatPeriod() time.Duration {
-	return max(exchangeInterval, time.Duration(len(t.nodes))*5*time.Millisecond)
+	return max(t.interval(), time.Duration(len(t.nodes))*5*time.Millisecond)
 }
 
 // Update edits a copy of this node's own record. A change of state spreads at once, and new counts
@@ -178,9 +188,16 @@ func differs(a, b *wire.Member) bool {
 
 func (t *Table) put(m *wire.Member, age time.Duration) {
 	t.sequence++
-	old, e := t.nodes[wire.NodeOf(m.Store)], &entry{m, time.Now().Add(-age), t.sequence}
-	t.nodes[wire.NodeOf(m.Store)] = e
-	if old == nil || differs(old.record, m) || (!t.live(old) && t.live(e)) {
+	number := wire.NodeOf(m.Store)
+	e := t.nodes[number]
+	if e == nil {
+		e = &entry{}
+		at := sort.Search(len(t.ordered), func(i int) bool { return wire.NodeOf(t.ordered[i].record.Store) > number })
+		t.nodes[number], t.ordered = e, slices.Insert(t.ordered, at, e)
+	}
+	old := *e
+	*e = entry{m, time.Now().Add(-age), t.sequence}
+	if old.record == nil || differs(old.record, m) || (!t.live(&old) && t.live(e)) {
 		t.announce()
 	}
 }
@@ -243,7 +260,7 @@ func (t *Table) Since(sequence uint64) *wire.Gossip {
 		news.Policy = t.policy
 	}
 	now := time.Now()
-	for _, e := range t.nodes {
+	for _, e := range t.ordered {
 		if e.sequence > sequence {
 			m := e.record.CloneVT()
 			m.AgeMs = uint32(min(now.Sub(e.heard), never).Milliseconds())
