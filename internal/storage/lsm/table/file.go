@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -21,9 +20,8 @@ const briefBytes = 16 << 10
 type handle struct {
 	mu sync.RWMutex
 	usage
-	fd     uintptr
-	open   vfs.File
-	mapped []byte
+	fd   uintptr
+	open vfs.File
 }
 
 func (h *handle) evict() {
@@ -31,8 +29,7 @@ func (h *handle) evict() {
 	defer h.mu.Unlock()
 	if h.open != nil {
 		_ = h.open.Close() // it was only read
-		_ = syscall.Munmap(h.mapped)
-		h.open, h.mapped = nil, nil
+		h.open = nil
 	}
 }
 
@@ -47,10 +44,6 @@ func (h *handle) readCached(into []byte, offset int64) bool {
 	}
 	defer h.mu.RUnlock()
 	h.use()
-	if h.mapped != nil && len(into) < 4000 {
-		copy(into, h.mapped[offset:])
-		return true
-	}
 	return h.open != nil && h.fd != vfs.InvalidFd && readCached(h.fd, into, offset)
 }
 
@@ -88,7 +81,6 @@ func (t *Table) openAndRead(into []byte, offset int64) error {
 	first := h.open == nil
 	if first {
 		h.open, h.fd = file, file.Fd()
-		h.mapped, _ = syscall.Mmap(int(h.fd), 0, int(t.FileBytes), syscall.PROT_READ, syscall.MAP_SHARED)
 	}
 	h.mu.Unlock()
 	if !first {
