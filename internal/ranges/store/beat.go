@@ -10,7 +10,7 @@ import (
 // An iteration costs a sync and a packet to each peer, however few entries it has. So a busy store leaves a gap
 // between iterations, which grows with its peers.
 const (
-	gapForSync = 2 * time.Millisecond
+	gapForSync = 1500 * time.Microsecond
 	gapPerPeer = 250 * time.Microsecond
 	longestGap = 4 * time.Millisecond
 	// A loop with this many events is worth a core of its own.
@@ -31,6 +31,7 @@ func (s *Store) keepBeat() {
 	d := newDriver(s)
 	defer d.close()
 	var governor pace.Governor
+	var next time.Duration
 	for {
 		select {
 		case <-s.beat.due:
@@ -42,7 +43,9 @@ func (s *Store) keepBeat() {
 		gap := min(gapForSync+time.Duration(s.index.peers.Load())*gapPerPeer, longestGap)
 		waits := governor.Waits(began, s.beat.entries.Swap(0), gap)
 		if waits {
-			time.Sleep(began + gap - s.env.Mono())
+			// A timer that was late does not put off the beats after it.
+			next = max(next, began-gap/2) + gap
+			time.Sleep(next - s.env.Mono())
 		}
 		d.patient = d.awaited() && waits
 	}
