@@ -49,6 +49,8 @@ type Group struct {
 	written []*raftpb.Entry
 	// committed holds the entries that it gave out while it was being started.
 	committed []*raftpb.Entry
+	// absent is a follower without which the group may become steady.
+	absent uint32
 	// probing says that a follower's position may be in doubt, so that the next poll drops nothing.
 	probing bool
 	// owed says that followers have not been told the latest commit index.
@@ -198,7 +200,7 @@ type Follower struct {
 func (g *Group) Followers(visit func(Follower)) (last uint64) {
 	if s := &g.steady; g.node == nil {
 		for _, f := range s.followers {
-			visit(Follower{Serial: f.serial, Match: f.match, Streaming: true})
+			visit(Follower{Serial: f.serial, Match: f.match, Streaming: f.serial != s.aside})
 		}
 		return s.last.Index
 	}

@@ -17,7 +17,7 @@ import (
 func pairIsMajority(d *wire.Descriptor) bool { return d.Settled() && len(d.Replicas) <= 3 }
 
 func (s *steady) handOff(to uint32, d *wire.Descriptor) bool {
-	if s.role != leading || !pairIsMajority(d) {
+	if s.role != leading || to == s.aside || !pairIsMajority(d) {
 		return false
 	}
 	order := s.message(raftpb.MsgTimeoutNow, to)
@@ -33,7 +33,7 @@ func (s *steady) handOff(to uint32, d *wire.Descriptor) bool {
 func (s *steady) vote(as role, candidate uint32) {
 	s.state.Term++
 	s.state.Vote, s.role, s.leader, s.roleChanged = uint64(candidate), as, 0, true
-	s.followers, s.votedForSelf, s.votedFor = s.followers[:0], false, false
+	s.followers, s.aside, s.votedForSelf, s.votedFor = s.followers[:0], 0, false, false
 }
 
 // succeed acts on a leader's order.

@@ -110,20 +110,21 @@ func (g *Group) settle() {
 	g.steady, g.node, g.written = s, nil, nil
 }
 
-// takeFollowers reports whether all of a leader's followers are voters that have its whole log.
+// takeFollowers reports whether all of a leader's followers are voters that have its whole log, save one that is absent.
 func (g *Group) takeFollowers(s *steady) (ok bool) {
 	d := g.machine.State.Range
 	if ok = d.Settled() && len(d.Replicas) <= 1+maxFollowers; ok {
 		g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-			if ok = ok && p.State == tracker.StateReplicate && p.Match == s.last.Index; ok && uint32(id) != g.id.Serial {
-				s.followers = append(s.followers, follower{uint32(id), p.Match})
+			serial := uint32(id)
+			if ok = ok && (serial == g.absent || p.State == tracker.StateReplicate && p.Match == s.last.Index); ok && serial != g.id.Serial {
+				s.followers = append(s.followers, follower{serial, p.Match})
 			}
 		})
 	}
 	if s.role = leading; g.owed {
 		s.announced = 0
 	}
-	return ok
+	return ok && (g.absent == 0 || s.setAside(g.absent, 0))
 }
 
 // takeTail reports whether a follower's uncommitted entries are at hand, and none changes the replicas.

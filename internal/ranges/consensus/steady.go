@@ -50,6 +50,9 @@ type steady struct {
 	followers    []follower
 	termStart    uint64
 	unackedBytes int
+	// aside is the follower that is sent nothing, if any, whose log is thought to end at asideHas (see aside.go).
+	aside    uint32
+	asideHas uint64
 	// announced is the commit index that followers were last sent.
 	announced uint64
 	// A successor waits for these two.
@@ -146,15 +149,17 @@ func sizeOf(e *raftpb.Entry) int { return entryOverhead + len(e.Data) }
 
 // answered takes a follower's answer to an append or a heartbeat of this term.
 func (s *steady) answered(m *wire.RangeMessage) bool {
-	i := slices.IndexFunc(s.followers, func(f follower) bool { return f.serial == m.From })
-	if i < 0 || m.Reject || m.Index > s.last.Index {
+	f := s.follower(m.From)
+	if f == nil || m.Index > s.last.Index {
 		return false
 	}
-	f := &s.followers[i]
+	if m.Reject {
+		return s.setAside(f.serial, m.RejectHint)
+	}
 	if raftpb.MessageType(m.Type) == raftpb.MsgAppResp {
 		f.match = max(f.match, m.Index)
 		s.commit()
-	} else if f.match < s.last.Index {
+	} else if f.match < s.last.Index && f.serial != s.aside {
 		// The follower acknowledges this, or refuses it because an append was lost.
 		s.mail = append(s.mail, s.appendTo(f.serial, s.last, nil))
 	}
@@ -171,9 +176,12 @@ func (s *steady) commit() {
 	if index := matches[(len(matches)-1)/2]; index >= s.termStart {
 		s.state.Commit = max(s.state.Commit, index)
 	}
-	if matches[0] == s.last.Index {
-		s.unackedBytes = 0
+	for f := range s.active {
+		if f.match < s.last.Index {
+			return
+		}
 	}
+	s.unackedBytes = 0
 }
 
 func (s *steady) appendTo(follower uint32, after raftlog.Position, entries []*wire.Entry) *wire.RangeMessage {
@@ -204,7 +212,7 @@ func (s *steady) replicate(entries []*wire.Entry) {
 		e.Term, e.Index = s.state.Term, s.last.Index+1
 		s.append(entryOf(e))
 	}
-	for _, f := range s.followers {
+	for f := range s.active {
 		s.mail = append(s.mail, s.appendTo(f.serial, after, entries))
 	}
 	s.announced = s.state.Commit
@@ -215,7 +223,7 @@ func (s *steady) announce() {
 	if !s.owesCommit() {
 		return
 	}
-	for _, f := range s.followers {
+	for f := range s.active {
 		m := s.appendTo(f.serial, s.last, nil)
 		m.Notice, s.mail = true, append(s.mail, m)
 	}
@@ -229,7 +237,7 @@ func (s *steady) probe() {
 	if s.role != leading {
 		return
 	}
-	for _, f := range s.followers {
+	for f := range s.active {
 		m := s.message(raftpb.MsgHeartbeat, f.serial)
 		m.Commit, s.mail = min(f.match, s.state.Commit), append(s.mail, m)
 	}

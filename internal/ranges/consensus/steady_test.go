@@ -54,7 +54,39 @@ func TestALostAppendIsMadeGoodAndTheGroupSettlesAgain(t *testing.T) {
 	a.Probe()
 	a.poll(false)
 	w.flow(nil)
+	aside, lacks := a.Aside()
+	require.Equal(t, []uint64{uint64(b.serial), 1}, []uint64{uint64(aside), lacks})
+	a.Recall()
+	a.poll(false)
+	w.flow(nil)
 	w.requireSteadyUnder(a)
+}
+
+func TestAnAppendThatBothFollowersMissedIsSentAgainUnasked(t *testing.T) {
+	w, a, _, _ := steadyWorld(t)
+	a.propose()
+	w.flow(func(*wire.RangeMessage) bool { return true })
+	a.Probe()
+	a.poll(false)
+	w.flow(nil)
+	w.requireSteadyUnder(a)
+}
+
+func TestALeaderElectedWithoutAFollowerBecomesSteadyAndSendsItNothing(t *testing.T) {
+	w, a, b, _ := steadyWorld(t)
+	b.SetAside(a.serial)
+	b.Campaign()
+	b.poll(true)
+	w.flow(func(m *wire.RangeMessage) bool { return m.To == a.serial || m.From == a.serial })
+	b.poll(false)
+	require.True(t, b.Status().Leads && b.Steady())
+	b.propose()
+	require.Equal(t, 2, w.flow(nil))
+	require.Equal(t, b.log.LastIndex(), b.machine.Progress.Index)
+	b.Recall()
+	b.poll(false)
+	w.flow(nil)
+	w.requireSteadyUnder(b)
 }
 
 // R7
@@ -156,7 +188,11 @@ func (w *world) take(i int) *wire.RangeMessage {
 }
 
 func (w *world) misbehave(random *rand.Rand, m *member) {
-	switch n := random.IntN(12); {
+	switch n := random.IntN(14); {
+	case n == 12:
+		m.SetAside(uint32(1 + random.IntN(len(w.members))))
+	case n == 13:
+		m.Recall()
 	case n == 0:
 		m.crash()
 	case n == 1:
@@ -187,6 +223,7 @@ func (w *world) heal() *member {
 		}
 		m.Campaign()
 		for range 3 {
+			m.Recall()
 			m.poll(true)
 			w.flow(nil)
 			m.Probe()

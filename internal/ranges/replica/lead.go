@@ -269,6 +269,7 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 	if r.machine.State.FrozenFor != 0 {
 		r.auditIfLonely(now)
 	}
+	r.paceFollowers()
 	busy := r.claim(now)
 	if due = Never; h != nil {
 		due = cmp.Or(r.tickHolder(h, now), Never)
@@ -289,11 +290,12 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 func (r *Replica) probe(now time.Duration) (behind bool) {
 	lead, stuck := r.lead, false
 	var lowest uint64 = 1<<64 - 1
+	aside, _ := r.group.Aside()
 	last := r.group.Followers(func(f consensus.Follower) {
 		known := lead.follower(f.Serial)
 		if r.inTouch(r.member(f.Serial).Store) {
 			lowest = min(lowest, f.Match)
-			stuck = stuck || f.Match == known.match && f.Match < lead.last
+			stuck = stuck || f.Serial != aside && f.Match == known.match && f.Match < lead.last
 		}
 		known.match = f.Match
 	})
