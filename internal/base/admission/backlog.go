@@ -53,10 +53,10 @@ const (
 // thousand callers that each wait for their answer make a long queue, but one that never grows.
 // The zero Backlog is ready. It has no lock and no clock.
 type Backlog struct {
-	order    Order
-	ticks    int
-	current  Flow
-	last     [steps]Flow
+	order   Order
+	ticks   int
+	current Flow
+	last    [steps]Flow
 	// shedding and steadied are in steps.
 	shedding, steadied int
 	// grace is the steps that are left of it, and graced how many it has lasted.

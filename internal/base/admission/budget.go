@@ -31,7 +31,9 @@ func (c Cost) Plus(d Cost) Cost { return Cost{c.Calls + d.Calls, c.Bytes + d.Byt
 // Minus returns the difference.
 func (c Cost) Minus(d Cost) Cost { return Cost{c.Calls - d.Calls, c.Bytes - d.Bytes, c.Rows - d.Rows} }
 
-func (c Cost) sixteenths(n int64) Cost { return Cost{c.Calls * n / 16, c.Bytes * n / 16, c.Rows * n / 16} }
+func (c Cost) sixteenths(n int64) Cost {
+	return Cost{c.Calls * n / 16, c.Bytes * n / 16, c.Rows * n / 16}
+}
 
 // hasRoom reports whether more can be added within a limit. Calls, bytes and rows are judged apart, and what holds
 // none of one has room for any amount of it, so that nothing is too large ever to be admitted.
