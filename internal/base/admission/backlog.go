@@ -1,5 +1,7 @@
 package admission
 
+import "time"
+
 // Order is how a sender treats the new calls that find no credit.
 type Order uint8
 
@@ -22,19 +24,21 @@ type Flow struct {
 	Sent int
 	// Waiting calls are there now. Begun of them are of work that has begun.
 	Waiting, Begun int
+	// HeldBack says that calls had credit, but not the leave of the sender's own process.
+	HeldBack bool
 }
 
 // Plus adds up two windows.
 func (f Flow) Plus(g Flow) Flow {
-	return Flow{f.Added + g.Added, f.Taken + g.Taken, f.Sent + g.Sent, f.Waiting + g.Waiting, f.Begun + g.Begun}
+	return Flow{f.Added + g.Added, f.Taken + g.Taken, f.Sent + g.Sent, f.Waiting + g.Waiting, f.Begun + g.Begun, f.HeldBack || g.HeldBack}
 }
 
 func (f Flow) growth() int { return f.Added - f.Taken }
 
 const (
-	// A backlog is judged by its last few steps, of ticksPerStep ticks each.
-	steps        = 4
-	ticksPerStep = 5
+	// A backlog is judged by its last few steps. They go by the clock, since a sender that is behind ticks late.
+	steps    = 4
+	stepTime = 500 * time.Millisecond
 	// Its length is steady if it changes by less than one call for each steadyShare that are sent, give or take a few.
 	steadyShare = 16
 	// It is shed once it has grown in every step, by smallBacklog in all or to largeBacklog.
@@ -54,7 +58,7 @@ const (
 // The zero Backlog is ready. It has no lock and no clock.
 type Backlog struct {
 	order   Order
-	ticks   int
+	stepped time.Duration
 	current Flow
 	last    [steps]Flow
 	// shedding and steadied are in steps.
@@ -83,11 +87,12 @@ func (b *Backlog) Order() Order { return b.order }
 // Stuck reports whether begun work is piling up too, so that no transaction should begin.
 func (b *Backlog) Stuck() bool { return b.order == Shedding && b.current.Begun > smallBacklog }
 
-// Tick is told, ten times a second, what the sender's windows have done.
-func (b *Backlog) Tick(flow Flow) {
+// Tick is told, about ten times a second, what the sender's windows have done. now is a monotonic clock.
+func (b *Backlog) Tick(now time.Duration, flow Flow) {
 	b.current.Waiting, b.current.Begun = 0, 0
 	b.current = b.current.Plus(flow)
-	if b.ticks++; b.ticks%ticksPerStep == 0 {
+	if now-b.stepped >= stepTime {
+		b.stepped = now
 		b.step(b.current)
 		b.current = Flow{Waiting: flow.Waiting, Begun: flow.Begun}
 	}
@@ -106,8 +111,8 @@ func (b *Backlog) step(latest Flow) {
 	b.last[steps-1] = latest
 	total, growing := Flow{}, true
 	for _, f := range b.last {
-		// With nothing sent, the node is away rather than overloaded.
-		total, growing = total.Plus(f), growing && f.Sent > 0 && f.growth() > f.Sent/steadyShare
+		// With nothing sent for lack of credit, the node is away rather than overloaded.
+		total, growing = total.Plus(f), growing && (f.Sent > 0 || f.HeldBack) && f.growth() > f.Sent/steadyShare
 	}
 	steady := total.Sent / steadyShare
 	if b.order == OldestFirst {

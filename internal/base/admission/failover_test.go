@@ -50,7 +50,7 @@ func TestFailoversPutOffSheddingButNotForEver(t *testing.T) {
 				b.NoteFailover()
 			}
 			waiting += 100
-			b.Tick(Flow{Added: 200, Taken: 100, Sent: 100, Waiting: waiting})
+			b.Tick(passed+100*time.Millisecond, Flow{Added: 200, Taken: 100, Sent: 100, Waiting: waiting})
 		}
 		return passed
 	}

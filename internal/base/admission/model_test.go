@@ -131,7 +131,7 @@ func (m *model) tick() {
 	waiting := 0
 	for _, s := range m.senders {
 		shed, flow := s.Window.Tick(s.Order())
-		s.Backlog.Tick(flow)
+		s.Backlog.Tick(m.now, flow)
 		waiting += flow.Waiting
 		for _, c := range shed {
 			m.fail(c)

@@ -71,3 +71,15 @@ func TestLongLapsAdmitMoreCallsButCannotFeedThemselves(t *testing.T) {
 	assert.Equal(t, 2*callsPerLap, lapCalls(0, 2))
 	assert.Equal(t, 20*callsPerLap, lapCalls(100*shortLap, 2))
 }
+
+func TestSenderThatIsTooFarBehindToSendOrTickShedsInTime(t *testing.T) {
+	order := func(flow Flow) Order {
+		var b Backlog
+		for now := time.Duration(0); now <= steps*stepTime; now += stepTime {
+			b.Tick(now, flow)
+		}
+		return b.Order()
+	}
+	assert.Equal(t, Shedding, order(Flow{Added: 50, HeldBack: true}))
+	assert.Equal(t, NewestFirst, order(Flow{Added: 50}), "its node is away")
+}

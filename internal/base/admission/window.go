@@ -274,6 +274,6 @@ func (w *Window[T]) Tick(order Order) (shed []T, flow Flow) {
 		w.fresh = nil
 	}
 	flow, w.flow = w.flow, Flow{}
-	flow.Waiting, flow.Begun = w.Waiting(), len(w.begun)
+	flow.Waiting, flow.Begun, flow.HeldBack = w.Waiting(), len(w.begun), w.asking && w.hasCredit()
 	return shed, flow
 }

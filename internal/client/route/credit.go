@@ -25,11 +25,11 @@ type backlog struct {
 	failover atomic.Bool
 }
 
-func (b *backlog) tick(flow admission.Flow) {
+func (b *backlog) tick(now time.Duration, flow admission.Flow) {
 	if b.failover.Swap(false) {
 		b.NoteFailover()
 	}
-	b.Tick(flow)
+	b.Tick(now, flow)
 	b.stuck.Store(b.Stuck())
 }
 
@@ -94,6 +94,7 @@ func (c credit) offer(w *waiter) bool {
 	case admission.Shed:
 		w.shed()
 	}
+	c.ask()
 	return verdict == admission.Send
 }
 
@@ -106,11 +107,16 @@ func (c credit) ready(to []*waiter) []*waiter {
 	return to
 }
 
-// arrange has the owner call ready again, if no answer will.
-func (c credit) arrange() {
+// ask does so as soon as nothing admitted is left, since a window that sheds has no calls that wait.
+func (c credit) ask() {
 	if c.Ask() {
 		go process.Admit(c.admitted)
 	}
+}
+
+// arrange has the owner call ready again, if no answer will.
+func (c credit) arrange() {
+	c.ask()
 	if pause, ok := c.Pause(); ok {
 		c.resume.Reset(pause)
 	}

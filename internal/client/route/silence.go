@@ -74,7 +74,7 @@ func (r *Router) watchLinks(ctx context.Context) {
 		if n := r.local.Load(); n != nil {
 			flow = flow.Plus(n.tick(r, r.backlog.Order()))
 		}
-		r.backlog.tick(flow)
+		r.backlog.tick(r.mono(), flow)
 		resting = resting && flow.Waiting == 0 && r.backlog.Order() == admission.OldestFirst
 		if len(offsets) > 0 {
 			slices.Sort(offsets) // the median, so that one bad clock does not lead
