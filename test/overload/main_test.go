@@ -4,11 +4,16 @@
 package overload
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/prometheus/procfs"
@@ -45,13 +50,14 @@ type cluster struct {
 	t *testing.T
 }
 
+func nodeCores(t *testing.T) string {
+	allowed := status(t, os.Getpid()).CpusAllowedList
+	return cmp.Or(*cpus, fmt.Sprintf("%d,%d", allowed[max(len(allowed)-2, 0)], allowed[len(allowed)-1]))
+}
+
 func startCluster(t *testing.T) *cluster {
 	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
-	cores := *cpus
-	if allowed := status(t, os.Getpid()).CpusAllowedList; cores == "" {
-		cores = fmt.Sprintf("%d,%d", allowed[max(len(allowed)-2, 0)], allowed[len(allowed)-1])
-	}
-	started, err := dev.Start(t.Context(), dev.Config{Binary: *binary, Dir: t.TempDir(), Nodes: 3, CPUs: cores, Cache: "64MiB", MemoryCap: *memoryCap << 20})
+	started, err := dev.Start(t.Context(), dev.Config{Binary: *binary, Dir: t.TempDir(), Nodes: 3, CPUs: nodeCores(t), Cache: "64MiB", MemoryCap: *memoryCap << 20})
 	require.NoError(t, err)
 	c := &cluster{started, t}
 	t.Cleanup(func() {
@@ -60,6 +66,35 @@ func startCluster(t *testing.T) *cluster {
 		t.Logf("the largest node had %d MiB", c.peakMiB())
 	})
 	return c
+}
+
+// yield has the nodes give way to the clients on a machine that has no other cores for those.
+func (c *cluster) yield() {
+	const niceness = 10
+	if runtime.NumCPU() >= 4 {
+		return
+	}
+	for _, n := range c.Nodes {
+		require.NoError(c.t, syscall.Setpriority(syscall.PRIO_PGRP, n.PID(), niceness))
+	}
+}
+
+// shareCores moves the clients to the nodes' two cores for the rest of the test.
+func shareCores(t *testing.T) {
+	pin := func(cores string) {
+		output, err := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", cores, strconv.Itoa(os.Getpid())).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	var all []string
+	for _, core := range status(t, os.Getpid()).CpusAllowedList {
+		all = append(all, fmt.Sprint(core))
+	}
+	pin(nodeCores(t))
+	threads := runtime.GOMAXPROCS(2)
+	t.Cleanup(func() {
+		pin(strings.Join(all, ","))
+		runtime.GOMAXPROCS(threads)
+	})
 }
 
 func (c *cluster) open() *waybill.DB {
