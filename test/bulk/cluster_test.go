@@ -44,6 +44,8 @@ const patience = 5 * time.Minute
 const (
 	heapLimit    = "512MiB"
 	memoryCapMiB = 1024
+	// The kernel's limit on data also counts what is mapped and not in use, which has been 380 MiB.
+	dataLimitMiB = memoryCapMiB + 512
 )
 
 // sized returns the figure for the size of run that was asked for.
@@ -135,12 +137,12 @@ func startClusterWith(t *testing.T, nodes int, command func(i int, store string)
 	return c
 }
 
-// capped has the kernel end a node that needs more memory than the cap.
+// capped has the kernel end a node that needs far more memory than the cap.
 func capped(command []string) []string {
 	if raced || runtime.GOOS != "linux" {
 		return command
 	}
-	return append([]string{"prlimit", fmt.Sprintf("--data=%d", memoryCapMiB<<20)}, command...)
+	return append([]string{"prlimit", fmt.Sprintf("--data=%d", dataLimitMiB<<20)}, command...)
 }
 
 func (c *cluster) awaitHealth() {

@@ -147,7 +147,8 @@ func (n *Node) command(config Config, join string) []string {
 		command = []string{"taskset", "-c", config.CPUs}
 	}
 	if config.MemoryCap != 0 {
-		command = append(command, "prlimit", fmt.Sprintf("--data=%d", config.MemoryCap))
+		// Each thread's stack counts in full, used or not. Go keeps its goroutines' elsewhere.
+		command = append(command, "prlimit", "--stack=1048576", fmt.Sprintf("--data=%d", config.MemoryCap))
 	}
 	command = append(command, config.Binary, "start", "--store", n.Store, "--listen", n.listen, "--http", n.HTTP, "--join", join)
 	if n.listen != n.Address {
