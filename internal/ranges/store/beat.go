@@ -4,15 +4,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
 // An iteration costs a sync and a packet to each peer, however few entries it has. So a busy store leaves a gap
-// between iterations, which grows with its peers.
+// between iterations, which grows once it has many peers for its cores.
 const (
-	gapForSync = 1500 * time.Microsecond
-	gapPerPeer = 250 * time.Microsecond
-	longestGap = 4 * time.Millisecond
+	shortestGap, longestGap = 2 * time.Millisecond, 4 * time.Millisecond
+	// gapPerPeer is for a node with one core.
+	gapPerPeer = 1400 * time.Microsecond
 	// A loop with this many events is worth a core of its own.
 	parallelFrom = 192
 	maxLoops     = 4
@@ -32,6 +33,7 @@ func (s *Store) keepBeat() {
 	defer d.close()
 	var governor pace.Governor
 	var next time.Duration
+	available := time.Duration(cores.Available())
 	for {
 		select {
 		case <-s.beat.due:
@@ -40,7 +42,7 @@ func (s *Store) keepBeat() {
 		}
 		began := s.env.Mono()
 		d.driveAll()
-		gap := min(gapForSync+time.Duration(s.index.peers.Load())*gapPerPeer, longestGap)
+		gap := min(max(time.Duration(s.index.peers.Load())*gapPerPeer/available, shortestGap), longestGap)
 		waits := governor.Waits(began, s.beat.entries.Swap(0), gap)
 		if waits {
 			// A timer that was late does not put off the beats after it.
