@@ -83,6 +83,10 @@ func (s *steady) message(t raftpb.MessageType, to uint32) *wire.RangeMessage {
 func (s *steady) step(m *wire.RangeMessage) bool {
 	t := raftpb.MessageType(m.Type)
 	switch answer := t == raftpb.MsgAppResp || t == raftpb.MsgHeartbeatResp || t == raftpb.MsgVoteResp; {
+	case m.Term < s.state.Term && (t == raftpb.MsgApp || t == raftpb.MsgHeartbeat):
+		// The term alone tells a deposed leader that it is one.
+		s.mail = append(s.mail, s.message(raftpb.MsgAppResp, m.From))
+		return true
 	case m.Term < s.state.Term:
 		return answer
 	case t == raftpb.MsgApp:

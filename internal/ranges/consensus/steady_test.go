@@ -89,6 +89,23 @@ func TestALeaderElectedWithoutAFollowerBecomesSteadyAndSendsItNothing(t *testing
 	w.requireSteadyUnder(b)
 }
 
+func TestADeposedLeadersAppendsUnsettleNobodyElse(t *testing.T) {
+	w, a, b, c := steadyWorld(t)
+	b.SetAside(a.serial)
+	b.Campaign()
+	b.poll(true)
+	w.flow(func(m *wire.RangeMessage) bool { return m.To == a.serial })
+	b.poll(false)
+	c.poll(false)
+	a.propose()
+	for _, stale := range slices.Clone(w.mail) {
+		w.deliver(w.take(0))
+		require.True(t, w.members[stale.To-1].Steady())
+	}
+	w.flow(nil)
+	require.False(t, a.Status().Leads)
+}
+
 // R7
 func TestASuccessorWithAShorterLogDoesNotCountTheVote(t *testing.T) {
 	w, a, b, _ := steadyWorld(t)

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
 )
@@ -18,13 +20,37 @@ const (
 	leastCatchUp, mostCatchUp = 16, 2048
 	// After so many vain probes of the other followers, the one that is set aside is needed at once.
 	probesUntilNeeded = 3
+	// settleTime is how long a store takes to apply the last of what it was sent.
+	settleTime = 300 * time.Millisecond
 )
 
-// NewCatchUps returns the limiter for [Env.CatchUps].
-func NewCatchUps() *rate.Limiter { return rate.NewLimiter(catchUpRate, mostCatchUp) }
+// CatchUps paces the entries that a store's leaders resend to followers that fell behind. It is safe for concurrent use.
+type CatchUps struct {
+	limiter *rate.Limiter
+	// refused has, for each store, when one of its followers last had to wait.
+	refused sync.Map
+}
+
+// NewCatchUps returns a store's CatchUps.
+func NewCatchUps() *CatchUps { return &CatchUps{limiter: rate.NewLimiter(catchUpRate, mostCatchUp)} }
+
+func (c *CatchUps) allow(store wire.StoreID, entries uint64, now time.Duration) bool {
+	allowed := c.limiter.AllowN(time.Now(), int(min(leastCatchUp+entries, mostCatchUp)))
+	if !allowed {
+		recallPutOff.Hit()
+		c.refused.Store(store, now)
+	}
+	return allowed
+}
+
+// busy reports whether a store is still catching up in many ranges, and so would serve a lease slowly.
+func (c *CatchUps) busy(store wire.StoreID, now time.Duration) bool {
+	last, known := c.refused.Load(store)
+	return known && now < last.(time.Duration)+settleTime
+}
 
 // paceFollowers sets aside a follower that is out of touch, and recalls one that is back when its turn comes.
-func (r *Replica) paceFollowers() {
+func (r *Replica) paceFollowers(now time.Duration) {
 	aside, lacks := r.group.Aside()
 	var absent uint32
 	r.group.Followers(func(f consensus.Follower) {
@@ -36,10 +62,7 @@ func (r *Replica) paceFollowers() {
 	case aside == 0:
 		r.group.SetAside(absent)
 	case !r.inTouch(r.member(aside).Store):
-	case lacks == 0 || absent != 0 || r.lead.probes.tries >= probesUntilNeeded ||
-		r.env.CatchUps.AllowN(time.Now(), int(min(leastCatchUp+lacks, mostCatchUp))):
+	case lacks == 0 || absent != 0 || r.lead.probes.tries >= probesUntilNeeded || r.env.CatchUps.allow(r.member(aside).Store, lacks, now):
 		r.group.Recall()
-	default:
-		recallPutOff.Hit()
 	}
 }

@@ -269,7 +269,7 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 	if r.machine.State.FrozenFor != 0 {
 		r.auditIfLonely(now)
 	}
-	r.paceFollowers()
+	r.paceFollowers(now)
 	busy := r.claim(now)
 	if due = Never; h != nil {
 		due = cmp.Or(r.tickHolder(h, now), Never)
@@ -319,7 +319,7 @@ func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) (due time.Dura
 			return
 		}
 		followers.Live = append(followers.Live, store)
-		if f.Streaming && f.Match >= r.lead.last && r.lead.Backs(store, now) && r.lead.follower(f.Serial).generation >= d.Generation {
+		if caughtUp := f.Streaming && f.Match >= r.lead.last && !r.env.CatchUps.busy(store, now); caughtUp && r.lead.Backs(store, now) && r.lead.follower(f.Serial).generation >= d.Generation {
 			followers.Ready = append(followers.Ready, store)
 		}
 	})

@@ -38,8 +38,7 @@ type Env struct {
 	// LonelyAudits limits how often replicas without a leader ask about themselves. When a cluster is in
 	// trouble that is all of them, and the questions would keep it there.
 	LonelyAudits *rate.Limiter
-	// CatchUps paces the entries that leaders resend to followers that fell behind.
-	CatchUps *rate.Limiter
+	CatchUps     *CatchUps
 	// Published counts the routes that replicas have replaced.
 	Published atomic.Uint64
 }
