@@ -15,7 +15,7 @@ var hotBugs = []bug{
 	},
 	{
 		"X2", "a prepare whose answer was lost is taken for one that never came",
-		[]edit{{"internal/client/route/conclude.go", "sent: true", "sent: false"}},
+		[]edit{{"internal/client/route/try.go", "resp == nil {\n\t\treturn nil, true", "resp == nil {\n\t\treturn nil, false"}},
 		"./internal/cluster/coordinate", "TestSmallTransaction",
 	},
 	{

@@ -46,6 +46,8 @@ type waiter struct {
 	replies chan reply
 	// passed takes the reply in place of a caller, if the copy is a get that a relay passes on.
 	passed passedGet
+	// then takes it if the copy is a Try.
+	then func(reply)
 	// For the router's own node: the request, and a timer that the first such call makes.
 	own     *wire.Request
 	overdue *time.Timer
@@ -61,7 +63,9 @@ func (w *waiter) deliver(a wire.Answer) {
 
 // end gives the copy its reply.
 func (w *waiter) end(got reply) {
-	if p := w.passed; p.to == nil {
+	if w.then != nil {
+		w.then(got)
+	} else if p := w.passed; p.to == nil {
 		w.replies <- got
 	} else if p.to.Passed(p.id, got.answer); got.answer.Bytes != nil {
 		w.passed = passedGet{}

@@ -19,8 +19,8 @@ var (
 // exchange is a request and how it ended. With doubt, a copy went unanswered, and may take effect.
 type exchange struct {
 	req *wire.Request
-	// holder is where it is best tried first, or zero.
-	holder wire.StoreID
+	// route says where it is best tried first.
+	route *wire.Route
 
 	resp  *wire.Response
 	doubt bool
@@ -66,7 +66,7 @@ func (a *attempt) noteHot(resp *wire.Response) {
 
 func (a *attempt) askAnchor(x *exchange, req *wire.Request, then func(*attempt) orders) orders {
 	req.Key = a.commit.Id.Anchor
-	*x = exchange{req: req, holder: a.anchor.holder}
+	*x = exchange{req: req, route: a.anchor.route}
 	return orders{send: []*exchange{x}, then: then}
 }
 
@@ -244,7 +244,7 @@ func (a *attempt) resolve() orders {
 	a.resolves = make([]*exchange, 0, len(a.others))
 	for _, p := range a.others {
 		if p.doubt || p.succeeded() {
-			p.exchange = exchange{req: &wire.Request{Key: p.key, Resolve: resolve}, holder: p.holder}
+			p.exchange = exchange{req: &wire.Request{Key: p.key, Resolve: resolve}, route: p.route}
 			a.resolves = append(a.resolves, &p.exchange)
 		}
 	}

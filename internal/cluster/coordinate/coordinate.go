@@ -6,7 +6,7 @@
 // the anchor, and the client sends the transaction again.
 //
 // An attempt is a state machine. Its requests' answers drive it, so a small transaction needs no goroutine or timer
-// while its ranges are on this node or its peers, and nothing goes wrong.
+// while nothing goes wrong.
 //
 // The one rule is that parts are resolved only as the anchor has decided. So once an anchor's commit
 // may be on its way, they are aborted only after the anchor has barred that attempt (X2).
@@ -40,7 +40,7 @@ var probeStranded = probe.New("transaction_left_stranded_coordinator")
 // Router is what a coordinator needs of the node's *route.Router.
 type Router interface {
 	Send(context.Context, *wire.Request) (resp *wire.Response, doubt bool, err error)
-	TryAll(ctx context.Context, tries []*route.Try, serve func(*wire.Request, func(*wire.Response)))
+	Try(route *wire.Route, req *wire.Request, done func(served *wire.Response, doubt bool)) (sent bool)
 	Conclude(*wire.Response) (served *wire.Response, doubt bool)
 	Cached(key []byte, reverse bool) *wire.Route
 	Locate(ctx context.Context, key []byte, reverse bool) (*wire.Route, error)

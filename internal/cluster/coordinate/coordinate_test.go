@@ -35,8 +35,8 @@ type script struct {
 
 func (s *script) Time() hlc.Timestamp { return 100 }
 
-// TryAll leaves everything to Send.
-func (s *script) TryAll(context.Context, []*route.Try, func(*wire.Request, func(*wire.Response))) {}
+// Try leaves everything to Send.
+func (s *script) Try(*wire.Route, *wire.Request, func(*wire.Response, bool)) bool { return false }
 
 func (s *script) Node() *route.NodeConfig { return &route.NodeConfig{Self: 1} }
 

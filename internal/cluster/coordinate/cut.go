@@ -125,7 +125,7 @@ func (c *cutter) insertPart(i int, key []byte) error {
 	}
 	p, t := &c.spare[0], &c.spare[0].txnRoom
 	t.ReadTimestamp, t.LockOwner, t.Claim, t.Writes = c.whole.ReadTimestamp, c.whole.LockOwner, c.whole.Claim, p.writeRoom[:0]
-	p.key, p.bounds, p.holder, p.txn, c.spare = key, route.Range.Span().Intersect(free), route.Holder, t, c.spare[1:]
+	p.key, p.bounds, p.route, p.txn, c.spare = key, route.Range.Span().Intersect(free), route, t, c.spare[1:]
 	c.byKey = slices.Insert(c.byKey, i, p)
 	if c.anchor == nil {
 		c.anchor = p

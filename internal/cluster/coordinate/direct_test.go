@@ -2,6 +2,7 @@ package coordinate
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -12,11 +13,12 @@ import (
 	"github.com/tallowmere/waybill/internal/client/route"
 )
 
-// directNode holds the keys that start with "a" or "b", and has a peer that holds the others. Its store answers
-// from a script, and its router from another.
+// directNode holds the keys that start with "a" or "b", and another holds the rest. First tries are
+// answered from one script, and the router's further ones from another.
 type directNode struct {
 	script
 	direct   script
+	peers    bool
 	finished []*wire.Finish
 }
 
@@ -37,10 +39,19 @@ func (n *directNode) SubmitBrief(req *wire.Request, done func(*wire.Response)) {
 		n.finished = append(n.finished, req.Finish)
 		return
 	}
-	n.AskPeer(1, req, done)
+	n.answer(1, req, done)
 }
 
 func (n *directNode) AskPeer(to wire.StoreID, req *wire.Request, done func(*wire.Response)) bool {
+	return n.peers && n.answer(to, req, done)
+}
+
+func (n *directNode) Try(route *wire.Route, req *wire.Request, done func(*wire.Response, bool)) bool {
+	require.False(n.t, n.peers)
+	return n.answer(route.Holder, req, func(resp *wire.Response) { done(n.Conclude(resp)) })
+}
+
+func (n *directNode) answer(to wire.StoreID, req *wire.Request, done func(*wire.Response)) bool {
 	require.Equal(n.t, n.Lookup(req.Key, false).Holder, to)
 	if resp, lost, _ := n.direct.Send(context.Background(), req); lost {
 		done(nil)
@@ -50,7 +61,7 @@ func (n *directNode) AskPeer(to wire.StoreID, req *wire.Request, done func(*wire
 	return true
 }
 
-func TestSmallTransactionNeedsTheRouterOnlyWhenSomethingGoesWrong(t *testing.T) {
+func TestSmallTransactionNeedsAGoroutineOnlyWhenSomethingGoesWrong(t *testing.T) {
 	local, remote, decision := step{request: "prepare b", resp: at(5)}, step{request: "prepare c", resp: at(7)}, step{request: "commit [b c] from 7", resp: at(9)}
 	resolveB, resolveC := step{request: "resolve b at 9", resp: at(0)}, step{request: "resolve c at 9", resp: at(0)}
 	lost := func(s step) step { return step{s.request, s.resp, true} }
@@ -71,9 +82,9 @@ func TestSmallTransactionNeedsTheRouterOnlyWhenSomethingGoesWrong(t *testing.T) 
 			routed: []step{{request: decision.request, resp: fails(api.Code_UNAVAILABLE)}},
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		for _, peers := range []bool{true, false} {
 			synctest.Test(t, func(t *testing.T) {
-				n := &directNode{script: script{t: t, steps: test.routed}, direct: script{t: t, steps: test.direct}}
+				n := &directNode{peers: peers, script: script{t: t, steps: slices.Clone(test.routed)}, direct: script{t: t, steps: slices.Clone(test.direct)}}
 				c := New(n, n)
 				defer c.Close()
 				answers := make(chan *wire.Response, 2)
@@ -82,13 +93,13 @@ func TestSmallTransactionNeedsTheRouterOnlyWhenSomethingGoesWrong(t *testing.T) 
 				if len(test.routed) > 0 {
 					synctest.Wait()
 				}
-				require.Len(t, answers, 1)
+				require.Len(t, answers, 1, name)
 				require.Equal(t, test.want, (<-answers).Error.GetCode())
 				require.Empty(t, n.steps)
 				require.Empty(t, n.direct.steps)
 				require.Len(t, n.finished, 1)
 				require.Equal(t, test.want == 0, n.finished[0].Resolved != nil)
 			})
-		})
+		}
 	}
 }

@@ -17,62 +17,60 @@ const (
 	maxParallel = 64
 )
 
-// send starts exchanges. A small transaction's go straight to the store, or through it to its peers. The router has
-// the others, and those that this first try leaves unserved.
+// send starts exchanges. A few are first tried with no goroutine. What that leaves unserved, the router sees through.
 func (t *transaction) send(all []*exchange) {
 	t.open.Store(int32(len(all)) + 1)
 	var rest []*exchange
 	for _, x := range all {
-		if x.req.Urgent = t.urgent; !t.small || !t.try(x) {
+		if x.req.Urgent = t.urgent; len(all) > fewRequests || !t.try(x) {
 			rest = append(rest, x)
 		}
 	}
 	if len(rest) > 0 {
-		t.route(rest, len(rest) <= fewRequests)
+		t.persist(rest)
 	}
 	t.ended(1)
 }
 
-// try reports whether it has found a way for an exchange that needs no goroutine.
+// try sends one copy of a request the cheapest way, and reports whether there was any.
 func (t *transaction) try(x *exchange) bool {
-	done := func(resp *wire.Response) {
-		t.prefetch()
-		if x.take(t.router.Conclude(resp)) {
-			t.ended(1)
-		} else {
-			t.route([]*exchange{x}, false)
-		}
-	}
+	req, holder := x.req, x.route.Holder
 	if !t.resolving {
-		x.req.TimeoutMs = route.TimeoutUntil(t.deadline)
+		req.TimeoutMs = route.TimeoutUntil(t.deadline)
 	}
-	switch req := x.req; {
-	case x.holder == t.self:
-		t.store.SubmitBrief(req, done)
+	fromStore := func(resp *wire.Response) {
+		served, doubt := t.router.Conclude(resp)
+		t.tried(x, served, doubt)
+	}
+	// A get's answer may be large.
+	small := t.small && (req.Resolve != nil || req.Prepare != nil && len(req.Prepare.Txn.Gets) == 0)
+	switch {
+	case holder == 0:
+		return false
+	case holder == t.self:
+		t.store.SubmitBrief(req, fromStore)
 		return true
-	case req.Resolve != nil || req.Prepare != nil && len(req.Prepare.Txn.Gets) == 0: // A get's answer may be large.
-		return x.holder != 0 && t.store.AskPeer(x.holder, req, done)
+	case small && t.store.AskPeer(holder, req, fromStore):
+		return true
 	}
-	return false
+	return t.router.Try(x.route, req, func(served *wire.Response, doubt bool) { t.tried(x, served, doubt) })
 }
 
-// take reports whether a try has ended the exchange.
-func (x *exchange) take(resp *wire.Response, doubt bool) bool {
-	if x.resp, x.doubt = resp, doubt; x.resp != nil {
-		x.err = x.resp.Err()
+func (t *transaction) tried(x *exchange, served *wire.Response, doubt bool) {
+	t.prefetch()
+	if x.resp, x.doubt = served, doubt; served == nil {
+		t.persist([]*exchange{x})
+		return
 	}
-	return x.resp != nil
+	x.err = served.Err()
+	t.ended(1)
 }
 
-// route has the router end exchanges, on a goroutine.
-func (t *transaction) route(all []*exchange, together bool) {
+// persist has the router end exchanges, on a goroutine.
+func (t *transaction) persist(all []*exchange) {
 	started := t.tasks.Go(func(ctx context.Context) {
 		ctx, cancel := t.context(ctx)
-		left := all
-		if together {
-			left = t.tryAll(ctx, all)
-		}
-		t.sendAll(ctx, left)
+		t.sendAll(ctx, all)
 		cancel()
 		t.ended(len(all))
 	})
@@ -84,26 +82,8 @@ func (t *transaction) route(all []*exchange, together bool) {
 	}
 }
 
-// tryAll returns the exchanges that one try did not end.
-func (t *transaction) tryAll(ctx context.Context, all []*exchange) (left []*exchange) {
-	room, tries := make([]route.Try, len(all)), make([]*route.Try, len(all))
-	for i, x := range all {
-		room[i].Request, tries[i] = x.req, &room[i]
-	}
-	t.router.TryAll(ctx, tries, t.store.SubmitBrief)
-	for i, x := range all {
-		if !x.take(room[i].Response, room[i].Doubt) {
-			left = append(left, x)
-		}
-	}
-	return left
-}
-
 // sendAll sends requests in parallel, and waits for their ends.
 func (t *transaction) sendAll(ctx context.Context, all []*exchange) {
-	if len(all) == 0 {
-		return
-	}
 	var group errgroup.Group
 	group.SetLimit(maxParallel)
 	for _, x := range all[1:] {
