@@ -125,11 +125,19 @@ func (g *Group) Step(m *wire.RangeMessage) {
 	if IsHandoffVote(m) {
 		return // a node asks for its votes
 	}
+	if onlyStatesTerm(m) && m.Term == g.Status().Term {
+		return // a node that is probing would take it for an empty log, and send a copy of the range
+	}
 	g.probing = g.probing || m.Reject || raftpb.MessageType(m.Type) != raftpb.MsgAppResp
 	if refusesVote(m) {
 		g.learnCommit(m)
 	}
 	g.step(fromWire(m))
+}
+
+// onlyStatesTerm reports whether a message answers an append or a heartbeat of an earlier term.
+func onlyStatesTerm(m *wire.RangeMessage) bool {
+	return raftpb.MessageType(m.Type) == raftpb.MsgAppResp && !m.Reject && m.Index == 0
 }
 
 // Follow acts as if a leader's heartbeat had come. It ends any campaign in that term.

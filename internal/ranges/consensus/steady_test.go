@@ -106,6 +106,16 @@ func TestADeposedLeadersAppendsUnsettleNobodyElse(t *testing.T) {
 	require.False(t, a.Status().Leads)
 }
 
+func TestAnAnswerToAnEarlierTermIsNotTakenForAnEmptyLog(t *testing.T) {
+	w, a, b, _ := steadyWorld(t)
+	a.unsettle(true)
+	a.Step(&wire.RangeMessage{Type: int32(raftpb.MsgAppResp), From: b.serial, To: a.serial, Term: a.Status().Term})
+	a.Followers(func(f Follower) { require.False(t, f.Streaming, "nothing is known of follower %d yet", f.Serial) })
+	a.poll(true)
+	w.flow(nil)
+	w.requireSteadyUnder(a)
+}
+
 // R7
 func TestASuccessorWithAShorterLogDoesNotCountTheVote(t *testing.T) {
 	w, a, b, _ := steadyWorld(t)

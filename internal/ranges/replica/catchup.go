@@ -22,13 +22,15 @@ const (
 	probesUntilNeeded = 3
 	// settleTime is how long a store takes to apply the last of what it was sent.
 	settleTime = 300 * time.Millisecond
+	// One range keeps leases from a store for no longer than this.
+	longestCatchUp = 3 * time.Second
 )
 
 // CatchUps paces the entries that a store's leaders resend to followers that fell behind. It is safe for concurrent use.
 type CatchUps struct {
 	limiter *rate.Limiter
-	// refused has, for each store, when one of its followers last had to wait.
-	refused sync.Map
+	// behind has, for each store, when one of its followers last had to wait for its turn, or was far behind in it.
+	behind sync.Map
 }
 
 // NewCatchUps returns a store's CatchUps.
@@ -38,15 +40,22 @@ func (c *CatchUps) allow(store wire.StoreID, entries uint64, now time.Duration) 
 	allowed := c.limiter.AllowN(time.Now(), int(min(leastCatchUp+entries, mostCatchUp)))
 	if !allowed {
 		recallPutOff.Hit()
-		c.refused.Store(store, now)
+		c.behind.Store(store, now)
 	}
 	return allowed
 }
 
 // busy reports whether a store is still catching up in many ranges, and so would serve a lease slowly.
 func (c *CatchUps) busy(store wire.StoreID, now time.Duration) bool {
-	last, known := c.refused.Load(store)
+	last, known := c.behind.Load(store)
 	return known && now < last.(time.Duration)+settleTime
+}
+
+// longCatchUp is a follower that was recalled from far behind, until it has reached an index or a time has come.
+type longCatchUp struct {
+	recalled      uint32
+	recalledTo    uint64
+	recalledUntil time.Duration
 }
 
 // paceFollowers sets aside a follower that is out of touch, and recalls one that is back when its turn comes.
@@ -54,8 +63,14 @@ func (r *Replica) paceFollowers(now time.Duration) {
 	aside, lacks := r.group.Aside()
 	var absent uint32
 	r.group.Followers(func(f consensus.Follower) {
-		if f.Serial != aside && !r.inTouch(r.member(f.Serial).Store) {
+		switch store := r.member(f.Serial).Store; {
+		case f.Serial == aside:
+		case !r.inTouch(store):
 			absent = f.Serial
+		case f.Serial == r.lead.recalled && f.Match >= r.lead.recalledTo:
+			r.lead.recalled = 0
+		case f.Serial == r.lead.recalled && now < r.lead.recalledUntil:
+			r.env.CatchUps.behind.Store(store, now)
 		}
 	})
 	switch {
@@ -63,6 +78,8 @@ func (r *Replica) paceFollowers(now time.Duration) {
 		r.group.SetAside(absent)
 	case !r.inTouch(r.member(aside).Store):
 	case lacks == 0 || absent != 0 || r.lead.probes.tries >= probesUntilNeeded || r.env.CatchUps.allow(r.member(aside).Store, lacks, now):
-		r.group.Recall()
+		if r.group.Recall(); lacks >= mostCatchUp {
+			r.lead.longCatchUp = longCatchUp{aside, r.lead.last, now + longestCatchUp}
+		}
 	}
 }

@@ -39,6 +39,7 @@ const (
 // leadership is the state of one term as leader.
 type leadership struct {
 	*lease.Tenure
+	longCatchUp
 	// deadline is when to step down unless things get better, or zero.
 	deadline       time.Duration
 	handingOff     bool

@@ -20,11 +20,13 @@ const (
 	// The log keeps at most one in freeShare of the bytes that its disk has free, and nothing below shortBytes.
 	freeShare  = 4
 	shortBytes = 256 << 20
+	// A cut costs a flush, so the log first grows by one part in slackShare.
+	slackShare = 4
 	// With less than this free, a flush would only fill the disk.
 	flushBytes = 4 << 20
 )
 
-// NeedsCut reports whether Cut would drop a segment, or else the disk is so short of space that the engine should
+// NeedsCut reports whether Cut would drop enough segments, or else the disk is so short of space that the engine should
 // be flushed anyway: an aborted import's rows take up room until their deletion has been.
 //
 // The log keeps less than KeepBytes on a disk that is filling. It may be all that still holds such an import's files.
@@ -40,7 +42,7 @@ func (l *Log) NeedsCut() bool {
 	default:
 		l.keepBytes = min(l.keepBytes, usage.AvailBytes/freeShare)
 	}
-	return l.surplus() > 0
+	return uint64(l.surplus()) > l.keepBytes/slackShare/uint64(l.opts.SegmentBytes)
 }
 
 // surplus counts the oldest segments without which the log still holds KeepBytes.
