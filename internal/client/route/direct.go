@@ -40,7 +40,10 @@ func (c *call) afterDirect(ctx context.Context, hint table.Hint, h hop, got repl
 		c.router.retries.succeeded(false)
 		return resp, nil
 	}
-	c.route = hint.Route()
+	if c.route = hint.Route(); c.route == nil { // The get made a detour.
+		c.router.Learn(got.resp.GetRoutes()...)
+		return c.run(ctx)
+	}
 	resp, over := c.heed(h, c.responseOf(ctx, got))
 	return c.makePasses(ctx, resp, !over)
 }

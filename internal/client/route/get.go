@@ -12,7 +12,10 @@ import (
 // Get is Do for a read of one key as of at, or of the present if that is zero. An absent key is found
 // deleted. The most common call makes no message, and needs little stack.
 func (r *Router) Get(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Found, error) {
-	s, hint := r.direct(ctx, key, false, false)
+	s, hint := r.detour(key), table.Hint{}
+	if s == nil {
+		s, hint = r.direct(ctx, key, false, false)
+	}
 	if s == nil {
 		return r.getByMessage(ctx, key, at, hint, hop{}, nil)
 	}

@@ -55,6 +55,7 @@ func Open(ctx context.Context, endpoints []string, options rpc.Options) (*Router
 		r.Close()
 		return nil, api.Errorf(api.Code_REFUSED, "%v", err)
 	}
+	r.beginDetours(first)
 	r.tasks.Go(func(ctx context.Context) { r.watchEndpoints(ctx, endpoints) })
 	r.tasks.Go(r.watchRoster)
 	return r, nil

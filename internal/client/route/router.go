@@ -39,6 +39,7 @@ type Router struct {
 
 	table    *table.Table
 	lookups  lookups
+	detours  detours
 	searches holderSearches
 	waiters  sync.Pool
 	batcher  batcher

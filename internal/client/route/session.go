@@ -213,7 +213,7 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 		f.Bytes = wire.AppendPing(f.Bytes)
 	}
 	if f.Size() > 0 {
-		if s.link.router.relaying() {
+		if s.link.passesOn() {
 			f.Bytes = wire.AppendRelay(f.Bytes)
 		}
 		f.Bytes = wire.AppendInFlight(f.Bytes, inFlight)

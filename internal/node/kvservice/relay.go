@@ -7,7 +7,9 @@ import (
 // passedOn reports whether a get has gone on to its holder. It takes none of this node's budget, since it waits for the holder's credit.
 func (st *stream) passedOn(encoded []byte) bool {
 	get := wire.ParseGet(encoded)
-	return peekable(wire.PlainGet{Key: get.Key}) && st.server.router.PassGet(get, st)
+	// The directory may take half a second to hear of a lease that has come here.
+	s := st.server
+	return peekable(wire.PlainGet{Key: get.Key}) && s.store.Lookup(get.Key, false).GetHolder() != s.node.Self && s.router.PassGet(get, st)
 }
 
 // Passed implements [route.GetSource]. Without an answer, the client is sent to the holder itself.

@@ -55,6 +55,7 @@ func TestBusyClientsGoThroughRelaysAndOutlastThem(t *testing.T) {
 		for range 12 {
 			clients = append(clients, c.open(6))
 		}
+		time.Sleep(time.Minute) // A new client makes detours.
 		before := relayed()
 		quiet, _ := c.crowd(clients, 800, 600*time.Millisecond)
 		require.Equal(c.t, before, relayed(), "a relay saves a quiet client no packets")

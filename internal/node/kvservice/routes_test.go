@@ -162,3 +162,52 @@ func TestOfALongListOnlySomeEndpointsAreAskedUnlessTheyAreDown(t *testing.T) {
 		r.Close()
 	})
 }
+
+func TestNewClientIsServedThroughItsFirstNodeWhileItLearns(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		c.spreadRanges()
+		read := func(r *route.Router, gets int) {
+			for range gets {
+				_, err := r.Get(c.within(time.Second), key(nameOf(rand.IntN(manyRanges))), 0)
+				require.NoError(c.t, err)
+				time.Sleep(5 * time.Millisecond)
+			}
+		}
+		read(c.open(1), 100) // Node 1 connects to the others.
+		r := c.open(1)
+		time.Sleep(time.Second)
+		conns, before := c.conns[client].Load(), relayed()
+		read(r, 7)
+		require.Greater(c.t, relayed(), before)
+		require.Equal(c.t, conns, c.conns[client].Load())
+
+		read(r, 1000)
+		before = relayed()
+		read(r, 100)
+		require.Equal(c.t, before, relayed(), "it has all routes and connections")
+	})
+}
+
+func TestNewClientOutlastsItsFirstNode(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		r := c.open(6)
+		c.silence(6, client)
+		for range 20 {
+			_, err := r.Get(c.within(2*time.Second), key("a"), 0)
+			require.NoError(c.t, err)
+		}
+	})
+}
+
+// The node's table still names the old holder, which names the node.
+func TestNodeServesAGetWhoseLeaseHasJustComeToIt(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		c.mustGet(c.nodes[2].router, "a")
+		r := c.open(2)
+		c.place(key("a"), 2)
+		c.takeRequests()
+		_, err := r.Get(c.within(time.Millisecond), key("a"), 0)
+		require.NoError(c.t, err)
+		require.Equal(c.t, 1, c.takeRequests())
+	})
+}

@@ -1,0 +1,53 @@
+package route
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// A client is new for detourTime. Of its gets that lack a route or a connection, one in learnEvery then gets them.
+	detourTime = 30 * time.Second
+	learnEvery = 8
+	// So do all beyond detourRate a second, since a busy client needs them soon, and many may have the same first node.
+	detourRate, detourBurst = 500, 250
+)
+
+// detours has a new client's first node pass on the gets for which it lacks the route, or a connection to the holder.
+// Those cost several times as much as a get, so a crowd of new clients that made them all at once would fall behind for seconds.
+type detours struct {
+	first atomic.Pointer[link] // nil unless the client is new
+	count atomic.Int64
+	limit *rate.Limiter
+}
+
+// beginDetours does nothing in a cluster so large that the first node must not connect to all others.
+func (r *Router) beginDetours(first *link) {
+	if len(r.Stores()) <= defaultDirectPeers+1 {
+		r.detours.limit = rate.NewLimiter(detourRate, detourBurst)
+		r.detours.first.Store(first)
+	}
+}
+
+// detour returns the session that a get is to go by, or nil if it goes the usual way.
+func (r *Router) detour(key []byte) *session {
+	d := &r.detours
+	first := d.first.Load()
+	if first == nil {
+		return nil
+	}
+	if r.mono() > detourTime {
+		d.first.Store(nil)
+		return nil
+	}
+	holder := r.table.Hint(key, false).Holder()
+	if (*r.links.Load())[holder] != nil || r.relaying() || d.count.Add(1)%learnEvery == 0 || !d.limit.Allow() {
+		return nil
+	}
+	return first.up()
+}
+
+// passesOn reports whether the link's node is to pass on the gets that it does not hold.
+func (l *link) passesOn() bool { return l.router.relaying() || l == l.router.detours.first.Load() }
