@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
 )
 
@@ -40,7 +41,7 @@ func (s *Service) SortBlob(req *wire.SortBlobRequest, stream wire.ImportWorker_S
 				return err
 			}
 			sum := crc32.NewIEEE()
-			err = format.Read(source.Input{Index: req.Input, Name: req.Url, Emit: emit}, io.TeeReader(object, sum))
+			err = format.Read(source.Input{Index: req.Input, Name: req.Url, Emit: emit}, io.TeeReader(object, io.MultiWriter(sum, payer{ctx, s.cfg.Protocol.Throttle})))
 			input.Checksum = sum.Sum32()
 			return err
 		},
@@ -50,6 +51,17 @@ func (s *Service) SortBlob(req *wire.SortBlobRequest, stream wire.ImportWorker_S
 			}
 		},
 	})
+}
+
+// payer pays for text before it is parsed. If only the rows were paid for, all parsers would start at once.
+type payer struct {
+	ctx      context.Context
+	throttle *pace.Throttle
+}
+
+func (p payer) Write(text []byte) (int, error) {
+	p.throttle.Pay(p.ctx, len(text)/sortDiscount)
+	return len(text), nil
 }
 
 // objectReader reads a blob piece by piece. Each piece comes from whichever object has the name by then, so

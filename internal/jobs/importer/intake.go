@@ -17,8 +17,8 @@ import (
 const (
 	// batchesAhead is how far reading may get ahead of sorting.
 	batchesAhead = 8
-	// Sorting a row is about so many times cheaper than ingesting it among live ones.
-	sortDiscount = 16
+	// Sorting a row, or parsing it, is about so many times cheaper than ingesting it among live ones.
+	sortDiscount = 8
 )
 
 type emitFunc = func(*api.ImportRows) error

@@ -75,7 +75,8 @@ func (e *Engine) get(key, buffer []byte, at hlc.Timestamp, outcomes Outcomes, br
 		if v.Timestamp = c.visibleHere(at, outcomes); v.Timestamp != 0 && brief && len(c.Value) > briefValueBytes {
 			c.fail(ErrWouldWait)
 		} else if v.Timestamp != 0 {
-			v.Value, v.Import, v.Deleted = append(buffer, c.Value...), c.Import, c.Deleted
+			buffer = append(buffer, c.Value...)
+			v.Value, v.Import, v.Deleted = buffer, c.Import, c.Deleted
 		}
 	}
 	if err := c.close(); err != nil {

@@ -37,10 +37,10 @@ func (b *blockWriter) add(key []byte, shared int, ts uint64, value []byte, flags
 	if b.lastKey = append(b.lastKey[:shared], key[shared:]...); b.entries == 0 {
 		shared = 0
 	}
-	heads := binary.AppendUvarint(binary.AppendUvarint(b.heads, uint64(shared)), uint64(len(key)-shared))
-	b.lastFlags = len(heads)
-	heads = binary.AppendVarint(binary.AppendUvarint(heads, uint64(len(value))<<flagBits|flags), int64(ts-b.last))
-	b.heads, b.values = append(heads, key[shared:]...), append(b.values, value...)
+	b.heads = binary.AppendUvarint(binary.AppendUvarint(b.heads, uint64(shared)), uint64(len(key)-shared))
+	b.lastFlags = len(b.heads)
+	b.heads = binary.AppendVarint(binary.AppendUvarint(b.heads, uint64(len(value))<<flagBits|flags), int64(ts-b.last))
+	b.heads, b.values = append(b.heads, key[shared:]...), append(b.values, value...)
 	b.size, b.entries, b.last, b.newest = b.size+entry.Size(len(key), len(value)), b.entries+1, ts, max(b.newest, ts)
 }
 
@@ -116,9 +116,10 @@ func (b *block) parse(content []byte) bool {
 		keys = append(append(keys, keys[previous:previous+int(shared)]...), stored[at:at+int(rest)]...)
 		previous, at, valueEnd, anyFlags = start, at+int(rest), valueEnd+size>>flagBits, anyFlags|size
 	}
-	b.heads, b.keys = append(heads, head{0, uint32(len(keys)), uint32(valueEnd << flagBits)}), keys
+	heads = append(heads, head{0, uint32(len(keys)), uint32(valueEnd << flagBits)})
+	b.heads, b.keys = heads, keys
 	b.content, b.values, b.compressed, b.erasures = content, content[len(stored):], first&1 != 0, anyFlags&erasureFlag != 0
-	return len(heads) > 0 && (b.compressed || uint64(len(b.values)) == valueEnd)
+	return b.len() > 0 && (b.compressed || uint64(len(b.values)) == valueEnd)
 }
 
 // forget lets go of the content, and of more memory than an ordinary block needs.

@@ -66,8 +66,6 @@ type slot[T any] struct {
 	usage
 }
 
-const slotBytes = 16
-
 func (s *slot[T]) evict() { s.page.Store(nil) }
 
 func (s *slot[T]) get() *T {
