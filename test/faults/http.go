@@ -23,13 +23,14 @@ type httpStub struct {
 
 type object = map[string]any
 
-// answer is any response, or one line of a scan's.
+// answer is any response, or one line of a scan's or a feed's.
 type answer struct {
-	Key, Value    string
-	Timestamp     uint64 `json:",string"`
-	ReadTimestamp uint64 `json:"read_timestamp,string"`
-	Done          bool
-	Error         *struct{ Code, Message string }
+	Key, Value       string
+	Timestamp        uint64 `json:",string"`
+	ReadTimestamp    uint64 `json:"read_timestamp,string"`
+	Import, Resolved uint64 `json:",string"`
+	Deleted, Done    bool
+	Error            *struct{ Code, Message string }
 }
 
 func (a answer) row() *api.KeyValue {
@@ -103,16 +104,37 @@ func (s httpStub) Scan(ctx context.Context, in *api.ScanRequest, _ ...grpc.CallO
 		"from": string(in.GetSpan().GetFrom()), "to": string(in.GetSpan().GetTo()), "limit": in.GetLimit(), "reverse": in.GetReverse(),
 	})
 	at, _ := strconv.ParseUint(header.Get("Waybill-Read-Timestamp"), 10, 64) // a failure has none
-	return httpScan{lines: lines, at: at}, err
+	return httpStream[api.ScanResponse]{lines: lines, decode: func(a answer) *api.ScanResponse {
+		return &api.ScanResponse{Rows: []*api.KeyValue{a.row()}, ReadTimestamp: at}
+	}}, err
 }
 
-type httpScan struct {
+func (s httpStub) Changes(ctx context.Context, in *api.ChangesRequest, _ ...grpc.CallOption) (grpc.ServerStreamingClient[api.ChangesResponse], error) {
+	fields := object{"from": string(in.GetSpan().GetFrom()), "to": string(in.GetSpan().GetTo()), "since": strconv.FormatUint(in.GetSince(), 10)}
+	if in.GetFollow() {
+		fields["follow"] = true
+	} else {
+		fields["until"] = strconv.FormatUint(in.GetUntil(), 10)
+	}
+	lines, _, err := s.post(ctx, "/v1/changes", fields)
+	return httpStream[api.ChangesResponse]{lines: lines, decode: func(a answer) *api.ChangesResponse {
+		if a.Resolved != 0 {
+			return &api.ChangesResponse{Resolved: a.Resolved}
+		}
+		return &api.ChangesResponse{Versions: []*api.Version{
+			{Key: []byte(a.Key), Value: []byte(a.Value), Timestamp: a.Timestamp, Deleted: a.Deleted, Import: a.Import},
+		}}
+	}}, err
+}
+
+// httpStream gives a response for each line, up to the one that says that it is the last.
+type httpStream[Response any] struct {
 	grpc.ClientStream
-	lines *json.Decoder
-	at    uint64
+	lines  *json.Decoder
+	decode func(answer) *Response
 }
 
-func (s httpScan) Recv() (*api.ScanResponse, error) {
+func (s httpStream[Response]) Recv() (*Response, error) {
 	a, err := readAnswer(s.lines)
 	if err != nil {
 		return nil, err
@@ -120,5 +142,5 @@ func (s httpScan) Recv() (*api.ScanResponse, error) {
 	if a.Done {
 		return nil, io.EOF
 	}
-	return &api.ScanResponse{Rows: []*api.KeyValue{a.row()}, ReadTimestamp: s.at}, nil
+	return s.decode(a), nil
 }

@@ -40,6 +40,7 @@ type options struct {
 	wide                  bool
 	flood, moves, handles int
 	continuous            bool
+	keep                  time.Duration
 }
 
 func main() {
@@ -66,6 +67,7 @@ func main() {
 	flag.IntVar(&o.moves, "moves", 0, "ask for this many more lease moves a second")
 	flag.IntVar(&o.handles, "handles", 4, "how many connections to the cluster the clients share, from 4 up")
 	flag.BoolVar(&o.continuous, "continuous", false, "back up on a schedule, and so often that links are joined")
+	flag.DurationVar(&o.keep, "keep", 0, "with --continuous, have the schedule expire older times")
 	flag.Parse()
 	if flag.NArg() > 0 || o.nodes < 3 || o.nodes > 30 || o.duration <= 0 || o.round <= 0 {
 		flag.Usage()

@@ -23,6 +23,8 @@ type suite struct {
 	options
 	log *log.Logger
 	dbs []*waybill.DB
+	// open makes another handle.
+	open func(context.Context) (*waybill.DB, error)
 	// nemesis is nil if faults come from outside.
 	nemesis *nemesis
 	// earlier has each finished round's fingerprint, by its prefix.
@@ -80,8 +82,9 @@ func (s *suite) runOutside(ctx context.Context) error {
 func (s *suite) rounds(ctx context.Context, endpoints []string, opts ...waybill.Option) error {
 	opening, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	s.open = func(ctx context.Context) (*waybill.DB, error) { return waybill.Open(ctx, endpoints, opts...) }
 	for range 1 + max(s.handles, 4) {
-		db, err := waybill.Open(opening, endpoints, opts...)
+		db, err := s.open(opening)
 		if err != nil {
 			return err
 		}
@@ -116,9 +119,12 @@ func (s *suite) rounds(ctx context.Context, endpoints []string, opts ...waybill.
 func (s *suite) newLoad(round int) *load.Load {
 	config := load.Config{
 		DBs: s.dbs[1:], Watcher: s.dbs[0], Seed: s.seed<<16 + uint64(round), Prefix: fmt.Sprintf("faults/%d/%03d/", s.seed, round),
-		Clients: s.clients, Pause: s.pause, Nodes: s.nodes, OpenArchive: waybill.OpenArchive, Moves: s.moves,
+		Clients: s.clients, Pause: s.pause, Nodes: s.nodes, Open: s.open, OpenArchive: waybill.OpenArchive, Moves: s.moves,
 		// Disks that are put back would bring a schedule back.
 		Continuous: s.continuous && s.backupURL != "" && round < rewindRounds,
+	}
+	if config.Continuous {
+		config.Keep = s.keep
 	}
 	if hasty(round) {
 		config.History = hastyHistory

@@ -39,7 +39,7 @@ func (s *suite) dialStubs(endpoints []string) (hangUp func(), _ error) {
 		if err != nil {
 			return hangUp, err
 		}
-		conns, s.stubs = append(conns, conn), append(s.stubs, load.Stub{KVClient: api.NewKVClient(conn), Name: "stub", Feeds: true})
+		conns, s.stubs = append(conns, conn), append(s.stubs, load.Stub{KVClient: api.NewKVClient(conn), Name: "stub"})
 	}
 	for _, address := range strings.FieldsFunc(s.http, func(r rune) bool { return r == ',' }) {
 		s.stubs = append(s.stubs, load.Stub{KVClient: httpStub{address: address}, Name: "http"})

@@ -15,7 +15,7 @@ func TestWideSlice(t *testing.T) {
 		only: "restart", wide: true, dir: filepath.Join(t.TempDir(), "run"),
 	}, t.Output())
 	require.NoError(t, err)
-	for _, call := range []string{"get-value ok", "put-long ok", "reuse-id failed id_reused", "revert ok", "stub-scan ok", "stub-update ok", "http-get ok", "http-scan ok", "http-update ok"} {
+	for _, call := range []string{"get-value ok", "put-long ok", "reuse-id failed id_reused", "revert ok", "stub-scan ok", "stub-update ok", "http-get ok", "http-scan ok", "http-update ok", "timeline-scan ok", "newcomer-get ok"} {
 		require.Positive(t, totals.calls[call], call)
 	}
 }

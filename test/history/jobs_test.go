@@ -23,6 +23,15 @@ func TestAnExpiryExcusesOnlyTheTimesBeforeItsOwn(t *testing.T) {
 	require.Equal(t, []string{"P7 coverage"}, check(20, "read", "expiry"))
 }
 
+func TestAScheduleExcusesOnlyTheTimesThatItNeedNotKeep(t *testing.T) {
+	s := newStory()
+	s.add("read", Op{Kind: Archive, ReadAt: 19, Reply: Reply{Outcome: Failed, Code: NotCovered}})
+	s.Keep = s.op("read").Return + ClockBound - 20
+	require.Empty(t, findings(&s.Record))
+	s.Keep++
+	require.Equal(t, []string{"P7 coverage"}, findings(&s.Record))
+}
+
 func TestAnExpiredVersionMayBeGone(t *testing.T) {
 	s := newStory()
 	s.op("versions").Reads[0].Rows = []Row{row("a", "a2", 20)}

@@ -21,6 +21,8 @@ type Record struct {
 	Start uint64
 	// History is the cluster's setting, or zero if that is longer than the record.
 	History time.Duration
+	// Keep is for how long a schedule keeps the backups' past, or zero if it expires nothing.
+	Keep time.Duration
 }
 
 // Period is a stretch of the record's time, both ends included.

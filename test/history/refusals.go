@@ -26,9 +26,9 @@ func (c *checker) mayHaveMetARow(op *Op) bool {
 		slices.ContainsFunc(op.Writes, func(w Write) bool { return c.mayFail(op, Row{Key: w.Key, Absent: true}) })
 }
 
-// mayHaveMetAnExpiry allows for an expiry that outlives a failed call.
+// mayHaveMetAnExpiry allows for an expiry that outlives a failed call, and for a schedule's.
 func (c *checker) mayHaveMetAnExpiry(op *Op) bool {
-	return slices.ContainsFunc(c.Ops, func(e *Op) bool {
+	return c.Keep != 0 && op.Return+ClockBound > c.Keep || slices.ContainsFunc(c.Ops, func(e *Op) bool {
 		return e.Kind == Expiry && e.Call < op.Return && (e.Return > op.Call || e.Outcome != OK)
 	})
 }

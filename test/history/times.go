@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// clockBound is how far a good clock may be from a true one.
-const clockBound = 250 * time.Millisecond
+// ClockBound is how far a good clock may be from a true one.
+const ClockBound = 250 * time.Millisecond
 
 // forgotten returns the latest timestamp that may have passed out of the kept history by the end of an Op.
 func (c *checker) forgotten(op *Op) uint64 {
@@ -20,12 +20,12 @@ func (c *checker) forgotten(op *Op) uint64 {
 			until = max(until, min(p.To, op.Return))
 		}
 	}
-	return c.Start + uint64(max(until+clockBound, 0))
+	return c.Start + uint64(max(until+ClockBound, 0))
 }
 
 // checkHistory checks that a read is not refused for a time of the record that is past, and still to be kept.
 func (c *checker) checkHistory(op *Op) {
-	kept := op.ReadAt > max(c.forgotten(op), c.Start+uint64(clockBound)) && op.ReadAt <= c.Start+uint64(op.Call)
+	kept := op.ReadAt > max(c.forgotten(op), c.Start+uint64(ClockBound)) && op.ReadAt <= c.Start+uint64(op.Call)
 	if op.Kind == Txn && op.Code == NotCovered && kept && c.goodClocks(op) {
 		c.violate("P3", "history", evidence(op), "a time that is still to be kept was refused: %s", op.Message)
 	}

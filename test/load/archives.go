@@ -29,7 +29,7 @@ func (c *client) expire(ctx context.Context) {
 // unexpired returns at or, if that may have expired, a time that the links must still cover: often the
 // very first. The caller holds c.mu.
 func (c *client) unexpired(at uint64) uint64 {
-	if at >= c.expired {
+	if c.lapse(); at >= c.expired {
 		return at
 	}
 	link := c.links[len(c.links)-1-c.IntN(min(len(c.links), 16))]
@@ -134,6 +134,7 @@ func (c *client) archiveHistory(ctx context.Context, archive *waybill.Archive, o
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.lapse()
 	op.Kind, op.Reads, op.Expired = history.Versions, []history.Read{read}, c.expired
 	return nil
 }

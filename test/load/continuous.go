@@ -16,7 +16,7 @@ const scheduleEvery = 10 * time.Second
 
 func (l *Load) setSchedule(ctx context.Context) error {
 	_, err := l.DBs[0].SetBackupSchedule(ctx, waybill.BackupSchedule{
-		URL: l.BackupURL, Every: scheduleEvery, FullEvery: 168 * time.Hour, Span: new(l.BackedUp()),
+		URL: l.BackupURL, Every: scheduleEvery, FullEvery: 168 * time.Hour, Keep: l.Keep, Span: new(l.BackedUp()),
 	})
 	return err
 }
@@ -29,6 +29,21 @@ func (c *client) removeSchedule(ctx context.Context) error {
 		_, err := c.db.RemoveBackupSchedule(ctx, c.BackupURL)
 		return err
 	})
+}
+
+// lapse notes what the schedule may have expired by now. The caller holds l.mu.
+func (l *Load) lapse() {
+	if l.Keep != 0 {
+		l.expired = max(l.expired, uint64(waybill.At(time.Now().Add(history.ClockBound-l.Keep))))
+	}
+}
+
+// checkKept requires a schedule that has had much time to have expired something.
+func (c *client) checkKept(archive *waybill.Archive) error {
+	if first := archive.Links()[0]; c.Keep != 0 && c.recorder.Time() > 4*c.Keep && !first.Base && first.Start <= c.links[0].Start {
+		return fmt.Errorf("a schedule that keeps %v has expired nothing", c.Keep)
+	}
+	return nil
 }
 
 // startOfCover returns after which time a new link vouches for the backup. A continuous one has no gap, so that is the

@@ -3,9 +3,7 @@ package load
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"strconv"
-	"sync"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/test/history"
@@ -19,17 +17,12 @@ func (c *client) dependOn(ctx context.Context) {
 		return
 	}
 	c.Before(Moment{Step: HotKey, Key: hot[c.IntN(2)]})
-	var callers sync.WaitGroup
-	for range 2 + c.IntN(min(2*len(c.DBs), 16)) {
-		caller := &client{c.Load, rand.New(rand.NewPCG(c.Uint64(), 0)), c.DBs[c.IntN(len(c.DBs))]}
-		callers.Go(func() {
-			for range 1 + caller.IntN(3) {
-				first := caller.IntN(4) / 3 // Some take the keys in the other order, so waits could form a circle.
-				caller.useHotKeys(ctx, hot[first], hot[1-first])
-			}
-		})
-	}
-	callers.Wait()
+	c.together(2+c.IntN(min(2*len(c.DBs), 16)), func(caller *client) {
+		for range 1 + caller.IntN(3) {
+			first := caller.IntN(4) / 3 // Some take the keys in the other order, so waits could form a circle.
+			caller.useHotKeys(ctx, hot[first], hot[1-first])
+		}
+	})
 }
 
 func (c *client) useHotKeys(ctx context.Context, first, second string) {

@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"strconv"
 	"sync"
 	"time"
@@ -22,7 +21,7 @@ func (c *client) contend(ctx context.Context) {
 	c.Before(Moment{Step: HotKey, Key: [...]string{list, index[0]}[c.IntN(2)]})
 	var callers sync.WaitGroup
 	for range 3 + c.IntN(8) {
-		caller := &client{c.Load, rand.New(rand.NewPCG(c.Uint64(), 0)), c.DBs[c.IntN(len(c.DBs))]}
+		caller := c.another()
 		callers.Go(func() { caller.takeTurn(ctx, list, index) })
 	}
 	if c.oneIn(4) {

@@ -18,6 +18,7 @@ func bulk() area      { return area{"bulk", 96} } // imported among live writes
 func counters() area  { return area{"counter", 8} }
 func lists() area     { return area{"list", 12} } // a window that moves on, so that lists stay short
 func registers() area { return area{"register", 64} }
+func timeline() area  { return area{"timeline", 5} }
 
 const (
 	// appendsPerList is about how long a list grows.
@@ -52,7 +53,7 @@ func (k keys) bounds() (all [][]byte) {
 	for _, key := range []string{
 		string(k), k.of(bulk(), 32), k.of(bulk(), 64), k.of(counters(), 0), k.of(counters(), 4),
 		k.of(lists(), 0), k.of(lists(), 1), k.of(lists(), 2),
-		k.of(registers(), 0), k.of(registers(), 20), k.of(registers(), 40), k.data().To,
+		k.of(registers(), 0), k.of(registers(), 20), k.of(registers(), 40), k.of(timeline(), 0), k.data().To,
 	} {
 		all = append(all, []byte(key))
 	}

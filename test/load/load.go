@@ -40,6 +40,8 @@ type Config struct {
 	// Watcher, if set, only reads, and so stays with a deposed holder for as long as that answers. It
 	// brings clients that give up at once, and thus keep calling when all others wait for a lost range.
 	Watcher *waybill.DB
+	// Open, if set, makes handles that last for a few calls.
+	Open func(context.Context) (*waybill.DB, error)
 	// History is the cluster's setting, if that is so short that the run's own past may not be covered.
 	History time.Duration
 	// Before is called just before each Moment, from any goroutine. It should return at once.
@@ -48,6 +50,8 @@ type Config struct {
 	Moves int
 	// Continuous puts the backups on a schedule, and adds links so fast that it must join them. It needs OpenArchive.
 	Continuous bool
+	// Keep, unless zero, is for how long that schedule keeps the past.
+	Keep time.Duration
 	// Wide, if set, adds more kinds of call.
 	Wide *Wide
 }
@@ -115,7 +119,7 @@ func New(config Config) *Load {
 		config.Before = func(Moment) {}
 	}
 	l := &Load{Config: config, keys: keys(config.Prefix), recorder: history.NewRecorder()}
-	l.recorder.Record().History = config.History
+	l.recorder.Record().History, l.recorder.Record().Keep = config.History, config.Keep
 	return l
 }
 
@@ -176,6 +180,10 @@ func (l *Load) Run(ctx context.Context) {
 		repeat(l.JobPause/20, (*client).backUp)
 		repeat(l.JobPause, (*client).useJoined)
 	}
+	repeat(8*l.Pause, (*client).raceScans)
+	if l.Open != nil {
+		repeat(l.JobPause/2, (*client).arrive)
+	}
 	if l.Moves > 0 {
 		wg.Go(func() { l.client(next).moveLeases(ctx) })
 	}
@@ -191,6 +199,21 @@ type client struct {
 
 func (l *Load) client(n int) *client {
 	return &client{l, rand.New(rand.NewPCG(l.Seed, uint64(n))), l.DBs[n%len(l.DBs)]}
+}
+
+// together runs n callers at once, each on any handle, and waits for them.
+func (c *client) together(n int, call func(*client)) {
+	var callers sync.WaitGroup
+	for range n {
+		caller := c.another()
+		callers.Go(func() { call(caller) })
+	}
+	callers.Wait()
+}
+
+// another returns a client for one more goroutine.
+func (c *client) another() *client {
+	return &client{c.Load, rand.New(rand.NewPCG(c.Uint64(), 0)), c.DBs[c.IntN(len(c.DBs))]}
 }
 
 func (c *client) oneIn(n int) bool { return c.IntN(n) == 0 }

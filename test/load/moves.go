@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +15,7 @@ func (c *client) moveLeases(ctx context.Context) {
 	var movers errgroup.Group
 	movers.SetLimit(movesAtOnce)
 	for due := time.Now(); sleep(ctx, time.Until(due)); due = due.Add(time.Second / time.Duration(c.Moves)) {
-		mover := &client{c.Load, rand.New(rand.NewPCG(c.Uint64(), 0)), c.DBs[c.IntN(len(c.DBs))]}
+		mover := c.another()
 		movers.TryGo(func() error {
 			mover.moveLeaseAnywhere(context.WithoutCancel(ctx))
 			return nil

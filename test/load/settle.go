@@ -204,7 +204,7 @@ func (c *client) verifyBackup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.listImports(archive)
+	return errors.Join(c.checkKept(archive), c.listImports(archive))
 }
 
 func (c *client) scanAll(ctx context.Context, s history.Span, at uint64) error {

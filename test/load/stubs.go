@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 
 	"google.golang.org/grpc/status"
 
@@ -17,14 +18,12 @@ import (
 type Stub struct {
 	api.KVClient
 	Name string
-	// Feeds says that it can read changes.
-	Feeds bool
 }
 
 // callStub makes one call through any node, as a client in another language would.
 func (c *client) callStub(ctx context.Context) {
 	stub := c.Wide.Stubs[c.IntN(len(c.Wide.Stubs))]
-	if stub.Feeds && c.oneIn(40) {
+	if c.oneIn(40) {
 		c.stubChanges(ctx, stub)
 		return
 	}
@@ -71,14 +70,26 @@ func (c *client) stubScan(ctx context.Context, stub Stub) {
 	}))
 }
 
-// stubChanges has a node read a period's changes.
+// stubChanges has a node read a period's changes, or follow them for a moment.
 func (c *client) stubChanges(ctx context.Context, stub Stub) {
 	s, since, until := c.span(c.anyArea()), c.someTime(), c.newest.Load()
 	if since == 0 || since >= until {
 		return
 	}
-	c.readChanges(stub.Name+"-changes", s, since, until, func(yield func(waybill.Event, error) bool) {
-		stream, err := stub.Changes(ctx, &api.ChangesRequest{Span: &api.KeySpan{From: []byte(s.From), To: []byte(s.To)}, Since: since, Until: until})
+	request := &api.ChangesRequest{Span: &api.KeySpan{From: []byte(s.From), To: []byte(s.To)}, Since: since, Until: until}
+	if !c.oneIn(16) {
+		c.readChanges(stub.Name+"-changes", s, since, until, stubFeed(ctx, stub, request))
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.upTo(c.Timeout/4))
+	defer cancel()
+	request.Since, request.Until, request.Follow = until, 0, true
+	c.readChanges(stub.Name+"-follow", s, until, 0, stubFeed(ctx, stub, request)) // It has no end but an error.
+}
+
+func stubFeed(ctx context.Context, stub Stub, request *api.ChangesRequest) iter.Seq2[waybill.Event, error] {
+	return func(yield func(waybill.Event, error) bool) {
+		stream, err := stub.Changes(ctx, request)
 		for err == nil {
 			var page *api.ChangesResponse
 			page, err = stream.Recv()
@@ -95,7 +106,7 @@ func (c *client) stubChanges(ctx context.Context, stub Stub) {
 		if !errors.Is(err, io.EOF) {
 			yield(waybill.Event{}, stubError(err, waybill.ErrUnavailable))
 		}
-	})
+	}
 }
 
 // stubUpdate is an interactive transaction as docs/api.md has it. A lost answer is had from another node.

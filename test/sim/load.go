@@ -17,7 +17,7 @@ const (
 
 func (w *world) newLoad(d dice, kept time.Duration) *load.Load {
 	return load.New(load.Config{
-		DBs: w.clients, Seed: d.Uint64(), Prefix: prefix, Nodes: len(w.machines), Clients: 6, History: kept,
+		DBs: w.clients, Open: w.open, Seed: d.Uint64(), Prefix: prefix, Nodes: len(w.machines), Clients: 6, History: kept,
 		Pause:        between(d, 50*time.Millisecond, 300*time.Millisecond),
 		JobPause:     between(d, 700*time.Millisecond, 8*time.Second),
 		ReshapePause: between(d, 300*time.Millisecond, 3*time.Second),

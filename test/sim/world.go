@@ -49,6 +49,7 @@ type world struct {
 	limits     server.Limits
 	machines   []*machine
 	clients    []*waybill.DB
+	open       func(context.Context) (*waybill.DB, error)
 	// addresses has the machines' and then the clients'.
 	addresses []address
 	// wildClocks allows clocks beyond the bound that reads across ranges rely on.
@@ -160,6 +161,7 @@ func (w *world) found(d dice) error {
 	if err := <-initialised; err != nil {
 		return err
 	}
+	w.open = func(ctx context.Context) (*waybill.DB, error) { return waybill.Open(ctx, w.endpoints(), dialers[1]) }
 	for _, dialer := range dialers {
 		db, err := waybill.Open(ctx, w.endpoints(), dialer)
 		if err != nil {
