@@ -141,7 +141,9 @@ type ResponseBatch struct {
 	// Unless zero, the router's new credit, as package admission defines it.
 	Credit uint32 `protobuf:"varint,7,opt,name=credit,proto3" json:"credit,omitempty"`
 	// How many microseconds the node would like between the router's batches, if its callers do not wait for each other.
-	GapUs         uint32 `protobuf:"varint,15,opt,name=gap_us,json=gapUs,proto3" json:"gap_us,omitempty"`
+	GapUs uint32 `protobuf:"varint,15,opt,name=gap_us,json=gapUs,proto3" json:"gap_us,omitempty"`
+	// The node has so many busy routers that gaps alone leave it too many packets.
+	Crowded       bool `protobuf:"varint,14,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *ResponseBatch) GetGapUs() uint32 {
 		return x.GapUs
 	}
 	return 0
+}
+
+func (x *ResponseBatch) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 // FollowRequest asks for the changes after a place in a node's sequence of them, which starts again with each session.
@@ -631,7 +640,7 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\x04gets\x18\x04 \x03(\fR\x04gets\x12\x16\n" +
 	"\x06steady\x18\x05 \x01(\bR\x06steady\x12\x1b\n" +
 	"\tin_flight\x18\x06 \x01(\rR\binFlight\x12\x14\n" +
-	"\x05relay\x18\a \x01(\bR\x05relay\"\xfa\x01\n" +
+	"\x05relay\x18\a \x01(\bR\x05relay\"\x94\x02\n" +
 	"\rResponseBatch\x124\n" +
 	"\tresponses\x18\x01 \x03(\v2\x16.waybill.wire.ResponseR\tresponses\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12(\n" +
@@ -640,7 +649,8 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\x05store\x18\x05 \x01(\rR\x05store\x12\x14\n" +
 	"\x05found\x18\x06 \x03(\fR\x05found\x12\x16\n" +
 	"\x06credit\x18\a \x01(\rR\x06credit\x12\x15\n" +
-	"\x06gap_us\x18\x0f \x01(\rR\x05gapUs\"]\n" +
+	"\x06gap_us\x18\x0f \x01(\rR\x05gapUs\x12\x18\n" +
+	"\acrowded\x18\x0e \x01(\bR\acrowded\"]\n" +
 	"\rFollowRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +

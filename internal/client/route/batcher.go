@@ -70,7 +70,7 @@ func (r *batcher) run(ctx context.Context) {
 		if !gaps.Worthwhile(now) {
 			gap = 0
 		}
-		r.relays.noteRound(now, last, gap > 0)
+		r.relays.noteRound(now, last, gaps.Worthwhile(now))
 		r.steady.Store(wide || gap > 0)
 		for _, s := range due {
 			s.flush()

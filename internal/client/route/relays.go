@@ -3,6 +3,7 @@ package route
 import (
 	"cmp"
 	"hash/maphash"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,9 +16,11 @@ const (
 	// A client uses relays among at least relayCells cells, once it has relayRate calls a second for each. It
 	// gives them up at half that rate.
 	relayCells = 4
-	relayRate  = 1000
+	relayRate  = 500
 	// relayPeriod is how often it decides.
 	relayPeriod = 250 * time.Millisecond
+	// Relays end the crowding that called for them. So a client keeps them for one to two times relayTerm, and then tries without.
+	relayTerm = time.Minute
 )
 
 var probeRelayed = probe.New("get_passed_on_by_relay")
@@ -26,17 +29,18 @@ var probeRelayed = probe.New("get_passed_on_by_relay")
 // It sends all its calls for a cell to one node there, which passes them on together with other clients'. Leases
 // stay within their cell, so the client need not follow them meanwhile.
 //
-// That adds a round to each call. So it is done only while the nodes ask for fewer packets, and the callers do not wait for each other.
+// That adds a round to each call. So it is done only if a node says that it is crowded with streams, and the callers do not wait for each other.
 type relays struct {
 	seed maphash.Seed
 	// until is when the decision to use them runs out, and zero if they are not used.
 	until  atomic.Int64
 	chosen atomic.Pointer[chosenRelays]
+	// crowded is set whenever a node says so.
+	crowded atomic.Bool
 
-	// These belong to the batcher, and describe the period.
-	began  time.Duration
-	calls  int
-	gapped bool
+	// These belong to the batcher: the period's start and calls, and the end of the term.
+	began, termEnd time.Duration
+	calls          int
 }
 
 type chosenRelays struct {
@@ -65,25 +69,28 @@ func (r *relays) choose(nodes []*wire.NodesResponse_Node) {
 	r.chosen.Store(chosen)
 }
 
-// noteRound is told of each of the batcher's rounds, and whether it leaves a gap that a node has asked for.
-func (r *relays) noteRound(now time.Duration, calls int, gapped bool) {
+// noteRound is told of each of the batcher's rounds, and whether its callers come independently.
+func (r *relays) noteRound(now time.Duration, calls int, independent bool) {
 	chosen := r.chosen.Load()
 	if chosen == nil || chosen.cells < relayCells {
 		return
 	}
-	if r.calls, r.gapped = r.calls+calls, r.gapped || gapped; now-r.began < relayPeriod {
+	if r.calls += calls; now-r.began < relayPeriod {
 		return
 	}
 	needed := float64(relayRate * chosen.cells)
 	if r.until.Load() != 0 {
 		needed /= 2
 	}
+	if r.crowded.Swap(false) {
+		r.termEnd = now + relayTerm + rand.N(relayTerm)
+	}
 	until := time.Duration(0)
-	if r.gapped && float64(r.calls)/(now-r.began).Seconds() >= needed {
+	if now < r.termEnd && independent && float64(r.calls)/(now-r.began).Seconds() >= needed {
 		until = now + 2*relayPeriod
 	}
 	r.until.Store(int64(until))
-	r.began, r.calls, r.gapped = now, 0, false
+	r.began, r.calls = now, 0
 }
 
 func (r *Router) relaying() bool {

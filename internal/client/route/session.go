@@ -237,7 +237,7 @@ func (s *session) receive() error {
 		if err != nil {
 			return err
 		}
-		news.Moves, news.Credit, news.GapUs = nil, 0, 0
+		news.Moves, news.Credit, news.GapUs, news.Crowded = nil, 0, 0, false
 		if answers, err = wire.SplitAnswers(answers[:0], frame, news); err != nil {
 			return err
 		}
@@ -245,6 +245,9 @@ func (s *session) receive() error {
 		s.silent.Store(false)
 		s.link.hear(news)
 		s.gap.Store(int64(time.Duration(news.GapUs) * time.Microsecond))
+		if news.Crowded {
+			s.link.router.relays.crowded.Store(true)
+		}
 		waiters = s.claim(answers, admission.Credit(news.Credit), waiters[:0])
 		for i, w := range waiters {
 			if w != nil {

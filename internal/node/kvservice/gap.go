@@ -13,6 +13,8 @@ const (
 	packetRate = 5000
 	// Timers cannot keep a shorter gap, and a longer one would take too much of a read's time.
 	shortestGap, longestGap = time.Millisecond, 4 * time.Millisecond
+	// With more streams than this, a busy node asks its clients to use relays.
+	crowdedStreams = 48
 )
 
 // gapMeter works out the gap that the node asks its routers to leave between batches. A packet costs as much as
@@ -20,6 +22,7 @@ const (
 type gapMeter struct {
 	period, streams, requests atomic.Int64
 	gap                       atomic.Int64
+	crowded                   atomic.Bool
 }
 
 // note counts a batch. lastPeriod belongs to its stream.
@@ -27,11 +30,13 @@ func (m *gapMeter) note(now time.Duration, lastPeriod *int64, requests int) {
 	period := int64(now / gapPeriod)
 	if last := m.period.Load(); period > last && m.period.CompareAndSwap(last, period) {
 		seconds := float64(period-last) * gapPeriod.Seconds()
-		gap := min(time.Duration(m.streams.Swap(0))*time.Second/packetRate, longestGap).Truncate(shortestGap)
+		streams := m.streams.Swap(0)
+		gap := min(time.Duration(streams)*time.Second/packetRate, longestGap).Truncate(shortestGap)
 		if float64(m.requests.Swap(0))/seconds < busyRate {
 			gap = 0
 		}
 		m.gap.Store(int64(gap))
+		m.crowded.Store(gap > 0 && streams > crowdedStreams)
 	}
 	if m.requests.Add(int64(requests)); *lastPeriod != period {
 		*lastPeriod = period

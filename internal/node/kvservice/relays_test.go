@@ -24,7 +24,7 @@ func inCells(config *route.NodeConfig) {
 
 func relayed() uint64 { return probe.Counts()["get_passed_on_by_relay"] }
 
-// crowd has twelve clients read and increment one key for a time. It returns the increments and the longest wait.
+// crowd has clients read and increment one key for a time. It returns the increments and the longest wait.
 func (c *cluster) crowd(clients []*route.Router, each float64, d time.Duration) (increments int64, longest time.Duration) {
 	var running sync.WaitGroup
 	var mu sync.Mutex
@@ -52,20 +52,22 @@ func (c *cluster) crowd(clients []*route.Router, each float64, d time.Duration) 
 func TestBusyClientsGoThroughRelaysAndOutlastThem(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		var clients []*route.Router
-		for range 12 {
+		for range 50 {
 			clients = append(clients, c.open(6))
 		}
 		time.Sleep(time.Minute) // A new client makes detours.
 		before := relayed()
-		quiet, _ := c.crowd(clients, 800, 600*time.Millisecond)
+		few, _ := c.crowd(clients[:12], 2500, 600*time.Millisecond)
+		require.Equal(c.t, before, relayed(), "a node can afford twelve streams")
+		more, _ := c.crowd(clients, 400, 600*time.Millisecond)
 		require.Equal(c.t, before, relayed(), "a relay saves a quiet client no packets")
 
 		time.AfterFunc(600*time.Millisecond, func() { c.silence(2, client) })
 		time.AfterFunc(700*time.Millisecond, c.nodes[3].kill)
-		busy, longest := c.crowd(clients, 4500, 1500*time.Millisecond)
+		busy, longest := c.crowd(clients, 2400, 1200*time.Millisecond)
 		require.Greater(c.t, relayed(), before+1000)
 		require.Less(c.t, longest, 2*time.Second)
-		require.Equal(c.t, fmt.Sprint(quiet+busy), c.value("a"))
+		require.Equal(c.t, fmt.Sprint(few+more+busy), c.value("a"))
 
 		time.Sleep(time.Second)
 		before = relayed()

@@ -264,7 +264,7 @@ func (st *stream) write() {
 	}
 	for _, f := range st.frames {
 		size, news := f.Size(), &st.news
-		news.Clock, news.GapUs = s.node.Clock.Now(), uint32(s.gaps.wanted().Microseconds())
+		news.Clock, news.GapUs, news.Crowded = s.node.Clock.Now(), uint32(s.gaps.wanted().Microseconds()), s.gaps.crowded.Load()
 		news.Moves, st.moveSeq = s.store.MovesSince(st.moveSeq)
 		if news.Credit = 0; st.granted != s.admission.Credit() {
 			st.granted = s.admission.Credit()
