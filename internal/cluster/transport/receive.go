@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -85,8 +86,13 @@ func (t *Transport) receiveMessages(stream *rpc.Stream) error {
 }
 
 func (s *sender) deliverNext() error {
+	frame, err := s.stream.RecvFrame()
+	if err != nil {
+		return err
+	}
+	// The entries share one copy of the frame.
 	b := &wire.PeerBatch{}
-	if err := s.stream.Recv(b); err != nil {
+	if err := b.UnmarshalVTUnsafe(bytes.Clone(frame)); err != nil {
 		return err
 	}
 	if b.Ping {

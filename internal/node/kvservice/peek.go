@@ -43,7 +43,6 @@ func (st *stream) peek(gets [][]byte, requests []*wire.Request) []*wire.Request 
 			}
 		}
 		p.found, p.count = rpc.NewFrame(), 0
-		s.store.Prefetch(p.keys[:n])
 		s.store.Peek(p.keys[:n], answer)
 		st.out.addFound(p.found, p.count)
 		total += p.count

@@ -39,12 +39,14 @@ func Decode(e *raftpb.Entry) (*command.Command, error) {
 	if len(data) == 0 {
 		return nil, nil
 	}
-	if err := commandSchema.Check(data); err != nil {
-		return nil, err
-	}
 	c := command.CommandFromVTPool()
 	if err := c.UnmarshalVTUnsafe(data); err != nil {
 		return nil, err
+	}
+	if !c.Routine() {
+		if err := commandSchema.Check(data); err != nil {
+			return nil, err
+		}
 	}
 	// A state lives long, and must not hold on to the buffer that the entry came in.
 	c.State, c.Right = c.State.CloneVT(), c.Right.CloneVT()

@@ -60,6 +60,19 @@ func (x *index) get(id uint64) *replica.Replica {
 	return nil
 }
 
+// addressees returns the replicas, or nil, of the ranges that some messages are for.
+func (x *index) addressees(messages []*wire.RangeMessage) []*replica.Replica {
+	replicas := make([]*replica.Replica, len(messages))
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	for i, m := range messages {
+		if s := x.byID[m.Range]; s != nil {
+			replicas[i] = s.replica
+		}
+	}
+	return replicas
+}
+
 func (x *index) all() []*replica.Replica {
 	tree := x.byKey.Load().tree
 	replicas := make([]*replica.Replica, 0, tree.Len())

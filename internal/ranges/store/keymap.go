@@ -46,6 +46,31 @@ func (a *keyMap) find(key []byte, reverse bool) (found *replica.Replica) {
 	return found
 }
 
+// findAll is find for several keys.
+func (a *keyMap) findAll(keys [][]byte, found *[prefetchKeys]*replica.Replica) {
+	flat := a.flat.Load()
+	if flat == nil {
+		for i, key := range keys {
+			found[i] = a.find(key, false)
+		}
+		return
+	}
+	var searches [prefetchKeys]search
+	for i := range keys {
+		searches[i] = flat.begin()
+	}
+	for left := len(flat.bounds); left > 0; left /= 2 {
+		for i, key := range keys {
+			if searches[i].low < searches[i].high {
+				flat.narrow(&searches[i], text(key), false)
+			}
+		}
+	}
+	for i := range keys {
+		found[i] = flat.owners[searches[i].low]
+	}
+}
+
 // flatMap cuts the key space at the bounds of the store's ranges. Its binary search compares one word at each step.
 type flatMap struct {
 	bounds []string
@@ -100,18 +125,27 @@ func (f *flatMap) begin() search { return search{0, len(f.bounds), 1} }
 func (f *flatMap) narrow(s *search, key string, reverse bool) {
 	middle, step := (s.low+s.high)/2, f.steps[s.step]
 	word := wordAt(key, step.offset)
-	if word > step.word || word == step.word && (key > f.bounds[middle] || !reverse && key == f.bounds[middle]) {
-		s.low, s.step = middle+1, 2*s.step+1
-	} else {
-		s.high, s.step = middle, 2*s.step
+	// Arithmetic, since a branch would be mispredicted every other time.
+	_, above := bits.Sub64(step.word, word, 0)
+	if word == step.word && (key > f.bounds[middle] || !reverse && key == f.bounds[middle]) {
+		above = 1
 	}
+	s.low += (middle + 1 - s.low) * int(above)
+	s.high = middle + (s.high-middle)*int(above)
+	s.step = 2*s.step + int(above)
 }
 
+// wordAt returns eight bytes of a key, with zeros past its end.
 func wordAt(key string, offset int) uint64 {
 	if offset+8 <= len(key) {
 		return binary.BigEndian.Uint64([]byte(key[offset : offset+8]))
 	}
-	var padded [8]byte
-	copy(padded[:], key[offset:])
-	return binary.BigEndian.Uint64(padded[:])
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64([]byte(key[len(key)-8:])) << (8 * (offset + 8 - len(key)))
+	}
+	var word uint64
+	for i := offset; i < len(key); i++ {
+		word |= uint64(key[i]) << (56 - 8*(i-offset))
+	}
+	return word
 }

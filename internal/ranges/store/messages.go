@@ -12,8 +12,8 @@ import (
 // Deliver hands messages from another store to their replicas. It keeps the messages, and does not wait.
 func (s *Store) Deliver(from wire.StoreID, messages []*wire.RangeMessage) {
 	events := make([]event, 0, len(messages))
-	for _, m := range messages {
-		switch r := s.index.get(m.Range); {
+	for i, r := range s.index.addressees(messages) {
+		switch m := messages[i]; {
 		case m.Kind == wire.RangeMessage_PARCEL:
 			s.unpack(from, m)
 		case m.Kind == wire.RangeMessage_DOUBT:

@@ -4,36 +4,29 @@ import (
 	"slices"
 
 	"github.com/tallowmere/waybill/internal/base/prefetch"
+	"github.com/tallowmere/waybill/internal/ranges/replica"
 )
 
 // More keys than this would push each other out of the processor's nearest cache.
 const prefetchKeys = 32
 
-// Prefetch brings what requests for the keys will need into the processor's cache. It takes all of them
-// through each step together, so that their misses overlap.
+// Prefetch brings what requests for the keys will need into the processor's cache.
 func (s *Store) Prefetch(keys [][]byte) {
-	flat := s.index.byKey.Load().flat.Load()
-	if flat == nil {
-		return
-	}
 	for some := range slices.Chunk(keys, prefetchKeys) {
-		var searches [prefetchKeys]search
-		for i := range some {
-			searches[i] = flat.begin()
-		}
-		for left := len(flat.bounds); left > 0; left /= 2 {
-			for i, key := range some {
-				if searches[i].low < searches[i].high {
-					flat.narrow(&searches[i], text(key), false)
-				}
-			}
-		}
-		for i := range some {
-			if r := flat.owners[searches[i].low]; r != nil {
-				r.PrefetchHolder()
-			}
+		s.prefetched(some)
+	}
+}
+
+// prefetched returns the replicas that hold up to prefetchKeys keys. It takes all of them through each step
+// together, so that their misses overlap.
+func (s *Store) prefetched(keys [][]byte) (replicas [prefetchKeys]*replica.Replica) {
+	s.index.byKey.Load().findAll(keys, &replicas)
+	for _, r := range replicas[:len(keys)] {
+		if r != nil {
+			r.PrefetchHolder()
 		}
 	}
+	return replicas
 }
 
 // prefetchEvents does the same for a loop's events.

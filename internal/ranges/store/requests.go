@@ -95,11 +95,15 @@ func (s *Store) Peek(keys [][]byte, answer func(i int, v rows.Entry, at hlc.Time
 	p := peekers.Get().(*holder.Peeker)
 	defer peekers.Put(p)
 	p.Begin(&s.env.Env)
-	s.cfg.Engine.Prefetch(keys)
-	for i, key := range keys {
-		if r := s.index.find(key, false); r != nil {
-			if v, at, ok := r.Peek(p, key); ok {
-				answer(i, v, at)
+	for first := 0; first < len(keys); first += prefetchKeys {
+		some := keys[first:min(first+prefetchKeys, len(keys))]
+		replicas := s.prefetched(some)
+		s.cfg.Engine.Prefetch(some)
+		for i, key := range some {
+			if r := replicas[i]; r != nil {
+				if v, at, ok := r.Peek(p, key); ok {
+					answer(first+i, v, at)
+				}
 			}
 		}
 	}
