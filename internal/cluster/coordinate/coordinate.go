@@ -79,8 +79,7 @@ func (c *Coordinator) Commit(commit *wire.Commit, urgent bool, done func(*wire.R
 	// A transaction that is sent again keeps its place in line.
 	now := c.router.Time()
 	t := &transaction{Coordinator: c, done: done, priority: min(cmp.Or(commit.Id.Born, commit.Began, now), now), small: commit.Txn.Small()}
-	// Those who queue behind an early read do not wait for its commit.
-	t.commit, t.urgent = commit, urgent && commit.Txn.Early() == nil
+	t.commit, t.urgent, t.early = commit, urgent, commit.Txn.Early() != nil
 	age := min(time.Duration(now-t.priority), maxExtra)
 	t.young, t.deadline = age < patience, time.Now().Add(patience+age)
 	if !t.small {

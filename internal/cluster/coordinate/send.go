@@ -22,7 +22,8 @@ func (t *transaction) send(all []*exchange) {
 	t.open.Store(int32(len(all)) + 1)
 	var rest []*exchange
 	for _, x := range all {
-		if x.req.Urgent = t.urgent; len(all) > fewRequests || !t.try(x) {
+		x.req.Urgent = t.urgent && (x.req.Prepare != nil || !t.early)
+		if len(all) > fewRequests || !t.try(x) {
 			rest = append(rest, x)
 		}
 	}

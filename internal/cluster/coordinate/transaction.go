@@ -31,7 +31,8 @@ type transaction struct {
 	done     func(*wire.Response)
 	priority hlc.Timestamp
 	// urgent has its requests skip all batching, because a hot key's next turn waits for them.
-	urgent bool
+	// After an early read only its prepares do: later turns go on, but their commits wait behind it in the queue.
+	urgent, early bool
 	// small says that it is not worth a goroutine, and young that it is given up if the node is cut off.
 	small, young bool
 	// deadline is when it is handed back, unless it is stranded before.
