@@ -52,6 +52,18 @@ One trap was seen before it was run. Keeping a step's log writes back until the 
 look in the log for what Raft had already handed over, as it does to learn a commit from a refused vote and when it reopens after
 a snapshot. So writes enter the log at once, and only the sync waits (`Log.Add`).
 
+## Acknowledgements
+
+An entry used to visit its three replicas eight times: proposed, synced, acknowledged twice; and appended and synced on each follower.
+A follower's acknowledgement then waited for its next beat.
+
+Now the log's callback sends the acknowledgements, and the beat's own messages wait for it, so a pair of stores has one packet and each
+store one sync for each beat. A replica learns of a routine sync only when something else brings it to the loop. That saves a commit one
+beat, and the beat went from 1.5 to 2 ms. At 2.5 ms the transactions' p99 was 41 to 45 ms, too near the limit, since a hand-over waits for seven.
+
+What a single acknowledgement for a whole frame could still save is the second follower's visit and the encoding of four small messages:
+about 1.5% of the nodes' CPU, by the profile.
+
 ## Wrong guesses
 
 - *Fewer, busier ranges would batch by themselves.* With 24 ranges instead of 240, Raft's share fell from 8.9 to 5.3%, and the

@@ -25,6 +25,21 @@ At 50,000 requests/s on an 8-core machine, gaps cut the clients' CPU by an eight
 simple mix, everything here and [the new store](own-store.md) together took 13,500 row operations per core-second to 25,900
 at 100,000 requests/s. The reads' p99 rose from 5.9 to 8.0 ms: that is the price.
 
+### Gaps that end together
+
+Each router timed its gap from its last batch, so a late timer lengthened it, and sixteen routers woke a node at sixteen different times.
+Gaps now end at their multiples on the wall clock. Single runs at 150,000 requests/s:
+
+| Gap | Row operations per core-second | Reads' p99, ms |
+|---|---|---|
+| 2 ms | 36,600 | 6.4 |
+| 3 ms | 38,300 | 7.1 |
+| 2 ms, together | 37,500 | 6.4 |
+| **3 ms, together** | 40,200 | 6.2 |
+
+A node now divides 5,000 packets a second, in whole milliseconds up to four. We expected far fewer wake-ups, and they fell by a twentieth: most
+come from syncs, handoffs and the runtime's own monitor.
+
 ## Threads: polling against fewer of them
 
 Both were built in `22dc006`; `331a6ee` removed the first.
