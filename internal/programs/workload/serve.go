@@ -95,8 +95,7 @@ func (r *run) send(ctx context.Context, start starter, rate float64, meanwhile f
 	if err != nil {
 		return mine, err
 	}
-	all, err := team.Gather(ctx, r.team, mine)
-	return ledger.Merge(all...), err
+	return team.Fold(ctx, r.team, mine, func(sum, next ledger.Result) ledger.Result { return ledger.Merge(sum, next) })
 }
 
 // measure runs the timed traffic and its events.

@@ -78,11 +78,11 @@ func (r *run) execute(ctx context.Context, steps func(context.Context) error) (_
 	if err := r.watched(ctx, steps); err != nil {
 		return r.conclude(err), cmp.Or(context.Cause(ctx), err)
 	}
-	reports, err := team.Gather(ctx, r.team, r.conclude(nil))
+	report, err := team.Fold(ctx, r.team, r.conclude(nil), func(sum, next Report) Report { return merged([]Report{sum, next}) })
 	if err != nil {
 		return r.conclude(err), err
 	}
-	return merged(reports), nil
+	return report, nil
 }
 
 // conclude returns the report of a run that ended with err.

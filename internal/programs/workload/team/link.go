@@ -5,15 +5,22 @@ import (
 	"encoding/gob"
 	"fmt"
 	"net"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // greeting opens a link. Frames follow, in both directions.
 type greeting struct{ Index, Size int }
 
-// frame has values or, as the last one, the reason for leaving, which is empty after success.
+// pieceBytes bounds the copy that each link's encoder makes of what member 0 sends to all.
+const pieceBytes = 256 << 10
+
+// frame has the sizes of values, whose bytes follow in pieces. The last one has instead the reason for leaving,
+// which is empty after success.
 type frame struct {
-	Values  [][]byte
+	Sizes   []int
 	Failure string
 }
 
@@ -36,23 +43,62 @@ func (l *link) greeting() (g greeting, err error) {
 	return g, err
 }
 
+// send passes the same values to the far ends of some links.
+func send(links []*link, values ...[]byte) error {
+	var f frame
+	for _, value := range values {
+		f.Sizes = append(f.Sizes, len(value))
+	}
+	joined := slices.Concat(values...)
+	var sending errgroup.Group
+	for _, l := range links {
+		sending.Go(func() error {
+			err := l.out.Encode(f)
+			for piece := range slices.Chunk(joined, pieceBytes) {
+				if err == nil {
+					err = l.out.Encode(piece)
+				}
+			}
+			return err
+		})
+	}
+	return sending.Wait()
+}
+
+func (l *link) read() (f frame, values [][]byte, err error) {
+	err = l.in.Decode(&f)
+	var rest []byte
+	for _, size := range f.Sizes {
+		for err == nil && len(rest) < size {
+			var piece []byte
+			err = l.in.Decode(&piece)
+			rest = append(rest, piece...)
+		}
+		if err != nil {
+			break
+		}
+		values, rest = append(values, rest[:size]), rest[size:]
+	}
+	return f, values, err
+}
+
 // receive reads ahead, so that a member learns of another's failure while it is busy.
 func (l *link) receive(ctx context.Context, fail func(error)) {
 	defer close(l.arrived)
 	for {
-		var f frame
-		switch err := l.in.Decode(&f); {
+		f, values, err := l.read()
+		switch {
 		case err != nil:
 			fail(fmt.Errorf("client %d is gone: %w", l.member, err))
 			return
 		case f.Failure != "":
 			fail(fmt.Errorf("client %d: %s", l.member, f.Failure))
 			return
-		case f.Values == nil:
+		case values == nil:
 			return
 		}
 		select {
-		case l.arrived <- f.Values:
+		case l.arrived <- values:
 		case <-ctx.Done():
 			return
 		}

@@ -13,8 +13,6 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/api"
 )
 
@@ -153,21 +151,49 @@ func Gather[T any](ctx context.Context, t *Team, mine T) ([]T, error) {
 	if t.Size == 1 {
 		return []T{mine}, nil
 	}
-	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(mine); err != nil {
+	encoded, err := encode(mine)
+	if err != nil {
 		return nil, err
 	}
-	values, err := t.exchange(ctx, encoded.Bytes())
+	values, err := t.exchange(ctx, encoded, func(all [][]byte) ([][]byte, error) { return all, nil })
 	if err != nil {
 		return nil, err
 	}
 	all := make([]T, len(values))
 	for i, value := range values {
-		if err := gob.NewDecoder(bytes.NewReader(value)).Decode(&all[i]); err != nil {
-			return nil, fmt.Errorf("client %d is out of step: %w", i, err)
+		if all[i], err = decode[T](i, value); err != nil {
+			return nil, err
 		}
 	}
 	return all, nil
+}
+
+// Fold has member 0 add up the members' values, in order, and returns the sum to all. It is for values too large
+// for every member to get all the others'.
+func Fold[T any](ctx context.Context, t *Team, mine T, add func(sum, next T) T) (T, error) {
+	if t.Size == 1 {
+		return mine, nil
+	}
+	encoded, err := encode(mine)
+	if err != nil {
+		return mine, err
+	}
+	values, err := t.exchange(ctx, encoded, func(all [][]byte) ([][]byte, error) {
+		sum := mine
+		for i := 1; i < len(all); i++ {
+			next, err := decode[T](i, all[i])
+			if err != nil {
+				return nil, err
+			}
+			sum = add(sum, next)
+		}
+		encoded, err := encode(sum)
+		return [][]byte{encoded}, err
+	})
+	if err != nil {
+		return mine, err
+	}
+	return decode[T](0, values[0])
 }
 
 // Sum adds up the members' counts.
@@ -193,14 +219,15 @@ func Once[T any](ctx context.Context, t *Team, work func() (T, error)) (result T
 	return all[0], nil
 }
 
-func (t *Team) exchange(ctx context.Context, mine []byte) ([][]byte, error) {
-	values := [][]byte{mine}
+// exchange gives member 0 every member's value, and all members what it makes of those.
+func (t *Team) exchange(ctx context.Context, mine []byte, digest func([][]byte) ([][]byte, error)) ([][]byte, error) {
 	if t.Index > 0 {
-		if err := t.links[0].out.Encode(frame{Values: values}); err != nil {
+		if err := send(t.links, mine); err != nil {
 			return nil, errors.Join(context.Cause(ctx), err)
 		}
 		return t.links[0].next(ctx)
 	}
+	values := [][]byte{mine}
 	for _, l := range t.links {
 		theirs, err := l.next(ctx)
 		if err != nil {
@@ -208,9 +235,22 @@ func (t *Team) exchange(ctx context.Context, mine []byte) ([][]byte, error) {
 		}
 		values = append(values, theirs...)
 	}
-	var sending errgroup.Group
-	for _, l := range t.links {
-		sending.Go(func() error { return l.out.Encode(frame{Values: values}) })
+	values, err := digest(values)
+	if err != nil {
+		return nil, err
 	}
-	return values, sending.Wait()
+	return values, send(t.links, values...)
+}
+
+func encode[T any](value T) ([]byte, error) {
+	var encoded bytes.Buffer
+	err := gob.NewEncoder(&encoded).Encode(value)
+	return encoded.Bytes(), err
+}
+
+func decode[T any](member int, encoded []byte) (value T, err error) {
+	if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&value); err != nil {
+		return value, fmt.Errorf("client %d is out of step: %w", member, err)
+	}
+	return value, nil
 }

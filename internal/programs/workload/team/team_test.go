@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
@@ -44,6 +47,17 @@ func TestEveryMemberGetsEveryValue(t *testing.T) {
 		worker, err := Once(ctx, team, func() (int, error) { return 10 + team.Index, nil })
 		assert.Equal(t, 10, worker)
 		return err
+	})...))
+}
+
+func TestEveryMemberGetsTheFoldOfLargeValues(t *testing.T) {
+	part := func(member int) string { return strings.Repeat(strconv.Itoa(member), pieceBytes*member+1) }
+	require.NoError(t, errors.Join(together(t, func(ctx context.Context, team *Team) error {
+		sum, err := Fold(ctx, team, part(team.Index), func(sum, next string) string { return sum + next })
+		assert.True(t, sum == part(0)+part(1)+part(2))
+		all, gatherErr := Gather(ctx, team, part(team.Index))
+		assert.True(t, slices.Equal([]string{part(0), part(1), part(2)}, all))
+		return errors.Join(err, gatherErr)
 	})...))
 }
 
