@@ -123,11 +123,12 @@ To spread the run over several machines, give the same command on each, with --m
 
 func workloadClientCommand(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:    workload.ClientCommand + " ORDERS",
-		Short:  "Be one of the processes that 'workload ledger --processes' starts",
-		Hidden: true,
-		Args:   cobra.ExactArgs(1),
-		RunE:   a.local(func(ctx context.Context, args []string) error { return workload.RunClient(ctx, args[0], a.logf) }),
+		Use:     workload.ClientCommand + " ORDERS",
+		Short:   "Be one of the processes that 'workload ledger --processes' starts",
+		Hidden:  true,
+		Example: "  waybill workload client ORDERS",
+		Args:    cobra.ExactArgs(1),
+		RunE:    a.local(func(ctx context.Context, args []string) error { return workload.RunClient(ctx, args[0], a.logf) }),
 	}
 }
 

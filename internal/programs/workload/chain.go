@@ -27,6 +27,8 @@ type chain struct {
 	taken     []Backup
 
 	moments []moment
+	// inputs has the files beside the chain that each import of several clients reads.
+	inputs map[string][]blob.Location
 }
 
 type moment struct {

@@ -73,7 +73,7 @@ func (r *run) events(ctx context.Context, traffic *ledger.Traffic) error {
 
 func (r *run) abortImport(ctx context.Context) error {
 	started := time.Now()
-	held, err := r.runImport(ctx, r.ledger.AbortedImport(), waybill.ImportOptions{Hold: true, OnExisting: waybill.ReplaceExisting})
+	held, err := r.runImport(ctx, StepAbort, waybill.ImportOptions{Hold: true, OnExisting: waybill.ReplaceExisting})
 	if err != nil {
 		return fmt.Errorf("run the import that is to abort: %w", err)
 	}
@@ -118,8 +118,8 @@ func outlast(parent context.Context, by time.Duration) (context.Context, context
 
 func (r *run) commitImport(ctx context.Context) error {
 	r.unsure = true
-	rows, skipped := r.ledger.CommittedImport()
-	done, err := r.runImport(ctx, rows, waybill.ImportOptions{OnExisting: waybill.SkipExisting})
+	_, skipped := r.ledger.CommittedImport()
+	done, err := r.runImport(ctx, StepCommit, waybill.ImportOptions{OnExisting: waybill.SkipExisting})
 	if err != nil {
 		return fmt.Errorf("run the import that is to commit: %w", err)
 	}

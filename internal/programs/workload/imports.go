@@ -20,34 +20,58 @@ const (
 	csvHeader       = "key,value_base64\n"
 )
 
-// runImport makes one import of all clients' rows. A lone client streams them. Several write them to files
-// beside the chain, which the nodes then read in parallel.
-func (r *run) runImport(ctx context.Context, rows iter.Seq2[[]byte, []byte], options waybill.ImportOptions) (waybill.ImportResult, error) {
+// prepareImports has several clients write their rows to files beside the chain. They do so before the traffic, which
+// their cores would otherwise hold up.
+func (r *run) prepareImports(ctx context.Context) error {
+	if r.Quiet || r.team.Size == 1 {
+		return nil
+	}
+	r.chain.inputs = map[string][]blob.Location{}
+	for _, step := range []string{StepAbort, StepCommit} {
+		if r.skips(step) {
+			continue
+		}
+		mine, err := r.writeFiles(ctx, step, r.rowsOf(step))
+		if err != nil {
+			return fmt.Errorf("write the files to import: %w", err)
+		}
+		all, err := team.Gather(ctx, r.team, mine)
+		if err != nil {
+			return err
+		}
+		r.chain.inputs[step] = slices.Concat(all...)
+		r.Logf("wrote %d files to import", len(r.chain.inputs[step]))
+	}
+	return nil
+}
+
+func (r *run) rowsOf(step string) iter.Seq2[[]byte, []byte] {
+	if step == StepAbort {
+		return r.ledger.AbortedImport()
+	}
+	rows, _ := r.ledger.CommittedImport()
+	return rows
+}
+
+// runImport makes one import of all clients' rows for a step. A lone client streams them. Otherwise the nodes read
+// the files in parallel.
+func (r *run) runImport(ctx context.Context, step string, options waybill.ImportOptions) (waybill.ImportResult, error) {
 	if r.team.Size == 1 {
 		options.Repeatable = true
-		return r.db.ImportRows(ctx, importRows(rows), options)
-	}
-	mine, err := r.writeFiles(ctx, rows)
-	if err != nil {
-		return waybill.ImportResult{}, err
-	}
-	all, err := team.Gather(ctx, r.team, mine)
-	if err != nil {
-		return waybill.ImportResult{}, err
+		return r.db.ImportRows(ctx, importRows(r.rowsOf(step)), options)
 	}
 	return team.Once(ctx, r.team, func() (waybill.ImportResult, error) {
 		var urls []string
-		for _, file := range slices.Concat(all...) {
+		for _, file := range r.chain.inputs[step] {
 			urls = append(urls, file.String())
 			defer r.removeFile(ctx, file)
 		}
-		r.Logf("wrote %d files to import", len(urls))
 		return r.db.ImportFiles(ctx, urls, options)
 	})
 }
 
 // writeFiles stores rows as CSV, on each of the chain's servers in turn.
-func (r *run) writeFiles(ctx context.Context, rows iter.Seq2[[]byte, []byte]) (files []blob.Location, err error) {
+func (r *run) writeFiles(ctx context.Context, step string, rows iter.Seq2[[]byte, []byte]) (files []blob.Location, err error) {
 	location, err := blob.ParseURL(r.chain.url)
 	if err != nil {
 		return nil, err
@@ -58,7 +82,7 @@ func (r *run) writeFiles(ctx context.Context, rows iter.Seq2[[]byte, []byte]) (f
 	uploads.SetLimit(uploadsAtOnce)
 	upload := func(text []byte) {
 		file := servers[(r.team.Index*len(servers)/r.team.Size+len(files))%len(servers)]
-		dir, name := file, fmt.Sprintf("%d-%d.csv", r.team.Index, len(files))
+		dir, name := file, fmt.Sprintf("%s-%d-%d.csv", step, r.team.Index, len(files))
 		file.Path = dir.Key(name)
 		files = append(files, file)
 		uploads.Go(func() error {

@@ -19,6 +19,9 @@ const (
 
 // serve is the part of the run with traffic. Client 0 alone moves leases.
 func (r *run) serve(ctx context.Context) (err error) {
+	if err := r.prepareImports(ctx); err != nil {
+		return err
+	}
 	if err := r.team.Wait(ctx); err != nil {
 		return err
 	}
