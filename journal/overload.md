@@ -48,23 +48,60 @@ Before, no transaction was prompt.
 16 at a time, and on two thirds of a core 16 are already a queue. A tighter target would cost waiting callers throughput. The first two
 seconds of an overload are late for everyone, since a client waits that long before it fails any call.
 
-**A client that is itself short of CPU is not helped.** With the 200 handles in one process on the nodes' own two cores, the burst left no call prompt for the
-rest of the test, and the load's generator ran seconds behind. The calls seem to have waited in the client's scheduler: almost none was shed. The client would have to
-measure its own lateness, and the gates that once did so cut a busy program's throughput to a fiftieth. On such a machine the test lowers the nodes' priority instead.
+We tried two simple rules against the late transactions, two runs each with the stores in memory. As built, 40 and 32% of the prompt ones were timely.
+A target of twice the unqueued time gave 32 and 41%. Keeping the tolerance off as well, for a second after the node was last short of cores, gave 43 and 63%, but
+once a third fewer answers. That is within the noise, so we kept neither. The logs show two causes that no target mends: 200 senders' unused credit
+puts 1,500 commits in the node at the burst's start, and the cuts that follow overshoot.
+
+## A client that is short of CPU
+
+With the 200 handles on the nodes' own two cores, no call was prompt again after a burst or a restart. Almost none was shed. The nodes were
+not late, so credit was high, and every call stood in Go's run queue, once for each of its ten or so steps.
+
+| Option | |
+|---|---|
+| Cut credit when answers are late | The first release's gates. Lateness that the cut cannot mend took a busy program to a fiftieth |
+| A fixed bound on a late process's calls in flight | Reasoned, not built. It idles the cores when the nodes are far away |
+| **So many new calls for each trip through the run queue** | An empty queue makes a trip free, so it cannot idle a core, and it needs no target |
+
+The limit is at each window's exit, not at the start of a call. An outage's backlog has already started, and the windows' order and shedding come for nothing.
+Long trips allow more, by their square root, since they may be the program's other work. 64 calls a core for a trip was worse than 16, and 6 no better.
+
+| Two cores for all, no priorities | Before, one run each | After |
+|---|---|---|
+| Prompt calls 5 s after a restart of all nodes, of those before | 0 | 81–102%, in six runs |
+| The same after a burst of three times capacity | 0 | 98–102% |
+| Prompt transactions during the burst, of capacity | 0 | 43–85%, in four runs |
+
+What went wrong on the way:
+
+- **A window that sheds has no queue,** so it never asked its process for more, and the burst got a fifth of capacity.
+- **The backlog was judged by ticks,** which came 0.4 s apart, and a handle that had sent nothing took its node for away. 80,000 calls piled up before any was shed.
+- **A restart's backlog hardly shrinks on two cores,** and so looked steady and was served in order, ahead of later calls. With that and the sweeps, five runs of fifteen regained only 47 to 69%. On a
+  crowded machine the margin is still thin, since working off the backlog has only what the cores can spare.
+- **Reconnecting took both cores** while the nodes were starting: 600 links made a gRPC client ten times a second.
+- **We hoped to hold such a client to 80% of capacity during the burst.** Six runs of eight failed that. Making and failing the excess takes about 0.7 of a core, and the kernel
+  gives the client one. So on a small machine the test of goodput still has the nodes give way, and this case has a test of its own. Failing calls before they are routed should help.
+
+The main job had a second form of it, at 100,000 requests/s with the client on four cores. After a kill, its 65,536 waiting calls never drained, and 717,000 were
+never sent. Sweeps of them took an eighth of its CPU, and one in three waited twice because its lease had moved. With neither, no call failed, in one run each.
 
 ## What it costs
 
-`waybill workload ledger --nodes 3 --node-cpus 0-11 --shipments 200000 --quiet --duration 8s`, the same two commits in turn on the same machine:
+In profiles of the main job at 70,000 requests/s, with everything running, admission's own code was **0.7 to 0.8% of each node's CPU**.
 
-| | Before | Credit |
+We also built the program with its budget, meters and credit doing nothing, and ran the two in turn:
+`workload ledger --nodes 3 --node-cpus 0-7 --shipments 200000 --quiet --rate 60000 --duration 6s`.
+
+| | With admission | Without |
 |---|---|---|
-| Ledger mix, 16 handles, 60,000 requests/s, 500 lease moves/s: the nodes' cores | 9.4, 9.1, 9.1 | 9.2, 9.3, 9.4 |
-| p99 of reads, ms | 11.7, 7.7, 6.8 | 8.5, 8.3, 8.3 |
-| Simple mix, 64 handles, 150,000 requests/s: cores | 9.3, 9.9, 9.8 | 9.7, 9.6, 9.7 |
-| p99 of transactions, ms | 40, 1,016, 165 | 33, 36, 29 |
+| The nodes' CPU, s | 15.7, 16.0, 16.8 | 13.5, 15.1, 16.4 |
+| The client's | 15.7, 14.9, 14.6 | 14.0, 14.3, 15.8 |
+| p99 of reads, ms | 5.1, 5.0, 5.5 | 5.0, 5.0, 5.2 |
+| p99 of transactions | 30, 31, 31 | 33, 36, 31 |
 
-So the cost to the main job is under 3% of its CPU, and within the spread. The runs are short, and nodes use much of their cores at any rate, which hides small costs.
-An admitted call takes no new lock in the client, and a node locks its budget by the batch, not at all for cached reads.
+That is 16, 6 and 2% more for the nodes, but the runs without admission differ from each other by more, so we trust the profile. When credit replaced the
+earlier mechanisms, three such pairs were within 3%. An admitted call takes no new lock in the client, and a node locks its budget by the batch, not at all for cached reads.
 
 Waiting callers may lose more. The table above has them a fifth to two fifths lower, but with twice as many clusters on the machine. On a crowded machine, one build with and
 without a limit on credit gave 3,990 and 4,150 calls a second, as means of six that spread by a quarter. A clean measurement is still owed.
@@ -143,8 +180,42 @@ Charging a page before it is read bounds memory, but the first 48 unread scans w
 is only a key and a timestamp, and can read the page again. Then the kernel took up to 4 MiB for each connection. `TCP_NOTSENT_LOWAT` stops that, but did
 nothing when it was set on the listener. Most of what is left is garbage, which is why a node now takes a limit from its control group.
 
-A valid transaction of 3.4 million rows with 4-byte keys is 120 MiB of JSON. It is admitted alone, and still took 2.7 GiB and 46 s. Under the limit it took 1.3 GiB, and its outcome was unknown at its deadline.
-Only a limit on rows would mend that, and it would refuse what the released version takes.
+### Rows
+
+| Rows in 16 MiB, by HTTP, with no limit on the heap | 250,000 | 500,000 | 1,000,000 | 3,300,000 |
+|---|---|---|---|---|
+| Seconds | 3.0 | 4.5 | 9.8 | 27.5 |
+| Largest node, MiB | 413 | 678 | 1,165 | 2,882 |
+
+So memory follows rows, not bytes. Keeping them encoded all the way would have meant rewriting the holder. We chose a limit, although it refuses what the first release took:
+at 1,048,576 it touches only transactions whose rows average under 16 bytes. Rows are a third part of the budget, since they are known only once the bytes are held. Waiting
+for more bytes could deadlock, and charging each frame for the most rows that it could hold would let two slow senders stop all others.
+
+One transaction of a million rows then fitted under a cap of 1 GiB. Three at once, each through another node, killed the holder, which cannot make a node's request wait. So the
+limit also follows the heap's. That is a margin and no bound: the cure is to set such a request aside, undecoded, without holding up its stream.
+
+gRPC reads a whole request before its handler sees it, and took in 8 MiB of each stream unasked. The handler now reads the size itself, through two methods of gRPC's
+own stream that no interface promises, so a test guards them. The window is 64 KiB. So an import's upload now pays a round trip for each 512 KiB, which we did not measure over a long path.
+
+### A cap that the kernel enforces
+
+The tests use `prlimit --data`, which needs no privilege. A control group has not been tried. The limit is the stricter, since it counts whatever is mapped: one node died at
+1 GiB with 600 MiB resident. With only the heap limited, the build before died under it in two of the new tests.
+
+The burst's bound of 256 MiB failed once more, by 22. The live heap grows with the write buffer, and the collector allowed five times that. A node now has at most 128 MiB of garbage for each core.
+
+## Checking recovery after faults
+
+The suite lets half of its faults run into the next, and those share a check. That can hide three things: harm that the next fault mends, as a kill does; any time that the status
+takes to become healthy; and a rate that comes back for one sample only. So `--apart` runs each fault alone, from its end, and until health. In seven minutes it met all 38 that it deals, and made 63 checks.
+The old rate was back at once in 60, and after 1.5 s when two or all nodes had been killed. So nothing had been hidden. The check's 200 calls a second are far below capacity, so it finds
+what is stuck. Only `test/overload` and the ledger find a collapse.
+
+## Past imports
+
+Commits no longer scan them and ranges forget them, but each still had a job record, an entry in the status table, and so one in every full backup. Deleting an entry is dangerous: a late abort would
+enter the import again, and a restore would then drop rows that had committed. IDs tell the time, so one row with the span of retired IDs stands in for all their entries. Backups already listed
+the imports whose rows they meet. The history is also an audit trail, so it is kept for 400 days. A base still lists all that its chain has seen, until the next full backup, and backups that were started by hand keep their records.
 
 ## Before credit
 

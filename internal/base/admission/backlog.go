@@ -123,7 +123,7 @@ func (b *Backlog) step(latest Flow) {
 		b.order = Shedding
 	case max(growth, -growth) > steady:
 		b.order, b.steadied = NewestFirst, 0
-	case latest.Waiting > 0 && b.steadied < steps:
+	case latest.Waiting > 0 && (excused || b.steadied < steps):
 		b.steadied++ // A backlog that is barely being worked off often looks steady for a moment.
 	default:
 		b.order = OldestFirst

@@ -72,3 +72,13 @@ func TestNodeThatIsShortOfCoresToleratesNoLateCommits(t *testing.T) {
 	assert.False(t, cuts(0, 0, 0, 0))
 	assert.False(t, cuts(0, 10*late, 0, 0), "one stall")
 }
+
+func TestFailoversBacklogStaysBehindLaterCallsWhileItHardlyShrinks(t *testing.T) {
+	var b Backlog
+	b.NoteFailover()
+	b.Tick(stepTime, Flow{Added: 1000, Waiting: 1000})
+	for step := range time.Duration(graceSteps - 1) {
+		b.Tick((step+2)*stepTime, Flow{Added: 100, Taken: 100, Sent: 100, Waiting: 1000})
+		assert.Equal(t, NewestFirst, b.Order())
+	}
+}

@@ -227,11 +227,11 @@ func (w *Window[T]) Remove(match func(T) bool) (removed []T) {
 	return w.removeFrom(0, len(w.fresh), match)
 }
 
-// Sweep is Remove for what may as well be found a little later, or at its turn. It leaves alone a queue that is moving.
-// Of a long one it looks at a random part, and at another for as long as that pays. Looking at all of it on every tick
-// would hold up the owner so much that it never got shorter.
+// Sweep is Remove for what may as well be found a little later, or at its turn. It leaves alone a queue that is moving,
+// or that waits only for its process. Of a long one it looks at a random part, and at another for as long as that pays.
+// Looking at all of it on every tick would hold up the owner so much that it never got shorter.
 func (w *Window[T]) Sweep(match func(T) bool) (removed []T) {
-	if w.flow.Taken*movingTicks >= w.Waiting() {
+	if w.flow.Taken*movingTicks >= w.Waiting() || w.asking && w.hasCredit() {
 		return nil
 	}
 	for len(w.fresh) > sweptCalls {
