@@ -64,6 +64,7 @@ func startCluster(t *testing.T) *cluster {
 		defer started.Close()
 		require.NoError(t, started.Crashed())
 		t.Logf("the largest node had %d MiB", c.peakMiB())
+		require.Less(t, c.peakMiB(), int(*memoryCap), "the kernel's limit leaves out stacks and mapped files")
 	})
 	return c
 }
