@@ -25,11 +25,11 @@ Whole runs differed by 8% with no change at all, so only the first row was seen 
 |---|---|
 | Huge pages for the heap | 35,500 and 34,800 row operations per core-second became 40,500 and 36,600 |
 | A first pass over each batch that only touches memory (`base/prefetch`) | The loops' share fell from 22.6 to 20.1%. A visit to a replica still costs 1.5 µs |
-| A search of the ranges that compares one word a step, for a whole batch in lockstep | About 3% to 1.5%, and it now stands in for the prefetch too |
+| A search of the ranges that compares one word a step, for a whole batch in lockstep | About 3% to 2.3% |
 | Each entry decoded into the same command | 2.2% to 0.9%. The pool's commands had been as cold as any |
 | [No receipt for a routine write](beat.md#acknowledgements) | Three of an entry's eight visits to its replicas are gone |
 | Room for garbage that shrinks slowly | The runtime's 2,400 `madvise` calls a second, which also split huge pages, fell to almost none |
-| Small requests served by the stream's reader in a mode that cannot block | Replaced a timer that relieved slow readers, and had sent a quarter of all batches to workers |
+| Small requests served by the stream's reader in a mode that cannot block | Replaced a timer that relieved slow readers, and had sent a quarter of that work to workers |
 | Lease moves asked for on the request stream | gRPC and the node's own router had been about a third of a move's 1.6 ms |
 
 Go asks for no huge pages, and has no way to name its heap. But it never unmaps, and uses the lowest addresses first. So the node

@@ -77,8 +77,8 @@ func (f *startFlags) run(ctx context.Context, a *app) error {
 		}
 	}
 	if os.Getenv("GOGC") == "" {
-		go paceCollector(tuning)
 		go trimWhenIdle(tuning, reserveHugeHeap())
+		go paceCollector(tuning)
 	}
 	node, err := server.Start(cfg)
 	if err != nil {

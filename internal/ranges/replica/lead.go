@@ -200,6 +200,7 @@ func (r *Replica) leaseRecord(c *command.Command, accepted bool, m command.Machi
 	if c.Acquire.PriorTerm == 0 {
 		leaseByHandoff.Hit()
 		r.lead.promptUntil = 0
+		r.urgent.Store(false)
 	} else {
 		leaseByFailover.Hit()
 	}

@@ -136,8 +136,8 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
 	r.unusual = r.unusual || m.Kind != wire.RangeMessage_RAFT || m.Term != r.hint.Term || m.Handoff
 	switch m.Kind {
 	case wire.RangeMessage_RAFT:
-		if m.Urgent && r.lead == nil {
-			r.urgent.Store(true)
+		if r.lead == nil && (m.Urgent || len(m.Entries) > 0) {
+			r.urgent.Store(m.Urgent)
 		}
 		if r.admits(lease.ID{Holder: store, Term: m.Term}, m) {
 			r.group.Step(m)
