@@ -8,10 +8,9 @@ import (
 )
 
 const (
-	// A client is new for detourTime. Of its gets that lack a route or a connection, one in learnEvery then gets them.
+	// A client is new for detourTime.
 	detourTime = 30 * time.Second
-	learnEvery = 8
-	// So do all beyond detourRate a second, since a busy client needs them soon, and many may have the same first node.
+	// It makes at most detourRate a second, since a busy client needs them soon, and many may have the same first node.
 	detourRate, detourBurst = 500, 250
 )
 
@@ -19,8 +18,9 @@ const (
 // Those cost several times as much as a get, so a crowd of new clients that made them all at once would fall behind for seconds.
 type detours struct {
 	first atomic.Pointer[link] // nil unless the client is new
-	count atomic.Int64
-	limit *rate.Limiter
+	// learning is set while one such get goes the usual way. So the client learns as fast as its machine allows.
+	learning atomic.Bool
+	limit    *rate.Limiter
 }
 
 // beginDetours does nothing in a cluster so large that the first node must not connect to all others.
@@ -31,23 +31,28 @@ func (r *Router) beginDetours(first *link) {
 	}
 }
 
-// detour returns the session that a get is to go by, or nil if it goes the usual way.
-func (r *Router) detour(key []byte) *session {
+// detour returns the session that a get is to go by, or nil if it goes the usual way. A get that learns must say when it has.
+func (r *Router) detour(key []byte) (by *session, learns bool) {
 	d := &r.detours
 	first := d.first.Load()
 	if first == nil {
-		return nil
+		return nil, false
 	}
 	if r.mono() > detourTime {
 		d.first.Store(nil)
-		return nil
+		return nil, false
 	}
 	holder := r.table.Hint(key, false).Holder()
-	if (*r.links.Load())[holder] != nil || r.relaying() || d.count.Add(1)%learnEvery == 0 || !d.limit.Allow() {
-		return nil
+	if (*r.links.Load())[holder] != nil || r.relaying() {
+		return nil, false
 	}
-	return first.up()
+	if learns = d.learning.CompareAndSwap(false, true); learns || !d.limit.Allow() {
+		return nil, learns
+	}
+	return first.up(), false
 }
+
+func (d *detours) learned() { d.learning.Store(false) }
 
 // passesOn reports whether the link's node is to pass on the gets that it does not hold.
 func (l *link) passesOn() bool { return l.router.relaying() || l == l.router.detours.first.Load() }

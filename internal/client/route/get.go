@@ -12,7 +12,11 @@ import (
 // Get is Do for a read of one key as of at, or of the present if that is zero. An absent key is found
 // deleted. The most common call makes no message, and needs little stack.
 func (r *Router) Get(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Found, error) {
-	s, hint := r.detour(key), table.Hint{}
+	s, learns := r.detour(key)
+	if learns {
+		defer r.detours.learned()
+	}
+	var hint table.Hint
 	if s == nil {
 		s, hint = r.direct(ctx, key, false, false)
 	}

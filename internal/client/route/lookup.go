@@ -28,8 +28,8 @@ const (
 	// A client that has made fetchAfter lookups is more than a short command, and fetches all routes. It takes the
 	// first quickPages with quickRest between them, and then one after every pageAfter lookups, or else after slowRest.
 	// So a busy client soon has them all, and a crowd of quiet ones spends little more on pages than on lookups.
-	fetchAfter, quickPages, pageAfter = 4, 16, 16
-	quickRest, slowRest               = 60 * time.Millisecond, 250 * time.Millisecond
+	fetchAfter, quickPages, pageAfter = 4, 32, 16
+	quickRest, slowRest               = 15 * time.Millisecond, 250 * time.Millisecond
 )
 
 // lookups is how a client fills its table. A node's is kept whole by package directory.

@@ -173,13 +173,23 @@ func TestNewClientIsServedThroughItsFirstNodeWhileItLearns(t *testing.T) {
 				time.Sleep(5 * time.Millisecond)
 			}
 		}
-		read(c.open(1), 100) // Node 1 connects to the others.
+		for i := range nodeCount {
+			c.mustGet(c.nodes[1].router, nameOf(i))
+		}
 		r := c.open(1)
-		time.Sleep(time.Second)
+		heal := c.silence(2, client)
+		var learning errgroup.Group
+		learning.Go(func() error {
+			_, err := r.Get(c.within(time.Minute), key(nameOf(1)), 0) // It waits for a connection to node 2.
+			return err
+		})
+		time.Sleep(10 * time.Millisecond)
 		conns, before := c.conns[client].Load(), relayed()
-		read(r, 7)
+		read(r, 20)
 		require.Greater(c.t, relayed(), before)
 		require.Equal(c.t, conns, c.conns[client].Load())
+		heal()
+		require.NoError(c.t, learning.Wait())
 
 		read(r, 1000)
 		before = relayed()
@@ -192,10 +202,14 @@ func TestNewClientOutlastsItsFirstNode(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		r := c.open(6)
 		c.silence(6, client)
+		var gets errgroup.Group
 		for range 20 {
-			_, err := r.Get(c.within(2*time.Second), key("a"), 0)
-			require.NoError(c.t, err)
+			gets.Go(func() error {
+				_, err := r.Get(c.within(2*time.Second), key("a"), 0)
+				return err
+			})
 		}
+		require.NoError(c.t, gets.Wait())
 	})
 }
 
