@@ -16,7 +16,7 @@ const (
 	// A client uses relays among at least relayCells cells, once it has relayRate calls a second for each. It
 	// gives them up at half that rate.
 	relayCells = 4
-	relayRate  = 500
+	relayRate  = 1000
 	// relayPeriod is how often it decides.
 	relayPeriod = 250 * time.Millisecond
 	// Relays end the crowding that called for them. So a client keeps them for one to two times relayTerm, and then tries without.

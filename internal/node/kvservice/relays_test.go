@@ -57,14 +57,14 @@ func TestBusyClientsGoThroughRelaysAndOutlastThem(t *testing.T) {
 		}
 		time.Sleep(time.Minute) // A new client makes detours.
 		before := relayed()
-		few, _ := c.crowd(clients[:12], 2500, 600*time.Millisecond)
+		few, _ := c.crowd(clients[:12], 4500, 400*time.Millisecond)
 		require.Equal(c.t, before, relayed(), "a node can afford twelve streams")
 		more, _ := c.crowd(clients, 400, 600*time.Millisecond)
 		require.Equal(c.t, before, relayed(), "a relay saves a quiet client no packets")
 
 		time.AfterFunc(600*time.Millisecond, func() { c.silence(2, client) })
 		time.AfterFunc(700*time.Millisecond, c.nodes[3].kill)
-		busy, longest := c.crowd(clients, 2400, 1200*time.Millisecond)
+		busy, longest := c.crowd(clients, 4400, 900*time.Millisecond)
 		require.Greater(c.t, relayed(), before+1000)
 		require.Less(c.t, longest, 2*time.Second)
 		require.Equal(c.t, fmt.Sprint(few+more+busy), c.value("a"))
