@@ -85,4 +85,5 @@ The last row suggests that staying on one core matters more than the number of t
   three times dearer than its instructions.
 - We measured the first attempts on machines too small to be unsaturated, where nothing shows.
 - The stall of 300 to 700 ms on a new machine was not found. The released code shows 26 to 77 ms at that rate with an ordinary
-  client, whose own collections last about 15 ms three times a second; no run of ours had the long stall.
+  client, whose own collections last about 15 ms three times a second; no run of ours had the long stall. It was
+  [found later](client-tail.md#backlogs).
