@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -19,8 +20,12 @@ import (
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
-// sectionsAtOnce lets one section be cut, and another end, while a third keeps the nodes busy.
-const sectionsAtOnce = 3
+const (
+	// sectionsAtOnce lets one section begin, and another end, while a third keeps the nodes busy.
+	sectionsAtOnce = 3
+	// sectionsAhead get their ranges meanwhile. A section's all leave the same three stores, which is slow once those are busy.
+	sectionsAhead = 9
+)
 
 // unitBytes returns the size of unit that keeps all nodes busy with total bytes of a plan.
 func (r *run) unitBytes(plan *chainpb.Plan, total uint64) uint64 {
@@ -34,7 +39,8 @@ func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan
 	done, unitBytes := chainpb.Set(r.saved.Done), r.unitBytes(plan, p.total)
 	p.report(0)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(sectionsAtOnce)
+	group.SetLimit(sectionsAtOnce + sectionsAhead)
+	cutting, merging := semaphore.NewWeighted(sectionsAtOnce), semaphore.NewWeighted(sectionsAtOnce)
 	for _, section := range sections {
 		group.Go(func() error {
 			part := chain.Clip(plan, section.Span)
@@ -42,13 +48,20 @@ func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan
 				p.report(section.Weight)
 				return nil
 			}
+			if err := cutting.Acquire(ctx, 1); err != nil {
+				return err
+			}
 			units, err := archive.Units(ctx, store, part, unitBytes)
-			if err != nil {
+			if cutting.Release(1); err != nil {
 				return err
 			}
 			if err := r.presplit(ctx, units); err != nil {
 				return err
 			}
+			if err := merging.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer merging.Release(1)
 			tasks, err := p.tasks(ctx, part, units, done)
 			if err != nil {
 				return err

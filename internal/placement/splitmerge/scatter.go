@@ -13,7 +13,7 @@ import (
 // A store that is down, or that will not take a range, holds up a job for so long at most: once for moving
 // the empty range, and once for its lease.
 const (
-	moveTime  = 15 * time.Second
+	moveTime  = 20 * time.Second
 	placeTime = 500 * time.Millisecond
 )
 

@@ -110,20 +110,20 @@ func bisect(ctx context.Context, router Router, groups [][][]byte, pinned bool, 
 }
 
 // scatter moves the range at each start to its home, if all of its group of keys are still in it. The
-// balancer makes up for any that it fails to move within the time for each.
-func scatter(ctx context.Context, router Router, groups [][][]byte, starts [][]byte, homes [][]wire.StoreID, each time.Duration) {
+// balancer makes up for those that are left once none has arrived for as long as patience.
+func scatter(ctx context.Context, router Router, groups [][][]byte, starts [][]byte, homes [][]wire.StoreID, patience time.Duration) {
 	limit := scatterTime
 	if deadline, ok := ctx.Deadline(); ok {
 		limit = min(limit, time.Until(deadline)/3)
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
+	stalled := time.AfterFunc(patience, cancel)
+	defer stalled.Stop()
 	var g errgroup.Group
 	g.SetLimit(max(splitsAtOnce, len(homes)/seedsPerStore) / 2)
 	for _, i := range rand.Perm(len(starts)) { // neighbours leave the same stores
 		g.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, each)
-			defer cancel()
 			return pursue(ctx, router, func() (*wire.Request, bool, error) {
 				r, err := describe(ctx, router, starts[i])
 				if err != nil || !r.Range.Span().Contains(groups[i][len(groups[i])-1]) {
@@ -137,6 +137,7 @@ func scatter(ctx context.Context, router Router, groups [][][]byte, starts [][]b
 					return lend(r.Range, homes[i][0]), false, nil
 				}
 				probeScattered.Hit()
+				stalled.Reset(patience)
 				return nil, true, nil
 			})
 		})
