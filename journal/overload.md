@@ -69,18 +69,18 @@ Long trips allow more, by their square root, since they may be the program's oth
 
 | Two cores for all, no priorities | Before, one run each | After |
 |---|---|---|
-| Prompt calls 5 s after a restart of all nodes, of those before | 0 | 81–102%, in six runs |
-| The same after a burst of three times capacity | 0 | 98–102% |
+| Prompt calls 5 s after a restart of all nodes, of those before | 0 | 78–103%, in twelve runs |
+| The same after a burst of three times capacity | 0 | 97–103% |
 | Prompt transactions during the burst, of capacity | 0 | 43–85%, in four runs |
 
 What went wrong on the way:
 
 - **A window that sheds has no queue,** so it never asked its process for more, and the burst got a fifth of capacity.
 - **The backlog was judged by ticks,** which came 0.4 s apart, and a handle that had sent nothing took its node for away. 80,000 calls piled up before any was shed.
-- **A restart's backlog hardly shrinks on two cores,** and so looked steady and was served in order, ahead of later calls. With that and the sweeps, five runs of fifteen regained only 47 to 69%. On a
+- **A restart's backlog hardly shrinks on two cores,** and so looked steady and was served in order, ahead of later calls. With that and the sweeps, four runs of fourteen regained only 47 to 69%. On a
   crowded machine the margin is still thin, since working off the backlog has only what the cores can spare.
 - **Reconnecting took both cores** while the nodes were starting: 600 links made a gRPC client ten times a second.
-- **We hoped to hold such a client to 80% of capacity during the burst.** Six runs of eight failed that. Making and failing the excess takes about 0.7 of a core, and the kernel
+- **We hoped to hold such a client to 80% of capacity during the burst.** Five runs of eight failed that. Making and failing the excess takes about 0.7 of a core, and the kernel
   gives the client one. So on a small machine the test of goodput still has the nodes give way, and this case has a test of its own. Failing calls before they are routed should help.
 
 The main job had a second form of it, at 100,000 requests/s with the client on four cores. After a kill, its 65,536 waiting calls never drained, and 717,000 were
