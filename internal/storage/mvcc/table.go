@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"sync"
 
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -11,18 +10,14 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/storev2"
 )
 
-var tableBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
 // Table returns what Ingest would store for a block of new rows, as a file for IngestTable. That way one
 // replica does the work for all.
 func (e *Engine) Table(block []byte, ts hlc.Timestamp, importID uint64) ([]byte, error) {
 	if err := checkIngest(block, ts, importID); err != nil || len(block) == 0 {
 		return nil, err
 	}
-	file := tableBuffers.Get().(*bytes.Buffer)
-	defer tableBuffers.Put(file)
-	file.Reset()
-	file.Grow(len(block))
+	// The room that compression leaves unused is never touched, which costs less than a copy would.
+	file := bytes.NewBuffer(make([]byte, 0, len(block)))
 	w := table.NewWriter(file, e.db.BlockBytes())
 	var key, head, stored []byte
 	for row := range checkedRows(block) {
@@ -31,7 +26,7 @@ func (e *Engine) Table(block []byte, ts hlc.Timestamp, importID uint64) ([]byte,
 		w.Add(stored)
 	}
 	_, err := w.Finish()
-	return bytes.Clone(file.Bytes()), diskError("making a table", err)
+	return file.Bytes(), diskError("making a table", err)
 }
 
 // IngestTable stores a table whose rows lie in s, and then the locals. Nothing else may write to s meanwhile.
