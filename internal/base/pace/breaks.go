@@ -16,6 +16,7 @@ const (
 
 // Breaks interrupts long work on the processor, so that requests do not wait for the scheduler to. Yielding is not
 // enough: Go looks at the network only when no goroutine is ready, or every 10 ms. One goroutine uses it.
+// A nil Breaks takes none.
 type Breaks struct {
 	// Hurried, unless it is nil, says when the work may only yield.
 	Hurried func() bool
@@ -26,6 +27,9 @@ type Breaks struct {
 
 // Did counts steps of work, and takes a break if one is due. It reports true once in many steps.
 func (b *Breaks) Did(steps int) bool {
+	if b == nil {
+		return false
+	}
 	if b.steps += steps; b.steps < stepsPerLook {
 		return false
 	}

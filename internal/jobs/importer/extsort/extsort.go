@@ -74,8 +74,12 @@ func (s *Scratch) newRun() *run {
 	return &run{fs: s.fs, disk: s.Disk, path: s.fs.PathJoin(s.dir, fmt.Sprint(s.files.Add(1))), frameBytes: s.RunBytes/framesInBuffer + 1}
 }
 
+// breaks returns nil on a node that serves no clients.
 func (s *Scratch) breaks() *pace.Breaks {
-	return &pace.Breaks{Hurried: func() bool { return !s.Throttle.Busy() }}
+	if s.Throttle.Busy() {
+		return new(pace.Breaks)
+	}
+	return nil
 }
 
 func (s *Scratch) recycle(b *buffer) {
