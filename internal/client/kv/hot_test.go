@@ -266,26 +266,29 @@ func TestScanningTransactionDoesNotStarve(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := start(t, 1, []string{"m", "t"})
 			f.put("a", "0", "n", "0")
-			ctx, stop := context.WithCancel(f.ctx)
+			ctx, done := f.ctx, new(atomic.Bool)
 			var group errgroup.Group
 			fresh := func(prefix string) []byte { return fmt.Append(nil, prefix, rand.N(50)) }
 			for _, write := range []func() error{
 				func() error { _, err := f.Put(ctx, fresh("b"), nil); return err },
-				func() error { _, err := f.Exec(ctx, waybill.NewTxn().Put(fresh("u"), nil).Put(fresh("o"), nil)); return err },
-				func() error { _, err := f.Exec(ctx, waybill.NewTxn().Put(fresh("c"), nil).Put(fresh("v"), nil)); return err },
+				func() error {
+					_, err := f.Exec(ctx, waybill.NewTxn().Put(fresh("u"), nil).Put(fresh("o"), nil))
+					return err
+				},
+				func() error {
+					_, err := f.Exec(ctx, waybill.NewTxn().Put(fresh("c"), nil).Put(fresh("v"), nil))
+					return err
+				},
 				func() error {
 					_, err := f.Update(ctx, func(tx *waybill.Tx) error { return add(tx, tx.GetForUpdate, "a", 1) })
 					return err
 				},
 			} {
-				group.Go(func() error {
-					for ; ; time.Sleep(time.Millisecond) {
-						if err := write(); ctx.Err() != nil {
-							return nil
-						} else if err != nil {
-							return err
-						}
+				group.Go(func() (err error) {
+					for ; err == nil && !done.Load(); time.Sleep(time.Millisecond) {
+						err = write()
 					}
+					return err
 				})
 			}
 			var options []waybill.ScanOption
@@ -305,7 +308,7 @@ func TestScanningTransactionDoesNotStarve(t *testing.T) {
 				time.Sleep(txn.LockTime / 2)
 				return errors.Join(add(tx, tx.GetForUpdate, "a", 1), tx.Put([]byte("total"), nil))
 			})
-			stop()
+			done.Store(true)
 			require.NoError(t, errors.Join(err, group.Wait()))
 		})
 	}

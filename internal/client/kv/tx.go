@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -242,7 +243,7 @@ func (tx *Tx) Commit() (hlc.Timestamp, error) {
 // Rollback ends the transaction without applying it. After Commit it does nothing.
 func (tx *Tx) Rollback() {
 	tx.leaveBatch()
-	locked := append(tx.locked, tx.scanned...)
+	locked := slices.Concat(tx.locked, tx.scanned)
 	tx.err, tx.locked, tx.scanned = errEnded, nil, nil
 	if len(locked) == 0 {
 		return
