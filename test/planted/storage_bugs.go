@@ -17,6 +17,16 @@ var storageBugs = []bug{
 		treeTests, "TestTablesOutliveTheManifestThatListsThem",
 	},
 	{
+		"R2", "a merge copies a block across another run's keys",
+		[]edit{{"internal/storage/lsm/merge.go", "from.AtBlock(it.runnerUp)", "from.AtBlock(nil)"}},
+		treeTests, "TestMergeCopiesTheBlocksThatNoNewKeyFallsIn",
+	},
+	{
+		"R2", "a copied block loses its keys' history",
+		[]edit{{"internal/storage/lsm/table/writer.go", "ts = e.Timestamp(); keep(e)", "ts = e.Timestamp(); !keep(e)"}},
+		treeTests, "TestMergeCopiesTheBlocksThatNoNewKeyFallsIn",
+	},
+	{
 		"I1", "an erasure is dropped above the row that it cancels",
 		[]edit{{"internal/storage/lsm/merge.go", "if ts != 0 {\n\t\t\treturn true", "if ts != 0 {\n\t\t\treturn false"}},
 		versionTests, "TestTimeFilterDoesNotReviveClearedRows",

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 	"github.com/tallowmere/waybill/internal/storage/lsm/table"
@@ -158,6 +159,34 @@ func TestLargeTreeHasFewRunsAndRewritesLittle(t *testing.T) {
 		t.Logf("%+v", m)
 		require.LessOrEqual(t, m.Runs, youngRuns+3)
 		require.Less(t, m.CompactedBytes, 15*m.TableBytes)
+	})
+}
+
+func TestMergeCopiesTheBlocksThatNoNewKeyFallsIn(t *testing.T) {
+	inBubble(t, 1<<20, nil, func(t *testing.T, db *DB, _ vfs.FS) {
+		const n = 5000
+		fill(t, db, n, 1)
+		fill(t, db, n, 2)
+		require.NoError(t, db.Compact())
+		var b Batch
+		for i := 7; i < n; i += 200 {
+			b.Set(append(numbered(i), 'x'), 3, []byte("new"))
+			b.Erase(numbered(i+1), 2)
+		}
+		require.NoError(t, db.Commit(&b))
+		before := db.Pin()
+		defer before.Close()
+		copied := probe.Counts()["compaction_copied_a_block"]
+		require.NoError(t, db.Compact())
+		after := db.Pin()
+		defer after.Close()
+		want, err := read(before, Everything, 0)
+		require.NoError(t, err)
+		got, err := read(after, Everything, 0)
+		require.NoError(t, err)
+		require.True(t, slices.Equal(want, got))
+		blocks := n * entry.Size(len(numbered(0)), 100) / db.BlockBytes()
+		require.Greater(t, int(probe.Counts()["compaction_copied_a_block"]-copied), blocks/2)
 	})
 }
 
