@@ -65,14 +65,45 @@ A profile of the first release, on a busy machine, gave 210 and 1,070 µs, which
 | On Pebble (`914d04f`) | 302, 361, 340 | 899, 1,275, 974 | 3.0, 3.5, 2.9 |
 | On the new engine (`c3c9b8f`) | 203, 197, 249 | 762, 695, 769 | 3.8, 3.5, 3.1 |
 
-The target of two and a half is missed. Three rounds of replication are three posts' worth of Raft already, and the prepares and resolutions
-are packets of their own between nodes. The next step would be to send those with the packets that replication sends anyway.
+That missed the target of two and a half. Three rounds of replication are three posts' worth of Raft already, and the prepares and resolutions
+were packets of their own between nodes. [The next section](#making-it-cheaper) has what followed.
 
 A resolution could have been a field of the next command. Keeping it back as a command of its own saves the same messages, and changes no format.
 Whoever meets the part has it sent at once, and so waits one round.
 
-Not built: parts with no record, kept only in memory, which a failover would lose while the anchor commits. Resolutions that wait for the next packet
-to their node would save about one packet in four, but make a reader of the index wait for them.
+Not built: parts with no record, kept only in memory, which a failover would lose while the anchor commits. 
+## Making it cheaper
+
+A profile put 180 µs of a hand-over in the coordinator's goroutine, about 110 in the streams between nodes, and 6 of its 11 writes on each replica
+in records that are gone a moment later. Little of it was instructions. Each of a hand-over's ten steps runs milliseconds after the last, and finds its memory cold.
+
+| Change | Why |
+|---|---|
+| Records of parts and attempts stay in the replica's memory until the applied index is stored (`ec27a67`) | The log has them anyway. Five writes are left, and a new holder reads nothing from the disk |
+| An attempt is a state machine, driven by its answers (`8a786a8`, `0bb5695`) | No goroutine, growing stack, context or timer unless a first try fails |
+| Prepares and resolutions to a peer go in a parcel with the beat | No packet of their own. They wait for the beat, which adds 1 to 2 ms to the p99 |
+| Commands are encoded when proposed, and small tables are arrays in place (`95dadaa`) | Fewer misses that depend on each other |
+
+Only stores that share ranges are peers, so in a large cluster most parts still go by the router. Once that too needed no goroutine, we asked whether the parcels
+were still worth their 200 lines. In the quiet ledger mix at 120,000 requests/s, on a busy machine, three runs gave 38,100, 39,900 and 42,700 row operations per core-second with
+them, and 37,800, 36,500 and 38,500 without. They stay.
+
+`bench handover` with 16 handles, on an idle machine. The first two rows alternated, and the later commits have others' work on the loops and the engine too.
+
+| | Post, µs | Hand-over, µs | In posts |
+|---|---|---|---|
+| Before (`fb5fb21`), 5 s | 285, 236, 240 | 932, 505, 380 | 3.3, 2.1, 1.6 |
+| After (`1a944f0`), 5 s | 175, 209, 177 | 426, 352, 462 | 2.4, 1.7, 2.6 |
+| After (`c37b97a`), 12 s | 249, 223, 206 | 251, 276, 359 | 1.0, 1.2, 1.7 |
+
+The measure is poor. It is a difference of a fifth between two clusters, so 5% of noise in either moves it by a third, and even the old code met the target in two runs. It also charges
+the posts with the syncs and packets that any write starts. The difference between two profiles, which shows where the time goes, gave 425 µs after the first three changes and 365 after the fourth.
+We take a hand-over to cost about two posts, and would not trust the second digit.
+
+Not built: resolutions as a field of the next command, which we put at 15 µs by counting what two entries in a shared message cost.
+
+**A bug on the way.** The coordinator took routes from the node's own replicas, which know the holder best. But during a split the store finds a key, for a moment, under the replica
+that has given it away. The key got two parts, which the holder refused. `TestTransfersUnderLeaseMovesAndSplits` met it, after it had been on the main branch for ten minutes.
 
 ## Many at once
 

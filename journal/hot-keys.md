@@ -81,7 +81,20 @@ Now the anchor's holder tries its own keys first, and the next run of the functi
 
 The third row pays a round trip to confirm a read that did not need to be early. It was not measured before, and is probably slower than it was.
 
-Scans take no locks, so a function that scans a busy span can still lose again and again.
+**Scans.** From its third run on, a function's scans lock their pages against younger writers. Any number may lock the same keys, and the oldest gets through. The lock outlasts the
+trial at the anchor, since the commit queue protects only single keys. The test for this found an older way to starve: a locking read that kept finding the run's earlier reads changed
+never counted as a conflict, so those never got locks.
+
+**A second key.** The third row's turn held two rounds of replication, one for the part that only reads and one for the anchor.
+
+| Option | Verdict |
+|---|---|
+| Let the second read go on before the first is durable | The run could see a state that no timestamp ever had, and the checkers would have to allow that. Not built |
+| Read the second key at a time a little ahead, with no part | It pushes that range's writes into the future, and so uses up the bound on clocks' offsets. Not built |
+| **Vote at once, up to a timestamp under the lease's ceiling** (X11) | The part is still proposed, so handoffs, splits and merges need nothing new. Only a failover can lose it, and that starts above the ceiling |
+
+One run each on a busy machine gave 321 and 355 commits a second before, for 16 and 1,024 callers, and 582 and 491 after. A turn still holds one round and two round trips,
+so such a transaction does not reach 620 a second.
 
 ## What went wrong
 
@@ -108,3 +121,21 @@ at the median. All runs used one cluster, the old client first, for 15 or 30 s a
 Three more runs of 20 s at 1,000, on a new cluster at `15d02be`, gave 59, 26, 63; 5.3, 3.4, 4.6.
 
 So across these machines the rate holds, but commits met the 50 ms limit in only two runs of six. The lock visits the 16 clients in turn, at a round trip each.
+
+## What the tail is made of
+
+We put a proxy that delays every packet between the clients and three nodes, and timed each turn in the holder.
+
+- **A turn is the round trip and little more.** With 0.4 ms each way the grant took 0.6 ms to reach the function, and the whole turn 1.3 ms. With a get at 2.5 ms, 1,000 commits a second had a p99 of
+  44, 45 and 48 ms: 16 turns, and then a commit. No client can run before it has the last one's value, so only fewer clients or shorter links would cut that.
+- **Beside other traffic, commits waited behind hand-overs.** Each step of a prepare waited for a beat, and every later commit of the key waited for its vote. A hot key's prepares now go at once. At
+  620 commits a second beside 50,000 other requests, the p99 was 42 and 32 ms before and 30 and 26 after; at 1,000, 41 and 29 against 23 and 48. The medians fell by 2 to 9 ms.
+- Hurrying the anchor's entry too saved 0 to 2 ms more at the median, for a sync of its own. Not kept.
+
+On real machines, 48 nodes on 12 where a get took 2.0 ms, 1,000 commits a second had a p99 of 37 and 35 ms in two runs of 8 s, before that last change. They are other machines than those above, so we cannot say
+how much of the gain is ours.
+
+Waiters used to have a goroutine each, which asked again every 40 ms to keep its place. They are now parked in the holder, and whoever releases the lock serves the next read itself. One timer
+for the range looks for locks that have run out.
+
+A wrong guess: our first proxy slept in system calls, and under load added a millisecond to each hop. That looked like a slow turn, and we tried more threads and treating the key as always hot before we suspected the proxy.
