@@ -42,7 +42,7 @@ func (db *DB) handOff(ctx context.Context, key []byte, node int) (done bool, err
 	key = keys.User(key)
 	described, err := db.router.Do(ctx, &wire.Request{Key: key, Describe: &wire.Describe{}})
 	if err != nil || len(described.Routes) == 0 {
-		return false, nil
+		return false, err
 	}
 	r := described.Routes[0]
 	targets := slices.DeleteFunc(slices.Clone(r.Range.Replicas), func(to *wire.Replica) bool {

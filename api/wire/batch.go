@@ -67,7 +67,8 @@ func (d *Draft) Set(req *Request, timeoutMs uint32, forward bool) {
 func (d *Draft) SetGet(key []byte, timestamp uint64, timeoutMs uint32) {
 	b := slices.Grow(d.bytes[:0], getHeader+len(key))
 	b = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(b, timestamp), timeoutMs)
-	d.tag, d.bytes = getsTag, append(b, key...)
+	b = append(b, key...)
+	d.tag, d.bytes = getsTag, b
 }
 
 // Bytes returns what has been encoded.
