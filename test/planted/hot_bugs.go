@@ -26,7 +26,7 @@ var hotBugs = []bug{
 	{
 		"X4", "a caller's own ID conflicts with a write that is then lost",
 		[]edit{{"internal/ranges/holder/evaluate.go", "in != nil && in.Durable &&", "in != nil &&"}},
-		storeTests, "TestOwnIDConflictsOnlyWithWhatHasCommitted",
+		"./internal/ranges/holder", "TestCommitConflictsWithAWriteThatItWaitedFor",
 	},
 	{
 		"X8", "a commit does not check its early read",
@@ -116,12 +116,12 @@ var hotBugs = []bug{
 	{
 		"X10", "a scan's lock holds up no commit",
 		[]edit{{"internal/ranges/txn/scheduler.go", "s.Spans.Against(p.Writes, a.Owner, now)", "s.Spans.Against(nil, a.Owner, now)"}},
-		clientTests, "TestScanningTransactionDoesNotStarve",
+		storeTests, "TestLockingScanHoldsUp",
 	},
 	{
 		"X10", "a scan's lock holds up no prepare",
 		[]edit{{"internal/ranges/txn/scheduler.go", "if len(s.Spans.locks) > 0 &&", "if false &&"}},
-		clientTests, "TestScanningTransactionDoesNotStarve",
+		storeTests, "TestLockingScanHoldsUp",
 	},
 	{
 		"X10", "a run after a conflict takes no locks",

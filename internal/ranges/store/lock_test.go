@@ -331,3 +331,22 @@ func TestOwnIDConflictsOnlyWithWhatHasCommitted(t *testing.T) {
 		})
 	}
 }
+
+// X10.
+func TestLockingScanHoldsUpYoungerCommitsAndPrepares(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		scan := scanOf("c", "p")
+		scan.Scan.LockOwner, scan.Scan.Claim = 7, &wire.Claim{Since: 1}
+		c.Must(scan)
+		write := c.Start(1, Put("d", "v"))
+		require.True(t, c.Must(prepareOf("m")).Yielded)
+		c.Must(Put("p", "v"))
+		require.Empty(t, write)
+
+		began := time.Now()
+		c.Must(&wire.Request{Key: Key("c"), Unlock: &wire.Unlock{LockOwner: 7}})
+		require.NotZero(t, (<-write).Timestamp)
+		require.NotZero(t, c.Must(prepareOf("m")).Timestamp)
+		require.Less(t, time.Since(began), time.Millisecond)
+	})
+}
