@@ -168,5 +168,5 @@ func (x *exporter) add(v rows.Entry) {
 	if x.page.Block == nil && x.MaxBytes > rows.SpareBytes/2 {
 		x.page.Block = rows.Spare()
 	}
-	x.page.Block = rows.Append(x.page.Block, v)
+	x.page.Block = rows.Append(rows.Reserve(x.page.Block, len(v.Key)+len(v.Value)), v)
 }

@@ -124,8 +124,8 @@ func (b *block) parse(content []byte) bool {
 
 // forget lets go of the content, and of more memory than an ordinary block needs.
 func (b *block) forget() {
-	if b.content, b.values = nil, nil; cap(b.decompressed) > keptBytes || cap(b.keys) > keptBytes {
-		*b = block{}
+	if b.content, b.values, b.decompressed = nil, nil, release(b.decompressed); cap(b.keys) > keptBytes {
+		b.keys = nil
 	}
 }
 
@@ -169,7 +169,7 @@ func (b *block) value(i int) (_ []byte, ok bool) {
 		if stated, err := s2.DecodedLen(b.values); err != nil || stated != size {
 			return nil, false
 		}
-		b.decompressed = slices.Grow(b.decompressed[:0], size)
+		b.decompressed = roomFor(b.decompressed, size)
 		values, err := s2.Decode(b.decompressed[:size], b.values)
 		if err != nil {
 			return nil, false
@@ -179,13 +179,13 @@ func (b *block) value(i int) (_ []byte, ok bool) {
 	return b.values[b.valueStart(i):b.valueStart(i+1)], true
 }
 
-// appendEntry returns nil if the values are malformed.
-func (b *block) appendEntry(dst []byte, i int) entry.Entry {
+// entry returns entry i, in the memory of dst if that has room, or nil if the values are malformed.
+func (b *block) entry(dst []byte, i int) entry.Entry {
 	if b.heads[i].value&erasureFlag != 0 {
 		return entry.AppendErasure(dst, b.key(i), b.heads[i].timestamp)
 	}
 	if value, ok := b.value(i); ok {
-		return entry.Append(dst, b.key(i), b.heads[i].timestamp, value)
+		return entry.Append(roomFor(dst, entry.Size(len(b.key(i)), len(value))), b.key(i), b.heads[i].timestamp, value)
 	}
 	return nil
 }

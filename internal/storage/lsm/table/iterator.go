@@ -44,9 +44,7 @@ type stream struct {
 // Reset makes the iterator walk the keys of a table that lie within bounds. A nil table only lets go of the last.
 func (it *Iterator) Reset(t *Table, bounds span.Span) {
 	if it.bounds, it.err = bounds, nil; t != it.t {
-		if it.t, it.key, it.versions = t, nil, nil; cap(it.version) > keptBytes {
-			it.version = nil
-		}
+		it.t, it.key, it.versions, it.version = t, nil, nil, release(it.version)
 		it.current.reset()
 		it.history.reset()
 	}
@@ -140,7 +138,7 @@ func (it *Iterator) Version(ts uint64) entry.Entry {
 		return nil
 	}
 	if len(it.version) == 0 {
-		if it.version = s.appendEntry(it.version, s.at); it.version == nil {
+		if it.version = s.entry(it.version, s.at); it.version == nil {
 			it.err = it.t.damaged(s.loaded.offset())
 		}
 	}

@@ -1,14 +1,10 @@
 package table
 
-import "slices"
-
 const (
 	// A read that starts within nearBytes after the one before continues a sequence, which reads ahead by
 	// amounts that double from firstAhead to mostAhead.
 	nearBytes             = 32 << 10
 	firstAhead, mostAhead = 4 << 10, 128 << 10
-	// keptBytes is the size up to which memory is kept for the next table.
-	keptBytes = 2 * mostAhead
 )
 
 // reader reads one table's blocks. Each is valid until the next is read.
@@ -23,10 +19,7 @@ type reader struct {
 
 // forget readies the reader for another table.
 func (r *reader) forget() {
-	if cap(r.window) > keptBytes {
-		*r = reader{}
-	}
-	r.window, r.last, r.sequence = r.window[:0], 0, 0
+	r.window, r.last, r.sequence = release(r.window), 0, 0
 }
 
 func (r *reader) read(t *Table, at Location, brief bool) ([]byte, error) {
@@ -43,7 +36,7 @@ func (r *reader) read(t *Table, at Location, brief bool) ([]byte, error) {
 		if r.sequence >= 2 && !brief {
 			size = max(size, int(min(firstAhead<<min(r.sequence/2, 8), mostAhead, t.FileBytes-offset)))
 		}
-		r.window, r.windowAt = slices.Grow(r.window[:0], size)[:size], offset
+		r.window, r.windowAt = roomFor(r.window, size)[:size], offset
 		if err := t.readAt(r.window, offset, brief); err != nil {
 			r.window = r.window[:0]
 			return nil, err
