@@ -43,8 +43,33 @@ which has other changes too, such as admission. Its clients also ask five endpoi
 | Sockets of a node | 478 | 369 |
 | Making the ranges: seconds; nodes' core-seconds | 8.5 (8.1–11.1); 213 (205–245) | 9.0 (8.0–9.0); 221 (212–228) |
 
-With 60 nodes the target of one second is missed. The clients open 5,760 connections then, on the machine that also runs the nodes; we did not
-separate that from their routes.
+## A new client's first second
+
+With 60 nodes that took three seconds, and it was all CPU, nearly all of it the clients'. A profile showed four things beside the requests: lookups as gRPC calls,
+all at the same five endpoints; a gRPC client with three goroutines for each of 6,000 links; the connections themselves; and 3 M routes to merge. By reading, a
+client that had no answer in 0.2 s also asked every endpoint, which is 5,500 more connections just when the machine is full. Lookups now go on the request stream, gRPC clients are
+made when first used, and endpoints are asked in steps.
+
+That was not enough for 100 clients on one 8-core machine. These runs had 60 nodes on three others, 30,000 ranges and 20,000 requests/s. The options were not all run in turn, and the machines' speed drifted.
+
+| A get that lacks a route or connection | Runs | Read p99 in the first second, ms | In the second | In the fourth | Failed |
+|---|---|---|---|---|---|
+| Waits for them (9976955) | 6 | 740–5,450 | 55–5,090 | 5.8–3,020 | 36,800 in one run |
+| The same, with pages 100 ms apart | 3 | 360–2,100 | 27–1,550 | 5.0–67 | 0 |
+| Goes through the first node, but for one in eight (785dd2f) | 6 | 165–300 | 19–80 | 8.6–24 | 0 |
+| **Goes through the first node, but for one at a time** (f598be1) | 3 | 158–215 | 27–93 | 8.5–11 | 0 |
+| The same, with pages 60 ms apart | 6 | 129–229 | 19–57 | 6.7–13 | 0 |
+
+Waiting is the quickest when there is CPU to spare: at 10,000 requests/s its second second was at 6.5, 9.4 and 161 ms, against 15 to 22 now. But it has no bound when there is none,
+and every call that piles up slows the process for good. One at a time learns as fast as the machine allows, and no faster.
+
+The target is still missed, by a second. On these machines the p99 is 6 to 10 ms at the best of times, so one more hop breaks it. With the collector off, the second second was at 15 to 20 ms and no later one above 12.
+With 200,000 ranges the tail stays at 11 to 65 ms. We suspect the one process's heap, which then grows towards 2 GB, but did not trace it.
+
+## A range that nobody told of
+
+A node went through its replicas every 5 s, so a client whose route named none of a range's stores could wait 7 s. Asking around would bring back the broadcast. Instead the review runs
+twice a second, and merges only the routes that have been replaced. That first cost an idle node a twelfth of its CPU, so the store now keeps the list until a replica changes.
 
 ## Wrong guesses
 

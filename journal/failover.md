@@ -76,7 +76,9 @@ taskset -c 14-17 waybill workload ledger --nodes 3 --node-cpus 0-11 --shipments 
 Probes showed the ranges back after 2.2 and 2.3 s, while requests waited for up to 21 s and the nodes were half idle. The failover leaves 65,536 calls
 waiting for credit, and a process with that many is slower: scanning their stacks took a quarter of its CPU, and sweeping them for moved leases every 100 ms
 an eighth. Two fifths were on their second try, since their lease had moved while they queued. So it served less than it was offered, and never caught up.
-The first run was not profiled, so this cause fits it but is not proven.
+The first run was not profiled, so this cause fits it but is not proven. Since b800fc5 a queue that moves is not swept, and a call keeps its turn.
+
+An election costs about 0.2 ms, so a failover grows with a node's leases. With 5,000 of them and two nodes left on four cores, probes waited 2.8 s.
 
 ## Wrong guesses
 

@@ -30,6 +30,10 @@ Gossip on the grid was a mistake. With all rounds in step, news waits a whole ro
 A slower tick for idle stores was not built: a handoff wants its target heard within 0.7 s. What is left is four syncs and rounds of heartbeats a
 second, and gossip. Two timers stay off the grid, since rounding would loosen a bound: the look at the disk, and the expiry of outcomes.
 
+With 102 nodes on three 8-core machines, after the ledger, nodes took 1.0 to 3.1%, and 1.7% on average. Gossip was nearly half of that, and the busiest were probably those that
+many others had picked as partners. It now runs half as often from 63 nodes on, so a node counts as silent after 10 s among 120, where it was 6. Before that run, upkeep had learned to back off to 30 s and
+to ignore the few reads that an idle cluster makes of its own tables, and unused links to ping rarely after 3 s.
+
 ## Memory
 
 A node with empty ranges has about 78 MiB, of which 34 is the program's file. After the ledger there is more, for three reasons.
