@@ -24,6 +24,9 @@ const (
 	// Replicas is how many voters each range should have.
 	Replicas = 3
 
+	// LargeCluster is the most stores on which a split in bulk goes on everywhere at once.
+	LargeCluster = 128
+
 	cellSize    = 12
 	minCellSize = cellSize / 2
 )

@@ -82,6 +82,9 @@ type Planner struct {
 	shedding  bool
 	// writingSince is when its writes went above its share, or zero.
 	writingSince time.Duration
+	// The cluster's ranges were last seen to multiply at grewAt, when a store had grownTo replicas on average.
+	grewAt  time.Duration
+	grownTo float64
 }
 
 type timedMove struct {
@@ -111,7 +114,7 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range, strained b
 		r.eachHeld(r.tidy)
 	}
 	r.shedWork()
-	if r.shedWrites(); !calm {
+	if r.shedWrites(); p.growing(now, c) || !calm {
 		return r.moves
 	}
 	// While its ranges multiply or fill, a store cannot tell where its count will end, nor what a range will become.
@@ -122,6 +125,17 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range, strained b
 	}
 	r.giveLeases()
 	return r.moves
+}
+
+// growing reports whether the ranges of a large cluster are multiplying. That comes to its stores by turns, so
+// their counts say nothing yet.
+func (p *Planner) growing(now time.Duration, c *Cluster) bool {
+	if mean := c.all.mean; mean > p.grownTo*(1+cellTolerance)+1 {
+		p.grewAt, p.grownTo = now, mean
+	} else {
+		p.grownTo = min(p.grownTo, mean)
+	}
+	return c.all.open > LargeCluster && now-p.grewAt < c.lag()
 }
 
 // Done ends a move.

@@ -2,6 +2,7 @@ package balance
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,4 +73,20 @@ func TestSlowStoresTakeWhatHasNowhereElseToGo(t *testing.T) {
 	s.node(1).Draining = true
 	s.settle(t)
 	require.Zero(t, s.node(1).Leases)
+}
+
+// A split in bulk comes to a large cluster's stores by turns.
+func TestNothingIsLevelledWhileALargeClustersRangesMultiply(t *testing.T) {
+	s := settled(t, 144, 3, 144*10)
+	for range 3 {
+		s.step()
+	}
+	s.replicaMoves, s.leaseMoves = 0, 0
+	for _, parent := range slices.Clone(s.ranges[:12]) {
+		s.heat(parent, 120, 0)
+		s.step()
+	}
+	require.Zero(t, s.replicaMoves+s.leaseMoves)
+	s.settle(t)
+	s.requireLevel(t)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/placement/balance"
 )
 
 var probeScattered = probe.New("split_scattered_range")
@@ -82,12 +83,15 @@ func placeFirstRanges(ctx context.Context, router Router, sorted [][]byte, homes
 }
 
 func bisect(ctx context.Context, router Router, groups [][][]byte, pinned bool, stores int) error {
-	for len(groups) > 0 {
+	for level := 0; len(groups) > 0; level++ {
 		g, ctx := errgroup.WithContext(ctx)
 		g.SetLimit(max(splitsAtOnce, stores))
 		var halves [][][]byte
-		// Neighbours share their stores, so in key order a few stores would do all the work at a time.
-		rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
+		// Neighbours share their stores, so in key order a few stores would do all the work at a time. But a large
+		// cluster keeps each first range's offspring together: every node hears of every split, and pays by the page of routes.
+		if level == 0 || stores <= balance.LargeCluster || len(groups) < stores {
+			rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
+		}
 		for _, group := range groups {
 			if len(group) == 0 {
 				continue

@@ -11,6 +11,8 @@ const (
 	// but 15 s of slow ones with hardly a break, since a sound disk has spells of those while it takes in an import.
 	slowScore                         = 120
 	verySlowStep, slowStep, quickStep = 20, 2, -10
+	// A tick that comes lateTick late shows a lack of CPU, which makes writes look slow too.
+	lateTick = 15 * time.Millisecond
 	// A slow disk is well again once its score has stayed low for a probation. That doubles each time that
 	// it relapses within longestProbation.
 	firstProbation   = 5 * time.Second
@@ -28,7 +30,7 @@ type diskHealth struct {
 	failed, probation time.Duration
 }
 
-// judgeDisk is called at each tick.
+// judgeDisk is called when a tick is due.
 func (m *machine) judgeDisk(now instant) {
 	d := &m.disk
 	d.score = min(max(d.score+m.diskStep(now), 0), slowScore)
@@ -64,7 +66,7 @@ func (m *machine) diskStep(now instant) int {
 		}
 	}
 	switch {
-	case took < slowWrite || 2*faster <= peers:
+	case took < slowWrite || 2*faster <= peers || !m.disk.slow && now.mono-m.nextTick >= lateTick:
 		return quickStep
 	case took < verySlowWrite:
 		return slowStep

@@ -92,3 +92,16 @@ func TestDiskThatKeepsRelapsingStaysSlow(t *testing.T) {
 	w.run(time.Minute)
 	require.False(t, s.m.disk.slow)
 }
+
+func TestLackOfCPUMakesNoDiskSlow(t *testing.T) {
+	w := newWorld(t, 0, 3)
+	s := w.stores[0]
+	s.syncTime = 450 * time.Millisecond
+	for range 200 {
+		s.paused = true
+		w.run(Tick + 30*time.Millisecond)
+		s.paused = false
+		w.run(worldStep)
+		require.False(t, s.m.disk.slow)
+	}
+}

@@ -150,8 +150,8 @@ func (m *machine) advance(now instant) {
 	m.judgeClock(now)
 	m.excuseGone()
 	if now.mono >= m.nextTick {
-		m.nextTick, m.tickDue = now.mono+Tick, true
 		m.judgeDisk(now)
+		m.nextTick, m.tickDue = now.mono+Tick, true
 		m.idle, m.position = m.writing == nil && now.position <= m.position+1, now.position
 		if m.idle {
 			m.nextTick = now.mono + untilSharedTick(now.wall)
