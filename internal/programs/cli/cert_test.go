@@ -16,6 +16,8 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/server"
@@ -93,6 +95,29 @@ func TestAdministratorCannotActAsANode(t *testing.T) {
 	defer conn.Close()
 	_, err = wire.NewEnrolmentClient(conn).Join(t.Context(), &wire.JoinRequest{})
 	require.True(t, api.HasCode(err, api.Code_PERMISSION_DENIED), err)
+}
+
+func TestARoleBoundsWhatItsRequestStreamMayAsk(t *testing.T) {
+	s, key := startSecured(t), keys.User([]byte("k"))
+	for role, requests := range map[string][]*wire.Request{
+		"read":  {{Key: key, Get: &wire.Get{LockOwner: 1}}, {Key: key, End: span.Next(key), Scan: &wire.Scan{LockOwner: 1}}},
+		"write": {{Key: key, TransferLease: &wire.TransferLease{Store: 1}}, {Key: key, Describe: &wire.Describe{}}},
+		"admin": {{Key: keys.Systems.Start, Describe: &wire.Describe{}}, {Key: key, TransferLease: &wire.TransferLease{Store: 1, Automatic: true}}},
+	} {
+		config, err := waybill.LoadCerts(s.dirs[role])
+		require.NoError(t, err)
+		stream, err := rpc.OpenStream(t.Context(), s.cluster.Endpoints()[0], rpc.ClientRequests, rpc.Options{TLS: config})
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&wire.RequestBatch{Requests: requests}))
+		var answers wire.ResponseBatch
+		for len(answers.Responses) < len(requests) {
+			require.NoError(t, stream.Recv(&answers))
+		}
+		for _, answer := range answers.Responses {
+			require.Equal(t, api.Code_PERMISSION_DENIED, answer.Error.GetCode(), role)
+		}
+		stream.Close()
+	}
 }
 
 // status makes a request as a program that checks the host's name would.
