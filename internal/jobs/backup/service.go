@@ -68,9 +68,9 @@ func (l Limits) pageScanned() int { return cmp.Or(l.PageScanned, 4096) }
 
 // exports returns how many exports fit the budget. Each holds a writer, a page, and the next page, which
 // is copied once on its way. A page may overrun by a value. An export waits for the blob server with those,
-// and no more.
+// and no more. While it reads, the engine holds a few blocks, each of which may be a value.
 func (l Limits) exports() int {
-	each := l.Pack.BufferBytes() + 3*(l.pageBytes()+api.MaxValueBytes)
+	each := l.Pack.BufferBytes() + 3*(l.pageBytes()+api.MaxValueBytes) + 3*api.MaxValueBytes
 	return max((cmp.Or(l.BufferBytes, 64<<20)-l.inlineBytes())/each, 1)
 }
 
