@@ -65,6 +65,11 @@ Reading the code for 1 TB found three things, none of them measured at that size
 - 8,192 tables could be open whatever the process's limit. It is now half of that limit, up to 32,768.
 - The manifest was written by reflection, at each flush. It is still rewritten whole: about 3 MB for 16,384 slices.
 
+## Exports' memory
+
+Measured again on this engine, exports of the largest values took 75 to 113 MiB, where 64 are allowed. Each page left about 4 MB of garbage, and what is made during a collection counts as live.
+Reading such pages one at a time gave 62 to 68. Sharing large buffers among reads and pages gave 60 to 72, and with four exports in place of five, 44 to 53. That is what stayed.
+
 ## Deleted rows after a restart
 
 The spans of deleted rows were lost at a restart, so the first scan read them all. Storing the spans would make them data that has to be right. The tree instead keeps only
