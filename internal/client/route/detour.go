@@ -12,6 +12,8 @@ const (
 	detourTime = 30 * time.Second
 	// It makes at most detourRate a second, since a busy client needs them soon, and many may have the same first node.
 	detourRate, detourBurst = 500, 250
+	// A batch that leaves later than this after one asks for nothing to be passed on, since a redirect is quicker.
+	detourLinger = 250 * time.Millisecond
 )
 
 // detours has a new client's first node pass on the gets for which it lacks the route, or a connection to the holder.
@@ -21,6 +23,8 @@ type detours struct {
 	// learning is set while one such get goes the usual way. So the client learns as fast as its machine allows.
 	learning atomic.Bool
 	limit    *rate.Limiter
+	// until is detourLinger after the last one.
+	until atomic.Int64
 }
 
 // beginDetours does nothing in a cluster so large that the first node must not connect to all others.
@@ -49,10 +53,14 @@ func (r *Router) detour(key []byte) (by *session, learns bool) {
 	if learns = d.learning.CompareAndSwap(false, true); learns || !d.limit.Allow() {
 		return nil, learns
 	}
+	d.until.Store(int64(r.mono() + detourLinger))
 	return first.up(), false
 }
 
 func (d *detours) learned() { d.learning.Store(false) }
 
 // passesOn reports whether the link's node is to pass on the gets that it does not hold.
-func (l *link) passesOn() bool { return l.router.relaying() || l == l.router.detours.first.Load() }
+func (l *link) passesOn() bool {
+	r := l.router
+	return r.relaying() || l == r.detours.first.Load() && r.mono() < time.Duration(r.detours.until.Load())
+}
