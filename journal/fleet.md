@@ -10,10 +10,16 @@ A read must be no older than any version acknowledged before it began. With one 
 | Option | |
 |---|---|
 | Every client touches every shipment, and logs all its reads to be judged afterwards | 2 M records a second, and "before" across machines depends on their clocks: a weaker check |
-| A client owns blocks of shipments, draws from the whole run's distribution, and keeps its own draws | Chosen. Every check stays as it was. Only the index's scan needs an exchange |
+| A client owns blocks of shipments, draws from the whole run's distribution, and keeps its own draws | Chosen at first. Every check stays as it was. Only the index's scan needs an exchange |
 
-The price is that one key's requests all come from one client, which flatters the batching of the hottest keys. No
-client sees another's writes until the scans; the [fault suite](../docs/testing.md) covers that.
+The price was that one key's requests all came from one client, which flattered the hottest keys. Since `5c4b3cb` any client sends any request, and
+a note of it goes to the client that keeps the record. The clients swap notes in rounds of 50 ms, and a round ends nowhere before all have sent theirs, so rounds order
+events without clocks. The keeper replays the notes through the same checks as a lone process. What is lost is a read that is stale only against another process's last two rounds.
+
+| Also considered | Why not |
+|---|---|
+| Every client hears of every commit | Each would hold the whole record, or forget most of it |
+| Notes through client 0, like the results | About 30 MB/s in bursts through one machine's tunnel, which would be in the tail that we measure |
 
 At first each client imported its own stretch of the band. That gave twelve commit timestamps, and no import that spanned
 10,000 ranges, so `dcf327a` has them write files for one job.
