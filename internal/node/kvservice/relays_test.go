@@ -29,13 +29,14 @@ func (c *cluster) crowd(clients []*route.Router, each float64, d time.Duration) 
 	var running sync.WaitGroup
 	var mu sync.Mutex
 	var done atomic.Int64
+	ctx := c.within(d + 5*time.Second)
 	for _, r := range clients {
 		running.Go(func() {
 			loadgen.OpenLoop(c.t.Context(), time.Now(), d, each, func(due time.Time) {
 				var err error
 				if rand.IntN(100) > 0 {
-					_, err = r.Get(c.within(5*time.Second), key("a"), 0)
-				} else if _, err = r.Commit(c.within(5*time.Second), increment("a", rand.Uint64())); err == nil {
+					_, err = r.Get(ctx, key("a"), 0)
+				} else if _, err = r.Commit(ctx, increment("a", rand.Uint64())); err == nil {
 					done.Add(1)
 				}
 				assert.NoError(c.t, err)
