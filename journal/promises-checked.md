@@ -150,7 +150,7 @@ To see that the record can tell, four of the planted bugs in early reads were pu
 | A scan does not wait for the early read before it | **None of 40.** Scans followed early reads only in chains that seldom fail. With scans where prepares fail, 11 of 60 |
 
 No record judges these: own IDs after a restore into another cluster (`restore` tests that); that a restart beside a dead node needs no
-operator (`store`); the feed over HTTP; a schedule's `--keep`; and that a commit is in a link within `--every`.
+operator (`store`). The feed over HTTP, `--keep` and `--every` were left until [later](#after-the-hot-paths-were-rewritten).
 
 ### Runs
 
@@ -223,3 +223,30 @@ ingests and replacements, and dropped errors. Nothing was found. A damaged table
 
 These runs do not show a torn block or a rename that is lost while later syncs survive, since these machines' power losses cause neither. No simulated run reached a scan that
 passes deleted rows in one seek, or a full chain of early reads. The code after 15d02be, which is new names and the fix for seed 29687, has not run on separate machines.
+
+## After the hot paths were rewritten
+
+Replication, commits across ranges, scans, locks and routing then changed for speed, and the list was made once more from the manual. Bold marks what was added.
+
+| Promise | Judged by |
+|---|---|
+| A current scan may pass a commit in flight, but misses no acknowledged one, even a part that is not yet resolved | `fresh`, `replay`, `write-under-read`, with **a scan straight after each commit to a quiet range** |
+| A scan's locks hold up writes, but fail none and change no answer | `refusal`, `replay`, each round's end, with **transactions that spoil their first two runs, and some that die locking** |
+| A part that only reads keeps later writes above its commit | `write-under-read`, `replay`, with **such parts in the quiet range, and faults aimed at their holder** |
+| A call that a node passes on has the same guarantees | Every check, with **new handles**, whose first node passes their gets on |
+| The feed over HTTP, and following over HTTP and gRPC | `feed`, `writer`, with **those calls** |
+| `--keep` keeps every later time and the list of imports, and expires something | `coverage`, `versions`, `one-outcome`, with **`--keep`**. Bad clocks excuse nothing |
+| A commit is in a link within `--every` | No record, since faults excuse it. **`ACommitIsInALinkWithinTheSchedulesInterval`** in `test/ageing` |
+
+The manual promised that last for any backup that takes under half the interval. But after a quick backup the next starts only a fifth early, and the manual now says so.
+
+Relays need four cells, and so over 40 nodes. For the runs marked "relays", an overlay lowered the client's thresholds, so that it always used one.
+No record judges the retirement of jobs after 400 days (`restore` tests that) or the limit on a transaction's rows (`test/overload`).
+
+Three bugs were put into the simulator, to see what the record can tell.
+
+| Bug | Runs that failed |
+|---|---|
+| A current scan waits for no part | 39 of 40 |
+| A scan that has waited for one part passes below another | **None of 240.** Only its test in `store` catches it |
+| A holder that steps down leaves its early votes out of its summary | **None of 240.** Only its test in `holder` does |

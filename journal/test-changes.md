@@ -123,3 +123,24 @@ The four restorations above, and the test node's `--page-bytes`, have had no sec
   seconds of entries on the heap, and the collector multiplies that by five. With one second, one run grew by 140 MiB.
 - `whilePending` in `kv/hot_test.go` tried again when its timing missed, but a miss makes the other key the anchor of every later commit, so
   it looped until its deadline: in 20 of 40 runs that started together. It now tries again on a new cluster. Its assertions are the same, and a second reader agreed.
+
+## After the hot paths were rewritten
+
+This goes on from fb5fb21 in the same way, and covers the ledger workload's own checks.
+
+| Change | Verdict |
+|---|---|
+| The ledger's processes share all keys, and swap notes in rounds (5c4b3cb, c25a56a; unlisted) | Harder on the product, but **looser in one check**, and left so. A read is held exactly to its own process's commits, and to another's only from a round or two before: 50 ms or more. Without a common clock it can be no better. One process is judged as before, and so is every handle of the fault suite. Nine planted wrong answers test the notes |
+| A search's trials have at most 640 requests in flight a lane, not 16,384 (9163922; unlisted) | No limit changed, and latency still counts from when a request was due. It does spare the client a pile-up, so a trial says nothing of overload |
+| The ledger's record has no pointers; it loads by imports that replace; its aborted import has at most 500 M rows (4e282a9, b702431, 8989137; unlisted) | As strict: the record's rules are the same line for line, and the cap is the largest import that is promised |
+| `test/overload` caps data by `prlimit`, where it set `GOMEMLIMIT` and required under 1 GiB resident (d3d1881) | Stricter for the heap, and the node must now find its own limit. The kernel's limit leaves out mapped files, so the bound on resident memory is **restored** beside it, for every test there |
+| Goodput is judged over a whole burst; the test of a restart no longer lowers the nodes' priority (b9e3eaa, 16a517c) | Stricter. The new test of a client that is short of CPU asks for only a tenth of the peak during its burst, so it shows recovery and not goodput |
+| `test/bulk` has a limit on data, of 1 and then 1.5 GiB (48774c9) | Stricter than before either: its bound on resident memory never changed |
+| After a lost append, the tests of a group recall the follower themselves (b29e662) | Right: the replica now does that. The test also requires that it was set aside, and two tests of whole stores show that it catches up unasked |
+| The test of the first release's parts restarts its stores (ec27a67) | Right, and nearer to an upgrade. No assertion changed. `TestResolvedAttemptIsForgotten` is stricter |
+| A moved range is found within 1 s even if nobody tells (9976955) | Stricter: it undoes the 7 s of fc656e9 |
+| A current scan may read below a write in flight (8a786a8) | Right: the test gained the case, and a read at a fixed time must still wait |
+| Tests of locks watch a parked call, not a channel; the coordinator's script and the fake store fit new interfaces; `rpc` has another sample call; a busy node's gap is 3 ms, not 2 | As strict: no assertion was lost |
+| The test of relays has 50 clients, a minute old, and faults for 0.9 s of traffic, not 1.5 s | The test is itself new, and its limits are unchanged. It gained a case |
+| Planted bugs' edits fit the source again | None was removed |
+| Three planted bugs name other tests (3d5741c) | Right: no edit and no test changed. One of them was missed in a run just before, and is caught by its new test |
