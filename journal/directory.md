@@ -92,8 +92,24 @@ twice a second, and merges only the routes that have been replaced. That first c
 ## Connections
 
 Even with no asking around, commits across ranges join every node to every other: 2,000 connections each at 1,000 nodes. A cap with eviction
-would thrash, since the traffic is uniform. So beyond 256 nodes requests take one extra hop through a grid. The simulator runs it with a
-small threshold, but no cluster of that size has.
+would thrash, since the traffic is uniform. So beyond 256 nodes requests take one extra hop through a grid. With [1,006 real nodes](../docs/fleet.md#headroom) under traffic, a node had 111 sockets on average.
+
+## A thousand nodes
+
+We had counted "some tens of seconds" of each node's CPU for making 500,000 ranges, and thought that harmless. With 90 or 100 nodes on an 8-core machine it is not. 300 nodes made
+only 300 ranges a second, with a third of their CPU in the directory: splits went in random order, so each one cost every node a page of 128 routes, from cold memory.
+
+| Order within a level of splits | Nodes on three machines | Ranges | Splits a second |
+|---|---|---|---|
+| At random | 300 | 83,000, when it was stopped | 320 |
+| Each first range's offspring together (e1ce555) | 270 | 135,000 | 1,570 and 1,470 |
+
+Splits then come to the nodes by turns, so the balancer of a large cluster waits while the mean count rises. Splitting each first range to the end would share more pages
+still, but leave the counts further apart for longer; it was not built. 1,006 nodes then made 503,000 ranges in 167 s, at the first try.
+
+The same cost showed twice more there. 28,000 failovers are each heard by every node, and probes waited up to 6.7 s; that link is inferred, not traced. And while 83,600 replicas were rebuilt,
+merging and encoding routes took two fifths of the nodes' CPU, and the machines stayed full to the end of the run. A node with cores of its own would not notice 9% of one, but nothing paces
+repairs by what they cost the other nodes. The next thing to try is to spread only a replica change's last descriptor, and to keep a log of changes in place of scanning pages.
 
 ## What was given up
 

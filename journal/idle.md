@@ -32,7 +32,8 @@ second, and gossip. Two timers stay off the grid, since rounding would loosen a 
 
 With 102 nodes on three 8-core machines, after the ledger, nodes took 1.0 to 3.1%, and 1.7% on average. Gossip was nearly half of that, and the busiest were probably those that
 many others had picked as partners. It now runs half as often from 63 nodes on, so a node counts as silent after 10 s among 120, where it was 6. Before that run, upkeep had learned to back off to 30 s and
-to ignore the few reads that an idle cluster makes of its own tables, and unused links to ping rarely after 3 s.
+to ignore the few reads that an idle cluster makes of its own tables, and unused links to ping rarely after 3 s. With all that, 66 nodes
+on one machine took 0.8 to 2.3%, and 1.3% on average.
 
 ## Memory
 

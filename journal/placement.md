@@ -64,3 +64,6 @@ node starts them all at once. With 300 ms syncs on one of three real nodes, its 
 
 The first version took 100 ms for a second and a half as slow. On 26 two-core machines under a bulk load, six at a time then gave their leases away and
 took them back, with writes of 140 to 280 ms. Such writes must now last for 15 s.
+
+With 90 nodes on each 8-core machine, loading rows then made writes take a second for want of CPU. 82 of 270 nodes at once called their disks slow, and their lease moves
+kept the machines full: the load had not ended after two and a half minutes. A tick that is itself 15 ms late now counts for the disk, not against it. The same load then took 69 s, and no node was slow after it.
