@@ -58,6 +58,9 @@ run queue, so few end and free a stack. It stops when the program's own bound is
 | Never holding them back | 1.9 |
 | That, with 4 or 100 times the credit | 0.5 to 2.2 |
 
+At `5da74b7`, one handle at 200,000 or 250,000 requests/s had such a backlog in five of six runs of a minute. What began them was not traced. Sixteen
+processes had none in three runs at 350,000.
+
 Letting callers read the socket themselves might. It was not built, since TLS offers no read that does not wait.
 
 Ending a gap early for a burst, as follows a collection, gave p99 of 10.2 and 10.8 ms against 10.4 and 13.1. The time that late

@@ -8,7 +8,7 @@ were not run again.
 | Target | Built so far | What limits it now |
 |---|---|---|
 | Machine size | [Steady replication](steady-replication.md); [a store of our own](own-store.md); [gaps and fewer threads](pacing.md); [early release](hot-keys.md) | About five cores do not depend on the rate, and a further request costs only about 18 µs. So the figure follows the highest rate within the limits, and the reads' p99 stops that at 70,000 to 110,000. The client's own collections are the first suspect: at 120,000 on a busy machine, one run with them made rare had seconds at 5 to 9 ms |
-| Peer size | The same | The reads' p99 again: at 300,000 the servers do 94,000 per core, but one client process cannot keep 10 ms above about 120,000 |
+| Peer size | The same | Measured at `5da74b7`, beside the peers. At 350,000 the servers do about 120,000 per core for one handle, but from 200,000 on [a pause of its one process grows into seconds](client-tail.md#what-is-left) |
 | New clients on large clusters | [Cheaper lookups and links, and gets through the first node](directory.md#a-new-clients-first-second) | The CPU of a machine that runs 100 clients, and one more hop where the p99 is 6 to 10 ms already |
 
 Next, by expected gain: keep a node's hot path on one or two cores, with the store's loop and the log on the same thread as the streams;
