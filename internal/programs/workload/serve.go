@@ -28,7 +28,6 @@ func (r *run) serve(ctx context.Context) (err error) {
 	if r.handles, err = driver.OpenHandles(ctx, max(r.Handles, 1), r.open); err != nil {
 		return err
 	}
-	defer r.handles.Close()
 	r.ledger.SendThrough(r.handles.Stores()...)
 	r.ledger.RestartHotSet()
 	r.moves = &mover{db: r.db, ledger: r.ledger}

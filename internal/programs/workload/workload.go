@@ -128,6 +128,12 @@ func (r *run) steps(ctx context.Context) error {
 	}
 	defer r.mesh.Close()
 	r.finishNotes = r.ledger.Confer(func(out []ledger.Notes) ([]ledger.Notes, error) { return team.Swap(r.mesh, out) }, r.team.Fail)
+	// Unknown outcomes are settled through the handles, after the traffic.
+	defer func() {
+		if r.handles != nil {
+			r.handles.Close()
+		}
+	}()
 	if err := r.serve(ctx); err != nil {
 		return errors.Join(err, r.salvage(ctx, err))
 	}

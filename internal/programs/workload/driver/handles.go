@@ -4,19 +4,19 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 )
 
-// lastCalls is how long a handle that has been replaced stays open for the calls that it has begun.
-const lastCalls = 10 * time.Second
-
 // Handles is a set of client handles that can be replaced under traffic.
 type Handles struct {
 	open    func(context.Context) (*waybill.DB, error)
 	handles []atomic.Pointer[opening]
+
+	// opened includes those that were replaced, which stay open for the calls that they have begun.
+	mu     sync.Mutex
+	opened []opening
 }
 
 // opening returns a handle, once that is open.
@@ -43,18 +43,21 @@ func OpenHandles(ctx context.Context, n int, open func(context.Context) (*waybil
 
 // Reopen has all later calls go through new handles.
 func (h *Handles) Reopen(ctx context.Context) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	for i := range h.handles {
 		next := opening(sync.OnceValues(func() (*waybill.DB, error) { return h.open(ctx) }))
-		if old := h.handles[i].Swap(&next); old != nil {
-			time.AfterFunc(lastCalls, old.close)
-		}
+		h.handles[i].Store(&next)
+		h.opened = append(h.opened, next)
 	}
 }
 
 // Close closes the handles.
 func (h *Handles) Close() {
-	for i := range h.handles {
-		h.handles[i].Load().close()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, o := range h.opened {
+		o.close()
 	}
 }
 
