@@ -91,7 +91,9 @@ func (b *bench) goCalls(ctx context.Context, db *waybill.DB) []call {
 	return []call{
 		{"go-get", func() error { return errorOf(db.Get(ctx, b.anyKey())) }},
 		{"go-put", func() error { return errorOf(db.Put(ctx, b.anyKey(), b.anyValue())) }},
-		{"go-add", func() error { return errorOf(db.Exec(ctx, waybill.NewTxn().Add(bulkKey("count/", rand.IntN(b.rows)), 1))) }},
+		{"go-add", func() error {
+			return errorOf(db.Exec(ctx, waybill.NewTxn().Add(bulkKey("count/", rand.IntN(b.rows)), 1)))
+		}},
 		{"go-get-100-keys", func() error {
 			keys := make([][]byte, manyKeys)
 			for i := range keys {
