@@ -1,7 +1,7 @@
 # The target's rate on real machines
 
 [The fleet page](../docs/fleet.md) has the figures, and `bench/fleet` the reports. All are single runs. No more than 35 machines of the 42 that the target needs could be had,
-and for most of the time 19, so the problems were found on 11 servers.
+and for most of the time 19, so the problems were found on 11 servers. The runs on 18, 24 and 120 nodes had the server of `d5b34c8`, and those on 6 and 11 in the page's tables one of at most 19 commits earlier.
 
 ## What limited it
 

@@ -1,6 +1,6 @@
 # From 6 machines to 120
 
-[The fleet page](../docs/fleet.md) has the figures. This is what stood in the way at each step. The raw results of the runs for traffic and faults were not kept, only their plots. Every figure here is from a
+This is what stood in the way of the first release at each step; [later runs](fleet-traffic.md) have a file of their own. The raw results of the runs for traffic and faults were not kept, only their plots. Every figure here is from a
 single run on virtual machines whose speed varies, so small differences mean nothing.
 
 ## Checking from many clients

@@ -10,6 +10,7 @@ were not run again.
 | Machine size | [Steady replication](steady-replication.md); [a store of our own](own-store.md); [gaps and fewer threads](pacing.md); [early release](hot-keys.md) | About five cores do not depend on the rate, and a further request costs only about 18 µs. So the figure follows the highest rate within the limits, and the reads' p99 stops that at 70,000 to 110,000. The client's own collections are the first suspect: at 120,000 on a busy machine, one run with them made rare had seconds at 5 to 9 ms |
 | Peer size | The same | Measured at `5da74b7`, beside the peers. At 350,000 the servers do about 120,000 per core for one handle, but from 200,000 on [a pause of its one process grows into seconds](client-tail.md#what-is-left) |
 | New clients on large clusters | [Cheaper lookups and links, and gets through the first node](directory.md#a-new-clients-first-second) | The CPU of a machine that runs 100 clients, and one more hop where the p99 is 6 to 10 ms already |
+| The fleet's latency, its ten minutes, and 120 nodes | [Relays](relays.md); [a shorter beat](fleet-traffic.md#the-beats-gap) | [Clients that never work off a backlog, nodes' collections, and the hottest key's lease moves](fleet-traffic.md). On 120 nodes, packets |
 
 Next, by expected gain: keep a node's hot path on one or two cores, with the store's loop and the log on the same thread as the streams;
 cut what the Go client allocates, which is about half of a request's 1.3 KB.
