@@ -41,6 +41,7 @@ The full run had `b975ff6` with `54ae744`, and its restores also `8af2da5`. It n
 | Waits of up to 2.9 s as the full backup ended | All 136 clients then wrote their files to import at full speed, on the nodes' own two cores. We take that to be the cause |
 | An incremental takes 5 s, however little has changed | 3 to 5 s of it go to recording the link in 60,000 ranges, 256 at a time and in key order, so on a few stores at a time. Imports' steps go at random, and this should too |
 | In the 200 s of the source's scan, nodes called their disks slow 211 times. Their leases piled up on others, 1,227 on one, and three nodes doubted their clocks for a moment | Their machines had no CPU left, and the timed write includes the wait for a core. The load had 124 such spells in 15 minutes, even with the longer patience |
+| Just after a restore, nodes held 7.1 to 18.4 GB. The balancer made that 12.7 to 17.0 within four minutes | New ranges are not dealt to a node whose disk counts as slow, which happened 639 times in the two restores and their scans. Nor does a deal look at what nodes hold. With fuller disks it could fail a restore that fits |
 | A listing of jobs twice took over 5 s | Not traced. The cluster was at full CPU, and had about 1,000 finished jobs or more |
 | Deleting a striped backup's object asks every server, one after another | By reading; it was not run. An expiry of this chain would take about 20 million requests |
 
