@@ -250,3 +250,44 @@ Three bugs were put into the simulator, to see what the record can tell.
 | A current scan waits for no part | 39 of 40 |
 | A scan that has waited for one part passes below another | **None of 240.** Only its test in `store` catches it |
 | A holder that steps down leaves its early votes out of its summary | **None of 240.** Only its test in `holder` does |
+
+### Runs on one machine
+
+None gave a wrong answer, and each ran once. The early ones met load averages from 30 to 60, and had no failover limit.
+
+| Code | Seed | Flags | Load | Operations | Faults |
+|---|---|---|---|---|---|
+| 4888e4d | 5001 | `--wide --handles 16`, before the additions | 4 min | 566,432 | 103 |
+| Just before 458e1cf | 5002 | `--wide --continuous --keep 10s`, only clocks and kills | 1 min | 141,391 | 70 |
+| 458e1cf | 5003 | `--wide --continuous --keep 20s --handles 16 --moves 100` | 6 min | 502,537 | 138 |
+| Just before 9630ff7 | 5004 | `--wide --handles 8`, relays | 4 min | 352,709 | 97 |
+| 176f0cb | 5005 | `--wide --flood 3000 --nodes 3 --handles 16 --moves 200` | 6 min | 389,700 | 125 |
+| 176f0cb | 5006 | `--wide --nodes 3`, built with the race detector, which found nothing | 100 s | 23,660 | 37 |
+| 3d5741c | 5007 | `--nodes 4 --handles 24 --moves 300`, 23 kinds of fault | 6 min | 277,414 | 162 |
+| d5b34c8 | 5101 | `--wide --handles 16 --moves 50`, with the time limits | 22 min | 3,715,689 | 530 |
+| d5b34c8 | 5102 | `--wide --continuous --keep 20s --nodes 3`, the same | 8 min | 1,428,677 | 181 |
+
+In the last two, the worst of 29 failovers took 2.65 s, and the old rate was always back within 1.6 s. But six waits for a healthy status passed 15 s, each with ranges
+short of a replica, where the first release's second pass had none. None reached 30 s. The one that was looked at followed an old disk, and its cause was not found.
+
+The simulator passed seeds 40,001 to 40,600 on 0bb5695, 41,001 to 42,200 on 458e1cf, 44,001 to 45,200 on 3d5741c and 46,001 to 47,500 on d5b34c8, and 30 with relays.
+
+### Runs on separate machines
+
+Five virtual machines of eight cores had the stores of three clusters, on d5b34c8, and one of them the blob server. Every node came back after each fault.
+"All" lost power one after another, within 4 s. In the second pass one of the five also had the clients, and kept its power.
+
+| Pass | Power losses of one, two and all nodes | Partitions | Pauses | Slow disks |
+|---|---|---|---|---|
+| 1 | 11, 3, 3 | 5 | 2 | 2 |
+| 2 | 9, 2, and 3 of four nodes | 2 | 1 | 1 |
+
+| Pass | Seed | Nodes and flags | Load | Operations | Result |
+|---|---|---|---|---|---|
+| 1 | 5111 | Mixed, `--wide --continuous --handles 16 --moves 30` | 10.5 min | | **Not judged.** This suite and the next had 16 GB each, which filled their machine, so this one was killed |
+| 1 | 5112 | Small and hasty, `--wide --handles 24 --moves 100` | 10.5 min | 1,117,814 | Passed |
+| 1 | 5113 | Release nodes, `workload ledger` at 5,000 requests/s | 9 min | 2.7 M requests, and seven restores | Passed, and no request failed |
+| 2 | 5121 | Mixed, `--handles 16 --moves 30 --pause 8ms` | 10 min | 990,034 | Passed |
+| 2 | 5122 | Small and hasty, `--handles 24 --moves 100 --pause 8ms` | 10 min | 856,465 | Passed |
+
+No node exited by itself, logged an error or had to start a new life. No clock was moved.

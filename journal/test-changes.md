@@ -144,3 +144,7 @@ This goes on from fb5fb21 in the same way, and covers the ledger workload's own 
 | The test of relays has 50 clients, a minute old, and faults for 0.9 s of traffic, not 1.5 s | The test is itself new, and its limits are unchanged. It gained a case |
 | Planted bugs' edits fit the source again | None was removed |
 | Three planted bugs name other tests (3d5741c) | Right: no edit and no test changed. One of them was missed in a run just before, and is caught by its new test |
+| The test of relays gives all its calls one deadline (910fed8; unlisted) | As strict: each must still succeed within 2 s |
+
+This review also added calls to the shared workload, so each seed now does other things than before. `--keep` excuses `damaged`, and only runs with that flag are affected.
+Those additions and the restored bound have had no second reader.
