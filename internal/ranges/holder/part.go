@@ -136,6 +136,7 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 			votedEarly.Hit()
 			p.idle = true
 			h.proposeAs(p, cmd)
+			h.wake(false) // A range that sleeps has no tick to end the keeping back.
 			return respond(&wire.Response{Timestamp: part.Vote, Rows: results, VoteUntil: h.vouchFrom(part.Vote)})
 		}
 		defer h.hurryFor(c.Request.Urgent)

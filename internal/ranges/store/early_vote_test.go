@@ -75,3 +75,18 @@ func TestEarlyVoteRestsOnNothingInFlight(t *testing.T) {
 		})
 	}
 }
+
+// Nobody waits for such a part or its resolution, so neither asks for the log. A range that was asleep must still get there.
+func TestEarlyVoteOfASleepingRangeIsResolved(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		prepare, _ := readingPart(c)
+		time.Sleep(10 * time.Second)
+		require.NotZero(t, (<-c.Start(1, prepare)).VoteUntil)
+		select {
+		case resolved := <-c.Start(1, &wire.Request{Key: prepare.Key, Resolve: &wire.Resolve{Attempt: prepare.Prepare.Attempt.Nonce}}):
+			require.Nil(t, resolved.Error)
+		case <-time.After(time.Second):
+			require.Fail(t, "the resolution was kept back for good")
+		}
+	})
+}
