@@ -108,3 +108,9 @@ writes that had not been synced. All three runs passed, and no node had to start
 | 60156e1 | 101 | 8 min | 482,001 | 11 | 8 | 7 | 13 |
 | 27b446e | 102 | 5 min | 529,864 | 7 | 7 | 9 | 0 |
 | f1dfada | 105 | 4 min | 373,371 | 6 | 4 | 10 | 0 |
+
+## A part that was kept back for good
+
+A restore's test hung once under the race detector, with every loop asleep. A part that votes early and a resolution that nobody awaits are both kept
+back for the range's next entry or tick, and a sleeping range has neither. The 16 MiB transaction was so slow that its early vote ran out, and its
+next attempt waited for that resolution. Fault runs had missed it because their ranges never sleep. Such a part now wakes its range.

@@ -1,19 +1,18 @@
 # Targets that are still missed
 
-[Performance](../docs/performance.md) has the figures. Machine size was measured at `4c1fbf1` with renames only, and so before
-[credit tolerated failovers](overload.md); peer size at `23d7aab`; bulk work and the lone client at `d91ce4e`; the hot key at `7c453ad` and
-`c3c9b8f`. "The last release" there is `a1325de`: `e96c8f4` with its folders moved and the new workload. The baseline and the peers
-were not run again.
+[Performance](../docs/performance.md) has the figures. Machine size and handoffs were measured at `5847c9d`; peer size and the lone client at `5da74b7`;
+bulk work at `b975ff6`. "The last release" there is `a1325de`: `e96c8f4` with its folders moved and the new workload. The baseline was not run again.
 
 | Target | Built so far | What limits it now |
 |---|---|---|
-| Machine size | [Steady replication](steady-replication.md); [a store of our own](own-store.md); [gaps and fewer threads](pacing.md); [early release](hot-keys.md) | About five cores do not depend on the rate, and a further request costs only about 18 µs. So the figure follows the highest rate within the limits, and the reads' p99 stops that at 70,000 to 110,000. The client's own collections are the first suspect: at 120,000 on a busy machine, one run with them made rare had seconds at 5 to 9 ms |
+| Machine size | [Steady replication](steady-replication.md); [a store of our own](own-store.md); [gaps and fewer threads](pacing.md); [early release](hot-keys.md); [fewer cache misses](cache-misses.md); [paced catching up](catching-up.md); [cheaper background work](engine-cost.md) | Single runs gave 34,100 at 170,000 requests/s, 36,600 at 200,000 and 40,000 at 240,000: about three cores are fixed, and a request costs 20 µs more. Quiet and with no lease moves it is 59,000. The profile is flat: a third is the kernel and Go's scheduler, a quarter the engine, a fifth the loops |
 | Peer size | The same | Measured at `5da74b7`, beside the peers. At 350,000 the servers do about 120,000 per core for one handle, but from 200,000 on [a pause of its one process grows into seconds](client-tail.md#what-is-left) |
 | New clients on large clusters | [Cheaper lookups and links, and gets through the first node](directory.md#a-new-clients-first-second) | The CPU of a machine that runs 100 clients, and one more hop where the p99 is 6 to 10 ms already |
 | The fleet's latency, its ten minutes, and 120 nodes | [Relays](relays.md); [a shorter beat](fleet-traffic.md#the-beats-gap) | [Clients that never work off a backlog, nodes' collections, and the hottest key's lease moves](fleet-traffic.md). On 120 nodes, packets |
 
-Next, by expected gain: keep a node's hot path on one or two cores, with the store's loop and the log on the same thread as the streams;
-cut what the Go client allocates, which is about half of a request's 1.3 KB.
+Next, by expected gain: let a client that is behind read its answers before it starts calls, which limits one process and the fleet alike;
+cut what a lease move costs, most of it the syncs and packets of urgent handoffs; and wake fewer threads. One acknowledgement for a whole frame was not
+built, since [the profile leaves it 1.5%](beat.md#acknowledgements).
 
 A wrong guess: we expected the new store's 19 µs a request to show in the headline in full. At the rate that the limits allow, fixed costs hide it.
 
