@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tallowmere/waybill/api/wire"
 )
@@ -110,7 +111,7 @@ func TestAnAnswerToAnEarlierTermIsNotTakenForAnEmptyLog(t *testing.T) {
 	w, a, b, _ := steadyWorld(t)
 	a.unsettle(true)
 	a.Step(&wire.RangeMessage{Type: int32(raftpb.MsgAppResp), From: b.serial, To: a.serial, Term: a.Status().Term})
-	a.Followers(func(f Follower) { require.False(t, f.Streaming, "nothing is known of follower %d yet", f.Serial) })
+	require.Equal(t, tracker.StateProbe, a.node.Status().Progress[uint64(b.serial)].State)
 	a.poll(true)
 	w.flow(nil)
 	w.requireSteadyUnder(a)
