@@ -1,0 +1,51 @@
+// Package known marks the tests that show an open bug, and so are expected to fail.
+package known
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+// showing names, in a process's environment, the test that the process runs in earnest.
+const showing = "WAYBILL_KNOWN_ISSUE"
+
+// Issue runs the calling test again in a process of its own, where Issue returns false and the test goes on.
+// Here it returns true, having failed the test unless that process did, so that the mark goes with the bug.
+// The title is that of an entry in the README's known issues.
+//
+//	if known.Issue(t, "Title") {
+//		return
+//	}
+func Issue(t *testing.T, title string) bool {
+	t.Helper()
+	if os.Getenv(showing) == t.Name() {
+		return false
+	}
+	switch shown, output, err := runApart(t); {
+	case shown:
+		t.Logf("known issue %q:\n%s", title, output)
+	case err != nil:
+		t.Errorf("the test of known issue %q did not run: %v\n%s", title, err, output)
+	default:
+		t.Errorf("known issue %q no longer shows: remove this mark, and the README's entry", title)
+	}
+	return true
+}
+
+// runApart reports whether the test began and then failed, crashed or hung.
+func runApart(t *testing.T) (shown bool, output []byte, err error) {
+	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run="+pattern, fmt.Sprint("-test.short=", testing.Short()))
+	if deadline, ok := t.Deadline(); ok {
+		child.Args = append(child.Args, fmt.Sprint("-test.timeout=", time.Until(deadline)/2))
+	}
+	child.Env = append(os.Environ(), showing+"="+t.Name())
+	output, err = child.CombinedOutput()
+	began, passed := "=== RUN   "+t.Name()+"\n", "--- PASS: "+t.Name()+" "
+	return err != nil && strings.Contains(string(output), began) && !strings.Contains(string(output), passed), output, err
+}
