@@ -5,12 +5,18 @@ linters:
     - bodyclose
     - copyloopvar
     - errorlint
+    - forbidigo
     - gocritic
     - misspell
     - nilerr
     - revive
     - unconvert
     - unparam
+  settings:
+    forbidigo:
+      forbid:
+        - pattern: ^synctest\.Test$
+          msg: use test/bubble, or the race detector may crash
   exclusions:
     generated: lax
     presets:
@@ -19,6 +25,8 @@ linters:
       # Scenarios read better with their harness unqualified.
       - path: _test\.go
         text: dot-imports
+      - path: test/bubble/
+        linters: [forbidigo]
 formatters:
   enable:
     - gofmt

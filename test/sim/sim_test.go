@@ -17,13 +17,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 var (
@@ -66,7 +66,7 @@ func runHere(t *testing.T, seed uint64) {
 	if *debug {
 		level = slog.LevelDebug
 	}
-	synctest.Test(t, func(t *testing.T) { Run(seed, printer{t}, level) })
+	bubble.Test(t, func(t *testing.T) { Run(seed, printer{t}, level) })
 	for name, hits := range probe.Counts() {
 		fmt.Printf("probe %s %d\n", name, hits)
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 var small = Cost{Calls: 160, Bytes: 1600, Rows: 160}
@@ -41,7 +43,7 @@ func TestBulkKeepsItsReserveUnderAnyLoad(t *testing.T) {
 }
 
 func TestAWaiterThatLeavesHoldsNothingAndHoldsUpNobody(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := NewController(small)
 		c.Charge(New, Cost{Bytes: 1000})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)

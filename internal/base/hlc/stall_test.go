@@ -2,16 +2,17 @@ package hlc
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 // A clock that has observed a timestamp ahead of its wall clock stands still. A wait for the very next
 // timestamp must not spin until it moves again.
 func TestWaitForAStalledClockDoesNotSpin(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		readings := 0
 		c := NewClock(func() time.Time {
 			readings++

@@ -3,17 +3,17 @@ package pace_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 func TestChoresShareTheirInstantsAndKeepTheirRate(t *testing.T) {
 	for _, offset := range []time.Duration{0, 40 * time.Millisecond, 210 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			time.Sleep(offset)
 			require.Equal(t, 20*time.Millisecond, pace.Coarse(20*time.Millisecond))
 			ctx, cancel := context.WithTimeout(t.Context(), 10500*time.Millisecond)

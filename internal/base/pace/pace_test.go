@@ -2,16 +2,16 @@ package pace_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 func TestPacerHoldsOnlyAfterACrowd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const limit = time.Millisecond
 		p := pace.New(limit)
 		held := func(length int) time.Duration {

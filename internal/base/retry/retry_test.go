@@ -6,11 +6,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 var errDown = errors.New("down")
@@ -30,7 +31,7 @@ func TestDelaysDoubleUpToTheirBoundAndDiffer(t *testing.T) {
 }
 
 func TestDoEndsWithAFinalErrorOrItsPatience(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p, attempts, began := Policy{First: time.Millisecond, Max: time.Second, Patience: time.Minute}, 0, time.Now()
 		fail := func() error { attempts++; return errDown }
 		require.ErrorIs(t, p.Do(t.Context(), func(error) bool { return false }, fail), errDown)
@@ -42,7 +43,7 @@ func TestDoEndsWithAFinalErrorOrItsPatience(t *testing.T) {
 }
 
 func TestAnOutageIsNotMultipliedAndItsBacklogDrainsAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const callers, burst, perSecond, outage = 5000, 100, 20, 10
 		p := Policy{First: time.Millisecond, Max: 100 * time.Millisecond, Budget: NewBudget(burst, perSecond)}
 		var attempts atomic.Int64
@@ -67,7 +68,7 @@ func TestAnOutageIsNotMultipliedAndItsBacklogDrainsAtOnce(t *testing.T) {
 }
 
 func TestCallersThatGaveUpLeaveNoDebt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := NewBudget(1, 10)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()

@@ -3,10 +3,11 @@ package kv
 import (
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 // P5, X8: the lock goes only to those for whom the holder's answer is fresh, and only for a short while.
@@ -24,7 +25,7 @@ func TestWhoGetsALockHandedOver(t *testing.T) {
 		"the batch is full":              {queued: 20 * ms, position: maxBatch, want: "asks"},
 		"the first is stuck":             {queued: 20 * ms, used: batchPatience, want: "alone"},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			var bs batches
 			key, asked, second := []byte("k"), time.Now(), make(chan string, 1)
 			first, _ := bs.join(t.Context(), key)
@@ -52,7 +53,7 @@ func TestWhoGetsALockHandedOver(t *testing.T) {
 
 // P10: a holder that is slow to grant the lock breaks up no batch, so the backlog costs few round trips.
 func TestBacklogBehindASlowGrantStaysInBatches(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const backlog, roundTrip = 1000, 10 * time.Millisecond
 		var bs batches
 		var callers sync.WaitGroup

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 // step is a request that the coordinator must send, and what it gets back.
@@ -142,7 +143,7 @@ func TestPartsFollowTheAnchorsDecision(t *testing.T) {
 		"own ID with other content":    {ownID: true, steps: onePartFails(conflict, ask(at(9)), store(fails(api.Code_ID_REUSED))), want: fails(api.Code_ID_REUSED)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				router := &script{t: t, steps: slices.Clone(test.steps)}
 				commit := &wire.Commit{Id: &wire.TxnID{Anchor: []byte("a"), Born: 50}, Txn: &wire.Txn{}}
 				for _, key := range []string{"a", "b2", "b1", "c1"} {
@@ -224,7 +225,7 @@ func (n *slowNode) start(t *testing.T) (send func() error) {
 
 // Even a small request can make large entries, over which a slow machine may lose its leases each time.
 func TestSlowTransactionGetsLongerEachTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := &slowNode{prepareTime: 12 * time.Second}
 		send := n.start(t)
 		require.Error(t, send())
@@ -236,7 +237,7 @@ func TestSlowTransactionGetsLongerEachTime(t *testing.T) {
 }
 
 func TestCutOffCoordinatorLetsItsClientGo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := &slowNode{prepareTime: time.Hour}
 		time.AfterFunc(250*time.Millisecond, func() { n.cutOff.Store(true) })
 		began := time.Now()

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 // directNode holds the keys that start with "a" or "b", and another holds the rest. First tries are
@@ -83,7 +84,7 @@ func TestSmallTransactionNeedsAGoroutineOnlyWhenSomethingGoesWrong(t *testing.T)
 		},
 	} {
 		for _, peers := range []bool{true, false} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				n := &directNode{peers: peers, script: script{t: t, steps: slices.Clone(test.routed)}, direct: script{t: t, steps: slices.Clone(test.direct)}}
 				c := New(n, n)
 				defer c.Close()

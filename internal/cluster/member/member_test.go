@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/statefile"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 // world is a network in memory, for tests on simulated time.
@@ -93,7 +94,7 @@ func (w *world) start(store wire.StoreID, address string, disk vfs.FS, seeds ...
 
 // simulate runs a test on a settled cluster, in which each node's address is its number.
 func simulate(t *testing.T, size int, test func(*testing.T, *world, []*node)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := &world{t: t}
 		var nodes []*node
 		for i := 1; i <= size; i++ {

@@ -13,10 +13,11 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 func simulate(t *testing.T, test func(*testing.T, *world)) {
-	synctest.Test(t, func(t *testing.T) { test(t, &world{t: t}) })
+	bubble.Test(t, func(t *testing.T) { test(t, &world{t: t}) })
 }
 
 func TestMessagesOfManyRangesShareBatchesInOrder(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/retry"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 type threeNodes struct{}
@@ -32,7 +32,7 @@ func (threeNodes) Conn(_ context.Context, store wire.StoreID) (grpc.ClientConnIn
 
 // spread runs tasks that take a second each, and returns how many succeeded on each store.
 func spread(t *testing.T, near []wire.StoreID, fail func(wire.StoreID) error) (done map[wire.StoreID]int, err error) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		var tasks []Task
 		done = map[wire.StoreID]int{}
@@ -87,7 +87,7 @@ func TestLastingFailureEndsTheRun(t *testing.T) {
 }
 
 func TestLongWorkOutlastsALongOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		job := retry.LongWork(t.Context())
 		time.Sleep(time.Hour)
 		back := time.Now().Add(10 * time.Minute)
@@ -102,7 +102,7 @@ func TestLongWorkOutlastsALongOutage(t *testing.T) {
 }
 
 func TestSlowNodeIsGivenOneTask(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var atSlowNode atomic.Int32
 		task := Task{Do: func(_ context.Context, c grpc.ClientConnInterface) error {
 			if time.Sleep(time.Second); c.(conn).store == 2 {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -18,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 const patience = time.Minute
@@ -97,7 +97,7 @@ func TestStreamsAndGRPCShareAListenerAndItsTLS(t *testing.T) {
 }
 
 func TestUnknownVersionAndOversizedFrameAreRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		_, options := startEcho(t, nil)
 		conn, err := options.Dial(t.Context(), "")
 		require.NoError(t, err)
@@ -117,7 +117,7 @@ func TestUnknownVersionAndOversizedFrameAreRefused(t *testing.T) {
 }
 
 func TestStreamEndsWhenSilentOrStopped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		server, options := startEcho(t, nil)
 		silent, talking := open(t, rpc.ClientRequests, options), open(t, rpc.ClientRequests, options)
 		for range 5 {

@@ -14,7 +14,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,6 +26,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/node/monitor"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 const hour = hlc.Timestamp(time.Hour)
@@ -76,7 +76,7 @@ func TestPagesSayWhatCannotBeRead(t *testing.T) {
 }
 
 func TestASlowCheckHoldsUpNoPageAndRunsOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var checks atomic.Int32
 		cfg := broken()
 		cfg.Status = func(ctx context.Context) (*api.StatusResponse, error) {
@@ -100,7 +100,7 @@ func TestASlowCheckHoldsUpNoPageAndRunsOnce(t *testing.T) {
 }
 
 func TestAnOldReadingIsNeverShownAsThePresent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var away atomic.Bool
 		answer := func(ctx context.Context) error {
 			if away.Load() {

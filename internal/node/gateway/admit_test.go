@@ -10,10 +10,11 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 func TestCallsPastTheLimitAreRefusedAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, release := &service{budget: admission.NewController(admission.Cost{})}, make(chan struct{})
 		var calls sync.WaitGroup
 		for range 4096 {

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -21,6 +20,7 @@ import (
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/kvservice"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 const (
@@ -54,7 +54,7 @@ type node struct {
 }
 
 func simulate(t *testing.T, test func(*cluster), options ...func(*route.NodeConfig)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := &cluster{ranges: newRanges(), t: t, nodes: map[wire.StoreID]*node{}, stalled: map[[2]wire.StoreID]chan struct{}{}}
 		for _, id := range c.Stores() {
 			c.nodes[id] = &node{store: &fakeStore{ranges: c.ranges, id: id, signal: make(chan struct{}, 1)}, listener: newPipeListener()}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/cluster/policy"
 	"github.com/tallowmere/waybill/internal/ranges/store"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 // world is everything around the maintenance of store 1, which at first holds one range.
@@ -185,7 +185,7 @@ func (w *world) voters() (stores []wire.StoreID) {
 }
 
 func TestRangeIsReplicatedAsSoonAsNodesJoin(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(1, 1)
 		w.start(t)
 		time.Sleep(period + period/10)
@@ -196,7 +196,7 @@ func TestRangeIsReplicatedAsSoonAsNodesJoin(t *testing.T) {
 }
 
 func TestSupersededStoreIsReplacedAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w, next := newWorld(3, 1, 2, 3), wire.NewStoreID(2, 1)
 		w.start(t)
 		w.change(func() { w.members[1] = &wire.Member{Store: next} })
@@ -206,7 +206,7 @@ func TestSupersededStoreIsReplacedAtOnce(t *testing.T) {
 }
 
 func TestDeadNodeIsReplacedAfterFiveMinutes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(4, 1, 2, 3)
 		w.silent[2] = true
 		w.start(t)
@@ -218,7 +218,7 @@ func TestDeadNodeIsReplacedAfterFiveMinutes(t *testing.T) {
 }
 
 func TestNodeThatWasCutOffDeclaresNobodyDead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(4, 1, 2, 3)
 		w.silent = map[wire.StoreID]bool{2: true, 3: true, 4: true}
 		w.start(t)
@@ -230,7 +230,7 @@ func TestNodeThatWasCutOffDeclaresNobodyDead(t *testing.T) {
 }
 
 func TestNodeThatAnswersHeartbeatsIsNotDead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(4, 1, 2, 3)
 		w.silent[2], w.heard = true, map[wire.StoreID]bool{2: true}
 		w.start(t)
@@ -240,7 +240,7 @@ func TestNodeThatAnswersHeartbeatsIsNotDead(t *testing.T) {
 }
 
 func TestStrainedStoreBalancesOnlyOnceItHasRecovered(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(3, 1, 2, 3)
 		w.add(keys.Systems, 1, 2, 3)
 		w.add(keys.Txns, 1, 2, 3)
@@ -256,7 +256,7 @@ func TestStrainedStoreBalancesOnlyOnceItHasRecovered(t *testing.T) {
 }
 
 func TestMoveToNodeThatFellSilentIsGivenUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(3, 1, 2)
 		w.stuck = 3
 		w.start(t)
@@ -268,7 +268,7 @@ func TestMoveToNodeThatFellSilentIsGivenUp(t *testing.T) {
 }
 
 func TestOperatorsLeasesRestBeforeTheyAreBalanced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(3, 1, 2, 3)
 		w.add(keys.Systems, 1, 2, 3)
 		w.add(keys.Txns, 1, 2, 3)
@@ -285,7 +285,7 @@ func TestOperatorsLeasesRestBeforeTheyAreBalanced(t *testing.T) {
 }
 
 func TestLargeRangeIsSplitButNeverTheVacantOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(1, 1)
 		w.add(keys.Vacant, 1)
 		slices.Reverse(w.ranges)
@@ -301,7 +301,7 @@ func TestLargeRangeIsSplitButNeverTheVacantOne(t *testing.T) {
 }
 
 func TestSequentialKeysSplitOnlyNowAndThen(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(1, 1)
 		w.start(t)
 		serve := func(d time.Duration) int {
@@ -317,7 +317,7 @@ func TestSequentialKeysSplitOnlyNowAndThen(t *testing.T) {
 }
 
 func TestPolicyThatGossipMissedIsSpreadByItsHolder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(1, 1)
 		w.add(keys.Systems, 1)
 		w.stored = &wire.Policy{Revision: 3}
@@ -340,7 +340,7 @@ func collecting(t *testing.T, prepare func(w *world)) (w *world, oldest func() t
 }
 
 func TestRangeIsCollectedOnlyWhileItCanHaveGarbage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w, oldest := collecting(t, func(*world) {})
 		time.Sleep(4 * time.Minute)
 		require.Zero(t, oldest())
@@ -352,7 +352,7 @@ func TestRangeIsCollectedOnlyWhileItCanHaveGarbage(t *testing.T) {
 
 // B8.
 func TestCollectionStopsAtWhatABackupHolds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w, oldest := collecting(t, func(w *world) {
 			w.hold, w.ranges[0].History.Written = hlc.Add(w.Time(), 90*time.Second), hlc.Add(w.Time(), time.Hour)
 		})
@@ -365,7 +365,7 @@ func TestCollectionStopsAtWhatABackupHolds(t *testing.T) {
 }
 
 func TestCollectionFollowsTheStoredHistoryWhenGossipIsStale(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		_, oldest := collecting(t, func(w *world) { w.stored = &wire.Policy{} })
 		time.Sleep(20 * time.Minute)
 		require.Zero(t, oldest())

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 // A node is a table on a real log.
@@ -70,7 +70,7 @@ func (n *network) start(t *testing.T, id wire.StoreID, fs vfs.FS) *node {
 }
 
 func TestTablePublishesSupportAndEndsItOnTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := newNetwork(t)
 		a, b := n.start(t, 1, vfs.NewMem()), n.start(t, 2, vfs.NewMem())
 		require.True(t, a.Settled() && a.ClockOK() && a.Peer(1).Checked())
@@ -108,7 +108,7 @@ func TestTablePublishesSupportAndEndsItOnTime(t *testing.T) {
 // R4: a position that came only with range messages is enough to catch a disk that lacks it.
 func TestAdmittedPositionCatchesAnOldDisk(t *testing.T) {
 	for _, lost := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			n, fs := newNetwork(t), vfs.NewCrashableMem()
 			a, b := n.start(t, 1, fs), n.start(t, 2, vfs.NewMem())
 			b.Want([]wire.StoreID{1})

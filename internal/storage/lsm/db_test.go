@@ -25,6 +25,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 	"github.com/tallowmere/waybill/internal/storage/lsm/table"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 func numbered(i int) []byte { return fmt.Appendf(nil, "key%08d", i) }
@@ -54,7 +55,7 @@ func onDisk(t *testing.T, fs vfs.FS) (size int64) {
 
 // inBubble runs a test on simulated time, with a tree whose disk first calls before.
 func inBubble(t *testing.T, bufferBytes int64, before errorfs.InjectorFunc, test func(*testing.T, *DB, vfs.FS)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var fs vfs.FS = vfs.NewMem()
 		if before != nil {
 			fs = errorfs.Wrap(fs, before)

@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +24,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 	"github.com/tallowmere/waybill/internal/storage/lsm/table"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 var seeds = flag.Int("seeds", 6, "how many random histories to run")
@@ -348,7 +348,7 @@ func TestRandomHistoriesMatchAModel(t *testing.T) {
 	for seed := first; seed < first+uint64(*seeds); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				h := &history{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), model: model{}, states: map[string][]model{}}
 				h.keys = []int{30, 300, 3000}[h.IntN(3)]
 				h.run([]int64{512, 2 << 10, 16 << 10, 256 << 10}[h.IntN(4)])

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,6 +23,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/base/statefile"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 // crash opens what a power loss would leave, given the share of unsynced data that survives.
@@ -362,7 +362,7 @@ func TestBatchLargerThanMemTableUpdatesCache(t *testing.T) {
 }
 
 func TestRunsOnSimulatedTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		e := sample(t, "value")
 		require.NoError(t, e.Ingest(blockOf("a", "b", "c"), 2, 9, applied("ingested")))
 		require.NoError(t, e.Remove(between("a", "c")))

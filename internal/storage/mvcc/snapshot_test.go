@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 func snapshotOf(t tester, e *Engine, s span.Span) []byte {
@@ -198,7 +199,7 @@ func TestRemoveEmptiesALargeSpan(t *testing.T) {
 
 // Replicas that leave while a flush is under way wait for one more.
 func TestRemovalsShareAFlush(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		e := openOn(t, errorfs.Wrap(vfs.NewMem(), slowTables), 0)
 		fill(t, e, 100, 1, 1)
 		var removers sync.WaitGroup

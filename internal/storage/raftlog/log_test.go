@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 const dir = "store/log"
@@ -102,7 +103,7 @@ func TestGroupFollowsRaftStorageRules(t *testing.T) {
 }
 
 func TestWritesDuringASyncShareTheNext(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := open(t, Options{Dir: dir, FS: intercept(vfs.NewMem(), func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileWriteAt {
 				time.Sleep(time.Millisecond)
@@ -191,7 +192,7 @@ func TestEntryLargerThanSegmentAndCache(t *testing.T) {
 }
 
 func TestCacheServesRecentEntriesAndEmptiesWhenIdle(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var reads atomic.Int32
 		l := open(t, Options{Dir: dir, FS: intercept(vfs.NewMem(), func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileReadAt {
@@ -216,7 +217,7 @@ func TestCacheServesRecentEntriesAndEmptiesWhenIdle(t *testing.T) {
 
 func TestFullDiskDelaysWritesAndLosesNone(t *testing.T) {
 	for _, kind := range []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileWrite, errorfs.OpCreate} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			mem := vfs.NewMem()
 			var full atomic.Bool
 			l := open(t, tiny(intercept(mem, func(op errorfs.Op) error {

@@ -8,11 +8,12 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 // hindered calls hinder before each Get.
@@ -36,7 +37,7 @@ func hinderedLedger(t *testing.T, hinder func(context.Context) error) *Ledger {
 }
 
 func TestConcurrentTrafficKeepsItsRateAndPassesItsChecks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newBench(t, Mixes()[0])
 		result := b.Ledger.Run(t.Context(), 30_000, time.Second/2)
 		b.audit()
@@ -50,7 +51,7 @@ func TestConcurrentTrafficKeepsItsRateAndPassesItsChecks(t *testing.T) {
 // A closed loop would see one slow request for each client. Here the stall outlasts all the clients,
 // so the requests queued behind them must show it too.
 func TestLatencyCountsFromTheSchedule(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		recovers := time.Now().Add(8 * time.Second)
 		l := hinderedLedger(t, func(context.Context) error {
 			time.Sleep(time.Until(recovers))
@@ -63,7 +64,7 @@ func TestLatencyCountsFromTheSchedule(t *testing.T) {
 }
 
 func TestUnansweredAndUnsentRequestsAreMisses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := hinderedLedger(t, func(ctx context.Context) error {
 			<-ctx.Done()
 			return ctx.Err()
@@ -75,7 +76,7 @@ func TestUnansweredAndUnsentRequestsAreMisses(t *testing.T) {
 }
 
 func TestQuickRefusalsBreakTheLimits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := hinderedLedger(t, func(context.Context) error {
 			if rand.IntN(20) == 0 {
 				return errRefused
@@ -89,7 +90,7 @@ func TestQuickRefusalsBreakTheLimits(t *testing.T) {
 }
 
 func TestDisturbedRequestsAreCountedApart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		start := time.Now()
 		l := hinderedLedger(t, func(context.Context) error {
 			if time.Since(start)/time.Second == 1 {

@@ -4,11 +4,12 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 func TestPercentileNeverRoundsDown(t *testing.T) {
@@ -19,7 +20,7 @@ func TestPercentileNeverRoundsDown(t *testing.T) {
 }
 
 func TestOpenLoopKeepsItsRateWhileNoCallReturns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var returned atomic.Int64
 		OpenLoop(t.Context(), time.Now(), 10*time.Second, 200, func(due time.Time) {
 			assert.Zero(t, time.Since(due))
@@ -31,7 +32,7 @@ func TestOpenLoopKeepsItsRateWhileNoCallReturns(t *testing.T) {
 }
 
 func TestOpenLoopEndsWithItsContext(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		began := time.Now()

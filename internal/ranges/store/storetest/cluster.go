@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,6 +23,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/store"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 // OutcomeTime is how long the stores keep transactions' outcomes.
@@ -64,7 +64,7 @@ type process struct {
 // Run calls test with n stores, of which the first three each have a replica of every range, and the
 // first holds all leases.
 func Run(t *testing.T, n int, test func(*Cluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := &Cluster{T: t}
 		c.rangeID.Store(keys.FirstFreeRangeID)
 		for id := range wire.StoreID(n) {

@@ -2,13 +2,13 @@ package diskspace
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 type nearlyFull struct{ vfs.FS }
@@ -18,7 +18,7 @@ func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestReservationsCountAsWritten(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		d, began := New(nearlyFull{}, "", 7), time.Now()
 		_, err := d.Reserve(t.Context(), 60<<30, NewData)
 		require.True(t, api.HasCode(err, api.Code_DISK_FULL))

@@ -1,0 +1,34 @@
+//go:build race
+
+package bubble
+
+import (
+	"runtime"
+	"sync"
+	"testing"
+	"testing/synctest"
+)
+
+var running struct {
+	sync.Mutex
+	bubbles, threads int
+}
+
+// Test is synctest.Test, with the process on one thread. All of a bubble's timers share one context of the race
+// detector, and a timer that is already due fires on its caller's thread, so two threads could corrupt that context.
+// The detector goes by the order of synchronisation, and so finds races on one thread too.
+func Test(t *testing.T, f func(*testing.T)) {
+	running.Lock()
+	if running.bubbles++; running.bubbles == 1 {
+		running.threads = runtime.GOMAXPROCS(1)
+	}
+	running.Unlock()
+	defer func() {
+		running.Lock()
+		defer running.Unlock()
+		if running.bubbles--; running.bubbles == 0 {
+			runtime.GOMAXPROCS(running.threads)
+		}
+	}()
+	synctest.Test(t, f)
+}
