@@ -65,7 +65,7 @@ func TestUpgradeFromReleasedProgram(t *testing.T) {
 		t.Helper()
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
 			require.Contains(t, p.stderr.String(), "version 2")
-			require.Contains(t, p.stderr.String(), "version 3")
+			require.Contains(t, p.stderr.String(), "versions 3 to 4")
 		}, time.Minute, 20*time.Millisecond)
 	}
 	nodes := []*process{node(old, 0), node(old, 1), node(old, 2)}

@@ -17,12 +17,14 @@ const (
 	Unstated = 2
 	// First is the version of a cluster that has never raised it.
 	First = 3
+	// Second follows First a node at a time.
+	Second = 4
 )
 
 // The versions that this program speaks.
 const (
 	Oldest = First
-	Newest = First
+	Newest = Second
 )
 
 // Versions is a range of versions, with both its ends.
