@@ -2,6 +2,7 @@
 
 One file for each key decision: the problem, the options and their numbers, the choice, and what went wrong.
 Figures and names here are of their time: see [the vocabulary](vocabulary.md). Current ones are in [the manual](../README.md#documentation).
+Each `bug-NNN-*.md` is one numbered bug: how it showed, its cause, the fix, the test and the cost.
 
 | Subject | Files |
 |---|---|

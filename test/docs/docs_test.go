@@ -96,7 +96,7 @@ func TestIndexesListEveryPage(t *testing.T) {
 	}
 	for _, page := range pagesIn(t, "journal") {
 		name := path.Base(page)
-		assert.True(t, name == "README.md" || strings.Contains(read(t, "journal/README.md"), "]("+name+")"), "journal/README.md lacks %s", name)
+		assert.True(t, name == "README.md" || strings.HasPrefix(name, "bug-") || strings.Contains(read(t, "journal/README.md"), "]("+name+")"), "journal/README.md lacks %s", name)
 	}
 }
 
