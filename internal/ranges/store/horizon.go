@@ -18,6 +18,8 @@ import (
 type horizon struct {
 	at atomic.Uint64
 	mu sync.Mutex
+	// stored is what the engine has been given, which is less after a failure.
+	stored hlc.Timestamp
 }
 
 var horizonName = []byte("horizon")
@@ -25,7 +27,8 @@ var horizonName = []byte("horizon")
 func (h *horizon) load(engine *mvcc.Engine) error {
 	stored, err := engine.Local(horizonName)
 	if len(stored) == 8 {
-		h.at.Store(binary.BigEndian.Uint64(stored))
+		h.stored = binary.BigEndian.Uint64(stored)
+		h.at.Store(h.stored)
 	}
 	return err
 }
@@ -33,11 +36,15 @@ func (h *horizon) load(engine *mvcc.Engine) error {
 func (h *horizon) raise(engine *mvcc.Engine, to hlc.Timestamp) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if to <= h.at.Load() {
+	if to = max(to, h.at.Load()); to <= h.stored {
 		return nil
 	}
 	h.at.Store(to)
-	return engine.DropRecords(command.FirstDatedKind, command.DatedKind(to), mvcc.Local{Name: horizonName, Value: binary.BigEndian.AppendUint64(nil, to)})
+	err := engine.DropRecords(command.FirstDatedKind, command.DatedKind(to), mvcc.Local{Name: horizonName, Value: binary.BigEndian.AppendUint64(nil, to)})
+	if err == nil {
+		h.stored = to
+	}
+	return err
 }
 
 // expirySteps is how many times in OutcomeTime the horizon moves.
