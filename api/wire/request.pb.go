@@ -1288,9 +1288,11 @@ func (x *Refresh) GetTo() uint64 {
 
 // Unlock gives up the lock that a Get took on key, and those that Scans took in its range.
 type Unlock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LockOwner     uint64                 `protobuf:"fixed64,1,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
-	Claim         *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LockOwner uint64                 `protobuf:"fixed64,1,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
+	Claim     *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The caller has gone away, so a read of this owner that still waits, or has yet to come, gets no lock.
+	Gone          bool `protobuf:"varint,3,opt,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1337,6 +1339,13 @@ func (x *Unlock) GetClaim() *Claim {
 		return x.Claim
 	}
 	return nil
+}
+
+func (x *Unlock) GetGone() bool {
+	if x != nil {
+		return x.Gone
+	}
+	return false
 }
 
 // History reads a page of one key's versions, newest first.
@@ -2979,11 +2988,12 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aObserve\"-\n" +
 	"\aRefresh\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x06R\x02to\"R\n" +
+	"\x02to\x18\x02 \x01(\x06R\x02to\"f\n" +
 	"\x06Unlock\x12\x1d\n" +
 	"\n" +
 	"lock_owner\x18\x01 \x01(\x06R\tlockOwner\x12)\n" +
-	"\x05claim\x18\x02 \x01(\v2\x13.waybill.wire.ClaimR\x05claim\"=\n" +
+	"\x05claim\x18\x02 \x01(\v2\x13.waybill.wire.ClaimR\x05claim\x12\x12\n" +
+	"\x04gone\x18\x03 \x01(\bR\x04gone\"=\n" +
 	"\aHistory\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x14\n" +
 	"\x05below\x18\x02 \x01(\x06R\x05below\"I\n" +
