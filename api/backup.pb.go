@@ -821,7 +821,9 @@ type StartExpiryRequest struct {
 	// Without it, the job only reports what it would do.
 	Apply bool `protobuf:"varint,4,opt,name=apply,proto3" json:"apply,omitempty"`
 	// If not zero, a base is written only for a chain whose first link ended before this time.
-	BaseBefore    uint64 `protobuf:"fixed64,5,opt,name=base_before,json=baseBefore,proto3" json:"base_before,omitempty"`
+	BaseBefore uint64 `protobuf:"fixed64,5,opt,name=base_before,json=baseBefore,proto3" json:"base_before,omitempty"`
+	// The cluster that made the backup is gone. Without it, another cluster's URL is refused.
+	ClusterGone   bool `protobuf:"varint,6,opt,name=cluster_gone,json=clusterGone,proto3" json:"cluster_gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +891,13 @@ func (x *StartExpiryRequest) GetBaseBefore() uint64 {
 		return x.BaseBefore
 	}
 	return 0
+}
+
+func (x *StartExpiryRequest) GetClusterGone() bool {
+	if x != nil {
+		return x.ClusterGone
+	}
+	return false
 }
 
 type ExpiryResult struct {
@@ -1337,14 +1346,15 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x06merged\x18\x02 \x01(\rR\x06merged\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
 	"\x05reads\x18\x04 \x01(\rR\x05reads\x12\x16\n" +
-	"\x06joined\x18\x05 \x01(\rR\x06joined\"\x87\x01\n" +
+	"\x06joined\x18\x05 \x01(\rR\x06joined\"\xaa\x01\n" +
 	"\x12StartExpiryRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x06R\x06before\x12\x14\n" +
 	"\x05apply\x18\x04 \x01(\bR\x05apply\x12\x1f\n" +
 	"\vbase_before\x18\x05 \x01(\x06R\n" +
-	"baseBefore\"\xc7\x01\n" +
+	"baseBefore\x12!\n" +
+	"\fcluster_gone\x18\x06 \x01(\bR\vclusterGone\"\xc7\x01\n" +
 	"\fExpiryResult\x12\x16\n" +
 	"\x06chains\x18\x01 \x03(\rR\x06chains\x12\x15\n" +
 	"\x06in_use\x18\x02 \x03(\rR\x05inUse\x12\x18\n" +

@@ -290,6 +290,7 @@ func (m *StartExpiryRequest) CloneVT() *StartExpiryRequest {
 	r.Before = m.Before
 	r.Apply = m.Apply
 	r.BaseBefore = m.BaseBefore
+	r.ClusterGone = m.ClusterGone
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1148,6 +1149,16 @@ func (m *StartExpiryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClusterGone {
+		i--
+		if m.ClusterGone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.BaseBefore != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BaseBefore))
@@ -1833,6 +1844,9 @@ func (m *StartExpiryRequest) SizeVT() (n int) {
 	}
 	if m.BaseBefore != 0 {
 		n += 9
+	}
+	if m.ClusterGone {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3667,6 +3681,26 @@ func (m *StartExpiryRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BaseBefore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterGone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClusterGone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6356,6 +6390,26 @@ func (m *StartExpiryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.BaseBefore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterGone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClusterGone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,7 +68,7 @@ func (x Ref_Codec) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ref_Codec.Descriptor instead.
 func (Ref_Codec) EnumDescriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{6, 0}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Span is the keys from start up to, but not including, end.
@@ -162,6 +162,8 @@ type Manifest struct {
 	First  uint32 `protobuf:"varint,18,opt,name=first,proto3" json:"first,omitempty"`
 	Joined []byte `protobuf:"bytes,19,opt,name=joined,proto3" json:"joined,omitempty"`
 	Made   uint64 `protobuf:"fixed64,20,opt,name=made,proto3" json:"made,omitempty"`
+	// How far earlier chains had come when the link was begun, in order of chain.
+	Earlier []*Tip `protobuf:"bytes,21,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// If scope has the outcomes under callers' own IDs: none is missing that was stored after this time.
 	OwnIdsFrom uint64 `protobuf:"fixed64,30,opt,name=own_ids_from,json=ownIdsFrom,proto3" json:"own_ids_from,omitempty"`
 	// The time as of which the import status table was read. The next link lists what has changed since.
@@ -340,6 +342,13 @@ func (x *Manifest) GetMade() uint64 {
 	return 0
 }
 
+func (x *Manifest) GetEarlier() []*Tip {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
 func (x *Manifest) GetOwnIdsFrom() uint64 {
 	if x != nil {
 		return x.OwnIdsFrom
@@ -352,6 +361,93 @@ func (x *Manifest) GetLedgerAsOf() uint64 {
 		return x.LedgerAsOf
 	}
 	return 0
+}
+
+// Tip says how far a chain had come at some moment.
+type Tip struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chain uint32                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	// Its last trusted link. The hash is empty if it had none.
+	Link uint32 `protobuf:"varint,2,opt,name=link,proto3" json:"link,omitempty"`
+	Hash []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	End  uint64 `protobuf:"fixed64,4,opt,name=end,proto3" json:"end,omitempty"`
+	// The highest number that any of its links was known to have had, and the keys of all that were known.
+	Reach         uint32  `protobuf:"varint,5,opt,name=reach,proto3" json:"reach,omitempty"`
+	Scope         []*Span `protobuf:"bytes,6,rep,name=scope,proto3" json:"scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tip) Reset() {
+	*x = Tip{}
+	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tip) ProtoMessage() {}
+
+func (x *Tip) ProtoReflect() protoreflect.Message {
+	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tip.ProtoReflect.Descriptor instead.
+func (*Tip) Descriptor() ([]byte, []int) {
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Tip) GetChain() uint32 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *Tip) GetLink() uint32 {
+	if x != nil {
+		return x.Link
+	}
+	return 0
+}
+
+func (x *Tip) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Tip) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Tip) GetReach() uint32 {
+	if x != nil {
+		return x.Reach
+	}
+	return 0
+}
+
+func (x *Tip) GetScope() []*Span {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
 }
 
 // Merged stands in for a run of links, in restores to the end of the last or later. For each key it
@@ -374,7 +470,7 @@ type Merged struct {
 
 func (x *Merged) Reset() {
 	*x = Merged{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	mi := &file_api_chainpb_chain_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +482,7 @@ func (x *Merged) String() string {
 func (*Merged) ProtoMessage() {}
 
 func (x *Merged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	mi := &file_api_chainpb_chain_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +495,7 @@ func (x *Merged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merged.ProtoReflect.Descriptor instead.
 func (*Merged) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{2}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Merged) GetChain() uint32 {
@@ -469,7 +565,7 @@ type Expired struct {
 
 func (x *Expired) Reset() {
 	*x = Expired{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[3]
+	mi := &file_api_chainpb_chain_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +577,7 @@ func (x *Expired) String() string {
 func (*Expired) ProtoMessage() {}
 
 func (x *Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[3]
+	mi := &file_api_chainpb_chain_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +590,7 @@ func (x *Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expired.ProtoReflect.Descriptor instead.
 func (*Expired) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{3}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Expired) GetJobs() []uint64 {
@@ -517,7 +613,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[4]
+	mi := &file_api_chainpb_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +625,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[4]
+	mi := &file_api_chainpb_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +638,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{4}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Pin) GetChain() uint32 {
@@ -583,7 +679,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[5]
+	mi := &file_api_chainpb_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +691,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[5]
+	mi := &file_api_chainpb_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +704,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{5}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Outcome) GetImport() uint64 {
@@ -671,7 +767,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[6]
+	mi := &file_api_chainpb_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +779,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[6]
+	mi := &file_api_chainpb_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +792,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{6}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ref) GetStart() []byte {
@@ -779,7 +875,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[7]
+	mi := &file_api_chainpb_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +887,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[7]
+	mi := &file_api_chainpb_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +900,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{7}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Index) GetRefs() []*Ref {
@@ -825,7 +921,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[8]
+	mi := &file_api_chainpb_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +933,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[8]
+	mi := &file_api_chainpb_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +946,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{8}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Head) GetManifest() []byte {
@@ -870,7 +966,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[9]
+	mi := &file_api_chainpb_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +978,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[9]
+	mi := &file_api_chainpb_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +991,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{9}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Owner) GetCluster() string {
@@ -927,7 +1023,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[10]
+	mi := &file_api_chainpb_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1035,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[10]
+	mi := &file_api_chainpb_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1048,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{10}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Plan) GetAsOf() uint64 {
@@ -1031,7 +1127,7 @@ type Layer struct {
 
 func (x *Layer) Reset() {
 	*x = Layer{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[11]
+	mi := &file_api_chainpb_chain_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1139,7 @@ func (x *Layer) String() string {
 func (*Layer) ProtoMessage() {}
 
 func (x *Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[11]
+	mi := &file_api_chainpb_chain_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1152,7 @@ func (x *Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layer.ProtoReflect.Descriptor instead.
 func (*Layer) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{11}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Layer) GetStart() uint64 {
@@ -1087,7 +1183,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xfb\x04\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xa9\x05\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -1111,11 +1207,19 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x06reason\x18\x11 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05first\x18\x12 \x01(\rR\x05first\x12\x16\n" +
 	"\x06joined\x18\x13 \x01(\fR\x06joined\x12\x12\n" +
-	"\x04made\x18\x14 \x01(\x06R\x04made\x12 \n" +
+	"\x04made\x18\x14 \x01(\x06R\x04made\x12,\n" +
+	"\aearlier\x18\x15 \x03(\v2\x12.waybill.chain.TipR\aearlier\x12 \n" +
 	"\fown_ids_from\x18\x1e \x01(\x06R\n" +
 	"ownIdsFrom\x12 \n" +
 	"\fledger_as_of\x18\x1f \x01(\x06R\n" +
-	"ledgerAsOf\"\xc6\x01\n" +
+	"ledgerAsOf\"\x96\x01\n" +
+	"\x03Tip\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x12\n" +
+	"\x04link\x18\x02 \x01(\rR\x04link\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\x06R\x03end\x12\x14\n" +
+	"\x05reach\x18\x05 \x01(\rR\x05reach\x12)\n" +
+	"\x05scope\x18\x06 \x03(\v2\x13.waybill.chain.SpanR\x05scope\"\xc6\x01\n" +
 	"\x06Merged\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x12\n" +
@@ -1191,41 +1295,44 @@ func file_api_chainpb_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_api_chainpb_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_chainpb_chain_proto_goTypes = []any{
 	(Ref_Codec)(0),   // 0: waybill.chain.Ref.Codec
 	(*Span)(nil),     // 1: waybill.chain.Span
 	(*Manifest)(nil), // 2: waybill.chain.Manifest
-	(*Merged)(nil),   // 3: waybill.chain.Merged
-	(*Expired)(nil),  // 4: waybill.chain.Expired
-	(*Pin)(nil),      // 5: waybill.chain.Pin
-	(*Outcome)(nil),  // 6: waybill.chain.Outcome
-	(*Ref)(nil),      // 7: waybill.chain.Ref
-	(*Index)(nil),    // 8: waybill.chain.Index
-	(*Head)(nil),     // 9: waybill.chain.Head
-	(*Owner)(nil),    // 10: waybill.chain.Owner
-	(*Plan)(nil),     // 11: waybill.chain.Plan
-	(*Layer)(nil),    // 12: waybill.chain.Layer
+	(*Tip)(nil),      // 3: waybill.chain.Tip
+	(*Merged)(nil),   // 4: waybill.chain.Merged
+	(*Expired)(nil),  // 5: waybill.chain.Expired
+	(*Pin)(nil),      // 6: waybill.chain.Pin
+	(*Outcome)(nil),  // 7: waybill.chain.Outcome
+	(*Ref)(nil),      // 8: waybill.chain.Ref
+	(*Index)(nil),    // 9: waybill.chain.Index
+	(*Head)(nil),     // 10: waybill.chain.Head
+	(*Owner)(nil),    // 11: waybill.chain.Owner
+	(*Plan)(nil),     // 12: waybill.chain.Plan
+	(*Layer)(nil),    // 13: waybill.chain.Layer
 }
 var file_api_chainpb_chain_proto_depIdxs = []int32{
 	1,  // 0: waybill.chain.Manifest.scope:type_name -> waybill.chain.Span
 	1,  // 1: waybill.chain.Manifest.introduced:type_name -> waybill.chain.Span
-	6,  // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
-	7,  // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
-	7,  // 4: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
-	0,  // 5: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
-	7,  // 6: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
-	1,  // 7: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
-	6,  // 8: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
-	12, // 9: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
-	12, // 10: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
-	1,  // 11: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
-	7,  // 12: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
+	8,  // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
+	3,  // 4: waybill.chain.Manifest.earlier:type_name -> waybill.chain.Tip
+	1,  // 5: waybill.chain.Tip.scope:type_name -> waybill.chain.Span
+	8,  // 6: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
+	0,  // 7: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
+	8,  // 8: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
+	1,  // 9: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
+	7,  // 10: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
+	13, // 11: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
+	13, // 12: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
+	1,  // 13: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
+	8,  // 14: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_chainpb_chain_proto_init() }
@@ -1233,14 +1340,14 @@ func file_api_chainpb_chain_proto_init() {
 	if File_api_chainpb_chain_proto != nil {
 		return
 	}
-	file_api_chainpb_chain_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_chainpb_chain_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_chainpb_chain_proto_rawDesc), len(file_api_chainpb_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -452,7 +452,11 @@ type CompactCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Chain uint32                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
 	// The manifests that may be on their way: by its name, where a copy of each lies among the job's objects.
-	Staged        map[string]string `protobuf:"bytes,2,rep,name=staged,proto3" json:"staged,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Staged map[string]string `protobuf:"bytes,2,rep,name=staged,proto3" json:"staged,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The names that the job has found taken after it sent a manifest there.
+	Published []string `protobuf:"bytes,3,rep,name=published,proto3" json:"published,omitempty"`
+	// An expiry may have given up a time, or deleted a file.
+	TookEffect    bool `protobuf:"varint,4,opt,name=took_effect,json=tookEffect,proto3" json:"took_effect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +503,20 @@ func (x *CompactCheckpoint) GetStaged() map[string]string {
 		return x.Staged
 	}
 	return nil
+}
+
+func (x *CompactCheckpoint) GetPublished() []string {
+	if x != nil {
+		return x.Published
+	}
+	return nil
+}
+
+func (x *CompactCheckpoint) GetTookEffect() bool {
+	if x != nil {
+		return x.TookEffect
+	}
+	return false
 }
 
 // ScheduleRow is a row of the system table of schedules.
@@ -816,8 +834,10 @@ type RestoreCheckpoint struct {
 	Spans []*chainpb.Span `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	Plan  []byte          `protobuf:"bytes,3,opt,name=plan,proto3" json:"plan,omitempty"`
 	// The keys that are ingested, as the chain names them, and their fingerprint.
-	Done          []*chainpb.Span `protobuf:"bytes,4,rep,name=done,proto3" json:"done,omitempty"`
-	Sum           *RestoreSum     `protobuf:"bytes,5,opt,name=sum,proto3" json:"sum,omitempty"`
+	Done []*chainpb.Span `protobuf:"bytes,4,rep,name=done,proto3" json:"done,omitempty"`
+	Sum  *RestoreSum     `protobuf:"bytes,5,opt,name=sum,proto3" json:"sum,omitempty"`
+	// As in the job's pin, which the storage may have refused.
+	Pin           *chainpb.Pin `protobuf:"bytes,10,opt,name=pin,proto3" json:"pin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -887,6 +907,13 @@ func (x *RestoreCheckpoint) GetSum() *RestoreSum {
 	return nil
 }
 
+func (x *RestoreCheckpoint) GetPin() *chainpb.Pin {
+	if x != nil {
+		return x.Pin
+	}
+	return nil
+}
+
 // Protection is a row of the system table of chains: a URL's newest link, and so the history that the next
 // one will need.
 type Protection struct {
@@ -906,7 +933,9 @@ type Protection struct {
 	// The highest end of any link. An older chain's links pass this one's while a full backup catches up.
 	Covered uint64 `protobuf:"fixed64,10,opt,name=covered,proto3" json:"covered,omitempty"`
 	// The URL with all its options, as the link's backup had it.
-	Url           string `protobuf:"bytes,11,opt,name=url,proto3" json:"url,omitempty"`
+	Url string `protobuf:"bytes,11,opt,name=url,proto3" json:"url,omitempty"`
+	// How far earlier chains are known to have come, in order of chain.
+	Earlier       []*chainpb.Tip `protobuf:"bytes,12,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,6 +1045,13 @@ func (x *Protection) GetUrl() string {
 		return x.Url
 	}
 	return ""
+}
+
+func (x *Protection) GetEarlier() []*chainpb.Tip {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 // CheckCursor is where the next backup goes on with checking its chain.
@@ -1146,10 +1182,13 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12'\n" +
 	"\x04plan\x18\x04 \x01(\v2\x13.waybill.chain.PlanR\x04plan\x12\x16\n" +
 	"\x06bottom\x18\x05 \x01(\bR\x06bottom\x12\x12\n" +
-	"\x04join\x18\x06 \x01(\bR\x04join\"\xa9\x01\n" +
+	"\x04join\x18\x06 \x01(\bR\x04join\"\xe8\x01\n" +
 	"\x11CompactCheckpoint\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12C\n" +
-	"\x06staged\x18\x02 \x03(\v2+.waybill.wire.CompactCheckpoint.StagedEntryR\x06staged\x1a9\n" +
+	"\x06staged\x18\x02 \x03(\v2+.waybill.wire.CompactCheckpoint.StagedEntryR\x06staged\x12\x1c\n" +
+	"\tpublished\x18\x03 \x03(\tR\tpublished\x12\x1f\n" +
+	"\vtook_effect\x18\x04 \x01(\bR\n" +
+	"tookEffect\x1a9\n" +
 	"\vStagedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb4\x02\n" +
@@ -1179,13 +1218,15 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"RestoreSum\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04high\x18\x02 \x01(\x06R\x04high\x12\x10\n" +
-	"\x03low\x18\x03 \x01(\x06R\x03low\"\xbc\x01\n" +
+	"\x03low\x18\x03 \x01(\x06R\x03low\"\xe2\x01\n" +
 	"\x11RestoreCheckpoint\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12)\n" +
 	"\x05spans\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05spans\x12\x12\n" +
 	"\x04plan\x18\x03 \x01(\fR\x04plan\x12'\n" +
 	"\x04done\x18\x04 \x03(\v2\x13.waybill.chain.SpanR\x04done\x12*\n" +
-	"\x03sum\x18\x05 \x01(\v2\x18.waybill.wire.RestoreSumR\x03sum\"\xb2\x02\n" +
+	"\x03sum\x18\x05 \x01(\v2\x18.waybill.wire.RestoreSumR\x03sum\x12$\n" +
+	"\x03pin\x18\n" +
+	" \x01(\v2\x12.waybill.chain.PinR\x03pin\"\xe0\x02\n" +
 	"\n" +
 	"Protection\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -1199,7 +1240,8 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x06damage\x18\t \x01(\tR\x06damage\x12\x18\n" +
 	"\acovered\x18\n" +
 	" \x01(\x06R\acovered\x12\x10\n" +
-	"\x03url\x18\v \x01(\tR\x03url\"\xc7\x01\n" +
+	"\x03url\x18\v \x01(\tR\x03url\x12,\n" +
+	"\aearlier\x18\f \x03(\v2\x12.waybill.chain.TipR\aearlier\"\xc7\x01\n" +
 	"\vCheckCursor\x12\x19\n" +
 	"\blist_job\x18\x06 \x01(\x06R\alistJob\x12\x1b\n" +
 	"\tlist_link\x18\x01 \x01(\rR\blistLink\x12%\n" +
@@ -1250,6 +1292,8 @@ var file_api_wire_backup_proto_goTypes = []any{
 	(*api.BackupSchedule)(nil),  // 19: waybill.v1.BackupSchedule
 	(*api.Job)(nil),             // 20: waybill.v1.Job
 	(*chainpb.Ref)(nil),         // 21: waybill.chain.Ref
+	(*chainpb.Pin)(nil),         // 22: waybill.chain.Pin
+	(*chainpb.Tip)(nil),         // 23: waybill.chain.Tip
 }
 var file_api_wire_backup_proto_depIdxs = []int32{
 	1,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
@@ -1271,21 +1315,23 @@ var file_api_wire_backup_proto_depIdxs = []int32{
 	16, // 16: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
 	16, // 17: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
 	10, // 18: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
-	16, // 19: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
-	13, // 20: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
-	0,  // 21: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
-	5,  // 22: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
-	5,  // 23: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
-	9,  // 24: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
-	2,  // 25: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
-	2,  // 26: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
-	2,  // 27: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
-	10, // 28: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
-	25, // [25:29] is the sub-list for method output_type
-	21, // [21:25] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	22, // 19: waybill.wire.RestoreCheckpoint.pin:type_name -> waybill.chain.Pin
+	16, // 20: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
+	13, // 21: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
+	23, // 22: waybill.wire.Protection.earlier:type_name -> waybill.chain.Tip
+	0,  // 23: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
+	5,  // 24: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
+	5,  // 25: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
+	9,  // 26: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
+	2,  // 27: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
+	2,  // 28: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
+	2,  // 29: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
+	10, // 30: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
+	27, // [27:31] is the sub-list for method output_type
+	23, // [23:27] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_backup_proto_init() }

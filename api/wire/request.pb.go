@@ -2264,10 +2264,12 @@ type Witness struct {
 	// Zero if there is no link before.
 	Parent uint64 `protobuf:"fixed64,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	// A hash of the backup's URL, and the chain's number. They only decide which older records are dropped.
-	Url           uint64 `protobuf:"fixed64,3,opt,name=url,proto3" json:"url,omitempty"`
-	Chain         uint32 `protobuf:"varint,4,opt,name=chain,proto3" json:"chain,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Url   uint64 `protobuf:"fixed64,3,opt,name=url,proto3" json:"url,omitempty"`
+	Chain uint32 `protobuf:"varint,4,opt,name=chain,proto3" json:"chain,omitempty"`
+	// No URL that the cluster still backs up to needs a record that ends before this.
+	UnneededBefore uint64 `protobuf:"fixed64,5,opt,name=unneeded_before,json=unneededBefore,proto3" json:"unneeded_before,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Witness) Reset() {
@@ -2324,6 +2326,13 @@ func (x *Witness) GetUrl() uint64 {
 func (x *Witness) GetChain() uint32 {
 	if x != nil {
 		return x.Chain
+	}
+	return 0
+}
+
+func (x *Witness) GetUnneededBefore() uint64 {
+	if x != nil {
+		return x.UnneededBefore
 	}
 	return 0
 }
@@ -3068,12 +3077,13 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\vmax_scanned\x18\x06 \x01(\rR\n" +
 	"maxScanned\x12!\n" +
 	"\fchanges_only\x18\x14 \x01(\bR\vchangesOnly\x12\x1c\n" +
-	"\twitnessed\x18\x0f \x01(\bR\twitnessed\"[\n" +
+	"\twitnessed\x18\x0f \x01(\bR\twitnessed\"\x84\x01\n" +
 	"\aWitness\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x06R\x03end\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x12\x14\n" +
-	"\x05chain\x18\x04 \x01(\rR\x05chain\"\xc1\x03\n" +
+	"\x05chain\x18\x04 \x01(\rR\x05chain\x12'\n" +
+	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\"\xc1\x03\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +

@@ -630,6 +630,7 @@ func (m *Witness) CloneVT() *Witness {
 	r.Parent = m.Parent
 	r.Url = m.Url
 	r.Chain = m.Chain
+	r.UnneededBefore = m.UnneededBefore
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2743,6 +2744,12 @@ func (m *Witness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnneededBefore != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnneededBefore))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.Chain != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Chain))
 		i--
@@ -3942,6 +3949,9 @@ func (m *Witness) SizeVT() (n int) {
 	}
 	if m.Chain != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Chain))
+	}
+	if m.UnneededBefore != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8549,6 +8559,16 @@ func (m *Witness) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnneededBefore", wireType)
+			}
+			m.UnneededBefore = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnneededBefore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13897,6 +13917,16 @@ func (m *Witness) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnneededBefore", wireType)
+			}
+			m.UnneededBefore = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnneededBefore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
