@@ -193,7 +193,11 @@ type Node struct {
 	// The absent nodes of those of its ranges that have no majority.
 	NeededNodes []uint32 `protobuf:"varint,18,rep,packed,name=needed_nodes,json=neededNodes,proto3" json:"needed_nodes,omitempty"`
 	// The node's disk is much slower than most of its peers', so it gives its leases away.
-	DiskSlow      bool `protobuf:"varint,19,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
+	DiskSlow bool `protobuf:"varint,19,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
+	// The nodes that it shares ranges with and is not in touch with.
+	UnheardNodes []uint32 `protobuf:"varint,40,rep,packed,name=unheard_nodes,json=unheardNodes,proto3" json:"unheard_nodes,omitempty"`
+	// It has restarted, and some of its replicas have yet to be vouched for.
+	Unvouched     bool `protobuf:"varint,41,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +368,20 @@ func (x *Node) GetNeededNodes() []uint32 {
 func (x *Node) GetDiskSlow() bool {
 	if x != nil {
 		return x.DiskSlow
+	}
+	return false
+}
+
+func (x *Node) GetUnheardNodes() []uint32 {
+	if x != nil {
+		return x.UnheardNodes
+	}
+	return nil
+}
+
+func (x *Node) GetUnvouched() bool {
+	if x != nil {
+		return x.Unvouched
 	}
 	return false
 }
@@ -1502,7 +1520,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\xcf\x05\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\x92\x06\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1525,7 +1543,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fcertificates\x18\x1e \x03(\v2\x1c.waybill.v1.Node.CertificateR\fcertificates\x12#\n" +
 	"\rawaited_nodes\x18\x11 \x03(\rR\fawaitedNodes\x12!\n" +
 	"\fneeded_nodes\x18\x12 \x03(\rR\vneededNodes\x12\x1b\n" +
-	"\tdisk_slow\x18\x13 \x01(\bR\bdiskSlow\x1aW\n" +
+	"\tdisk_slow\x18\x13 \x01(\bR\bdiskSlow\x12#\n" +
+	"\runheard_nodes\x18( \x03(\rR\funheardNodes\x12\x1c\n" +
+	"\tunvouched\x18) \x01(\bR\tunvouched\x1aW\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x06R\aexpires\x12\x16\n" +

@@ -40,19 +40,22 @@ const (
 	RangeMessage_DOUBT RangeMessage_Kind = 6
 	// From one store to another, and for no range. The context has prepares, resolutions and their answers.
 	RangeMessage_PARCEL RangeMessage_Kind = 7
+	// A copy of the range as of index is on its way to a replica, which will then need the entries above that.
+	RangeMessage_KEEP RangeMessage_Kind = 12
 )
 
 // Enum value maps for RangeMessage_Kind.
 var (
 	RangeMessage_Kind_name = map[int32]string{
-		0: "RAFT",
-		1: "CLAIM",
-		2: "BACKING",
-		3: "MISSING",
-		4: "REMOVED",
-		5: "RELEASE",
-		6: "DOUBT",
-		7: "PARCEL",
+		0:  "RAFT",
+		1:  "CLAIM",
+		2:  "BACKING",
+		3:  "MISSING",
+		4:  "REMOVED",
+		5:  "RELEASE",
+		6:  "DOUBT",
+		7:  "PARCEL",
+		12: "KEEP",
 	}
 	RangeMessage_Kind_value = map[string]int32{
 		"RAFT":    0,
@@ -63,6 +66,7 @@ var (
 		"RELEASE": 5,
 		"DOUBT":   6,
 		"PARCEL":  7,
+		"KEEP":    12,
 	}
 )
 
@@ -566,7 +570,7 @@ var File_api_wire_message_proto protoreflect.FileDescriptor
 
 const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\xfe\x05\n" +
+	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\x88\x06\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -595,7 +599,7 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\x06urgent\x18\x14 \x01(\bR\x06urgent\x12\x16\n" +
 	"\x06notice\x18\x15 \x01(\bR\x06notice\x12\x18\n" +
 	"\ahandoff\x18\x16 \x01(\bR\ahandoff\x122\n" +
-	"\bwithheld\x18\x1e \x01(\v2\x16.waybill.wire.WithheldR\bwithheld\"f\n" +
+	"\bwithheld\x18\x1e \x01(\v2\x16.waybill.wire.WithheldR\bwithheld\"p\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +
 	"\x05CLAIM\x10\x01\x12\v\n" +
@@ -605,7 +609,8 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\aRELEASE\x10\x05\x12\t\n" +
 	"\x05DOUBT\x10\x06\x12\n" +
 	"\n" +
-	"\x06PARCEL\x10\a\"Y\n" +
+	"\x06PARCEL\x10\a\x12\b\n" +
+	"\x04KEEP\x10\f\"Y\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
