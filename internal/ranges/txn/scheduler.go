@@ -36,12 +36,9 @@ type Scheduler struct {
 // wait or, if both are nil, as any other read.
 func (s *Scheduler) LockingRead(key []byte, early bool, now time.Duration) (*wire.Row, *Signal) {
 	if early && s.Intents.PreparedWriter(key, nil, anyTime) == nil {
-		if s.Queue.Len(key)+len(s.Intents.byKey.findKey(key)) >= MaxChain {
+		if first := s.fullChain(key); first != nil {
 			chainFull.Hit()
-			if in := s.Intents.Writer(key, nil, anyTime); in != nil {
-				return nil, in.Gone()
-			}
-			return nil, s.Queue.byKey.findKey(key)[0].Gone()
+			return nil, first
 		}
 		row := s.Queue.Newest(key, now)
 		if row == nil {
@@ -58,6 +55,23 @@ func (s *Scheduler) LockingRead(key []byte, early bool, now time.Duration) (*wir
 		return nil, in.Gone()
 	}
 	return nil, nil
+}
+
+// fullChain returns a signal for the first commit on key if no more may be built on them, and otherwise nil.
+func (s *Scheduler) fullChain(key []byte) *Signal {
+	queued, intents := s.Queue.byKey.findKey(key), s.Intents.byKey.findKey(key)
+	if len(queued)+len(intents) < MaxChain {
+		return nil
+	}
+	// Parts that only read the key are no links of the chain.
+	inFlight := slices.DeleteFunc(slices.Clone(intents), func(in *Intent) bool { return in.Part != nil })
+	switch {
+	case len(queued)+len(inFlight) < MaxChain:
+		return nil
+	case len(inFlight) > 0:
+		return inFlight[0].Gone()
+	}
+	return queued[0].Gone()
 }
 
 // Party is a commit or a prepare that has come to the range, from one try to the next.
