@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
@@ -23,13 +24,22 @@ type Tx kv.Tx
 // again until ctx ends, so it should have no effects outside tx. It never runs again while an earlier
 // run might still commit.
 func (db *DB) Update(ctx context.Context, fn func(tx *Tx) error) (Timestamp, error) {
-	return stamped(db.kv.Update(ctx, func(tx *kv.Tx) error { return fn((*Tx)(tx)) }))
+	return stamped(db.kv.Update(ctx, inside(fn)))
 }
 
 // View runs fn in a transaction that only reads, and returns the timestamp of what it saw. As with
 // Update, fn may run again, but only a few times however busy the keys are.
 func (db *DB) View(ctx context.Context, fn func(tx *Tx) error) (Timestamp, error) {
-	return stamped(db.kv.View(ctx, func(tx *kv.Tx) error { return fn((*Tx)(tx)) }))
+	return stamped(db.kv.View(ctx, inside(fn)))
+}
+
+func inside(fn func(*Tx) error) func(*kv.Tx) error {
+	return func(tx *kv.Tx) error {
+		if fn == nil {
+			return api.Errorf(api.Code_INVALID, "the transaction's function is nil")
+		}
+		return fn((*Tx)(tx))
+	}
 }
 
 // Begin starts a transaction whose calls all run under ctx. End it with Commit or Rollback.
@@ -96,7 +106,8 @@ func (tx *Tx) Put(key, value []byte) error {
 func (tx *Tx) Delete(key []byte) error { return tx.inner().Delete(keys.User(key)) }
 
 // Commit ends a transaction from [DB.Begin] and returns its timestamp. After [ErrConflict] or
-// [ErrAborted] nothing was applied, and a new transaction may succeed.
+// [ErrAborted] nothing was applied, and a new transaction may succeed. Inside [DB.Update] or [DB.View] it
+// fails with [ErrInvalid], and so does the transaction.
 func (tx *Tx) Commit() (Timestamp, error) { return stamped(tx.inner().Commit()) }
 
 // Rollback ends a transaction from [DB.Begin] without applying it. After Commit it does nothing.

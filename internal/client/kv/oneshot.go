@@ -14,8 +14,13 @@ import (
 
 var resultsRecovered = probe.New("txn_results_recovered")
 
+var errEmpty = api.Errorf(api.Code_INVALID, "the transaction is empty: it needs a write, a condition or a read")
+
 // Exec commits a one-shot transaction on users' keys, in one round trip.
 func (db *DB) Exec(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
+	if req == nil {
+		return nil, errEmpty
+	}
 	txn, err := taggedTxn(req)
 	if err != nil {
 		return nil, err
@@ -44,7 +49,7 @@ func (db *DB) Exec(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, 
 func (db *DB) identify(name string, txn *wire.Txn) (*wire.Commit, error) {
 	anchor := db.anchorOf(txn)
 	if anchor == nil {
-		return nil, api.Errorf(api.Code_INVALID, "the transaction is empty: it needs a write, a condition or a read")
+		return nil, errEmpty
 	}
 	if name == "" {
 		return &wire.Commit{Id: db.newID(anchor), Txn: txn}, nil

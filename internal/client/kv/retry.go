@@ -54,7 +54,7 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 			return 0, err
 		}
 		tx := db.Begin(ctx)
-		tx.readOnly, tx.mayReadEarly, tx.contested = readOnly, early, hot
+		tx.managed, tx.readOnly, tx.mayReadEarly, tx.contested = true, readOnly, early, hot
 		tx.claim.Since, tx.claim.Conflicts = since, uint32(tries-1)
 		if lost > 0 {
 			if err := tx.freshen(wanted, lost >= settleAfter); err != nil {
@@ -125,7 +125,7 @@ func (tx *Tx) attempt(fn func(*Tx) error) (at hlc.Timestamp, again bool, err err
 	if err != nil {
 		return 0, false, err
 	}
-	at, err = tx.Commit()
+	at, err = tx.commit()
 	return at, mayRunAgain(err), err
 }
 

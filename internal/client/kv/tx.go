@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -21,6 +22,8 @@ type Tx struct {
 	db       *DB
 	ctx      context.Context
 	readOnly bool
+	// managed says that Update or View commits it.
+	managed bool
 
 	snapshot snapshot
 	writes   writeSet
@@ -54,7 +57,10 @@ type Tx struct {
 	lockedRoom [2][]byte
 }
 
-var errEnded = api.Errorf(api.Code_INVALID, "the transaction has ended")
+var (
+	errEnded   = api.Errorf(api.Code_INVALID, "the transaction has ended")
+	errManaged = api.Errorf(api.Code_INVALID, "do not call Commit inside Update or View: return nil, and they commit")
+)
 
 // Begin starts a transaction, all of whose calls run under ctx. It sends nothing.
 func (db *DB) Begin(ctx context.Context) *Tx {
@@ -194,8 +200,16 @@ func (tx *Tx) txnID() *wire.TxnID {
 }
 
 // Commit ends the transaction and returns its timestamp. One that wrote nothing commits at its read
-// timestamp, and sends no more than its unlocks.
+// timestamp, and sends no more than its unlocks. Inside Update or View, it fails the transaction instead.
 func (tx *Tx) Commit() (hlc.Timestamp, error) {
+	if tx.managed {
+		tx.err = cmp.Or(tx.err, error(errManaged))
+		return 0, tx.err
+	}
+	return tx.commit()
+}
+
+func (tx *Tx) commit() (hlc.Timestamp, error) {
 	defer tx.Rollback()
 	if tx.err != nil {
 		return 0, tx.err
