@@ -138,7 +138,7 @@ func (a *Archive) Diff(ctx context.Context, since, until Timestamp, s *Span) ite
 		for c, err := range archive.Diff(ctx, a.store, before, after) {
 			change := Change{Before: archivedRow(c.Before), After: archivedRow(c.After)}
 			if err == nil {
-				change.Key = cmp.Or(change.After, change.Before).Key
+				change.Key = bytes.Clone(cmp.Or(change.After, change.Before).Key)
 			}
 			if !yield(change, err) {
 				return

@@ -1,6 +1,7 @@
 package waybill
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -56,7 +57,7 @@ func (db *DB) listRanges(ctx context.Context, s Span, onlyUnavailable bool) iter
 }
 
 func publicRange(r *api.Range) Range {
-	out := Range{ID: r.Id, Span: Between(r.From, r.To), Leaseholder: int(r.Leaseholder), Problem: r.Problem}
+	out := Range{ID: r.Id, Span: Between(bytes.Clone(r.From), bytes.Clone(r.To)), Leaseholder: int(r.Leaseholder), Problem: r.Problem}
 	for _, node := range r.Replicas {
 		out.Replicas = append(out.Replicas, int(node))
 	}

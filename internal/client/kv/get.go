@@ -174,7 +174,7 @@ func (db *DB) History(ctx context.Context, key []byte, at hlc.Timestamp) iter.Se
 				return
 			}
 			for _, row := range resp.Rows {
-				row.Key = key
+				row.Key = slices.Clone(key) // The caller may change it.
 				if !yield(row, nil) {
 					return
 				}
