@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -262,10 +263,23 @@ func (tx *Tx) Rollback() {
 	if len(locked) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(tx.ctx, unlockTimeout)
+	err := tx.db.unlock(tx.ctx, locked, &wire.Unlock{LockOwner: tx.lockOwner, Claim: &tx.claim}, tx.urgent)
+	// Holders know a caller's deadline, but not that it has cancelled. Each such caller that stayed in a queue would
+	// keep the key from all others for a lock's whole time (P10).
+	if err != nil && errors.Is(tx.ctx.Err(), context.Canceled) {
+		gone := &wire.Unlock{LockOwner: tx.lockOwner, Claim: tx.claim.CloneVT(), Gone: true}
+		go tx.db.unlock(context.WithoutCancel(tx.ctx), locked, gone, tx.urgent) //nolint:errcheck // The locks also end by themselves.
+	}
+}
+
+func (db *DB) unlock(ctx context.Context, locked [][]byte, unlock *wire.Unlock, urgent bool) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, unlockTimeout)
 	defer cancel()
-	_ = inParallel(ctx, len(locked), fanOut, func(ctx context.Context, i int) error {
-		_, err := tx.db.router.Do(ctx, &wire.Request{Key: locked[i], Urgent: tx.urgent, Unlock: &wire.Unlock{LockOwner: tx.lockOwner, Claim: &tx.claim}})
+	return inParallel(ctx, len(locked), fanOut, func(ctx context.Context, i int) error {
+		_, err := db.router.Do(ctx, &wire.Request{Key: locked[i], Urgent: urgent, Unlock: unlock})
 		return err
 	})
 }

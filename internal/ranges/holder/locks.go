@@ -13,6 +13,8 @@ import (
 
 var readEarly = probe.New("locking_read_saw_write_in_flight")
 
+var errDeparted = api.Errorf(api.Code_ABORTED, "the transaction's caller has gone away")
+
 // identify notes, at a call's first try, whose locks it uses.
 func (h *core) identify(c *Call, id uint64, claim *wire.Claim) {
 	if c.party.ID != 0 {
@@ -29,6 +31,9 @@ func (h *core) identify(c *Call, id uint64, claim *wire.Claim) {
 func (h *reader) lock(c *Call, now hlc.Timestamp) (hot bool, v verdict) {
 	key, get, mono := c.Request.Key, c.Request.Get, h.env.Mono()
 	h.identify(c, get.LockOwner, get.Claim)
+	if h.txns.Departed.Has(get.LockOwner, mono) {
+		return false, refuse(errDeparted)
+	}
 	if h.txns.Locks.Crowded(key, c.party.Owner) {
 		full := api.Errorf(api.Code_OVERLOADED, "too many transactions queue for key %q", keys.Bare(key))
 		return false, respond(&wire.Response{Error: full, Contended: true})
@@ -55,6 +60,9 @@ func (h *reader) lock(c *Call, now hlc.Timestamp) (hot bool, v verdict) {
 func (h *reader) lockSpan(c *Call) (*txn.SpanLock, verdict) {
 	scan, keys, mono := c.Request.Scan, c.Request.Span().Intersect(h.state.Range.Span()), h.env.Mono()
 	h.identify(c, scan.LockOwner, scan.Claim)
+	if h.txns.Departed.Has(scan.LockOwner, mono) {
+		return nil, refuse(errDeparted)
+	}
 	lock := h.txns.Spans.Acquire(keys, c.party.Owner, mono)
 	if queued := h.txns.Queue.WriterIn(keys, mono); queued != nil {
 		return lock, await(queued.Gone())
@@ -78,6 +86,9 @@ func (h *reader) narrow(lock *txn.SpanLock, reverse bool, resume []byte) {
 
 func (h *reader) unlock(c *Call, _ hlc.Timestamp) verdict {
 	req := c.Request.Unlock
+	if req.Gone {
+		h.txns.Departed.Add(req.LockOwner, h.env.Mono())
+	}
 	h.txns.Locks.Release(c.Request.Key, txn.Owner{ID: req.LockOwner, Claim: req.Claim}, h.env.Mono())
 	h.txns.Spans.Release(req.LockOwner, h.env.Mono())
 	return respond(&wire.Response{})

@@ -23,11 +23,12 @@ var (
 // Scheduler is all that a holder knows of the transactions under way in its range, and decides which of them
 // goes next. Safety rests on Intents alone: the locks and the queue only save retries.
 type Scheduler struct {
-	Intents Table
-	Locks   Locks
-	Queue   Queue
-	Spans   SpanLocks
-	Room    Room
+	Intents  Table
+	Locks    Locks
+	Queue    Queue
+	Spans    SpanLocks
+	Room     Room
+	Departed Departed
 	// awaited has the hashes of the last few keys on which requests waited for a part.
 	awaited [4]uint64
 }
