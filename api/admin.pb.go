@@ -197,7 +197,9 @@ type Node struct {
 	// The nodes that it shares ranges with and is not in touch with.
 	UnheardNodes []uint32 `protobuf:"varint,40,rep,packed,name=unheard_nodes,json=unheardNodes,proto3" json:"unheard_nodes,omitempty"`
 	// It has restarted, and some of its replicas have yet to be vouched for.
-	Unvouched     bool `protobuf:"varint,41,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	Unvouched bool `protobuf:"varint,41,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	// What is wrong with the node's disk, if it is damaged or cannot be written. disk_slow is then set too.
+	DiskFault     string `protobuf:"bytes,50,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +386,13 @@ func (x *Node) GetUnvouched() bool {
 		return x.Unvouched
 	}
 	return false
+}
+
+func (x *Node) GetDiskFault() string {
+	if x != nil {
+		return x.DiskFault
+	}
+	return ""
 }
 
 type ListNodesRequest struct {
@@ -1520,7 +1529,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\x92\x06\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\xb1\x06\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1545,7 +1554,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fneeded_nodes\x18\x12 \x03(\rR\vneededNodes\x12\x1b\n" +
 	"\tdisk_slow\x18\x13 \x01(\bR\bdiskSlow\x12#\n" +
 	"\runheard_nodes\x18( \x03(\rR\funheardNodes\x12\x1c\n" +
-	"\tunvouched\x18) \x01(\bR\tunvouched\x1aW\n" +
+	"\tunvouched\x18) \x01(\bR\tunvouched\x12\x1d\n" +
+	"\n" +
+	"disk_fault\x182 \x01(\tR\tdiskFault\x1aW\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x06R\aexpires\x12\x16\n" +

@@ -391,6 +391,8 @@ type Member struct {
 	ProposalsPerS uint32 `protobuf:"varint,16,opt,name=proposals_per_s,json=proposalsPerS,proto3" json:"proposals_per_s,omitempty"`
 	// The node's disk is much slower than most of its peers', so it should hold no lease.
 	DiskSlow bool `protobuf:"varint,17,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
+	// What is wrong with the node's disk, if it is damaged or cannot be written. disk_slow is then set too.
+	DiskFault string `protobuf:"bytes,40,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
 	// The newest protocol version that the node's program speaks.
 	Protocol      uint32 `protobuf:"varint,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -544,6 +546,13 @@ func (x *Member) GetDiskSlow() bool {
 		return x.DiskSlow
 	}
 	return false
+}
+
+func (x *Member) GetDiskFault() string {
+	if x != nil {
+		return x.DiskFault
+	}
+	return ""
 }
 
 func (x *Member) GetProtocol() uint32 {
@@ -1067,7 +1076,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\x10\n" +
 	"\fDECOMMISSION\x10\x02\x12\v\n" +
-	"\aREMOVED\x10\x03\"\xd1\x04\n" +
+	"\aREMOVED\x10\x03\"\xf0\x04\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x15\n" +
@@ -1087,7 +1096,9 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\fwrites_per_s\x18\x0f \x01(\rR\n" +
 	"writesPerS\x12&\n" +
 	"\x0fproposals_per_s\x18\x10 \x01(\rR\rproposalsPerS\x12\x1b\n" +
-	"\tdisk_slow\x18\x11 \x01(\bR\bdiskSlow\x12\x1a\n" +
+	"\tdisk_slow\x18\x11 \x01(\bR\bdiskSlow\x12\x1d\n" +
+	"\n" +
+	"disk_fault\x18( \x01(\tR\tdiskFault\x12\x1a\n" +
 	"\bprotocol\x18\x1e \x01(\rR\bprotocol\"!\n" +
 	"\x05State\x12\n" +
 	"\n" +

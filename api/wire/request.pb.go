@@ -2814,8 +2814,12 @@ func (x *MergeStep) GetSummary() uint64 {
 // Collect gives up a range's history before oldest, for good and for the whole range, and then removes
 // one page of the span's versions that no read can see any more.
 type Collect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Oldest        uint64                 `protobuf:"fixed64,1,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Oldest uint64                 `protobuf:"fixed64,1,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	// The cluster has reached protocol version 4, so a step may take a part of one key.
+	WithinKeys bool `protobuf:"varint,2,opt,name=within_keys,json=withinKeys,proto3" json:"within_keys,omitempty"`
+	// Response.resume_below of the last step, or zero.
+	Below         uint64 `protobuf:"fixed64,3,opt,name=below,proto3" json:"below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2853,6 +2857,20 @@ func (*Collect) Descriptor() ([]byte, []int) {
 func (x *Collect) GetOldest() uint64 {
 	if x != nil {
 		return x.Oldest
+	}
+	return 0
+}
+
+func (x *Collect) GetWithinKeys() bool {
+	if x != nil {
+		return x.WithinKeys
+	}
+	return false
+}
+
+func (x *Collect) GetBelow() uint64 {
+	if x != nil {
+		return x.Below
 	}
 	return 0
 }
@@ -3159,9 +3177,12 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x06FINISH\x10\x02\x12\t\n" +
 	"\x05ABORT\x10\x03\x12\b\n" +
 	"\x04THAW\x10\x04\x12\a\n" +
-	"\x03END\x10\x05\"!\n" +
+	"\x03END\x10\x05\"X\n" +
 	"\aCollect\x12\x16\n" +
-	"\x06oldest\x18\x01 \x01(\x06R\x06oldest\"-\n" +
+	"\x06oldest\x18\x01 \x01(\x06R\x06oldest\x12\x1f\n" +
+	"\vwithin_keys\x18\x02 \x01(\bR\n" +
+	"withinKeys\x12\x14\n" +
+	"\x05below\x18\x03 \x01(\x06R\x05below\"-\n" +
 	"\x06OwnIDs\x12#\n" +
 	"\runknown_until\x18\x01 \x01(\x06R\funknownUntilB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 

@@ -686,6 +686,10 @@ type Command struct {
 	Flush bool `protobuf:"varint,13,opt,name=flush,proto3" json:"flush,omitempty"`
 	// Removes the versions in this span that no read at or after the range's oldest timestamp can see.
 	Collect *wire.Span `protobuf:"bytes,14,opt,name=collect,proto3" json:"collect,omitempty"`
+	// From protocol version 4 on, a collection of one key may leave alone the versions before collect_down_to and,
+	// unless that is zero, those from collect_below on.
+	CollectBelow  uint64 `protobuf:"fixed64,40,opt,name=collect_below,json=collectBelow,proto3" json:"collect_below,omitempty"`
+	CollectDownTo uint64 `protobuf:"fixed64,41,opt,name=collect_down_to,json=collectDownTo,proto3" json:"collect_down_to,omitempty"`
 	// When the transaction whose outcome the command stores was born.
 	Born uint64 `protobuf:"fixed64,20,opt,name=born,proto3" json:"born,omitempty"`
 	// An ingest's new rows, as a file of the engine's. This field must come last, for the log to keep it apart.
@@ -820,6 +824,20 @@ func (x *Command) GetCollect() *wire.Span {
 		return x.Collect
 	}
 	return nil
+}
+
+func (x *Command) GetCollectBelow() uint64 {
+	if x != nil {
+		return x.CollectBelow
+	}
+	return 0
+}
+
+func (x *Command) GetCollectDownTo() uint64 {
+	if x != nil {
+		return x.CollectDownTo
+	}
+	return 0
 }
 
 func (x *Command) GetBorn() uint64 {
@@ -1393,7 +1411,7 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\breleased\x18\x06 \x01(\bR\breleased\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x18\n" +
 	"\awritten\x18\b \x01(\x06R\awritten\x12\x12\n" +
-	"\x04born\x18\t \x01(\x06R\x04born\"\xd2\x04\n" +
+	"\x04born\x18\t \x01(\x06R\x04born\"\x9f\x05\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x14\n" +
@@ -1410,7 +1428,9 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"release_to\x18\v \x01(\rR\treleaseTo\x12\x16\n" +
 	"\x06absorb\x18\f \x01(\x04R\x06absorb\x12\x14\n" +
 	"\x05flush\x18\r \x01(\bR\x05flush\x12,\n" +
-	"\acollect\x18\x0e \x01(\v2\x12.waybill.wire.SpanR\acollect\x12\x12\n" +
+	"\acollect\x18\x0e \x01(\v2\x12.waybill.wire.SpanR\acollect\x12#\n" +
+	"\rcollect_below\x18( \x01(\x06R\fcollectBelow\x12&\n" +
+	"\x0fcollect_down_to\x18) \x01(\x06R\rcollectDownTo\x12\x12\n" +
 	"\x04born\x18\x14 \x01(\x06R\x04born\x12\x14\n" +
 	"\x05table\x18d \x01(\fR\x05table\"K\n" +
 	"\aVersion\x12\x10\n" +

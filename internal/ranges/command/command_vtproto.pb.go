@@ -242,6 +242,8 @@ func (m *Command) CloneVT() *Command {
 	r.ReleaseTo = m.ReleaseTo
 	r.Absorb = m.Absorb
 	r.Flush = m.Flush
+	r.CollectBelow = m.CollectBelow
+	r.CollectDownTo = m.CollectDownTo
 	r.Born = m.Born
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*Version, len(rhs))
@@ -1140,6 +1142,22 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.CollectDownTo != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CollectDownTo))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc9
+	}
+	if m.CollectBelow != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CollectBelow))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.Born != 0 {
 		i -= 8
@@ -2185,6 +2203,12 @@ func (m *Command) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Born != 0 {
+		n += 10
+	}
+	if m.CollectBelow != 0 {
+		n += 10
+	}
+	if m.CollectDownTo != 0 {
 		n += 10
 	}
 	l = len(m.Table)
@@ -3999,6 +4023,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Born = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectBelow", wireType)
+			}
+			m.CollectBelow = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CollectBelow = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 41:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectDownTo", wireType)
+			}
+			m.CollectDownTo = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CollectDownTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 100:
 			if wireType != 2 {
@@ -6841,6 +6885,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Born = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectBelow", wireType)
+			}
+			m.CollectBelow = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CollectBelow = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 41:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectDownTo", wireType)
+			}
+			m.CollectDownTo = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CollectDownTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 100:
 			if wireType != 2 {
