@@ -198,6 +198,10 @@ type Node struct {
 	UnheardNodes []uint32 `protobuf:"varint,40,rep,packed,name=unheard_nodes,json=unheardNodes,proto3" json:"unheard_nodes,omitempty"`
 	// It has restarted, and some of its replicas have yet to be vouched for.
 	Unvouched bool `protobuf:"varint,41,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	// The nodes whose clocks are surely too far from this one's.
+	DisagreeingNodes []uint32 `protobuf:"varint,42,rep,packed,name=disagreeing_nodes,json=disagreeingNodes,proto3" json:"disagreeing_nodes,omitempty"`
+	// If not zero, the clocks once agreed on this time, which is still to come. Ranges may wait for it.
+	WaitsForTime uint64 `protobuf:"fixed64,43,opt,name=waits_for_time,json=waitsForTime,proto3" json:"waits_for_time,omitempty"`
 	// What is wrong with the node's disk, if it is damaged or cannot be written. disk_slow is then set too.
 	DiskFault     string `protobuf:"bytes,50,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -386,6 +390,20 @@ func (x *Node) GetUnvouched() bool {
 		return x.Unvouched
 	}
 	return false
+}
+
+func (x *Node) GetDisagreeingNodes() []uint32 {
+	if x != nil {
+		return x.DisagreeingNodes
+	}
+	return nil
+}
+
+func (x *Node) GetWaitsForTime() uint64 {
+	if x != nil {
+		return x.WaitsForTime
+	}
+	return 0
 }
 
 func (x *Node) GetDiskFault() string {
@@ -911,9 +929,11 @@ func (*TransferLeaseResponse) Descriptor() ([]byte, []int) {
 }
 
 type OrderNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Order         OrderNodeRequest_Order `protobuf:"varint,2,opt,name=order,proto3,enum=waybill.v1.OrderNodeRequest_Order" json:"order,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Order OrderNodeRequest_Order `protobuf:"varint,2,opt,name=order,proto3,enum=waybill.v1.OrderNodeRequest_Order" json:"order,omitempty"`
+	// As in SetSettingRequest.
+	NextRevision  uint64 `protobuf:"varint,3,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,6 +980,13 @@ func (x *OrderNodeRequest) GetOrder() OrderNodeRequest_Order {
 		return x.Order
 	}
 	return OrderNodeRequest_UNDRAIN
+}
+
+func (x *OrderNodeRequest) GetNextRevision() uint64 {
+	if x != nil {
+		return x.NextRevision
+	}
+	return 0
 }
 
 type OrderNodeResponse struct {
@@ -1228,8 +1255,10 @@ func (*ListSettingsRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListSettingsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Settings      []*Setting             `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Settings []*Setting             `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty"`
+	// The number of the next change of a setting or an order.
+	NextRevision  uint64 `protobuf:"varint,2,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1271,11 +1300,21 @@ func (x *ListSettingsResponse) GetSettings() []*Setting {
 	return nil
 }
 
+func (x *ListSettingsResponse) GetNextRevision() uint64 {
+	if x != nil {
+		return x.NextRevision
+	}
+	return 0
+}
+
 type SetSettingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// "default" goes back to the default.
-	Value         string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Value string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// From ListSettings. If a setting or an order has changed since, the call fails with CONFLICT, so that a copy which
+	// was held up undoes nothing. With zero, it fails with UNAVAILABLE if one has changed since the call arrived.
+	NextRevision  uint64 `protobuf:"varint,3,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1322,6 +1361,13 @@ func (x *SetSettingRequest) GetValue() string {
 		return x.Value
 	}
 	return ""
+}
+
+func (x *SetSettingRequest) GetNextRevision() uint64 {
+	if x != nil {
+		return x.NextRevision
+	}
+	return 0
 }
 
 type StatusRequest struct {
@@ -1529,7 +1575,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\xb1\x06\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\x84\a\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1554,7 +1600,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fneeded_nodes\x18\x12 \x03(\rR\vneededNodes\x12\x1b\n" +
 	"\tdisk_slow\x18\x13 \x01(\bR\bdiskSlow\x12#\n" +
 	"\runheard_nodes\x18( \x03(\rR\funheardNodes\x12\x1c\n" +
-	"\tunvouched\x18) \x01(\bR\tunvouched\x12\x1d\n" +
+	"\tunvouched\x18) \x01(\bR\tunvouched\x12+\n" +
+	"\x11disagreeing_nodes\x18* \x03(\rR\x10disagreeingNodes\x12$\n" +
+	"\x0ewaits_for_time\x18+ \x01(\x06R\fwaitsForTime\x12\x1d\n" +
 	"\n" +
 	"disk_fault\x182 \x01(\tR\tdiskFault\x1aW\n" +
 	"\vCertificate\x12\x16\n" +
@@ -1585,10 +1633,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x14TransferLeaseRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\"\x17\n" +
-	"\x15TransferLeaseResponse\"\x93\x01\n" +
+	"\x15TransferLeaseResponse\"\xb8\x01\n" +
 	"\x10OrderNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x128\n" +
-	"\x05order\x18\x02 \x01(\x0e2\".waybill.v1.OrderNodeRequest.OrderR\x05order\"1\n" +
+	"\x05order\x18\x02 \x01(\x0e2\".waybill.v1.OrderNodeRequest.OrderR\x05order\x12#\n" +
+	"\rnext_revision\x18\x03 \x01(\x04R\fnextRevision\"1\n" +
 	"\x05Order\x12\v\n" +
 	"\aUNDRAIN\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\x10\n" +
@@ -1604,12 +1653,14 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12#\n" +
 	"\rdefault_value\x18\x03 \x01(\tR\fdefaultValue\x12\x18\n" +
 	"\ameaning\x18\x04 \x01(\tR\ameaning\"\x15\n" +
-	"\x13ListSettingsRequest\"G\n" +
+	"\x13ListSettingsRequest\"l\n" +
 	"\x14ListSettingsResponse\x12/\n" +
-	"\bsettings\x18\x01 \x03(\v2\x13.waybill.v1.SettingR\bsettings\"=\n" +
+	"\bsettings\x18\x01 \x03(\v2\x13.waybill.v1.SettingR\bsettings\x12#\n" +
+	"\rnext_revision\x18\x02 \x01(\x04R\fnextRevision\"b\n" +
 	"\x11SetSettingRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\x0f\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12#\n" +
+	"\rnext_revision\x18\x03 \x01(\x04R\fnextRevision\"\x0f\n" +
 	"\rStatusRequest\"\x83\x02\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1a\n" +
