@@ -293,7 +293,10 @@ type Route struct {
 	// The store that holds the lease or is about to, or zero if unknown.
 	Holder uint32 `protobuf:"varint,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	// The Raft term in which it does; the higher term is the newer news.
-	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// Only in the answer to Describe: the stores whose replicas are vouched for, in touch with the holder and caught up,
+	// its own among them. A holder of protocol 3 names none.
+	Current       []uint32 `protobuf:"varint,15,rep,packed,name=current,proto3" json:"current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +350,13 @@ func (x *Route) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Route) GetCurrent() []uint32 {
+	if x != nil {
+		return x.Current
+	}
+	return nil
 }
 
 // Move tells a client of a lease that recently left the node.
@@ -447,11 +457,12 @@ const file_api_wire_range_proto_rawDesc = "" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\f\n" +
 	"\bINCOMING\x10\x02\x12\f\n" +
-	"\bOUTGOING\x10\x03\"c\n" +
+	"\bOUTGOING\x10\x03\"}\n" +
 	"\x05Route\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"^\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
+	"\acurrent\x18\x0f \x03(\rR\acurrent\"^\n" +
 	"\x04Move\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x12\n" +

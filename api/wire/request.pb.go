@@ -654,10 +654,7 @@ type Response struct {
 	// Get with a lock: how many microseconds the holder kept the request before it read.
 	QueuedUs uint32 `protobuf:"varint,37,opt,name=queued_us,json=queuedUs,proto3" json:"queued_us,omitempty"`
 	// Prepare: if not zero, the part is not durable yet, and the vote holds only for a commit at or below this.
-	VoteUntil uint64 `protobuf:"fixed64,38,opt,name=vote_until,json=voteUntil,proto3" json:"vote_until,omitempty"`
-	// Describe: the stores whose replicas are vouched for, in touch with the holder and caught up, its own among them.
-	// A holder of protocol 3 names none.
-	Current       []uint32 `protobuf:"varint,60,rep,packed,name=current,proto3" json:"current,omitempty"`
+	VoteUntil     uint64 `protobuf:"fixed64,38,opt,name=vote_until,json=voteUntil,proto3" json:"vote_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,13 +862,6 @@ func (x *Response) GetVoteUntil() uint64 {
 		return x.VoteUntil
 	}
 	return 0
-}
-
-func (x *Response) GetCurrent() []uint32 {
-	if x != nil {
-		return x.Current
-	}
-	return nil
 }
 
 // Row is one version of a key.
@@ -2962,7 +2952,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
 	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\xfb\x05\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\xe1\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -2993,8 +2983,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\ahot_key\x18$ \x01(\fR\x06hotKey\x12\x1b\n" +
 	"\tqueued_us\x18% \x01(\rR\bqueuedUs\x12\x1d\n" +
 	"\n" +
-	"vote_until\x18& \x01(\x06R\tvoteUntil\x12\x18\n" +
-	"\acurrent\x18< \x03(\rR\acurrent\"}\n" +
+	"vote_until\x18& \x01(\x06R\tvoteUntil\"}\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
