@@ -106,9 +106,16 @@ func (s *State) Committed(id uint64) hlc.Timestamp {
 }
 
 // Restored returns when a restore last committed among keys that include this one, or zero.
-func (s *State) Restored(key []byte) (at hlc.Timestamp) {
+func (s *State) Restored(key []byte) hlc.Timestamp { return s.lastCommit(key, (*Import).Reserves) }
+
+// Replaced is Restored for the anchor of an own ID, which nothing else imports and no restore reserves.
+func (s *State) Replaced(anchor []byte) hlc.Timestamp {
+	return s.lastCommit(anchor, func(*Import) bool { return true })
+}
+
+func (s *State) lastCommit(key []byte, match func(*Import) bool) (at hlc.Timestamp) {
 	for _, imp := range s.Imports {
-		if imp.Reserves() && imp.Phase == Import_COMMITTED && imp.overlaps(key, nil) {
+		if match(imp) && imp.Phase == Import_COMMITTED && imp.overlaps(key, nil) {
 			at = max(at, imp.Timestamp)
 		}
 	}

@@ -25,13 +25,14 @@ func (o outcomes) ofTxn(id *wire.TxnID) (*command.Outcome, error) {
 	return outcome, err
 }
 
-// ofOwnID looks in the ID's row, and then in the record that the first release kept for it.
+// ofOwnID looks in the ID's row, and then in the record that the first release kept for it. A restore of all
+// keys ends every outcome that it does not bring back, though its job deletes their rows only afterwards (X6).
 func (o outcomes) ofOwnID(id *wire.TxnID) (*command.Outcome, error) {
 	row, err := o.core.env.Engine.Reads(o.brief).Get(id.Anchor, hlc.Max, o.state.Committed)
 	switch {
 	case err != nil:
 		return nil, err
-	case row.Timestamp == 0 || row.Deleted:
+	case row.Timestamp == 0 || row.Deleted || row.Timestamp < o.state.Replaced(id.Anchor):
 		return o.read(command.OutcomeRecord(id))
 	}
 	outcome := &command.Outcome{}
