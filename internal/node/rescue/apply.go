@@ -40,6 +40,9 @@ func (p *Plan) Apply(ctx context.Context, disk vfs.FS, dir string) (err error) {
 	if !same(own, p.surveys[own.Store]) {
 		return refuse("node %d's store is not as its survey has it: stop all surviving nodes, and survey each again", wire.NodeOf(own.Store))
 	}
+	if err := p.CheckStopped(ctx); err != nil {
+		return err
+	}
 	s := share{Plan: p, store: store, now: hlc.Timestamp(time.Now().Add(hlc.MaxOffset).UnixNano())}
 	if err := s.shutOutLost(disk); err != nil {
 		return err

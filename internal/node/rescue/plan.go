@@ -3,6 +3,7 @@ package rescue
 import (
 	"bytes"
 	"cmp"
+	"crypto/tls"
 	"maps"
 	"slices"
 
@@ -20,7 +21,10 @@ const leap = 1 << 32
 type Plan struct {
 	// Changes are in key order.
 	Changes []Change
+	// TLS, if the cluster has it, lets the plan ask the nodes whether they are running.
+	TLS *tls.Config
 
+	cluster    uint64
 	surveys    map[wire.StoreID]*Survey
 	lost       []uint32
 	generation uint64
@@ -90,7 +94,7 @@ func (p *Plan) admit(surveys []*Survey) error {
 		case slices.Contains(accounted, node):
 			return refuse("node %d has a survey, and is also lost or surveyed again", node)
 		}
-		p.surveys[s.Store], accounted = s, append(accounted, wire.NodeOf(s.Store))
+		p.cluster, p.surveys[s.Store], accounted = s.Cluster, s, append(accounted, wire.NodeOf(s.Store))
 	}
 	for _, s := range surveys {
 		for _, store := range s.Removed {

@@ -105,7 +105,7 @@ func TestSurveysMustAccountForEveryNode(t *testing.T) {
 		"also lost":            {[]uint32{2, 3, 4, 5}, func(*Survey) {}},
 		"no node 6":            {[]uint32{3, 4, 5, 6}, func(*Survey) {}},
 		"different clusters":   {[]uint32{3, 4, 5}, func(s *Survey) { s.Cluster++ }},
-		"has format 2":         {[]uint32{3, 4, 5}, func(s *Survey) { s.Version++ }},
+		"has format 3":         {[]uint32{3, 4, 5}, func(s *Survey) { s.Version++ }},
 		"started afresh":       {[]uint32{3, 4, 5}, func(s *Survey) { s.Members[0] = wire.NewStoreID(1, 1) }},
 		"own tables": {[]uint32{3, 4}, func(s *Survey) {
 			s.Removed, s.Replicas[0].Range().End, s.Replicas[0].Index = []wire.StoreID{5}, keys.Txns.Start, 9

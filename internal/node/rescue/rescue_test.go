@@ -18,6 +18,9 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
+// poll is how often a test looks for what it waits for.
+const poll = 20 * time.Millisecond
+
 type cluster struct {
 	*servertest.Cluster
 	t   *testing.T

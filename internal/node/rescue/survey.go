@@ -21,7 +21,7 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
-const surveyVersion = 1
+const surveyVersion = 2
 
 // Survey is what one store holds. Its JSON travels between machines.
 type Survey struct {
@@ -30,7 +30,9 @@ type Survey struct {
 	Store   wire.StoreID
 	// Members are all the stores that it knows of, and Removed those of decommissioned nodes.
 	Members, Removed []wire.StoreID
-	Replicas         []*Replica
+	// Addresses are where it last knew the members to be.
+	Addresses []string
+	Replicas  []*Replica
 }
 
 // Replica is one replica as it would be after applying its whole log.
@@ -69,6 +71,8 @@ func take(disk vfs.FS, store *server.Stopped) (*Survey, error) {
 	for _, m := range known.Members {
 		if s.Members = append(s.Members, m.Store); known.Policy.OrderFor(wire.NodeOf(m.Store)).GetKind() == wire.Order_REMOVED {
 			s.Removed = append(s.Removed, m.Store)
+		} else if m.Address != "" {
+			s.Addresses = append(s.Addresses, m.Address)
 		}
 	}
 	ids, err := replica.Stored(store.Engine)

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/apijson"
+	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/node/rescue"
 )
 
@@ -56,7 +57,8 @@ func recoverApplyCommand(a *app) *cobra.Command {
 		Use:   "apply SURVEY... --store D --lost N,...",
 		Short: "Make a stopped node's store serve without the lost nodes",
 		Long: `List the ranges that cannot serve without the lost nodes, and what each will go on from.
-With --yes, do this store's share. Give every surviving node the same surveys, before starting any.`,
+With --yes, do this store's share. Give every surviving node the same surveys, before starting any.
+It refuses while any node, lost or not, answers at its address with a store.`,
 		Example: "  waybill recover apply *.survey --store ./n1 --lost 2,3 --yes",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -67,8 +69,20 @@ With --yes, do this store's share. Give every surviving node the same surveys, b
 	cobra.CheckErr(cmd.MarkFlagRequired("lost"))
 	cmd.RunE = a.local(func(ctx context.Context, files []string) error {
 		plan, err := readPlan(files, *lost)
-		if err == nil && *yes {
+		if err != nil {
+			return err
+		}
+		if a.certsDir != "" {
+			certs, err := auth.Load(a.certsDir, auth.NodeName)
+			if err != nil {
+				return err
+			}
+			plan.TLS = certs.Client()
+		}
+		if *yes {
 			err = plan.Apply(ctx, vfs.Default, *store)
+		} else {
+			err = plan.CheckStopped(ctx)
 		}
 		if err != nil {
 			return err
