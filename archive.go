@@ -79,13 +79,8 @@ func (a *Archive) Links() (links []Link) {
 // Damage returns what is wrong with the manifests, or nil. Only Verify reads the objects.
 func (a *Archive) Damage() error { return errors.Join(a.catalog.Damage()...) }
 
-// CutShort returns the newest chain's damage, or nil. If there is any, the last of Links is not the latest.
-func (a *Archive) CutShort() error {
-	if len(a.catalog) == 0 {
-		return nil
-	}
-	return a.catalog[len(a.catalog)-1].Damage
-}
+// CutShort returns the damage that may hide the latest link, or nil. If there is any, none of Links passes for the latest.
+func (a *Archive) CutShort() error { return a.catalog.CutShort() }
 
 // Window is a period that includes both of its ends.
 type Window struct{ Start, End Timestamp }

@@ -15,7 +15,7 @@ var chainBugs = []bug{
 	},
 	{
 		"B10", "a range vouches for a parent that it has no record of",
-		[]edit{{"internal/ranges/command/witness.go", "return w.End == end })", "return w.End <= end })"}},
+		[]edit{{"internal/ranges/command/witness.go", "if w.End == end {", "if w.End <= end {"}},
 		"./internal/jobs/restore", "TestBackupStartsAfreshOnceAllDisksArePutBack",
 	},
 	{
@@ -30,7 +30,7 @@ var chainBugs = []bug{
 	},
 	{
 		"B11", "the cluster forgets the link that it published",
-		[]edit{{"internal/backups/chain/expect.go", "len(hash) == 0 ||", "len(hash) >= 0 ||"}},
+		[]edit{{"internal/backups/chain/expect.go", "len(t.Hash) == 0 ||", "len(t.Hash) >= 0 ||"}},
 		"./internal/jobs/restore", "TestLostLastLinksAreNoticed",
 	},
 	{

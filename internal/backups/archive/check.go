@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -76,6 +77,16 @@ func goAround(c chain.Chain, number *uint32, budget int, step func(l chain.Link,
 		}
 	}
 	return nil
+}
+
+// See fails unless a listing from here shows all of a manifest's objects. Other nodes have stored them, and have only
+// their own servers' word for it (B3).
+func See(ctx context.Context, store blob.Store, m *chainpb.Manifest) error {
+	_, err := listLink(ctx, store, chain.Link{Manifest: m}, &wire.CheckCursor{}, new(math.MaxInt))
+	if api.HasCode(err, api.Code_DAMAGED) {
+		return fmt.Errorf("the storage does not show what was just stored; the URL must lead every node to the same servers: %w", err)
+	}
+	return err
 }
 
 // listLink compares the size of a link's objects with that in its manifest.

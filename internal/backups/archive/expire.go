@@ -123,13 +123,12 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 // giveUp gives up the chains that are old enough and not in use. From then on no reader sees them.
 func (x Expiry) giveUp(ctx context.Context, store blob.Store, catalog chain.Catalog, inUse pins) (givenUp, spared []uint32, err error) {
 	old := catalog.Expirable(x.Before)
-	kept := catalog.Without(old)
 	for _, number := range old {
 		if inUse.holdsAny(number) {
 			spared = append(spared, number)
 			continue
 		}
-		heirs, _ := kept.Heirs(*catalog.Find(number))
+		heirs, _ := catalog.Heirs(*catalog.Find(number), old)
 		for _, heir := range heirs {
 			if err := x.check(heir); err != nil {
 				return nil, nil, err

@@ -46,21 +46,25 @@ func readInventory(ctx context.Context, store blob.Store, all bool) (inventory, 
 }
 
 func readChains(ctx context.Context, store blob.Store, first uint32, all bool) (s inventory, err error) {
-	var layout chain.Layout
-	// A needed file that is gone by the time it is read has given way to one that was not listed yet.
+	// A needed file that is gone by the time it is read has given way to one that was not listed yet. And a
+	// listing may have passed a chain before that got a link which a later chain then names.
+	var before []error
 	for range attempts {
 		if s.listed, err = listFiles(ctx, store, chain.ListPrefixes...); err != nil {
 			return inventory{}, err
 		}
 		s.listed = slices.DeleteFunc(s.listed, func(f chain.File) bool { return f.Chain < first })
-		layout = chain.NewLayout(s.listed)
+		layout := chain.NewLayout(s.listed).From(first)
 		wanted := slices.DeleteFunc(slices.Clone(s.listed), func(f chain.File) bool {
 			return !layout.Needs(f) && (!all || f.Prefix == chain.HeadsPrefix || layout.Expired(f.Chain))
 		})
 		if s.files, err = readAll(ctx, store, wanted, chain.File.Name); err != nil {
 			return inventory{}, err
 		}
-		if !slices.ContainsFunc(wanted, func(f chain.File) bool { return s.files[f] == nil && layout.Needs(f) }) {
+		s.catalog, s.unusable = layout.Assemble(s.files)
+		damage := s.catalog.Damage()
+		steady := len(damage) == 0 || slices.EqualFunc(damage, before, func(a, b error) bool { return a.Error() == b.Error() })
+		if before = damage; steady && !slices.ContainsFunc(wanted, func(f chain.File) bool { return s.files[f] == nil && layout.Needs(f) }) {
 			break
 		}
 	}
@@ -69,7 +73,6 @@ func readChains(ctx context.Context, store blob.Store, first uint32, all bool) (
 			s.expired = append(s.expired, f.Chain)
 		}
 	}
-	s.catalog, s.unusable = layout.Assemble(s.files)
 	return s, nil
 }
 

@@ -41,7 +41,7 @@ func (l Layout) Assemble(files map[File][]byte) (catalog Catalog, unusable []err
 			c.noteUnneeded(f, files[f], l.manifestOver(f.ID()).Prefix == BasesPrefix)
 		}
 	}
-	return catalog, unusable
+	return catalog.requireNamed(l), unusable
 }
 
 func isMerged(f File, content []byte) bool {
@@ -64,19 +64,17 @@ func (c *Chain) noteUnneeded(f File, content []byte, underBase bool) {
 // extend adds the next link, which some file shows to have existed, or records why it cannot.
 func (c *Chain) extend(f File, files map[File][]byte) {
 	link, err := decodeLink(f, files[f], vouchedHash(files, f.ID()))
-	if err == nil {
+	if c.Reach, c.ReachEnd = f.Last, 0; err == nil {
 		c.Jobs = append(c.Jobs, link.Job)
-	}
-	if c.Damage != nil {
-		return
 	}
 	next := uint32(0)
 	if len(c.Links) > 0 {
 		next = c.Last().Link + 1
 	}
 	switch {
+	case c.Damage != nil:
 	case f.First != next && f.Prefix != BasesPrefix:
-		f, err = File{LinksPrefix, c.Number, Run{next, next}}, damaged("is missing")
+		c.refuse(File{LinksPrefix, c.Number, Run{next, next}}, damaged("is missing"))
 	case err == nil && len(c.Links) > 0:
 		// If no marker vouches for the parent, it may be the stranger of the two, as may its own parents.
 		if err = link.continues(c.Last()); err != nil && vouchedHash(files, c.Last().ID()) == nil {
@@ -84,10 +82,17 @@ func (c *Chain) extend(f File, files map[File][]byte) {
 		}
 	}
 	if err != nil {
-		c.Damage = fmt.Errorf("the manifest of %v (%s) %w", f.ID(), f.Name(), err)
+		c.refuse(f, err)
 		return
 	}
-	c.Links = append(c.Links, link)
+	if c.Scope, c.ReachEnd = Union(c.Scope, chainpb.Set(link.Scope)), link.End; c.Damage == nil {
+		c.Links = append(c.Links, link)
+	}
+}
+
+// refuse ends the trusted links before a manifest, unless they have ended sooner.
+func (c *Chain) refuse(f File, why error) {
+	c.Damage = cmp.Or(c.Damage, fmt.Errorf("the manifest of %v (%s) %w", f.ID(), f.Name(), why))
 }
 
 // Head returns the file that is a link's head marker.

@@ -44,6 +44,11 @@ type Chain struct {
 	Links []Link
 	// Damage says why the chain had more links than Links, or is nil.
 	Damage error
+	// Reach is the number of the last link that is known to have existed, even past the damage. ReachEnd is that
+	// link's end, or zero if that is not known, and Scope is the keys of all such links, as far as they are known.
+	Reach    uint32
+	ReachEnd hlc.Timestamp
+	Scope    span.Set
 	// Merged stand in for runs of Links. They change what a restore reads, and never what it gives.
 	Merged []*chainpb.Merged
 	// Jobs wrote the chain's objects, those of links past the damage included.

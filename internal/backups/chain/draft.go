@@ -32,7 +32,7 @@ func (c Catalog) Draft(cluster string, want span.Set, full bool) (*chainpb.Manif
 		if want == nil {
 			want = span.Set{keys.Users}
 		}
-		m.Scope, m.Introduced = chainpb.Spans(want), chainpb.Spans(want)
+		m.Scope, m.Introduced, m.Earlier = chainpb.Spans(want), chainpb.Spans(want), c.tipsBefore(m.Chain)
 		return m, nil
 	}
 	newest := c[len(c)-1]
@@ -42,7 +42,7 @@ func (c Catalog) Draft(cluster string, want span.Set, full bool) (*chainpb.Manif
 	parent := newest.Last()
 	held := chainpb.Set(parent.Scope)
 	m.Chain, m.Link, m.Parent, m.LedgerAsOf = parent.Chain, parent.Link+1, parent.Hash, parent.LedgerAsOf
-	m.Scope, m.Introduced = chainpb.Spans(Union(held, want)), chainpb.Spans(Minus(want, held))
+	m.Scope, m.Introduced, m.Earlier = chainpb.Spans(Union(held, want)), chainpb.Spans(Minus(want, held)), c.tipsBefore(m.Chain)
 	return m, nil
 }
 

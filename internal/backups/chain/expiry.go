@@ -3,42 +3,32 @@ package chain
 import (
 	"slices"
 
+	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-// Expirable returns the chains that no time from before on needs. The newest one that can be read
-// always stays, and so does any after it, and any that has keys which no later chain has.
+// Expirable returns the chains that no time from before on needs. The last that has the latest state of
+// some keys always stays, and so does one that may have it once its damage is repaired.
 func (c Catalog) Expirable(before hlc.Timestamp) (numbers []uint32) {
-	for i, chain := range c {
-		next := slices.IndexFunc(c[i+1:], func(later Chain) bool { return len(later.Links) > 0 })
-		if next < 0 {
-			break
-		}
-		var end hlc.Timestamp
-		if len(chain.Links) > 0 {
-			end = chain.Last().End
-		}
-		// A damaged chain may be repaired, and may then reach as far as the full backup that replaced it.
-		if chain.Damage != nil {
-			end = max(end, c[i+1+next].Links[0].End)
-		}
-		if _, covered := c.Heirs(chain); end < before && covered {
+	for _, chain := range c {
+		if _, covered := c.Heirs(chain, nil); covered && c.endOf(chain) < before {
 			numbers = append(numbers, chain.Number)
 		}
 	}
 	return numbers
 }
 
-// Heirs returns the later chains that take over a chain's keys, and whether they have all of them.
-func (c Catalog) Heirs(of Chain) (heirs []Chain, covered bool) {
-	rest := of.users()
+// Heirs returns the later chains, other than some that are going, that take over a chain's keys and end no sooner.
+// It also reports whether they have all of the keys.
+func (c Catalog) Heirs(of Chain, going []uint32) (heirs []Chain, covered bool) {
+	rest, end := of.users(), c.endOf(of)
 	for _, later := range c {
-		if later.Number <= of.Number || len(later.Links) == 0 {
+		if later.Number <= of.Number || len(later.Links) == 0 || later.Last().End < end || slices.Contains(going, later.Number) {
 			continue
 		}
-		left := Minus(rest, later.users())
-		if len(rest) == 0 || !slices.EqualFunc(left, rest, span.Span.Equal) {
+		left := Minus(rest, chainpb.Set(later.Last().Scope))
+		if !slices.EqualFunc(left, rest, span.Span.Equal) {
 			heirs, rest = append(heirs, later), left
 		}
 		if len(rest) == 0 {

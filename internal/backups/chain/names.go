@@ -54,6 +54,8 @@ func ParseName(name string) (File, bool) {
 
 // Layout says, from the names under a URL alone, which files readers go by.
 type Layout struct {
+	// first is the lowest chain that was looked for.
+	first   uint32
 	expired map[uint32]bool
 	bases   map[uint32]uint32
 	// joined has, in order, each chain's joined links that lie in no other and after its base.
@@ -62,7 +64,7 @@ type Layout struct {
 
 // NewLayout returns the layout of some files.
 func NewLayout(files []File) Layout {
-	l := Layout{map[uint32]bool{}, map[uint32]uint32{}, map[uint32][]Run{}}
+	l := Layout{0, map[uint32]bool{}, map[uint32]uint32{}, map[uint32][]Run{}}
 	var joined []File
 	for _, f := range files {
 		switch f.Prefix {
@@ -84,6 +86,12 @@ func NewLayout(files []File) Layout {
 			l.joined[f.Chain] = append(l.joined[f.Chain], f.Run)
 		}
 	}
+	return l
+}
+
+// From returns the layout for one who passes over the chains below a number.
+func (l Layout) From(first uint32) Layout {
+	l.first = first
 	return l
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -27,12 +28,12 @@ func (c Catalog) wanted(want span.Set) span.Set {
 	return want
 }
 
-// users returns the users' keys that the chain has come to hold.
+// users returns the users' keys that the chain has come to hold, in lost links too. If nothing says, they may be any.
 func (c Chain) users() span.Set {
-	if len(c.Links) == 0 {
-		return nil
+	if len(c.Scope) == 0 {
+		return span.Set{keys.Users}
 	}
-	return UsersOf(chainpb.Set(c.Last().Scope))
+	return UsersOf(c.Scope)
 }
 
 // holding returns the links whose scope covers want. Scopes only grow, so these are the newest.
@@ -68,10 +69,10 @@ func (c Catalog) Windows(want span.Set) []*api.Window {
 // Nil wants all chains' keys. It never answers for another time or for fewer keys.
 func (c Catalog) Plan(asOf hlc.Timestamp, want span.Set) (*chainpb.Plan, error) {
 	if asOf == Latest && len(c) > 0 {
-		if damage := c[len(c)-1].Damage; damage != nil {
+		if damage := c.CutShort(); damage != nil {
 			return nil, c.refusal(api.AsError(damage).Code, want, "the latest backup cannot be read")
 		}
-		asOf = slices.MaxFunc(c.Links(), func(a, b Link) int { return cmp.Compare(a.End, b.End) }).End
+		asOf = c.End()
 	}
 	spans := c.wanted(want)
 	if chain, link, ok := c.covering(asOf, spans); ok {

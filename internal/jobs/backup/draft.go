@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -126,7 +127,7 @@ func (r *run) wanted(ctx context.Context) (span.Set, error) {
 func (r *run) renewIfDue(catalog chain.Catalog, now hlc.Timestamp) {
 	switch newest := catalog[len(catalog)-1]; {
 	case newest.Damage != nil:
-		if r.scheduled() || len(catalog) == 1 && len(newest.Jobs) == 0 {
+		if r.scheduled() || !slices.ContainsFunc(catalog, func(c chain.Chain) bool { return len(c.Jobs) > 0 }) {
 			r.renew(newest.Damage.Error())
 		}
 	case !newest.Last().Witnessed:

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -34,12 +35,14 @@ type Health struct {
 	Renewed string
 	// Damage is what is known to be wrong with the chain, and Unchecked why its storage could not be asked.
 	Damage, Unchecked error
+	// Earlier is what an earlier chain has lost since this one began.
+	Earlier error
 	// Schedule may be nil.
 	Schedule *api.BackupSchedule
 }
 
 // Health returns, in order, the state of each URL that has a hold on history or a schedule. It asks the
-// storage whether the newest link is still there.
+// storage whether the last links of the newest chains are still there.
 func (s *Service) Health(ctx context.Context) ([]*Health, error) {
 	schedules, err := s.ListSchedules(ctx, nil)
 	if err != nil {
@@ -59,14 +62,14 @@ func (s *Service) Health(ctx context.Context) ([]*Health, error) {
 		if err != nil {
 			return nil, err
 		}
-		h := &Health{URL: url, End: max(p.End, p.Covered), Renewed: p.Reason}
+		h := &Health{URL: url, End: covered(p), Renewed: p.Reason}
 		if scope := chainpb.Set(p.Scope); len(chain.Minus(span.Set{keys.Users}, scope)) > 0 {
 			h.Only = chain.Describe(scope)
 		}
 		if byURL[identity(location)] = h; p.Damage != "" {
 			h.Damage = errors.New(p.Damage)
 		} else if len(p.Head) > 0 {
-			asking.Go(func() { h.Damage, h.Unchecked = s.findLastLink(ctx, p) })
+			asking.Go(func() { h.Unchecked = s.findLastLinks(ctx, p, h) })
 		}
 	}
 	for _, schedule := range schedules.Schedules {
@@ -87,22 +90,44 @@ func (s *Service) Health(ctx context.Context) ([]*Health, error) {
 	return all, nil
 }
 
-// findLastLink takes one request if all is well.
-func (s *Service) findLastLink(ctx context.Context, p *wire.Protection) (damage, err error) {
+// findLastLinks notes in h which of the links that the cluster knows to be their chains' last are missing.
+func (s *Service) findLastLinks(ctx context.Context, p *wire.Protection, h *Health) error {
 	store, err := s.cfg.Blobs(ctx, p.Url)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	id := chain.ID{Chain: p.Chain, Link: p.Link}
+	for _, tip := range tipsOf(p) {
+		damage, err := findLink(ctx, store, tip)
+		if err != nil {
+			return err
+		}
+		if tip.Chain == p.Chain {
+			h.Damage = damage
+		} else {
+			h.Earlier = cmp.Or(h.Earlier, damage)
+		}
+	}
+	return nil
+}
+
+// findLink takes one request if the link's manifest is there, and two if its chain has expired.
+func findLink(ctx context.Context, store blob.Store, tip *chainpb.Tip) (damage, err error) {
+	if len(tip.Hash) == 0 {
+		return nil, nil
+	}
+	id := chain.ID{Chain: tip.Chain, Link: tip.Link}
 	file, err := store.Get(ctx, id.ManifestName())
 	if err != nil && !api.HasCode(err, api.Code_NOT_FOUND) {
 		return nil, err
 	}
-	if _, _, err := chain.Unwrap(file); err == nil && bytes.Equal(chain.Hash(file), p.Head) {
+	if _, _, err := chain.Unwrap(file); err == nil && bytes.Equal(chain.Hash(file), tip.Hash) {
 		return nil, nil
 	}
-	catalog, err := archive.Load(ctx, store)
-	if c := catalog.Expect(id, p.Head).Find(id.Chain); err == nil && c != nil {
+	if _, err := store.Get(ctx, chain.ExpiredName(tip.Chain)); !api.HasCode(err, api.Code_NOT_FOUND) {
+		return nil, err
+	}
+	catalog, err := archive.LoadFrom(ctx, store, tip.Chain)
+	if c := catalog.Expect(tip).Find(id.Chain); err == nil && c != nil {
 		return c.Damage, nil
 	}
 	return nil, err

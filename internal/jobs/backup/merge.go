@@ -81,8 +81,11 @@ func completeMerged(ctx context.Context, m *chainpb.Merged, plan *chainpb.Plan, 
 	hull := chain.Hull(chainpb.Set(plan.Spans))
 	whole := &chainpb.Manifest{Scope: []*chainpb.Span{{Start: hull.Start, End: hull.End}}}
 	err := complete(ctx, whole, calls, store, uniqueName(chain.DataPrefix(m.Job)+"index-"), limits)
-	m.Root, m.Bytes, m.Writers = whole.Root, whole.Bytes, whole.Writers
-	return err
+	if err != nil {
+		return err
+	}
+	m.Root, m.Bytes, m.Writers, whole.Job = whole.Root, whole.Bytes, whole.Writers, m.Job
+	return archive.See(ctx, store, whole)
 }
 
 // merger is one owner's work on a job that adds merged or joined links, or a base, to one chain.

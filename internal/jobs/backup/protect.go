@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -135,7 +136,24 @@ func Load(ctx context.Context, db *kv.DB, store blob.Store, url string) (chain.C
 }
 
 func expect(catalog chain.Catalog, p *wire.Protection) chain.Catalog {
-	return catalog.Expect(chain.ID{Chain: p.GetChain(), Link: p.GetLink()}, p.GetHead())
+	return catalog.Expect(tipsOf(p)...)
+}
+
+// tipsOf returns how far the cluster knows a URL's chains to have come, the newest first.
+func tipsOf(p *wire.Protection) []*chainpb.Tip {
+	if len(p.GetHead()) == 0 {
+		return nil
+	}
+	return append([]*chainpb.Tip{{Chain: p.Chain, Link: p.Link, Hash: p.Head, End: p.End, Reach: p.Link, Scope: p.Scope}}, p.Earlier...)
+}
+
+// covered returns the highest end of a link that is known to be published. The end of a hold may be that of none.
+// The first release recorded no heads, and no URLs.
+func covered(p *wire.Protection) hlc.Timestamp {
+	if len(p.GetHead()) == 0 && p.GetUrl() != "" {
+		return p.Covered
+	}
+	return max(p.GetCovered(), p.GetEnd())
 }
 
 func readProtection(ctx context.Context, db *kv.DB, location blob.Location) (*wire.Protection, error) {
@@ -149,14 +167,21 @@ func editProtection(ctx context.Context, db *kv.DB, location blob.Location, edit
 // protect moves the URL's protection up to a link that has been published.
 func (r *run) protect(ctx context.Context, link chain.Link) error {
 	return editProtection(ctx, r.DB, r.location, func(old *wire.Protection) *wire.Protection {
-		covered := max(old.GetCovered(), old.GetEnd(), link.End)
+		reached := max(covered(old), link.End)
 		if old != nil && !supersedes(link.Manifest, old) {
-			old.Covered = covered
+			if old.Covered = reached; link.Chain < old.Chain {
+				old.Earlier = chain.Furthest(append(old.Earlier, link.Tip())...)
+			}
 			return old
 		}
 		p := &wire.Protection{
 			Version: protectionVersion, Chain: link.Chain, Link: link.Link, Head: link.Hash, Scope: link.Scope, End: link.End,
-			Url: r.location.String(), Covered: covered, Reason: link.Reason,
+			Url: r.location.String(), Covered: reached, Reason: link.Reason, Earlier: link.Earlier,
+		}
+		for _, t := range tipsOf(old) {
+			if t.Chain < link.Chain && (old.Chain == link.Chain || t.End > link.End) {
+				p.Earlier = chain.Furthest(append(slices.Clip(p.Earlier), t)...)
+			}
 		}
 		if link.Link > 0 && old.GetChain() == link.Chain {
 			p.Reason, p.Checked = old.Reason, cmp.Or(r.checked, old.Checked)
@@ -181,7 +206,7 @@ func (r *run) noteDamage(ctx context.Context, number uint32, damage string) erro
 func protectInCase(ctx context.Context, db *kv.DB, location blob.Location, draft *chainpb.Manifest) error {
 	return editProtection(ctx, db, location, func(p *wire.Protection) *wire.Protection {
 		if p == nil {
-			p = &wire.Protection{Version: protectionVersion, Chain: draft.Chain, End: draft.End}
+			p = &wire.Protection{Version: protectionVersion, Chain: draft.Chain, End: draft.End, Url: location.String()}
 		}
 		p.Scope = chainpb.Spans(chain.Union(chainpb.Set(p.Scope), chainpb.Set(draft.Scope)))
 		return p

@@ -143,8 +143,9 @@ func (r *run) load(ctx context.Context) (catalog chain.Catalog, err error) {
 	if r.published, err = readProtection(ctx, r.DB, r.location); err != nil {
 		return nil, err
 	}
-	// Older chains have no say unless the one to extend is damaged, and a URL may hold years of them.
-	oldest := cmp.Or(r.req.Chain, r.published.GetChain())
+	// The chain before the newest may end later. Older ones have no say unless there is damage, and a URL may hold
+	// years of them.
+	oldest := cmp.Or(r.req.Chain, max(r.published.GetChain(), 1)-1)
 	if r.saved.Draft != nil {
 		oldest = min(oldest, r.saved.Draft.Chain) // This job's manifest, or a rival's, may have taken its place there.
 	}
@@ -187,6 +188,9 @@ func (r *run) addLink(ctx context.Context, catalog chain.Catalog, claimed <-chan
 	case <-claimed:
 	case <-ctx.Done():
 		return chain.Link{}, ctx.Err()
+	}
+	if err := archive.See(ctx, r.store, manifest); err != nil {
+		return chain.Link{}, err
 	}
 	r.saved.Publishing = true
 	if err := r.save(ctx); err != nil {

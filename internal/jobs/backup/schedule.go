@@ -112,7 +112,7 @@ func (s *Service) ListSchedules(ctx context.Context, _ *api.ListSchedulesRequest
 			return nil, err
 		}
 		schedule := row.Schedule
-		schedule.Covered, schedule.Damage = max(p.GetCovered(), p.GetEnd()), p.GetDamage()
+		schedule.Covered, schedule.Damage = covered(p), p.GetDamage()
 		every := time.Duration(schedule.Every)
 		schedule.Overdue = now > hlc.Add(max(schedule.Covered, row.Since), every+max(every/2, minLateness))
 		resp.Schedules = append(resp.Schedules, schedule)

@@ -50,6 +50,9 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Catalog, draft *cha
 	end := max(now, draft.Start+1, parentEnd+1)
 	r.handle.Report("recording the link in its ranges", 0, 0, "")
 	diverged, err := r.witness(ctx, &wire.Witness{End: end, Parent: parentEnd, Chain: draft.Chain}, scope, parentScope)
+	if err == nil && !diverged && draft.Link > 0 {
+		diverged, err = r.askForOthers(ctx, catalog, draft, end)
+	}
 	if err != nil {
 		return err
 	}
@@ -62,6 +65,22 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Catalog, draft *cha
 	}
 	draft.End = end
 	return nil
+}
+
+// askForOthers reports whether a range lacks the record of another chain that ends after an incremental starts.
+// The two will cover the same times, and so must be of one history.
+func (r *run) askForOthers(ctx context.Context, catalog chain.Catalog, draft *chainpb.Manifest, end hlc.Timestamp) (diverged bool, err error) {
+	for _, c := range catalog {
+		last := max(c.Tip().End, c.ReachEnd)
+		if c.Number == draft.Chain || last <= draft.Start {
+			continue
+		}
+		shared := chain.Minus(c.Scope, chain.Minus(c.Scope, chainpb.Set(draft.Scope)))
+		if diverged, err = r.witness(ctx, &wire.Witness{End: end, Parent: last, Chain: c.Number}, shared, shared); diverged || err != nil {
+			break
+		}
+	}
+	return diverged, err
 }
 
 func (r *run) oldest(ctx context.Context, scope span.Set) (oldest hlc.Timestamp, err error) {
@@ -82,8 +101,10 @@ func (r *run) oldest(ctx context.Context, scope span.Set) (oldest hlc.Timestamp,
 // lastWitnessed returns the end and scope of the URL's newest link, even a lost one, or zero if no range
 // has been asked to witness it.
 func (r *run) lastWitnessed(catalog chain.Catalog) (end hlc.Timestamp, scope span.Set) {
-	if len(r.published.GetHead()) > 0 {
-		end, scope = r.published.End, chainpb.Set(r.published.Scope)
+	for _, t := range tipsOf(r.published) {
+		if t.End > end {
+			end, scope = t.End, chainpb.Set(t.Scope)
+		}
 	}
 	for _, l := range catalog.Links() {
 		if l.Witnessed && l.End >= end {
@@ -119,6 +140,9 @@ func (r *run) witness(ctx context.Context, link *wire.Witness, scope, parentScop
 	url := fnv.New64a()
 	url.Write([]byte(identity(r.location)))
 	link.Url = url.Sum64()
+	if link.UnneededBefore, err = r.unneededBefore(ctx, link.End); err != nil {
+		return false, err
+	}
 	added := chain.Minus(scope, parentScope)
 	for _, s := range slices.Concat(chain.Minus(scope, added), added) {
 		err := r.DB.Router().Each(ctx, s, observeAtOnce, func(s span.Span) *wire.Request {
@@ -132,4 +156,15 @@ func (r *run) witness(ctx context.Context, link *wire.Witness, scope, parentScop
 		}
 	}
 	return diverged, nil
+}
+
+// unneededBefore returns a time before which only links of released URLs end. A first backup that is still
+// running has no record yet, and is given as long as its history is held.
+func (r *run) unneededBefore(ctx context.Context, now hlc.Timestamp) (hlc.Timestamp, error) {
+	held, err := Protections(ctx, r.DB)
+	before := now - min(now, uint64(MaxHold))
+	for _, p := range held {
+		before = min(before, p.End)
+	}
+	return before, err
 }

@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -255,7 +256,7 @@ func TestRacingUpkeepLeavesAChainThatVerifiesAndHasEveryKeptTime(t *testing.T) {
 	c.requireRestores(moments[len(moments)-3:]...)
 }
 
-// B9: the server takes an object and loses it, which nothing but reading it back can show.
+// B9: the server takes an object and alters it, which nothing but reading it back can show.
 func TestExpiryGivesUpNothingUnlessWhatTakesItsPlaceReadsBack(t *testing.T) {
 	c := seeded(t, 1)
 	moments := c.extend(3)
@@ -264,7 +265,8 @@ func TestExpiryGivesUpNothingUnlessWhatTakesItsPlaceReadsBack(t *testing.T) {
 		var lost atomic.Bool
 		c.blobs.SetFault(func(ctx context.Context, call blobtest.Call) error {
 			if calls(blobtest.OpPut, "data/", true)(call) && strings.HasSuffix(call.Name, "-0.pack") && !lost.Swap(true) {
-				return store.Delete(ctx, call.Name)
+				data, err := store.Get(ctx, call.Name)
+				return cmp.Or(err, store.Put(ctx, call.Name, make([]byte, len(data))))
 			}
 			return nil
 		})

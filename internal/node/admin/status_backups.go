@@ -20,6 +20,8 @@ func (f findings) judgeBackups(r report) {
 
 func (f findings) judgeChain(r report, b *backup.Health, age time.Duration) {
 	switch kept := max(f.settings.History, backup.MaxHold); {
+	case b.End == 0 && b.Schedule == nil:
+		r.note("No backup to %s is known to have been made.", b.URL)
 	case b.End == 0:
 		r.note("The schedule for %s has made no backup yet.", b.URL)
 	case b.Damage != nil && b.Schedule != nil:
@@ -36,6 +38,9 @@ func (f findings) judgeChain(r report, b *backup.Health, age time.Duration) {
 		r.note("The backup at %s is %v old, and has only %s.", b.URL, age, b.Only)
 	default:
 		r.note("The backup at %s is %v old.", b.URL, age)
+	}
+	if b.Earlier != nil && b.Damage == nil {
+		r.problem("An earlier chain at %s is damaged: %v. Put that back, or give its times up with 'waybill backup expire'.", b.URL, b.Earlier)
 	}
 	if b.Renewed != "" {
 		r.note("The chain at %s was started because %s.", b.URL, b.Renewed)

@@ -13,14 +13,19 @@ import (
 const (
 	// maxAttempts bounds the links that may turn out to be one chain's last: failed backups leave some.
 	maxAttempts = 8
-	// maxWitnessed bounds the links of all chains together.
-	maxWitnessed = 64
+	// maxReleased bounds the links of the URLs that the cluster no longer backs up to.
+	maxReleased = 64
 )
 
 // HasWitnessed reports whether the range's log holds all that a link with this end has of some keys (B10).
 func (s *State) HasWitnessed(end hlc.Timestamp, keys span.Span) bool {
-	i := slices.IndexFunc(s.Witnessed, func(w *Witnessed) bool { return w.End == end })
-	return i >= 0 && len(setOf(s.Witnessed[i].Spans).Gaps(keys)) == 0
+	var spans []*wire.Span
+	for _, w := range s.Witnessed {
+		if w.End == end {
+			spans = append(spans, w.Spans...)
+		}
+	}
+	return len(spans) > 0 && len(setOf(spans).Gaps(keys)) == 0
 }
 
 // WithWitnessed returns a copy of the state that has witnessed a link for some keys, and has forgotten the
@@ -30,7 +35,7 @@ func (s *State) WithWitnessed(link *wire.Witness, keys span.Span) *State {
 	next.Witnessed = joinWitnessed(next.Witnessed, []*Witnessed{
 		{Url: link.Url, Chain: link.Chain, End: link.End, Spans: []*wire.Span{wire.NewSpan(clone(keys))}},
 	})
-	attempts, others := 0, 0
+	attempts, released := 0, 0
 	next.Witnessed = slices.DeleteFunc(next.Witnessed, func(w *Witnessed) bool {
 		switch {
 		case w.End == link.End || w.End == link.Parent:
@@ -38,25 +43,29 @@ func (s *State) WithWitnessed(link *wire.Witness, keys span.Span) *State {
 		case w.Url == link.Url && w.Chain == link.Chain:
 			attempts++
 			return w.End < link.Parent || attempts > maxAttempts
-		case w.Url == link.Url && w.Chain+1 < link.Chain:
-			return true // The chain before this one goes on while this one's full backup is made.
+		case w.Url == link.Url:
+			// The chain before this one goes on while this one's full backup is made.
+			return w.Chain+1 < link.Chain && w.End < link.Parent
+		case w.End < link.UnneededBefore:
+			released++
+			return released > maxReleased
 		}
-		others++
-		return others > maxWitnessed
+		return false
 	})
 	return next
 }
 
-// joinWitnessed returns the links of both lists, newest first. It may change the entries of the first.
+// joinWitnessed returns the links of both lists, newest first. It may change the entries of the first. Links of
+// two chains may have one end, and each chain drops only its own record.
 func joinWitnessed(ours, theirs []*Witnessed) []*Witnessed {
 	for _, w := range theirs {
-		if i := slices.IndexFunc(ours, func(o *Witnessed) bool { return o.End == w.End }); i >= 0 {
+		if i := slices.IndexFunc(ours, func(o *Witnessed) bool { return o.End == w.End && o.Url == w.Url && o.Chain == w.Chain }); i >= 0 {
 			ours[i].Spans = spansOf(append(setOf(ours[i].Spans), setOf(w.Spans)...))
 		} else {
 			ours = append(ours, w)
 		}
 	}
-	slices.SortFunc(ours, func(a, b *Witnessed) int { return cmp.Compare(b.End, a.End) })
+	slices.SortStableFunc(ours, func(a, b *Witnessed) int { return cmp.Compare(b.End, a.End) })
 	return ours
 }
 

@@ -31,3 +31,25 @@ func TestFailingBackupsPushOutNeitherTheirParentNorAnotherChainsLink(t *testing.
 	require.True(t, s.HasWitnessed(100, all))
 	require.Len(t, s.Witnessed, 3+maxAttempts)
 }
+
+func TestChainsWhoseLinksHaveOneEndKeepTheirOwnRecords(t *testing.T) {
+	all := keysFrom("a", "z")
+	for _, other := range []*wire.Witness{{End: 10, Url: 8, Chain: 1}, {End: 10, Url: 7, Chain: 2}} {
+		s := (&State{}).WithWitnessed(&wire.Witness{End: 10, Url: 7, Chain: 1}, all).WithWitnessed(other, all)
+		for end := uint64(11); end < 14; end++ {
+			s = s.WithWitnessed(&wire.Witness{End: end, Parent: end - 1, Url: 7, Chain: 1}, all)
+		}
+		require.True(t, s.HasWitnessed(10, all))
+	}
+}
+
+func TestOnlyTheRecordsOfReleasedURLsAreCrowdedOut(t *testing.T) {
+	all, s := keysFrom("a", "z"), &State{}
+	for url := uint64(1); url <= 300; url++ {
+		s = s.WithWitnessed(&wire.Witness{End: url, Url: url, Chain: 1}, all)
+	}
+	require.True(t, s.HasWitnessed(1, all))
+	s = s.WithWitnessed(&wire.Witness{End: 301, Url: 301, Chain: 1, UnneededBefore: 200}, all)
+	require.True(t, s.HasWitnessed(200, all))
+	require.Len(t, s.Witnessed, 102+maxReleased)
+}
