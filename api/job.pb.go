@@ -28,7 +28,7 @@ const (
 	// Waiting for a decision.
 	Job_HELD      Job_State = 1
 	Job_SUCCEEDED Job_State = 2
-	// Failed or cancelled, and with its work undone.
+	// Failed or cancelled, and with its work undone, unless the error is OUTCOME_UNKNOWN.
 	Job_FAILED    Job_State = 3
 	Job_CANCELLED Job_State = 4
 )
@@ -95,7 +95,10 @@ type Job struct {
 	// Once held or succeeded, the kind's own result message, such as ImportResult.
 	Result []byte `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
 	// Why the job failed or, while it still runs, why its work is being undone.
-	Error         *Error `protobuf:"bytes,10,opt,name=error,proto3" json:"error,omitempty"`
+	Error *Error `protobuf:"bytes,10,opt,name=error,proto3" json:"error,omitempty"`
+	// The job kept ending the nodes that ran it, and is too far on to fail. It counts as running, but no node runs it
+	// until it is cancelled, which tries it again.
+	Parked        bool `protobuf:"varint,11,opt,name=parked,proto3" json:"parked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +201,13 @@ func (x *Job) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *Job) GetParked() bool {
+	if x != nil {
+		return x.Parked
+	}
+	return false
 }
 
 // Progress says how far a running job has come.
@@ -409,7 +419,7 @@ var File_api_job_proto protoreflect.FileDescriptor
 const file_api_job_proto_rawDesc = "" +
 	"\n" +
 	"\rapi/job.proto\x12\n" +
-	"waybill.v1\x1a\x0fapi/error.proto\"\xff\x02\n" +
+	"waybill.v1\x1a\x0fapi/error.proto\"\x97\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12+\n" +
@@ -421,7 +431,8 @@ const file_api_job_proto_rawDesc = "" +
 	"\bprogress\x18\b \x01(\v2\x14.waybill.v1.ProgressR\bprogress\x12\x16\n" +
 	"\x06result\x18\t \x01(\fR\x06result\x12'\n" +
 	"\x05error\x18\n" +
-	" \x01(\v2\x11.waybill.v1.ErrorR\x05error\"H\n" +
+	" \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x16\n" +
+	"\x06parked\x18\v \x01(\bR\x06parked\"H\n" +
 	"\x05State\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\b\n" +
 	"\x04HELD\x10\x01\x12\r\n" +

@@ -85,7 +85,9 @@ type JobRecord struct {
 	// Job.error stems from a cancel.
 	Cancelled bool `protobuf:"varint,7,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	// That of the job's claim, so that a checkpoint is fenced without the roster.
-	Token         uint64 `protobuf:"fixed64,8,opt,name=token,proto3" json:"token,omitempty"`
+	Token uint64 `protobuf:"fixed64,8,opt,name=token,proto3" json:"token,omitempty"`
+	// How many owners in a row have ended while they ran the job.
+	OwnersLost    uint32 `protobuf:"varint,9,opt,name=owners_lost,json=ownersLost,proto3" json:"owners_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +174,13 @@ func (x *JobRecord) GetCancelled() bool {
 func (x *JobRecord) GetToken() uint64 {
 	if x != nil {
 		return x.Token
+	}
+	return 0
+}
+
+func (x *JobRecord) GetOwnersLost() uint32 {
+	if x != nil {
+		return x.OwnersLost
 	}
 	return 0
 }
@@ -310,7 +319,9 @@ type ImportEntry struct {
 	Counted bool   `protobuf:"varint,10,opt,name=counted,proto3" json:"counted,omitempty"`
 	Skipped uint64 `protobuf:"varint,11,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	// How many rows it staged, once it has staged them all. Those that it skips are among them.
-	Rows          *uint64 `protobuf:"varint,12,opt,name=rows,proto3,oneof" json:"rows,omitempty"`
+	Rows *uint64 `protobuf:"varint,12,opt,name=rows,proto3,oneof" json:"rows,omitempty"`
+	// The keys whose ranges lost their part of a committed import, as in a recovery.
+	Lost          []*Span `protobuf:"bytes,13,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +438,13 @@ func (x *ImportEntry) GetRows() uint64 {
 		return *x.Rows
 	}
 	return 0
+}
+
+func (x *ImportEntry) GetLost() []*Span {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
 }
 
 // ImportCommits is the one row that lists the undecided imports that are committing. None overlaps another.
@@ -785,7 +803,7 @@ var File_api_wire_job_proto protoreflect.FileDescriptor
 
 const file_api_wire_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/wire/job.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\rapi/job.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xee\x01\n" +
+	"\x12api/wire/job.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\rapi/job.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\x8f\x02\n" +
 	"\tJobRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
 	"\x03job\x18\x02 \x01(\v2\x0f.waybill.v1.JobR\x03job\x12\x12\n" +
@@ -796,7 +814,9 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\breleased\x18\x05 \x01(\bR\breleased\x12 \n" +
 	"\virrevocable\x18\x06 \x01(\bR\virrevocable\x12\x1c\n" +
 	"\tcancelled\x18\a \x01(\bR\tcancelled\x12\x14\n" +
-	"\x05token\x18\b \x01(\x06R\x05token\"\xec\x01\n" +
+	"\x05token\x18\b \x01(\x06R\x05token\x12\x1f\n" +
+	"\vowners_lost\x18\t \x01(\rR\n" +
+	"ownersLost\"\xec\x01\n" +
 	"\tJobRoster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
 	"\x06claims\x18\x02 \x03(\v2\x1d.waybill.wire.JobRoster.ClaimR\x06claims\x1a\x8d\x01\n" +
@@ -814,7 +834,7 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\aRunning\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x120\n" +
 	"\bprogress\x18\x02 \x01(\v2\x14.waybill.v1.ProgressR\bprogress\x12\x1b\n" +
-	"\tsole_copy\x18\x03 \x01(\bR\bsoleCopy\"\xca\x03\n" +
+	"\tsole_copy\x18\x03 \x01(\bR\bsoleCopy\"\xf2\x03\n" +
 	"\vImportEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -831,7 +851,8 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\acounted\x18\n" +
 	" \x01(\bR\acounted\x12\x18\n" +
 	"\askipped\x18\v \x01(\x04R\askipped\x12\x17\n" +
-	"\x04rows\x18\f \x01(\x04H\x00R\x04rows\x88\x01\x01\"4\n" +
+	"\x04rows\x18\f \x01(\x04H\x00R\x04rows\x88\x01\x01\x12&\n" +
+	"\x04lost\x18\r \x03(\v2\x12.waybill.wire.SpanR\x04lost\"4\n" +
 	"\aOutcome\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +
@@ -879,8 +900,8 @@ var file_api_wire_job_proto_goTypes = []any{
 	(*JobOwner_Running)(nil),   // 9: waybill.wire.JobOwner.Running
 	(*api.Job)(nil),            // 10: waybill.v1.Job
 	(ImportStep_OnExisting)(0), // 11: waybill.wire.ImportStep.OnExisting
-	(*api.ImportResult)(nil),   // 12: waybill.v1.ImportResult
-	(*Span)(nil),               // 13: waybill.wire.Span
+	(*Span)(nil),               // 12: waybill.wire.Span
+	(*api.ImportResult)(nil),   // 13: waybill.v1.ImportResult
 	(*api.Progress)(nil),       // 14: waybill.v1.Progress
 }
 var file_api_wire_job_proto_depIdxs = []int32{
@@ -889,16 +910,17 @@ var file_api_wire_job_proto_depIdxs = []int32{
 	9,  // 2: waybill.wire.JobOwner.running:type_name -> waybill.wire.JobOwner.Running
 	0,  // 3: waybill.wire.ImportEntry.outcome:type_name -> waybill.wire.ImportEntry.Outcome
 	11, // 4: waybill.wire.ImportEntry.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	4,  // 5: waybill.wire.ImportCommits.imports:type_name -> waybill.wire.ImportEntry
-	12, // 6: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
-	13, // 7: waybill.wire.ImportCheckpoint.done:type_name -> waybill.wire.Span
-	12, // 8: waybill.wire.ImportCheckpoint.so_far:type_name -> waybill.v1.ImportResult
-	14, // 9: waybill.wire.JobOwner.Running.progress:type_name -> waybill.v1.Progress
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 5: waybill.wire.ImportEntry.lost:type_name -> waybill.wire.Span
+	4,  // 6: waybill.wire.ImportCommits.imports:type_name -> waybill.wire.ImportEntry
+	13, // 7: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
+	12, // 8: waybill.wire.ImportCheckpoint.done:type_name -> waybill.wire.Span
+	13, // 9: waybill.wire.ImportCheckpoint.so_far:type_name -> waybill.v1.ImportResult
+	14, // 10: waybill.wire.JobOwner.Running.progress:type_name -> waybill.v1.Progress
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_job_proto_init() }

@@ -92,8 +92,11 @@ const (
 	// Physically removes the rows that will never show: all of a fenced import's, or a committed one's
 	// dormant rows.
 	ImportStep_CLEAR ImportStep_Step = 5
-	// Counts the rows that CLEAR would remove.
+	// Counts the rows that CLEAR would remove or, from protocol 4, all those of an undecided import.
 	ImportStep_COUNT ImportStep_Step = 7
+	// From protocol 4, and at any time: gives the import's Stage in Response.stage. With a timestamp, any answer but
+	// SHOWN is confirmed through the log.
+	ImportStep_INQUIRE ImportStep_Step = 8
 )
 
 // Enum value maps for ImportStep_Step.
@@ -107,6 +110,7 @@ var (
 		4: "FENCE",
 		5: "CLEAR",
 		7: "COUNT",
+		8: "INQUIRE",
 	}
 	ImportStep_Step_value = map[string]int32{
 		"BEGIN":     0,
@@ -117,6 +121,7 @@ var (
 		"FENCE":     4,
 		"CLEAR":     5,
 		"COUNT":     7,
+		"INQUIRE":   8,
 	}
 )
 
@@ -145,6 +150,65 @@ func (x ImportStep_Step) Number() protoreflect.EnumNumber {
 // Deprecated: Use ImportStep_Step.Descriptor instead.
 func (ImportStep_Step) EnumDescriptor() ([]byte, []int) {
 	return file_api_wire_request_proto_rawDescGZIP(), []int{23, 0}
+}
+
+// Stage is how far an import has come in one range.
+type ImportStep_Stage int32
+
+const (
+	// If the range ever knew the import, it was decided at or before Response.timestamp.
+	ImportStep_UNKNOWN ImportStep_Stage = 0
+	ImportStep_STAGING ImportStep_Stage = 1
+	// The range can commit it at or above Response.timestamp.
+	ImportStep_PROMISED ImportStep_Stage = 2
+	// It committed at Response.timestamp.
+	ImportStep_SHOWN  ImportStep_Stage = 3
+	ImportStep_FENCED ImportStep_Stage = 4
+)
+
+// Enum value maps for ImportStep_Stage.
+var (
+	ImportStep_Stage_name = map[int32]string{
+		0: "UNKNOWN",
+		1: "STAGING",
+		2: "PROMISED",
+		3: "SHOWN",
+		4: "FENCED",
+	}
+	ImportStep_Stage_value = map[string]int32{
+		"UNKNOWN":  0,
+		"STAGING":  1,
+		"PROMISED": 2,
+		"SHOWN":    3,
+		"FENCED":   4,
+	}
+)
+
+func (x ImportStep_Stage) Enum() *ImportStep_Stage {
+	p := new(ImportStep_Stage)
+	*p = x
+	return p
+}
+
+func (x ImportStep_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ImportStep_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_wire_request_proto_enumTypes[2].Descriptor()
+}
+
+func (ImportStep_Stage) Type() protoreflect.EnumType {
+	return &file_api_wire_request_proto_enumTypes[2]
+}
+
+func (x ImportStep_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ImportStep_Stage.Descriptor instead.
+func (ImportStep_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{23, 1}
 }
 
 // OnExisting is an import's rule for a key that has a live row when it commits.
@@ -188,11 +252,11 @@ func (x ImportStep_OnExisting) String() string {
 }
 
 func (ImportStep_OnExisting) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_wire_request_proto_enumTypes[2].Descriptor()
+	return file_api_wire_request_proto_enumTypes[3].Descriptor()
 }
 
 func (ImportStep_OnExisting) Type() protoreflect.EnumType {
-	return &file_api_wire_request_proto_enumTypes[2]
+	return &file_api_wire_request_proto_enumTypes[3]
 }
 
 func (x ImportStep_OnExisting) Number() protoreflect.EnumNumber {
@@ -201,7 +265,7 @@ func (x ImportStep_OnExisting) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_OnExisting.Descriptor instead.
 func (ImportStep_OnExisting) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{23, 1}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{23, 2}
 }
 
 type MergeStep_Step int32
@@ -254,11 +318,11 @@ func (x MergeStep_Step) String() string {
 }
 
 func (MergeStep_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_wire_request_proto_enumTypes[3].Descriptor()
+	return file_api_wire_request_proto_enumTypes[4].Descriptor()
 }
 
 func (MergeStep_Step) Type() protoreflect.EnumType {
-	return &file_api_wire_request_proto_enumTypes[3]
+	return &file_api_wire_request_proto_enumTypes[4]
 }
 
 func (x MergeStep_Step) Number() protoreflect.EnumNumber {
@@ -641,6 +705,8 @@ type Response struct {
 	AmongLive bool `protobuf:"varint,24,opt,name=among_live,json=amongLive,proto3" json:"among_live,omitempty"`
 	// ImportStep, with a key that exists in rows: the origin of the import's row for that key.
 	Origin uint64 `protobuf:"varint,40,opt,name=origin,proto3" json:"origin,omitempty"`
+	// ImportStep INQUIRE.
+	Stage ImportStep_Stage `protobuf:"varint,70,opt,name=stage,proto3,enum=waybill.wire.ImportStep_Stage" json:"stage,omitempty"`
 	// Scan: the end of the range or, for a reverse scan, its start. A timestamp taken at the holder
 	// is at or above every commit acknowledged in the request's span as far as this bound.
 	Bound []byte `protobuf:"bytes,17,opt,name=bound,proto3" json:"bound,omitempty"`
@@ -820,6 +886,13 @@ func (x *Response) GetOrigin() uint64 {
 		return x.Origin
 	}
 	return 0
+}
+
+func (x *Response) GetStage() ImportStep_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return ImportStep_UNKNOWN
 }
 
 func (x *Response) GetBound() []byte {
@@ -2349,7 +2422,7 @@ type ImportStep struct {
 	Block []byte `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
 	// For BEGIN.
 	OnExisting ImportStep_OnExisting `protobuf:"varint,4,opt,name=on_existing,json=onExisting,proto3,enum=waybill.wire.ImportStep_OnExisting" json:"on_existing,omitempty"`
-	// For COMMIT.
+	// For COMMIT and INQUIRE.
 	Timestamp uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// For BEGIN, a time at which the import status table had the import as undecided. It fails with CONFLICT where an
 	// import that was decided since has been forgotten. For COMMIT and FENCE, a time at which it was decided.
@@ -2952,7 +3025,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
 	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\xe1\x05\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\x97\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -2976,7 +3049,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\askipped\x18\x10 \x01(\x04R\askipped\x12\x1d\n" +
 	"\n" +
 	"among_live\x18\x18 \x01(\bR\tamongLive\x12\x16\n" +
-	"\x06origin\x18( \x01(\x04R\x06origin\x12\x14\n" +
+	"\x06origin\x18( \x01(\x04R\x06origin\x124\n" +
+	"\x05stage\x18F \x01(\x0e2\x1e.waybill.wire.ImportStep.StageR\x05stage\x12\x14\n" +
 	"\x05bound\x18\x11 \x01(\fR\x05bound\x12\x1c\n" +
 	"\tcontended\x18\x1f \x01(\bR\tcontended\x12\x14\n" +
 	"\x05early\x18# \x01(\bR\x05early\x12\x17\n" +
@@ -3101,7 +3175,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x12\x14\n" +
 	"\x05chain\x18\x04 \x01(\rR\x05chain\x12'\n" +
-	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\"\xc1\x03\n" +
+	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\"\x96\x04\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -3113,7 +3187,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\vstatus_time\x18\n" +
 	" \x01(\x06R\n" +
 	"statusTime\x12)\n" +
-	"\x05offer\x18\x0f \x01(\v2\x13.waybill.wire.OfferR\x05offer\"f\n" +
+	"\x05offer\x18\x0f \x01(\v2\x13.waybill.wire.OfferR\x05offer\"s\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +
@@ -3124,7 +3198,15 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x06COMMIT\x10\x03\x12\t\n" +
 	"\x05FENCE\x10\x04\x12\t\n" +
 	"\x05CLEAR\x10\x05\x12\t\n" +
-	"\x05COUNT\x10\a\":\n" +
+	"\x05COUNT\x10\a\x12\v\n" +
+	"\aINQUIRE\x10\b\"F\n" +
+	"\x05Stage\x12\v\n" +
+	"\aUNKNOWN\x10\x00\x12\v\n" +
+	"\aSTAGING\x10\x01\x12\f\n" +
+	"\bPROMISED\x10\x02\x12\t\n" +
+	"\x05SHOWN\x10\x03\x12\n" +
+	"\n" +
+	"\x06FENCED\x10\x04\":\n" +
 	"\n" +
 	"OnExisting\x12\b\n" +
 	"\x04FAIL\x10\x00\x12\b\n" +
@@ -3187,105 +3269,107 @@ func file_api_wire_request_proto_rawDescGZIP() []byte {
 	return file_api_wire_request_proto_rawDescData
 }
 
-var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_api_wire_request_proto_goTypes = []any{
 	(Write_Kind)(0),            // 0: waybill.wire.Write.Kind
 	(ImportStep_Step)(0),       // 1: waybill.wire.ImportStep.Step
-	(ImportStep_OnExisting)(0), // 2: waybill.wire.ImportStep.OnExisting
-	(MergeStep_Step)(0),        // 3: waybill.wire.MergeStep.Step
-	(*Request)(nil),            // 4: waybill.wire.Request
-	(*Lookup)(nil),             // 5: waybill.wire.Lookup
-	(*Response)(nil),           // 6: waybill.wire.Response
-	(*Row)(nil),                // 7: waybill.wire.Row
-	(*Get)(nil),                // 8: waybill.wire.Get
-	(*Claim)(nil),              // 9: waybill.wire.Claim
-	(*Scan)(nil),               // 10: waybill.wire.Scan
-	(*Observe)(nil),            // 11: waybill.wire.Observe
-	(*Refresh)(nil),            // 12: waybill.wire.Refresh
-	(*Unlock)(nil),             // 13: waybill.wire.Unlock
-	(*History)(nil),            // 14: waybill.wire.History
-	(*TxnID)(nil),              // 15: waybill.wire.TxnID
-	(*Txn)(nil),                // 16: waybill.wire.Txn
-	(*Condition)(nil),          // 17: waybill.wire.Condition
-	(*Write)(nil),              // 18: waybill.wire.Write
-	(*Attempt)(nil),            // 19: waybill.wire.Attempt
-	(*Commit)(nil),             // 20: waybill.wire.Commit
-	(*Prepare)(nil),            // 21: waybill.wire.Prepare
-	(*Resolve)(nil),            // 22: waybill.wire.Resolve
-	(*Finish)(nil),             // 23: waybill.wire.Finish
-	(*Settle)(nil),             // 24: waybill.wire.Settle
-	(*Export)(nil),             // 25: waybill.wire.Export
-	(*Witness)(nil),            // 26: waybill.wire.Witness
-	(*ImportStep)(nil),         // 27: waybill.wire.ImportStep
-	(*Offer)(nil),              // 28: waybill.wire.Offer
-	(*Split)(nil),              // 29: waybill.wire.Split
-	(*TransferLease)(nil),      // 30: waybill.wire.TransferLease
-	(*ChangeReplicas)(nil),     // 31: waybill.wire.ChangeReplicas
-	(*Describe)(nil),           // 32: waybill.wire.Describe
-	(*MergeStep)(nil),          // 33: waybill.wire.MergeStep
-	(*Collect)(nil),            // 34: waybill.wire.Collect
-	(*OwnIDs)(nil),             // 35: waybill.wire.OwnIDs
-	(*api.Error)(nil),          // 36: waybill.v1.Error
-	(*Route)(nil),              // 37: waybill.wire.Route
-	(*Span)(nil),               // 38: waybill.wire.Span
-	(*Descriptor)(nil),         // 39: waybill.wire.Descriptor
+	(ImportStep_Stage)(0),      // 2: waybill.wire.ImportStep.Stage
+	(ImportStep_OnExisting)(0), // 3: waybill.wire.ImportStep.OnExisting
+	(MergeStep_Step)(0),        // 4: waybill.wire.MergeStep.Step
+	(*Request)(nil),            // 5: waybill.wire.Request
+	(*Lookup)(nil),             // 6: waybill.wire.Lookup
+	(*Response)(nil),           // 7: waybill.wire.Response
+	(*Row)(nil),                // 8: waybill.wire.Row
+	(*Get)(nil),                // 9: waybill.wire.Get
+	(*Claim)(nil),              // 10: waybill.wire.Claim
+	(*Scan)(nil),               // 11: waybill.wire.Scan
+	(*Observe)(nil),            // 12: waybill.wire.Observe
+	(*Refresh)(nil),            // 13: waybill.wire.Refresh
+	(*Unlock)(nil),             // 14: waybill.wire.Unlock
+	(*History)(nil),            // 15: waybill.wire.History
+	(*TxnID)(nil),              // 16: waybill.wire.TxnID
+	(*Txn)(nil),                // 17: waybill.wire.Txn
+	(*Condition)(nil),          // 18: waybill.wire.Condition
+	(*Write)(nil),              // 19: waybill.wire.Write
+	(*Attempt)(nil),            // 20: waybill.wire.Attempt
+	(*Commit)(nil),             // 21: waybill.wire.Commit
+	(*Prepare)(nil),            // 22: waybill.wire.Prepare
+	(*Resolve)(nil),            // 23: waybill.wire.Resolve
+	(*Finish)(nil),             // 24: waybill.wire.Finish
+	(*Settle)(nil),             // 25: waybill.wire.Settle
+	(*Export)(nil),             // 26: waybill.wire.Export
+	(*Witness)(nil),            // 27: waybill.wire.Witness
+	(*ImportStep)(nil),         // 28: waybill.wire.ImportStep
+	(*Offer)(nil),              // 29: waybill.wire.Offer
+	(*Split)(nil),              // 30: waybill.wire.Split
+	(*TransferLease)(nil),      // 31: waybill.wire.TransferLease
+	(*ChangeReplicas)(nil),     // 32: waybill.wire.ChangeReplicas
+	(*Describe)(nil),           // 33: waybill.wire.Describe
+	(*MergeStep)(nil),          // 34: waybill.wire.MergeStep
+	(*Collect)(nil),            // 35: waybill.wire.Collect
+	(*OwnIDs)(nil),             // 36: waybill.wire.OwnIDs
+	(*api.Error)(nil),          // 37: waybill.v1.Error
+	(*Route)(nil),              // 38: waybill.wire.Route
+	(*Span)(nil),               // 39: waybill.wire.Span
+	(*Descriptor)(nil),         // 40: waybill.wire.Descriptor
 }
 var file_api_wire_request_proto_depIdxs = []int32{
-	8,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
-	10, // 1: waybill.wire.Request.scan:type_name -> waybill.wire.Scan
-	20, // 2: waybill.wire.Request.commit:type_name -> waybill.wire.Commit
-	24, // 3: waybill.wire.Request.settle:type_name -> waybill.wire.Settle
-	11, // 4: waybill.wire.Request.observe:type_name -> waybill.wire.Observe
-	12, // 5: waybill.wire.Request.refresh:type_name -> waybill.wire.Refresh
-	13, // 6: waybill.wire.Request.unlock:type_name -> waybill.wire.Unlock
-	14, // 7: waybill.wire.Request.history:type_name -> waybill.wire.History
-	5,  // 8: waybill.wire.Request.lookup:type_name -> waybill.wire.Lookup
-	21, // 9: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
-	22, // 10: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
-	23, // 11: waybill.wire.Request.finish:type_name -> waybill.wire.Finish
-	25, // 12: waybill.wire.Request.export:type_name -> waybill.wire.Export
-	27, // 13: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
-	29, // 14: waybill.wire.Request.split:type_name -> waybill.wire.Split
-	30, // 15: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
-	31, // 16: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
-	32, // 17: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
-	33, // 18: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
-	34, // 19: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
-	35, // 20: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
-	26, // 21: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
-	36, // 22: waybill.wire.Response.error:type_name -> waybill.v1.Error
-	37, // 23: waybill.wire.Response.routes:type_name -> waybill.wire.Route
-	7,  // 24: waybill.wire.Response.rows:type_name -> waybill.wire.Row
-	9,  // 25: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
-	9,  // 26: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
-	9,  // 27: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
-	38, // 28: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
-	17, // 29: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
-	18, // 30: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
-	9,  // 31: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
-	0,  // 32: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
-	15, // 33: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
-	16, // 34: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
-	19, // 35: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	7,  // 36: waybill.wire.Commit.results:type_name -> waybill.wire.Row
-	15, // 37: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	19, // 38: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	16, // 39: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	15, // 40: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
-	19, // 41: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
-	15, // 42: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	19, // 43: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	1,  // 44: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	2,  // 45: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	28, // 46: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
-	3,  // 47: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	39, // 48: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	9,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
+	11, // 1: waybill.wire.Request.scan:type_name -> waybill.wire.Scan
+	21, // 2: waybill.wire.Request.commit:type_name -> waybill.wire.Commit
+	25, // 3: waybill.wire.Request.settle:type_name -> waybill.wire.Settle
+	12, // 4: waybill.wire.Request.observe:type_name -> waybill.wire.Observe
+	13, // 5: waybill.wire.Request.refresh:type_name -> waybill.wire.Refresh
+	14, // 6: waybill.wire.Request.unlock:type_name -> waybill.wire.Unlock
+	15, // 7: waybill.wire.Request.history:type_name -> waybill.wire.History
+	6,  // 8: waybill.wire.Request.lookup:type_name -> waybill.wire.Lookup
+	22, // 9: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
+	23, // 10: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
+	24, // 11: waybill.wire.Request.finish:type_name -> waybill.wire.Finish
+	26, // 12: waybill.wire.Request.export:type_name -> waybill.wire.Export
+	28, // 13: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
+	30, // 14: waybill.wire.Request.split:type_name -> waybill.wire.Split
+	31, // 15: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
+	32, // 16: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
+	33, // 17: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
+	34, // 18: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
+	35, // 19: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
+	36, // 20: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
+	27, // 21: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
+	37, // 22: waybill.wire.Response.error:type_name -> waybill.v1.Error
+	38, // 23: waybill.wire.Response.routes:type_name -> waybill.wire.Route
+	8,  // 24: waybill.wire.Response.rows:type_name -> waybill.wire.Row
+	2,  // 25: waybill.wire.Response.stage:type_name -> waybill.wire.ImportStep.Stage
+	10, // 26: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
+	10, // 27: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
+	10, // 28: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
+	39, // 29: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	18, // 30: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
+	19, // 31: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
+	10, // 32: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
+	0,  // 33: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
+	16, // 34: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
+	17, // 35: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
+	20, // 36: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
+	8,  // 37: waybill.wire.Commit.results:type_name -> waybill.wire.Row
+	16, // 38: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	20, // 39: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	17, // 40: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	16, // 41: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
+	20, // 42: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
+	16, // 43: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	20, // 44: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	1,  // 45: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	3,  // 46: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	29, // 47: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
+	4,  // 48: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	40, // 49: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }
@@ -3299,7 +3383,7 @@ func file_api_wire_request_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_request_proto_rawDesc), len(file_api_wire_request_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
