@@ -28,8 +28,10 @@ type Heartbeat struct {
 	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Position    uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// With neither of these, it answers a probe.
-	Request       *SupportRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
-	Answer        *SupportAnswer  `protobuf:"bytes,4,opt,name=answer,proto3" json:"answer,omitempty"`
+	Request *SupportRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	Answer  *SupportAnswer  `protobuf:"bytes,4,opt,name=answer,proto3" json:"answer,omitempty"`
+	// The furthest that the sender knows the receiver's log to have reached.
+	Echo          *LogPosition `protobuf:"bytes,5,opt,name=echo,proto3" json:"echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,13 @@ func (x *Heartbeat) GetAnswer() *SupportAnswer {
 	return nil
 }
 
+func (x *Heartbeat) GetEcho() *LogPosition {
+	if x != nil {
+		return x.Echo
+	}
+	return nil
+}
+
 // SupportRequest asks for one period of support.
 type SupportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -112,7 +121,9 @@ type SupportRequest struct {
 	// The requester has not heard the receiver lately. It asks for a sign of life, and for no support.
 	Probe bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
 	// The nanoseconds that the requester's last write took.
-	WriteTime     int64 `protobuf:"varint,9,opt,name=write_time,json=writeTime,proto3" json:"write_time,omitempty"`
+	WriteTime int64 `protobuf:"varint,9,opt,name=write_time,json=writeTime,proto3" json:"write_time,omitempty"`
+	// The requester knows RangeMessage.doubtful.
+	WeighsDoubt   bool `protobuf:"varint,10,opt,name=weighs_doubt,json=weighsDoubt,proto3" json:"weighs_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +219,13 @@ func (x *SupportRequest) GetWriteTime() int64 {
 		return x.WriteTime
 	}
 	return 0
+}
+
+func (x *SupportRequest) GetWeighsDoubt() bool {
+	if x != nil {
+		return x.WeighsDoubt
+	}
+	return false
 }
 
 // SupportAnswer grants support, or says that the requester's disk is old.
@@ -446,7 +464,13 @@ type LivenessNote struct {
 	// How many ticks the disk has seen, in all its incarnations.
 	Ticks uint64 `protobuf:"varint,7,opt,name=ticks,proto3" json:"ticks,omitempty"`
 	// The count of starts of the last incarnation in which all the store's replicas were vouched for.
-	Vouched       uint64 `protobuf:"varint,8,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Vouched uint64 `protobuf:"varint,8,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// The count of starts of the last incarnation that all its peers checked.
+	Checked uint64 `protobuf:"varint,9,opt,name=checked,proto3" json:"checked,omitempty"`
+	// The store that must check the disk before any replica on it takes part in its range.
+	Voucher uint32 `protobuf:"varint,10,opt,name=voucher,proto3" json:"voucher,omitempty"`
+	// The incarnation that named the voucher, as its last act.
+	Stopped       uint64 `protobuf:"fixed64,11,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +561,27 @@ func (x *LivenessNote) GetVouched() uint64 {
 	return 0
 }
 
+func (x *LivenessNote) GetChecked() uint64 {
+	if x != nil {
+		return x.Checked
+	}
+	return 0
+}
+
+func (x *LivenessNote) GetVoucher() uint32 {
+	if x != nil {
+		return x.Voucher
+	}
+	return 0
+}
+
+func (x *LivenessNote) GetStopped() uint64 {
+	if x != nil {
+		return x.Stopped
+	}
+	return 0
+}
+
 // PeerPosition is the furthest that a peer's log is known to have reached.
 type PeerPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -602,12 +647,13 @@ var File_api_wire_liveness_proto protoreflect.FileDescriptor
 
 const file_api_wire_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/wire/liveness.proto\x12\fwaybill.wire\"\xb6\x01\n" +
+	"\x17api/wire/liveness.proto\x12\fwaybill.wire\"\xe5\x01\n" +
 	"\tHeartbeat\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
-	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\"\x8a\x02\n" +
+	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\x12-\n" +
+	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xad\x02\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
@@ -618,7 +664,9 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\tunvouched\x18\a \x01(\bR\tunvouched\x12\x14\n" +
 	"\x05probe\x18\b \x01(\bR\x05probe\x12\x1d\n" +
 	"\n" +
-	"write_time\x18\t \x01(\x03R\twriteTime\"\xf1\x01\n" +
+	"write_time\x18\t \x01(\x03R\twriteTime\x12!\n" +
+	"\fweighs_doubt\x18\n" +
+	" \x01(\bR\vweighsDoubt\"\xf1\x01\n" +
 	"\rSupportAnswer\x12\x1c\n" +
 	"\trequester\x18\x01 \x01(\x06R\trequester\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x14\n" +
@@ -634,7 +682,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\x05ticks\x18\x02 \x01(\x04R\x05ticks\"K\n" +
 	"\vLogPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x95\x02\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xe3\x02\n" +
 	"\fLivenessNote\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12/\n" +
@@ -643,7 +691,11 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\vaccompanied\x18\x05 \x01(\bR\vaccompanied\x120\n" +
 	"\x05peers\x18\x06 \x03(\v2\x1a.waybill.wire.PeerPositionR\x05peers\x12\x14\n" +
 	"\x05ticks\x18\a \x01(\x04R\x05ticks\x12\x18\n" +
-	"\avouched\x18\b \x01(\x04R\avouched\"b\n" +
+	"\avouched\x18\b \x01(\x04R\avouched\x12\x18\n" +
+	"\achecked\x18\t \x01(\x04R\achecked\x12\x18\n" +
+	"\avoucher\x18\n" +
+	" \x01(\rR\avoucher\x12\x18\n" +
+	"\astopped\x18\v \x01(\x06R\astopped\"b\n" +
 	"\fPeerPosition\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -674,15 +726,16 @@ var file_api_wire_liveness_proto_goTypes = []any{
 var file_api_wire_liveness_proto_depIdxs = []int32{
 	1, // 0: waybill.wire.Heartbeat.request:type_name -> waybill.wire.SupportRequest
 	2, // 1: waybill.wire.Heartbeat.answer:type_name -> waybill.wire.SupportAnswer
-	3, // 2: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
-	4, // 3: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
-	3, // 4: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
-	6, // 5: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 2: waybill.wire.Heartbeat.echo:type_name -> waybill.wire.LogPosition
+	3, // 3: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
+	4, // 4: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
+	3, // 5: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
+	6, // 6: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_liveness_proto_init() }

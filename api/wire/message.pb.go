@@ -106,7 +106,8 @@ type RangeMessage struct {
 	To   uint32            `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	Kind RangeMessage_Kind `protobuf:"varint,4,opt,name=kind,proto3,enum=waybill.wire.RangeMessage_Kind" json:"kind,omitempty"`
 	Term uint64            `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	// RAFT: the fields of a Raft message.
+	// RAFT: the fields of a Raft message. A CLAIM that vouches has the end of the leader's log in index, and what the
+	// follower has acknowledged in commit.
 	Type       int32    `protobuf:"varint,6,opt,name=type,proto3" json:"type,omitempty"`
 	LogTerm    uint64   `protobuf:"varint,7,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	Index      uint64   `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
@@ -133,6 +134,9 @@ type RangeMessage struct {
 	Notice bool `protobuf:"varint,21,opt,name=notice,proto3" json:"notice,omitempty"`
 	// RAFT: a leader's order to succeed it, or the vote that follows. CLAIM: the last holder ordered this term.
 	Handoff bool `protobuf:"varint,22,opt,name=handoff,proto3" json:"handoff,omitempty"`
+	// A vote or BACKING: nobody has vouched for the sender since it started. CLAIM: the epoch only lets the follower
+	// follow this term, whose leader does not serve yet.
+	Doubtful bool `protobuf:"varint,23,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// RAFT: stands for entries that are too large to be sent unasked. Only the transport sees it.
 	Withheld      *Withheld `protobuf:"bytes,30,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -319,6 +323,13 @@ func (x *RangeMessage) GetNotice() bool {
 func (x *RangeMessage) GetHandoff() bool {
 	if x != nil {
 		return x.Handoff
+	}
+	return false
+}
+
+func (x *RangeMessage) GetDoubtful() bool {
+	if x != nil {
+		return x.Doubtful
 	}
 	return false
 }
@@ -570,7 +581,7 @@ var File_api_wire_message_proto protoreflect.FileDescriptor
 
 const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\x88\x06\n" +
+	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\xa4\x06\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -598,7 +609,8 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06urgent\x18\x14 \x01(\bR\x06urgent\x12\x16\n" +
 	"\x06notice\x18\x15 \x01(\bR\x06notice\x12\x18\n" +
-	"\ahandoff\x18\x16 \x01(\bR\ahandoff\x122\n" +
+	"\ahandoff\x18\x16 \x01(\bR\ahandoff\x12\x1a\n" +
+	"\bdoubtful\x18\x17 \x01(\bR\bdoubtful\x122\n" +
 	"\bwithheld\x18\x1e \x01(\v2\x16.waybill.wire.WithheldR\bwithheld\"p\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +
