@@ -2,11 +2,9 @@ package cli
 
 import (
 	"bytes"
-	"encoding/base64"
 	"encoding/csv"
 	"encoding/json"
 	"io"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,10 +12,8 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/client/apijson"
+	"github.com/tallowmere/waybill/internal/jobs/importer/source"
 )
-
-// binaryPrefix starts a cell whose bytes are not UTF-8.
-const binaryPrefix = "base64:"
 
 // csvWriter writes under --csv the objects that --json would print, each field in the column of its name.
 // The column "time" is the field "timestamp" as calendar time.
@@ -127,26 +123,17 @@ func csvCell(value any) string {
 	case nil:
 		return ""
 	case string:
-		return keptAsText(v)
+		return source.SpreadsheetCell(v)
 	case []byte:
-		return binaryPrefix + base64.StdEncoding.EncodeToString(v)
+		return source.SpreadsheetCell(string(v))
 	}
 	var text bytes.Buffer
 	_ = apijson.Write(&text, value) // --json writes the same value.
 	if s := ""; json.Unmarshal(text.Bytes(), &s) == nil {
-		return keptAsText(s)
+		return source.SpreadsheetCell(s)
+	}
+	if cell := strings.TrimSpace(text.String()); strings.ContainsAny(cell, `"`) {
+		return source.SpreadsheetCell(cell)
 	}
 	return strings.TrimSpace(text.String())
-}
-
-// alteredBySpreadsheets matches what they would run as a formula, and numbers whose digits they would drop.
-var alteredBySpreadsheets = regexp.MustCompile(`^(?:[\t\r\n]|[\s\pZ]*[-=+@－＝＋＠]|(?:0\d+|\d{16,}|\d+[eE]\d+)$)`)
-
-// keptAsText puts an apostrophe before text that needs one. So that a reader can take it off again, text that
-// starts with one, or like a binary cell, gets one too.
-func keptAsText(text string) string {
-	if strings.HasPrefix(text, "'") || strings.HasPrefix(text, binaryPrefix) || alteredBySpreadsheets.MatchString(text) {
-		return "'" + text
-	}
-	return text
 }

@@ -15,9 +15,10 @@ import (
 // csvParser turns some of the records below a header into rows.
 type csvParser struct {
 	*rowMaker
-	header header
-	object []byte
-	last   lastRecord
+	header  header
+	object  []byte
+	last    lastRecord
+	numbers rowNumbers
 }
 
 // lastRecord is where some text's records end, and whether the last is headed like a row of totals.
@@ -37,11 +38,15 @@ func readCSV(in Input, text io.Reader, h header, m mapping) error {
 	c := chunker{in: in, text: text, line: h.nextLine, cut: h.lastRecordEnd}
 	var mu sync.Mutex
 	var last lastRecord
+	var numbers []rowNumbers
 	err := c.parseAll(func(chunk []byte, line uint64) error {
 		p := &csvParser{rowMaker: newRowMaker(in, m), header: h}
 		err := p.parse(chunk, line)
 		if mu.Lock(); p.last.line > last.line {
 			last = p.last
+		}
+		if p.numbers.line != 0 {
+			numbers = append(numbers, p.numbers)
 		}
 		mu.Unlock()
 		return err
@@ -49,7 +54,10 @@ func readCSV(in Input, text io.Reader, h header, m mapping) error {
 	if err == nil && last.totals {
 		return in.errorAt(last.line, errors.New("this last line looks like a row of totals; remove it or, if it is data, move it up"))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return checkRowNumbers(in, numbers)
 }
 
 func (f *csvParser) parse(chunk []byte, firstLine uint64) error {
@@ -78,7 +86,7 @@ func (f *csvParser) parse(chunk []byte, firstLine uint64) error {
 }
 
 func (f *csvParser) addCells(cells []string, line uint64) error {
-	if err := f.checkCells(cells); err != nil {
+	if err := f.checkCells(cells, line); err != nil {
 		return f.in.errorAt(line, err)
 	}
 	for i, column := range f.header.columns {
@@ -94,7 +102,7 @@ func (f *csvParser) addCells(cells []string, line uint64) error {
 	return f.addRecord(line, f.object)
 }
 
-func (f *csvParser) checkCells(cells []string) error {
+func (f *csvParser) checkCells(cells []string, line uint64) error {
 	names := f.header.names
 	if f.header.isRepeatedBy(cells) {
 		return errRepeatedHeader
@@ -110,10 +118,16 @@ func (f *csvParser) checkCells(cells []string) error {
 		if !utf8.ValidString(cells[i]) {
 			return errNotUTF8
 		}
-		// pandas and R number the rows in a first column that has no name.
-		isRowNumber := i == 0 && strings.Trim(cells[i], "0123456789") == ""
-		if name == "" && cells[i] != "" && f.templated() && !isRowNumber {
+		switch {
+		case !f.templated():
+			if f.header.quoting == "" && slices.Contains(f.header.columns, i) && isMarked(cells[i]) {
+				return errSpreadsheetOutput
+			}
+		case name != "" || cells[i] == "":
+		case i > 0 || strings.Trim(cells[i], "0123456789") != "":
 			return fmt.Errorf("column %d has data but no name in the header; name it or remove it", i+1)
+		case !f.numbers.add(cells[i], line):
+			return errNotRowNumbers
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strings"
 	"unicode"
 )
@@ -189,16 +190,36 @@ func (d dialect) firstRecord(text []byte) (cells []string, size int) {
 	return nil, 0
 }
 
+// countUnquoted counts a separator outside the quotes of a well-formed record.
+func (d dialect) countUnquoted(text []byte, separator string) int {
+	count := bytes.Count(text, []byte(separator))
+	for start, end := range d.quoted(text) {
+		count -= bytes.Count(text[start:min(end, len(text))], []byte(separator))
+	}
+	return count
+}
+
 // swallowsRows reports whether a record of several lines could as well be several rows, of which the first
 // and the last have a stray quote.
 func (d dialect) swallowsRows(r record, columns int) bool {
 	lines := 1 + bytes.Count(r.text, newline)
-	// Prose is full of commas, so they take more evidence. Only a writer that quotes doubles a quote.
-	if lines == 1 || d.quoting != "" || columns == 1 || d.delimiter == ',' && (lines < 3 || columns < 3) || bytes.Contains(r.text, []byte(`""`)) {
+	if lines == 1 || d.quoting != "" {
+		return false
+	}
+	// As rows, a short address such as "High St⏎Leith, Fife" would have a space at the start of each swallowed cell.
+	inQuotes := func(separator string) int {
+		return bytes.Count(r.text, []byte(separator)) - d.countUnquoted(r.text, separator)
+	}
+	if d.delimiter == ',' && !d.spaced && columns > 1 && (lines < 3 || columns < 3) && inQuotes(", ") > 0 && inQuotes(",") == inQuotes(", ") {
 		return false
 	}
 	for line := range bytes.Lines(r.text) {
-		if len(trimLineEnd(line)) > 0 && 1+bytes.Count(line, []byte(string(d.delimiter))) != len(r.cells) {
+		cells := strings.Split(string(trimLineEnd(line)), string(d.delimiter))
+		if filled(cells) > 0 && (len(cells) < columns || filled(cells[columns:]) > 0) {
+			return false
+		}
+		// Only a writer that quotes doubles a quote within a cell.
+		if slices.ContainsFunc(cells, func(cell string) bool { return cell != `""` && strings.Contains(cell, `""`) }) {
 			return false
 		}
 	}

@@ -26,28 +26,40 @@ type header struct {
 // findHeader returns the first line that, with one of the delimiters, names the columns that the
 // mapping needs. So neither the delimiter nor the header is ever guessed from the data.
 func (f *Format) findHeader(in Input, head []byte) (header, error) {
-	var widest header
+	var found, widest header
 	at, m := header{line: 1, dialect: dialect{quoting: f.quoting}}, f.mapping
 	for line := range bytes.Lines(head) {
-		if at.line > maxLinesBeforeHeader {
+		// A line with one name may be a title that happens to be a column's name.
+		if at.line > maxLinesBeforeHeader || filled(found.names) > 1 {
 			break
 		}
-		if len(bytes.TrimSpace(line)) > 0 {
-			for _, at.delimiter = range f.delimiters {
-				cells, size := at.firstRecord(head[at.offset:])
-				at.setNames(cells, m)
-				if at.end = at.offset + size; m.check(at.fields()) == nil {
-					at.nextLine = 1 + uint64(bytes.Count(head[:at.end], []byte("\n")))
-					separator := []byte(string(at.delimiter) + " ")
-					at.spaced = len(at.names) > 1 && bytes.Count(line, separator) >= len(at.names)-1
-					return at, at.check(in, head)
-				}
+		mostCells := 0
+		for _, at.delimiter = range f.delimiters {
+			if len(bytes.TrimSpace(line)) == 0 {
+				break
+			}
+			cells, size := at.firstRecord(head[at.offset:])
+			at.setNames(cells, m)
+			at.end = at.offset + size
+			switch {
+			case m.check(at.fields()) != nil:
 				if len(at.names) > len(widest.names) {
 					widest = at
 				}
+			case found.line == 0 || found.line == at.line:
+				if len(cells) > mostCells {
+					found, mostCells = at, len(cells)
+				}
+			case filled(at.names) > 1:
+				return at, in.errorAt(at.line, fmt.Errorf("this line could be the header, and so could line %d; remove the one that is not", found.line))
 			}
 		}
 		at.offset, at.line = at.offset+len(line), at.line+1
+	}
+	if found.line != 0 {
+		found.nextLine = 1 + uint64(bytes.Count(head[:found.end], newline))
+		found.spaced = len(found.names) > 1 && found.countUnquoted(head[found.offset:found.end], string(found.delimiter)+" ") >= len(found.names)-1
+		return found, cmp.Or(found.check(in, head), found.checkTitles(in, head, m))
 	}
 	first, _, _ := bytes.Cut(head, []byte("\n"))
 	if cause := explainForeign(first); cause != nil {
@@ -92,10 +104,13 @@ func (h *header) fields() []field {
 	return fields
 }
 
-// check refuses a header that repeats a name, or that has what may be data above it.
+// check refuses a header that is no text, has a stray line end, or repeats a name.
 func (h *header) check(in Input, head []byte) error {
 	if h.end == headBytes {
 		return in.errorAt(h.line, fmt.Errorf("the header must end within the first %d KiB", headBytes>>10))
+	}
+	if cause := h.dialect.check(trimLineEnd(head[h.offset:h.end])); cause != nil {
+		return in.errorAt(h.line, cause)
 	}
 	for i, name := range h.names {
 		if cause := explainForeign([]byte(name)); cause != nil {
@@ -103,13 +118,6 @@ func (h *header) check(in Input, head []byte) error {
 		}
 		if name != "" && slices.ContainsFunc(h.names[:i], func(other string) bool { return sameName(other, name) }) {
 			return in.errorAt(h.line, fmt.Errorf("two columns are named %q; rename one", name))
-		}
-	}
-	var number uint64
-	for line := range bytes.Lines(head[:h.offset]) {
-		number++
-		if cells, _ := h.firstRecord(line); filled(cells) >= filled(h.names) {
-			return in.errorAt(number, fmt.Errorf("this looks like data, but the header is on line %d; remove the line, or move it below the header", h.line))
 		}
 	}
 	return nil

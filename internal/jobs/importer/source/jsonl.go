@@ -11,13 +11,23 @@ import (
 	"unicode/utf8"
 )
 
+// members are those of one object. Each has a key of its own, so that a repeated name does not replace the first.
+type members map[memberName]json.RawMessage
+
+type memberName struct{ text *string }
+
+func (n *memberName) UnmarshalText(text []byte) error {
+	n.text = new(string(text))
+	return nil
+}
+
 func readJSONLines(in Input, text io.Reader, m mapping) error {
 	c := chunker{in: in, text: text, line: 1, cut: func(text []byte) int { return bytes.LastIndexByte(text, '\n') + 1 }}
 	return c.parseAll(func(chunk []byte, line uint64) error { return parseJSONLines(newRowMaker(in, m), chunk, line) })
 }
 
 func parseJSONLines(r *rowMaker, chunk []byte, number uint64) error {
-	object := map[string]json.RawMessage{}
+	object := members{}
 	for line := range bytes.Lines(chunk) {
 		// Joined files have a mark at the start of each.
 		if line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark))); len(line) > 0 {
@@ -37,7 +47,7 @@ func parseJSONLines(r *rowMaker, chunk []byte, number uint64) error {
 	return r.Flush()
 }
 
-func parseObject(line []byte, into map[string]json.RawMessage) error {
+func parseObject(line []byte, into members) error {
 	if !utf8.Valid(line) {
 		return explainForeign(line)
 	}
@@ -57,7 +67,7 @@ func syntaxDetail(err error) string {
 	return ""
 }
 
-func (r *rowMaker) pickFields(object map[string]json.RawMessage) error {
+func (r *rowMaker) pickFields(object members) error {
 	for i, name := range r.names {
 		raw, err := member(object, name)
 		if err != nil {
@@ -80,20 +90,26 @@ func (r *rowMaker) pickFields(object map[string]json.RawMessage) error {
 }
 
 // member returns the member of that exact name or, failing that, the only one like it.
-func member(object map[string]json.RawMessage, name string) (json.RawMessage, error) {
-	found, exact := object[name]
-	if exact {
-		return found, nil
-	}
+func member(object members, name string) (json.RawMessage, error) {
+	var exact, alike json.RawMessage
+	likes := 0
 	for written, raw := range object {
-		if sameName(written, name) {
-			if found != nil {
-				return nil, fmt.Errorf("two fields could be meant by %q", name)
-			}
-			found = raw
+		switch {
+		case *written.text == name && exact != nil:
+			return nil, fmt.Errorf("the field %q is given twice; keep one", name)
+		case *written.text == name:
+			exact = raw
+		case sameName(*written.text, name):
+			alike, likes = raw, likes+1
 		}
 	}
-	return found, nil
+	if exact != nil {
+		return exact, nil
+	}
+	if likes > 1 {
+		return nil, fmt.Errorf("two fields could be meant by %q", name)
+	}
+	return alike, nil
 }
 
 // textOf returns a string's content, and any other value as it is written.

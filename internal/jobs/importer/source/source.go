@@ -14,6 +14,7 @@ import (
 	"io"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -116,7 +117,7 @@ func NewFormat(spec *api.ImportFormat) (*Format, error) {
 
 // Read emits every row of a file.
 func (f *Format) Read(in Input, file io.Reader) error {
-	plain, err := decompress(file)
+	plain, err := decompress(in.Name, file)
 	if err != nil {
 		return in.readError(err)
 	}
@@ -157,10 +158,19 @@ func (f *Format) converts(mark string) bool {
 
 var jsonStart = regexp.MustCompile(`^\s*(\[\s*)?\{`)
 
-func syntaxOf(name string, head []byte) string {
+// fileName returns a name in lower case, without a URL's query.
+func fileName(name string) string {
 	name, _, _ = strings.Cut(strings.ToLower(name), "?")
-	if ext := path.Ext(name); ext == ".gz" || ext == ".bz2" || ext == ".zst" {
-		name = strings.TrimSuffix(name, ext)
+	return name
+}
+
+func isCompressed(name string) bool {
+	return slices.Contains([]string{".gz", ".bz2", ".zst"}, path.Ext(fileName(name)))
+}
+
+func syntaxOf(name string, head []byte) string {
+	if name = fileName(name); isCompressed(name) {
+		name = strings.TrimSuffix(name, path.Ext(name))
 	}
 	switch path.Ext(name) {
 	case ".csv", ".tsv":

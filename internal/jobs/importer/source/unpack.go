@@ -7,10 +7,10 @@ import (
 	"errors"
 	"io"
 	"regexp"
-	"slices"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/text/transform"
 )
 
 // maxZstdWindow is what the zstd command accepts by default.
@@ -27,11 +27,20 @@ func peek(r *bufio.Reader, n int) ([]byte, error) {
 	return start, err
 }
 
-func decompress(file io.Reader) (io.ReadCloser, error) {
+// isSkippableFrame recognises what pzstd puts before each frame of data.
+func isSkippableFrame(magic []byte) bool {
+	var frame zstd.Header
+	return frame.Decode(magic) == nil && frame.Skippable
+}
+
+// decompress goes by the file's content. Its name only tells that a file of no bytes is cut off.
+func decompress(name string, file io.Reader) (io.ReadCloser, error) {
 	buffered := bufio.NewReaderSize(file, headBytes)
 	switch magic, err := peek(buffered, 10); {
 	case err != nil:
 		return nil, err
+	case len(magic) == 0 && isCompressed(name):
+		return nil, io.ErrUnexpectedEOF
 	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
 		member, err := gzip.NewReader(buffered)
 		if err != nil {
@@ -41,7 +50,7 @@ func decompress(file io.Reader) (io.ReadCloser, error) {
 		return paddedGzip{member, buffered}, nil
 	case bzip2Start.Match(magic):
 		return io.NopCloser(bzip2.NewReader(buffered)), nil
-	case bytes.HasPrefix(magic, []byte("\x28\xb5\x2f\xfd")):
+	case bytes.HasPrefix(magic, []byte("\x28\xb5\x2f\xfd")), isSkippableFrame(magic):
 		decoder, err := zstd.NewReader(buffered, zstd.WithDecoderMaxWindow(maxZstdWindow))
 		if err != nil {
 			return nil, err
@@ -89,21 +98,37 @@ func withLineFeeds(decoded io.Reader) (text *bufio.Reader, head []byte, err erro
 	if !bytes.HasPrefix(end, []byte("\r")) || bytes.HasPrefix(end, []byte("\r\n")) || len(end) == 1 {
 		return text, head, nil
 	}
-	text = bufio.NewReaderSize(withoutCR{text, bytes.HasPrefix(end, []byte("\r\r\n"))}, headBytes)
+	text = bufio.NewReaderSize(transform.NewReader(text, withoutCR{doubled: bytes.HasPrefix(end, []byte("\r\r\n"))}), headBytes)
 	head, err = peek(text, headBytes)
 	return text, head, err
 }
 
-// withoutCR turns each CR into LF, or drops it.
+// withoutCR turns each line end into one LF. Those are CR and CRLF or, if doubled, only CR CR LF.
 type withoutCR struct {
-	text io.Reader
-	drop bool
+	transform.NopResetter
+	doubled bool
 }
 
-func (w withoutCR) Read(p []byte) (int, error) {
-	n, err := w.text.Read(p)
-	if w.drop {
-		return len(slices.DeleteFunc(p[:n], func(b byte) bool { return b == '\r' })), err
+func (w withoutCR) Transform(dst, src []byte, atEOF bool) (written, read int, err error) {
+	for ; read < len(src); written++ {
+		rest := src[read:]
+		if written == len(dst) {
+			return written, read, transform.ErrShortDst
+		}
+		if rest[0] == '\r' && len(rest) < len("\r\r\n") && !atEOF {
+			return written, read, transform.ErrShortSrc
+		}
+		next, size := rest[0], 1
+		switch {
+		case next != '\r':
+		case w.doubled && bytes.HasPrefix(rest, []byte("\r\r\n")):
+			next, size = '\n', 3
+		case !w.doubled && bytes.HasPrefix(rest, []byte("\r\n")):
+			next, size = '\n', 2
+		case !w.doubled:
+			next = '\n'
+		}
+		dst[written], read = next, read+size
 	}
-	return copy(p, bytes.ReplaceAll(p[:n], []byte("\r"), newline)), err
+	return written, read, nil
 }
