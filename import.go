@@ -4,12 +4,14 @@ import (
 	"context"
 	"iter"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/input"
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
 )
 
@@ -102,6 +104,7 @@ func (db *DB) ImportRows(ctx context.Context, rows iter.Seq2[Row, error], opts I
 
 // ImportFiles is [DB.ImportRows] for CSV and JSON Lines files, plain or gzip. This program reads
 // local files, and the cluster reads those named by an s3:// URL, with its own credentials.
+// A file that changes while it is read fails the import.
 func (db *DB) ImportFiles(ctx context.Context, files []string, opts ImportOptions) (ImportResult, error) {
 	spec := opts.spec()
 	format, err := source.NewFormat(spec.Format)
@@ -109,6 +112,7 @@ func (db *DB) ImportFiles(ctx context.Context, files []string, opts ImportOption
 		return ImportResult{}, err
 	}
 	var read produceRows
+	var pipes []os.FileInfo
 	opts.Repeatable = true
 	for _, name := range files {
 		local := !strings.Contains(name, "://")
@@ -120,8 +124,13 @@ func (db *DB) ImportFiles(ctx context.Context, files []string, opts ImportOption
 		if err != nil {
 			return ImportResult{}, api.Errorf(api.Code_INVALID, "%v", err)
 		}
-		// A pipe cannot be read twice.
-		opts.Repeatable = opts.Repeatable && info.Mode().IsRegular() && !strings.HasPrefix(name, "/dev/")
+		// A pipe cannot be read twice, and two readers would each get pieces of it.
+		if !info.Mode().IsRegular() || strings.HasPrefix(name, "/dev/") {
+			if slices.ContainsFunc(pipes, func(other os.FileInfo) bool { return os.SameFile(other, info) }) {
+				return ImportResult{}, api.Errorf(api.Code_INVALID, "%s is named twice, and can be read only once", name)
+			}
+			pipes, opts.Repeatable = append(pipes, info), false
+		}
 		read = func(ctx context.Context, emit emitRows) error { return readFiles(ctx, files, spec, format, emit) }
 	}
 	return db.runImport(ctx, spec, opts, read)
@@ -136,12 +145,8 @@ func readFiles(ctx context.Context, files []string, spec *api.ImportSpec, format
 			continue
 		}
 		group.Go(func() error {
-			file, err := os.Open(files[i])
-			if err != nil {
-				return api.Errorf(api.Code_INVALID, "%v", err)
-			}
+			file := input.Open(ctx, files[i])
 			defer file.Close()
-			defer context.AfterFunc(ctx, func() { file.Close() })()
 			return format.Read(source.Input{Index: uint32(i), Name: in.Name, Emit: emit}, file)
 		})
 	}

@@ -1,0 +1,78 @@
+// Package input reads a user's files and pipes, and reports their end only if it is that of the whole input.
+package input
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"time"
+
+	"github.com/tallowmere/waybill/internal/base/pace"
+)
+
+// Stdin names standard input. It is read where it stands, since opening it anew would start a file again,
+// and would wait for another writer of a named pipe.
+const Stdin = "/dev/stdin"
+
+// signalWithin is how long the end of a pipe is doubted: a signal to a whole pipeline can end the producer
+// before it has ended the reader's context.
+const signalWithin = 250 * time.Millisecond
+
+var errChanged = errors.New("it changed while it was read; run the command again once it is written")
+
+// Open returns the content of a file. Reading fails as soon as ctx ends, or if the file changes meanwhile.
+func Open(ctx context.Context, name string) io.ReadCloser {
+	if name == Stdin {
+		return From(ctx, os.Stdin)
+	}
+	return feed(ctx, func(to io.Writer) error {
+		file, err := os.Open(name)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		defer context.AfterFunc(ctx, func() { file.Close() })()
+		return copyWhole(ctx, to, file)
+	})
+}
+
+// From is [Open] for what is open already.
+func From(ctx context.Context, from io.Reader) io.ReadCloser {
+	return feed(ctx, func(to io.Writer) error { return copyWhole(ctx, to, from) })
+}
+
+// feed leaves the work to a goroutine that nobody waits for, since opening or reading a pipe can block for ever.
+func feed(ctx context.Context, write func(io.Writer) error) io.ReadCloser {
+	content, sink := io.Pipe()
+	stop := context.AfterFunc(ctx, func() { sink.CloseWithError(ctx.Err()) })
+	go func() {
+		defer stop()
+		sink.CloseWithError(write(sink))
+	}()
+	return content
+}
+
+func copyWhole(ctx context.Context, to io.Writer, from io.Reader) error {
+	file, ok := from.(*os.File)
+	if !ok {
+		_, err := io.Copy(to, from)
+		return err
+	}
+	before, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if _, err := io.Copy(to, file); err != nil {
+		return err
+	}
+	if !before.Mode().IsRegular() {
+		pace.Sleep(ctx, signalWithin)
+		return ctx.Err()
+	}
+	after, err := file.Stat()
+	if err == nil && (after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime())) {
+		return errChanged
+	}
+	return err
+}
