@@ -15,7 +15,7 @@ type Reverted struct {
 // be kept or undone.
 //
 // Up to 4 MiB or 20,000 rows of changes are one transaction. More are several, and a failure after
-// the first is [ErrOutcomeUnknown]; calling Revert again finishes the work.
+// the first is [ErrOutcomeUnknown]; calling Revert again with the same timestamp finishes the work.
 func (db *DB) Revert(ctx context.Context, s Span, to Timestamp) (Reverted, error) {
 	return db.revert(ctx, s, to, false)
 }

@@ -26,15 +26,16 @@ type Reverted struct {
 
 // Revert gives each key of the span that has changed since to the state that it had then, by writing
 // new versions. A small revert is one transaction. A large one is several, and if it fails after the
-// first, the error is OUTCOME_UNKNOWN; running it again completes it.
+// first, the error is OUTCOME_UNKNOWN; running it again with the same timestamp completes it.
 func (db *DB) Revert(ctx context.Context, s span.Span, to hlc.Timestamp, dryRun bool) (Reverted, error) {
 	if to == 0 {
 		return Reverted{}, api.Errorf(api.Code_INVALID, "a revert needs a time to go back to")
 	}
 	r := reverter{db: db, dryRun: dryRun}
 	err := r.run(ctx, db.Scan(ctx, s, ScanOptions{At: to}), db.Scan(ctx, s, ScanOptions{}))
-	if err != nil && r.done.At != 0 {
-		err = api.Errorf(api.Code_OUTCOME_UNKNOWN, "the revert stopped part-way; run it again to finish it: %v", err)
+	if err != nil && r.done.At != 0 || api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
+		err = api.Errorf(api.Code_OUTCOME_UNKNOWN, "the revert may have stopped part-way; to finish it, run it again with the timestamp %d "+
+			"(a time relative to now has moved on): %v", to, err)
 	}
 	return r.done, err
 }

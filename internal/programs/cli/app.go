@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
 )
 
@@ -23,8 +22,9 @@ const (
 
 // app is what all commands share during one run.
 type app struct {
-	stdin          io.Reader
-	stdout, stderr io.Writer
+	stdin  io.Reader
+	stdout resultWriter
+	stderr io.Writer
 
 	endpointList string
 	cluster      string
@@ -69,11 +69,7 @@ func (a *app) job(run clusterFunc) runFunc {
 // changing wraps a command whose order may take effect although no answer comes. Exit code 1 would deny that.
 func changing(run clusterFunc) clusterFunc {
 	return func(ctx context.Context, db *waybill.DB, args []string) error {
-		err := run(ctx, db, args)
-		if api.HasCode(err, api.Code_UNAVAILABLE) {
-			return api.Errorf(api.Code_OUTCOME_UNKNOWN, "this may or may not have taken effect (the wait ended with: %v)", err)
-		}
-		return err
+		return unknownIfUnanswered(run(ctx, db, args))
 	}
 }
 

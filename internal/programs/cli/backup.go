@@ -54,9 +54,9 @@ If the cluster has lost writes that the chain holds, a new chain starts.`,
 		if done(); err != nil {
 			return err
 		}
-		return afterChange(a.print(linkObject(link).With("job", id), "link %d of chain %d: %d bytes, from %s to %s; introduced: %s\nhead: %s%s",
+		return a.print(linkObject(link).With("job", id), "link %d of chain %d: %d bytes, from %s to %s; introduced: %s\nhead: %s%s",
 			link.Link, link.Chain, link.Bytes, showTime(link.Start), showTime(link.End), showSpans(link.Introduced),
-			link.Head, either(link.Reason == "", "", "\nthis is a new chain, because "+link.Reason)))
+			link.Head, either(link.Reason == "", "", "\nthis is a new chain, because "+link.Reason))
 	})
 	return cmd
 }
@@ -142,7 +142,7 @@ func (a *app) printDetached(id waybill.JobID, err error) error {
 	if err != nil {
 		return err
 	}
-	return afterChange(a.print(apijson.Object{}.With("job", id), "%s", id))
+	return a.print(apijson.Object{}.With("job", id), "%s", id)
 }
 
 func linkObject(l waybill.Link) apijson.Object {

@@ -46,7 +46,7 @@ Refused if any of them or of the endpoints has a cluster, or is still counted as
 			}
 			cluster, err := waybill.Init(ctx, endpoints, options...)
 			if err != nil {
-				return err
+				return unknownIfUnanswered(err)
 			}
 			return a.print(map[string]string{"cluster": cluster}, "initialised cluster %s", cluster)
 		}),

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/input"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
 )
@@ -25,9 +26,9 @@ func importCommands(a *app) []*cobra.Command {
 			}
 			result, err := db.WaitImport(ctx, id, nil)
 			if err != nil {
-				return jobFailure(err)
+				return api.Errorf(api.Code_OUTCOME_UNKNOWN, "import %s has committed, but its counts could not be read: %v", id, err)
 			}
-			return afterChange(a.printImport(result, waybill.ImportOptions{}))
+			return a.printImport(result, waybill.ImportOptions{})
 		})),
 	}, &cobra.Command{
 		Use: "abort JOB", Short: "Abort a running or held import, and wait until its rows are cleared", Args: oneJob,
@@ -67,7 +68,7 @@ and --on-existing goes by the rows that are live when the import commits.`,
 		},
 		RunE: a.job(func(ctx context.Context, db *waybill.DB, files []string) error {
 			if i := slices.Index(files, "-"); i >= 0 {
-				files[i] = "/dev/stdin"
+				files[i] = input.Stdin
 			}
 			watch, done := a.jobProgress()
 			opts.Watch = watch
@@ -76,7 +77,7 @@ and --on-existing goes by the rows that are live when the import commits.`,
 			if err != nil {
 				return jobFailure(err)
 			}
-			return afterChange(a.printImport(result, opts))
+			return a.printImport(result, opts)
 		}),
 	}
 	flags := cmd.Flags()

@@ -73,14 +73,6 @@ type failure struct{ error }
 
 func (e failure) Unwrap() error { return e.error }
 
-// afterChange takes the error from printing what a command has done. Exit code 1 would say that it did nothing.
-func afterChange(err error) error {
-	if err == nil {
-		return nil
-	}
-	return api.Errorf(api.Code_OUTCOME_UNKNOWN, "the command succeeded, but its result could not be printed: %v", err)
-}
-
 func exitCode(err error) int {
 	switch {
 	case errors.As(err, new(usageError)):

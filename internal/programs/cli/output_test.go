@@ -20,6 +20,10 @@ func TestChangeThatCannotBePrintedIsNotReportedAsFailed(t *testing.T) {
 	url, _ := backupBucket(t)
 	before := s.fields("put", "a", "1")["timestamp"]
 	held := s.jobFields(0, "import", "run", s.importFile("key,value\nb,1\n"), "--hold")["job"].(string)
+	abort := s.jobFields(0, "import", "run", s.importFile("key,value\nd,1\n"), "--hold")["job"].(string)
+	exit := func(args []string) int {
+		return cli.Run(t.Context(), append(args, "--endpoints", s.endpoints), nil, fullDisk{}, io.Discard)
+	}
 	for _, args := range [][]string{
 		{"put", "a", "2"},
 		{"import", "commit", held},
@@ -28,7 +32,21 @@ func TestChangeThatCannotBePrintedIsNotReportedAsFailed(t *testing.T) {
 		{"restore", url, "--as-of", "latest", "--into-prefix", "old/"},
 		{"revert", "--prefix", "a", "--to", before},
 		{"backup", "create", url, "--detach"},
+		{"import", "abort", abort},
+		{"job", "cancel", abort},
+		{"settings", "set", "history", "48h"},
+		{"range", "split", "m"},
+		{"range", "merge", "m", "--json"},
+		{"node", "undrain", "1", "--csv"},
 	} {
-		assert.Equal(t, 4, cli.Run(t.Context(), append(args, "--endpoints", s.endpoints), nil, fullDisk{}, io.Discard), args)
+		assert.Equal(t, 4, exit(args), args)
+	}
+	for _, args := range [][]string{
+		{"get", "a"},
+		{"scan"},
+		{"job", "list"},
+		{"revert", "--to", before, "--dry-run"},
+	} {
+		assert.Equal(t, 1, exit(args), args)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 )
 
@@ -61,7 +62,10 @@ func rangeSplitCommand(a *app) *cobra.Command {
 			for i, arg := range args {
 				keys[i] = []byte(arg)
 			}
-			if err := db.Split(ctx, keys...); err != nil {
+			// All keys are checked before the first split.
+			if err := db.Split(ctx, keys...); err != nil && len(keys) > 1 && !api.HasCode(err, api.Code_INVALID) {
+				return api.Errorf(api.Code_OUTCOME_UNKNOWN, "some of the splits may stand, and the command can be repeated: %v", err)
+			} else if err != nil {
 				return err
 			}
 			return a.print(struct{}{}, "a range starts at each key")

@@ -122,7 +122,7 @@ func (a *app) printFingerprint(sum waybill.Fingerprint) error {
 // printRow prints the answer to a get. A pipe or a file gets the value's own bytes.
 func (a *app) printRow(row waybill.Row) error {
 	value := string(row.Value)
-	if isTerminal(a.stdout) {
+	if isTerminal(a.stdout.Writer) {
 		value = showBytes(row.Value)
 	}
 	return a.print(apijson.Row(row.Key, row.Value).Time("timestamp", uint64(row.Timestamp)), "%s", value)

@@ -38,8 +38,8 @@ All rows appear at once, or none does. Without a span, the chain's whole scope i
 		if *dryRun {
 			verb = "would restore"
 		}
-		return afterChange(a.print(apijson.Object{}.With("job", id).Time("as_of", uint64(r.AsOf)).With("rows", r.Rows).With("fingerprint", r.Sum),
-			"%s %d rows as of %s; fingerprint %s", verb, r.Rows, showTime(r.AsOf), r.Sum))
+		return a.print(apijson.Object{}.With("job", id).Time("as_of", uint64(r.AsOf)).With("rows", r.Rows).With("fingerprint", r.Sum),
+			"%s %d rows as of %s; fingerprint %s", verb, r.Rows, showTime(r.AsOf), r.Sum)
 	})
 	return cmd
 }

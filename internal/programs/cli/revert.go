@@ -3,10 +3,13 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/client/apijson"
 )
 
 func revertCommand(a *app) *cobra.Command {
@@ -18,7 +21,7 @@ History stays, so a revert can itself be reverted.
 
 The last --to is the time. To end the span at a key, give that key in an earlier --to.
 Up to 4 MiB or 20,000 rows of changes are one transaction. If a larger revert stops part-way,
-the exit code is 4, and running it again finishes it.`,
+the exit code is 4, and its error names the timestamp with which to run it again.`,
 		Example: `  waybill revert --prefix shipment/ --to -10m --dry-run
   waybill revert --from a --to m --to 2027-01-05T09:30:00Z`,
 	}
@@ -33,7 +36,9 @@ the exit code is 4, and running it again finishes it.`,
 		switch len(*tos) {
 		case 1:
 		case 2:
-			keys.to = (*tos)[0]
+			if keys.to = (*tos)[0]; keys.from == "" && looksLikeTime(keys.to) {
+				return fmt.Errorf("two times are given; if %q is the key at which the span ends, give --from too", keys.to)
+			}
 		default:
 			return errors.New("give the time to go back to as --to T")
 		}
@@ -48,7 +53,15 @@ the exit code is 4, and running it again finishes it.`,
 		if err != nil {
 			return err
 		}
-		return afterChange(a.print(done, "%s to %s: %d puts, %d deletes", did, showTime(to.at), done.Puts, done.Deletes))
+		return a.print(done, "%s to %s: %d puts, %d deletes", did, showTime(to.at), done.Puts, done.Deletes)
 	})
 	return cmd
+}
+
+// looksLikeTime tells a time from a key, which may well be a number.
+func looksLikeTime(text string) bool {
+	const decade = 10 * 365 * 24 * time.Hour
+	now := time.Now()
+	at, err := apijson.ParseTime(text, now)
+	return err == nil && at > apijson.FromTime(now.Add(-decade)) && at < apijson.FromTime(now.Add(decade))
 }

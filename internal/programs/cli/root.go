@@ -46,14 +46,13 @@ func Main() int {
 
 // Run runs one command line, without the program's name, and returns its exit code.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	a := &app{stdin: stdin, stdout: stdout, stderr: stderr}
+	a := &app{stdin: stdin, stdout: resultWriter{stdout}, stderr: stderr}
 	root := rootCommand(a)
 	// Cobra keeps completions for the life of the process, so they are added only when a shell asks.
 	if len(args) > 0 && strings.HasPrefix(args[0], cobra.ShellCompRequestCmd) {
 		addCompletions(root)
 	}
-	root.SetArgs(append([]string{}, args...)) // Cobra reads os.Args in place of a nil slice.
-	cmd, err := root.ExecuteContextC(ctx)
+	cmd, err := execute(ctx, root, args)
 	if err == nil {
 		return exitDone
 	}
@@ -68,7 +67,17 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		// Whatever was being waited for is not to blame.
 		err = api.Errorf(api.Code_ABORTED, "interrupted; nothing was changed")
 	}
-	return a.fail(cmd, err)
+	return a.fail(cmd, afterPrinting(cmd, err))
+}
+
+func execute(ctx context.Context, root *cobra.Command, args []string) (*cobra.Command, error) {
+	if cmd, rest, err := root.Find(args); err == nil {
+		if err := checkSlips(cmd, rest); err != nil {
+			return cmd, err
+		}
+	}
+	root.SetArgs(append([]string{}, args...)) // Cobra reads os.Args in place of a nil slice.
+	return root.ExecuteContextC(ctx)
 }
 
 func rootCommand(a *app) *cobra.Command {

@@ -1,16 +1,16 @@
 package cli
 
 import (
+	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/input"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 )
 
@@ -18,26 +18,17 @@ func writeCommands(a *app) []*cobra.Command {
 	return []*cobra.Command{putCommand(a), deleteCommand(a), txnCommand(a), revertCommand(a)}
 }
 
-// idFlag is a caller's own transaction ID. An empty one is refused: it would come from an unset
-// variable in a script that counts on repeats being safe.
-type idFlag string
-
-func addIDFlag(cmd *cobra.Command) *idFlag {
-	id := new(idFlag)
-	cmd.Flags().Var(id, "id", "your own ID for this write: a repeat returns the first outcome, and 'txn status' finds it")
-	return id
+func addIDFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("id", "", "your own `ID` for this write: a repeat returns the first outcome, and 'txn status' finds it")
 }
 
-func (f *idFlag) Set(text string) error {
-	if text == "" {
-		return errors.New("an ID cannot be empty")
+// newTxn has the caller's own ID, if there is one.
+func newTxn(id string) *waybill.Txn {
+	if id == "" {
+		return waybill.NewTxn()
 	}
-	*f = idFlag(text)
-	return nil
+	return waybill.NewTxn().WithID(id)
 }
-
-func (f *idFlag) Type() string   { return "ID" }
-func (f *idFlag) String() string { return string(*f) }
 
 func putCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
@@ -60,30 +51,33 @@ func putCommand(a *app) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		value := []byte(args[len(args)-1])
 		if *file != "" {
-			if value, err = a.readValue(*file); err != nil {
+			if value, err = a.readValue(cmd.Context(), *file); err != nil {
 				return err
 			}
 		}
-		return a.writeOne(cmd, waybill.NewTxn().WithID(id.String()).Put([]byte(args[0]), value))
+		return a.writeOne(cmd, newTxn(*id).Put([]byte(args[0]), value))
 	}
 	return cmd
 }
 
-func (a *app) readValue(name string) ([]byte, error) {
-	in := a.stdin
-	if name != "-" {
-		file, err := os.Open(name)
-		if err != nil {
-			return nil, api.Errorf(api.Code_INVALID, "%v", err)
-		}
-		defer file.Close()
-		in = file
+func (a *app) readValue(ctx context.Context, name string) ([]byte, error) {
+	ctx, cancel := a.bounded(ctx)
+	defer cancel()
+	var in io.ReadCloser
+	if name == "-" {
+		in = input.From(ctx, a.stdin)
+	} else {
+		in = input.Open(ctx, name)
 	}
+	defer in.Close()
 	value, err := io.ReadAll(io.LimitReader(in, api.MaxValueBytes+1))
+	if err != nil {
+		return nil, api.Errorf(api.Code_INVALID, "the value cannot be read: %v", err)
+	}
 	if len(value) > api.MaxValueBytes {
 		return nil, api.Errorf(api.Code_INVALID, "the value is over the limit of %d bytes (1 MiB)", api.MaxValueBytes)
 	}
-	return value, err
+	return value, nil
 }
 
 func deleteCommand(a *app) *cobra.Command {
@@ -96,7 +90,7 @@ func deleteCommand(a *app) *cobra.Command {
 	}
 	id := addIDFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return a.writeOne(cmd, waybill.NewTxn().WithID(id.String()).Delete([]byte(args[0])))
+		return a.writeOne(cmd, newTxn(*id).Delete([]byte(args[0])))
 	}
 	return cmd
 }
@@ -112,7 +106,7 @@ func (a *app) exec(cmd *cobra.Command, txn *waybill.Txn, show func(waybill.Resul
 		if err != nil {
 			return err
 		}
-		return afterChange(show(result))
+		return show(result)
 	})(cmd, nil)
 }
 
@@ -139,9 +133,9 @@ If a condition is not met, nothing is applied and the exit code is 3.`,
 		case err != nil:
 			return err
 		case req.Id == "":
-			req.Id = id.String()
-		case *id != "" && req.Id != id.String():
-			return usagef("--id %q differs from the transaction's \"id\" %q", id, req.Id)
+			req.Id = *id
+		case *id != "" && req.Id != *id:
+			return usagef("--id %q differs from the transaction's \"id\" %q", *id, req.Id)
 		}
 		return a.exec(cmd, (*waybill.Txn)(req), a.printResult)
 	}
@@ -149,21 +143,13 @@ If a condition is not met, nothing is applied and the exit code is 3.`,
 	return cmd
 }
 
-// readTxn reads standard input, which cannot be cancelled, so that an interrupt still ends the command.
 func (a *app) readTxn(ctx context.Context) (*api.TxnRequest, error) {
-	var parsed *api.TxnRequest
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		parsed, err = apijson.ReadTxn(a.stdin)
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return parsed, err
-	case <-ctx.Done():
-		return nil, fmt.Errorf("reading the transaction from standard input: %w", ctx.Err())
-	}
+	ctx, cancel := a.bounded(ctx)
+	defer cancel()
+	// JSON shows its own end, so that of a pipe need not be doubted.
+	in := input.From(ctx, bufio.NewReader(a.stdin))
+	defer in.Close()
+	return apijson.ReadTxn(in)
 }
 
 func (a *app) printResult(result waybill.Result) error {
