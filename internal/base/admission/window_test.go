@@ -54,3 +54,26 @@ func TestQueueThatIsMovingIsNotSwept(t *testing.T) {
 	w.Tick(OldestFirst)
 	require.Len(t, w.Sweep(all), movingTicks-1)
 }
+
+// Each call that fails counts as growth, which keeps the order, so shedding those that have credit would never end.
+func TestCallThatWaitsOnlyForItsProcessIsNotShed(t *testing.T) {
+	var now time.Duration
+	w := NewWindow[numberedCall](OneCall, func() time.Duration { return now })
+	require.Equal(t, Send, w.Offer(0, 1, Fresh))
+	require.Equal(t, Wait, w.Offer(1, 1, Fresh))
+	now += standingAfter
+	shed, _ := w.Tick(Shedding)
+	require.Len(t, shed, 1)
+	require.Equal(t, Shed, w.Offer(2, 1, Fresh), "there is no credit")
+
+	w.Release(1)
+	behind := new(Process)
+	behind.behind.Store(true)
+	w.Within(behind)
+	require.Equal(t, Wait, w.Offer(3, 1, Fresh))
+	shed, _ = w.Tick(Shedding)
+	require.Empty(t, shed)
+	now += standingAfter
+	shed, _ = w.Tick(Shedding)
+	require.Len(t, shed, 1, "the process cannot keep up")
+}
