@@ -86,7 +86,9 @@ func whileUnavailable(ctx context.Context, call func() error) error {
 // administer makes a call that is safe to repeat, on whichever node answers.
 func (db *DB) administer(ctx context.Context, call func(api.AdminClient) error) error {
 	tries := 0
-	return whileUnavailable(ctx, func() error {
+	retrying, stop := db.router.WhileOpen(ctx)
+	defer stop()
+	return whileUnavailable(retrying, func() error {
 		conn, err := db.router.AnyWatchedConn(ctx, tries)
 		if tries++; err != nil {
 			return err

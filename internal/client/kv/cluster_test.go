@@ -78,7 +78,7 @@ func (f *fixture) text(value []byte, err error) string {
 	return string(value)
 }
 
-func scanError(rows iter.Seq2[waybill.Row, error]) error {
+func scanError[T any](rows iter.Seq2[T, error]) error {
 	for _, err := range rows {
 		if err != nil {
 			return err

@@ -40,6 +40,9 @@ func (r *retries) succeeded(retried bool) {
 // pause waits between passes, and returns false if the call is to fail.
 func (c *call) pause(ctx context.Context) bool {
 	r := c.router
+	// The budgets let only a trickle through, so Close must end the wait for them.
+	ctx, cancel := r.WhileOpen(ctx)
+	defer cancel()
 	c.waited = true
 	if c.searcher != nil && c.searcher.over.Load() {
 		defer r.searches.leave(c.searcher, false) // only once it has its place in the queue, so that the search goes on

@@ -141,6 +141,16 @@ func (r *Router) Close() { r.tasks.Close() }
 // Closed reports whether Close has been called.
 func (r *Router) Closed() bool { return r.tasks.ctx.Err() != nil }
 
+// WhileOpen returns a context that also ends when the router is closed.
+func (r *Router) WhileOpen(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(r.tasks.ctx, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
 // Stores lists the cluster's stores. A client's list may be some seconds old.
 func (r *Router) Stores() []wire.StoreID {
 	if r.node != nil {
