@@ -1,6 +1,7 @@
 package waybill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -19,9 +20,9 @@ type Txn api.TxnRequest
 func NewTxn() *Txn { return &Txn{} }
 
 // WithID names the transaction. A repeat then returns the first outcome, also from another process,
-// and other content under the same ID fails with [ErrIDReused].
+// and other content under the same ID fails with [ErrIDReused]. An empty ID fails with [ErrInvalid].
 func (t *Txn) WithID(id string) *Txn {
-	t.Id = id
+	t.Id = cmp.Or(id, kv.EmptyID)
 	return t
 }
 

@@ -81,6 +81,8 @@ export class Client {
   /** Applies the writes if every condition holds, and otherwise fails with `condition_failed`. */
   async txn(txn: Txn, options: CallOptions = {}): Promise<Result> {
     checkFields("a transaction", txn, "id", "if", "writes", "get");
+    // An older node would make an ID of its own for each copy that is sent.
+    if (txn.id === "") throw invalid("a transaction ID cannot be empty; leave it out for a random one");
     const request = {
       if: txn.if?.map(conditionJson),
       then: txn.writes?.map(writeJson),

@@ -1,10 +1,17 @@
 import type { Timestamp } from "./data.js";
 
+const codes = [
+  "aborted", "already_exists", "condition_failed", "conflict", "damaged", "disk_full", "id_reused",
+  "internal", "invalid", "not_covered", "not_found", "outcome_unknown", "overloaded",
+  "permission_denied", "refused", "span_busy", "too_old", "unavailable",
+] as const;
+
 /** Why a call failed. A write that fails with any code but `outcome_unknown` or `too_old` applied nothing. */
-export type Code =
-  | "aborted" | "already_exists" | "condition_failed" | "conflict" | "damaged" | "disk_full" | "id_reused"
-  | "internal" | "invalid" | "not_covered" | "not_found" | "outcome_unknown" | "overloaded"
-  | "permission_denied" | "refused" | "span_busy" | "too_old" | "unavailable";
+export type Code = (typeof codes)[number];
+
+export function isCode(code: unknown): code is Code {
+  return codes.includes(code as Code);
+}
 
 export interface ErrorFields {
   code: Code;

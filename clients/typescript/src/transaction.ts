@@ -48,7 +48,7 @@ export class Attempt implements Transaction {
     });
     rows.sort((a, b) => Buffer.compare(a.keyBytes, b.keyBytes) * (reverse ? -1 : 1));
     const last = limit ? rows[limit - 1] : undefined;
-    this.reads.push((last ? bounds.cut(last.keyBytes, reverse).covered : bounds).json());
+    if (bounds.contains(bounds.from)) this.reads.push((last ? bounds.cut(last.keyBytes, reverse).covered : bounds).json());
     return rows.slice(0, limit);
   }
 

@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { clusterHeader, findCluster } from "./cluster.js";
 import { checkFields, type Json } from "./data.js";
-import { type ErrorFields, hasCode, invalid, WaybillError } from "./error.js";
+import { type ErrorFields, hasCode, invalid, isCode, WaybillError } from "./error.js";
 import { fetchWithCerts } from "./tls.js";
 
 export interface ClientOptions {
@@ -168,10 +168,15 @@ export function passes(error: unknown): boolean {
 function parse(text: string, response: Response): Json {
   const line = JSON.parse(text) as Json;
   const error = line.error as ErrorFields | undefined;
+  // A node names its cluster, once it has one. What a proxy says on its own does not tell what became of the request.
+  const refusal = error && [400, 403, 409].includes(response.status);
+  if (!response.headers.has(clusterHeader) && !refusal) {
+    throw new Error(`status ${response.status} without the header ${clusterHeader}: ${error?.message ?? "not from a node"}`);
+  }
   // An absent key is an answer, with the timestamp of the read.
   if (error?.code === "not_found" && "read_timestamp" in line) return line;
-  if (typeof error?.code === "string") throw new WaybillError(error);
-  if (!response.ok) throw new Error(`status ${response.status}`);
+  if (error && isCode(error.code)) throw new WaybillError(error);
+  if (error || !response.ok) throw new Error(`status ${response.status}`);
   return line;
 }
 

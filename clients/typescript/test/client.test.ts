@@ -162,8 +162,8 @@ test("a commit whose answer is lost applies once, and its function does not run 
 
 test("a refusal after a lost answer leaves the outcome unknown", async () => {
   let answers = 0;
-  const full = () => new Response(`{"error":{"code":"disk_full","message":"full"}}\n`, { status: 507 });
-  const error = await spoilt("/v1/txn", 2, () => (answers++ ? full() : lose())).put("doubt", "v").catch((e) => e);
+  const full = ({ headers }: Response) => new Response(`{"error":{"code":"disk_full","message":"full"}}\n`, { status: 507, headers });
+  const error = await spoilt("/v1/txn", 2, (_, real) => (answers++ ? full(real) : lose())).put("doubt", "v").catch((e) => e);
   assert.ok(error instanceof WaybillError && error.code === "outcome_unknown");
   assert.equal((await db.txnStatus(error.id!)).state, "committed");
   await assert.rejects(spoilt("/v1/txn", Infinity, lose, { timeoutMs: 300 }).put("doubt", "v"), { code: "outcome_unknown" });

@@ -23,7 +23,7 @@ export async function startCluster(certsDir?: string) {
   return {
     nodes,
     endpoints: nodes.map((n) => n.http),
-    run: (...args: string[]) => execFileSync(binary, [...tls, ...args, "--endpoints", nodes[0]!.address]),
+    run: (...args: string[]) => execFileSync(binary, [...(args.includes("--certs-dir") ? [] : tls), ...args, "--endpoints", nodes[0]!.address]),
     async stop() {
       dev.kill("SIGINT");
       await exited;

@@ -100,6 +100,7 @@ func TestReadTxnRefusesWhatItWouldHaveToGuess(t *testing.T) {
 		`{"then":[`:                "not valid",
 		`{"iff":[]}`:               `unknown field "iff"`,
 		`{} {}`:                    "more after",
+		`{"id":""}`:                "cannot be empty",
 		"{\"id\":\"\xff\"}":        "UTF-8",
 		`{"if":[{"key":"a"}]}`:     "either",
 		`{"then":[{}]}`:            "exactly one",

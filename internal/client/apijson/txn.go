@@ -91,7 +91,7 @@ func rowBytes(t *api.TxnRequest) (n int) {
 
 func readTxnPiece(r io.Reader) (*api.TxnRequest, error) {
 	var in struct {
-		ID            string      `json:"id"`
+		ID            *string     `json:"id"`
 		If            []condition `json:"if"`
 		Then          []write     `json:"then"`
 		Get           []keyFields `json:"get"`
@@ -99,7 +99,12 @@ func readTxnPiece(r io.Reader) (*api.TxnRequest, error) {
 		Reads         []read      `json:"reads"`
 	}
 	p := parser{decode(r, &in)}
-	req := &api.TxnRequest{Id: in.ID, ReadTimestamp: p.time(in.ReadTimestamp)}
+	req := &api.TxnRequest{ReadTimestamp: p.time(in.ReadTimestamp)}
+	if in.ID != nil {
+		if req.Id = *in.ID; req.Id == "" {
+			p.fail(`"id" cannot be empty; leave it out to have one made`)
+		}
+	}
 	for _, c := range in.If {
 		req.Conditions = append(req.Conditions, p.condition(c))
 	}

@@ -27,6 +27,9 @@ const (
 	clusterBytes              = 4
 )
 
+// EmptyID stands in a request for an ID that was given but is empty, which the request could not tell from none.
+const EmptyID = reservedPrefix
+
 func nonce() uint64 { return max(rand.Uint64(), 1) }
 
 func (db *DB) newID(anchor []byte) *wire.TxnID {
@@ -70,7 +73,9 @@ func parseID(text string) (id *wire.TxnID, cluster []byte, err error) {
 
 func ownID(name string) (*wire.TxnID, error) {
 	switch {
-	case len(name) == 0 || len(name) > maxOwnIDBytes:
+	case name == "" || name == EmptyID:
+		return nil, api.Errorf(api.Code_INVALID, "a transaction ID cannot be empty")
+	case len(name) > maxOwnIDBytes:
 		return nil, api.Errorf(api.Code_INVALID, "a transaction ID of %d bytes is outside the limit of 1 to %d bytes", len(name), maxOwnIDBytes)
 	case !utf8.ValidString(name):
 		return nil, api.Errorf(api.Code_INVALID, "the transaction ID %q is not UTF-8", name)

@@ -38,3 +38,11 @@ func TestMisuseIsRefusedAndAppliesNothing(t *testing.T) {
 	}
 	require.ErrorIs(t, errorOf(f.Get(f.ctx, key)), waybill.ErrNotFound)
 }
+
+// It would come from a missing idempotency key, in a program that counts on repeats being safe.
+func TestEmptyIDIsRefused(t *testing.T) {
+	f := start(t, 1, nil)
+	_, err := f.Exec(f.ctx, waybill.NewTxn().WithID("").Add([]byte("paid"), 100))
+	require.ErrorIs(t, err, waybill.ErrInvalid)
+	require.Empty(t, f.all(f.Scan(f.ctx, waybill.Span{})))
+}
