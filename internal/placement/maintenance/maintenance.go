@@ -46,6 +46,10 @@ type Store interface {
 	Lost() time.Duration
 	// Heard reports whether another store has answered a heartbeat lately.
 	Heard(wire.StoreID) bool
+	// Unheard returns the stores that share ranges with this one, and are not in touch with it.
+	Unheard() []wire.StoreID
+	// Copying returns for how long a copy of a range has been on its way, or zero.
+	Copying(rangeID uint64) time.Duration
 	Lookup(key []byte, reverse bool) *wire.Route
 	Sample(key []byte, oneIn uint64, keys chan<- []byte) (stop func())
 }

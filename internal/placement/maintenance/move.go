@@ -30,8 +30,10 @@ const (
 	strainTime  = time.Second
 
 	leaseMoveTimeout = 5 * time.Second
-	// replicaMoveTimeout has to allow for a paced snapshot that waits behind others.
+	// replicaMoveTimeout has to allow for a paced snapshot that waits behind others. A move goes on beyond it while a
+	// copy is on its way that has lasted longCopy, and so is not one that keeps failing.
 	replicaMoveTimeout = 15 * time.Minute
+	longCopy           = 10 * time.Second
 )
 
 // mover runs the planner and its moves. Only its own goroutine touches it.
@@ -153,11 +155,22 @@ func (m *mover) carryOut(ctx context.Context, move balance.Move) error {
 	}
 	if move.ChangesReplicas() {
 		change := &wire.ChangeReplicas{Add: move.Add, Remove: move.Remove, Generation: move.Range.Generation}
-		if _, err := m.ask(ctx, replicaMoveTimeout, &wire.Request{Key: move.Range.Start, ChangeReplicas: change}); err != nil {
+		if err := m.change(ctx, move.Range, change); err != nil {
 			return err
 		}
 	}
 	return m.lend(ctx, move.Range, move.LeaseTo)
+}
+
+// change asks for a change of a range's replicas, for as long as that is getting anywhere.
+func (m *mover) change(ctx context.Context, d *wire.Descriptor, change *wire.ChangeReplicas) error {
+	for {
+		began := time.Now()
+		_, err := m.ask(ctx, replicaMoveTimeout, &wire.Request{Key: d.Start, ChangeReplicas: change})
+		if err == nil || time.Since(began) < replicaMoveTimeout || m.Store.Copying(d.Id) < longCopy {
+			return err
+		}
+	}
 }
 
 // lend moves a range's lease to a store, if one is named.

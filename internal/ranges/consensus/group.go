@@ -220,6 +220,14 @@ func (g *Group) Followers(visit func(Follower)) (last uint64) {
 	return g.log.LastIndex()
 }
 
+// LastIndex returns the index of the last entry that the log has been given.
+func (g *Group) LastIndex() uint64 {
+	if g.node == nil {
+		return g.steady.last.Index
+	}
+	return g.log.LastIndex()
+}
+
 // Propose appends commands to a leader's log, and reports whether Raft took them.
 func (g *Group) Propose(commands ...*command.Command) bool {
 	entries := make([]*wire.Entry, len(commands))

@@ -129,7 +129,7 @@ func (h *Holder) serve(c *Call) Wait {
 	case req.OwnIds != nil:
 		return h.collector.ownIDs(c)
 	case req.Describe != nil:
-		return h.core.locked(c, func(*Call, hlc.Timestamp) verdict { return h.core.describe() })
+		return h.core.locked(c, h.reshaper.report)
 	default:
 		return c.fail(api.Errorf(api.Code_INVALID, "the request names no operation that this node knows"))
 	}

@@ -40,6 +40,20 @@ func (h *reshaper) serve(c *Call, _ hlc.Timestamp) verdict {
 	return h.carryOut(c, h.informed(h.env.Mono()).decide(c))
 }
 
+// report describes the range, and says which of its replicas could carry it on (R11).
+func (h *reshaper) report(*Call, hlc.Timestamp) verdict {
+	v := h.describe()
+	v.response.Routes[0].Current = append([]wire.StoreID{h.env.Store}, h.shaper.followers.Current...)
+	return v
+}
+
+// CurrentFollowers returns the followers that could carry the range on (R11).
+func (h *Holder) CurrentFollowers() []wire.StoreID {
+	h.core.mu.Lock()
+	defer h.core.mu.Unlock()
+	return h.reshaper.shaper.followers.Current
+}
+
 // finishReplicaChange sees to a change that nobody is asking for any more.
 func (h *reshaper) finishReplicaChange(mono time.Duration) {
 	h.carryOut(nil, h.informed(mono).finishReplicaChange())

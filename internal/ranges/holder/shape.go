@@ -16,7 +16,9 @@ import (
 type Followers struct {
 	// Live stores exchange support with this one.
 	Live []wire.StoreID
-	// Ready ones also back the lease, keep up with the log, and have applied the descriptor of the
+	// Current ones also back the lease, and get each entry within moments.
+	Current []wire.StoreID
+	// Ready ones back the lease, have the log up to the last tick, and have applied the descriptor of the
 	// given generation.
 	Ready      []wire.StoreID
 	Generation uint64

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
 	"github.com/tallowmere/waybill/internal/ranges/holder"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 var (
@@ -56,6 +57,9 @@ type leadership struct {
 type follower struct {
 	// generation is that of the descriptor it has applied, and match its log's end at the last tick.
 	generation, match uint64
+	lag
+	// retained is when the log was last asked to keep the entries that it lacks.
+	retained time.Duration
 }
 
 func (l *leadership) follower(serial uint32) *follower {
@@ -299,6 +303,10 @@ func (r *Replica) probe(now time.Duration) (behind bool) {
 			lowest = min(lowest, f.Match)
 			stuck = stuck || f.Serial != aside && f.Match == known.match && f.Match < lead.last
 		}
+		if !known.caughtUp && f.Match > known.match && f.Match < lead.last && now >= known.retained+lagTime {
+			known.retained = now
+			r.env.Host.Retain(raftlog.Want{Group: r.id, Above: f.Match})
+		}
 		known.match = f.Match
 	})
 	lead.last = last
@@ -313,15 +321,23 @@ func (r *Replica) probe(now time.Duration) (behind bool) {
 
 // tickHolder tells the holder how its followers are doing, and runs its background tasks.
 func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) (due time.Duration) {
-	d := r.desc()
+	d, last := r.desc(), r.group.LastIndex()
 	followers := holder.Followers{Generation: d.Generation}
 	r.group.Followers(func(f consensus.Follower) {
-		store := r.member(f.Serial).Store
+		store, known := r.member(f.Serial).Store, r.lead.follower(f.Serial)
 		if !r.inTouch(store) {
+			known.lag = lag{}
 			return
 		}
 		followers.Live = append(followers.Live, store)
-		if caughtUp := f.Streaming && f.Match >= r.lead.last && !r.env.CatchUps.busy(store, now); caughtUp && r.lead.Backs(store, now) && r.lead.follower(f.Serial).generation >= d.Generation {
+		// Only a follower that is vouched for backs a leader, and it has to do so anew after each restart.
+		if known.note(f.Match, last, now); !r.lead.Backs(store, now) {
+			return
+		}
+		if known.caughtUp {
+			followers.Current = append(followers.Current, store)
+		}
+		if f.Streaming && f.Match >= r.lead.last && !r.env.CatchUps.busy(store, now) && known.generation >= d.Generation {
 			followers.Ready = append(followers.Ready, store)
 		}
 	})

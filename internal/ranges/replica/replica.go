@@ -53,6 +53,8 @@ type Host interface {
 	Ask(ctx context.Context, req *wire.Request) (*wire.Response, error)
 	// SendCopy sends a snapshot of the range, and returns the index as of which the receiver has it.
 	SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wire.Replica, leaderTerm uint64) (uint64, error)
+	// Retain asks the log to keep entries for some seconds more.
+	Retain(raftlog.Want)
 	// Lookup returns the route of the replica here that holds key or, if reverse, the keys just below it.
 	Lookup(key []byte, reverse bool) *wire.Route
 	// Overlapping returns the replicas here that have keys in s.

@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 // Deliver hands messages from another store to their replicas. It keeps the messages, and does not wait.
@@ -20,6 +21,10 @@ func (s *Store) Deliver(from wire.StoreID, messages []*wire.RangeMessage) {
 			// A replica that has led and is gone has stopped for good, but cannot say so itself (L10).
 			if r == nil || r.ID().Serial > m.To {
 				s.cfg.Network.Send(from, &wire.RangeMessage{Range: m.Range, From: m.To, To: m.From, Kind: wire.RangeMessage_RELEASE, Term: m.Term})
+			}
+		case m.Kind == wire.RangeMessage_KEEP:
+			if r != nil {
+				s.retention.add(raftlog.Want{Group: r.ID(), Above: m.Index}, s.env.Mono())
 			}
 		case r != nil:
 			events = append(events, event{replica: r, from: from, message: m})

@@ -20,6 +20,8 @@ var (
 // SendCopy reads the range's state from the same pinned view as its rows, so the two agree whatever
 // happens to the replica meanwhile (R3). It pins nothing until the network gives it a turn.
 func (h host) SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wire.Replica, leaderTerm uint64) (index uint64, err error) {
+	release := func() {}
+	defer func() { release() }()
 	err = h.cfg.Network.SendSnapshot(ctx, to.Store, func(begin func(*wire.SnapshotHeader) error, body io.Writer) error {
 		view, err := h.cfg.Engine.Pin()
 		if err != nil {
@@ -31,6 +33,7 @@ func (h host) SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wir
 			return err
 		}
 		index = m.Progress.Index
+		release = h.retainBehind(ctx, m.State.Range, from, index)
 		bytes, err := h.cfg.Engine.Size(m.State.Range.Span())
 		if err != nil {
 			return err

@@ -64,15 +64,16 @@ type Config struct {
 
 // Store is a node's replicas. It is safe for concurrent use.
 type Store struct {
-	cfg     Config
-	env     replica.Env
-	loops   []*loop
-	beat    beat
-	index   index
-	early   earlyMessages
-	news    news
-	courier courier
-	horizon horizon
+	cfg       Config
+	env       replica.Env
+	loops     []*loop
+	beat      beat
+	index     index
+	early     earlyMessages
+	news      news
+	courier   courier
+	horizon   horizon
+	retention retention
 	// watches has, for each replica that calls wait to be served by, what ends when the first of them stops waiting.
 	watches sync.Map
 	// stirs counts requests up to fewRequests. An iteration of a loop counts as that many.
@@ -174,8 +175,9 @@ type RangeInfo struct {
 	Requests, Applied uint64
 	// Placed is when an operator last asked for the lease to be here, if ever.
 	Placed time.Time
-	// History is known only where the range is held.
+	// History and the followers that are Current are known only where the range is held.
 	History holder.History
+	Current []wire.StoreID
 }
 
 // Ranges describes the store's replicas, in key order.
@@ -186,7 +188,7 @@ func (s *Store) Ranges() []RangeInfo {
 		info := RangeInfo{Route: r.Route()}
 		info.Requests, info.Applied = r.Traffic()
 		if h := r.Holder(); h != nil {
-			info.Held, info.Placed, info.History = true, h.Placed(), h.History()
+			info.Held, info.Placed, info.History, info.Current = true, h.Placed(), h.History(), h.CurrentFollowers()
 		}
 		infos = append(infos, info)
 	}

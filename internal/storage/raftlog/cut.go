@@ -34,21 +34,22 @@ func (l *Log) NeedsCut() bool {
 	usage, err := l.opts.FS.GetDiskUsage(l.opts.Dir)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch l.keepBytes = uint64(l.opts.KeepBytes); {
+	switch l.keepBytes, l.mostBytes = uint64(l.opts.KeepBytes), mostGrowth*uint64(l.opts.KeepBytes); {
 	case err != nil || usage.UsedBytes == 0:
 	case usage.AvailBytes < shortBytes:
-		l.keepBytes = 0
-		return usage.AvailBytes > flushBytes || l.surplus() > 0
+		l.keepBytes, l.mostBytes = 0, 0
+		return usage.AvailBytes > flushBytes || l.surplus(0) > 0
 	default:
-		l.keepBytes = min(l.keepBytes, usage.AvailBytes/freeShare)
+		l.keepBytes, l.mostBytes = min(l.keepBytes, usage.AvailBytes/freeShare), min(l.mostBytes, usage.AvailBytes/freeShare)
 	}
-	return uint64(l.surplus()) > l.keepBytes/slackShare/uint64(l.opts.SegmentBytes)
+	segments, _ := l.planCut()
+	return uint64(segments) > l.keepBytes/slackShare/uint64(l.opts.SegmentBytes)
 }
 
-// surplus counts the oldest segments without which the log still holds KeepBytes.
-func (l *Log) surplus() int {
+// surplus counts the oldest segments without which the log still holds so many bytes.
+func (l *Log) surplus(keep uint64) int {
 	n := 0
-	for n+1 < len(l.segments) && l.bytesFrom(l.segments[n+1].address) >= l.keepBytes {
+	for n+1 < len(l.segments) && l.bytesFrom(l.segments[n+1].address) >= keep {
 		n++
 	}
 	return n
@@ -59,7 +60,7 @@ func (l *Log) bytesFrom(address uint64) uint64 {
 }
 
 // Cut drops the oldest segments beyond KeepBytes (R1). Of the entries in them, it forgets those at
-// or below their group's index in flushed, whose effects the caller must have made durable. It first
+// or below their group's index in flushed, whose effects the caller must have made durable, unless they are retained. It first
 // carries the others to the end of the log, with every group's state and every note.
 //
 // Cut waits for the disk, so it must not be called from a callback. Writes go on meanwhile.
@@ -68,7 +69,7 @@ func (l *Log) Cut(flushed map[GroupID]uint64) error {
 	defer func() { <-l.cutting }()
 
 	l.mu.Lock()
-	n := l.surplus()
+	n, wanted := l.planCut()
 	segments := slices.Clone(l.segments)
 	groups := slices.Collect(maps.Values(l.contents.groups))
 	l.mu.Unlock()
@@ -76,7 +77,11 @@ func (l *Log) Cut(flushed map[GroupID]uint64) error {
 		return nil
 	}
 	for _, g := range groups {
-		if err := l.carry(g, segments[n].address, flushed[g.id]); err != nil {
+		spent := flushed[g.id]
+		if above, ok := wanted[g.id]; ok {
+			spent = min(spent, above)
+		}
+		if err := l.carry(g, segments[n].address, spent); err != nil {
 			return err
 		}
 	}

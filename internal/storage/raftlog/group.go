@@ -182,14 +182,19 @@ const entryOverhead = 28
 func (l *Log) limit(refs []ref, maxBytes uint64) []ref {
 	var size uint64
 	for i, r := range refs {
-		if a := l.contents.sideFiles[r.address]; a != nil {
-			size += uint64(a.size)
-		}
-		if size += uint64(r.size) + entryOverhead; size > maxBytes && i > 0 {
+		if size += l.sizeOf(r); size > maxBytes && i > 0 {
 			return refs[:i]
 		}
 	}
 	return refs
+}
+
+func (l *Log) sizeOf(r ref) uint64 {
+	size := uint64(r.size) + entryOverhead
+	if a := l.contents.sideFiles[r.address]; a != nil {
+		size += uint64(a.size)
+	}
+	return size
 }
 
 func errStopped() error { return api.Errorf(api.Code_UNAVAILABLE, "the log has stopped") }

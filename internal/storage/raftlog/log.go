@@ -95,8 +95,9 @@ type Log struct {
 	segments []*segment // oldest first; changed only by the writer
 	waiters  []waiter
 	closed   bool
-	// keepBytes is KeepBytes, or less while the disk is short of space.
-	keepBytes uint64
+	// keepBytes is KeepBytes, and mostBytes how far the log may grow for wants. Both are less while the disk is short of space.
+	keepBytes, mostBytes uint64
+	wants                []Want
 }
 
 // A waiter is a callback due once the log is synced up to a position.
@@ -117,7 +118,7 @@ func Open(opts Options) (*Log, error) {
 		closing: make(chan struct{}),
 		stopped: make(chan struct{}),
 	}
-	l.keepBytes = uint64(l.opts.KeepBytes)
+	l.keepBytes, l.mostBytes = uint64(l.opts.KeepBytes), mostGrowth*uint64(l.opts.KeepBytes)
 	l.disk = &disk{Options: l.opts, closing: l.closing}
 	l.contents = contents{log: l, groups: map[GroupID]*Group{}, notes: map[string][]byte{}, sideFiles: map[uint64]*sideFile{}, fresh: map[string]*sideFile{}}
 	if err := l.recover(); err != nil {

@@ -286,3 +286,30 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 	_, err := decodeManifest(append(b, byte(sum), byte(sum>>8), byte(sum>>16), byte(sum>>24)))
 	require.True(t, api.HasCode(err, api.Code_REFUSED), "%v", err)
 }
+
+func TestCutSparesWhatAFollowerWantsWithinABound(t *testing.T) {
+	fs := vfs.NewMem()
+	l := open(t, tiny(fs))
+	cut := func() {
+		l.NeedsCut()
+		require.NoError(t, l.Cut(map[GroupID]uint64{one: l.Group(one).LastIndex(), two: l.Group(two).LastIndex()}))
+	}
+	fill(l, two, 5)
+	fill(l, one, 200)
+	l.Retain([]Want{{two, 2}})
+	cut()
+	require.Len(t, all(t, l.Group(two)), 3)
+	require.LessOrEqual(t, len(segmentFiles(t, fs)), 4, "a few entries are carried forward")
+
+	l.Retain([]Want{{two, 2}, {one, 200}})
+	fill(l, one, 300)
+	cut()
+	require.LessOrEqual(t, l.Group(one).Base().Index, uint64(200), "for many, the log grows")
+
+	fill(l, one, 1000)
+	cut()
+	require.LessOrEqual(t, len(segmentFiles(t, fs)), 2*mostGrowth+3)
+	cut()
+	require.LessOrEqual(t, len(segmentFiles(t, fs)), 4, "entries beyond a gap are of no use")
+	require.Len(t, all(t, l.Group(two)), 3)
+}

@@ -84,6 +84,7 @@ func Run(t *testing.T, n int, test func(*Cluster)) {
 				c.changeReplicas(key, id, 0)
 			}
 		}
+		time.Sleep(store.RetainTime) // The logs are no longer kept for those copies.
 		test(c)
 	})
 }
