@@ -16,12 +16,15 @@ import (
 // ErrDamaged is wrapped by the error of a read that finds a file missing or changed.
 var ErrDamaged = errors.New("a table is damaged")
 
+// ErrTooLarge is the error of a writer whose table would have a block that cannot be read.
+var ErrTooLarge = errors.New("a table would be too large for its format")
+
 // magic ends every table.
 const magic = "waybill table 1\n"
 
 // Info is a table's footer.
 type Info struct {
-	// Current and History locate the streams' top indexes. History is zero if that stream is empty.
+	// Current and History locate the streams' top indexes, which lie just before DataBytes. History is zero if that stream is empty.
 	Current, History Location
 	// DataBytes is where the streams end and the filter's pages start.
 	DataBytes, FilterPages int64
@@ -65,17 +68,35 @@ func InfoOf(file []byte) (info Info, err error) {
 	return info, nil
 }
 
-// Location is a block's offset in its file, and its length with its checksum.
+// Location is the low bits of a block's offset in its file, and its length with its checksum.
 type Location uint64
 
-const lengthBits = 27
+const (
+	lengthBits    = 27
+	lowOffsetBits = 64 - lengthBits
+)
 
-func locate(offset int64, length int) Location {
-	return Location(offset)<<lengthBits | Location(length)
+// extent is where a block is. A table is never cut within a key, so it may reach beyond what a Location can say.
+type extent struct {
+	offset int64
+	length int
 }
-func (l Location) offset() int64 { return int64(l >> lengthBits) }
-func (l Location) length() int   { return int(l & (1<<lengthBits - 1)) }
-func (l Location) end() int64    { return l.offset() + int64(l.length()) }
+
+func (e extent) end() int64 { return e.offset + int64(e.length) }
+
+func (e extent) split() (low Location, high uint32) {
+	return Location(e.offset)<<lengthBits | Location(e.length), uint32(e.offset >> lowOffsetBits)
+}
+
+// with returns the extent whose offset has those high bits.
+func (l Location) with(high uint32) extent {
+	return extent{int64(high)<<lowOffsetBits | int64(l>>lengthBits), int(l & (1<<lengthBits - 1))}
+}
+
+// before returns the last extent that starts at or before an offset.
+func (l Location) before(offset int64) extent {
+	return l.with(uint32((offset - int64(l>>lengthBits)) >> lowOffsetBits))
+}
 
 const checksumBytes = 4
 

@@ -11,6 +11,9 @@ import (
 // groupItems is how many items an index's summary has one abbreviation for.
 const groupItems = 8
 
+// An item's value is a Location and, unless they are zero, the high bits of its offset.
+const nearItemBytes, farItemBytes = 8, 12
+
 // index lists blocks, or the pages of a lower index, by their last keys. It is stored as a block of entries whose
 // values are locations, and held in a form that a search waits for only twice: for this, and for one group of items.
 type index struct {
@@ -24,6 +27,9 @@ type index struct {
 	// These hold the prefix and the summary if they fit.
 	shortPrefix  [40]byte
 	shortSummary [16]uint64
+
+	// high has the high bits of each item's offset, or is nil if all are zero.
+	high []uint32
 
 	details  []detail
 	suffixes []byte
@@ -49,8 +55,14 @@ func (x *index) parse(b *block) bool {
 	x.items, x.details, x.suffixes = make([]item, n), make([]detail, n), make([]byte, 0, max(len(b.keys)-n*shared, 0))
 	for i := range n {
 		location, _ := b.value(i)
-		if len(b.key(i)) < shared || len(location) != 8 {
+		if len(b.key(i)) < shared || len(location) != nearItemBytes && len(location) != farItemBytes {
 			return false
+		}
+		if len(location) == farItemBytes {
+			if x.high == nil {
+				x.high = make([]uint32, n)
+			}
+			x.high[i] = binary.LittleEndian.Uint32(location[nearItemBytes:])
 		}
 		suffix, start := b.key(i)[shared:], len(x.suffixes)
 		x.items[i] = item{entry.Abbreviate(suffix), Location(binary.LittleEndian.Uint64(location))}
@@ -64,7 +76,14 @@ func (x *index) parse(b *block) bool {
 
 func (x *index) bytes() int64 {
 	const fixed, perItem = 320, 16 + 16
-	return int64(fixed + perItem*len(x.items) + len(x.suffixes))
+	return int64(fixed + perItem*len(x.items) + len(x.suffixes) + 4*len(x.high))
+}
+
+func (x *index) extent(i int) extent {
+	if x.high == nil {
+		return x.items[i].location.with(0)
+	}
+	return x.items[i].location.with(x.high[i])
 }
 
 func (x *index) suffix(i int) []byte { return x.suffixes[x.details[i].start:x.details[i].end] }

@@ -36,7 +36,7 @@ type stream struct {
 	// pageOf is the item of the top index that page belongs to.
 	pageOf int
 	// block was read from loaded. Only if entered is set is it the block of this place.
-	loaded  Location
+	loaded  extent
 	entered bool
 	scratch
 }
@@ -52,7 +52,7 @@ func (it *Iterator) Reset(t *Table, bounds span.Span) {
 
 func (s *stream) reset() {
 	if s.top != nil {
-		s.top, s.page, s.loaded, s.entered = nil, nil, 0, false
+		s.top, s.page, s.loaded, s.entered = nil, nil, extent{}, false
 		s.forget()
 	}
 }
@@ -139,7 +139,7 @@ func (it *Iterator) Version(ts uint64) entry.Entry {
 	}
 	if len(it.version) == 0 {
 		if it.version = s.entry(it.version, s.at); it.version == nil {
-			it.err = it.t.damaged(s.loaded.offset())
+			it.err = it.t.damaged(s.loaded.offset)
 		}
 	}
 	return it.version
@@ -235,8 +235,8 @@ func (it *Iterator) openPage(s *stream) bool {
 }
 
 func (it *Iterator) enter(s *stream) bool {
-	if at := s.page.items[s.inPage].location; at != s.loaded {
-		s.loaded = 0
+	if at := s.page.extent(s.inPage); at != s.loaded {
+		s.loaded = extent{}
 		if it.err = s.load(it.t, at, it.Brief); it.err != nil {
 			return false
 		}

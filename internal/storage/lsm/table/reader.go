@@ -22,9 +22,9 @@ func (r *reader) forget() {
 	r.window, r.last, r.sequence = release(r.window), 0, 0
 }
 
-func (r *reader) read(t *Table, at Location, brief bool) ([]byte, error) {
-	offset := at.offset()
-	if brief && at.length() > briefBytes {
+func (r *reader) read(t *Table, at extent, brief bool) ([]byte, error) {
+	offset := at.offset
+	if brief && at.length > briefBytes {
 		return nil, ErrWouldWait
 	}
 	if r.sequence++; r.last == 0 || offset < r.last || offset > r.last+nearBytes {
@@ -32,7 +32,7 @@ func (r *reader) read(t *Table, at Location, brief bool) ([]byte, error) {
 	}
 	r.last = at.end()
 	if offset < r.windowAt || at.end() > r.windowAt+int64(len(r.window)) {
-		size := at.length()
+		size := at.length
 		if r.sequence >= 2 && !brief {
 			size = max(size, int(min(firstAhead<<min(r.sequence/2, 8), mostAhead, t.FileBytes-offset)))
 		}
@@ -42,7 +42,7 @@ func (r *reader) read(t *Table, at Location, brief bool) ([]byte, error) {
 			return nil, err
 		}
 	}
-	block, ok := unseal(r.window[offset-r.windowAt:][:at.length()], offset)
+	block, ok := unseal(r.window[offset-r.windowAt:][:at.length], offset)
 	if !ok {
 		return nil, t.damaged(offset)
 	}

@@ -53,21 +53,21 @@ func (s *scratch) forget() {
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // load reads and parses a block.
-func (s *scratch) load(t *Table, at Location, brief bool) error {
+func (s *scratch) load(t *Table, at extent, brief bool) error {
 	content, err := s.read(t, at, brief)
 	if err == nil && !s.parse(content) {
-		return t.damaged(at.offset())
+		return t.damaged(at.offset)
 	}
 	return err
 }
 
-func (t *Table) readIndex(into *index, at Location, brief bool) error {
+func (t *Table) readIndex(into *index, at extent, brief bool) error {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	defer s.forget()
 	err := s.load(t, at, brief)
 	if err == nil && !into.parse(&s.block) {
-		return t.damaged(at.offset())
+		return t.damaged(at.offset)
 	}
 	return err
 }
@@ -93,7 +93,7 @@ func (t *Table) readTop(top *index, at Location) error {
 	if at == 0 {
 		return nil
 	}
-	err := t.readIndex(top, at, false)
+	err := t.readIndex(top, at.before(t.DataBytes), false)
 	top.pages = make([]slot[index], len(top.items))
 	return err
 }
@@ -104,7 +104,7 @@ func (t *Table) loadPage(top *index, i int, keep, brief bool) (*index, error) {
 		return page, nil
 	}
 	page := new(index)
-	if err := t.readIndex(page, top.items[i].location, brief); err != nil {
+	if err := t.readIndex(page, top.extent(i), brief); err != nil {
 		return nil, err
 	}
 	if keep {
@@ -159,7 +159,7 @@ func (t *Table) readFilter(i int64, brief bool) (*filterPage, error) {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	defer s.forget()
-	content, err := s.read(t, locate(t.DataBytes+i*stored, stored), brief)
+	content, err := s.read(t, extent{t.DataBytes + i*stored, stored}, brief)
 	if err != nil {
 		return nil, err
 	}
@@ -182,9 +182,9 @@ func (t *Table) Offset(key []byte) (int64, error) {
 		return 0, err
 	}
 	if block := page.search(key, entry.Latest); block > 0 {
-		return page.items[block-1].location.end(), nil
+		return page.extent(block - 1).end(), nil
 	} else if i > 0 {
-		return r.current.items[i-1].location.end(), nil
+		return r.current.extent(i - 1).end(), nil
 	}
 	return 0, nil
 }

@@ -2,8 +2,10 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"io"
+	"math"
 	"slices"
 	"sync"
 
@@ -15,6 +17,8 @@ const (
 	writeBytes = 256 << 10
 	// An index page lists one block for every bytesPerItem of a block's size.
 	bytesPerItem = 32
+	// In a huge table it lists one for every pagesPerItem pages before it, which keeps the top index small.
+	pagesPerItem = 16
 )
 
 // Writer makes a table. Its first error is kept for Finish.
@@ -163,7 +167,7 @@ func (w *Writer) closeBlock(s *streamWriter) {
 }
 
 func (w *Writer) closedBlock(s *streamWriter) {
-	if s[1].entries >= max(w.blockBytes/bytesPerItem, 2) {
+	if s[1].entries >= max(w.blockBytes/bytesPerItem, s[2].entries/pagesPerItem, 2) {
 		w.closeLevel(s, 1)
 	}
 	if s == &w.current {
@@ -184,36 +188,46 @@ func (w *Writer) closeLevel(s *streamWriter, level int) {
 	w.list(s, level+1, b.lastKey, ts, w.putBlock(b))
 }
 
-func (w *Writer) list(s *streamWriter, level int, key []byte, ts uint64, at Location) {
-	var location [8]byte
-	binary.LittleEndian.PutUint64(location[:], uint64(at))
-	s[level].add(key, entry.Shared(s[level].lastKey, key), ts, location[:], 0)
-}
-
-func (w *Writer) closeStream(s *streamWriter) Location {
-	w.closeLevel(s, 0)
-	if w.closeLevel(s, 1); s[2].entries == 0 {
-		return 0
+func (w *Writer) list(s *streamWriter, level int, key []byte, ts uint64, at extent) {
+	var room [farItemBytes]byte
+	low, high := at.split()
+	value := binary.LittleEndian.AppendUint64(room[:0], uint64(low))
+	if high != 0 {
+		value = binary.LittleEndian.AppendUint32(value, high)
 	}
-	return w.putBlock(&s[2])
+	s[level].add(key, entry.Shared(s[level].lastKey, key), ts, value, 0)
 }
 
-func (w *Writer) putBlock(b *blockWriter) Location {
+func (w *Writer) closeStream(s *streamWriter) (low Location) {
+	w.closeLevel(s, 0)
+	if w.closeLevel(s, 1); s[2].entries > 0 {
+		low, _ = w.putBlock(&s[2]).split()
+	}
+	return low
+}
+
+func (w *Writer) putBlock(b *blockWriter) extent {
+	if len(b.values) > entry.MaxBytes || b.size > math.MaxInt32 {
+		w.err = cmp.Or(w.err, ErrTooLarge)
+	}
 	offset := w.Size()
 	w.unwritten = b.finish(w.unwritten)
 	return w.seal(offset)
 }
 
-func (w *Writer) put(content []byte) Location {
+func (w *Writer) put(content []byte) extent {
 	offset := w.Size()
 	w.unwritten = append(w.unwritten, content...)
 	return w.seal(offset)
 }
 
 // seal ends the block that starts at offset.
-func (w *Writer) seal(offset int64) Location {
+func (w *Writer) seal(offset int64) extent {
 	w.unwritten = binary.LittleEndian.AppendUint32(w.unwritten, checksum(w.unwritten[offset-w.written:], offset))
-	at := locate(offset, int(w.Size()-offset))
+	at := extent{offset, int(w.Size() - offset)}
+	if at.length >= 1<<lengthBits {
+		w.err = cmp.Or(w.err, ErrTooLarge)
+	}
 	if len(w.unwritten) >= writeBytes {
 		// The operating system caches whole multiples in larger pages, which cost less to fill and to find.
 		w.write(len(w.unwritten) / writeBytes * writeBytes)
