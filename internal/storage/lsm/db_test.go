@@ -424,3 +424,9 @@ func TestIngestedTablesAreRewrittenOnlyOnceTheyAreMany(t *testing.T) {
 		require.Less(t, len(names), 3*db.manySlices())
 	})
 }
+
+// A store of 1 TB, in which a tenth of the rows of 1 kB have been deleted and collected.
+func TestGarbageOfALargeTree(t *testing.T) {
+	large := tree{dataBytes: 1e12, entries: 1e9}
+	require.InEpsilon(t, 1e11, large.garbage(&run{erasures: 1e8}), 0.01)
+}

@@ -37,7 +37,9 @@ func (db *DB) tableBytes(r *run) int64 {
 func (db *DB) manySlices() int { return int(max(db.opts.BufferBytes>>12, 16)) }
 
 // garbage estimates how much a run's erasures would free.
-func (t *tree) garbage(r *run) int64 { return r.erasures * t.dataBytes / max(t.entries, 1) }
+func (t *tree) garbage(r *run) int64 {
+	return int64(float64(r.erasures) * float64(t.dataBytes) / float64(max(t.entries, 1)))
+}
 
 func (db *DB) smallestLevel() int64 { return levelBuffers * db.opts.BufferBytes }
 
