@@ -67,7 +67,7 @@ var importBugs = []bug{
 	},
 	{
 		"I4", "collection removes an undecided row that lies beneath a version",
-		[]edit{{"internal/storage/mvcc/bulk.go", "if found && !outcomes.hides(&c.Entry) ||", "if found ||"}},
+		[]edit{{"internal/storage/mvcc/collect.go", "case found && !outcomes.hides(&c.Entry):", "case found:"}},
 		storeTests, "TestCollectionLosesNoUndecidedRow",
 	},
 	{

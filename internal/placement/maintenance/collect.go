@@ -10,6 +10,8 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/cluster/member"
 )
 
 const (
@@ -100,13 +102,15 @@ func (c *collector) confirm(ctx context.Context, limit *cutoff) error {
 }
 
 func (c *collector) collect(ctx context.Context, d *wire.Descriptor, oldest hlc.Timestamp) error {
+	var below hlc.Timestamp
 	for key := d.Start; len(key) > 0; {
+		step := &wire.Collect{Oldest: oldest, WithinKeys: member.ClusterVersion(c.Members.Policy()) >= protocol.Second, Below: below}
 		began := time.Now()
-		resp, err := c.ask(ctx, stepTimeout, &wire.Request{Key: key, End: d.End, Collect: &wire.Collect{Oldest: oldest}})
+		resp, err := c.ask(ctx, stepTimeout, &wire.Request{Key: key, End: d.End, Collect: step})
 		if err != nil {
 			return err
 		}
-		key = resp.Resume
+		key, below = resp.Resume, resp.ResumeBelow
 		pace.Sleep(ctx, min(idleShare*time.Since(began), period))
 	}
 	return nil

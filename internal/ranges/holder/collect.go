@@ -8,11 +8,15 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
 // importsKept is how many imports a range remembers beyond its history. Forgetting one that committed writes its
 // rows again, which a range that sees few imports is spared.
 const importsKept = 64
+
+// pagesPerStep is how many times PageBytes one step of a collection may read, and so write again.
+const pagesPerStep = 16
 
 // History says how much of a range's past is left. It can have garbage only if Written is above Collected.
 type History struct {
@@ -64,16 +68,28 @@ func (h *collector) collect(c *Call) Wait {
 	}); v.stops() {
 		return c.conclude(v)
 	}
-	end, err := h.env.Engine.PageEnd(r.span, h.env.PageScanned)
+	step, err := h.env.Engine.PlanCollection(r.span, mvcc.CollectOptions{
+		Threshold: r.state.Oldest, Outcomes: r.state.Committed, Below: req.Collect.Below,
+		MaxBytes: pagesPerStep * h.env.PageBytes, MaxScanned: h.env.PageScanned,
+	})
+	if err == nil && !req.Collect.WithinKeys {
+		// A node of protocol version 3 would take the whole key in one batch, and stop if that is too large.
+		if step.DownTo = 0; step.Below != 0 {
+			err = api.Errorf(api.Code_REFUSED, "a key of range %d has a long history, which stays until all nodes are upgraded", r.state.Range.Id)
+		}
+	}
 	if err != nil {
 		return h.finish(c, r, nil, err)
 	}
-	page := span.Span{Start: r.span.Start, End: end}
+	page := step.Span
 	return h.locked(c, func(c *Call, _ hlc.Timestamp) verdict {
 		if h.log.exclusive != nil || h.version.Load() != r.version {
 			return waitFor(again)
 		}
-		cmd := &command.Command{Collect: wire.NewSpan(page)}
+		cmd := &command.Command{Collect: wire.NewSpan(page), CollectBelow: step.Below, CollectDownTo: step.DownTo}
+		if step.Below != 0 {
+			return h.proposeBulk(c, cmd, &wire.Response{Oldest: h.state.Oldest, Resume: page.Start, ResumeBelow: step.DownTo})
+		}
 		if last, crowded := bytes.Equal(page.End, h.state.Range.End), len(h.state.Imports) > importsKept; last || crowded {
 			if cmd.State = h.state.CloneVT(); last {
 				cmd.State.Collected = cmd.State.Oldest

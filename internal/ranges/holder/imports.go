@@ -23,7 +23,11 @@ var (
 )
 
 // importer serves the steps of imports.
-type importer struct{ *core }
+type importer struct {
+	*core
+	// searched is, by import, how far a sweep has got within a key. It needs mu.
+	searched map[uint64]mvcc.Searched
+}
 
 func (h *importer) importStep(c *Call) Wait {
 	req := c.Request

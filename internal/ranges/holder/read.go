@@ -147,7 +147,7 @@ func (h *reader) history(c *Call) Wait {
 	if v.stops() {
 		return c.conclude(v)
 	}
-	versions, below, err := h.env.Engine.History(req.Key, r.at, req.History.Below, h.env.PageBytes, r.state.Committed)
+	versions, below, err := h.env.Engine.History(req.Key, r.state.OldestIn(r.span), r.at, req.History.Below, h.env.PageBytes, r.state.Committed)
 	response := &wire.Response{Timestamp: r.at, Rows: versions, ResumeBelow: below}
 	if below != 0 {
 		response.Resume = req.Key

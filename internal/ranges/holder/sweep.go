@@ -14,12 +14,13 @@ import (
 func (h *importer) sweep(c *Call) Wait {
 	req, step := c.Request, c.Request.ImportStep
 	var r reading
+	var searched mvcc.Searched
 	if v := h.admitted(c, func(*Call, hlc.Timestamp) verdict {
 		imp := h.state.Import(step.Import)
 		if imp != nil && imp.Undecided() {
 			return outOfStep(step, imp)
 		}
-		r = h.begin(req, 0)
+		r, searched = h.begin(req, 0), h.searched[step.Import]
 		covered := imp.Covered()
 		if i := slices.IndexFunc(covered, r.span.Overlaps); i >= 0 {
 			r.span = r.span.Intersect(covered[i])
@@ -29,7 +30,14 @@ func (h *importer) sweep(c *Call) Wait {
 	}); v.stops() {
 		return c.conclude(v)
 	}
-	left, err := h.env.Engine.Leftovers(r.span, step.Import, max(r.state.Import(step.Import).Opened, 1)-1, r.state.Committed, h.env.PageScanned)
+	imp := r.state.Import(step.Import)
+	left, err := h.env.Engine.Leftovers(r.span, mvcc.LeftoverOptions{
+		Import: imp.Id, StoredAbove: max(imp.Opened, 1) - 1, Outcomes: r.state.Committed,
+		MaxScanned: h.env.PageScanned, Searched: searched,
+	})
+	if err == nil && h.noteSearched(imp.Id, left.Searched) {
+		return h.finish(c, r, &wire.Response{AmongLive: true, Resume: req.Key}, nil)
+	}
 	page := span.Span{Start: r.span.Start, End: left.End}
 	response := &wire.Response{Skipped: left.Rows, AmongLive: left.Keys != nil, Resume: resume(req, page, nil)}
 	committed := r.state.Committed(step.Import) != 0
@@ -52,6 +60,22 @@ func (h *importer) sweep(c *Call) Wait {
 		}
 		return h.proposeBulk(c, cmd, response)
 	})
+}
+
+// noteSearched keeps how far a key's long history has been searched for an import's row, and reports whether more is left.
+// No change of state makes that untrue, since a decided import gets no more rows.
+func (h *importer) noteSearched(id uint64, searched mvcc.Searched) (more bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if searched.Key == nil {
+		delete(h.searched, id)
+		return false
+	}
+	if h.searched == nil {
+		h.searched = map[uint64]mvcc.Searched{}
+	}
+	h.searched[id] = searched
+	return true
 }
 
 // cheapToIntroduce reports whether an aborted import's page should be copied to the chain again (B5). No link

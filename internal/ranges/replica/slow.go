@@ -60,7 +60,8 @@ func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *comm
 	case c.Clear != nil:
 		return engine.ClearImport(c.Clear.Span.Span(), c.Clear.Import, state.Committed, locals...)
 	case c.Collect != nil:
-		return engine.CollectAndSettle(c.Collect.Span(), state.Oldest, state.Committed, state.Settled(c.Collect.Span()), locals...)
+		step := mvcc.Collection{Span: c.Collect.Span(), Below: c.CollectBelow, DownTo: c.CollectDownTo}
+		return engine.CollectAndSettle(step, state.Oldest, state.Committed, state.Settled(step.Span), locals...)
 	case c.Absorb != 0:
 		absorbed, tombstones, err := r.retireWithin(ctx, state.Range.Span())
 		if err != nil {

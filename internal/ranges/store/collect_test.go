@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
@@ -32,6 +34,47 @@ func TestCollectedHistoryIsRefused(t *testing.T) {
 		requireCode(c, api.Code_NOT_COVERED, &wire.Request{Key: Key("k"), End: Key("z"), Export: &wire.Export{Start: first, End: third}})
 		require.Equal(t, "second", Value(c.Must(Get("m", second))))
 		require.Len(t, c.Must(&wire.Request{Key: Key("m"), History: &wire.History{}}).Rows, 2)
+	})
+}
+
+// Each step is small, since the range applies nothing else meanwhile. The work goes on after crashes, and all replicas end alike.
+func TestLongHistoryIsCollectedInSteps(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		const versions = 160_000
+		first := c.Must(Put("m", "first")).Timestamp
+		time.Sleep(time.Second)
+		for id := range wire.StoreID(3) {
+			b := c.Engine(id + 1).NewBatch()
+			for i := range uint64(versions) {
+				b.Put(Key("m"), first+1+i, []byte("old"))
+			}
+			require.NoError(t, errors.Join(b.Commit(), c.Engine(id+1).Flush()))
+		}
+		deleted := c.Must(Commit(&wire.Txn{Writes: []*wire.Write{{Key: Key("m"), Kind: wire.Write_DELETE}}})).Timestamp
+		time.Sleep(time.Second)
+		stored := func(id wire.StoreID) int {
+			history, _, err := c.Engine(id).History(Key("m"), 0, hlc.Max, 0, 1<<30, nil)
+			require.NoError(t, err)
+			return len(history)
+		}
+
+		req := &wire.Request{Key: Key("m"), End: keys.Users.End, Collect: &wire.Collect{Oldest: deleted}}
+		requireCode(c, api.Code_REFUSED, req)
+		require.Equal(t, versions+2, stored(1), "a node of protocol version 3 would take the key at once")
+
+		req.Collect.WithinKeys = true
+		for steps := wire.StoreID(0); len(req.Key) > 0; steps++ {
+			before := stored(c.Route("m").Holder)
+			r := c.Must(req)
+			require.LessOrEqual(t, before-stored(c.Route("m").Holder), 50_000)
+			req.Key, req.Collect.Below = r.Resume, r.ResumeBelow
+			c.Crash(steps%3 + 1)
+			c.Restart(steps%3 + 1)
+			time.Sleep(5 * time.Second)
+			require.Empty(t, Value(c.Must(Get("m", 0))))
+			require.LessOrEqual(t, len(c.Must(&wire.Request{Key: Key("m"), History: &wire.History{}}).Rows), 1)
+		}
+		require.Equal(t, []int{0, 0, 0}, []int{stored(1), stored(2), stored(3)})
 	})
 }
 

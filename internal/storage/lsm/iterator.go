@@ -34,6 +34,7 @@ type Iterator struct {
 	bounds span.Span
 	above  uint64
 	err    error
+	erased int
 
 	inputs []input
 	// key is the one that the iterator is at, and here the inputs that have it, in order. runnerUp is the nearest key
@@ -110,7 +111,7 @@ func (it *Iterator) overRun(r *run) *runIterator {
 func (it *Iterator) Close() error {
 	err := it.err
 	it.releaseSources()
-	it.bounds, it.above, it.err, it.key, it.runnerUp = span.Span{}, 0, nil, nil, nil
+	it.bounds, it.above, it.err, it.key, it.runnerUp, it.erased = span.Span{}, 0, nil, nil, nil, 0
 	iterators.Put(it)
 	return err
 }
@@ -235,12 +236,16 @@ func (it *Iterator) Version(ts uint64) entry.Entry {
 		if e == nil || !e.Erasure() {
 			return e
 		}
+		it.erased++
 		if ts = e.Timestamp(); ts == 0 {
 			return nil
 		}
 		ts--
 	}
 }
+
+// Erased counts the erasures that Version has passed over.
+func (it *Iterator) Erased() int { return it.erased }
 
 // written is Version, but returns erasures too.
 func (it *Iterator) written(ts uint64) (newest entry.Entry) {

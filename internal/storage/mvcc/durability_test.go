@@ -238,7 +238,7 @@ func TestCorruptDiskGivesErrorsNotMissingRows(t *testing.T) {
 		"export":   second(e.Export(everything, ExportOptions{End: 1})),
 		"changed":  second(e.Changed(everything, 1, 2, nil)),
 		"existing": second(e.Existing(blockOf(keys...), nil)),
-		"page end": second(e.PageEnd(everything, 2*n)),
+		"plan":     second(e.PlanCollection(everything, CollectOptions{Threshold: 1, MaxBytes: 1 << 30, MaxScanned: 2 * n})),
 		"split":    second(e.SplitKey(everything)),
 		"clear":    e.ClearImport(everything, 9, nil),
 		"collect":  e.Collect(everything, 1, nil),

@@ -18,7 +18,7 @@
 // committed batches, at least those before the last Flush. The calls that take locals are atomic
 // with them, and never survive a crash that loses an earlier batch with one of the same locals. So
 // a range that writes its applied index as a local always finds the data of exactly that index (R2).
-// Only IngestTable may run ahead of it.
+// Only IngestTable and a collection may run ahead of it.
 //
 // # Concurrency
 //

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
-	"math"
 
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/rows"
@@ -103,61 +102,6 @@ func (c *cursor) contest(outcomes Outcomes) Contest {
 		contest.Shown, contest.Live = c.Timestamp, !c.Deleted
 	}
 	return contest
-}
-
-// Leftovers describes a page of a span in which a decided import had rows.
-type Leftovers struct {
-	// End is where the page ends.
-	End []byte
-	// Rows and Bytes measure what ClearImport would remove.
-	Rows, Bytes uint64
-	// LiveBytes measures the rows that reads see. It is the largest number if a stretch of them was passed over.
-	LiveBytes uint64
-	// Keys is a block of those rows without their values, for Erase. It is nil if that would not be small.
-	Keys []byte
-}
-
-// Leftovers reads the first page of s, which has about maxScanned versions. Among live rows, it also ends
-// while erasing it is still a small change. The import's rows are stored above storedAbove, so where they are
-// far apart it need not read what lies between.
-func (e *Engine) Leftovers(s span.Span, importID uint64, storedAbove hlc.Timestamp, outcomes Outcomes, maxScanned int) (Leftovers, error) {
-	const farShare = 128
-	left, listing, passed, lastRow := Leftovers{End: s.End}, true, false, 0
-	c := e.spanCursor(s)
-	h := hint{c: c, above: storedAbove, upTo: hlc.Max, wanted: func(v rows.Entry) bool { return v.Import == importID && outcomes.hides(&v) }}
-	for c.first(); c.valid; {
-		shown := false
-		for c.hold(); c.onHeld(); c.next() {
-			size := uint64(rowBytes(c.Key, c.Value))
-			switch hidden := outcomes.hides(&c.Entry); {
-			case hidden && c.Import == importID:
-				lastRow = c.moves
-				if left.Rows, left.Bytes = left.Rows+1, left.Bytes+size; listing {
-					left.Keys = rows.Append(left.Keys, rows.Entry{Key: c.Key, Timestamp: c.Timestamp})
-				}
-			case !hidden && !shown:
-				if shown = true; !c.Deleted {
-					left.LiveBytes += size
-				}
-			}
-		}
-		listFull := len(left.Keys) >= e.SmallBytes()
-		if listFull && left.LiveBytes == 0 {
-			left.Keys, listing, listFull = nil, false, false
-		}
-		if c.valid && !listFull && left.LiveBytes > left.Bytes && c.moves-lastRow > maxScanned/farShare {
-			h.skip(func() bool { return c.moves >= maxScanned })
-			passed = true
-		}
-		if c.valid && (listFull || c.moves >= maxScanned) {
-			left.End = bytes.Clone(c.Key)
-			break
-		}
-	}
-	if h.close(); passed {
-		left.LiveBytes = math.MaxUint64
-	}
-	return left, c.close()
 }
 
 // Erase physically removes the hidden rows that a block names by key and position, atomically with the locals.

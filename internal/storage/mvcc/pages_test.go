@@ -165,11 +165,49 @@ func TestClearingCostFollowsTheImportsRows(t *testing.T) {
 	fill(t, e, 40_000, 100, 1)
 	require.NoError(t, e.Ingest(blockOf(string(numbered(200)), string(numbered(20_000)), string(numbered(39_000))), 5, 9))
 	compact(t, e)
-	left, err := e.Leftovers(everything, 9, 4, nil, 1000)
+	left, err := e.Leftovers(everything, LeftoverOptions{Import: 9, StoredAbove: 4, MaxScanned: 1000})
 	require.NoError(t, err)
 	require.Equal(t, everything.End, left.End)
 	require.EqualValues(t, 3, left.Rows)
 	require.Greater(t, left.LiveBytes, uint64(40_000*100))
+}
+
+// A page starts over if its range changes meanwhile, so none may have to read a busy key's whole history.
+func TestClearingPassesALongHistoryInPages(t *testing.T) {
+	const versions, maxScanned = 20_000, 1000
+	for name, c := range map[string]struct {
+		opened, row hlc.Timestamp
+		pages       int
+	}{
+		"older than the import":   {opened: 2*versions + 1, pages: 3},
+		"written over its row":    {opened: 1, row: 1, pages: 3},
+		"around a row that moved": {opened: 1, row: versions + 1, pages: 3 + versions/2/maxScanned - 1},
+		"while it was held":       {opened: 1, pages: 3 + versions/maxScanned - 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e, want := open(t), uint64(2)
+			commit(t, e, func(b *Batch) {
+				for i := range hlc.Timestamp(versions) {
+					b.Put([]byte("hot"), 2*i+2, nil)
+				}
+			})
+			require.NoError(t, e.Ingest(blockOf("a", "z"), c.opened, 9))
+			if c.row != 0 {
+				require.NoError(t, e.Ingest(blockOf("hot"), c.row, 9))
+				want++
+			}
+			pages, o := 0, LeftoverOptions{Import: 9, StoredAbove: c.opened - 1, MaxScanned: maxScanned}
+			for s := everything; !s.Empty(); pages++ {
+				left, err := e.Leftovers(s, o)
+				require.NoError(t, err)
+				if o.Searched = left.Searched; o.Searched.Key == nil {
+					s.Start, want = left.End, want-left.Rows
+				}
+			}
+			require.Zero(t, want)
+			require.InDelta(t, c.pages, pages, 0.5+float64(c.pages/10))
+		})
+	}
 }
 
 func TestIncrementalExportCostFollowsChanges(t *testing.T) {
@@ -217,18 +255,6 @@ func TestCollectKeepsVersionUnderUndecidedImport(t *testing.T) {
 	require.NoError(t, e.ClearImport(everything, 9, nil))
 	got, _ := exportAll(t, e, everything, ExportOptions{End: 10})
 	require.Equal(t, []version{{Key: "a", Value: "needed", Timestamp: 2}}, got)
-}
-
-func TestPageEndAdvancesByAboutThePage(t *testing.T) {
-	e := open(t)
-	fill(t, e, 25, 1, 1)
-	var ends []string
-	for s := everything; !s.Empty(); {
-		end, err := e.PageEnd(s, 10)
-		require.NoError(t, err)
-		s.Start, ends = end, append(ends, string(end))
-	}
-	require.Equal(t, []string{"key00000009\x00", "key00000019\x00", string(everything.End)}, ends)
 }
 
 func TestSplitKeyIsNearTheMiddle(t *testing.T) {

@@ -153,8 +153,7 @@ func (p *pair) decide(t *rapid.T) {
 	if s := drawSpan(t); !s.Empty() {
 		p.m.clear(s, p.importing)
 		for !s.Empty() {
-			left, err := p.e.Leftovers(s, p.importing, max(p.opened, 1)-1, p.m.outcome, drawBudget(t, "scanned"))
-			require.NoError(t, err)
+			left := p.leftovers(t, s, drawBudget(t, "scanned"))
 			if left.Keys != nil {
 				require.NoError(t, p.e.Erase(left.Keys))
 			} else {
@@ -164,6 +163,16 @@ func (p *pair) decide(t *rapid.T) {
 		}
 	}
 	p.importing, p.opened = p.importing+1, 0
+}
+
+func (p *pair) leftovers(t *rapid.T, s span.Span, maxScanned int) Leftovers {
+	for o := (LeftoverOptions{Import: p.importing, StoredAbove: max(p.opened, 1) - 1, Outcomes: p.m.outcome, MaxScanned: maxScanned}); ; {
+		left, err := p.e.Leftovers(s, o)
+		require.NoError(t, err)
+		if o.Searched = left.Searched; o.Searched.Key == nil {
+			return left
+		}
+	}
 }
 
 func (p *pair) checkImport(t *rapid.T) {
@@ -178,8 +187,7 @@ func (p *pair) checkImport(t *rapid.T) {
 	require.NoError(t, err)
 	require.Equal(t, want > 0, has)
 	for maxScanned := drawBudget(t, "scanned"); !s.Empty(); {
-		left, err := p.e.Leftovers(s, p.importing, max(p.opened, 1)-1, p.m.outcome, maxScanned)
-		require.NoError(t, err)
+		left := p.leftovers(t, s, maxScanned)
 		want, s.Start = want-left.Rows, left.End
 	}
 	require.Zero(t, want)
@@ -189,10 +197,18 @@ func (p *pair) collect(t *rapid.T) {
 	s, threshold := drawSpan(t), p.drawTime(t)
 	at := threshold + rapid.Uint64Range(0, 10).Draw(t, "above threshold")
 	before := p.m.scan(everything, at)
-	require.NoError(t, p.e.Collect(s, threshold, p.m.outcome))
+	unchanged := func(Collection) {
+		after, _ := scanAll(t, p.e, everything, ScanOptions{At: at, Outcomes: p.m.outcome})
+		require.Equal(t, before, after)
+	}
+	if rapid.Bool().Draw(t, "in steps") {
+		o := CollectOptions{Threshold: threshold, Outcomes: p.m.outcome, MaxBytes: 1 + 100*drawBudget(t, "bytes"), MaxScanned: 1 + drawBudget(t, "scanned")}
+		collectInSteps(t, p.e, s, o, unchanged)
+	} else {
+		require.NoError(t, p.e.Collect(s, threshold, p.m.outcome))
+	}
 	p.m.collect(s, threshold)
-	after, _ := scanAll(t, p.e, everything, ScanOptions{At: at, Outcomes: p.m.outcome})
-	require.Equal(t, before, after)
+	unchanged(Collection{})
 }
 
 // rearrange changes how the data is stored, and nothing else.
@@ -219,7 +235,7 @@ func (p *pair) checkKey(t *rapid.T) {
 
 	var history []version
 	for below, maxBytes := hlc.Timestamp(0), drawBudget(t, "bytes"); ; {
-		page, resume, err := p.e.History([]byte(key), at, below, maxBytes, p.m.outcome)
+		page, resume, err := p.e.History([]byte(key), 0, at, below, maxBytes, p.m.outcome)
 		require.NoError(t, err)
 		if history, below = append(history, fromRows(page)...), resume; below == 0 {
 			break

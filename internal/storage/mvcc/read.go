@@ -119,11 +119,17 @@ func (r Reads) Changed(s span.Span, from, to hlc.Timestamp, outcomes Outcomes) (
 // History returns a page of the versions of key that were committed at or before `at`, newest
 // first. If resumeBelow is not zero, pass it as below to get the next page. A page ends once it has
 // reached maxBytes, where zero means the default.
-func (e *Engine) History(key []byte, at, below hlc.Timestamp, maxBytes int, outcomes Outcomes) (versions []*wire.Row, resumeBelow hlc.Timestamp, err error) {
+//
+// The history ends with the version that a read at oldest sees, since a collection may have taken any of those before.
+func (e *Engine) History(key []byte, oldest, at, below hlc.Timestamp, maxBytes int, outcomes Outcomes) (versions []*wire.Row, resumeBelow hlc.Timestamp, err error) {
 	room := cmp.Or(maxBytes, defaultPageBytes)
+	c := e.spanCursor(span.Key(key))
+	var last hlc.Timestamp
+	if c.seek(key, oldest) && c.visibleHere(oldest, outcomes) != 0 {
+		last = c.Timestamp
+	}
 	// A below of zero wraps round to no limit.
-	c := e.keyCursor(key, min(at, below-1), false)
-	for ; c.valid; c.next() {
+	for c.seek(key, min(at, below-1)); c.valid && c.Timestamp >= last; c.next() {
 		ts := outcomes.visible(&c.Entry, at)
 		if ts == 0 {
 			continue

@@ -8,19 +8,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-// PageEnd returns a key above s.Start before which s has about maxVersions versions, or s.End.
-func (e *Engine) PageEnd(s span.Span, maxVersions int) ([]byte, error) {
-	end := s.End
-	c := e.spanCursor(s)
-	for c.first(); c.valid; c.next() {
-		if c.moves >= maxVersions {
-			end = span.Next(c.Key)
-			break
-		}
-	}
-	return end, c.close()
-}
-
 // Size estimates what the versions in s take on disk, compressed. It leaves out those not yet flushed.
 func (e *Engine) Size(s span.Span) (uint64, error) {
 	if s.Empty() {

@@ -1,0 +1,125 @@
+package mvcc
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// Leftovers describes a page of a span in which a decided import had rows.
+type Leftovers struct {
+	// End is where the page ends.
+	End []byte
+	// Rows and Bytes measure what ClearImport would remove.
+	Rows, Bytes uint64
+	// LiveBytes measures the rows that reads see. It is the largest number if a stretch of them was passed over.
+	LiveBytes uint64
+	// Keys is a block of those rows without their values, for Erase. It is nil if that would not be small.
+	Keys []byte
+	// Searched is set instead of all the rest if the page's one key has yet to be searched further.
+	Searched Searched
+}
+
+// Searched says that a key has none of an import's rows from Below on.
+type Searched struct {
+	Key   []byte
+	Below hlc.Timestamp
+}
+
+// LeftoverOptions says whose rows to find, and how much to read for one page.
+type LeftoverOptions struct {
+	Import uint64
+	// The rows are stored above StoredAbove, so where they are far apart, what lies between need not be read.
+	StoredAbove hlc.Timestamp
+	Outcomes    Outcomes
+	MaxScanned  int
+	// Searched is that of an earlier page, if any.
+	Searched Searched
+}
+
+// Leftovers reads the first page of s, which has about MaxScanned versions, or else one key. Among live rows, it also
+// ends while erasing it is still a small change.
+func (e *Engine) Leftovers(s span.Span, o LeftoverOptions) (Leftovers, error) {
+	const farShare = 128
+	left, listing, passed, lastRow := Leftovers{End: s.End}, true, false, 0
+	c := e.spanCursor(s)
+	full := func() bool { return c.moves >= o.MaxScanned }
+	h := hint{c: c, above: o.StoredAbove, upTo: hlc.Max, wanted: func(v rows.Entry) bool { return o.wants(&v) }}
+	c.first()
+	for first := true; c.valid; first = false {
+		shown, before := false, left
+		for c.hold(); c.onHeld() && !full(); c.next() {
+			if o.wants(&c.Entry) {
+				lastRow = c.moves
+				left.add(&c.Entry, listing)
+			} else if !shown && !o.Outcomes.hides(&c.Entry) {
+				if shown = true; !c.Deleted {
+					left.LiveBytes += uint64(rowBytes(c.Key, c.Value))
+				}
+			}
+		}
+		if c.onHeld() {
+			if left = before; first {
+				left = o.searchKey(c)
+			} else {
+				left.End = bytes.Clone(c.held)
+			}
+			break
+		}
+		listFull := len(left.Keys) >= e.SmallBytes()
+		if listFull && left.LiveBytes == 0 {
+			left.Keys, listing, listFull = nil, false, false
+		}
+		// Without a list, ClearImport would have to read all that is passed over.
+		if c.valid && listing && !listFull && left.LiveBytes > left.Bytes && c.moves-lastRow > o.MaxScanned/farShare {
+			h.skip(full)
+			passed = true
+		}
+		if c.valid && (listFull || full()) {
+			left.End = bytes.Clone(c.Key)
+			break
+		}
+	}
+	if h.close(); passed {
+		left.LiveBytes = math.MaxUint64
+	}
+	return left, c.close()
+}
+
+func (o *LeftoverOptions) wants(v *rows.Entry) bool {
+	return v.Import == o.Import && o.Outcomes.hides(v)
+}
+
+func (l *Leftovers) add(row *rows.Entry, listing bool) {
+	if l.Rows, l.Bytes = l.Rows+1, l.Bytes+uint64(rowBytes(row.Key, row.Value)); listing {
+		l.Keys = rows.Append(l.Keys, rows.Entry{Key: row.Key, Timestamp: row.Timestamp})
+	}
+}
+
+// searchKey makes a page of the held key alone, whose history is too long to read whole.
+func (o *LeftoverOptions) searchKey(c *cursor) Leftovers {
+	key, from := bytes.Clone(c.held), latest
+	if bytes.Equal(key, o.Searched.Key) {
+		from = o.Searched.Below - 1
+	}
+	left := Leftovers{End: span.Next(key)}
+	if c.seek(key, latest); c.findVisible(latest, o.Outcomes) != 0 && !c.Deleted {
+		left.LiveBytes = uint64(rowBytes(c.Key, c.Value))
+	}
+	// Most rows stay where they were first stored.
+	if c.seek(key, o.StoredAbove+1); !c.onHeld() || !o.wants(&c.Entry) {
+		c.seek(key, from)
+	}
+	for limit := c.moves + o.MaxScanned; c.onHeld() && c.Timestamp > o.StoredAbove; c.next() {
+		if o.wants(&c.Entry) {
+			left.add(&c.Entry, true)
+			break
+		} else if c.moves >= limit {
+			return Leftovers{Searched: Searched{key, c.Timestamp}}
+		}
+	}
+	return left
+}
