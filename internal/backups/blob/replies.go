@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
@@ -16,7 +17,7 @@ const peekedBytes = 16 << 10
 var errNotS3 = errors.New("the endpoint does not answer like an S3 server")
 
 // s3Replies refuses replies that no S3 server would give, such as the pages of a proxy that has lost
-// its server. The library would take them for an absent object, an empty listing or a finished write.
+// its server. The library would take them for an object, its absence, an empty listing or a finished write.
 // It also shows the blob server that its caller is no web page.
 type s3Replies struct{ http.RoundTripper }
 
@@ -35,6 +36,8 @@ func (t s3Replies) RoundTrip(request *http.Request) (*http.Response, error) {
 		genuine = isListing
 	case succeeded && (request.Method == http.MethodPut || request.Method == http.MethodDelete):
 		genuine = func(body []byte) bool { return len(bytes.TrimSpace(body)) == 0 }
+	case succeeded && isHTML(reply.Header.Get("Content-Type")):
+		genuine = func(body []byte) bool { return !isHTML(http.DetectContentType(body)) }
 	default:
 		return reply, nil
 	}
@@ -52,6 +55,8 @@ func (t s3Replies) RoundTrip(request *http.Request) (*http.Response, error) {
 	}{io.MultiReader(bytes.NewReader(start), reply.Body), reply.Body}
 	return reply, nil
 }
+
+func isHTML(contentType string) bool { return strings.HasPrefix(contentType, "text/html") }
 
 func isErrorDocument(body []byte) bool {
 	var document struct {

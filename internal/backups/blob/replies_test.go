@@ -1,9 +1,11 @@
 package blob_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -50,4 +52,28 @@ func TestAProxysPageIsNoAnswer(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Earlier releases of the blob server answer a write just as a proxy does that has lost its server.
+func TestWriteWhoseAnswerHasNoETagIsReadBack(t *testing.T) {
+	setCredentials(t, "")
+	var puts atomic.Int32
+	store := serve(t, func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if r.Method != http.MethodPut {
+			next.ServeHTTP(w, r)
+		} else if puts.Add(1)%2 == 0 {
+			next.ServeHTTP(w, r)
+			w.Header().Del("ETag")
+		}
+	})("dir")
+	for _, size := range []int{0, 10, 1000} {
+		name, data := fmt.Sprint(size), bytes.Repeat([]byte("a"), size)
+		require.NoError(t, store.PutIfAbsent(t.Context(), name, data))
+		stored, err := store.Get(t.Context(), name)
+		require.NoError(t, err)
+		require.Equal(t, data, stored)
+		err = store.PutIfAbsent(t.Context(), name, bytes.Repeat([]byte("b"), size+1))
+		require.True(t, api.HasCode(err, api.Code_ALREADY_EXISTS), "%v", err)
+	}
+	require.EqualValues(t, 12, puts.Load())
 }

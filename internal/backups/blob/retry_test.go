@@ -17,7 +17,10 @@ import (
 )
 
 func mock(t *testing.T, h http.HandlerFunc) string {
-	s := httptest.NewServer(h)
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"mock"`)
+		h(w, r)
+	}))
 	t.Cleanup(s.Close)
 	return s.URL
 }

@@ -18,6 +18,9 @@ import (
 // Open is the [Opener] for S3 and the servers compatible with it. It sends nothing yet.
 func Open(ctx context.Context, url string) (Store, error) { return OpenWith(nil)(ctx, url) }
 
+// confirmedBytes is how much of an object's end is read back. A manifest ends with its hash.
+const confirmedBytes = 64
+
 type s3Store struct {
 	*server
 	loc Location
@@ -37,9 +40,33 @@ func (s *s3Store) put(ctx context.Context, name string, data []byte, options min
 	// The library sends no checksum by itself.
 	options.UserMetadata = map[string]string{minio.ChecksumCRC32C.Key(): minio.ChecksumCRC32C.ChecksumBytes(data).Encoded()}
 	return s.onObject(ctx, name, func(key string) error {
-		_, err := s.client.PutObject(ctx, s.loc.Bucket, key, bytes.NewReader(data), int64(len(data)), "", "", options)
-		return err
+		info, err := s.client.PutObject(ctx, s.loc.Bucket, key, bytes.NewReader(data), int64(len(data)), "", "", options)
+		if err != nil || info.ETag != "" {
+			return err
+		}
+		return s.confirm(ctx, key, data)
 	})
+}
+
+// confirm follows a write whose answer had no ETag. That is how a proxy answers that has lost its server, but also
+// how earlier releases of the blob server do.
+func (s *s3Store) confirm(ctx context.Context, key string, data []byte) error {
+	var options minio.GetObjectOptions
+	from := max(len(data)-confirmedBytes, 0)
+	if from > 0 {
+		if err := options.SetRange(int64(from), 0); err != nil {
+			return err
+		}
+	}
+	body, _, _, err := s.client.GetObject(ctx, s.loc.Bucket, key, options)
+	if err != nil {
+		return errNotS3
+	}
+	defer body.Close()
+	if end, err := io.ReadAll(io.LimitReader(body, confirmedBytes+1)); err != nil || !bytes.Equal(end, data[from:]) {
+		return errNotS3
+	}
+	return nil
 }
 
 func (s *s3Store) Get(ctx context.Context, name string) ([]byte, error) {

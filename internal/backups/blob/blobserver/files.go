@@ -55,18 +55,19 @@ func openFiles(dir string) (*files, error) {
 }
 
 // put durably stores body as name. With ifAbsent it returns errTaken if the name exists.
-func (f *files) put(name string, body io.Reader, ifAbsent bool) error {
+func (f *files) put(name string, body io.Reader, ifAbsent bool) (fs.FileInfo, error) {
 	temporary := path.Join(uploads, rand.Text())
 	defer func() { _ = f.root.Remove(temporary) }() // a leftover is removed at the next start
-	if err := f.write(temporary, body); err != nil {
-		return err
+	info, err := f.write(temporary, body)
+	if err != nil {
+		return nil, err
 	}
 	// The deletion of a neighbour may take the directory away just after it was made.
-	err := f.place(temporary, name, ifAbsent)
+	err = f.place(temporary, name, ifAbsent)
 	for tries := 1; tries < maxPlacings && errors.Is(err, fs.ErrNotExist); tries++ {
 		err = f.place(temporary, name, ifAbsent)
 	}
-	return err
+	return info, err
 }
 
 const maxPlacings = 100
@@ -89,17 +90,20 @@ func (f *files) place(temporary, name string, ifAbsent bool) error {
 	})
 }
 
-func (f *files) write(name string, body io.Reader) error {
+func (f *files) write(name string, body io.Reader) (fs.FileInfo, error) {
 	file, err := f.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
 	// Hiding the file's ReadFrom makes the copy use this buffer instead of a small one of its own.
 	if _, err := io.CopyBuffer(struct{ io.Writer }{file}, body, make([]byte, 256<<10)); err != nil {
-		return err
+		return nil, err
 	}
-	return file.Sync()
+	if err := file.Sync(); err != nil {
+		return nil, err
+	}
+	return file.Stat()
 }
 
 // makeDirectory durably creates dir and those above it.
@@ -132,6 +136,12 @@ func (f *files) change(name string, do func() error) error {
 
 // settle returns once every name that could be seen in a directory before the call is durable.
 func (f *files) settle(name string) error {
+	// Counts from after the opening could be those of a directory that has been removed and made again meanwhile.
+	c, known := f.directories.Load(name)
+	var ended, begun uint64
+	if known {
+		ended, begun = c.(*changes).ended.Load(), c.(*changes).begun.Load()
+	}
 	dir, err := f.root.Open(name)
 	if isAbsent(err) {
 		return nil
@@ -139,16 +149,15 @@ func (f *files) settle(name string) error {
 		return err
 	}
 	defer dir.Close()
-	c := f.changesTo(name)
-	ended, begun := c.ended.Load(), c.begun.Load()
-	if c.durable.Load() > begun {
+	durable := &f.changesTo(name).durable
+	if durable.Load() > begun {
 		return nil
 	}
 	if err := dir.Sync(); err != nil {
 		return err
 	}
 	if ended == begun {
-		c.durable.Store(begun + 1)
+		durable.Store(begun + 1)
 	}
 	return nil
 }
@@ -203,13 +212,15 @@ type walk struct {
 }
 
 func (f *files) walk(w walk) error {
-	if err := f.walkDirectory(w, ""); !errors.Is(err, fs.SkipAll) {
+	if err := f.walkDirectory(w, "", nil); !errors.Is(err, fs.SkipAll) {
 		return err
 	}
 	return nil
 }
 
-func (f *files) walkDirectory(w walk, dir string) error {
+// walkDirectory follows symbolic links, since objects are stored and read through them. linked is the directories that
+// the links on the way here lead to.
+func (f *files) walkDirectory(w walk, dir string, linked []fs.FileInfo) error {
 	entries, err := fs.ReadDir(f.root.FS(), path.Join(w.bucket, dir))
 	if isAbsent(err) {
 		return nil
@@ -219,12 +230,22 @@ func (f *files) walkDirectory(w walk, dir string) error {
 	if err := f.settle(path.Join(w.bucket, dir)); err != nil {
 		return err
 	}
+	targets := map[string]fs.FileInfo{}
+	for i, entry := range entries {
+		if entry.Type()&fs.ModeSymlink == 0 {
+			continue
+		}
+		info, err := f.root.Stat(path.Join(w.bucket, dir, entry.Name()))
+		if err == nil && !slices.ContainsFunc(linked, func(above fs.FileInfo) bool { return os.SameFile(above, info) }) {
+			entries[i], targets[entry.Name()] = fs.FileInfoToDirEntry(info), info
+		}
+	}
 	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(keyPart(a), keyPart(b)) })
 	for _, entry := range entries {
 		key := dir + keyPart(entry)
 		switch {
 		case entry.IsDir() && w.enters(key):
-			err = f.walkDirectory(w, key)
+			err = f.walkDirectory(w, key, append(slices.Clip(linked), targets[entry.Name()]))
 		case entry.Type().IsRegular() && key > w.after && strings.HasPrefix(key, w.prefix):
 			var info fs.FileInfo
 			if info, err = entry.Info(); err == nil {

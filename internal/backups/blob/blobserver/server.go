@@ -140,7 +140,7 @@ func (s *Server) serveObject(w http.ResponseWriter, r *http.Request, name string
 	case http.MethodGet, http.MethodHead:
 		return s.get(w, r, name)
 	case http.MethodPut:
-		return s.put(r, name)
+		return s.put(w, r, name)
 	case http.MethodDelete:
 		if r.Header.Get("If-Match") != "" {
 			return errUnsupported
@@ -167,7 +167,7 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, name string) error 
 	return nil
 }
 
-func (s *Server) put(r *http.Request, name string) error {
+func (s *Server) put(w http.ResponseWriter, r *http.Request, name string) error {
 	condition := r.Header.Get("If-None-Match")
 	if (condition != "" && condition != "*") || r.Header.Get("If-Match") != "" || r.Header.Get("X-Amz-Copy-Source") != "" {
 		return errUnsupported
@@ -176,7 +176,11 @@ func (s *Server) put(r *http.Request, name string) error {
 	if err != nil {
 		return err
 	}
-	return s.files.put(name, body, condition == "*")
+	info, err := s.files.put(name, body, condition == "*")
+	if err == nil {
+		w.Header().Set("ETag", etag(info))
+	}
+	return err
 }
 
 // etag has a hyphen, which tells clients that it is not an MD5 sum.
