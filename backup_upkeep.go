@@ -138,6 +138,8 @@ type ExpireOptions struct {
 	Before Timestamp
 	// Apply deletes. Without it, the expiry only reports what it would do.
 	Apply bool
+	// ClusterGone says that the cluster which made the backup is gone for good. Without it, only that cluster may expire the URL.
+	ClusterGone bool
 }
 
 // Expired is the result of an expiry.
@@ -167,7 +169,9 @@ func (db *DB) ExpireBackup(ctx context.Context, url string, o ExpireOptions) (Ex
 // StartExpiry is ExpireBackup without the wait.
 func (db *DB) StartExpiry(ctx context.Context, url string, o ExpireOptions) (JobID, error) {
 	id := api.NewJobID()
-	_, err := callBackups(ctx, db, api.BackupsClient.StartExpiry, &api.StartExpiryRequest{Job: id, Url: url, Before: uint64(o.Before), Apply: o.Apply})
+	_, err := callBackups(ctx, db, api.BackupsClient.StartExpiry, &api.StartExpiryRequest{
+		Job: id, Url: url, Before: uint64(o.Before), Apply: o.Apply, ClusterGone: o.ClusterGone,
+	})
 	return JobID(id), unknownIfUnanswered(JobID(id), err)
 }
 

@@ -70,7 +70,7 @@ var chainBugs = []bug{
 	},
 	{
 		"B9", "an expiry deletes the objects of a manifest that may still arrive",
-		[]edit{{"internal/jobs/backup/expire.go", " && allArrived(record.Checkpoint, kept)", ""}},
+		[]edit{{"internal/jobs/backup/inuse.go", " && allArrived(&merger, kept)", ""}},
 		"./internal/jobs/restore", "TestLateMergedLinkOrBaseNeverRefersToDeletedObjects",
 	},
 	{

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -49,12 +50,33 @@ func CanClaim(ctx context.Context, store blob.Store, cluster string) error {
 	return checkOwner(file, cluster)
 }
 
-func checkOwner(file []byte, cluster string) error {
+// Owner returns the cluster that a URL belongs to. Its newest link says so if the owner's file is lost.
+func Owner(ctx context.Context, store blob.Store) (cluster string, err error) {
+	file, err := get(ctx, store, chain.OwnerName)
+	if err != nil {
+		return "", err
+	}
+	if file != nil {
+		return ownerIn(file)
+	}
+	catalog, err := Load(ctx, store)
+	if links := catalog.Links(); len(links) > 0 {
+		return links[len(links)-1].Cluster, nil
+	}
+	return "", cmp.Or(err, chain.NoBackup())
+}
+
+func ownerIn(file []byte) (cluster string, err error) {
 	var owner chainpb.Owner
 	if err := chain.Unseal(file, &owner); err != nil {
-		return fmt.Errorf("the backup's file %q %w", chain.OwnerName, err)
+		return "", fmt.Errorf("the backup's file %q %w", chain.OwnerName, err)
 	}
-	return chain.CheckOwner(owner.Cluster, cluster)
+	return owner.Cluster, nil
+}
+
+func checkOwner(file []byte, cluster string) error {
+	owner, err := ownerIn(file)
+	return cmp.Or(err, chain.CheckOwner(owner, cluster))
 }
 
 // SameFiles reports whether a file that is written to one store shows in another.

@@ -21,12 +21,17 @@ type Expiry struct {
 	BaseBefore hlc.Timestamp
 	// Without Apply, nothing is changed.
 	Apply bool
+	// Known is how far the cluster knows the chains to have come.
+	Known []*chainpb.Tip
+	// Held may be nil.
+	Held Held
 	// Settled reports whether all that a job will ever refer to shows in kept, the chains that stay.
 	// gone is the numbers of the others.
 	Settled func(job uint64, kept chain.Catalog, gone []uint32) (bool, error)
 	// Check reads back all that a chain's links hold. Nothing is given up unless what takes its place passes.
 	Check func(chain.Chain) error
-	// Rebase stores a base at one of a chain's links, and publishes it if check passes.
+	// Rebase stores a base at one of a chain's links, and publishes it if check passes. It fails with ALREADY_EXISTS
+	// if the place is no longer one for a base.
 	Rebase func(c *chain.Chain, link uint32, check func(base *chainpb.Manifest) error) error
 
 	// checked holds the jobs that wrote the first links of the chains that have passed.
@@ -55,37 +60,51 @@ type Expired struct {
 	Kept chain.Catalog
 }
 
+func (e *Expired) spare(number uint32) {
+	if !slices.Contains(e.InUse, number) {
+		e.InUse = append(e.InUse, number)
+	}
+}
+
 // Run expires the backup in a store. A base takes space, so whatever can go without one goes first.
 func (x Expiry) Run(ctx context.Context, store blob.Store) (*Expired, error) {
 	result := &Expired{}
 	x.checked = map[uint64]bool{}
+	err := x.run(ctx, store, result)
+	for tries := 1; tries < attempts && api.HasCode(err, api.Code_ALREADY_EXISTS); tries++ {
+		err = x.run(ctx, store, result)
+	}
+	return result, err
+}
+
+func (x Expiry) run(ctx context.Context, store blob.Store, result *Expired) error {
 	place, err := x.pass(ctx, store, result)
 	if err != nil || place == nil {
-		return result, err
+		return err
 	}
 	if x.Apply {
 		c := result.Kept.Find(place.Chain)
 		if err := x.Rebase(c, place.Link, func(base *chainpb.Manifest) error { return x.check(c.Rebased(base)) }); api.HasCode(err, api.Code_DISK_FULL) {
-			return nil, fmt.Errorf("%d bytes were freed, but the early links of chain %d can only go once a copy of their last state is stored, "+
+			return fmt.Errorf("%d bytes were freed, but the early links of chain %d can only go once a copy of their last state is stored, "+
 				"which takes about as much as a full backup: %w", result.Bytes, c.Number, err)
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 		if _, err := x.pass(ctx, store, result); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if c := result.Kept.Find(place.Chain); c != nil && len(c.Links) > 0 && c.Links[0].ID() == *place {
 		result.Base = c.Links[0]
 	}
-	return result, nil
+	return nil
 }
 
 // pass adds to result what can go now, and returns the place for a base, if one would let more go.
 // A preview counts that too.
 func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*chain.ID, error) {
 	// A backup adds its link and then unpins, so in this order one of the two is seen.
-	inUse, _, err := readPins(ctx, store, x.Now)
+	inUse, _, err := readPins(ctx, store, x.Now, x.Held)
 	if err != nil {
 		return nil, err
 	}
@@ -98,6 +117,7 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 			return nil, err
 		}
 	}
+	s.catalog = s.catalog.Expect(x.Known...)
 	givenUp, spared, err := x.giveUp(ctx, store, s.catalog, inUse)
 	if err != nil {
 		return nil, err
@@ -124,15 +144,21 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 func (x Expiry) giveUp(ctx context.Context, store blob.Store, catalog chain.Catalog, inUse pins) (givenUp, spared []uint32, err error) {
 	old := catalog.Expirable(x.Before)
 	for _, number := range old {
+		if !inUse.holdsAny(number) {
+			heirs, _ := catalog.Heirs(*catalog.Find(number), old)
+			for _, heir := range heirs {
+				if err := x.check(heir); err != nil {
+					return nil, nil, err
+				}
+			}
+			// That may have taken hours.
+			if inUse, _, err = readPins(ctx, store, x.Now, x.Held); err != nil {
+				return nil, nil, err
+			}
+		}
 		if inUse.holdsAny(number) {
 			spared = append(spared, number)
 			continue
-		}
-		heirs, _ := catalog.Heirs(*catalog.Find(number), old)
-		for _, heir := range heirs {
-			if err := x.check(heir); err != nil {
-				return nil, nil, err
-			}
 		}
 		if givenUp = append(givenUp, number); x.Apply {
 			if err := writeExpiredMarker(ctx, store, *catalog.Find(number)); err != nil {
@@ -156,11 +182,18 @@ func writeExpiredMarker(ctx context.Context, store blob.Store, c chain.Chain) er
 // remove deletes the files of expired chains, and those that bases have replaced.
 func (x Expiry) remove(ctx context.Context, store blob.Store, catalog chain.Catalog, expired []uint32, result *Expired) error {
 	// A job that pinned its chain while that was being marked or rebased keeps the files, for a later expiry.
-	inUse, lapsed, err := readPins(ctx, store, x.Now)
+	inUse, lapsed, err := readPins(ctx, store, x.Now, x.Held)
 	if err != nil {
 		return err
 	}
-	gone := slices.DeleteFunc(expired, inUse.holdsAny)
+	var gone []uint32
+	for _, number := range expired {
+		if inUse.holdsAny(number) {
+			result.spare(number)
+		} else {
+			gone = append(gone, number)
+		}
+	}
 	var rebased chain.Catalog
 	var replaced []string
 	kept := catalog.Without(gone)
@@ -174,8 +207,8 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, catalog chain.Cata
 				}
 			}
 			rebased, replaced, kept[i].Replaced = append(rebased, c), append(replaced, c.Replaced...), nil
-		case !slices.Contains(result.InUse, c.Number):
-			result.InUse = append(result.InUse, c.Number)
+		default:
+			result.spare(c.Number)
 		}
 	}
 	settled, err := jobsOf(ctx, store, catalog, gone)

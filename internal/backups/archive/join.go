@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob"
@@ -31,12 +32,14 @@ func Join(ctx context.Context, src pack.Source, plan *chainpb.Plan, w *pack.Writ
 
 // Prune deletes what the joined links that were made by some time have replaced, unless a job has pinned it (B12).
 // Readers that cannot pin have had since then to finish. It can be stopped and run again at any point.
-func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp) error {
-	inUse, _, err := readPins(ctx, store, now)
+func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp, held Held) error {
+	s, err := readInventory(ctx, store, true)
 	if err != nil {
 		return err
 	}
-	s, err := readInventory(ctx, store, true)
+	// A base within a joined link makes readers go back to the links after it. An expiry that may publish one has pinned
+	// them before the joined link appeared, and unpins afterwards. So in this order its pin or its base is seen.
+	inUse, _, err := readPins(ctx, store, now, held)
 	if err != nil {
 		return err
 	}
@@ -46,6 +49,14 @@ func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp) err
 			if l, ok := c.JoinedOver(f); ok && l.Made <= madeBy && !inUse.holds(c.Number, l.Link) {
 				unneeded[l.Link] = append(unneeded[l.Link], f)
 			}
+		}
+		if len(unneeded) == 0 {
+			continue
+		}
+		if err := checkKept(ctx, store, c.NextBase()); api.HasCode(err, api.Code_ALREADY_EXISTS) || api.HasCode(err, api.Code_NOT_COVERED) {
+			continue
+		} else if err != nil {
+			return err
 		}
 		for _, l := range c.Links {
 			if err := prune(ctx, store, l, unneeded[l.Link], c.Superseded); err != nil {

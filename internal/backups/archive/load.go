@@ -20,7 +20,15 @@ func Load(ctx context.Context, store blob.Store) (chain.Catalog, error) {
 
 // LoadFrom is Load for the chains from a number on.
 func LoadFrom(ctx context.Context, store blob.Store, first uint32) (chain.Catalog, error) {
-	s, err := readChains(ctx, store, first, false)
+	s, err := readChains(ctx, store, first, false, func(chain.File) bool { return false })
+	return s.catalog, err
+}
+
+// LoadPinned reads one chain as it was when a job pinned it, whatever an expiry has given up since.
+func LoadPinned(ctx context.Context, store blob.Store, from chain.ID) (chain.Catalog, error) {
+	s, err := readChains(ctx, store, from.Chain, false, func(f chain.File) bool {
+		return f.Chain != from.Chain || f.Prefix == chain.ExpiredPrefix || f.Prefix == chain.BasesPrefix && f.Last >= from.Link
+	})
 	return s.catalog, err
 }
 
@@ -42,10 +50,10 @@ type inventory struct {
 }
 
 func readInventory(ctx context.Context, store blob.Store, all bool) (inventory, error) {
-	return readChains(ctx, store, 0, all)
+	return readChains(ctx, store, 0, all, func(chain.File) bool { return false })
 }
 
-func readChains(ctx context.Context, store blob.Store, first uint32, all bool) (s inventory, err error) {
+func readChains(ctx context.Context, store blob.Store, first uint32, all bool, ignore func(chain.File) bool) (s inventory, err error) {
 	// A needed file that is gone by the time it is read has given way to one that was not listed yet. And a
 	// listing may have passed a chain before that got a link which a later chain then names.
 	var before []error
@@ -53,7 +61,7 @@ func readChains(ctx context.Context, store blob.Store, first uint32, all bool) (
 		if s.listed, err = listFiles(ctx, store, chain.ListPrefixes...); err != nil {
 			return inventory{}, err
 		}
-		s.listed = slices.DeleteFunc(s.listed, func(f chain.File) bool { return f.Chain < first })
+		s.listed = slices.DeleteFunc(s.listed, func(f chain.File) bool { return f.Chain < first || ignore(f) })
 		layout := chain.NewLayout(s.listed).From(first)
 		wanted := slices.DeleteFunc(slices.Clone(s.listed), func(f chain.File) bool {
 			return !layout.Needs(f) && (!all || f.Prefix == chain.HeadsPrefix || layout.Expired(f.Chain))

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -49,10 +50,10 @@ func Pin(ctx context.Context, store blob.Store, job uint64, from chain.ID, now h
 		cancel()
 		renewing.Wait()
 	}
-	if err := write(); err != nil {
-		return stop, fmt.Errorf("storing %s: %w", pinName(job), err)
+	if err = write(); err != nil {
+		err = fmt.Errorf("storing %s: %w", pinName(job), err)
 	}
-	return stop, checkKept(ctx, store, from)
+	return stop, cmp.Or(checkKept(ctx, store, from), err)
 }
 
 // checkKept follows a pin. An expiry writes its base or marker and then looks for pins, so one of the two
@@ -91,8 +92,17 @@ func (p pins) holds(number, through uint32) bool {
 
 func (p pins) holdsAny(number uint32) bool { return p.holds(number, math.MaxUint32) }
 
+// Held returns what the cluster's own unfinished jobs use, as they would pin it. Their pins may have been refused by
+// storage that is full, have lapsed while they had no owner, or be missing from a listing.
+type Held func(context.Context) ([]chain.ID, error)
+
 // readPins also returns the names of the pins that have lapsed.
-func readPins(ctx context.Context, store blob.Store, now hlc.Timestamp) (inUse pins, lapsed map[string]bool, err error) {
+func readPins(ctx context.Context, store blob.Store, now hlc.Timestamp, held Held) (inUse pins, lapsed map[string]bool, err error) {
+	if held != nil {
+		if inUse, err = held(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
 	var jobs []uint64
 	for object, err := range store.List(ctx, chain.PinsPrefix) {
 		if err != nil {

@@ -94,6 +94,7 @@ func (c Chain) Settles(name string) bool {
 	f, _ := ParseName(name)
 	_, joinedOver := c.JoinedOver(f)
 	last, found := c.over(f.Last)
-	return c.Replaces(name) || joinedOver || found && last.Name() == name ||
+	_, superseded := c.Superseded[f]
+	return c.Replaces(name) || joinedOver || superseded || found && last.Name() == name ||
 		slices.ContainsFunc(c.Merged, func(m *chainpb.Merged) bool { return MergedName(m) == name })
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
-	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
@@ -36,13 +35,14 @@ func (e expirer) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err := req.UnmarshalVT(h.Spec()); err != nil {
 		return nil, err
 	}
-	location, err := blob.ParseURL(req.Url)
-	if err != nil {
-		return nil, err
-	}
 	m, err := e.openMerger(ctx, h, req.Url)
 	if err != nil {
 		return nil, err
+	}
+	if !req.ClusterGone {
+		if err := m.checkOwner(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if err := m.settle(ctx); err != nil {
 		return nil, err
@@ -56,8 +56,14 @@ func (e expirer) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The record is written after the link, and so is read before it.
+	published, err := readProtection(ctx, e.DB, m.location)
+	if err != nil {
+		return nil, err
+	}
 	x, err := archive.Expiry{
-		Before: req.Before, BaseBefore: req.BaseBefore, Now: began, Apply: req.Apply, Settled: e.settledAt(ctx, began),
+		Before: req.Before, BaseBefore: req.BaseBefore, Now: began, Apply: req.Apply,
+		Known: tipsOf(published), Held: m.held, Settled: m.settledAt(ctx, began),
 		Check: func(c chain.Chain) error { return m.readBack(ctx, c) },
 		Rebase: func(c *chain.Chain, link uint32, check func(*chainpb.Manifest) error) error {
 			return m.rebase(ctx, c, link, check)
@@ -68,9 +74,18 @@ func (e expirer) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	}
 	result := &api.ExpiryResult{Chains: x.Chains, InUse: x.InUse, Objects: x.Objects, Bytes: x.Bytes, Windows: x.Kept.Windows(nil)}
 	if x.Base.Manifest != nil {
-		result.Base = x.Base.Public(location.Key)
+		result.Base = x.Base.Public(m.location.Key)
 	}
 	return result.MarshalVT()
+}
+
+func (m *merger) checkOwner(ctx context.Context) error {
+	owner, err := archive.Owner(ctx, m.store)
+	if err == nil && owner != m.Cluster {
+		return api.Errorf(api.Code_REFUSED, "this URL holds the backups of cluster %s, and this is cluster %s: "+
+			"expire it from there or, if that cluster is gone for good, pass --cluster-gone", owner, m.Cluster)
+	}
+	return err
 }
 
 // Undo brings nothing back: what was deleted was unneeded, and the next expiry finds the rest.
@@ -108,7 +123,11 @@ func (m *merger) rebase(ctx context.Context, target *chain.Chain, link uint32, c
 		return nil // All of a job's objects go when its chain expires.
 	}
 	base, plan := target.DraftBase(link)
+	place := chain.ID{Chain: target.Number, Link: link}
 	err := m.pinned(ctx, target, func() error {
+		if err := m.checkPlace(ctx, place); err != nil {
+			return err
+		}
 		merged := &chainpb.Merged{}
 		if err := m.write(ctx, merged, plan, wire.BackupWorkerClient.CompactUnit, m.reporter(fmt.Sprintf("merging the links up to %d", link))); err != nil {
 			return err
@@ -117,55 +136,24 @@ func (m *merger) rebase(ctx context.Context, target *chain.Chain, link uint32, c
 		if err := check(base); err != nil {
 			return err
 		}
-		_, err := m.publish(ctx, chain.ID{Chain: base.Chain, Link: link}.BaseName(), base)
+		if err := m.checkPlace(ctx, place); err != nil {
+			return err
+		}
+		_, err := m.publish(ctx, place.BaseName(), base)
 		return err
 	})
-	if err == nil {
+	if err == nil || api.HasCode(err, api.Code_ALREADY_EXISTS) {
 		m.tidyUp(ctx)
 	}
 	return err
 }
 
-func (e expirer) settledAt(ctx context.Context, at hlc.Timestamp) func(uint64, chain.Catalog, []uint32) (bool, error) {
-	return func(id uint64, kept chain.Catalog, gone []uint32) (bool, error) {
-		if _, published := kept.ByJob(id); published {
-			return true, nil
-		}
-		record, err := job.Record(ctx, e.DB, id)
-		if api.HasCode(err, api.Code_NOT_FOUND) {
-			return false, nil
-		}
-		return err == nil && record.Job.Finished <= at && abandoned(record, kept, gone), err
+// checkPlace fails with ALREADY_EXISTS if a link has been joined. A base there would send readers back to the later
+// links of the run, which may be on their way out (B12).
+func (m *merger) checkPlace(ctx context.Context, place chain.ID) error {
+	catalog, err := archive.LoadFrom(ctx, m.store, place.Chain)
+	if err == nil && !slices.ContainsFunc(catalog.Links(), func(l chain.Link) bool { return l.ID() == place }) {
+		return api.Errorf(api.Code_ALREADY_EXISTS, "another job has just replaced %v", place)
 	}
-}
-
-// abandoned reports whether no manifest other than those of kept refers, or ever will, to a job's objects.
-func abandoned(record *wire.JobRecord, kept chain.Catalog, gone []uint32) bool {
-	var saved wire.BackupCheckpoint
-	switch j := record.Job; {
-	case !j.State.Finished():
-		return false
-	case j.Kind == compactionKind || j.Kind == expiryKind:
-		return len(kept.Damage()) == 0 && allArrived(record.Checkpoint, kept)
-	case j.Kind != kind || j.State == api.Job_SUCCEEDED || saved.UnmarshalVT(record.Checkpoint) != nil:
-		return false // a manifest that is lost may be put back
-	case !saved.Publishing || slices.Contains(gone, saved.Draft.GetChain()):
-		return true
-	}
-	// The manifest may still be on its way, until another has taken its place.
-	return kept.Has(chain.ID{Chain: saved.Draft.GetChain(), Link: saved.Draft.GetLink()})
-}
-
-// allArrived reports whether every name to which a merger may have sent a manifest is taken.
-func allArrived(checkpoint []byte, kept chain.Catalog) bool {
-	var saved wire.CompactCheckpoint
-	if saved.UnmarshalVT(checkpoint) != nil {
-		return false
-	}
-	for name := range saved.Staged {
-		if c := kept.Find(saved.Chain); c != nil && !c.Settles(name) {
-			return false
-		}
-	}
-	return true
+	return err
 }

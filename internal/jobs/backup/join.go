@@ -77,5 +77,5 @@ func (m *merger) prune(ctx context.Context) error {
 		return err
 	}
 	m.handle.Report("deleting joined links", 0, 0, "")
-	return archive.Prune(ctx, m.store, hlc.Add(now, -m.Limits.keepJoined()), now)
+	return archive.Prune(ctx, m.store, hlc.Add(now, -m.Limits.keepJoined()), now, m.held)
 }

@@ -91,9 +91,10 @@ func completeMerged(ctx context.Context, m *chainpb.Merged, plan *chainpb.Plan, 
 // merger is one owner's work on a job that adds merged or joined links, or a base, to one chain.
 type merger struct {
 	Config
-	handle *job.Handle
-	url    string
-	store  blob.Store
+	handle   *job.Handle
+	url      string
+	location blob.Location
+	store    blob.Store
 
 	// saving guards saved. It is held while that is being stored, so it is no mutex.
 	saving chan struct{}
@@ -101,8 +102,12 @@ type merger struct {
 }
 
 func (c Config) openMerger(ctx context.Context, h *job.Handle, url string) (*merger, error) {
+	location, err := blob.ParseURL(url)
+	if err != nil {
+		return nil, err
+	}
 	store, err := c.Blobs(ctx, url)
-	m := &merger{Config: c, handle: h, url: url, store: store, saving: make(chan struct{}, 1), saved: wire.CompactCheckpoint{Staged: map[string]string{}}}
+	m := &merger{Config: c, handle: h, url: url, location: location, store: store, saving: make(chan struct{}, 1), saved: wire.CompactCheckpoint{Staged: map[string]string{}}}
 	return m, errors.Join(err, m.saved.UnmarshalVT(h.Checkpoint()))
 }
 
@@ -113,9 +118,17 @@ func (m *merger) settle(ctx context.Context) error {
 		if _, err := archive.PublishCopy(ctx, m.store, name, staged); err != nil {
 			return err
 		}
+		m.arrived(name)
 	}
-	clear(m.saved.Staged)
 	return nil
+}
+
+// arrived notes that a name is taken. The next save records that.
+func (m *merger) arrived(name string) {
+	m.saving <- struct{}{}
+	defer func() { <-m.saving }()
+	delete(m.saved.Staged, name)
+	m.saved.Published = append(m.saved.Published, name)
 }
 
 // undoMerger keeps what was published, which is as good as if the job had succeeded. What it cannot settle
@@ -208,9 +221,7 @@ func (m *merger) publish(ctx context.Context, name string, manifest chain.Messag
 	if file == nil {
 		return nil, cmp.Or(err, error(api.Errorf(api.Code_DAMAGED, "%s is gone, although it was just stored", staged)))
 	}
-	m.saving <- struct{}{}
-	defer func() { <-m.saving }()
-	delete(m.saved.Staged, name)
+	m.arrived(name)
 	return file, nil
 }
 
@@ -222,6 +233,9 @@ func (m *merger) tidyUp(ctx context.Context) {
 			return nil, err
 		}
 		catalog, err := archive.LoadAll(ctx, m.store)
-		return catalog.Writers(), errors.Join(append(catalog.Damage(), err)...)
+		if err = errors.Join(append(catalog.Damage(), err)...); err == nil && !allArrived(&m.saved, catalog) {
+			err = errors.New("the storage does not show all that the job has published")
+		}
+		return catalog.Writers(), err
 	})
 }

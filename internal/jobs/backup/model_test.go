@@ -285,7 +285,7 @@ func (w *world) join(t *rapid.T) {
 			require.NoError(t, w.store.Put(ctx, chain.Link{Manifest: joined}.Name(), chain.Seal(joined)))
 		}
 	}
-	require.NoError(t, archive.Prune(ctx, w.store, rapid.Uint64Range(0, w.now).Draw(t, "made by"), w.now))
+	require.NoError(t, archive.Prune(ctx, w.store, rapid.Uint64Range(0, w.now).Draw(t, "made by"), w.now, nil))
 }
 
 func (w *world) merge(t *rapid.T, m *chainpb.Merged, plan *chainpb.Plan, join bool) {
@@ -330,7 +330,7 @@ func (w *world) expire(t *rapid.T) {
 	require.Equal(t, preview.Swept, result.Swept)
 	require.Equal(t, fmt.Sprint(preview.Kept.Windows(nil)), fmt.Sprint(result.Kept.Windows(nil)))
 
-	require.NoError(t, archive.Prune(ctx, w.store, w.now, w.now))
+	require.NoError(t, archive.Prune(ctx, w.store, w.now, w.now, nil))
 	report, err := archive.Verify(ctx, w.store)
 	require.NoError(t, err)
 	for object, err := range w.store.List(ctx, chain.ObjectsPrefix) {

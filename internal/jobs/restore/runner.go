@@ -7,19 +7,13 @@ import (
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
-	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
-	"github.com/tallowmere/waybill/internal/client/systable"
-	"github.com/tallowmere/waybill/internal/jobs/backup"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
-
-var probeResumed = probe.New("restore_resumed")
 
 // runner is the job.Runner for restores.
 type runner struct{ Config }
@@ -100,9 +94,6 @@ func (r *run) ingest(ctx context.Context) error {
 		return err
 	}
 	plan, stopRenewing, err := r.pinnedPlan(ctx, store)
-	if api.HasCode(err, api.Code_ALREADY_EXISTS) {
-		plan, stopRenewing, err = r.pinnedPlan(ctx, store) // The chain got a base just as it was read.
-	}
 	if err != nil {
 		return err
 	}
@@ -123,57 +114,8 @@ func (r *run) ingest(ctx context.Context) error {
 	if !r.ingested() {
 		return api.Errorf(api.Code_INTERNAL, "the restore's units left keys out")
 	}
+	r.saved.Pin = nil
 	return r.save(ctx, r.saved)
-}
-
-// pinnedPlan returns a plan whose links no expiry deletes.
-func (r *run) pinnedPlan(ctx context.Context, store blob.Store) (plan *chainpb.Plan, stopRenewing func(), err error) {
-	catalog, err := backup.Load(ctx, r.DB, store, r.req.Url)
-	if err != nil {
-		return nil, nil, err
-	}
-	if plan, err = r.plan(ctx, catalog); err != nil {
-		return nil, nil, err
-	}
-	now, err := systable.Now(ctx, r.DB)
-	if err != nil {
-		return nil, nil, err
-	}
-	// A restore may have no right to write here. It then runs unpinned, and fails if its links expire.
-	stopRenewing, err = archive.Pin(ctx, store, r.handle.ID(), catalog.Find(plan.Chain).NextBase(), now)
-	if api.HasCode(err, api.Code_NOT_COVERED) || api.HasCode(err, api.Code_ALREADY_EXISTS) {
-		stopRenewing()
-		return nil, nil, err
-	}
-	return plan, stopRenewing, nil
-}
-
-// plan returns a plan for the same state to every owner of the job, whatever was added to the chain meanwhile.
-func (r *run) plan(ctx context.Context, catalog chain.Catalog) (*chainpb.Plan, error) {
-	asOf := r.req.AsOf
-	want, err := chain.Wanted(r.req.Span)
-	if err != nil {
-		return nil, err
-	}
-	if r.planned() {
-		probeResumed.Hit()
-		asOf, want = r.saved.AsOf, chainpb.Set(r.saved.Spans)
-	}
-	plan, err := catalog.Plan(asOf, want)
-	if err == nil && !r.planned() {
-		plan, err = r.withOwnIDs(catalog, plan)
-	}
-	if err != nil {
-		return nil, err
-	}
-	switch {
-	case !r.planned():
-		r.saved = &wire.RestoreCheckpoint{AsOf: plan.AsOf, Spans: plan.Spans, Plan: plan.Link}
-		return plan, r.save(ctx, r.saved)
-	case !catalog.Holds(r.saved.Plan):
-		return nil, api.Errorf(api.Code_REFUSED, "the backup's links changed during the restore: run it again")
-	}
-	return plan, nil
 }
 
 func (r *run) save(ctx context.Context, checkpoint *wire.RestoreCheckpoint) error {

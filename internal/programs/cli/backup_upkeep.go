@@ -182,9 +182,10 @@ Without --yes, only show what would go.`,
 	before := addTimeFlag(cmd, "before", "the oldest time to keep")
 	_ = cmd.MarkFlagRequired("before")
 	yes := cmd.Flags().Bool("yes", false, "delete, and do not only preview")
+	gone := cmd.Flags().Bool("cluster-gone", false, "expire the backup of another cluster, which is gone for good")
 	detach := addDetachFlag(cmd)
 	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, args []string) error {
-		id, err := db.StartExpiry(ctx, args[0], waybill.ExpireOptions{Before: before.at, Apply: *yes})
+		id, err := db.StartExpiry(ctx, args[0], waybill.ExpireOptions{Before: before.at, Apply: *yes, ClusterGone: *gone})
 		if err != nil || *detach {
 			return a.printDetached(id, err)
 		}

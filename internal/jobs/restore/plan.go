@@ -1,0 +1,102 @@
+package restore
+
+import (
+	"context"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
+)
+
+var probeResumed = probe.New("restore_resumed")
+
+// pinnedPlan returns a plan whose links no expiry deletes (B9).
+func (r *run) pinnedPlan(ctx context.Context, store blob.Store) (plan *chainpb.Plan, stopRenewing func(), err error) {
+	inherited := r.saved.Pin
+	plan, stopRenewing, err = r.pinCurrent(ctx, store)
+	if api.HasCode(err, api.Code_ALREADY_EXISTS) {
+		plan, stopRenewing, err = r.pinCurrent(ctx, store) // The chain got a base just as it was read.
+	}
+	if inherited == nil || !api.HasCode(err, api.Code_NOT_COVERED) && !api.HasCode(err, api.Code_REFUSED) {
+		return plan, stopRenewing, err
+	}
+	// An expiry may have given the time up, and kept its files for this job.
+	from := chain.ID{Chain: inherited.Chain, Link: inherited.Link}
+	catalog, failure := archive.LoadPinned(ctx, store, from)
+	if failure != nil {
+		return nil, nil, failure
+	}
+	if plan, failure = r.plan(catalog); failure != nil {
+		return nil, nil, err
+	}
+	stopRenewing, _, err = r.pin(ctx, store, from)
+	return plan, stopRenewing, err
+}
+
+// pinCurrent plans from the links that any reader sees.
+func (r *run) pinCurrent(ctx context.Context, store blob.Store) (plan *chainpb.Plan, stopRenewing func(), err error) {
+	catalog, err := backup.Load(ctx, r.DB, store, r.req.Url)
+	if err != nil {
+		return nil, nil, err
+	}
+	if plan, err = r.plan(catalog); err != nil {
+		return nil, nil, err
+	}
+	stopRenewing, tooLate, err := r.pin(ctx, store, catalog.Find(plan.Chain).NextBase())
+	if tooLate != nil {
+		stopRenewing()
+		return nil, nil, tooLate
+	}
+	return plan, stopRenewing, err
+}
+
+// pin saves the checkpoint, which this cluster's expiries heed, and stores a pin for those of others. The storage may
+// be full, or the restore have no right to write there. It then fails if another cluster expires its links.
+func (r *run) pin(ctx context.Context, store blob.Store, from chain.ID) (stopRenewing func(), tooLate, err error) {
+	r.saved.Pin = &chainpb.Pin{Chain: from.Chain, Link: from.Link}
+	if err := r.save(ctx, r.saved); err != nil {
+		return nil, nil, err
+	}
+	now, err := systable.Now(ctx, r.DB)
+	if err != nil {
+		return nil, nil, err
+	}
+	stopRenewing, err = archive.Pin(ctx, store, r.handle.ID(), from, now)
+	if api.HasCode(err, api.Code_NOT_COVERED) || api.HasCode(err, api.Code_ALREADY_EXISTS) {
+		tooLate = err
+	}
+	return stopRenewing, tooLate, nil
+}
+
+// plan returns a plan for the same state to every owner of the job, whatever was added to the chain meanwhile.
+func (r *run) plan(catalog chain.Catalog) (*chainpb.Plan, error) {
+	asOf := r.req.AsOf
+	want, err := chain.Wanted(r.req.Span)
+	if err != nil {
+		return nil, err
+	}
+	if r.planned() {
+		probeResumed.Hit()
+		asOf, want = r.saved.AsOf, chainpb.Set(r.saved.Spans)
+	}
+	plan, err := catalog.Plan(asOf, want)
+	if err == nil && !r.planned() {
+		plan, err = r.withOwnIDs(catalog, plan)
+	}
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case !r.planned():
+		r.saved = &wire.RestoreCheckpoint{AsOf: plan.AsOf, Spans: plan.Spans, Plan: plan.Link}
+	case !catalog.Holds(r.saved.Plan):
+		return nil, api.Errorf(api.Code_REFUSED, "the backup's links changed during the restore: run it again")
+	}
+	return plan, nil
+}
