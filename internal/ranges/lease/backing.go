@@ -88,9 +88,10 @@ func (b *Backing) Back(leader ID) uint64 {
 }
 
 // Released notes that a store has stopped serving for good in a term and all before it (L10).
+// That ends only its own lease: another store may yet lead a term in between.
 func (b *Backing) Released(by ID) {
 	if b.current.Holder == by.Holder && b.current.Term <= by.Term {
-		b.over = max(b.over, by.Term)
+		b.over = max(b.over, b.current.Term)
 	}
 }
 
