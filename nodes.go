@@ -108,7 +108,8 @@ func (db *DB) order(ctx context.Context, node int, order api.OrderNodeRequest_Or
 		return err
 	}
 	req := &api.OrderNodeRequest{Node: uint32(node), Order: order}
-	if err := db.administer(ctx, func(admin api.AdminClient) error {
+	if err := db.amend(ctx, func(admin api.AdminClient, next uint64) error {
+		req.NextRevision = next
 		_, err := admin.OrderNode(ctx, req)
 		return err
 	}); err != nil {

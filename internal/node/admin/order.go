@@ -19,14 +19,16 @@ func (s *Service) OrderNode(ctx context.Context, req *api.OrderNodeRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
+	amend := s.amender(req.NextRevision)
 	before, err := s.readPolicy(ctx)
-	if err != nil || before.OrderFor(req.Node).GetKind() == kind || finished(before, req) {
+	if err != nil || finished(before, req) {
 		return &api.OrderNodeResponse{}, err
 	}
 	if _, err := s.member(ctx, req.Node); err != nil {
 		return nil, err
 	}
-	if kind != wire.Order_NONE {
+	// An order that stands already is stored again, which bars the earlier calls that are still on their way.
+	if kind != wire.Order_NONE && kind != before.OrderFor(req.Node).GetKind() {
 		d, err := s.assessAfterFailover(ctx, before, req.Node, kind)
 		if err != nil {
 			return nil, err
@@ -35,8 +37,9 @@ func (s *Service) OrderNode(ctx context.Context, req *api.OrderNodeRequest) (*ap
 			return nil, api.Errorf(api.Code_REFUSED, "node %d cannot %s: %s", req.Node, strings.ToLower(kind.String()), why)
 		}
 	}
-	_, err = s.updatePolicy(ctx, func(p *wire.Policy) error {
+	_, err = amend(ctx, func(p *wire.Policy) error {
 		switch now := p.OrderFor(req.Node).GetKind(); {
+		case finished(p, req):
 		case now == wire.Order_REMOVED:
 			return errRemoved(req.Node)
 		case now != wire.Order_DECOMMISSION || kind != wire.Order_DRAIN:
@@ -129,11 +132,13 @@ type departure struct {
 	heirs []wire.StoreID
 	// left is the ranges that the node has yet to give up, and the others are some of those.
 	left, unavailable, heirless []*wire.Descriptor
+	// exposed is the ranges that would stop if the node were taken away after its drain.
+	exposed []*wire.Descriptor
 }
 
 func (s *Service) assess(ctx context.Context, p *wire.Policy, node uint32, kind wire.Order_Kind) (*departure, error) {
-	d := &departure{node: node, kind: kind}
-	for _, n := range s.nodes(ctx) {
+	d, nodes := &departure{node: node, kind: kind}, s.nodes(ctx)
+	for _, n := range nodes {
 		stopping := n.Draining && s.cfg.Members.Node(n.Id).State == wire.Member_DRAINING
 		if n.Id == node {
 			d.own = n
