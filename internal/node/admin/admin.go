@@ -5,6 +5,7 @@ package admin
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -34,6 +35,10 @@ type Config struct {
 	Held func() []*wire.Descriptor
 	// Absent returns the stores that this node's replicas wait for, and those that they need for a majority.
 	Absent func() (awaited, needed []wire.StoreID)
+	// Vouched reports whether this node has a replica of a range, and that is vouched for.
+	Vouched func(rangeID uint64) bool
+	// Describe adds to this node's description what it knows of its peers and its restart.
+	Describe func(*api.Node)
 	// Unfinished returns the cluster's jobs that are running or held.
 	Unfinished func(context.Context) ([]*api.Job, error)
 	// Backups returns how the backup at each URL is doing.
@@ -43,8 +48,9 @@ type Config struct {
 // Service serves api.Admin.
 type Service struct {
 	api.UnimplementedAdminServer
-	cfg    Config
-	router *route.Router
+	cfg      Config
+	router   *route.Router
+	caughtUp atomic.Bool
 }
 
 // New returns a node's service.

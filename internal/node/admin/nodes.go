@@ -49,6 +49,7 @@ func (s *Service) DescribeNode(context.Context, *api.DescribeNodeRequest) (*api.
 	node.Live, node.CpuSeconds, node.Certificates = true, CPUSeconds(), publicCertificates(s.cfg.Certs.Expiries())
 	awaited, needed := s.cfg.Absent()
 	node.AwaitedNodes, node.NeededNodes = nodesOf(awaited), nodesOf(needed)
+	s.cfg.Describe(node)
 	return node, nil
 }
 

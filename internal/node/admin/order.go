@@ -150,7 +150,13 @@ func (s *Service) assess(ctx context.Context, p *wire.Policy, node uint32, kind 
 	if err := s.visitSomeRanges(ctx, keys.All, d.concerns, d.add); err != nil || len(d.left) > 0 {
 		return d, err
 	}
-	return d, s.visitRanges(ctx, keys.All, d.add)
+	all := rosterOf(nodes)
+	return d, s.visitRanges(ctx, keys.All, func(r *wire.Route) error {
+		if slices.Contains(nodesOf(all.current(r)), node) && all.needs(r, node) {
+			d.exposed = append(d.exposed, r.Range)
+		}
+		return d.add(r)
+	})
 }
 
 // assessAfterFailover is assess, but looks again if ranges are unserved, since they may be electing holders.
@@ -219,6 +225,9 @@ func (d *departure) remaining() string {
 		return fmt.Sprintf("it has yet to give up %s (%s)", count(len(d.left), "range"), examples(d.left))
 	case d.own.GetLive() && (!d.own.Draining || d.own.Leases > 0):
 		return "it has yet to give up its last leases"
+	case len(d.exposed) > 0:
+		return fmt.Sprintf("it holds no lease, but without it %s would stop (%s), since another replica is away or behind: see 'waybill status'",
+			count(len(d.exposed), "range"), examples(d.exposed))
 	}
 	return ""
 }

@@ -48,13 +48,13 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		return nil
 	})
 	wg.Wait()
-	status := f.judge()
-	if len(status.Problems) == 0 {
+	if len(f.judge().Problems) == 0 {
 		// The ranges may have taken seconds, in which a node that had answered can find that its disk is old.
 		// Operators take the next disk away on this verdict.
 		f.nodes = s.nodes(ctx)
-		status = f.judge()
 	}
+	s.resolveDoubts(ctx, &f)
+	status := f.judge()
 	status.Cluster = ClusterName(s.cfg.Members.Cluster())
 	return status, ctx.Err()
 }
@@ -80,6 +80,7 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeNodes(r)
 	f.judgeCertificates(r)
 	f.judgeRanges(r)
+	f.judgeCurrent(r)
 	f.judgeBackups(r)
 	f.judgeJobs(r)
 	return r.StatusResponse
@@ -127,7 +128,7 @@ func (f findings) judgeRanges(r report) {
 	for _, n := range f.nodes {
 		live[wire.NewStoreID(n.Id, n.Life)] = n.Live
 	}
-	want := min(balance.Replicas, len(f.nodes))
+	all, want := rosterOf(f.nodes), min(balance.Replicas, len(f.nodes))
 	var unavailable, short []*wire.Descriptor
 	for _, route := range f.ranges {
 		working, _ := LiveVoters(route.Range, live)
@@ -136,8 +137,11 @@ func (f findings) judgeRanges(r report) {
 		} else if working < want {
 			short = append(short, route.Range)
 		}
+		if route.Holder != 0 && len(all.current(route)) < want {
+			r.UnderReplicatedRanges++
+		}
 	}
-	r.UnavailableRanges, r.UnderReplicatedRanges = uint32(len(unavailable)), uint32(len(short))
+	r.UnavailableRanges = uint32(len(unavailable))
 	if len(unavailable) > 0 {
 		r.problem("No node serves %s: %s. A range needs a majority of its replicas; see 'waybill range list --unavailable', "+
 			"and if their disks are gone for good, 'waybill recover --help'.",

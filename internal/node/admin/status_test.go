@@ -29,9 +29,12 @@ func TestEachFaultIsOneProblem(t *testing.T) {
 	require.Empty(t, healthy().judge().Problems)
 	for want, spoil := range map[string]func(*findings){
 		"Node 2's clock": func(f *findings) { f.nodes[1].ClockBad = true },
-		`No node serves 1 range: range 7 from "k"`: func(f *findings) { f.ranges[0].Holder = 0 },
-		"Fewer than 3 live nodes hold 1 range":     func(f *findings) { f.nodes[2].Life = 1 },
-		"hold 1 range: range 7":                    func(f *findings) { f.ranges[0].Range.Replicas[2].Role = wire.Replica_LEARNER },
+		`No node serves 1 range: range 7 from "k"`:     func(f *findings) { f.ranges[0].Holder = 0 },
+		"Fewer than 3 live nodes hold 1 range":         func(f *findings) { f.nodes[2].Life = 1 },
+		"hold 1 range: range 7":                        func(f *findings) { f.ranges[0].Range.Replicas[2].Role = wire.Replica_LEARNER },
+		"Node 3 is behind or out of touch in 1 range":  func(f *findings) { f.ranges[0].Current = []wire.StoreID{1, 2} },
+		"Node 2 has restarted, and is not vouched for": func(f *findings) { f.nodes[1].Unvouched = true },
+		"Nodes 2 and 3 are not in touch":               func(f *findings) { f.nodes[2].UnheardNodes = []uint32{2} },
 		"its chain may not continue": func(f *findings) {
 			f.backups, f.now = []*backup.Health{{URL: "s3://b/p", End: 1}}, hlc.Add(1, 169*time.Hour)
 		},

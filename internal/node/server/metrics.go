@@ -106,7 +106,7 @@ func (s scrape) admission(c *admission.Controller) {
 	}
 }
 
-// ranges judges the replicas here by gossip alone, so that it works when nothing can be read.
+// ranges judges the replicas here by gossip and their holders alone, so that it works when nothing can be read.
 func (s scrape) ranges(inc *incarnation) {
 	stores, live := inc.members.Stores(), map[wire.StoreID]bool{}
 	for _, store := range stores {
@@ -120,10 +120,10 @@ func (s scrape) ranges(inc *incarnation) {
 	for _, r := range inc.store.Ranges() {
 		working, voters := admin.LiveVoters(r.Route.Range, live)
 		unavailable += oneIf(!r.Held && voters > 0 && 2*working <= voters)
-		short += oneIf(r.Held && working < min(balance.Replicas, len(stores)))
+		short += oneIf(r.Held && min(working, 1+len(r.Current)) < min(balance.Replicas, len(stores)))
 	}
 	s.gauge("ranges_unavailable", "Replicas on this node whose range has no live majority.", unavailable)
-	s.gauge("ranges_under_replicated", "Ranges served here that have too few replicas on live nodes.", short)
+	s.gauge("ranges_under_replicated", "Ranges served here that have too few replicas that are live and caught up.", short)
 }
 
 func (s scrape) backups(ctx context.Context, inc *incarnation) error {

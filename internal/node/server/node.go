@@ -7,6 +7,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -235,7 +236,7 @@ func (n *Node) Ready() error {
 	if s.incarnation == nil {
 		return s.whyNotServing()
 	}
-	return s.incarnation.ready()
+	return cmp.Or(s.incarnation.ready(), s.incarnation.working())
 }
 
 // Drain hands the node's leases to other nodes, for as long as ctx allows. Close should follow.

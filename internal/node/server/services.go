@@ -64,9 +64,10 @@ func (inc *incarnation) startServices() {
 	inc.admin = admin.New(admin.Config{
 		DB: inc.db, Defaults: inc.cfg.Limits.settings(), Members: inc.members, Places: keeper.Places, Certs: inc.cfg.Certs,
 		Measure: inc.measure, Held: inc.held, Absent: inc.store.Absent, Unfinished: jobs.Unfinished,
-		Backups: backups.Health,
+		Backups: backups.Health, Vouched: inc.store.Vouched, Describe: inc.describe,
 	})
 	api.RegisterAdminServer(inc.server, inc.admin)
+	inc.background(inc.awaitCatchUp)
 
 	protocol.Scatter = inc.admin.Scatter
 	jobs.Start()

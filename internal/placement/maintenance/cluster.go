@@ -1,6 +1,8 @@
 package maintenance
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,7 +32,7 @@ func (k *Maintainer) Cells() map[wire.StoreID]uint32 {
 
 // cluster returns the member table as the planner sees it, and how many stores are live.
 func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
-	policy, settings := k.Members.Policy(), k.settings()
+	policy, settings, unheard := k.Members.Policy(), k.settings(), k.Store.Unheard()
 	k.silence.mu.Lock()
 	defer k.silence.mu.Unlock()
 	var stores []balance.Store
@@ -47,7 +49,12 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 		case order.GetKind() == wire.Order_REMOVED:
 			s.Live, s.Gone = false, true
 		case s.Live:
-			live++
+			// A store whose disk hangs, or that this one cannot reach, goes on gossiping.
+			if live++; slices.Contains(unheard, s.ID) {
+				silent[s.ID] = cmp.Or(since, time.Now())
+				s.Gone = time.Since(silent[s.ID]) >= settings.DeadAfter
+				s.Live = !s.Gone
+			}
 		case k.Store.Heard(s.ID):
 			// Gossip is the first thing to fail when nodes are short of CPU.
 		case known:

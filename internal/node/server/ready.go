@@ -1,0 +1,41 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+// hungTime is how long a node stays ready after its disk has stopped it from holding leases.
+const hungTime = 10 * time.Second
+
+// working fails unless the node does its share for its ranges, since a rolling restart may stop the next node on that word (R11).
+func (inc *incarnation) working() error {
+	switch live := inc.liveness; {
+	case live.Mono() > live.Peer(inc.identity.Store).Grant().Until+hungTime:
+		return api.Errorf(api.Code_UNAVAILABLE, "the node's disk has finished no write for over %v", hungTime)
+	case !inc.admin.CaughtUp():
+		return api.Errorf(api.Code_UNAVAILABLE, "the node's replicas have not caught up since it started")
+	}
+	return nil
+}
+
+func (inc *incarnation) awaitCatchUp(ctx context.Context) {
+	select {
+	case <-inc.registered:
+		inc.admin.AwaitCatchUp(ctx)
+	case <-ctx.Done():
+	}
+}
+
+// describe adds what only this node knows to its description.
+func (inc *incarnation) describe(node *api.Node) {
+	node.Unvouched = !inc.liveness.AllVouched()
+	for _, store := range inc.store.Unheard() {
+		if inc.members.Node(wire.NodeOf(store)).GetStore() == store {
+			node.UnheardNodes = append(node.UnheardNodes, wire.NodeOf(store))
+		}
+	}
+}
