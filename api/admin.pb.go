@@ -203,7 +203,9 @@ type Node struct {
 	// If not zero, the clocks once agreed on this time, which is still to come. Ranges may wait for it.
 	WaitsForTime uint64 `protobuf:"fixed64,43,opt,name=waits_for_time,json=waitsForTime,proto3" json:"waits_for_time,omitempty"`
 	// What is wrong with the node's disk, if it is damaged or cannot be written. disk_slow is then set too.
-	DiskFault     string `protobuf:"bytes,50,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
+	DiskFault string `protobuf:"bytes,50,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
+	// Its store is damaged, and it may be about to give that up. No other node does so meanwhile.
+	GivingUp      bool `protobuf:"varint,51,opt,name=giving_up,json=givingUp,proto3" json:"giving_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +413,13 @@ func (x *Node) GetDiskFault() string {
 		return x.DiskFault
 	}
 	return ""
+}
+
+func (x *Node) GetGivingUp() bool {
+	if x != nil {
+		return x.GivingUp
+	}
+	return false
 }
 
 type ListNodesRequest struct {
@@ -1575,7 +1584,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\x84\a\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\xa1\a\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1604,7 +1613,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x11disagreeing_nodes\x18* \x03(\rR\x10disagreeingNodes\x12$\n" +
 	"\x0ewaits_for_time\x18+ \x01(\x06R\fwaitsForTime\x12\x1d\n" +
 	"\n" +
-	"disk_fault\x182 \x01(\tR\tdiskFault\x1aW\n" +
+	"disk_fault\x182 \x01(\tR\tdiskFault\x12\x1b\n" +
+	"\tgiving_up\x183 \x01(\bR\bgivingUp\x1aW\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x06R\aexpires\x12\x16\n" +

@@ -100,6 +100,7 @@ func (m *Node) CloneVT() *Node {
 	r.Unvouched = m.Unvouched
 	r.WaitsForTime = m.WaitsForTime
 	r.DiskFault = m.DiskFault
+	r.GivingUp = m.GivingUp
 	if rhs := m.Certificates; rhs != nil {
 		tmpContainer := make([]*Node_Certificate, len(rhs))
 		for k, v := range rhs {
@@ -755,6 +756,18 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GivingUp {
+		i--
+		if m.GivingUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.DiskFault) > 0 {
 		i -= len(m.DiskFault)
@@ -2147,6 +2160,9 @@ func (m *Node) SizeVT() (n int) {
 	l = len(m.DiskFault)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GivingUp {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3557,6 +3573,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DiskFault = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivingUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GivingUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6778,6 +6814,26 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DiskFault = stringValue
 			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivingUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GivingUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
