@@ -5,7 +5,6 @@ package wire
 import (
 	"slices"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -63,17 +62,6 @@ func (r *Request) Span() span.Span { return (&Span{Start: r.Key, End: r.End}).Sp
 
 // Reverse reports whether the request goes to the range just below its end.
 func (r *Request) Reverse() bool { return r.Scan.GetReverse() }
-
-// Failure returns a response that carries err.
-func Failure(err error) *Response { return &Response{Error: api.AsError(err)} }
-
-// Err returns the response's error, or nil.
-func (r *Response) Err() error {
-	if r.Error == nil {
-		return nil
-	}
-	return r.Error
-}
 
 // Settled reports whether no change of replicas is under way.
 func (d *Descriptor) Settled() bool {

@@ -720,7 +720,10 @@ type Response struct {
 	// Get with a lock: how many microseconds the holder kept the request before it read.
 	QueuedUs uint32 `protobuf:"varint,37,opt,name=queued_us,json=queuedUs,proto3" json:"queued_us,omitempty"`
 	// Prepare: if not zero, the part is not durable yet, and the vote holds only for a commit at or below this.
-	VoteUntil     uint64 `protobuf:"fixed64,38,opt,name=vote_until,json=voteUntil,proto3" json:"vote_until,omitempty"`
+	VoteUntil uint64 `protobuf:"fixed64,38,opt,name=vote_until,json=voteUntil,proto3" json:"vote_until,omitempty"`
+	// With an error: nothing was done, because the values that were asked for take this many bytes, which is more
+	// than the request's room.
+	WantsRoom     uint32 `protobuf:"varint,50,opt,name=wants_room,json=wantsRoom,proto3" json:"wants_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,6 +940,13 @@ func (x *Response) GetVoteUntil() uint64 {
 	return 0
 }
 
+func (x *Response) GetWantsRoom() uint32 {
+	if x != nil {
+		return x.WantsRoom
+	}
+	return 0
+}
+
 // Row is one version of a key.
 type Row struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1028,7 +1038,9 @@ type Get struct {
 	LockOwner uint64 `protobuf:"fixed64,3,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
 	Claim     *Claim `protobuf:"bytes,4,opt,name=claim,proto3" json:"claim,omitempty"`
 	// With a lock, and of the present: the read may see a commit that is not yet durable.
-	Early         bool `protobuf:"varint,5,opt,name=early,proto3" json:"early,omitempty"`
+	Early bool `protobuf:"varint,5,opt,name=early,proto3" json:"early,omitempty"`
+	// If not zero, the longest value that the sender has memory for.
+	Room          uint32 `protobuf:"varint,15,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1108,13 @@ func (x *Get) GetEarly() bool {
 		return x.Early
 	}
 	return false
+}
+
+func (x *Get) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
 }
 
 // Claim is a transaction's standing in the queues for locks.
@@ -1552,7 +1571,9 @@ type Txn struct {
 	Writes    []*Write `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
 	LockOwner uint64   `protobuf:"fixed64,6,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
 	// Set if the transaction has locks, or would run again with them after a conflict.
-	Claim         *Claim `protobuf:"bytes,7,opt,name=claim,proto3" json:"claim,omitempty"`
+	Claim *Claim `protobuf:"bytes,7,opt,name=claim,proto3" json:"claim,omitempty"`
+	// If not zero, how many bytes of the values of gets the sender has memory for.
+	Room          uint32 `protobuf:"varint,15,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1634,6 +1655,13 @@ func (x *Txn) GetClaim() *Claim {
 		return x.Claim
 	}
 	return nil
+}
+
+func (x *Txn) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
 }
 
 // Condition requires a key to hold a value, or to be absent.
@@ -3025,7 +3053,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
 	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\x97\x06\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\xb6\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -3057,21 +3085,24 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\ahot_key\x18$ \x01(\fR\x06hotKey\x12\x1b\n" +
 	"\tqueued_us\x18% \x01(\rR\bqueuedUs\x12\x1d\n" +
 	"\n" +
-	"vote_until\x18& \x01(\x06R\tvoteUntil\"}\n" +
+	"vote_until\x18& \x01(\x06R\tvoteUntil\x12\x1d\n" +
+	"\n" +
+	"wants_room\x182 \x01(\rR\twantsRoom\"}\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x16\n" +
 	"\x06import\x18\n" +
-	" \x01(\x06R\x06import\"\xac\x01\n" +
+	" \x01(\x06R\x06import\"\xc0\x01\n" +
 	"\x03Get\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0funcertain_until\x18\x02 \x01(\x06R\x0euncertainUntil\x12\x1d\n" +
 	"\n" +
 	"lock_owner\x18\x03 \x01(\x06R\tlockOwner\x12)\n" +
 	"\x05claim\x18\x04 \x01(\v2\x13.waybill.wire.ClaimR\x05claim\x12\x14\n" +
-	"\x05early\x18\x05 \x01(\bR\x05early\"\x85\x01\n" +
+	"\x05early\x18\x05 \x01(\bR\x05early\x12\x12\n" +
+	"\x04room\x18\x0f \x01(\rR\x04room\"\x85\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05since\x12\x1c\n" +
 	"\tconflicts\x18\x02 \x01(\rR\tconflicts\x12\x18\n" +
@@ -3101,7 +3132,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05TxnID\x12\x16\n" +
 	"\x06anchor\x18\x01 \x01(\fR\x06anchor\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x9a\x02\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xae\x02\n" +
 	"\x03Txn\x12%\n" +
 	"\x0eread_timestamp\x18\x01 \x01(\x06R\rreadTimestamp\x12(\n" +
 	"\x05reads\x18\x02 \x03(\v2\x12.waybill.wire.SpanR\x05reads\x127\n" +
@@ -3112,7 +3143,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x06writes\x18\x05 \x03(\v2\x13.waybill.wire.WriteR\x06writes\x12\x1d\n" +
 	"\n" +
 	"lock_owner\x18\x06 \x01(\x06R\tlockOwner\x12)\n" +
-	"\x05claim\x18\a \x01(\v2\x13.waybill.wire.ClaimR\x05claim\"a\n" +
+	"\x05claim\x18\a \x01(\v2\x13.waybill.wire.ClaimR\x05claim\x12\x12\n" +
+	"\x04room\x18\x0f \x01(\rR\x04room\"a\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +

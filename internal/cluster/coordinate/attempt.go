@@ -48,6 +48,9 @@ type attempt struct {
 	id     *wire.Attempt
 	// hot is a key that one of its ranges has called contended.
 	hot []byte
+	// needs has the bytes of values that each prepared part last got or wanted, by its key, and values their sum.
+	needs  map[string]int
+	values int
 
 	// inquiry is the last request that asked the anchor about a failure or a doubt.
 	inquiry exchange
@@ -72,6 +75,7 @@ func (a *attempt) askAnchor(x *exchange, req *wire.Request, then func(*attempt) 
 
 // prepare begins the attempt. Only a first one takes early votes, which may run out.
 func (a *attempt) prepare(first bool) orders {
+	a.shareRoom()
 	prepares := make([]*exchange, len(a.others))
 	for i, p := range a.others {
 		p.req, prepares[i] = &wire.Request{Key: p.key, Prepare: &wire.Prepare{Id: a.commit.Id, Attempt: a.id, Txn: p.txn, MayVoteEarly: first}}, &p.exchange
@@ -80,13 +84,13 @@ func (a *attempt) prepare(first bool) orders {
 }
 
 func (a *attempt) voted() orders {
-	var failure error
-	prepared := true
+	failure := a.weighVotes()
+	prepared := failure == nil
 	for _, p := range a.others {
 		prepared = prepared && p.succeeded()
 		a.noteHot(p.resp)
 		// A failed condition can become a lasting outcome, so any other failure comes first.
-		if p.err != nil && (failure == nil || api.HasCode(failure, api.Code_CONDITION_FAILED)) {
+		if p.err != nil && !p.wantsRoom() && (failure == nil || api.HasCode(failure, api.Code_CONDITION_FAILED)) {
 			failure = p.err
 		}
 	}
@@ -154,6 +158,8 @@ func (a *attempt) refused() orders {
 		return a.end(nil)
 	case api.HasCode(p.err, api.Code_ABORTED):
 		return a.report(p.err)
+	case p.wantsRoom(): // it had all that the others left
+		return a.end(wire.Failure(cmp.Or(txn.CheckValues(a.commit.Txn, a.values+p.valueBytes()), p.err)))
 	default:
 		return a.end(wire.Failure(p.err))
 	}

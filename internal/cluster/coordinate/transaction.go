@@ -97,7 +97,7 @@ func (t *transaction) startAside() {
 
 func (t *transaction) begin(parts cutting) {
 	id := &wire.Attempt{Nonce: rand.Uint64() | 1, Born: t.router.Time(), Priority: t.priority}
-	t.attempt = attempt{cutting: parts, commit: t.commit, id: id, hot: t.hot}
+	t.attempt = attempt{cutting: parts, commit: t.commit, id: id, hot: t.hot, needs: t.needs}
 	t.carryOut(t.prepare(t.failures == 0))
 }
 

@@ -115,13 +115,9 @@ func (p *Plan) Run(present func(key []byte) (*wire.Row, error)) ([]*wire.Row, er
 			return nil, api.Errorf(api.Code_CONDITION_FAILED, "the condition on key %q is not met", keys.Bare(c.Key))
 		}
 	}
-	var results []*wire.Row
-	for _, key := range p.Txn.Gets {
-		row, err := present(key)
-		if err != nil {
-			return nil, err
-		}
-		results = append(results, row)
+	results, err := p.get(present)
+	if err != nil {
+		return nil, err
 	}
 	for _, w := range p.Txn.Writes {
 		if w.Kind != wire.Write_ADD {
@@ -144,18 +140,6 @@ func (p *Plan) Run(present func(key []byte) (*wire.Row, error)) ([]*wire.Row, er
 // Conflict returns the error for a transaction whose read of key no longer holds.
 func Conflict(key []byte) error {
 	return api.Errorf(api.Code_CONFLICT, "what the transaction read at key %q has changed since", keys.Bare(key))
-}
-
-// CheckResults refuses gets and counters that exceed the limit on a transaction's size.
-func CheckResults(results []*wire.Row) error {
-	size := 0
-	for _, row := range results {
-		size += len(row.Key) + len(row.Value)
-	}
-	if size > api.MaxTxnBytes {
-		return api.Errorf(api.Code_INVALID, "the transaction reads %d bytes, and the limit is 16 MiB", size)
-	}
-	return nil
 }
 
 func add(row *wire.Row, delta int64) ([]byte, error) {
