@@ -51,6 +51,8 @@ type Options struct {
 	Protocol protocol.Versions
 	// Cluster, if set, is the only cluster whose nodes may serve a gRPC call. Servers ignore it.
 	Cluster string
+	// RequestBytes tells a server the largest request of a method, or zero to leave that to its service.
+	RequestBytes func(method string) int
 }
 
 func (o Options) credentials() credentials.TransportCredentials {

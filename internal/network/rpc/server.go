@@ -24,11 +24,22 @@ const lingerTime = time.Second
 // callWorkers keep their stacks from one gRPC call to the next. Growing a new one costs more than a small call.
 const callWorkers = 8
 
+const (
+	// MaxHeaderBytes bounds a call's metadata.
+	MaxHeaderBytes = 32 << 10
+	// MaxStrangers is how many connections a listener keeps that have not shown a role.
+	MaxStrangers = 512
+)
+
 // Server serves gRPC and streams on the same listeners, with the same TLS.
 type Server struct {
 	*grpc.Server
 	services map[Kind]streamService
 	versions protocol.Versions
+
+	limitOf   func(method string) int
+	largeCall chan struct{}
+	strangers *Lobby
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -44,6 +55,7 @@ type streamService struct {
 // NewServer returns a server with no services.
 func NewServer(o Options, extra ...grpc.ServerOption) *Server {
 	s := &Server{services: map[Kind]streamService{}, versions: o.Protocol.OrOwn()}
+	s.limitOf, s.largeCall, s.strangers = o.RequestBytes, make(chan struct{}, 1), NewLobby(MaxStrangers)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.Server = grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(sorter{o.credentials(), s}),
@@ -52,6 +64,7 @@ func NewServer(o Options, extra ...grpc.ServerOption) *Server {
 		grpc.StaticConnWindowSize(connWindow),
 		grpc.ReadBufferSize(bufferBytes),
 		grpc.WriteBufferSize(bufferBytes),
+		grpc.MaxHeaderListSize(MaxHeaderBytes),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.MaxSendMsgSize(MaxMessageBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveEvery, Timeout: keepaliveTimeout}),
@@ -93,27 +106,34 @@ func (c sorter) Clone() credentials.TransportCredentials {
 }
 
 func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	s := c.server
-	defer context.AfterFunc(s.ctx, func() { _ = raw.Close() })()
+	s, hangUp := c.server, func() { _ = raw.Close() }
+	defer context.AfterFunc(s.ctx, hangUp)()
+	leave := s.strangers.Enter(hangUp)
 	conn, info, err := c.TransportCredentials.ServerHandshake(raw)
-	if err != nil {
-		return nil, nil, err
-	}
 	preface := make([]byte, prefaceBytes)
-	if _, err := io.ReadFull(conn, preface); err != nil {
+	if err == nil {
+		_, err = io.ReadFull(conn, preface)
+	}
+	ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: info})
+	if err != nil || auth.RoleOf(ctx) >= auth.Read {
+		leave()
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	rest, isStream := bytes.CutPrefix(preface, []byte(streamMagic))
 	if !isStream {
-		return &rewound{Conn: conn, unread: preface}, info, nil
+		return &rewound{Conn: conn, unread: preface, closed: leave}, info, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.ctx.Err(); err != nil {
 		return nil, nil, err
 	}
-	ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: info})
-	s.streams.Go(func() { s.serveStream(newStream(ctx, conn, raw), rest[0], Kind(rest[1])) })
+	s.streams.Go(func() {
+		defer leave()
+		s.serveStream(newStream(ctx, conn, raw), rest[0], Kind(rest[1]))
+	})
 	return nil, nil, credentials.ErrConnDispatched
 }
 
@@ -121,6 +141,12 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 type rewound struct {
 	net.Conn
 	unread []byte
+	closed func()
+}
+
+func (c *rewound) Close() error {
+	c.closed()
+	return c.Conn.Close()
 }
 
 func (c *rewound) Read(p []byte) (int, error) {

@@ -133,6 +133,9 @@ func (s *Stream) RecvFrame() ([]byte, error) {
 		return nil, s.fail(err)
 	}
 	word := binary.BigEndian.Uint32(header)
+	if word&failureBit != 0 && word&^failureBit > UnreadBytes {
+		return nil, s.fail(overLimit(int(word&^failureBit), UnreadBytes))
+	}
 	payload, err := s.read(int(word &^ failureBit))
 	if err != nil {
 		return nil, s.fail(err)

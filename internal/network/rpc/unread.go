@@ -3,6 +3,8 @@ package rpc
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"io"
 	"time"
 
 	"google.golang.org/grpc"
@@ -34,7 +36,9 @@ type Unread struct {
 func NextRequest(ctx context.Context) (Unread, error) {
 	stream := grpc.ServerTransportStreamFromContext(ctx).(messageReader)
 	var header [5]byte // whether it is compressed, and its size
-	if err := stream.ReadMessageHeader(header[:]); err != nil {
+	if err := stream.ReadMessageHeader(header[:]); errors.Is(err, io.EOF) {
+		return Unread{}, errNoRequest
+	} else if err != nil {
 		return Unread{}, unreadable(err)
 	}
 	size := binary.BigEndian.Uint32(header[1:])
@@ -42,7 +46,7 @@ func NextRequest(ctx context.Context) (Unread, error) {
 	case header[0] != 0:
 		return Unread{}, api.Errorf(api.Code_INVALID, "the request is compressed; send it plain")
 	case size > MaxMessageBytes:
-		return Unread{}, api.Errorf(api.Code_INVALID, "the request has %d bytes, over the limit of %d", size, MaxMessageBytes)
+		return Unread{}, overLimit(int(size), MaxMessageBytes)
 	}
 	return Unread{int(size), stream}, nil
 }
@@ -84,3 +88,9 @@ func (u Unread) fill(piece []byte) error {
 func unreadable(err error) error {
 	return api.Errorf(api.Code_INVALID, "reading the request: %v", err)
 }
+
+func overLimit(size, limit int) error {
+	return api.Errorf(api.Code_INVALID, "the request has %d bytes, over the limit of %d", size, limit)
+}
+
+var errNoRequest = unreadable(io.EOF)

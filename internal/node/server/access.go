@@ -50,12 +50,8 @@ func roleFor(method string) auth.Role {
 	return auth.Node
 }
 
-// checkCall refuses a gRPC call whose caller lacks the role or expects another cluster. The answer to a
-// public one names the node's cluster.
+// checkCall refuses a gRPC call whose caller expects another cluster. The answer to a public one names the node's.
 func (n *Node) checkCall(ctx context.Context, method string) error {
-	if err := auth.RoleOf(ctx).Require(roleFor(method)); err != nil {
-		return err
-	}
 	own := n.standing.Load().identity.GetCluster()
 	if own != 0 && isPublic(strings.TrimPrefix(method, "/")) {
 		if err := grpc.SetHeader(ctx, metadata.Pairs(clusterid.Header, clusterid.Name(own))); err != nil {
@@ -91,6 +87,7 @@ func refuse(w http.ResponseWriter, status int, err error) {
 
 func (n *Node) grpcGuards() []grpc.ServerOption {
 	return []grpc.ServerOption{
+		grpc.InTapHandle(newDoor().admit),
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, req any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 			if err := n.checkCall(ctx, info.FullMethod); err != nil {
 				return nil, err

@@ -14,14 +14,15 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 const watchEvery = 100 * time.Millisecond
 
 // registerStandardServices adds gRPC's health checks and reflection.
-func (n *Node) registerStandardServices(server *grpc.Server) {
+func (n *Node) registerStandardServices(server *rpc.Server) {
 	health.RegisterHealthServer(server, healthService{n: n})
-	options := reflection.ServerOptions{Services: publicServices{server}}
+	options := reflection.ServerOptions{Services: publicServices{server.Server}}
 	reflectionv1.RegisterServerReflectionServer(server, reflection.NewServerV1(options))
 	reflectionv1alpha.RegisterServerReflectionServer(server, reflection.NewServer(options))
 }

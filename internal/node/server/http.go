@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tallowmere/waybill/internal/network/auth"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 // httpRoutes lists everything that the HTTP listener serves. Nothing is mounted anywhere else.
@@ -23,16 +25,28 @@ func (n *Node) httpRoutes() map[string]http.Handler {
 	registry.MustRegister(metrics{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return map[string]http.Handler{
 		"GET /ready":               guard(auth.Nobody, n.serveReady),
-		"GET /metrics":             guard(auth.Read, promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP),
+		"GET /metrics":             guard(auth.Read, n.notForPages(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP)),
 		"/v1/get":                  guard(auth.Read, n.serveAPI),
 		"/v1/scan":                 guard(auth.Read, n.serveAPI),
 		"/v1/changes":              guard(auth.Read, n.serveAPI),
 		"/v1/now":                  guard(auth.Read, n.serveAPI),
 		"/v1/":                     guard(auth.Write, n.serveAPI),
 		"/":                        guard(auth.Read, n.serveConsole),
-		"GET /debug/pprof/":        guard(auth.Admin, pprof.Index),
-		"GET /debug/pprof/profile": guard(auth.Admin, pprof.Profile),
-		"GET /debug/pprof/trace":   guard(auth.Admin, pprof.Trace),
+		"GET /debug/pprof/":        guard(auth.Admin, n.notForPages(pprof.Index)),
+		"GET /debug/pprof/profile": guard(auth.Admin, n.notForPages(pprof.Profile)),
+		"GET /debug/pprof/trace":   guard(auth.Admin, n.notForPages(pprof.Trace)),
+	}
+}
+
+// notForPages checks the origin of what a browser asks for. A scraper may reach the node by any name.
+func (n *Node) notForPages(handle http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		fromBrowser := r.Header.Get("Sec-Fetch-Site") != "" || r.Header.Get("Origin") != "" || strings.HasPrefix(r.UserAgent(), "Mozilla/")
+		if err := auth.CheckOrigin(r, n.cfg.Advertise); err != nil && fromBrowser {
+			refuse(w, http.StatusForbidden, err)
+			return
+		}
+		handle(w, r)
 	}
 }
 
@@ -45,11 +59,12 @@ func (n *Node) serveHTTP() {
 	for pattern, handler := range n.httpRoutes() {
 		mux.Handle(pattern, handler)
 	}
+	watch := watchStrangers()
 	server := &http.Server{
-		Handler: n.checkCluster(mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		Handler: n.checkCluster(mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: rpc.MaxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
 		ConnState: func(conn net.Conn, state http.ConnState) {
-			if state == http.StateNew {
+			if watch(conn, state); state == http.StateNew {
 				limitUnsent(conn)
 			}
 		},
