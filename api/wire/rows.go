@@ -18,26 +18,34 @@ var (
 	txnsOfBatch   = nesting{1: txnsOfRequest, 2: txnsOfRequest}
 )
 
-// BatchRows returns about how many rows the transactions of an encoded RequestBatch have, without decoding it.
-func BatchRows(frame []byte) int { return txnsOfBatch.count(frame) }
+// BatchRows returns, without decoding a RequestBatch, about how many rows its transactions have, and how many of
+// its bytes lie outside them.
+func BatchRows(frame []byte) (rows, otherBytes int) {
+	rows, size := txnsOfBatch.count(frame)
+	return rows, len(frame) - size
+}
 
 // Fields returns how many fields an encoded message has, up to any damage. A list has one for each item.
-func Fields(message []byte) int { return nesting(nil).count(message) }
+func Fields(message []byte) int {
+	fields, _ := nesting(nil).count(message)
+	return fields
+}
 
-func (path nesting) count(message []byte) (rows int) {
+func (path nesting) count(message []byte) (rows, size int) {
 	for len(message) > 0 {
 		number, kind, n := protowire.ConsumeField(message)
 		if n < 0 {
 			break
 		}
 		if path == nil {
-			rows++
+			rows, size = rows+1, size+n
 		} else if inner, ok := path[number]; ok && kind == protowire.BytesType {
 			_, _, tag := protowire.ConsumeTag(message)
 			value, _ := protowire.ConsumeBytes(message[tag:])
-			rows += inner.count(value)
+			moreRows, moreSize := inner.count(value)
+			rows, size = rows+moreRows, size+moreSize
 		}
 		message = message[n:]
 	}
-	return rows
+	return rows, size
 }

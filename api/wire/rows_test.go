@@ -13,6 +13,8 @@ func TestBatchRowsAreCountedWithoutDecoding(t *testing.T) {
 	frame, err := (&RequestBatch{Requests: []*Request{commit, {Get: &Get{}}, prepare}, Forwarded: []*Request{commit}, Ping: true}).MarshalVT()
 	require.NoError(t, err)
 	require.Equal(t, 9, prepare.Rows())
-	require.Equal(t, 27, BatchRows(frame))
-	require.Equal(t, 18, BatchRows(frame[:len(frame)-5]))
+	rows, otherBytes := BatchRows(frame)
+	require.Equal(t, []int{27, len(frame) - 3*txn.SizeVT()}, []int{rows, otherBytes})
+	rows, _ = BatchRows(frame[:len(frame)-5])
+	require.Equal(t, 18, rows)
 }

@@ -25,7 +25,7 @@ var admissionBugs = []bug{
 	},
 	{
 		"A3", "a client's rows are decoded before there is room for them",
-		[]edit{{"internal/node/kvservice/admit.go", "RowsCost(wire.BatchRows(frame))", "RowsCost(0)"}},
+		[]edit{{"internal/node/kvservice/admit.go", "RowsCost(rows).Rows})", "RowsCost(0).Rows})"}},
 		requestTests, "TestCommitsOfManyRowsAreNotDecodedUntilThereIsRoom",
 	},
 	{

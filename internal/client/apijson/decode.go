@@ -108,6 +108,10 @@ func checkFieldsOnce(tokens *json.Decoder) error {
 }
 
 func once(seen map[string]bool, field string) error {
+	// No field has such a name, but package json takes U+017F for an "s", which ToLower does not.
+	if strings.ContainsFunc(field, func(r rune) bool { return r >= utf8.RuneSelf }) {
+		return invalid("the request is not valid: unknown field %.80q", field)
+	}
 	if field = strings.ToLower(field); seen[field] {
 		return invalid("the request has the field %q twice in one object", field)
 	}

@@ -3,6 +3,7 @@ package kvservice
 import (
 	"time"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/probe"
@@ -22,9 +23,18 @@ const (
 	reassureEvery = 100 * time.Millisecond
 	// A stream is not read while it has more requests unanswered than any credit allows.
 	maxOwed = 8 * int64(admission.MaxCredit/admission.OneCall)
+
+	// A router ends a frame at 256 KiB, so only its last request is large, and only by its transaction.
+	maxClientFrame = 4 * api.MaxTxnBytes
+	maxOtherBytes  = 512 << 10
+	// An empty request has two bytes, and hundreds once it is decoded. So this many count as a row.
+	otherBytesPerRow = 16
 )
 
-var probeQueued = probe.New("request_waited_for_budget")
+var (
+	probeQueued = probe.New("request_waited_for_budget")
+	errOddFrame = invalid("the frame is larger than any that a client makes")
+)
 
 // share is what some requests hold of the node's budget. Bytes are admitted before they are read, when their
 // class is not known, so they all count as finishing work. So do rows, which are admitted before they are decoded.
@@ -86,6 +96,9 @@ func (st *stream) awaitFrame() (held share, err error) {
 	if err != nil || size <= smallBytes {
 		return share{}, err
 	}
+	if st.fromClient && size > maxClientFrame {
+		return share{}, errOddFrame
+	}
 	return st.await(share{bytes: copies * int64(size)})
 }
 
@@ -94,8 +107,15 @@ func (st *stream) awaitRows(frame []byte, held share) (share, error) {
 	if held.bytes == 0 {
 		return held, nil
 	}
-	rows, err := st.await(share{rows: st.server.admission.RowsCost(wire.BatchRows(frame)).Rows})
-	return held.plus(rows), err
+	rows, otherBytes := wire.BatchRows(frame)
+	if st.fromClient {
+		if rows > api.MaxTxnRows+maxOtherBytes || otherBytes > maxOtherBytes {
+			return held, errOddFrame
+		}
+		rows += otherBytes / otherBytesPerRow
+	}
+	room, err := st.await(share{rows: st.server.admission.RowsCost(rows).Rows})
+	return held.plus(room), err
 }
 
 // await returns what it holds, even if the stream has ended.

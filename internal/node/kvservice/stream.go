@@ -180,7 +180,9 @@ func (st *stream) serve(req *wire.Request, waited time.Duration, to submitter) {
 }
 
 // isRead reports whether the request returns rows, and leaves nothing behind that its router must hear of.
-func isRead(req *wire.Request) bool { return req.Get != nil || req.Scan != nil || req.History != nil }
+func isRead(req *wire.Request) bool {
+	return req.Get != nil || req.Scan != nil || req.History != nil || req.Export != nil
+}
 
 func (st *stream) putOff(req *wire.Request) {
 	probeDeferred.Hit()
