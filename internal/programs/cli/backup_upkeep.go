@@ -38,7 +38,7 @@ with --keep it expires older times.`,
 	cmd.Flags().Var((*positiveDuration)(&every), "every", "the time between backups")
 	cmd.Flags().Var((*positiveDuration)(&fullEvery), "full-every", "the time between full backups")
 	var keep time.Duration
-	cmd.Flags().Var((*positiveDuration)(&keep), "keep", "expire what only times older than this need (default: keep everything)")
+	cmd.Flags().Var(retention{(*positiveDuration)(&keep)}, "keep", "expire what only times older than this need (default: keep everything)")
 	cmd.RunE = a.request(changing(func(ctx context.Context, db *waybill.DB, args []string) error {
 		s, err := db.SetBackupSchedule(ctx, waybill.BackupSchedule{URL: args[0], Every: every, FullEvery: fullEvery, Keep: keep, Span: keys()})
 		if err != nil {

@@ -2,6 +2,9 @@ package cli
 
 import (
 	"errors"
+	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -103,4 +106,14 @@ func (d *positiveDuration) String() string {
 		return ""
 	}
 	return time.Duration(*d).String()
+}
+
+// retention is a duration after which data is deleted.
+type retention struct{ *positiveDuration }
+
+func (r retention) Set(text string) error {
+	if count, err := strconv.ParseUint(strings.TrimSuffix(text, "m"), 10, 16); err == nil && strings.HasSuffix(text, "m") {
+		return fmt.Errorf("m could be minutes or months; write %dm0s or %dd", count, 31*count)
+	}
+	return r.positiveDuration.Set(text)
 }

@@ -36,6 +36,7 @@ func TestEmptyOrRepeatedArgumentsChangeNothing(t *testing.T) {
 		{"--cluster is empty", []string{"put", "a", "3", "--cluster", ""}},
 		{"--id is empty", []string{"put", "a", "3", "--id", ""}},
 		{"--key is empty", []string{"import", "run", "-", "--key", ""}},
+		{"minutes or months", []string{"backup", "schedule", "set", url, "--keep", "6m"}},
 	} {
 		assert.Contains(t, s.fails(2, "invalid", c.args...), c.want, c.args)
 	}
