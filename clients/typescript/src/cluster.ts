@@ -17,7 +17,7 @@ export async function findCluster(urls: URL[], send: typeof fetch, patienceMs: n
   const timers = [setTimeout(() => stop.abort(), Math.max(patienceMs, dissentMs))];
   const answers: { url: URL; cluster: string }[] = [];
   const [asked] = await Promise.allSettled(urls.map(async (url) => {
-    const response = await send(new URL("/ready", url), { redirect: "error", signal: signal ? AbortSignal.any([signal, stop.signal]) : stop.signal });
+    const response = await send(new URL("/ready", url), { redirect: "manual", signal: signal ? AbortSignal.any([signal, stop.signal]) : stop.signal });
     const cluster = response.headers.get(clusterHeader);
     if (cluster && 2 * answers.push({ url, cluster }) >= urls.length) timers.push(setTimeout(() => stop.abort(), dissentMs));
     await response.text();

@@ -116,20 +116,21 @@ export class Transport {
     const node = this.current;
     const url = new URL(path, this.urls[node]);
     const stop = new AbortController();
-    const within = async <T>(step: Promise<T>): Promise<T> => {
-      const timer = setTimeout(() => stop.abort(new Error("timed out")), Math.min(this.options.nodeTimeoutMs ?? 5000, patienceMs));
-      return step.finally(() => clearTimeout(timer));
-    };
+    const cancel = () => stop.abort(new Error("the call was cancelled"));
+    signal?.addEventListener("abort", cancel);
+    if (signal?.aborted) cancel();
+    const within = <T>(step: Promise<T>) => unlessStopped(step, stop, Math.min(this.options.nodeTimeoutMs ?? 5000, patienceMs));
+    let reader: ReadableStreamDefaultReader<string> | undefined;
     try {
       const response = await within((this.fetch ?? fetch)(url, {
         method: "POST",
         headers: { "Content-Type": "application/json", ...(expected && { [clusterHeader]: expected }) },
         body: JSON.stringify(body),
-        redirect: "error",
-        signal: signal ? AbortSignal.any([signal, stop.signal]) : stop.signal,
+        redirect: "manual",
+        signal: stop.signal,
       }));
+      reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
       this.checkCluster(node, expected, response);
-      const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
       let unfinished = "";
       for (let chunk; !(chunk = await within(reader.read())).done; ) {
         const texts = (unfinished + chunk.value).split("\n");
@@ -143,6 +144,8 @@ export class Transport {
       if (passes(error)) this.current = (node + 1) % this.urls.length;
       throw error;
     } finally {
+      signal?.removeEventListener("abort", cancel);
+      reader?.cancel().catch(() => {});
       stop.abort();
     }
   }
@@ -158,6 +161,21 @@ export class Transport {
     const code = this.strays.add(node).size < this.urls.length ? "unavailable" : "refused";
     throw new WaybillError({ code, message: `${this.urls[node]!.host} belongs to cluster ${answered}, not ${expected}` });
   }
+}
+
+/** Waits for a step, and stops it after a time. It does not count on fetch, whose bodies can miss an abort, to end the step. */
+function unlessStopped<T>(step: Promise<T>, stop: AbortController, ms: number): Promise<T> {
+  const timer = setTimeout(() => stop.abort(new Error("timed out")), ms);
+  let fail!: () => void;
+  return new Promise<T>((resolve, reject) => {
+    step.then(resolve, reject);
+    fail = () => reject(stop.signal.reason);
+    if (stop.signal.aborted) fail();
+    stop.signal.addEventListener("abort", fail);
+  }).finally(() => {
+    clearTimeout(timer);
+    stop.signal.removeEventListener("abort", fail);
+  });
 }
 
 /** Reports whether another try, perhaps at another node, may do better. */
