@@ -163,7 +163,9 @@ func (db *DB) CommitImport(ctx context.Context, id JobID) (Timestamp, error) {
 		return 0, err
 	}
 	var result api.ImportResult
-	if err := resultOf(j, &result); err != nil {
+	if err := resultOf(j, &result); api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
+		return 0, err
+	} else if err != nil {
 		return 0, api.Errorf(api.Code_REFUSED, "import %d can no longer commit, and none of its rows remain: %v", id, err)
 	}
 	if result.Timestamp == 0 {
