@@ -49,7 +49,8 @@ func (a *Archive) Scan(ctx context.Context, asOf Timestamp, s *Span) iter.Seq2[R
 	return archivedRows(archive.State(ctx, a.store, plan), err)
 }
 
-// History yields a key's versions up to a time, newest first, as far back as the backup has no gap.
+// History yields a key's versions up to a time, newest first, as far back as the backup has no gap. If it has the key
+// from before that gap too, the last item is [ErrNotCovered].
 func (a *Archive) History(ctx context.Context, asOf Timestamp, key []byte) iter.Seq2[Row, error] {
 	return archivedRows(archive.History(ctx, a.store, a.catalog, keys.User(key), uint64(asOf)), checkArchivedKey(key))
 }

@@ -2,10 +2,13 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"iter"
+	"slices"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
@@ -32,7 +35,8 @@ func Get(ctx context.Context, src pack.Source, plan *chainpb.Plan) (row *rows.En
 }
 
 // History yields a key's versions up to a time, newest first, deletions included. It goes back as far
-// as the backup covers the key without a gap, and ends with the version that stood at that point.
+// as the backup covers the key without a gap, and ends with the version that stood at that point. If the backup
+// has the key from before that gap too, it then fails with NOT_COVERED.
 func History(ctx context.Context, src pack.Source, catalog chain.Catalog, key []byte, asOf hlc.Timestamp) iter.Seq2[rows.Entry, error] {
 	return func(yield func(rows.Entry, error) bool) {
 		if err := history(ctx, src, catalog, span.Set{span.Key(key)}, asOf, yield); err != nil {
@@ -67,10 +71,24 @@ func history(ctx context.Context, src pack.Source, catalog chain.Catalog, key sp
 			}
 		}
 		if oldest {
-			return errors.Join(catalog.Damage()...) // damage may be why the history ends here
+			// Damage may be why the history ends here.
+			return cmp.Or(errors.Join(catalog.Damage()...), gapBefore(floor, catalog.Windows(key)))
 		}
 		asOf = floor
 	}
+}
+
+// gapBefore fails if any window ends before a time. Its versions may be of a history that the cluster has lost.
+func gapBefore(at hlc.Timestamp, windows []*api.Window) error {
+	for _, w := range slices.Backward(windows) {
+		if w.End < at {
+			err := api.Errorf(api.Code_NOT_COVERED, "the key's history is whole only from %s: before that the backup has a gap, or the cluster "+
+				"lost writes; ask as of %d for the versions from before then", hlc.Format(at), w.End)
+			err.Windows = windows
+			return err
+		}
+	}
+	return nil
 }
 
 // Change is a key whose row differs between two states. An absent side is nil. It is valid until the next.
