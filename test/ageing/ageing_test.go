@@ -30,6 +30,7 @@ func newScene(t *testing.T) *scene {
 	t.Parallel()
 	s := &scene{T: t}
 	cluster := servertest.Start(t, 1, func(cfg *server.Config) {
+		cfg.Limits.SteadyTime = time.Second
 		cfg.Wall = func() time.Time { return time.Now().Round(0).Add(time.Duration(s.skipped.Load())) }
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*servertest.Patience)

@@ -33,15 +33,23 @@ func Time(t Timestamp) time.Time { return time.Unix(0, int64(t)).UTC() }
 func Format(t Timestamp) string { return Time(min(t, Max)).Format("2006-01-02T15:04:05.000000000Z") }
 
 // Clock is a wall clock that never reads below a timestamp it has observed. Reading it leaves no
-// trace, so a wall clock that jumps ahead and returns does no lasting harm. It is safe for
-// concurrent use.
+// trace, and it observes only what the cluster's clocks agree on, so it follows a wall clock that jumps ahead
+// and returns. It is safe for concurrent use.
 type Clock struct {
-	wall     func() time.Time
-	observed atomic.Uint64
+	// SteadyTime bounds how far back Steady looks. It may be changed before the clock is used.
+	SteadyTime time.Duration
+
+	wall            func() time.Time
+	observed, limit atomic.Uint64
+	past            past
 }
 
 // NewClock returns a clock over the given wall clock, usually time.Now.
-func NewClock(wall func() time.Time) *Clock { return &Clock{wall: wall} }
+func NewClock(wall func() time.Time) *Clock {
+	c := &Clock{SteadyTime: DefaultSteadyTime, wall: wall, past: past{began: time.Now()}}
+	c.limit.Store(Max)
+	return c
+}
 
 // Wall returns the wall clock's reading alone.
 func (c *Clock) Wall() Timestamp { return Timestamp(c.wall().UnixNano()) }
@@ -50,14 +58,14 @@ func (c *Clock) Wall() Timestamp { return Timestamp(c.wall().UnixNano()) }
 func (c *Clock) Now() Timestamp { return max(c.Wall(), c.observed.Load()) }
 
 // Observe raises the clock to a timestamp from another node or from a commit. It refuses, and
-// returns false for, one that is more than MaxOffset ahead of the wall clock.
+// returns false for, one that is more than MaxOffset ahead of the wall clock, or beyond what is agreed.
 func (c *Clock) Observe(t Timestamp) bool {
 	for {
 		seen := c.observed.Load()
 		if t <= seen {
 			return true
 		}
-		if t > Add(c.Wall(), MaxOffset) {
+		if t > min(Add(c.Wall(), MaxOffset), c.limit.Load()) {
 			return false
 		}
 		if c.observed.CompareAndSwap(seen, t) {

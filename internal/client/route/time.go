@@ -30,6 +30,14 @@ func (r *Router) Time() hlc.Timestamp {
 	return hlc.Timestamp(r.clockOffset.Load() + int64(time.Since(r.started)))
 }
 
+// Steady is the node's [hlc.Clock.Steady]. A client has none, and finds nothing old.
+func (r *Router) Steady(age time.Duration) hlc.Timestamp {
+	if r.node == nil {
+		return 0
+	}
+	return r.node.Clock.Steady(age)
+}
+
 func (r *Router) offsetOf(clock hlc.Timestamp) int64 {
 	return int64(clock) - int64(time.Since(r.started))
 }

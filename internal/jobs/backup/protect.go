@@ -52,7 +52,7 @@ func LoadHolds(ctx context.Context, db *kv.DB) (Holds, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newHolds(running, chains, now)
+	return newHolds(running, chains, min(now, db.Router().Steady(MaxHold)))
 }
 
 func newHolds(running []*wire.JobRecord, chains map[string]*wire.Protection, now hlc.Timestamp) (holds Holds, err error) {

@@ -39,10 +39,11 @@ func (r *run) planUpkeep(ctx context.Context, catalog chain.Catalog) error {
 	_, compact := catalog.TooLong(r.Limits.maxLinks())
 	last, failed := seen.Upkeep.GetKind(), seen.Upkeep.GetState() == api.Job_FAILED
 	// A job that has failed may have left work that the chains do not show.
-	compact, expire := compact || failed && last == compactionKind, seen.Schedule.Keep > 0 && failed && last == expiryKind
-	looked := !expire && seen.Schedule.Keep > 0 && now >= hlc.Add(seen.NothingToExpire, time.Duration(seen.Schedule.Keep)/looksPerKeep)
+	expiry := r.scheduledExpiry(seen.Schedule, now)
+	compact, expire := compact || failed && last == compactionKind, expiry != nil && failed && last == expiryKind
+	looked := !expire && expiry != nil && now >= hlc.Add(seen.NothingToExpire, time.Duration(seen.Schedule.Keep)/looksPerKeep)
 	if looked {
-		if expire, err = r.canExpire(ctx, scheduledExpiry(seen.Schedule, now)); err != nil {
+		if expire, err = r.canExpire(ctx, expiry); err != nil {
 			return err
 		}
 	}
@@ -73,20 +74,23 @@ func (r *run) canExpire(ctx context.Context, req *api.StartExpiryRequest) (bool,
 }
 
 // scheduledExpiry drops a chain as soon as it may. A base costs as much as a full backup, so it waits until the
-// chain is twice as long as it must be.
-func scheduledExpiry(schedule *api.BackupSchedule, now hlc.Timestamp) *api.StartExpiryRequest {
-	before := hlc.Add(now, -time.Duration(schedule.Keep))
-	return &api.StartExpiryRequest{Url: schedule.Url, Apply: true, Before: before, BaseBefore: max(hlc.Add(before, -time.Duration(schedule.Keep)), 1)}
+// chain is twice as long as it must be. It returns nil if all is kept, or this node cannot tell yet what is old (T4).
+func (c Config) scheduledExpiry(schedule *api.BackupSchedule, now hlc.Timestamp) *api.StartExpiryRequest {
+	keep := time.Duration(schedule.Keep)
+	before := hlc.Add(min(now, c.DB.Router().Steady(keep)), -keep)
+	if keep <= 0 || before == 0 {
+		return nil
+	}
+	return &api.StartExpiryRequest{Url: schedule.Url, Apply: true, Before: before, BaseBefore: max(hlc.Add(before, -keep), 1)}
 }
 
 // startUpkeep submits the job that a row has decided on.
 func (s *Service) startUpkeep(ctx context.Context, row *wire.ScheduleRow, now hlc.Timestamp) (err error) {
-	switch j := row.Upkeep; {
+	switch j, req := row.Upkeep, s.cfg.scheduledExpiry(row.Schedule, now); {
 	case !unsubmitted(j):
 	case j.Kind == compactionKind:
 		_, err = s.StartCompaction(ctx, &api.StartCompactionRequest{Job: j.Id, Url: row.Schedule.Url, JoinOnly: true})
-	case row.Schedule.Keep > 0:
-		req := scheduledExpiry(row.Schedule, now)
+	case req != nil:
 		req.Job = j.Id
 		if _, err = s.StartExpiry(ctx, req); api.HasCode(err, api.Code_ID_REUSED) {
 			return nil // Another node has submitted it, with its own time.

@@ -82,6 +82,7 @@ func (m *Manager) Retire(ctx context.Context, keep Retention) error {
 	if err != nil {
 		return err
 	}
+	now = min(now, m.table.db.Router().Steady(keep.Time))
 	var old []*api.Job
 	for row, err := range m.table.db.Scan(ctx, keys.Table(recordTable), kv.ScanOptions{Reverse: true}) {
 		record, err := systable.Decode[wire.JobRecord](row, err, formatVersion)

@@ -78,6 +78,7 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeAwaited(r)
 	f.judgeSilence(r)
 	f.judgeNodes(r)
+	f.judgeClocks(r)
 	f.judgeCertificates(r)
 	f.judgeRanges(r)
 	f.judgeCurrent(r)

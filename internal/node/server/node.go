@@ -76,6 +76,7 @@ type standing struct {
 func Start(cfg Config) (*Node, error) {
 	cfg.setDefaults()
 	n := &Node{cfg: cfg, clock: hlc.NewClock(cfg.Wall), done: make(chan struct{}), inits: make(chan initRequest)}
+	n.clock.SteadyTime = cmp.Or(cfg.Limits.SteadyTime, n.clock.SteadyTime)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	if err := n.begin(); err != nil {
 		n.shutDown(err)

@@ -32,7 +32,10 @@ func (inc *incarnation) awaitCatchUp(ctx context.Context) {
 
 // describe adds what only this node knows to its description.
 func (inc *incarnation) describe(node *api.Node) {
-	node.Unvouched = !inc.liveness.AllVouched()
+	node.Unvouched, node.WaitsForTime = !inc.liveness.AllVouched(), inc.liveness.FutureBound()
+	for _, store := range inc.liveness.Disagreeing() {
+		node.DisagreeingNodes = append(node.DisagreeingNodes, wire.NodeOf(store))
+	}
 	for _, store := range inc.store.Unheard() {
 		if inc.members.Node(wire.NodeOf(store)).GetStore() == store {
 			node.UnheardNodes = append(node.UnheardNodes, wire.NodeOf(store))

@@ -65,7 +65,8 @@ func (c *collector) runCycle(ctx context.Context) {
 	if began.Before(c.rest) {
 		return
 	}
-	limit := cutoff{now: c.Router.Time(), history: c.settings().History}
+	history := c.settings().History
+	limit := cutoff{now: c.Router.Steady(history), history: history}
 	due := c.meter.pick(func(u *usage) bool { return limit.due(u) != 0 })
 	if len(due) == 0 {
 		return
@@ -96,7 +97,8 @@ func (c *collector) confirm(ctx context.Context, limit *cutoff) error {
 	if err != nil {
 		return err
 	}
-	limit.now, limit.history = min(limit.now, seen.Timestamp), c.Defaults.With(policy).History
+	limit.history = c.Defaults.With(policy).History
+	limit.now = min(c.Router.Steady(limit.history), seen.Timestamp)
 	limit.holds, err = c.ReadHolds(ctx)
 	return err
 }

@@ -59,7 +59,7 @@ type Router interface {
 	Do(context.Context, *wire.Request) (*wire.Response, error)
 	Cut(ctx context.Context, key []byte, pinned bool) error
 	Conn(context.Context, wire.StoreID) (grpc.ClientConnInterface, error)
-	Time() hlc.Timestamp
+	Steady(age time.Duration) hlc.Timestamp
 }
 
 // Engine measures this store's data, as far as that is flushed.

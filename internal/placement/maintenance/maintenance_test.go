@@ -104,16 +104,17 @@ func (w *world) Ranges() []store.RangeInfo {
 	return locked(w, func() []store.RangeInfo { return slices.Clone(w.ranges) })
 }
 
-func (w *world) Update(func(*wire.Member))    {}
-func (w *world) Policy() *wire.Policy         { return locked(w, func() *wire.Policy { return w.gossiped }) }
-func (w *world) SetPolicy(p *wire.Policy)     { w.change(func() { w.gossiped = p }) }
-func (w *world) Heard(id wire.StoreID) bool   { return locked(w, func() bool { return w.heard[id] }) }
-func (w *world) Unheard() []wire.StoreID      { return nil }
-func (w *world) Copying(uint64) time.Duration { return 0 }
-func (w *world) Lost() time.Duration          { return min(time.Since(w.stalled), w.stall) }
-func (w *world) Stirred() bool                { return true }
-func (w *world) Flush() error                 { return nil }
-func (w *world) Time() hlc.Timestamp          { return hlc.Timestamp(time.Now().UnixNano()) }
+func (w *world) Update(func(*wire.Member))          {}
+func (w *world) Policy() *wire.Policy               { return locked(w, func() *wire.Policy { return w.gossiped }) }
+func (w *world) SetPolicy(p *wire.Policy)           { w.change(func() { w.gossiped = p }) }
+func (w *world) Heard(id wire.StoreID) bool         { return locked(w, func() bool { return w.heard[id] }) }
+func (w *world) Unheard() []wire.StoreID            { return nil }
+func (w *world) Copying(uint64) time.Duration       { return 0 }
+func (w *world) Lost() time.Duration                { return min(time.Since(w.stalled), w.stall) }
+func (w *world) Stirred() bool                      { return true }
+func (w *world) Flush() error                       { return nil }
+func (w *world) Time() hlc.Timestamp                { return hlc.Timestamp(time.Now().UnixNano()) }
+func (w *world) Steady(time.Duration) hlc.Timestamp { return w.Time() }
 
 // Sample gives keys that rise with time.
 func (w *world) Sample(_ []byte, _ uint64, into chan<- []byte) func() {

@@ -1,49 +1,99 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
 
-// slack keeps the bound ahead of requests until the next write has finished.
-const slack = 2 * Tick
+const (
+	// slack keeps the bound ahead of requests until the next write has finished.
+	slack = 2 * Tick
+	// A majority's leap of up to majorityLeap is followed at once, and a larger one once it has lasted that long.
+	majorityLeap = 10 * time.Second
+)
 
 // bound is the one durable limit on all the ceilings that a store grants (L4).
 //
 // After a restart it stands in for every grant, and new leaseholders wait until their clocks pass
-// it. So it rises only as far as two clocks agree: this store's and some peer's.
+// it. So it outruns the monotonic clock only on the word of a majority of the stores that compare clocks (T3).
 type bound struct {
 	atStart hlc.Timestamp
 	durable hlc.Timestamp
 	written hlc.Timestamp // durable, or on its way
 
-	// accompanied is false for a store that shares no range, and so has only its own clock.
-	accompanied bool
-	// agreed is the last ceiling that two clocks allowed at agreedAt. While no peer is heard, it moves
-	// on with the monotonic clock, so that a range with one voter still serves.
+	// solo says that the store is the only voter of some range, and so may have to go by its own clock alone.
+	solo bool
+	// agreed is the ceiling that the clocks allowed at agreedAt. It moves on with the monotonic clock.
 	agreed   hlc.Timestamp
 	agreedAt time.Duration
+	// bridged says that agreed has been carried over the time for which the store was down.
+	bridged bool
+	// ofAll follows the majority of all the clocks, and ofHeard that of those which are heard.
+	ofAll, ofHeard leap
 }
 
-// agreedCeiling returns the highest ceiling that both this store's clock and a witness allow now.
-func (m *machine) agreedCeiling(now instant) hlc.Timestamp {
-	b, own := &m.bound, hlc.Add(now.clock, Period)
-	var witness hlc.Timestamp
+// A leap is a time beyond the agreed one, which some clocks have shown since a moment.
+type leap struct {
+	shown bool
+	since time.Duration
+}
+
+// lasted notes whether the leap is shown now, and returns for how long it has been.
+func (l *leap) lasted(shown bool, now time.Duration) time.Duration {
+	if !l.shown || !shown {
+		l.since = now
+	}
+	l.shown = shown
+	return now - l.since
+}
+
+// at returns the agreed ceiling, carried forward.
+func (b *bound) at(mono time.Duration) hlc.Timestamp { return hlc.Add(b.agreed, mono-b.agreedAt) }
+
+// readings returns, in order, the ceilings that this store's clock and those of the peers that it hears allow now. It
+// also counts the stores that should be heard.
+func (m *machine) readings(now instant) (heard []hlc.Timestamp, all int) {
+	heard = append(make([]hlc.Timestamp, 0, len(m.peers)+1), hlc.Add(now.clock, Period))
 	for _, p := range m.peers {
 		if s := &p.session; s.open && now.mono-s.receivedAt < Period {
-			witness = max(witness, hlc.Add(min(s.request.Ceiling, own), now.mono-s.receivedAt))
+			heard = append(heard, hlc.Add(s.request.Ceiling, now.mono-s.receivedAt))
+		} else if p.wanted {
+			all++
 		}
 	}
-	switch {
-	case witness != 0:
-	case b.accompanied:
-		witness = hlc.Add(b.agreed, now.mono-b.agreedAt)
-	default:
-		witness = own
+	slices.Sort(heard)
+	return heard, all + len(heard)
+}
+
+// agreedCeiling returns the highest ceiling that both this store's clock and the others allow now.
+//
+// Ranges must serve while half of a store's peers are away. The rest are then believed if they bridge a restart, or
+// once their leap has lasted as long as it is large, so that it can do no more harm than it has done.
+func (m *machine) agreedCeiling(now instant) hlc.Timestamp {
+	b, own := &m.bound, hlc.Add(now.clock, Period)
+	agreed := b.at(now.mono)
+	heard, all := m.readings(now)
+	// Until it has settled, a store may not have heard its peers, or even replayed the entries that name them.
+	credible := len(heard) > 1 || b.solo && (m.settled || len(m.peers) == 0)
+	var ofAll, ofHeard hlc.Timestamp
+	if credible && len(heard) > all/2 {
+		ofAll, agreed = heard[len(heard)-1-all/2], min(agreed, heard[all/2])
 	}
-	b.agreed, b.agreedAt = min(own, witness), now.mono
-	return b.agreed
+	if credible && m.settled {
+		ofHeard = heard[(len(heard)-1)/2]
+	}
+	beyond := func(t hlc.Timestamp) time.Duration { return time.Duration(t) - time.Duration(max(agreed, b.written)) }
+	if far := beyond(ofAll) > majorityLeap; b.ofAll.lasted(far, now.mono) >= majorityLeap || !far || !b.bridged {
+		agreed = max(agreed, ofAll)
+	}
+	if size := beyond(ofHeard); b.ofHeard.lasted(size > 0, now.mono) >= size || !b.bridged {
+		agreed = max(agreed, ofHeard)
+	}
+	b.agreed, b.agreedAt = agreed, now.mono
+	b.bridged = b.bridged || max(ofAll, ofHeard) != 0 && own < hlc.Add(agreed, Period)
+	return min(own, agreed)
 }
 
 // catchUpBound asks for an early write if the bound has fallen behind, as after a restart.

@@ -194,11 +194,9 @@ func (m *machine) want(now instant, ids []wire.StoreID) {
 	for _, id := range ids {
 		m.peer(id)
 	}
-	m.bound.accompanied = false
 	for _, p := range m.peers {
 		was := p.wanted
 		p.wanted = slices.Contains(ids, p.id)
-		m.bound.accompanied = m.bound.accompanied || p.wanted
 		if p.wanted && !was {
 			m.ask(now, p)
 		}

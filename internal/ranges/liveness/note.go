@@ -70,7 +70,7 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 		clockOK:     true,
 		bound: bound{
 			atStart: promises.Bound, durable: promises.Bound, written: promises.Bound,
-			accompanied: promises.Accompanied, agreed: hlc.Add(promises.Bound, -slack),
+			agreed: hlc.Add(promises.Bound, -slack),
 		},
 	}
 	if identity.Incarnation != 0 {
@@ -102,7 +102,7 @@ func (m *machine) flush(now instant) {
 	}
 	m.tickDue, m.dirty = false, false
 	m.bound.written = max(m.bound.written, hlc.Add(m.agreedCeiling(now), slack))
-	n := &wire.LivenessNote{Bound: m.bound.written, Accompanied: m.bound.accompanied, Ticks: m.vouching.ticks, Vouched: m.vouching.through}
+	n := &wire.LivenessNote{Bound: m.bound.written, Ticks: m.vouching.ticks, Vouched: m.vouching.through}
 	for _, p := range m.peers {
 		if p.seen != nil {
 			n.Peers = append(n.Peers, &wire.PeerPosition{Store: p.id, Incarnation: p.seen.incarnation, Position: p.seen.position.Load()})

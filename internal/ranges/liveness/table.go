@@ -165,6 +165,8 @@ func (t *Table) step(input func(instant)) {
 }
 
 func (t *Table) announce(out output) {
+	ceiling := t.machine.bound.at(t.Mono())
+	t.cfg.Clock.Agree(hlc.Add(ceiling, -Period), ceiling)
 	t.settled.Store(t.machine.settled)
 	t.allVouched.Store(t.machine.allVouched())
 	if ok := t.machine.clockOK; t.clockOK.Swap(ok) != ok {
@@ -226,9 +228,13 @@ func (t *Table) Receive(from wire.StoreID, h *wire.Heartbeat) {
 	t.step(func(now instant) { t.machine.receive(now, from, h) })
 }
 
-// Want names the stores that share ranges with this one, replacing the last list.
-func (t *Table) Want(peers []wire.StoreID) {
-	t.step(func(now instant) { t.machine.want(now, peers) })
+// Want names the stores that share ranges with this one, replacing the last list. solo says that this store is the
+// only voter of some range.
+func (t *Table) Want(peers []wire.StoreID, solo bool) {
+	t.step(func(now instant) {
+		t.machine.bound.solo = solo
+		t.machine.want(now, peers)
+	})
 }
 
 // Admit notes the log position that came with a batch, and reports whether the batch's range
@@ -282,6 +288,29 @@ func (t *Table) Offsets() map[wire.StoreID]time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.machine.offsets(t.now())
+}
+
+// Disagreeing returns the lately heard peers whose wall clocks surely differ from this store's by more than hlc.MaxOffset.
+func (t *Table) Disagreeing() (stores []wire.StoreID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := t.now()
+	for _, p := range t.machine.peers {
+		if p.session.clock.disagrees(now) {
+			stores = append(stores, p.id)
+		}
+	}
+	return stores
+}
+
+// FutureBound returns the highest ceiling that this store may have granted, if that lies far beyond its wall clock, or else zero.
+func (t *Table) FutureBound() hlc.Timestamp {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if bound := t.machine.bound.durable; bound > hlc.Add(t.cfg.Clock.Wall(), Period+slack+majorityLeap) {
+		return bound
+	}
+	return 0
 }
 
 // Changed is signalled when an epoch starts or ends in either direction, when a grant runs out or

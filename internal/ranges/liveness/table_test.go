@@ -79,7 +79,7 @@ func TestTablePublishesSupportAndEndsItOnTime(t *testing.T) {
 		require.False(t, b.Admit(1, a.Incarnation(), 0))
 
 		<-a.Changed()
-		a.Want([]wire.StoreID{2})
+		a.Want([]wire.StoreID{2}, false)
 		for !a.Peer(2).Checked() {
 			<-a.Changed()
 		}
@@ -111,7 +111,7 @@ func TestAdmittedPositionCatchesAnOldDisk(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			n, fs := newNetwork(t), vfs.NewCrashableMem()
 			a, b := n.start(t, 1, fs), n.start(t, 2, vfs.NewMem())
-			b.Want([]wire.StoreID{1})
+			b.Want([]wire.StoreID{1}, false)
 			time.Sleep(time.Second + Tick/2)
 			position := a.cfg.Disk.Position()
 			if lost {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,19 +49,13 @@ func (h *horizon) raise(engine *mvcc.Engine, to hlc.Timestamp) error {
 // expirySteps is how many times in OutcomeTime the horizon moves.
 const expirySteps = 6
 
-// expireOutcomes moves the horizon to the lowest reading of the clock over the last OutcomeTime, as a
-// monotonic clock measures that. So a wall clock that jumps ahead for a while forgets nothing early.
+// expireOutcomes keeps the horizon OutcomeTime behind a time that no wrong clock has moved (T4).
 func (s *Store) expireOutcomes() {
-	var readings []hlc.Timestamp
 	for pace.Sleep(s.ctx, s.cfg.OutcomeTime/expirySteps) {
-		if !s.cfg.Liveness.ClockOK() {
+		to := hlc.Add(s.cfg.Clock.Steady(s.cfg.OutcomeTime), -s.cfg.OutcomeTime)
+		if to == 0 {
 			continue
 		}
-		if readings = append(readings, s.cfg.Clock.Now()); len(readings) <= expirySteps {
-			continue
-		}
-		to := min(slices.Min(readings), hlc.Add(s.cfg.Clock.Now(), -s.cfg.OutcomeTime))
-		readings = readings[1:]
 		if err := s.horizon.raise(s.cfg.Engine, to); err != nil {
 			s.fatal(err)
 			return

@@ -17,8 +17,8 @@ import (
 // index finds a store's replicas, whose spans never overlap. Lookups by key take no lock.
 type index struct {
 	self wire.StoreID
-	// onPeers is told which stores share ranges with this one.
-	onPeers func([]wire.StoreID)
+	// onPeers is told which stores share ranges with this one, and whether it is the only voter of any.
+	onPeers func(peers []wire.StoreID, solo bool)
 	byKey   atomic.Pointer[keyMap]
 	// peers is the length of shared.
 	peers atomic.Int64
@@ -30,6 +30,8 @@ type index struct {
 	arriving map[uint64]span.Span
 	// shared counts the ranges that each other store has in common with this one.
 	shared map[wire.StoreID]int
+	// solo counts the ranges that have no voter on another store.
+	solo int
 }
 
 // slots is keyed by the start of their ranges.
@@ -40,7 +42,7 @@ type slot struct {
 	replica *replica.Replica
 }
 
-func (x *index) init(self wire.StoreID, onPeers func([]wire.StoreID)) {
+func (x *index) init(self wire.StoreID, onPeers func([]wire.StoreID, bool)) {
 	x.self, x.onPeers = self, onPeers
 	x.tree = &slots{}
 	x.byID, x.arriving, x.shared = map[uint64]*slot{}, map[uint64]span.Span{}, map[wire.StoreID]int{}
@@ -131,12 +133,16 @@ func (x *index) change(edit func() (peersChanged bool)) {
 	defer x.mu.Unlock()
 	if edit() {
 		x.peers.Store(int64(len(x.shared)))
-		x.onPeers(slices.Sorted(maps.Keys(x.shared)))
+		x.onPeers(slices.Sorted(maps.Keys(x.shared)), x.solo > 0)
 	}
 	x.byKey.Store(&keyMap{tree: x.tree.Copy()})
 }
 
 func (x *index) count(d *wire.Descriptor, delta int) (peersChanged bool) {
+	if !slices.ContainsFunc(d.Replicas, func(r *wire.Replica) bool { return r.Store != x.self && r.Role != wire.Replica_LEARNER }) {
+		x.solo += delta
+		peersChanged = x.solo == 0 || x.solo == delta
+	}
 	for _, r := range d.Replicas {
 		if r.Store == x.self {
 			continue
