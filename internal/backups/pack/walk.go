@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -20,8 +21,19 @@ type Source interface {
 // It opens each index that weighs more than grain or is only partly wanted, so a grain of zero yields
 // blocks of versions alone. It ends after an error.
 func Walk(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, grain uint64) iter.Seq2[*chainpb.Ref, error] {
+	return walk(ctx, src, root, want, grain, slices.All)
+}
+
+// WalkBack yields the blocks of versions that may hold keys in want, the last first.
+func WalkBack(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set) iter.Seq2[*chainpb.Ref, error] {
+	return walk(ctx, src, root, want, 0, slices.Backward)
+}
+
+func walk(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, grain uint64,
+	order func([]*chainpb.Ref) iter.Seq2[int, *chainpb.Ref],
+) iter.Seq2[*chainpb.Ref, error] {
 	return func(yield func(*chainpb.Ref, error) bool) {
-		for _, ref := range root {
+		for _, ref := range order(root) {
 			if !chain.Overlaps(want, ref.Span()) {
 				continue
 			}
@@ -36,7 +48,7 @@ func Walk(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, g
 				yield(nil, err)
 				return
 			}
-			for child, err := range Walk(ctx, src, children, want, grain) {
+			for child, err := range walk(ctx, src, children, want, grain, order) {
 				if !yield(child, err) || err != nil {
 					return
 				}
