@@ -22,7 +22,7 @@ const (
 
 // StartCompaction implements api.BackupsServer.
 func (s *Service) StartCompaction(ctx context.Context, req *api.StartCompactionRequest) (*api.Job, error) {
-	return s.submit(ctx, compactionKind, "of ", req)
+	return s.cfg.submit(ctx, compactionKind, "of ", req)
 }
 
 // compactor is the job.Runner for compactions. Each merged link is published by itself, so a new owner

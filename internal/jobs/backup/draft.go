@@ -48,6 +48,9 @@ func (r *run) draft(ctx context.Context, catalog chain.Catalog, now hlc.Timestam
 	if err := r.includeOwnIDs(ctx, draft); err != nil {
 		return err
 	}
+	if err := r.catchUp(ctx, draft); err != nil {
+		return err
+	}
 	draft.Job, draft.End, draft.Witnessed = r.handle.ID(), 0, true
 	r.saved.Draft, r.saved.Prefix = draft, uniqueName(chain.DataPrefix(draft.Job))
 	// A full link holds history before it asks how much there is (B8).
@@ -110,6 +113,9 @@ func (r *run) nextDraft(ctx context.Context, catalog chain.Catalog, now hlc.Time
 // wanted returns the keys that the link must have. A full backup has those of the URL's schedule too, so
 // that it leaves no time at which they are missing.
 func (r *run) wanted(ctx context.Context) (span.Set, error) {
+	if r.catchesUp() && r.published != nil {
+		return chainpb.Set(r.published.Scope), nil
+	}
 	want, err := chain.Wanted(r.req.Span)
 	if err != nil || want == nil || !r.req.Full {
 		return want, err

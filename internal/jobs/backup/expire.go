@@ -22,9 +22,9 @@ const expiryKind = "expiry"
 // StartExpiry implements api.BackupsServer.
 func (s *Service) StartExpiry(ctx context.Context, req *api.StartExpiryRequest) (*api.Job, error) {
 	if req.Apply {
-		return s.submit(ctx, expiryKind, "of ", req)
+		return s.cfg.submit(ctx, expiryKind, "of ", req)
 	}
-	return s.submit(ctx, expiryKind, "preview of ", req)
+	return s.cfg.submit(ctx, expiryKind, "preview of ", req)
 }
 
 // expirer is the job.Runner for expiries.

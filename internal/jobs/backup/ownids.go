@@ -18,7 +18,9 @@ func (r *run) includeOwnIDs(ctx context.Context, draft *chainpb.Manifest) error 
 	if len(scope.Gaps(keys.Users)) > 0 || chain.Overlaps(scope, keys.Txns) {
 		return nil
 	}
-	if draft.Link > 0 {
+	// A chain that takes over from one that cannot go on must start where that ends, and the next link brings them.
+	takesOver := r.saved.Reason != "" && r.published != nil && !chain.Overlaps(chainpb.Set(r.published.Scope), keys.Txns)
+	if draft.Link > 0 || takesOver {
 		oldest, err := r.highestOfOwnIDs(ctx, &wire.Request{Observe: &wire.Observe{}}, (*wire.Response).GetOldest)
 		if err != nil || oldest > draft.Start {
 			return err

@@ -43,6 +43,7 @@ type run struct {
 	// published is the cluster's record of the URL, or nil, and checked is how far this job has checked the chain.
 	published *wire.Protection
 	checked   *wire.CheckCursor
+	catchUps  int
 }
 
 func (r runner) open(ctx context.Context, h *job.Handle) (*run, error) {

@@ -121,7 +121,7 @@ func (s *Service) StartBackup(ctx context.Context, req *api.StartBackupRequest) 
 	if req.FullEvery < 0 {
 		return nil, api.Errorf(api.Code_INVALID, "the time between full backups cannot be negative")
 	}
-	return s.submit(ctx, kind, "to ", req)
+	return s.cfg.submit(ctx, kind, "to ", req)
 }
 
 // request starts one of this package's jobs, and is its spec.
@@ -131,7 +131,7 @@ type request interface {
 	MarshalVT() ([]byte, error)
 }
 
-func (s *Service) submit(ctx context.Context, kind, preposition string, req request) (*api.Job, error) {
+func (c Config) submit(ctx context.Context, kind, preposition string, req request) (*api.Job, error) {
 	location, err := blob.ParseURL(req.GetUrl())
 	if err != nil {
 		return nil, err
@@ -140,7 +140,7 @@ func (s *Service) submit(ctx context.Context, kind, preposition string, req requ
 	if err != nil {
 		return nil, err
 	}
-	return s.cfg.Jobs.Submit(ctx, job.Request{ID: req.GetJob(), Kind: kind, Description: preposition + location.String(), Spec: spec})
+	return c.Jobs.Submit(ctx, job.Request{ID: req.GetJob(), Kind: kind, Description: preposition + location.String(), Spec: spec})
 }
 
 // ExportSpans implements wire.BackupWorkerServer.
