@@ -164,6 +164,12 @@ type Manifest struct {
 	Made   uint64 `protobuf:"fixed64,20,opt,name=made,proto3" json:"made,omitempty"`
 	// How far earlier chains had come when the link was begun, in order of chain.
 	Earlier []*Tip `protobuf:"bytes,21,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// In a chain that was begun with one, the cluster's Ed25519 public key. It signs all chains from the number signed_from on.
+	Key        []byte `protobuf:"bytes,22,opt,name=key,proto3" json:"key,omitempty"`
+	SignedFrom uint32 `protobuf:"varint,23,opt,name=signed_from,json=signedFrom,proto3" json:"signed_from,omitempty"`
+	// Of the file's name, a zero byte and this message without the signature. New fields must be numbered above all
+	// others, since a reader that does not know them encodes them last.
+	Signature []byte `protobuf:"bytes,24,opt,name=signature,proto3" json:"signature,omitempty"`
 	// If scope has the outcomes under callers' own IDs: none is missing that was stored after this time.
 	OwnIdsFrom uint64 `protobuf:"fixed64,30,opt,name=own_ids_from,json=ownIdsFrom,proto3" json:"own_ids_from,omitempty"`
 	// The time as of which the import status table was read. The next link lists what has changed since.
@@ -349,6 +355,27 @@ func (x *Manifest) GetEarlier() []*Tip {
 	return nil
 }
 
+func (x *Manifest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Manifest) GetSignedFrom() uint32 {
+	if x != nil {
+		return x.SignedFrom
+	}
+	return 0
+}
+
+func (x *Manifest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 func (x *Manifest) GetOwnIdsFrom() uint64 {
 	if x != nil {
 		return x.OwnIdsFrom
@@ -464,6 +491,7 @@ type Merged struct {
 	Root          []*Ref   `protobuf:"bytes,6,rep,name=root,proto3" json:"root,omitempty"`
 	Bytes         uint64   `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Writers       []string `protobuf:"bytes,8,rep,name=writers,proto3" json:"writers,omitempty"`
+	Signature     []byte   `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +578,13 @@ func (x *Merged) GetBytes() uint64 {
 func (x *Merged) GetWriters() []string {
 	if x != nil {
 		return x.Writers
+	}
+	return nil
+}
+
+func (x *Merged) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
 	}
 	return nil
 }
@@ -1192,7 +1227,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xa9\x05\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xfa\x05\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -1217,7 +1252,11 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x05first\x18\x12 \x01(\rR\x05first\x12\x16\n" +
 	"\x06joined\x18\x13 \x01(\fR\x06joined\x12\x12\n" +
 	"\x04made\x18\x14 \x01(\x06R\x04made\x12,\n" +
-	"\aearlier\x18\x15 \x03(\v2\x12.waybill.chain.TipR\aearlier\x12 \n" +
+	"\aearlier\x18\x15 \x03(\v2\x12.waybill.chain.TipR\aearlier\x12\x10\n" +
+	"\x03key\x18\x16 \x01(\fR\x03key\x12\x1f\n" +
+	"\vsigned_from\x18\x17 \x01(\rR\n" +
+	"signedFrom\x12\x1c\n" +
+	"\tsignature\x18\x18 \x01(\fR\tsignature\x12 \n" +
 	"\fown_ids_from\x18\x1e \x01(\x06R\n" +
 	"ownIdsFrom\x12 \n" +
 	"\fledger_as_of\x18\x1f \x01(\x06R\n" +
@@ -1228,7 +1267,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\x06R\x03end\x12\x14\n" +
 	"\x05reach\x18\x05 \x01(\rR\x05reach\x12)\n" +
-	"\x05scope\x18\x06 \x03(\v2\x13.waybill.chain.SpanR\x05scope\"\xc6\x01\n" +
+	"\x05scope\x18\x06 \x03(\v2\x13.waybill.chain.SpanR\x05scope\"\xe4\x01\n" +
 	"\x06Merged\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x12\n" +
@@ -1237,7 +1276,8 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x04link\x18\x05 \x01(\fR\x04link\x12&\n" +
 	"\x04root\x18\x06 \x03(\v2\x12.waybill.chain.RefR\x04root\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x18\n" +
-	"\awriters\x18\b \x03(\tR\awriters\"\x1d\n" +
+	"\awriters\x18\b \x03(\tR\awriters\x12\x1c\n" +
+	"\tsignature\x18\t \x01(\fR\tsignature\"\x1d\n" +
 	"\aExpired\x12\x12\n" +
 	"\x04jobs\x18\x01 \x03(\x06R\x04jobs\"E\n" +
 	"\x03Pin\x12\x14\n" +

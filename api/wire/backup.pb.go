@@ -935,7 +935,9 @@ type Protection struct {
 	// The URL with all its options, as the link's backup had it.
 	Url string `protobuf:"bytes,11,opt,name=url,proto3" json:"url,omitempty"`
 	// How far earlier chains are known to have come, in order of chain.
-	Earlier       []*chainpb.Tip `protobuf:"bytes,12,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier []*chainpb.Tip `protobuf:"bytes,12,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// As in the link's manifest.
+	Key           []byte `protobuf:"bytes,13,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1056,67 @@ func (x *Protection) GetEarlier() []*chainpb.Tip {
 	return nil
 }
 
+func (x *Protection) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+// SigningKey is the one row of the system table of that name. The cluster signs its backups' manifests with it.
+type SigningKey struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Of an Ed25519 key.
+	Seed          []byte `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SigningKey) Reset() {
+	*x = SigningKey{}
+	mi := &file_api_wire_backup_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SigningKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SigningKey) ProtoMessage() {}
+
+func (x *SigningKey) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_backup_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SigningKey.ProtoReflect.Descriptor instead.
+func (*SigningKey) Descriptor() ([]byte, []int) {
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SigningKey) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SigningKey) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
 // CheckCursor is where the next backup goes on with checking its chain.
 type CheckCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1072,7 +1135,7 @@ type CheckCursor struct {
 
 func (x *CheckCursor) Reset() {
 	*x = CheckCursor{}
-	mi := &file_api_wire_backup_proto_msgTypes[13]
+	mi := &file_api_wire_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1147,7 @@ func (x *CheckCursor) String() string {
 func (*CheckCursor) ProtoMessage() {}
 
 func (x *CheckCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[13]
+	mi := &file_api_wire_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1160,7 @@ func (x *CheckCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCursor.ProtoReflect.Descriptor instead.
 func (*CheckCursor) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{13}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckCursor) GetListJob() uint64 {
@@ -1226,7 +1289,7 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x04done\x18\x04 \x03(\v2\x13.waybill.chain.SpanR\x04done\x12*\n" +
 	"\x03sum\x18\x05 \x01(\v2\x18.waybill.wire.RestoreSumR\x03sum\x12$\n" +
 	"\x03pin\x18\n" +
-	" \x01(\v2\x12.waybill.chain.PinR\x03pin\"\xe0\x02\n" +
+	" \x01(\v2\x12.waybill.chain.PinR\x03pin\"\xf2\x02\n" +
 	"\n" +
 	"Protection\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -1241,7 +1304,12 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\acovered\x18\n" +
 	" \x01(\x06R\acovered\x12\x10\n" +
 	"\x03url\x18\v \x01(\tR\x03url\x12,\n" +
-	"\aearlier\x18\f \x03(\v2\x12.waybill.chain.TipR\aearlier\"\xc7\x01\n" +
+	"\aearlier\x18\f \x03(\v2\x12.waybill.chain.TipR\aearlier\x12\x10\n" +
+	"\x03key\x18\r \x01(\fR\x03key\":\n" +
+	"\n" +
+	"SigningKey\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\"\xc7\x01\n" +
 	"\vCheckCursor\x12\x19\n" +
 	"\blist_job\x18\x06 \x01(\x06R\alistJob\x12\x1b\n" +
 	"\tlist_link\x18\x01 \x01(\rR\blistLink\x12%\n" +
@@ -1268,7 +1336,7 @@ func file_api_wire_backup_proto_rawDescGZIP() []byte {
 	return file_api_wire_backup_proto_rawDescData
 }
 
-var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_wire_backup_proto_goTypes = []any{
 	(*ExportSpansRequest)(nil),  // 0: waybill.wire.ExportSpansRequest
 	(*ExportSpan)(nil),          // 1: waybill.wire.ExportSpan
@@ -1283,42 +1351,43 @@ var file_api_wire_backup_proto_goTypes = []any{
 	(*RestoreSum)(nil),          // 10: waybill.wire.RestoreSum
 	(*RestoreCheckpoint)(nil),   // 11: waybill.wire.RestoreCheckpoint
 	(*Protection)(nil),          // 12: waybill.wire.Protection
-	(*CheckCursor)(nil),         // 13: waybill.wire.CheckCursor
-	nil,                         // 14: waybill.wire.ExportSpansResponse.ImportsEntry
-	nil,                         // 15: waybill.wire.CompactCheckpoint.StagedEntry
-	(*chainpb.Span)(nil),        // 16: waybill.chain.Span
-	(*chainpb.Manifest)(nil),    // 17: waybill.chain.Manifest
-	(*chainpb.Plan)(nil),        // 18: waybill.chain.Plan
-	(*api.BackupSchedule)(nil),  // 19: waybill.v1.BackupSchedule
-	(*api.Job)(nil),             // 20: waybill.v1.Job
-	(*chainpb.Ref)(nil),         // 21: waybill.chain.Ref
-	(*chainpb.Pin)(nil),         // 22: waybill.chain.Pin
-	(*chainpb.Tip)(nil),         // 23: waybill.chain.Tip
+	(*SigningKey)(nil),          // 13: waybill.wire.SigningKey
+	(*CheckCursor)(nil),         // 14: waybill.wire.CheckCursor
+	nil,                         // 15: waybill.wire.ExportSpansResponse.ImportsEntry
+	nil,                         // 16: waybill.wire.CompactCheckpoint.StagedEntry
+	(*chainpb.Span)(nil),        // 17: waybill.chain.Span
+	(*chainpb.Manifest)(nil),    // 18: waybill.chain.Manifest
+	(*chainpb.Plan)(nil),        // 19: waybill.chain.Plan
+	(*api.BackupSchedule)(nil),  // 20: waybill.v1.BackupSchedule
+	(*api.Job)(nil),             // 21: waybill.v1.Job
+	(*chainpb.Ref)(nil),         // 22: waybill.chain.Ref
+	(*chainpb.Pin)(nil),         // 23: waybill.chain.Pin
+	(*chainpb.Tip)(nil),         // 24: waybill.chain.Tip
 }
 var file_api_wire_backup_proto_depIdxs = []int32{
 	1,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
-	16, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
+	17, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
 	8,  // 2: waybill.wire.ExportSpansResponse.receipts:type_name -> waybill.wire.ExportReceipt
-	14, // 3: waybill.wire.ExportSpansResponse.imports:type_name -> waybill.wire.ExportSpansResponse.ImportsEntry
+	15, // 3: waybill.wire.ExportSpansResponse.imports:type_name -> waybill.wire.ExportSpansResponse.ImportsEntry
 	2,  // 4: waybill.wire.ExportProgress.calls:type_name -> waybill.wire.ExportSpansResponse
-	17, // 5: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
-	16, // 6: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
-	18, // 7: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
-	15, // 8: waybill.wire.CompactCheckpoint.staged:type_name -> waybill.wire.CompactCheckpoint.StagedEntry
-	19, // 9: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
-	20, // 10: waybill.wire.ScheduleRow.interim:type_name -> waybill.v1.Job
-	20, // 11: waybill.wire.ScheduleRow.upkeep:type_name -> waybill.v1.Job
-	16, // 12: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
-	16, // 13: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
-	21, // 14: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
-	18, // 15: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
-	16, // 16: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
-	16, // 17: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
+	18, // 5: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
+	17, // 6: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
+	19, // 7: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
+	16, // 8: waybill.wire.CompactCheckpoint.staged:type_name -> waybill.wire.CompactCheckpoint.StagedEntry
+	20, // 9: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
+	21, // 10: waybill.wire.ScheduleRow.interim:type_name -> waybill.v1.Job
+	21, // 11: waybill.wire.ScheduleRow.upkeep:type_name -> waybill.v1.Job
+	17, // 12: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
+	17, // 13: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
+	22, // 14: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
+	19, // 15: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
+	17, // 16: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
+	17, // 17: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
 	10, // 18: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
-	22, // 19: waybill.wire.RestoreCheckpoint.pin:type_name -> waybill.chain.Pin
-	16, // 20: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
-	13, // 21: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
-	23, // 22: waybill.wire.Protection.earlier:type_name -> waybill.chain.Tip
+	23, // 19: waybill.wire.RestoreCheckpoint.pin:type_name -> waybill.chain.Pin
+	17, // 20: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
+	14, // 21: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
+	24, // 22: waybill.wire.Protection.earlier:type_name -> waybill.chain.Tip
 	0,  // 23: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
 	5,  // 24: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
 	5,  // 25: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
@@ -1345,7 +1414,7 @@ func file_api_wire_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_backup_proto_rawDesc), len(file_api_wire_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
