@@ -1,4 +1,4 @@
-import { type Bounds, type Json, type Row, rowOf, type Timestamp } from "./data.js";
+import { type Bounds, type Json, type Row, rowOf, type Timestamp, toBytes } from "./data.js";
 import { type CallOptions, NoAnswer, passes, type Transport } from "./transport.js";
 
 export interface ChangesOptions extends CallOptions {
@@ -15,7 +15,7 @@ export type Change = { row: Row; deleted: boolean; import?: string } | { resolve
 /** If its node fails, a feed goes on at another, with no gap and no repeat. */
 export async function* changes(transport: Transport, bounds: Bounds, { since, until, follow, ...call }: ChangesOptions): AsyncGenerator<Change> {
   // A period comes in key order. Of one that was cut short, all was given up to its last row and its newest time.
-  let cut: { last: Row; newest: Timestamp } | undefined;
+  let cut: { last: Pick<Row, "keyBytes" | "timestamp">; newest: Timestamp } | undefined;
   for (let deadline = transport.deadline(call); ; ) {
     const given = cut?.last;
     const period: Json = cut ? { since, until: cut.newest } : { since, until, follow };
@@ -33,7 +33,8 @@ export async function* changes(transport: Transport, bounds: Bounds, { since, un
         }
         const row = rowOf({ value_base64: "", ...line });
         if (given && (Buffer.compare(row.keyBytes, given.keyBytes) || Number(BigInt(row.timestamp!) - BigInt(given.timestamp!))) <= 0) continue;
-        cut = { last: row, newest: cut && BigInt(cut.newest) > BigInt(row.timestamp!) ? cut.newest : row.timestamp! };
+        const last = { keyBytes: toBytes(row.keyBytes), timestamp: row.timestamp };
+        cut = { last, newest: cut && BigInt(cut.newest) > BigInt(row.timestamp!) ? cut.newest : row.timestamp! };
         yield { row, deleted: line.deleted === true, import: line.import as string | undefined };
       }
       if (!done) throw new NoAnswer("the changes were cut short");

@@ -1,4 +1,4 @@
-import { type Bounds, type Bytes, checkLimit, entryJson, type Row, rowOf, type ScanOptions, type Timestamp } from "./data.js";
+import { type Bounds, type Bytes, checkLimit, entryJson, type Row, rowOf, type ScanOptions, type Timestamp, toBytes } from "./data.js";
 import { type CallOptions, type Deadline, NoAnswer, passes, type Transport } from "./transport.js";
 
 /** Reads at one timestamp. If none is given, the first answer sets it, and no other read may be under way until then. */
@@ -18,18 +18,20 @@ export class Snapshot {
   async *scan(rest: Bounds, { limit, reverse, ...call }: ScanOptions & CallOptions): AsyncGenerator<Row> {
     checkLimit(limit);
     for (let deadline = this.transport.deadline(call); limit !== 0; ) {
-      let last: Row | undefined;
+      let last: Uint8Array | undefined;
       try {
         const request = { ...rest.json(), as_of: this.at, limit, reverse };
         for await (const { line, headers } of this.transport.lines("/v1/scan", request, deadline.leftMs, call.signal)) {
           this.at = headers.get("Waybill-Read-Timestamp") ?? this.at;
           if (line.done) return;
           if (limit !== undefined) limit--;
-          yield (last = rowOf(line));
+          const row = rowOf(line);
+          last = toBytes(row.keyBytes);
+          yield row;
         }
         throw new NoAnswer("the scan was cut short");
       } catch (error) {
-        if (last) [rest, deadline] = [rest.cut(last.keyBytes, reverse).rest, this.transport.deadline(call)];
+        if (last) [rest, deadline] = [rest.cut(last, reverse).rest, this.transport.deadline(call)];
         if (!passes(error) || !(await deadline.backOff())) throw error;
       }
     }

@@ -25,9 +25,10 @@ export class Attempt implements Transaction {
     private readonly deadline: Deadline,
   ) {}
 
-  async get(key: Bytes): Promise<Row | undefined> {
+  async get(given: Bytes): Promise<Row | undefined> {
+    const key = toBytes(given);
     const own = this.writes.get(base64(key));
-    if (own) return own.value && new Row(own.key, own.value);
+    if (own) return own.value && new Row(key, toBytes(own.value));
     this.reads.push(entryJson(key));
     return this.read(() => this.snapshot.get(key, this.deadline));
   }
@@ -38,7 +39,7 @@ export class Attempt implements Transaction {
     checkLimit(limit);
     const bounds = Bounds.of(span);
     const own = new Map([...this.writes].filter(([, w]) => bounds.contains(w.key)));
-    const rows = [...own.values()].flatMap((w) => (w.value ? [new Row(w.key, w.value)] : []));
+    const rows = [...own.values()].flatMap((w) => (w.value ? [new Row(toBytes(w.key), toBytes(w.value))] : []));
     await this.read(async () => {
       // Each of its own writes may hide a stored row.
       const stored = { limit: limit && limit + own.size, reverse, signal: this.deadline.signal };
