@@ -18,10 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// released is the commit of the last release.
-const released = "e96c8f4"
+// The commits of the releases.
+const firstRelease, lastRelease = "e96c8f4", "6de72b7"
 
-func buildReleased(t *testing.T) string {
+func buildReleased(t *testing.T, released string) string {
 	dir := t.TempDir()
 	build := exec.Command("sh", "-ec", `git -C ../.. archive "$0" | tar -xC "$1"; cd "$1"; go build -o waybill ./cmd/waybill`, released, dir)
 	output, err := build.CombinedOutput()
@@ -42,17 +42,21 @@ func contents(t *testing.T, dir string) map[string]string {
 	return files
 }
 
-// The steps are those of CHANGELOG.md, with each mistake that can be made on the way.
-func TestUpgradeFromReleasedProgram(t *testing.T) {
-	current, old, dir := binary, buildReleased(t), t.TempDir()
-	var addresses []string
+func lowAddresses(t *testing.T, count int) (addresses []string) {
 	// Systems give higher ports to outgoing connections, and one might take that of a stopped node.
-	for port := 23500 + rand.IntN(400); len(addresses) < 4; port++ {
+	for port := 23500 + rand.IntN(400); len(addresses) < count; port++ {
 		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
 			addresses = append(addresses, listener.Addr().String())
 			require.NoError(t, listener.Close())
 		}
 	}
+	return addresses
+}
+
+// The steps are those of CHANGELOG.md, with each mistake that can be made on the way.
+func TestUpgradeFromReleasedProgram(t *testing.T) {
+	current, old, dir := binary, buildReleased(t, firstRelease), t.TempDir()
+	addresses := lowAddresses(t, 4)
 	list := strings.Join(addresses[:3], ",")
 	store := func(i int) string { return filepath.Join(dir, fmt.Sprint(i)) }
 	run := func(program string, args ...string) *process {

@@ -20,6 +20,19 @@ const accounts = 24
 
 func account(i int) []byte { return fmt.Appendf(nil, "account/%02d", i) }
 
+// openAccounts gives each account a range of its own.
+func openAccounts(ctx context.Context, db *waybill.DB) error {
+	for i := range accounts {
+		if err := db.Split(ctx, account(i)); err != nil {
+			return err
+		}
+		if _, err := db.Put(ctx, account(i), []byte("0")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // The steps are those of docs/install.md. Each transaction adds one to two accounts in different ranges,
 // so one that is lost, repeated or applied in part shows in the sum.
 func TestRollingRestartFailsNoRequest(t *testing.T) {
@@ -31,21 +44,14 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	db, err := c.Open(ctx)
 	require.NoError(t, err)
 	defer db.Close()
-	for i := range accounts {
-		require.NoError(t, db.Split(ctx, account(i)))
-		_, err := db.Put(ctx, account(i), []byte("0"))
-		require.NoError(t, err)
-	}
+	require.NoError(t, openAccounts(ctx, db))
 
 	var load restartLoad
 	clients, running := errgroup.WithContext(ctx)
 	for range 8 {
 		clients.Go(func() error { return load.run(running, db) })
 	}
-	goOn := func() {
-		want := load.committed.Load() + 100
-		eventually(t, "transactions commit", func() bool { return load.committed.Load() >= want || running.Err() != nil })
-	}
+	goOn := func() { load.awaitCommits(running, t) }
 	for _, n := range c.Nodes {
 		goOn()
 		n.Stop(patience)
@@ -69,6 +75,11 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 type restartLoad struct {
 	committed atomic.Int64
 	stop      atomic.Bool
+}
+
+func (l *restartLoad) awaitCommits(running context.Context, t *testing.T) {
+	want := l.committed.Load() + 100
+	eventually(t, "transactions commit", func() bool { return l.committed.Load() >= want || running.Err() != nil })
 }
 
 func (l *restartLoad) run(ctx context.Context, db *waybill.DB) error {
