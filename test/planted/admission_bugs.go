@@ -38,4 +38,14 @@ var admissionBugs = []bug{
 		[]edit{{"internal/client/route/overdue.go", "return holder != 0 && holder != store", "return holder != 0"}},
 		requestTests, "TestSlowRequestIsSentOnce",
 	},
+	{
+		"P3", "a relay drops the timestamp of a get",
+		[]edit{{"internal/client/route/relays.go", "r.newGet(get.Key, get.Timestamp,", "r.newGet(get.Key, 0,"}},
+		requestTests, "TestGetsThroughRelaysAreOfTheTimeThatWasAskedFor",
+	},
+	{
+		"P10", "a follower that a majority needs waits for its turn to catch up",
+		[]edit{{"internal/ranges/replica/catchup.go", "absent != 0 || r.lead.probes.tries >= probesUntilNeeded || ", ""}},
+		storeTests, "TestFollowerThatAMajorityNeedsIsRecalledAtOnce",
+	},
 }

@@ -76,7 +76,7 @@ func (w *ranges) serve(req *wire.Request, route *wire.Route) *wire.Response {
 	switch {
 	case req.Get != nil:
 		if row := w.rows[string(req.Key)]; row != nil {
-			return &wire.Response{Rows: []*wire.Row{row}}
+			return &wire.Response{Rows: []*wire.Row{row}, Timestamp: req.Get.Timestamp}
 		}
 		return &wire.Response{}
 	case req.Scan != nil, req.Observe != nil:

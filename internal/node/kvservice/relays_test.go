@@ -78,3 +78,34 @@ func TestBusyClientsGoThroughRelaysAndOutlastThem(t *testing.T) {
 		require.Equal(c.t, before, relayed())
 	}, inCells)
 }
+
+// P3, P5: a get that a relay passes on keeps its timestamp, and a read of the present is fresh.
+func TestGetsThroughRelaysAreOfTheTimeThatWasAskedFor(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		var clients []*route.Router
+		for range 50 {
+			clients = append(clients, c.open(6))
+		}
+		time.Sleep(time.Minute)
+		ctx := c.within(10 * time.Second)
+		first, err := clients[0].Commit(ctx, increment("b", 1))
+		require.NoError(c.t, err)
+		var busy sync.WaitGroup
+		defer busy.Wait()
+		before, began := relayed(), time.Now()
+		busy.Go(func() { c.crowd(clients, 4400, time.Second) })
+		for i := 0; time.Since(began) < time.Second; i++ {
+			time.Sleep(time.Millisecond)
+			r := clients[i%len(clients)]
+			_, err := r.Commit(ctx, increment("b", uint64(i+2)))
+			require.NoError(c.t, err)
+			found, err := r.Get(ctx, key("b"), 0)
+			require.NoError(c.t, err)
+			require.Equal(c.t, fmt.Sprint(i+2), string(found.Value))
+			found, err = r.Get(ctx, key("b"), first.Timestamp)
+			require.NoError(c.t, err)
+			require.Equal(c.t, first.Timestamp, found.ReadAt)
+		}
+		require.Greater(c.t, relayed(), before+1000)
+	}, inCells)
+}
