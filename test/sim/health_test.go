@@ -150,3 +150,23 @@ func TestCopyOutlastsTheLogUnderSteadyWrites(t *testing.T) {
 		require.NoError(t, s.awaitHealth(), "after a lost disk")
 	})
 }
+
+// The pace of moves is all that could hold it up.
+func TestTrafficDoesNotHoldUpARepair(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		var bounds [][]byte
+		for i := range 200 {
+			bounds = append(bounds, fmt.Appendf(nil, "z%03d", i))
+		}
+		require.NoError(t, s.db.Split(s.within(patience), bounds...))
+		defer keepCalling(5*time.Millisecond, func(ctx context.Context) { _, _ = s.db.Get(ctx, []byte("k")) })()
+		time.Sleep(10 * time.Second)
+		s.node(3).crash()
+		s.node(3).disk = crashfs.New()
+		s.node(3).start(0)
+		began := time.Now()
+		time.Sleep(time.Second)
+		require.NoError(t, s.awaitHealth())
+		require.Less(t, time.Since(began), 12*time.Second)
+	})
+}

@@ -18,6 +18,8 @@ const (
 	pacedLoad  = 20
 	pacedMoves = 5
 	pacedGifts = 16
+	// A range that lacks a replica gets it at repairHaste times that pace, unless its holder's store is strained.
+	repairHaste = 10
 	// maxTries is how many ranges a store that has a surplus but nowhere to put it looks at in one plan.
 	maxTries = 8 * maxReplicaMoves
 	// failureRest is how long a range is left alone after a move of it failed.
@@ -108,7 +110,7 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range, strained b
 	}
 	// In order of urgency, since they share the limits on moves.
 	r.drain()
-	r.eachHeld(r.repair)
+	r.eachHeld(func(c *candidate) { r.repair(c, strained) })
 	calm := !strained && r.electing <= 2+r.replicas/50
 	if calm {
 		r.eachHeld(r.tidy)

@@ -25,6 +25,8 @@ type planning struct {
 	gave                     map[*store]share
 	replicaMoves, leaseMoves int
 	young, electing          int
+	// hasty is set while a range that lacks a replica is planned for.
+	hasty bool
 }
 
 // share is a part of the cluster's work.
@@ -149,7 +151,14 @@ func (r *planning) bytesOn(s *store) float64  { return s.Bytes + r.gave[s].bytes
 func (r *planning) writesOn(s *store) float64 { return s.Writes + r.gave[s].writes }
 
 func (r *planning) mayMoveReplica() bool {
-	return r.replicaMoves < maxReplicaMoves && len(r.paced) < pacedMoves
+	return r.replicaMoves < maxReplicaMoves && len(r.paced) < r.hastened(pacedMoves)
+}
+
+func (r *planning) hastened(pace int) int {
+	if r.hasty {
+		return repairHaste * pace
+	}
+	return pace
 }
 
 func (r *planning) mayMoveLease() bool { return r.leaseMoves < maxLeaseMoves || r.self.Slow }
@@ -189,7 +198,7 @@ func (r *planning) pace(m Move) bool {
 			gifts++
 		}
 	}
-	if gifts*len(r.self.cell.stores) >= pacedGifts {
+	if gifts*len(r.self.cell.stores) >= r.hastened(pacedGifts) {
 		return false
 	}
 	r.paced = append(r.paced, timedMove{m, r.now})

@@ -29,11 +29,13 @@ func (r *planning) handOver(c *candidate, why string) {
 }
 
 // repair brings a range to Replicas voters, none of them gone or leaving.
-func (r *planning) repair(c *candidate) {
+func (r *planning) repair(c *candidate, strained bool) {
+	gone := slices.IndexFunc(c.voters, func(s *store) bool { return s.Gone && s != r.self })
+	r.hasty = !strained && (gone >= 0 || len(c.voters) < Replicas)
+	defer func() { r.hasty = false }()
 	if !r.mayMoveReplica() {
 		return
 	}
-	gone := slices.IndexFunc(c.voters, func(s *store) bool { return s.Gone && s != r.self })
 	leaving := slices.IndexFunc(c.voters, func(s *store) bool { return s.Leaving && s != r.self })
 	switch {
 	case len(c.voters) > Replicas:
