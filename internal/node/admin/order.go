@@ -74,8 +74,11 @@ func (s *Service) CheckOrder(ctx context.Context, req *api.OrderNodeRequest) (*a
 		return nil, err
 	}
 	p, err := s.readPolicy(ctx)
-	if err != nil || finished(p, req) {
-		return &api.CheckOrderResponse{}, err
+	if err != nil {
+		return nil, err
+	}
+	if finished(p, req) {
+		return s.checkGone(ctx, req.Node)
 	}
 	m, err := s.member(ctx, req.Node)
 	if err != nil {
@@ -95,10 +98,27 @@ func (s *Service) CheckOrder(ctx context.Context, req *api.OrderNodeRequest) (*a
 		return nil, err
 	}
 	remaining := d.remaining()
-	if remaining == "" && kind == wire.Order_DECOMMISSION {
-		err = s.remove(ctx, req.Node)
+	if remaining != "" || kind != wire.Order_DECOMMISSION {
+		return &api.CheckOrderResponse{Remaining: remaining}, nil
 	}
-	return &api.CheckOrderResponse{Remaining: remaining}, err
+	if err := s.remove(ctx, req.Node); err != nil {
+		return nil, err
+	}
+	return s.checkGone(ctx, req.Node)
+}
+
+// checkGone looks for ranges that gained a replica on a node just before its membership ended. Their holders replace
+// those as they would a dead node's.
+func (s *Service) checkGone(ctx context.Context, node uint32) (*api.CheckOrderResponse, error) {
+	d := &departure{node: node, kind: wire.Order_DECOMMISSION}
+	err := s.visitRanges(ctx, keys.All, func(r *wire.Route) error {
+		// A range that is not served is waited for only if it is known to have the node, as when that held its lease.
+		if r.Range.Id != 0 && d.concerns(r.Range) {
+			d.left = append(d.left, r.Range)
+		}
+		return nil
+	})
+	return &api.CheckOrderResponse{Remaining: d.remaining()}, err
 }
 
 // checkStands fails if another operator has overruled an order.
@@ -109,8 +129,7 @@ func checkStands(p *wire.Policy, node uint32, kind wire.Order_Kind) error {
 	return nil
 }
 
-// remove ends a node's membership. Should a range have gained a replica there since it was asked,
-// its holder replaces that as it would a dead one.
+// remove ends a node's membership.
 func (s *Service) remove(ctx context.Context, node uint32) error {
 	everyone := s.cfg.Members.Everyone()
 	_, err := s.updatePolicy(ctx, func(p *wire.Policy) error {
