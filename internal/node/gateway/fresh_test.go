@@ -31,9 +31,11 @@ func (c slowConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// A commit across ranges is acknowledged before its parts are resolved, and may lie above the clock of their
-// holder. The first read must cover it although it is of another key.
-func TestFirstReadIsFreshForItsRange(t *testing.T) {
+var anchor, part, other = []byte("a"), []byte("z"), []byte("y")
+
+// startApart returns a cluster in which the clock of anchor's holder is ahead of that of the other two keys', and a stub
+// that calls the latter.
+func startApart(t *testing.T) (*waybill.DB, api.KVClient) {
 	t.Parallel()
 	ctx := t.Context()
 	var slow atomic.Bool
@@ -52,8 +54,7 @@ func TestFirstReadIsFreshForItsRange(t *testing.T) {
 	})
 	db, err := waybill.Open(ctx, c.Endpoints())
 	require.NoError(t, err)
-	defer db.Close()
-	anchor, part, other := []byte("a"), []byte("z"), []byte("y")
+	t.Cleanup(func() { db.Close() })
 	require.NoError(t, db.Split(ctx, []byte("m")))
 	// The balancer leaves a lease alone only if it was moved by hand, so each goes by way of node 2.
 	require.Eventually(t, func() bool {
@@ -62,7 +63,42 @@ func TestFirstReadIsFreshForItsRange(t *testing.T) {
 	}, time.Minute, 50*time.Millisecond)
 
 	slow.Store(true)
-	client := stub(t, c.Endpoints()[0])
+	return db, stub(t, c.Endpoints()[0])
+}
+
+// A first read may miss a commit in another range. Both of the manual's ways to only read must see it.
+func TestTransactionThatOnlyReadsMissesNoCommit(t *testing.T) {
+	db, client := startApart(t)
+	ctx := t.Context()
+	for i := range 10 {
+		value := []byte(strconv.Itoa(i))
+		_, err := db.Put(ctx, anchor, value)
+		require.NoError(t, err)
+		first, err := client.Get(ctx, &api.GetRequest{Key: other})
+		require.NoError(t, err)
+		now, err := client.Now(ctx, &api.NowRequest{})
+		require.NoError(t, err)
+
+		second, err := client.Get(ctx, &api.GetRequest{Key: anchor, AsOf: first.ReadTimestamp})
+		require.NoError(t, err)
+		_, err = client.Txn(ctx, &api.TxnRequest{ReadTimestamp: first.ReadTimestamp, ReadSpans: []*api.KeySpan{{From: anchor, To: []byte("b")}, {From: other, To: part}}})
+		if string(second.Row.GetValue()) == string(value) {
+			require.NoError(t, err)
+		} else {
+			require.True(t, api.HasCode(err, api.Code_CONFLICT), "a stale snapshot committed: %v", err)
+		}
+
+		second, err = client.Get(ctx, &api.GetRequest{Key: anchor, AsOf: now.Timestamp})
+		require.NoError(t, err)
+		require.Equal(t, value, second.Row.GetValue())
+	}
+}
+
+// A commit across ranges is acknowledged before its parts are resolved, and may lie above the clock of their
+// holder. The first read must cover it although it is of another key.
+func TestFirstReadIsFreshForItsRange(t *testing.T) {
+	db, client := startApart(t)
+	ctx := t.Context()
 	for i := range 10 {
 		value := []byte(strconv.Itoa(i))
 		committed, err := db.Exec(ctx, waybill.NewTxn().Put(anchor, value).Put(part, value))
