@@ -15,6 +15,8 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 const year = 365 * 24 * time.Hour
@@ -268,5 +270,45 @@ func TestOnlyVoterServesAfterARestartBesideALostLearner(t *testing.T) {
 			require.NoError(t, s.db.Abandon(s.within(patience), 2))
 		}
 		require.NoError(t, s.put("k"))
+	})
+}
+
+// One clock is hours off, and a new client knows only that node.
+func TestClientsTakeNoTimeFromAWrongClock(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		for _, skew := range []time.Duration{-5 * time.Hour, 5 * time.Hour} {
+			s.terminate(s.node(1))
+			s.node(1).skew.Store(int64(skew))
+			s.node(1).start(0)
+			time.Sleep(5 * time.Second)
+			require.WithinDuration(t, time.Now(), hlc.Time(s.node(1).process.node.KV().Router().Time()), time.Second, "the node's own calls")
+			router, err := route.Open(s.within(patience), s.endpoints()[:1], rpc.Options{Dial: s.network.open("c3").dial})
+			require.NoError(t, err)
+			require.WithinDuration(t, time.Now(), hlc.Time(router.Time()), time.Second)
+			router.Close()
+		}
+	})
+}
+
+// The clocks agree exactly at all times. The holders answer so slowly that a node waits out the clocks instead.
+func TestNowCoversCommitsAfterAllClocksStepBack(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		for i, a := range s.machines {
+			defer s.network.slow([]path{{a.address, s.machines[(i+1)%3].address}, {s.machines[(i+1)%3].address, a.address}}, 40*time.Millisecond)()
+		}
+		for round := range time.Duration(4) {
+			require.NoError(t, s.put("k"))
+			for _, m := range s.machines {
+				m.skew.Store(int64(-(round + 1) * 2 * time.Second))
+			}
+			for _, m := range s.machines {
+				committed, err := s.db.Put(s.within(patience), []byte("k"), nil)
+				require.NoError(t, err)
+				now, err := m.process.node.KV().Router().Now(s.within(patience))
+				require.NoError(t, err)
+				require.GreaterOrEqual(t, now, hlc.Timestamp(committed))
+			}
+			time.Sleep(3 * time.Second)
+		}
 	})
 }

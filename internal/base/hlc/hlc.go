@@ -93,8 +93,8 @@ func (c *Clock) Await(ctx context.Context, t Timestamp) error {
 }
 
 // Settled returns a timestamp at or above every commit acknowledged before the call, on any node
-// whose clock is within MaxOffset of this one. It takes that long.
+// whose clock is within MaxOffset of this one. It takes that long or, if the clocks have been set back, until they are where they were.
 func (c *Clock) Settled(ctx context.Context) (Timestamp, error) {
-	t := max(c.Now(), Add(c.Wall(), MaxOffset))
+	t := max(c.Now(), Add(c.highestWall(), MaxOffset))
 	return t, c.Await(ctx, t)
 }

@@ -3,6 +3,7 @@ package route
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -18,6 +19,8 @@ const (
 	maxObserved     = 4096
 	observeParallel = 128
 	observeAlone    = 50 * time.Millisecond
+	// Waiting out the clocks takes longer than longestSettling only if they have been set back.
+	longestSettling = 3 * time.Second
 )
 
 var errManyRanges = errors.New("too many ranges to ask each")
@@ -25,7 +28,7 @@ var errManyRanges = errors.New("too many ranges to ask each")
 // Time estimates the cluster's time without asking anyone, whatever this machine's clock says.
 func (r *Router) Time() hlc.Timestamp {
 	if r.node != nil {
-		return r.node.Clock.Now()
+		return r.node.Clock.Trusted()
 	}
 	return hlc.Timestamp(r.clockOffset.Load() + int64(time.Since(r.started)))
 }
@@ -46,13 +49,13 @@ func (r *Router) offsetOf(clock hlc.Timestamp) int64 {
 // call (T2), and at which every range can be read.
 func (r *Router) Now(ctx context.Context) (hlc.Timestamp, error) {
 	if r.manyRanges.Load() {
-		return r.settled(ctx)
+		return r.settledOrObserved(ctx)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	observed := make(chan hlc.Timestamp, 1) // gets zero on failure
 	started := r.tasks.Go(func(context.Context) {
-		now := r.observe(ctx)
+		now := r.observe(ctx, maxObserved)
 		observed <- now
 		if now != 0 {
 			cancel()
@@ -66,7 +69,7 @@ func (r *Router) Now(ctx context.Context) (hlc.Timestamp, error) {
 		if now != 0 {
 			return now, nil
 		}
-		return r.settled(ctx)
+		return r.settledOrObserved(ctx)
 	case <-time.After(observeAlone):
 	}
 	now, err := r.settled(ctx)
@@ -80,15 +83,29 @@ func (r *Router) Now(ctx context.Context) (hlc.Timestamp, error) {
 	return 0, err
 }
 
-// observe asks every range that can decide a user's transaction. It returns zero if it fails.
-func (r *Router) observe(ctx context.Context) hlc.Timestamp {
+// settledOrObserved asks every range, however many, only if the clocks cannot be waited out.
+func (r *Router) settledOrObserved(ctx context.Context) (hlc.Timestamp, error) {
+	brief, cancel := context.WithTimeout(ctx, longestSettling)
+	defer cancel()
+	now, err := r.settled(brief)
+	if err == nil || brief.Err() == nil || ctx.Err() != nil {
+		return now, err
+	}
+	if now = r.observe(ctx, math.MaxInt); now != 0 {
+		return now, nil
+	}
+	return r.settled(ctx)
+}
+
+// observe asks every range that can decide a user's transaction, if those are few enough. It returns zero if it fails.
+func (r *Router) observe(ctx context.Context, most int) hlc.Timestamp {
 	var count int
 	lowest, highest := hlc.Max, hlc.Timestamp(0)
 	t := walk{router: r, mutex: make(chan struct{}, 1)}
 	t.build = func(span.Span) *wire.Request { return &wire.Request{Observe: &wire.Observe{}} }
 	t.got = func(_ span.Span, resp *wire.Response) error {
 		lowest, highest = min(lowest, resp.Timestamp), max(highest, resp.Timestamp)
-		if count++; count > maxObserved {
+		if count++; count > most {
 			r.manyRanges.Store(true)
 			return errManyRanges
 		}

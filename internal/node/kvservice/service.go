@@ -47,7 +47,7 @@ func (r routingService) Now(ctx context.Context, _ *wire.NowRequest) (*wire.NowR
 
 func (r routingService) Nodes(context.Context, *wire.NodesRequest) (*wire.NodesResponse, error) {
 	s := r.server
-	list := &wire.NodesResponse{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Now()}
+	list := &wire.NodesResponse{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Trusted()}
 	var cells map[wire.StoreID]uint32
 	if s.node.Cells != nil {
 		cells = s.node.Cells()

@@ -59,7 +59,7 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	conn.OnProgress(st.noteProgress)
 	st.granted = min(s.admission.Credit(), firstCredit)
 	_, st.moveSeq = s.store.MovesSince(0)
-	if conn.Send(&wire.ResponseBatch{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Now(), Credit: uint32(st.granted)}) != nil {
+	if conn.Send(&wire.ResponseBatch{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Trusted(), Credit: uint32(st.granted)}) != nil {
 		return nil
 	}
 	s.tasks.Go(func(context.Context) { st.receive() })
@@ -266,7 +266,7 @@ func (st *stream) write() {
 	}
 	for _, f := range st.frames {
 		size, news := f.Size(), &st.news
-		news.Clock, news.GapUs, news.Crowded = s.node.Clock.Now(), uint32(s.gaps.wanted().Microseconds()), s.gaps.crowded.Load()
+		news.Clock, news.GapUs, news.Crowded = s.node.Clock.Trusted(), uint32(s.gaps.wanted().Microseconds()), s.gaps.crowded.Load()
 		news.Moves, st.moveSeq = s.store.MovesSince(st.moveSeq)
 		if news.Credit = 0; st.granted != s.admission.Credit() {
 			st.granted = s.admission.Credit()

@@ -28,8 +28,9 @@ type bound struct {
 	// agreed is the ceiling that the clocks allowed at agreedAt. It moves on with the monotonic clock.
 	agreed   hlc.Timestamp
 	agreedAt time.Duration
-	// bridged says that agreed has been carried over the time for which the store was down.
-	bridged bool
+	// informed says that other clocks have had their say since the start, and bridged that this store's has been among
+	// them, so that agreed has been carried over the time for which the store was down.
+	informed, bridged bool
 	// ofAll follows the majority of all the clocks, and ofHeard that of those which are heard.
 	ofAll, ofHeard leap
 }
@@ -51,6 +52,10 @@ func (l *leap) lasted(shown bool, now time.Duration) time.Duration {
 
 // at returns the agreed ceiling, carried forward.
 func (b *bound) at(mono time.Duration) hlc.Timestamp { return hlc.Add(b.agreed, mono-b.agreedAt) }
+
+func (b *bound) agreement(mono time.Duration) hlc.Agreement {
+	return hlc.Agreement{Time: hlc.Add(b.at(mono), -Period), Limit: b.at(mono), Stale: !b.informed}
+}
 
 // readings returns, in order, the ceilings that this store's clock and those of the peers that it hears allow now. It
 // also counts the stores that should be heard.
@@ -92,6 +97,7 @@ func (m *machine) agreedCeiling(now instant) hlc.Timestamp {
 		agreed = max(agreed, ofHeard)
 	}
 	b.agreed, b.agreedAt = agreed, now.mono
+	b.informed = b.informed || max(ofAll, ofHeard) != 0
 	b.bridged = b.bridged || max(ofAll, ofHeard) != 0 && own < hlc.Add(agreed, Period)
 	return min(own, agreed)
 }

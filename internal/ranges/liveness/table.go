@@ -165,8 +165,7 @@ func (t *Table) step(input func(instant)) {
 }
 
 func (t *Table) announce(out output) {
-	ceiling := t.machine.bound.at(t.Mono())
-	t.cfg.Clock.Agree(hlc.Add(ceiling, -Period), ceiling)
+	t.cfg.Clock.Agree(t.machine.bound.agreement(t.Mono()))
 	t.settled.Store(t.machine.settled)
 	t.allVouched.Store(t.machine.allVouched())
 	if ok := t.machine.clockOK; t.clockOK.Swap(ok) != ok {

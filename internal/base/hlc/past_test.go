@@ -18,7 +18,7 @@ func TestOnlyAJumpThatLastsMakesAnythingOld(t *testing.T) {
 		run := func(ahead, lasting time.Duration) time.Time {
 			for skew = ahead; lasting > 0; lasting -= time.Second {
 				time.Sleep(time.Second)
-				c.Agree(c.Wall(), Max)
+				c.Agree(Agreement{Time: c.Wall(), Limit: Max})
 			}
 			return Time(c.Steady(month))
 		}
@@ -38,7 +38,7 @@ func TestClockFollowsNoTimeThatIsNotAgreed(t *testing.T) {
 		c := NewClock(func() time.Time { return time.Now().Add(ahead) })
 		time.Sleep(time.Minute)
 		agreed := Timestamp(time.Now().UnixNano())
-		c.Agree(agreed, Add(agreed, time.Second))
+		c.Agree(Agreement{Time: agreed, Limit: Add(agreed, time.Second)})
 		require.False(t, c.Observe(c.Wall()))
 		require.Equal(t, agreed, c.Steady(time.Second))
 		ahead = 0
