@@ -31,13 +31,32 @@ func (db *DB) Revert(ctx context.Context, s span.Span, to hlc.Timestamp, dryRun 
 	if to == 0 {
 		return Reverted{}, api.Errorf(api.Code_INVALID, "a revert needs a time to go back to")
 	}
+	if err := db.checkCovered(ctx, s, to); err != nil {
+		return Reverted{}, err
+	}
 	r := reverter{db: db, dryRun: dryRun}
 	err := r.run(ctx, db.Scan(ctx, s, ScanOptions{At: to}), db.Scan(ctx, s, ScanOptions{}))
+	if api.HasCode(err, api.Code_NOT_COVERED) && r.done.At != 0 {
+		return r.done, api.Errorf(api.Code_OUTCOME_UNKNOWN, "the revert stopped part-way, since its time has left the history meanwhile; "+
+			"revert to a later time, or restore from a backup: %v", err)
+	}
 	if err != nil && r.done.At != 0 || api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
 		err = api.Errorf(api.Code_OUTCOME_UNKNOWN, "the revert may have stopped part-way; to finish it, run it again with the timestamp %d "+
 			"(a time relative to now has moved on): %v", to, err)
 	}
 	return r.done, err
+}
+
+// checkCovered asks each range of a span whether it still has a time, since they give up history at different moments.
+func (db *DB) checkCovered(ctx context.Context, s span.Span, at hlc.Timestamp) error {
+	c, err := newCursor(s, ScanOptions{Limit: 1})
+	for err == nil && !c.done() {
+		var resp *wire.Response
+		if resp, err = db.page(ctx, c.request(at, 0)); err == nil {
+			c.rest.Start = resp.Bound
+		}
+	}
+	return err
 }
 
 type reverter struct {

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
 type watchedConn struct {
@@ -47,4 +49,29 @@ func TestRevertThatStopsPartWayNamesItsTimestamp(t *testing.T) {
 	_, err = db.Revert(ctx, waybill.Span{}, then)
 	require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
 	require.ErrorContains(t, err, "the timestamp "+then.String())
+}
+
+// Ranges collect their history at different moments, and such a revert could never be finished.
+func TestRevertToATimeThatOneRangeHasGivenUpChangesNothing(t *testing.T) {
+	f := start(t, 1, []string{"z"})
+	add := waybill.NewTxn()
+	for i := range 25_000 {
+		add.Put([]byte(strconv.Itoa(i)), nil)
+	}
+	_, err := f.Exec(f.ctx, add)
+	require.NoError(t, err)
+	then := f.put("z", "old")
+	for i := range 25_000 {
+		add.Writes[i].Value = []byte("new")
+	}
+	_, err = f.Exec(f.ctx, add)
+	require.NoError(t, err)
+	collect := &wire.Collect{Oldest: uint64(f.put("z", "new"))}
+	_, err = f.cluster.KV(0).Router().Do(f.ctx, &wire.Request{Key: keys.User([]byte("z")), End: keys.Users.End, Collect: collect})
+	require.NoError(t, err)
+
+	done, err := f.Revert(f.ctx, waybill.Span{}, then)
+	require.ErrorIs(t, err, waybill.ErrNotCovered)
+	require.Zero(t, done.Timestamp)
+	require.Equal(t, "new", f.text(f.Get(f.ctx, []byte("0"))))
 }
