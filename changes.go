@@ -39,7 +39,7 @@ func events(batches iter.Seq2[feed.Batch, error]) iter.Seq2[Event, error] {
 					return
 				}
 			}
-			if len(batch.Versions) == 0 && !yield(Event{Resolved: Timestamp(batch.Resolved)}, err) {
+			if (batch.Resolved != 0 || err != nil) && !yield(Event{Resolved: Timestamp(batch.Resolved)}, err) {
 				return
 			}
 		}

@@ -119,7 +119,7 @@ func (f *reader) exportPiece(ctx context.Context, rest span.Span, give func(bloc
 				return err
 			}
 			rest.Start = span.Next(resp.Resume)
-		case len(resp.Block) > 0 && !give(resp.Block) || len(resp.Resume) == 0:
+		case len(resp.Block)+len(resp.Resume) > 0 && !give(resp.Block) || len(resp.Resume) == 0:
 			return nil
 		default:
 			rest.Start = resp.Resume

@@ -38,7 +38,8 @@ type Options struct {
 	Ahead int
 }
 
-// Batch is some versions, each key's oldest first, or else word that all up to Resolved have been given.
+// Batch is some versions, each key's oldest first, or else word that all up to Resolved have been given. One with
+// neither shows only that the feed is getting on.
 type Batch struct {
 	Versions []rows.Entry
 	Resolved hlc.Timestamp

@@ -40,9 +40,13 @@ func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send
 	options := feed.Options{
 		Span: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), Since: req.Since, Until: req.Until, Follow: req.Follow, Ahead: feedAhead,
 	}
+	pulse := newPulse()
 	for batch, err := range feed.Read(ctx, s.db, options) {
 		if err != nil {
 			return err
+		}
+		if !pulse.sends(len(batch.Versions) == 0 && batch.Resolved == 0) {
+			continue
 		}
 		resp := &api.ChangesResponse{Resolved: batch.Resolved}
 		for _, v := range batch.Versions {
@@ -79,6 +83,8 @@ func (s *service) httpChanges(w http.ResponseWriter, r *http.Request) error {
 		}
 		if resp.Resolved != 0 {
 			_ = apijson.Write(out, apijson.Resolved(resp.Resolved))
+		} else if len(resp.Versions) == 0 {
+			writePulse(out)
 		}
 		if err := out.Flush(); err != nil {
 			return err

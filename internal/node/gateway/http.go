@@ -135,6 +135,8 @@ func (s *service) httpScan(w http.ResponseWriter, r *http.Request) error {
 			w.Header().Set("Content-Type", "application/x-ndjson")
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			w.Header().Set("Waybill-Read-Timestamp", strconv.FormatUint(resp.ReadTimestamp, 10))
+		} else if len(resp.Rows) == 0 {
+			writePulse(w)
 		}
 		var lines bytes.Buffer
 		for _, row := range resp.Rows {

@@ -42,6 +42,7 @@ type scan struct {
 	done    bool
 	// stride, unless zero, is the most rows to read at a time for a caller who has been slow.
 	stride int
+	pulse  pulse
 
 	send func(*api.ScanResponse) error
 	// abort makes a send fail. Without it, one fails when the scan returns.
@@ -51,7 +52,7 @@ type scan struct {
 // scan calls send at least once, unless it fails first.
 func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api.ScanResponse) error, abort func()) error {
 	sc := &scan{
-		service: s, rest: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), send: send, abort: abort,
+		service: s, rest: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), send: send, abort: abort, pulse: newPulse(),
 		options: kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse, FreshRange: true},
 	}
 	return s.admit(func() error {
@@ -90,7 +91,7 @@ func (sc *scan) sendPages(ctx context.Context) (slow *sending, err error) {
 		if err != nil {
 			return nil, err
 		}
-		for rows := page.Rows; !sc.options.Begun || len(rows) > 0; {
+		for rows, more := page.Rows, sc.pulse.sends(sc.options.Begun && len(page.Rows) == 0); more; more = len(rows) > 0 {
 			resp, size := oneMessage(rows)
 			rows, resp.ReadTimestamp = rows[len(resp.Rows):], page.At
 			sc.pass(resp)
