@@ -2,9 +2,8 @@ package waybill
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
+	"strings"
 	"sync"
 
 	"github.com/tallowmere/waybill/api"
@@ -108,6 +107,9 @@ type Verified struct {
 	// End and Head are those of the newest link.
 	End  Timestamp
 	Head string
+	// Unproven is empty if the expected heads vouch for all that reads up to their ends use. Otherwise it names, with spaces
+	// between them, the manifests that they cannot vouch for, because an earlier release began their chains.
+	Unproven string
 }
 
 // VerifyOptions shape a verification.
@@ -133,18 +135,18 @@ func (a *Archive) VerifyWatching(ctx context.Context, watch func(read uint64)) (
 func (a *Archive) VerifyWith(ctx context.Context, o VerifyOptions) (Verified, error) {
 	var expected [][]byte
 	for _, head := range o.Expect {
-		hash, err := hex.DecodeString(head)
-		if err != nil || len(hash) != sha256.Size {
-			return Verified{}, api.Errorf(api.Code_INVALID, "%q is not a link's head, which has 64 hexadecimal digits", head)
+		parsed, err := chain.ParseHead(head)
+		if err != nil {
+			return Verified{}, err
 		}
-		expected = append(expected, hash)
+		expected = append(expected, parsed)
 	}
 	store := a.store
 	if o.Watch != nil {
 		store = &watchedStore{Store: store, watch: o.Watch}
 	}
 	r, err := archive.Verify(ctx, store, expected...)
-	return Verified{r.Links, r.Versions, r.Bytes, Timestamp(r.End), r.Head}, err
+	return Verified{r.Links, r.Versions, r.Bytes, Timestamp(r.End), r.Head, strings.Join(r.Unproven, " ")}, err
 }
 
 type watchedStore struct {

@@ -33,11 +33,13 @@ type Report struct {
 	// End and Head are those of the newest link.
 	End  hlc.Timestamp
 	Head string
+	// Unproven names the manifests that an expected head cannot vouch for, because their chains are not signed.
+	Unproven []string
 }
 
 // Verify reads back every byte that the backup under a URL refers to. It fails with DAMAGED, naming
-// each damaged link and file, or with whatever kept it from reading. It also fails unless the backup has
-// the links with the expected hashes.
+// each damaged link and file, or with whatever kept it from reading. It also fails unless the expected
+// heads, as chain.ParseHead gives them, vouch for the backup.
 func Verify(ctx context.Context, store blob.Store, expected ...[]byte) (report Report, failure error) {
 	v := verification{passed: map[string]uint64{}}
 	for range maxVerifications {
@@ -76,11 +78,12 @@ func (v *verification) run(ctx context.Context, store blob.Store, s inventory, e
 	var report Report
 	var trees []tree
 	failures := slices.Concat(s.catalog.Damage(), s.unusable, []error{verifyMarker(chain.OwnerName, owner, &chainpb.Owner{})})
-	for _, hash := range expected {
-		if !s.catalog.Holds(hash) {
-			failures = append(failures, api.Errorf(api.Code_DAMAGED, "no link has the head %x: that link is lost or has expired, or this is another backup", hash))
-		}
+	for _, head := range expected {
+		unproven, err := s.catalog.Vouch(head)
+		report.Unproven, failures = append(report.Unproven, unproven...), append(failures, err)
 	}
+	slices.Sort(report.Unproven)
+	report.Unproven = slices.Compact(report.Unproven)
 	for _, c := range s.catalog {
 		listed := map[uint64]uint32{}
 		for _, l := range slices.Backward(c.Links) {

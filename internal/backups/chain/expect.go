@@ -2,15 +2,11 @@ package chain
 
 import (
 	"cmp"
-	"encoding/hex"
 	"fmt"
 	"slices"
 
 	"github.com/tallowmere/waybill/api/chainpb"
 )
-
-// Head returns the link's hash as users see it.
-func (l Link) Head() string { return hex.EncodeToString(l.Hash) }
 
 // Tip returns how far a chain has come whose last link is l.
 func (l Link) Tip() *chainpb.Tip {

@@ -111,6 +111,10 @@ func (m *merger) compact(ctx context.Context, joinOnly bool) (*chain.Chain, erro
 
 // mergeAll publishes a merged link for each run, and adds them to target.
 func (m *merger) mergeAll(ctx context.Context, target *chain.Chain, runs []chain.Run) error {
+	signer, err := m.signerFor(ctx, *target)
+	if err != nil {
+		return err
+	}
 	names, files := make([]string, len(runs)), make([][]byte, len(runs))
 	phase := fmt.Sprintf("merging %d links at a time", runs[0].Len())
 	var done atomic.Uint64
@@ -122,13 +126,14 @@ func (m *merger) mergeAll(ctx context.Context, target *chain.Chain, runs []chain
 			merged, plan := target.DraftMerged(run)
 			err := m.write(ctx, merged, plan, wire.BackupWorkerClient.CompactUnit, func(int) {})
 			if names[i] = chain.MergedName(merged); err == nil {
+				signer.SignMerged(merged)
 				files[i], err = m.publish(ctx, names[i], merged)
 			}
 			m.handle.Report(phase, done.Add(1), uint64(len(runs)), "runs")
 			return err
 		})
 	}
-	err := group.Wait()
+	err = group.Wait()
 	for i := 0; i < len(runs) && err == nil; i++ {
 		err = target.AddMerged(names[i], files[i])
 	}

@@ -56,6 +56,9 @@ func (r *run) draft(ctx context.Context, catalog chain.Catalog, now hlc.Timestam
 	// A full link holds history before it asks how much there is (B8).
 	if draft.Link == 0 {
 		draft.Reason = r.saved.Reason
+		if err := r.beginSigned(ctx, draft, catalog); err != nil {
+			return err
+		}
 		if err := r.save(ctx); err != nil {
 			return err
 		}

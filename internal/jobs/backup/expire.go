@@ -122,9 +122,13 @@ func (m *merger) rebase(ctx context.Context, target *chain.Chain, link uint32, c
 	if m.saved.Chain != 0 && m.saved.Chain != target.Number {
 		return nil // All of a job's objects go when its chain expires.
 	}
+	signer, err := m.signerFor(ctx, *target)
+	if err != nil {
+		return err
+	}
 	base, plan := target.DraftBase(link)
 	place := chain.ID{Chain: target.Number, Link: link}
-	err := m.pinned(ctx, target, func() error {
+	err = m.pinned(ctx, target, func() error {
 		if err := m.checkPlace(ctx, place); err != nil {
 			return err
 		}
@@ -139,6 +143,7 @@ func (m *merger) rebase(ctx context.Context, target *chain.Chain, link uint32, c
 		if err := m.checkPlace(ctx, place); err != nil {
 			return err
 		}
+		signer.Sign(base)
 		_, err := m.publish(ctx, place.BaseName(), base)
 		return err
 	})

@@ -18,13 +18,17 @@ import (
 // join shortens a long chain, and leaves target as that then is.
 func (m *merger) join(ctx context.Context, target *chain.Chain) error {
 	for runs := target.Joins(m.Limits.maxLinks()); len(runs) > 0; runs = target.Joins(m.Limits.maxLinks()) {
+		signer, err := m.signerFor(ctx, *target)
+		if err != nil {
+			return err
+		}
 		var done atomic.Uint64
 		group, groupCtx := errgroup.WithContext(ctx)
 		group.SetLimit(runsAtOnce)
 		for _, run := range runs {
 			group.Go(func() error {
 				defer func() { m.handle.Report("joining links", done.Add(1), uint64(len(runs)), "runs") }()
-				return m.joinRun(groupCtx, *target, run)
+				return m.joinRun(groupCtx, *target, run, signer)
 			})
 		}
 		if err := group.Wait(); err != nil {
@@ -46,7 +50,7 @@ func (m *merger) join(ctx context.Context, target *chain.Chain) error {
 }
 
 // joinRun publishes a joined link once that has been read back, since the links that it replaces will go.
-func (m *merger) joinRun(ctx context.Context, target chain.Chain, run chain.Run) error {
+func (m *merger) joinRun(ctx context.Context, target chain.Chain, run chain.Run, signer chain.Signer) error {
 	joined, plan := target.DraftJoined(run)
 	written := &chainpb.Merged{}
 	if err := m.write(ctx, written, plan, joinUnit, func(int) {}); err != nil {
@@ -61,6 +65,7 @@ func (m *merger) joinRun(ctx context.Context, target chain.Chain, run chain.Run)
 	if joined.Made, err = systable.Now(ctx, m.DB); err != nil {
 		return err
 	}
+	signer.Sign(joined)
 	_, err = m.publish(ctx, link.Name(), joined)
 	return err
 }

@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"slices"
 	"time"
 
@@ -114,7 +113,7 @@ func (s *Service) GetLastLink(ctx context.Context, req *api.GetLastLinkRequest) 
 		return nil, err
 	}
 	p, err := readProtection(ctx, s.cfg.DB, location)
-	return &api.GetLastLinkResponse{Chain: p.GetChain(), Link: p.GetLink(), Head: hex.EncodeToString(p.GetHead())}, err
+	return &api.GetLastLinkResponse{Chain: p.GetChain(), Link: p.GetLink(), Head: chain.FormatHead(p.GetHead(), p.GetKey())}, err
 }
 
 // Load is archive.Load with what the cluster knows: a chain that lacks a link which it published is damaged.
@@ -176,7 +175,7 @@ func (r *run) protect(ctx context.Context, link chain.Link) error {
 		}
 		p := &wire.Protection{
 			Version: protectionVersion, Chain: link.Chain, Link: link.Link, Head: link.Hash, Scope: link.Scope, End: link.End,
-			Url: r.location.String(), Covered: reached, Reason: link.Reason, Earlier: link.Earlier,
+			Url: r.location.String(), Covered: reached, Reason: link.Reason, Earlier: link.Earlier, Key: link.Key,
 		}
 		for _, t := range tipsOf(old) {
 			if t.Chain < link.Chain && (old.Chain == link.Chain || t.End > link.End) {

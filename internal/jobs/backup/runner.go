@@ -193,6 +193,11 @@ func (r *run) addLink(ctx context.Context, catalog chain.Catalog, claimed <-chan
 	if err := archive.See(ctx, r.store, manifest); err != nil {
 		return chain.Link{}, err
 	}
+	signer, err := r.signer(ctx)
+	if err != nil {
+		return chain.Link{}, err
+	}
+	signer.Sign(manifest)
 	r.saved.Publishing = true
 	if err := r.save(ctx); err != nil {
 		return chain.Link{}, err

@@ -89,6 +89,8 @@ type Config struct {
 	Idle   func() time.Duration
 	Rate   func() uint64
 	Logger *slog.Logger
+	// AllSign reports whether every node's release signs manifests.
+	AllSign func(context.Context) (bool, error)
 }
 
 // Service is one node's api.BackupsServer and wire.BackupWorkerServer.

@@ -42,7 +42,8 @@ func (inc *incarnation) startServices() {
 	backups := backup.New(backup.Config{
 		Cluster: admin.ClusterName(inc.identity.Cluster), DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives,
 		Limits: inc.cfg.Limits.Backup, Logger: inc.log, Idle: inc.meter.Idle,
-		Rate: func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate },
+		Rate:    func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate },
+		AllSign: inc.allSignBackups,
 	})
 	api.RegisterBackupsServer(inc.server, backups)
 	wire.RegisterBackupWorkerServer(inc.server, backups)

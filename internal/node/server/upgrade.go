@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
@@ -70,6 +71,14 @@ func (inc *incarnation) raiseClusterVersion(ctx context.Context) {
 			inc.log.Info("every node has been upgraded", "cluster_version", raised)
 		}
 	}
+}
+
+// allSignBackups does not wait for the version's next raise: a new cluster's first chain would go unsigned.
+func (inc *incarnation) allSignBackups(ctx context.Context) (all bool, err error) {
+	if inc.members.ClusterVersion() < protocol.Second && enrol.CommonVersion(inc.members, 0) >= protocol.Second {
+		err = enrol.RaiseVersion(ctx, inc.db, inc.members)
+	}
+	return inc.members.ClusterVersion() >= protocol.Second, err
 }
 
 // clearVacantRange deletes the rows of the first release's directory, if this store has a replica of their range.

@@ -1,0 +1,61 @@
+package restore_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/node/server"
+)
+
+func (c *cluster) requireVouches(head string) {
+	parsed, err := chain.ParseHead(head)
+	require.NoError(c.t, err)
+	report, err := archive.Verify(c.t.Context(), c.store(chainURL), parsed)
+	require.NoError(c.t, err)
+	require.Empty(c.t, report.Unproven)
+}
+
+// B13.
+func TestKeptHeadVouchesForAllThatTheClusterAddsLater(t *testing.T) {
+	c := seeded(t, 1, func(cfg *server.Config) {
+		cfg.Limits.Backup.MaxLinks, cfg.Limits.Backup.KeepJoined = 10, time.Nanosecond
+	})
+	var links []waybill.Link
+	for i := range 70 {
+		c.write(state{"k/000": fmt.Sprint(i)})
+		links = append(links, c.backUp())
+	}
+	compacted, err := c.db.CompactBackup(t.Context(), chainURL)
+	require.NoError(t, err)
+	require.Equal(t, 64, compacted.Joined)
+	c.requireVouches(links[30].Head)
+	c.requireVouches(links[69].Head)
+
+	full := c.backUpInFull()
+	require.NotNil(t, c.expire(links[66].End, true).Base)
+	published, err := c.db.BackupHead(t.Context(), chainURL)
+	require.NoError(t, err)
+	require.Equal(t, full.Head, published)
+	for _, head := range []string{links[66].Head, links[69].Head, full.Head, full.Head[:64]} {
+		c.requireVouches(head)
+	}
+}
+
+// B13: the cluster would otherwise sign, and keep in place of the originals, what a stranger has added.
+func TestNothingIsMadeFromAManifestThatTheClusterHasNotSigned(t *testing.T) {
+	c := seeded(t, 1)
+	moments := c.extend(3)
+	merged, _ := c.catalog()[0].DraftMerged(chain.Run{First: 1, Last: 2})
+	require.NoError(t, c.store(chainURL).Put(t.Context(), chain.MergedName(merged), chain.Seal(merged)))
+	_, err := c.db.ExpireBackup(t.Context(), chainURL, waybill.ExpireOptions{Before: c.now("").at, Apply: true})
+	require.ErrorIs(t, err, waybill.ErrDamaged)
+	require.ErrorContains(t, err, chain.MergedName(merged))
+	c.remove(chain.MergedName(merged))
+	c.requireRestores(moments[5])
+}
