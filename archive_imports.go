@@ -2,8 +2,10 @@ package waybill
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
+	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 )
 
@@ -18,6 +20,10 @@ const (
 	ImportUndecided ImportState = "undecided"
 	// ImportNotCommitted is either of the last two. Links of the first release do not say which.
 	ImportNotCommitted ImportState = "not_committed"
+	// ImportPartial means that it committed, and that some ranges then lost their part of it, as in a recovery.
+	ImportPartial ImportState = "partial"
+	// ImportLost means that the cluster lost its commit, which is listed too. Its rows appear only in the chain that has that.
+	ImportLost ImportState = "lost"
 )
 
 // ArchivedImport is an import, or a restore, that had begun to stage rows by the time of a backup.
@@ -32,28 +38,59 @@ type ArchivedImport struct {
 	Restore bool
 }
 
-// Imports returns the imports that the backup knows, in order of their decisions, and then the others.
+// Imports returns the imports that the backup knows, in order of their decisions, and then the others. One is listed
+// more than once if the cluster lost its commit.
 func (a *Archive) Imports() ([]ArchivedImport, error) {
 	if _, err := a.plan(Latest, nil); err != nil {
 		return nil, err
 	}
-	var imports []ArchivedImport
-	for _, o := range chain.StatusesOf(a.catalog.Links()) {
-		imp := ArchivedImport{Job: JobID(o.Import), Timestamp: Timestamp(max(o.Committed, o.GetAborted())), Rows: o.Rows, Restore: o.Restore}
-		switch {
-		case o.Committed != 0:
-			imp.State = ImportCommitted
-		case o.Aborted == nil:
-			imp.State = ImportNotCommitted
-		case *o.Aborted == 0:
-			imp.State = ImportUndecided
-		default:
-			imp.State = ImportAborted
+	byJob := map[JobID][]ArchivedImport{}
+	for _, c := range a.catalog {
+		for _, o := range chain.StatusesOf(c.Links) {
+			byJob[JobID(o.Import)] = withOutcome(byJob[JobID(o.Import)], archivedImport(o), Timestamp(c.Last().End))
 		}
-		imports = append(imports, imp)
+	}
+	var imports []ArchivedImport
+	for _, job := range slices.Sorted(maps.Keys(byJob)) {
+		imports = append(imports, byJob[job]...)
 	}
 	slices.SortStableFunc(imports, func(a, b ArchivedImport) int {
 		return cmp.Compare(cmp.Or(a.Timestamp, Latest), cmp.Or(b.Timestamp, Latest))
 	})
 	return imports, nil
+}
+
+func archivedImport(o *chainpb.Outcome) ArchivedImport {
+	imp := ArchivedImport{Job: JobID(o.Import), Timestamp: Timestamp(max(o.Committed, o.GetAborted())), Rows: o.Rows, Restore: o.Restore}
+	switch {
+	case o.Partial:
+		imp.State = ImportPartial
+	case o.Committed != 0:
+		imp.State = ImportCommitted
+	case o.Aborted == nil:
+		imp.State = ImportNotCommitted
+	case *o.Aborted == 0:
+		imp.State = ImportUndecided
+	default:
+		imp.State = ImportAborted
+	}
+	return imp
+}
+
+func (imp ArchivedImport) showed() bool {
+	return imp.State == ImportCommitted || imp.State == ImportPartial
+}
+
+// withOutcome adds what a chain with some end says of an import to what older chains say. No commit is ever dropped.
+func withOutcome(known []ArchivedImport, next ArchivedImport, end Timestamp) []ArchivedImport {
+	known = slices.DeleteFunc(known, func(imp ArchivedImport) bool {
+		return !imp.showed() || imp.State == next.State && imp.Timestamp == next.Timestamp
+	})
+	if len(known) > 0 && !next.showed() {
+		if next.State != ImportAborted && known[len(known)-1].Timestamp > end {
+			return known // The older chain went on while this one's full backup was made.
+		}
+		next.State = ImportLost
+	}
+	return append(known, next)
 }

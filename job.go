@@ -40,7 +40,7 @@ func (id *JobID) UnmarshalText(text []byte) (err error) {
 // JobState is where a job stands.
 type JobState string
 
-// A job that has failed or was cancelled has left nothing behind.
+// A job that has failed or was cancelled has left nothing behind, unless its error is [ErrOutcomeUnknown].
 const (
 	JobRunning   JobState = "running"
 	JobHeld      JobState = "held"
@@ -61,6 +61,8 @@ type Job struct {
 	// Node runs the job now. It is zero if none does.
 	Node     int
 	Progress Progress
+	// Parked says that the job kept ending the nodes that ran it, and waits for [DB.CancelJob] to try it again.
+	Parked bool
 	// Err says why the job failed or was cancelled or, while it runs, why it is being undone.
 	Err error
 }
@@ -77,7 +79,7 @@ func newJob(j *api.Job) Job {
 	p := j.Progress
 	job := Job{
 		ID: JobID(j.Id), Kind: j.Kind, State: JobState(j.State.Name()), Description: j.Description,
-		Created: Timestamp(j.Created), Finished: Timestamp(j.Finished), Node: int(j.Node),
+		Created: Timestamp(j.Created), Finished: Timestamp(j.Finished), Node: int(j.Node), Parked: j.Parked,
 		Progress: Progress{p.GetPhase(), p.GetDone(), p.GetTotal(), p.GetUnit()},
 	}
 	if j.Error != nil {
@@ -138,6 +140,9 @@ func (db *DB) CancelJob(ctx context.Context, id JobID) (Job, error) {
 	if j.State == api.Job_SUCCEEDED {
 		return newJob(j), api.Errorf(api.Code_REFUSED, "%s %d has already succeeded, and stays in effect", j.Kind, id)
 	}
+	if j.Error.GetCode() == api.Code_OUTCOME_UNKNOWN {
+		return newJob(j), j.Error
+	}
 	return newJob(j), nil
 }
 
@@ -172,6 +177,9 @@ func (db *DB) awaitJob(ctx context.Context, id JobID, watch func(Job), enough fu
 		}
 		if enough(j) {
 			return j, nil
+		}
+		if j.Parked {
+			return nil, api.Errorf(api.Code_OUTCOME_UNKNOWN, "%s", j.ParkedNote())
 		}
 		if watch != nil {
 			watch(newJob(j))

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"time"
@@ -38,4 +39,9 @@ func (j *Job) CheckKind(kind string) error {
 		return Errorf(Code_REFUSED, "job %d is of kind %s, not %s", j.Id, j.Kind, kind)
 	}
 	return nil
+}
+
+// ParkedNote tells an operator what to do about a parked job.
+func (j *Job) ParkedNote() string {
+	return fmt.Sprintf("Job %d (%s) is parked, because it kept crashing: see the nodes' logs. Run 'waybill job cancel %[1]d' to try again to end it.", j.Id, j.Kind)
 }

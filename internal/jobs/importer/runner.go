@@ -48,10 +48,7 @@ func (r runner) Retire(tx *kv.Tx, id uint64) (bool, error) { return r.cfg.Protoc
 
 func (r runner) Undo(ctx context.Context, h *job.Handle) error {
 	// The checkpoint is saved before the import begins, and the save is fenced.
-	if h.Checkpoint() == nil {
-		return nil
-	}
-	return r.cfg.Protocol.Undo(ctx, h)
+	return r.cfg.Protocol.Undo(ctx, h, h.Checkpoint() != nil)
 }
 
 func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
@@ -61,6 +58,9 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	}
 	defer t.leaveRanges()
 	result := t.saved.Ingested
+	if result == nil && h.Irrevocable() {
+		return t.recount(ctx)
+	}
 	if result == nil {
 		h.SetSoleCopy(streamed(t.spec) && !h.Inherited())
 		result, err = t.load(ctx)
@@ -133,6 +133,22 @@ func (t *task) commit(ctx context.Context, ingested *api.ImportResult) (_ *api.I
 		Rows: ingested.Rows + ingested.Skipped - committed.Skipped, Skipped: committed.Skipped,
 		Duplicates: ingested.Duplicates, Timestamp: committed.At,
 	}, err
+}
+
+// recount returns the result of an import that has committed, though its checkpoint has been put back to before that.
+func (t *task) recount(ctx context.Context) ([]byte, error) {
+	committed, err := t.cfg.Protocol.Commit(ctx, t.job.ID())
+	if err != nil {
+		return nil, err
+	}
+	result := &api.ImportResult{Timestamp: committed.At, Skipped: committed.Skipped}
+	for _, err := range t.cfg.Protocol.Shown(ctx, t.job.ID()) {
+		if err != nil {
+			return nil, err
+		}
+		result.Rows++
+	}
+	return result.MarshalVT()
 }
 
 // load has all input sorted and then ingested, and whatever is lost on the way sorted again.

@@ -27,7 +27,7 @@ func (s *scene) collect() {
 // A restore's owner is paused between the status table and the ranges. Its heir aborts the job, history moves on,
 // and the owner's BEGIN then arrives (I5).
 func TestBeginIsRefusedAfterItsFenceIsForgotten(t *testing.T) {
-	s := newScene(t, servertest.Start(t, 3))
+	s := newScene(t, servertest.Start(t, 3, withoutJobs))
 	undecidedAt, err := s.first.Open(s.ctx, s.id, s.span, wire.ImportStep_RESERVE)
 	require.NoError(t, err)
 	require.NoError(t, s.heir.Abort(s.ctx, s.id))

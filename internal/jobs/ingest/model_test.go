@@ -156,6 +156,7 @@ func (w *world) reconcile(t *rapid.T, imp *modelImport) {
 }
 
 func (w *world) commit(t *rapid.T, imp *modelImport) {
+	require.NoError(t, w.protocol.Staged(w.ctx, imp.id, uint64(len(imp.rows))))
 	committed, err := w.protocol.Commit(w.ctx, imp.id)
 	if w.failed(t, imp, err) {
 		return
@@ -234,7 +235,7 @@ func (w *world) check(t *rapid.T) {
 func TestImportsAmongTransactionsMatchAModel(t *testing.T) {
 	t.Parallel()
 	blobs := blobtest.NewMemory()
-	c := servertest.Start(t, 1, func(cfg *server.Config) {
+	c := servertest.Start(t, 1, withoutJobs, func(cfg *server.Config) {
 		cfg.Blobs, cfg.Limits.Backup = blobs.Open, backup.Limits{PageBytes: 100, PageScanned: 30}
 	})
 	db, err := waybill.Open(t.Context(), c.Endpoints())

@@ -53,6 +53,8 @@ type Limits struct {
 	MinSplitBytes, MaxSplitBytes uint64
 	// PromiseWithin is how long requests may wait for a commit that some range does not answer.
 	PromiseWithin time.Duration
+	// MendEvery is how often a Mender looks for imports that no job drives.
+	MendEvery time.Duration
 }
 
 // Protocol runs imports' steps from one node. It is safe for concurrent use.
@@ -61,6 +63,8 @@ type Protocol struct {
 	Scatter func(ctx context.Context, starts [][]byte)
 	// Throttle, if it is set before use, paces whatever no request waits for.
 	Throttle *pace.Throttle
+	// ClusterVersion, if it is set before use, keeps the steps to those that all nodes know.
+	ClusterVersion func() uint32
 
 	statuses         statusTable
 	router           *route.Router
@@ -78,6 +82,7 @@ func New(db *kv.DB, limits Limits) *Protocol {
 	limits.MinSplitBytes = cmp.Or(limits.MinSplitBytes, 8<<20)
 	limits.MaxSplitBytes = cmp.Or(limits.MaxSplitBytes, 256<<20)
 	limits.PromiseWithin = cmp.Or(limits.PromiseWithin, 15*time.Second)
+	limits.MendEvery = cmp.Or(limits.MendEvery, 2*time.Second)
 	return &Protocol{
 		statuses: statusTable{db}, router: db.Router(), limits: limits,
 		inFlight: semaphore.NewWeighted(int64(limits.InFlightBytes)), gentle: semaphore.NewWeighted(int64(limits.GentleRequests)),
@@ -126,7 +131,8 @@ type Committed struct {
 
 // Commit shows all of the import's rows at one timestamp (I2). Call it only once every Writer has
 // closed without error. It fails with ABORTED if the import was aborted, and with an ExistsError if its
-// rule says so. After any failure requests may be waiting, so call Abort or Commit again.
+// rule says so, and with a job.Partial if ranges have lost their part. After any other failure requests may be waiting,
+// so call Abort or Commit again.
 func (p *Protocol) Commit(ctx context.Context, id uint64) (Committed, error) {
 	entry, err := p.awaitRivals(ctx, id)
 	if err != nil {
@@ -147,7 +153,7 @@ func (p *Protocol) Commit(ctx context.Context, id uint64) (Committed, error) {
 	if entry.Outcome == wire.ImportEntry_ABORTED {
 		return Committed{}, errAborted(id)
 	}
-	return Committed{At: entry.Timestamp, Skipped: entry.Skipped}, nil
+	return Committed{At: entry.Timestamp, Skipped: entry.Skipped}, errPartial(entry)
 }
 
 // awaitRivals waits until the import is decided, or no other that overlaps it is committing.
@@ -167,21 +173,35 @@ func (p *Protocol) awaitRivals(ctx context.Context, id uint64) (*wire.ImportEntr
 // Abort makes sure that none of the import's rows ever shows, and returns once they are physically
 // gone (I1). It also bars an import that has not begun.
 func (p *Protocol) Abort(ctx context.Context, id uint64) error {
-	entry, err := p.statuses.decide(ctx, id, wire.ImportEntry_ABORTED, 0)
-	if err != nil {
-		return err
-	}
-	if _, err := p.finish(ctx, entry); err != nil {
-		return err
-	}
-	if entry.Outcome == wire.ImportEntry_COMMITTED {
+	entry, err := p.abort(ctx, id)
+	if err == nil && entry.Outcome == wire.ImportEntry_COMMITTED {
 		return ErrCommitted
 	}
-	return nil
+	return err
 }
 
-// Undo is Abort as a job.Runner needs it.
-func (p *Protocol) Undo(ctx context.Context, h *job.Handle) error {
+// abort takes the ranges to an import's outcome, which is an abort unless it has one.
+func (p *Protocol) abort(ctx context.Context, id uint64) (*wire.ImportEntry, error) {
+	entry, err := p.statuses.decide(ctx, id, wire.ImportEntry_ABORTED, 0)
+	if err != nil {
+		return nil, err
+	}
+	return p.finish(ctx, entry)
+}
+
+// Undo is Abort as a job.Runner needs it. A job that has not begun to ingest, by its own record, is left out of the status table.
+func (p *Protocol) Undo(ctx context.Context, h *job.Handle, begun bool) error {
+	// The cluster's own tables lose history only while nodes are stopped.
+	if h.Inherited() {
+		f, err := p.recall(ctx, h.ID(), true)
+		if err != nil {
+			return err
+		}
+		begun = begun || !f.known.Empty()
+	}
+	if !begun {
+		return nil
+	}
 	err := p.Abort(ctx, h.ID())
 	if errors.Is(err, ErrCommitted) {
 		return job.ErrTookEffect
@@ -198,6 +218,9 @@ func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Ti
 		if _, err := p.gradually(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_RECONCILE}); err != nil {
 			return 0, err
 		}
+		if err := p.checkRows(ctx, entry); err != nil {
+			return 0, err
+		}
 		// If it was aborted meanwhile, the caller's decision finds that out.
 		if entry, err := p.statuses.whileUndecided(ctx, id, func(e *wire.ImportEntry) { e.Promising = true }); err != nil || !entry.Promising {
 			return 0, err
@@ -205,7 +228,12 @@ func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Ti
 	}
 	limited, cancel := context.WithTimeout(ctx, p.limits.PromiseWithin)
 	defer cancel()
-	sum, err := p.everywhere(limited, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_PROMISE})
+	// An earlier try may have been decided, and the decision lost. The import keeps the timestamp that it has.
+	f, err := p.inquire(limited, id, s, 0)
+	sum := tally{vote: f.shown}
+	if err == nil && f.shown == 0 {
+		sum, err = p.everywhere(limited, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_PROMISE})
+	}
 	if err != nil && limited.Err() != nil && ctx.Err() == nil {
 		probePromiseLate.Hit()
 		return 0, api.Errorf(api.Code_UNAVAILABLE,
@@ -224,13 +252,19 @@ func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire
 	}
 	switch fence := (&wire.ImportStep{Import: id, Step: wire.ImportStep_FENCE, StatusTime: decided}); {
 	case entry.Outcome == wire.ImportEntry_COMMITTED:
-		if err = p.announce(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_COMMIT, Timestamp: entry.Timestamp, StatusTime: decided}); err == nil {
+		if entry, err = p.show(ctx, entry, decided); err == nil {
 			entry, err = p.count(ctx, entry)
 		}
 	case entry.Promising || entry.OnExisting == wire.ImportStep_RESERVE:
 		err = p.announce(ctx, s, fence)
 	default:
 		_, err = p.gradually(ctx, s, fence)
+	}
+	if api.HasCode(err, api.Code_REFUSED) && entry.GetOutcome() == wire.ImportEntry_ABORTED {
+		// Only a range that shows the import refuses its fence.
+		if f, failure := p.recall(ctx, id, true); failure == nil && f.shown != 0 {
+			return p.abort(ctx, id)
+		}
 	}
 	if err == nil && (entry.Outcome == wire.ImportEntry_ABORTED || entry.Skipped > 0) {
 		_, err = p.gradually(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_CLEAR})

@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
@@ -130,8 +131,11 @@ func (s *scene) requireOutcome(at hlc.Timestamp) {
 	}
 }
 
+// withoutJobs keeps the nodes from ending imports that a test drives by itself.
+func withoutJobs(cfg *server.Config) { cfg.Limits.Ingest.MendEvery = time.Hour }
+
 func TestProtocol(t *testing.T) {
-	c := servertest.Start(t, 3)
+	c := servertest.Start(t, 3, withoutJobs)
 	scenarios := map[string]func(*scene){
 		"rows are hidden until they all appear at one timestamp": hiddenUntilCommit,
 		"abort leaves older versions intact":                     abortKeepsOlderVersions,
@@ -139,6 +143,8 @@ func TestProtocol(t *testing.T) {
 		"abort bars an import that has not begun":                abortBeforeBegin,
 		"a read between promise and commit waits":                readWaitsForOutcome,
 		"a commit whose promises take too long gives up":         slowPromise,
+		"a commit that finds a row missing gives up":             missingRow,
+		"a commit that has shown outlasts its lost decision":     lostDecision,
 		"existing keys fail or are skipped":                      existingKeys,
 		"a restore's span admits no write and no rival":          rivalImport,
 		"a block is cut when its range has split":                splitUnderWriter,
@@ -255,6 +261,25 @@ func slowPromise(s *scene) {
 	require.ErrorContains(s, err, "did not answer within")
 	require.NoError(s, s.heir.Abort(s.ctx, s.id))
 	s.requireAborted()
+}
+
+func missingRow(s *scene) {
+	s.load(wire.ImportStep_FAIL)
+	require.NoError(s, s.first.Staged(s.ctx, s.id, rowCount+1))
+	_, err := s.first.Commit(s.ctx, s.id)
+	require.ErrorContains(s, err, "have only 100")
+	require.NoError(s, s.first.Abort(s.ctx, s.id))
+	s.requireAborted()
+}
+
+// One range has had the commit, the other only waits for it, and the status table knows nothing of it.
+func lostDecision(s *scene) {
+	s.load(wire.ImportStep_FAIL)
+	s.step(s.span, wire.ImportStep_RECONCILE, 0)
+	at := s.step(s.span, wire.ImportStep_PROMISE, 0)
+	s.step(span.Span{Start: s.span.Start, End: s.key(rowCount / 2)}, wire.ImportStep_COMMIT, at)
+	require.Equal(s, at, s.commit(s.heir))
+	s.requireCommitted(at)
 }
 
 func existingKeys(s *scene) {

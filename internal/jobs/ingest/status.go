@@ -41,7 +41,16 @@ func decodeEntry(row *wire.Row, readErr error) (*wire.ImportEntry, error) {
 	return systable.Decode[wire.ImportEntry](row, readErr, statusVersion)
 }
 
-func spanOf(entry *wire.ImportEntry) span.Span { return span.Span{Start: entry.Start, End: entry.End} }
+func spanOf(entry *wire.ImportEntry) span.Span {
+	return span.Span{Start: entry.GetStart(), End: entry.GetEnd()}
+}
+
+func lostOf(entry *wire.ImportEntry) (lost span.Set) {
+	for _, s := range entry.Lost {
+		lost = append(lost, s.Span())
+	}
+	return lost
+}
 
 func errAborted(id uint64) error { return api.Errorf(api.Code_ABORTED, "job %d was aborted", id) }
 
@@ -65,6 +74,40 @@ func (l statusTable) open(ctx context.Context, id uint64, s span.Span, rule wire
 			return api.Errorf(api.Code_REFUSED, "job %d began with other keys, so its input has changed; run it again", id)
 		}
 		return nil
+	})
+}
+
+// get returns an import's entry, or nil.
+func (l statusTable) get(ctx context.Context, id uint64) (*wire.ImportEntry, error) {
+	return decodeEntry(l.db.Get(ctx, entryKey(id), 0))
+}
+
+// learn takes from the ranges the span and the commit that an entry lacks. Rows that have shown overrule an abort.
+func (l statusTable) learn(ctx context.Context, id uint64, f findings) error {
+	if f.known.Empty() {
+		return nil
+	}
+	_, err := l.update(ctx, id, func(e *wire.ImportEntry) bool {
+		return spanOf(e).Empty() || f.shown != 0 && e.Outcome != wire.ImportEntry_COMMITTED
+	}, func(e *wire.ImportEntry) {
+		if spanOf(e).Empty() {
+			e.Start, e.End = f.known.Start, f.known.End
+		}
+		if f.shown != 0 {
+			e.Outcome, e.Timestamp = wire.ImportEntry_COMMITTED, f.shown
+		}
+	})
+	return err
+}
+
+// noteLost adds to the keys that have lost their part of a committed import.
+func (l statusTable) noteLost(ctx context.Context, id uint64, more []span.Span) (*wire.ImportEntry, error) {
+	return l.update(ctx, id, func(*wire.ImportEntry) bool { return true }, func(e *wire.ImportEntry) {
+		lost := span.NewSet(append(lostOf(e), more...)...)
+		e.Lost = nil
+		for _, s := range lost {
+			e.Lost = append(e.Lost, wire.NewSpan(s))
+		}
 	})
 }
 

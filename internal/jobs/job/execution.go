@@ -39,11 +39,18 @@ func (t execution) drive(ctx context.Context) {
 		if t.record.Load().Job.Error != nil {
 			step = t.undo
 		}
-		if err := step(ctx); err != nil && ctx.Err() == nil {
+		err := step(ctx)
+		if errors.Is(err, errPanicked) {
+			err = t.change(ctx, (*state).park)
+		}
+		if err != nil && ctx.Err() == nil {
 			t.log.Warn("job cannot finish yet", "error", err)
 			pace.Sleep(ctx, renewEvery)
 		}
-		if job := t.record.Load().Job; job.State != api.Job_RUNNING {
+		if job := t.record.Load().Job; job.Parked {
+			t.log.Error("job parked")
+			return
+		} else if job.State != api.Job_RUNNING {
 			t.log.Info("job "+job.State.Name(), "error", job.Error.GetMessage())
 			return
 		}
@@ -62,13 +69,16 @@ func (t execution) run(ctx context.Context) error {
 	if hold, ok := errors.AsType[holdError](err); ok {
 		return t.change(ctx, func(s *state) { s.hold(result, hold.limit) })
 	}
+	if partial, ok := errors.AsType[partialError](err); ok {
+		return t.change(ctx, func(s *state) { s.endInPart(partial) })
+	}
 	if t.record.Load().Irrevocable {
 		return err
 	}
 	return t.change(ctx, func(s *state) { s.fail(err) })
 }
 
-func (t execution) runUntilInterrupted(ctx context.Context) ([]byte, error) {
+func (t execution) runUntilInterrupted(ctx context.Context) (result []byte, err error) {
 	ctx, cancel := context.WithCancel(retry.LongWork(ctx))
 	defer cancel()
 	if !t.record.Load().Irrevocable {
@@ -80,12 +90,16 @@ func (t execution) runUntilInterrupted(ctx context.Context) ([]byte, error) {
 			}
 		}()
 	}
-	return t.runner.Run(ctx, t.Handle)
+	err = t.guarded(func() (err error) {
+		result, err = t.runner.Run(ctx, t.Handle)
+		return err
+	})
+	return result, err
 }
 
 func (t execution) undo(ctx context.Context) error {
 	t.Report("undoing", 0, 0, "")
-	switch err := t.runner.Undo(ctx, t.Handle); {
+	switch err := t.guarded(func() error { return t.runner.Undo(ctx, t.Handle) }); {
 	case err == nil:
 		return t.change(ctx, (*state).undone)
 	case errors.Is(err, ErrTookEffect):

@@ -46,6 +46,17 @@ func (holdError) Error() string { return "the job waits for a decision" }
 // after [Manager.Release]. A job that is still held after limit fails.
 func Hold(limit time.Duration) error { return holdError{limit} }
 
+type partialError struct{ reason *api.Error }
+
+func (e partialError) Error() string { return e.reason.Error() }
+func (e partialError) Unwrap() error { return e.reason }
+
+// Partial is returned by Run for work that has taken effect, and can be neither finished nor undone. The job
+// fails with OUTCOME_UNKNOWN.
+func Partial(reason string) error {
+	return partialError{&api.Error{Code: api.Code_OUTCOME_UNKNOWN, Message: printable(reason)}}
+}
+
 // Request describes a new job.
 type Request struct {
 	// ID comes from api.NewJobID.
@@ -62,6 +73,7 @@ type Handle struct {
 	table     *table
 	id, token uint64
 	inherited bool
+	since     time.Time
 	interrupt chan struct{}
 	disown    context.CancelFunc
 	record    atomic.Pointer[wire.JobRecord]
@@ -79,6 +91,9 @@ func (h *Handle) Spec() []byte { return h.record.Load().Spec }
 // Inherited reports whether the job had an earlier owner.
 func (h *Handle) Inherited() bool { return h.inherited }
 
+// Irrevocable reports whether Undo has said that the job has taken effect.
+func (h *Handle) Irrevocable() bool { return h.record.Load().Irrevocable }
+
 // Released reports whether the job was told not to hold.
 func (h *Handle) Released() bool { return h.record.Load().Released }
 
@@ -87,7 +102,8 @@ func (h *Handle) Checkpoint() []byte { return h.record.Load().Checkpoint }
 
 // Save durably replaces the checkpoint. It fails if another node has adopted the job.
 func (h *Handle) Save(ctx context.Context, checkpoint []byte) error {
-	return h.persist(ctx, func() (*wire.JobRecord, error) { return h.table.save(ctx, h.id, h.token, checkpoint) })
+	steady := time.Since(h.since) >= steadyAfter
+	return h.persist(ctx, func() (*wire.JobRecord, error) { return h.table.save(ctx, h.id, h.token, checkpoint, steady) })
 }
 
 // Report notes how far the job has come. Users see it within a second. It is safe for concurrent use.

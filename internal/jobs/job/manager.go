@@ -105,9 +105,23 @@ func (m *Manager) Release(ctx context.Context, id uint64) (*api.Job, error) {
 	return m.claim(ctx, id, existing(id, (*state).release))
 }
 
-// Cancel asks a job to stop and be undone. It changes nothing for one that has taken effect.
+// Cancel asks a job to stop and be undone. It changes nothing for one that has taken effect, but runs
+// a parked one again.
 func (m *Manager) Cancel(ctx context.Context, id uint64) (*api.Job, error) {
 	return m.claim(ctx, id, existing(id, (*state).cancel))
+}
+
+// Overrule makes a [Partial] the end of a job that has finished, if the cluster still has its record.
+func (m *Manager) Overrule(ctx context.Context, id uint64, partial error) error {
+	_, err := m.claim(ctx, id, existing(id, func(s *state, _ owner) {
+		if s.claim == nil {
+			s.record.Job.State, s.record.Job.Result, s.record.Job.Error = api.Job_FAILED, nil, api.AsError(partial)
+		}
+	}))
+	if api.HasCode(err, api.Code_NOT_FOUND) {
+		return nil
+	}
+	return err
 }
 
 func existing(id uint64, edit func(*state, owner)) func(*kv.Tx, *state, owner) error {
@@ -149,12 +163,13 @@ func (m *Manager) launch(s *state) {
 	}
 	ctx, disown := context.WithCancel(m.ctx)
 	h := &Handle{table: m.table, id: s.claim.Job, token: s.claim.Token, interrupt: make(chan struct{}, 1), disown: disown, renewNow: m.renewNow}
-	h.inherited = s.record.Job.Created != s.now
+	h.inherited, h.since = s.record.Job.Created != s.now, time.Now()
 	h.record.Store(s.record)
 	m.owned[h.token] = h
 	t := execution{h, runner, m.log.With("job", strconv.FormatUint(h.id, 10), "kind", s.claim.Kind)}
 	m.tasks.Go(func() {
 		t.drive(ctx)
+		defer m.acquit(h)
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		delete(m.owned, h.token)

@@ -78,7 +78,7 @@ func (m *Manager) GetJob(ctx context.Context, req *api.GetJobRequest) (*api.Job,
 		if err != nil {
 			return nil, err
 		}
-		if record.Job.State != api.Job_RUNNING {
+		if record.Job.State != api.Job_RUNNING || record.Job.Parked {
 			return record.Job, nil
 		}
 		if !pace.Sleep(ctx, min(time.Duration(m.waiters.Load())*pollGap+time.Since(start)/32, longestWait/2)) {

@@ -56,6 +56,8 @@ func (s *state) adopt(by owner, from *wire.JobOwner) {
 	}
 	if s.held() {
 		s.fail(api.Errorf(api.Code_ABORTED, "job %d was held for too long without a decision; run it again", s.claim.Job))
+	} else if s.loseOwner(); s.record.Job.Parked {
+		return
 	}
 	s.take(by)
 }
@@ -65,7 +67,7 @@ func (s *state) hold(result []byte, limit time.Duration) {
 	if s.record.Released || s.record.Job.Error != nil {
 		return
 	}
-	s.record.Job.State, s.record.Job.Result = api.Job_HELD, result
+	s.record.Job.State, s.record.Job.Result, s.record.OwnersLost = api.Job_HELD, result, 0
 	s.claim = &wire.JobRoster_Claim{Job: s.claim.Job, Kind: s.claim.Kind, Due: hlc.Add(s.now, limit)}
 }
 
@@ -80,6 +82,9 @@ func (s *state) release(by owner) {
 }
 
 func (s *state) cancel(by owner) {
+	if s.record.Job.Parked {
+		s.unpark(by)
+	}
 	if s.claim == nil || !s.fail(api.Errorf(api.Code_ABORTED, "job %d was cancelled", s.claim.Job)) {
 		return
 	}
@@ -112,6 +117,12 @@ func (s *state) succeed(result []byte) {
 	s.tookEffect()
 	s.record.Checkpoint = nil // that of a job that was undone stays, to show what it may have left behind
 	s.finish(api.Job_SUCCEEDED, result)
+}
+
+func (s *state) endInPart(partial error) {
+	s.tookEffect()
+	s.record.Job.Error = api.AsError(partial)
+	s.finish(api.Job_FAILED, nil)
 }
 
 func (s *state) undone() {

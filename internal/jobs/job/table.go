@@ -132,7 +132,7 @@ func Active(ctx context.Context, db *kv.DB, kind string) ([]*wire.JobRecord, err
 }
 
 // save replaces a checkpoint if the job still has the owner's token. All jobs would queue for the roster.
-func (t *table) save(ctx context.Context, id, token uint64, checkpoint []byte) (record *wire.JobRecord, err error) {
+func (t *table) save(ctx context.Context, id, token uint64, checkpoint []byte, steady bool) (record *wire.JobRecord, err error) {
 	_, err = t.db.Update(ctx, func(tx *kv.Tx) error {
 		row, err := tx.GetForUpdate(recordKey(id))
 		if record, err = systable.Decode[wire.JobRecord](row, err, formatVersion); err != nil {
@@ -141,7 +141,9 @@ func (t *table) save(ctx context.Context, id, token uint64, checkpoint []byte) (
 		if record.GetToken() != token {
 			return errDisowned
 		}
-		record.Checkpoint = checkpoint
+		if record.Checkpoint = checkpoint; steady {
+			record.OwnersLost = 0
+		}
 		return systable.Put(tx, recordKey(id), record)
 	})
 	return record, err

@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,12 +11,13 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/node/server"
 )
 
 // X6. This is a restore of all keys, to a time before the payment, whose job has got no further than its commit.
 func TestRepeatAppliesAsSoonAsARestoreHasCommitted(t *testing.T) {
 	t.Parallel()
-	c := start(t, 1, blobtest.NewMemory().Faulty)
+	c := start(t, 1, blobtest.NewMemory().Faulty, func(cfg *server.Config) { cfg.Limits.Ingest.MendEvery = time.Hour })
 	c.exec(pay("invoice"))
 	c.write(state{"paid": ""})
 	protocol, id := ingest.New(c.KV(0), ingest.Limits{}), api.NewJobID()

@@ -35,7 +35,11 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 		return nil, err
 	}
 	if !run.ingested() {
-		if err := run.ingest(ctx); err != nil {
+		ingest := run.ingest
+		if h.Irrevocable() {
+			ingest = run.recount
+		}
+		if err := ingest(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -64,7 +68,7 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 func (r runner) Retire(tx *kv.Tx, id uint64) (bool, error) { return r.Protocol.Retire(tx, id) }
 
 func (r runner) Undo(ctx context.Context, h *job.Handle) error {
-	err := r.Protocol.Undo(ctx, h)
+	err := r.Protocol.Undo(ctx, h, true)
 	if err == nil && h.Checkpoint() != nil {
 		r.unpin(ctx, h)
 	}

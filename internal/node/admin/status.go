@@ -163,6 +163,8 @@ func (f findings) judgeJobs(r report) {
 	for _, j := range f.jobs {
 		if j.State == api.Job_HELD {
 			r.note("Import %d is undecided. Run 'waybill import commit %[1]d' or 'waybill import abort %[1]d'.", j.Id)
+		} else if j.Parked {
+			r.note("%s", j.ParkedNote())
 		} else {
 			r.note("Job %d (%s) is running.", j.Id, j.Kind)
 		}

@@ -29,6 +29,7 @@ func (inc *incarnation) startServices() {
 	api.RegisterJobsServer(inc.server, jobs)
 	protocol := ingest.New(inc.db, inc.cfg.Limits.Ingest)
 	protocol.Throttle = pace.NewThrottle(inc.meter.Idle, func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).ImportRate })
+	protocol.ClusterVersion = inc.members.ClusterVersion
 	imports := importer.New(importer.Config{
 		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs,
 		FS: inc.cfg.FS, Dir: inc.cfg.FS.PathJoin(inc.cfg.Dir, "sort"), Sort: inc.cfg.Limits.Sort,
@@ -74,6 +75,7 @@ func (inc *incarnation) startServices() {
 	jobs.Start()
 	inc.onClose(jobs.Close)
 	inc.background(backups.RunSchedules)
+	inc.background((&ingest.Mender{Protocol: protocol, Jobs: jobs, Held: inc.store.HeldStates, Logger: inc.log}).Run)
 	inc.jobs = jobs
 	inc.startConsole(keeper, backups, archives)
 }

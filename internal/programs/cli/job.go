@@ -115,6 +115,9 @@ func jobObject(j waybill.Job) apijson.Object {
 	if j.Node != 0 {
 		o = o.With("node", j.Node)
 	}
+	if j.Parked {
+		o = o.With("parked", true)
+	}
 	if p := j.Progress; p.Phase != "" {
 		o = o.With("progress", apijson.Object{}.With("step", p.Phase).With("done", p.Done).With("total", p.Total).With("unit", p.Unit))
 	}
@@ -133,6 +136,8 @@ func (a *app) printJob(j waybill.Job) error {
 		text += fmt.Sprintf("\nnode      %d", j.Node)
 	}
 	switch p := j.Progress; {
+	case j.Parked:
+		text += "\nprogress  parked"
 	case p.Total > 0:
 		text += fmt.Sprintf("\nprogress  %s, %d of %d %s", p.Phase, p.Done, p.Total, p.Unit)
 	case p.Done > 0:

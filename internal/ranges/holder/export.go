@@ -32,6 +32,9 @@ func (h *reader) export(c *Call) Wait {
 		if export.Witnessed && !h.state.HasWitnessed(export.End, req.Span().Intersect(h.state.Range.Span())) {
 			return respond(&wire.Response{Diverged: true})
 		}
+		if recovered := h.state.Recovered(); export.ChangesOnly && export.Start < recovered {
+			return refuse(errRecovered(recovered, now))
+		}
 		// B6: versions that the link needs may be gone.
 		if v = h.reach(c.Request, export.Start, now); v.stops() {
 			return v
@@ -72,4 +75,12 @@ func (h *reader) export(c *Call) Wait {
 		Timestamp: r.at, Oldest: r.state.OldestIn(r.span), Block: page.Block, Introduced: introduce,
 		Resume: resume(req, piece, page.Resume), ResumeBelow: page.ResumeBelow, Skipped: uint64(page.Scanned),
 	}, err)
+}
+
+// errRecovered refuses a feed that may have given versions which the range has lost, or would leave them out.
+func errRecovered(at, now hlc.Timestamp) error {
+	err := api.Errorf(api.Code_NOT_COVERED, "some of these keys were recovered at %s, and may have lost writes from before then: "+
+		"build the consumer again from a scan, and follow from its time", showTime(at))
+	err.Windows = []*api.Window{{Start: at, End: max(at, now)}}
+	return err
 }

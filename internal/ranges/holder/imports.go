@@ -45,6 +45,8 @@ func (h *importer) importStep(c *Call) Wait {
 		return h.locked(c, h.commitImport)
 	case wire.ImportStep_FENCE:
 		return h.locked(c, h.fenceImport)
+	case wire.ImportStep_INQUIRE:
+		return h.locked(c, h.inquire)
 	case wire.ImportStep_COUNT, wire.ImportStep_CLEAR:
 		return h.sweep(c)
 	default:

@@ -10,14 +10,15 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
-// sweep counts, or physically removes, one page of a decided import's rows that will never show (I1).
+// sweep counts, or physically removes, one page of a decided import's rows that will never show (I1). It also
+// counts those of an undecided one.
 func (h *importer) sweep(c *Call) Wait {
 	req, step := c.Request, c.Request.ImportStep
 	var r reading
 	var searched mvcc.Searched
 	if v := h.admitted(c, func(*Call, hlc.Timestamp) verdict {
 		imp := h.state.Import(step.Import)
-		if imp != nil && imp.Undecided() {
+		if imp != nil && imp.Undecided() && step.Step == wire.ImportStep_CLEAR {
 			return outOfStep(step, imp)
 		}
 		r, searched = h.begin(req, 0), h.searched[step.Import]
@@ -63,7 +64,7 @@ func (h *importer) sweep(c *Call) Wait {
 }
 
 // noteSearched keeps how far a key's long history has been searched for an import's row, and reports whether more is left.
-// No change of state makes that untrue, since a decided import gets no more rows.
+// No change of state makes that untrue, since an import that is swept gets no more rows.
 func (h *importer) noteSearched(id uint64, searched mvcc.Searched) (more bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

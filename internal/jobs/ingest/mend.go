@@ -1,0 +1,147 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/jobs/job"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+)
+
+const (
+	// mendWithin bounds one round, so that a range which is down holds up no later find. Clearing goes on where it stopped.
+	mendWithin = 30 * time.Second
+	mendAtOnce = 16
+)
+
+// Mender ends the imports that lost history has left unfinished in a store's ranges, and that no job drives.
+type Mender struct {
+	Protocol *Protocol
+	Jobs     *job.Manager
+	// Held returns the states of the ranges that the store serves.
+	Held   func() []*command.State
+	Logger *slog.Logger
+
+	// audited has, by range, the recovery after which its imports were all checked.
+	audited map[uint64]hlc.Timestamp
+}
+
+// Run mends until ctx ends. It reads nothing while no range has an undecided import or was recovered.
+func (m *Mender) Run(ctx context.Context) {
+	m.audited = map[uint64]hlc.Timestamp{}
+	pace.Every(ctx, m.Protocol.limits.MendEvery, func() {
+		ctx, cancel := context.WithTimeout(ctx, mendWithin)
+		defer cancel()
+		if err := m.round(ctx); err != nil {
+			m.Logger.Debug("an import cannot be mended yet", "error", err)
+		}
+	})
+}
+
+func (m *Mender) round(ctx context.Context) error {
+	if !m.Protocol.canInquire() {
+		return nil
+	}
+	// suspects says of each import whether it is in doubt even if its job is held.
+	suspects := map[uint64]bool{}
+	var recovered []*command.State
+	for _, state := range m.Held() {
+		for _, imp := range state.Imports {
+			if imp.Undecided() {
+				suspects[imp.Id] = suspects[imp.Id] || imp.Promised()
+			}
+		}
+		// Ranges of own IDs cannot tell a recovery from a restore.
+		if state.KnownFrom >= state.Oldest && state.KnownFrom > m.audited[state.Range.Id] {
+			recovered = append(recovered, state)
+		}
+	}
+	found, err := m.audit(ctx, recovered)
+	for _, id := range found {
+		suspects[id] = true
+	}
+	var group errgroup.Group
+	group.SetLimit(mendAtOnce)
+	for id, doubted := range suspects {
+		group.Go(func() error { return m.mend(ctx, id, doubted) })
+	}
+	if err := errors.Join(err, group.Wait()); err != nil {
+		return err
+	}
+	for _, state := range recovered {
+		m.audited[state.Range.Id] = state.KnownFrom
+	}
+	return nil
+}
+
+// audit returns the imports that recovered ranges may have lost some of, or whose decision was lost with the status table.
+func (m *Mender) audit(ctx context.Context, recovered []*command.State) (ids []uint64, _ error) {
+	if len(recovered) == 0 {
+		return nil, nil
+	}
+	for row, err := range m.Protocol.statuses.db.Scan(ctx, keys.Table(statusTableName), kv.ScanOptions{}) {
+		entry, err := decodeEntry(row, err)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(recovered, func(state *command.State) bool {
+			if keys.Systems.Contains(state.Range.Start) {
+				return entry.Outcome == wire.ImportEntry_UNDECIDED
+			}
+			stage, since := state.Stage(entry.Id)
+			return entry.Outcome == wire.ImportEntry_COMMITTED && spanOf(entry).Overlaps(state.Range.Span()) && lacks(stage, since, entry.Timestamp)
+		}) {
+			ids = append(ids, entry.Id)
+		}
+	}
+	return ids, nil
+}
+
+// mend leaves a running job alone, since its owner has begun anew after the loss, or else meets that at its next step.
+func (m *Mender) mend(ctx context.Context, id uint64, doubted bool) error {
+	p := m.Protocol
+	record, err := job.Record(ctx, p.statuses.db, id)
+	held := record.GetJob().GetState() == api.Job_HELD
+	switch {
+	case err != nil && !api.HasCode(err, api.Code_NOT_FOUND):
+		return err
+	case err == nil && record.Job.State == api.Job_RUNNING && !record.Job.Parked, held && !doubted:
+		return nil
+	}
+	f, err := p.recall(ctx, id, !held)
+	if err != nil {
+		return err
+	}
+	entry, err := p.statuses.get(ctx, id)
+	switch {
+	case err != nil || entry == nil:
+		return err
+	case held && (entry.Outcome == wire.ImportEntry_COMMITTED || f.promised && !f.fenced):
+		_, err = m.Jobs.Release(ctx, id) // The order was given, and lost.
+		return err
+	case held && f.fenced:
+		_, err = m.Jobs.Cancel(ctx, id)
+		return err
+	case held:
+		return nil
+	}
+	if entry, err = p.abort(ctx, id); err != nil {
+		return err
+	}
+	if partial := errPartial(entry); partial != nil {
+		m.Logger.Warn("an import is neither whole nor absent", "error", partial)
+		return m.Jobs.Overrule(ctx, id, partial)
+	}
+	return nil
+}

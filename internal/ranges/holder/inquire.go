@@ -1,0 +1,25 @@
+package holder
+
+import (
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+)
+
+// inquire says how far an import has come in the range.
+func (h *importer) inquire(c *Call, _ hlc.Timestamp) verdict {
+	step := c.Request.ImportStep
+	response := &wire.Response{Resume: resume(c.Request, h.state.Range.Span(), nil)}
+	response.Stage, response.Timestamp = h.state.Stage(step.Import)
+	if step.Timestamp != 0 && response.Stage != wire.ImportStep_SHOWN {
+		return h.confirm(c, response) // The caller may give the range's rows up on this word.
+	}
+	return respond(response)
+}
+
+// State returns the range's replicated state, which must not be changed.
+func (h *Holder) State() *command.State {
+	h.core.mu.Lock()
+	defer h.core.mu.Unlock()
+	return h.core.state
+}
