@@ -51,6 +51,7 @@ type Service struct {
 	cfg      Config
 	router   *route.Router
 	caughtUp atomic.Bool
+	givingUp atomic.Bool
 }
 
 // New returns a node's service.

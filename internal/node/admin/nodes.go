@@ -40,6 +40,7 @@ func (s *Service) nodeOf(m *wire.Member) *api.Node {
 		Draining: member.Draining(policy, m), Decommissioning: policy.OrderFor(wire.NodeOf(m.Store)).GetKind() == wire.Order_DECOMMISSION,
 		Replicas: m.Replicas, Leases: m.Leases, Bytes: m.Bytes, RequestsPerS: m.RequestsPerS,
 		DiskUsedBytes: m.DiskUsedBytes, DiskTotalBytes: m.DiskTotalBytes, DiskFull: m.DiskFull, DiskSlow: m.DiskSlow, ClockBad: m.ClockBad,
+		DiskFault: m.DiskFault,
 	}
 }
 
@@ -47,6 +48,7 @@ func (s *Service) nodeOf(m *wire.Member) *api.Node {
 func (s *Service) DescribeNode(context.Context, *api.DescribeNodeRequest) (*api.Node, error) {
 	node := s.nodeOf(s.cfg.Measure())
 	node.Live, node.CpuSeconds, node.Certificates = true, CPUSeconds(), publicCertificates(s.cfg.Certs.Expiries())
+	node.GivingUp = s.givingUp.Load()
 	awaited, needed := s.cfg.Absent()
 	node.AwaitedNodes, node.NeededNodes = nodesOf(awaited), nodesOf(needed)
 	s.cfg.Describe(node)

@@ -107,7 +107,9 @@ func (f findings) judgeNodes(r report) {
 			r.problem("Node %d's disk is %d%% full, so it refuses writes and imports. Free some space.",
 				n.Id, 100*n.DiskUsedBytes/max(n.DiskTotalBytes, 1))
 		}
-		if n.DiskSlow {
+		if n.DiskFault != "" {
+			r.problem("Node %d's disk has a fault: %s. It gives its leases away meanwhile.", n.Id, n.DiskFault)
+		} else if n.DiskSlow {
 			r.note("Node %d's disk is much slower than the others', so it gives its leases away until that has passed.", n.Id)
 		}
 		if n.ClockBad {

@@ -52,8 +52,10 @@ type incarnation struct {
 	console   http.Handler
 	meter     monitor.Meter
 
-	// stale is closed when a peer proves that the store must not go on.
-	stale chan struct{}
+	// stale is closed, by markStale, when the store must never run again.
+	stale     chan struct{}
+	markStale func()
+	faults    faults
 	// registered is closed once the cluster's table of nodes has this one's address.
 	registered chan struct{}
 	// fullStores lists the live stores whose disks are nearly full.
@@ -67,6 +69,8 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 		cfg: &n.cfg, identity: identity, log: n.cfg.Logger.With("node", wire.NodeOf(identity.Store)),
 		stale: make(chan struct{}), registered: make(chan struct{}), admission: admission.NewController(n.cfg.Limits.Admission),
 	}
+	inc.markStale, inc.faults.stopped = sync.OnceFunc(func() { close(inc.stale) }), make(chan error, 1)
+	inc.faults.patience, inc.faults.endPatience = context.WithCancel(n.ctx)
 	saved, err := member.Load(n.cfg.FS, n.dir.Store().Members)
 	if err != nil {
 		return nil, err
@@ -92,13 +96,13 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	})
 	wire.RegisterMembersServer(inc.server, gossip)
 	inc.publish()
-	inc.background(gossip.Run, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange)
+	inc.background(gossip.Run, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange, inc.healDamage)
 	return inc, nil
 }
 
 // startRanges starts the store, and the paths by which messages and requests reach it.
 func (inc *incarnation) startRanges(n *Node) (err error) {
-	self, markStale := inc.identity.Store, sync.OnceFunc(func() { close(inc.stale) })
+	self, markStale := inc.identity.Store, inc.markStale
 	inc.disk = inc.storage.disk
 	network := transport.New(transport.Config{
 		Cluster: inc.identity.Cluster, Self: self, Members: inc.members, Clock: n.clock, Position: inc.storage.raft.Position,
@@ -108,7 +112,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	inc.network = network
 	inc.onClose(network.Close)
 	inc.liveness, err = liveness.Start(liveness.Config{
-		Self: self, Clock: n.clock, Disk: inc.storage.raft, Send: network.SendHeartbeat, Stale: markStale, Logger: inc.log,
+		Self: self, Clock: n.clock, Disk: notes{inc.storage.raft, inc}, Send: network.SendHeartbeat, Stale: markStale, Logger: inc.log,
 	})
 	if err != nil {
 		return err
@@ -120,7 +124,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	})
 	inc.store, err = store.Open(store.Config{
 		ID: self, Engine: inc.storage.engine, Log: inc.storage.raft, Clock: n.clock, Liveness: inc.liveness,
-		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.cfg.Fatal,
+		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal,
 		DiskFull:  func(store wire.StoreID) bool { return inc.diskFull(store) || network.DiskFull(store) },
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned,
 	})
@@ -128,6 +132,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		router.Close()
 		return err
 	}
+	inc.storage.engine.Persevere(inc.faults.patience)
 	requests := kvservice.Start(kvservice.Config{
 		Store: inc.store, Fetch: network.Fetch, Disk: inc.disk, Router: router, ClockOK: inc.liveness.ClockOK, Logger: inc.log,
 		Meter: &inc.meter, Admission: inc.admission,
@@ -164,6 +169,7 @@ func (inc *incarnation) background(tasks ...func(context.Context)) {
 }
 
 func (inc *incarnation) close() error {
+	inc.faults.endPatience()
 	for _, stop := range slices.Backward(inc.stops) {
 		stop()
 	}

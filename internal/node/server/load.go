@@ -34,7 +34,8 @@ func (inc *incarnation) measure() *wire.Member {
 // condition returns this node's record with the present state of its clock and disk.
 func (inc *incarnation) condition() *wire.Member {
 	m := inc.ownRecord().CloneVT()
-	m.ClockBad, m.DiskSlow = !inc.liveness.ClockOK(), inc.liveness.DiskSlow()
+	m.DiskFault = inc.diskFault()
+	m.ClockBad, m.DiskSlow = !inc.liveness.ClockOK(), inc.liveness.DiskSlow() || m.DiskFault != ""
 	// A file system that cannot say is never full. Blocks that are reserved for root do not count.
 	if disk, err := inc.cfg.FS.GetDiskUsage(inc.cfg.Dir); err == nil {
 		m.DiskUsedBytes, m.DiskTotalBytes = disk.UsedBytes, disk.UsedBytes+disk.AvailBytes
@@ -60,7 +61,7 @@ func (inc *incarnation) publish() {
 		inc.log.Warn("the disk crossed its limit", "full", now.DiskFull, "used", now.DiskUsedBytes, "total", now.DiskTotalBytes)
 	}
 	inc.members.Update(func(m *wire.Member) {
-		m.ClockBad, m.DiskSlow = now.ClockBad, now.DiskSlow
+		m.ClockBad, m.DiskSlow, m.DiskFault = now.ClockBad, now.DiskSlow, now.DiskFault
 		m.DiskUsedBytes, m.DiskTotalBytes, m.DiskFull = now.DiskUsedBytes, now.DiskTotalBytes, now.DiskFull
 	})
 	inc.noteFullStores()

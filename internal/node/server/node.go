@@ -78,6 +78,11 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, clock: hlc.NewClock(cfg.Wall), done: make(chan struct{}), inits: make(chan initRequest)}
 	n.clock.SteadyTime = cmp.Or(cfg.Limits.SteadyTime, n.clock.SteadyTime)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	files := newDescriptors(cfg.Logger)
+	n.cfg.FS, n.cfg.Listener = patientFS{cfg.FS, files, n.ctx}, boundedListener{cfg.Listener, files}
+	if cfg.HTTP != nil {
+		n.cfg.HTTP = boundedListener{cfg.HTTP, files}
+	}
 	if err := n.begin(); err != nil {
 		n.shutDown(err)
 		return nil, err
@@ -109,6 +114,11 @@ func (n *Node) begin() (err error) {
 			err = n.beginIncarnation(identity)
 		}
 	}
+	return n.unlessDamaged(err)
+}
+
+// unlessDamaged has the node ask for its next life if its store could not start for that reason.
+func (n *Node) unlessDamaged(err error) error {
 	if api.HasCode(err, api.Code_DAMAGED) {
 		probeDamaged.Hit()
 		n.update(func(s *standing) { s.unusable = err })
@@ -117,7 +127,7 @@ func (n *Node) begin() (err error) {
 	return err
 }
 
-var errRetired = api.Errorf(api.Code_DAMAGED, "the store is older than the cluster remembers it")
+var errRetired = api.Errorf(api.Code_DAMAGED, "the store is damaged, or older than the cluster remembers it")
 
 func (n *Node) update(edit func(*standing)) {
 	next := *n.standing.Load()
@@ -172,6 +182,8 @@ func (n *Node) serve(inc *incarnation) error {
 			return nil
 		case req := <-n.inits:
 			req.reply <- initReply{err: hasCluster("this node", inc.identity.Cluster)}
+		case err := <-inc.faults.stopped:
+			return n.reopen(inc, err)
 		case <-inc.stale:
 			return n.retire(inc)
 		case <-inc.members.Retired():
@@ -189,6 +201,16 @@ func (n *Node) retire(inc *incarnation) error {
 		inc.log.Warn("closing the retired store", "error", err)
 	}
 	return err
+}
+
+// reopen starts a store again that damage has stopped. If that meets the damage too, the store is unusable.
+func (n *Node) reopen(inc *incarnation, cause error) error {
+	n.beginJoining(inc.identity, nil)
+	inc.log.Error("damage has stopped the store, which starts again", "error", errors.Join(cause, inc.close()))
+	if !pace.Sleep(n.ctx, time.Second) {
+		return nil
+	}
+	return n.unlessDamaged(n.beginIncarnation(inc.identity))
 }
 
 func (n *Node) shutDown(cause error) {

@@ -45,6 +45,8 @@ type Call struct {
 type Host interface {
 	// Resume gives a parked call its next try, or sends it back if its time is up. It must not block.
 	Resume(*Call)
+	// HandOn sends back a call that failed because the store is damaged, if another replica is about to serve it.
+	HandOn(*Call, error) bool
 }
 
 // leaves returns when the call is to be sent back if it is still parked.
@@ -87,7 +89,9 @@ func (w Wait) Pending() bool { return w.For != 0 }
 func (w Wait) AtOnce() bool { return w == again }
 
 func (c *Call) answer(response *wire.Response) Wait {
-	c.Done(response)
+	if response.Error == nil || c.Host == nil || !c.Host.HandOn(c, response.Error) {
+		c.Done(response)
+	}
 	return answered
 }
 

@@ -196,7 +196,10 @@ func (r *Replica) leaseRecord(c *command.Command, accepted bool, m command.Machi
 		return
 	}
 	h, err := holder.New(&r.env.Env, m, &r.records, r.quorum(), r.wake)
-	if err != nil {
+	if r.env.Engine.MetDamage(err) && r.Shared() {
+		r.stepDown()
+		return
+	} else if err != nil {
 		r.env.Host.Fatal(err)
 		return
 	}

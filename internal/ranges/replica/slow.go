@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
-	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/base/retry"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
@@ -16,7 +18,10 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
-var awaitSpace = retry.Policy{First: 100 * time.Millisecond, Max: time.Second}
+// damagePause separates tries at an entry that needs what the store cannot read.
+const damagePause = time.Second
+
+var probeCopyOverDamage = probe.New("damaged_replica_asked_for_a_copy")
 
 // startSlow applies the next entry off the loop, if it is a slow one. Later entries wait for it.
 func (r *Replica) startSlow() {
@@ -25,23 +30,56 @@ func (r *Replica) startSlow() {
 	if err != nil || !c.Slow() {
 		return
 	}
+	before := command.Machine{State: r.machine.State, Progress: r.machine.Progress.CloneVT()}
 	staged := r.advance(e.GetIndex(), e.GetTerm(), c)
-	m, locals := r.machine, Locals(r.machine)
-	r.offload(func(ctx context.Context) error {
-		if !staged.accepted {
+	m, locals, damaged := r.machine, Locals(r.machine), false
+	r.offload(func(ctx context.Context) (err error) {
+		switch {
+		case !staged.accepted:
 			return CommitLocals(r.env.Engine, locals)
+		case len(c.Table) > 0:
+			err = r.env.Engine.IngestTable(c.Table, r.env.Log.Group(r.id).SideFile(e.GetIndex()), c.Ingest.Span.Span(), locals...)
+		default:
+			err = r.applySlow(ctx, c, m.State, locals)
 		}
-		// Room was reserved, but another program may have taken it. Rows can be stored twice (R2).
-		full := func(err error) bool { return c.Ingest != nil && api.HasCode(err, api.Code_DISK_FULL) }
-		return awaitSpace.Do(ctx, full, func() error {
-			if len(c.Table) > 0 {
-				return r.env.Engine.IngestTable(c.Table, r.env.Log.Group(r.id).SideFile(e.GetIndex()), c.Ingest.Span.Span(), locals...)
-			}
-			return r.applySlow(ctx, c, m.State, locals)
-		})
+		if damaged = r.env.Engine.MetDamage(err); !damaged {
+			return err
+		}
+		r.env.Host.Post(r, r.askForCopy)
+		pace.Sleep(ctx, damagePause)
+		return nil
 	}, func() {
-		r.saved = m.Progress.Index
+		if damaged {
+			// As after a crash, the entry is still to apply (R2), unless a copy comes first.
+			r.machine, r.staged = before, r.staged[:0]
+		} else {
+			r.saved = m.Progress.Index
+		}
 		r.Applied()
+	})
+}
+
+// askForCopy gets a replica past an entry that it cannot apply. It keeps its log and its votes, so the range
+// loses nothing by that, even if its other follower is in the same plight.
+func (r *Replica) askForCopy() {
+	r.Yield()
+	if leader := r.desc().ReplicaOn(r.hint.Holder); leader != nil && leader.Store != r.env.Store {
+		probeCopyOverDamage.Hit()
+		r.tell(leader, &wire.RangeMessage{Kind: wire.RangeMessage_MISSING})
+	}
+}
+
+// Yield leaves the range to its other voters, if it has any, because this replica cannot be read.
+func (r *Replica) Yield() {
+	if r.lead != nil && r.Shared() {
+		r.stepDown()
+	}
+}
+
+// Shared reports whether another store has a vote in the range. It may be called on any goroutine.
+func (r *Replica) Shared() bool {
+	return slices.ContainsFunc(r.Route().Range.Replicas, func(other *wire.Replica) bool {
+		return other.Store != r.env.Store && other.Role != wire.Replica_LEARNER
 	})
 }
 
@@ -120,11 +158,14 @@ func (r *Replica) retire(done chan<- struct{}) {
 	})
 }
 
-// offload runs work that writes the range's data off the loop, and then calls done on it.
+// offload runs work that writes the range's data off the loop, and then calls done on it. Work that meets damage
+// leaves the replica busy until its store is given up.
 func (r *Replica) offload(work func(context.Context) error, done func()) {
 	r.busy = true
 	r.env.Host.Go(func(ctx context.Context) {
-		if err := work(ctx); err != nil {
+		if err := work(ctx); r.env.Engine.MetDamage(err) {
+			return
+		} else if err != nil {
 			r.env.Host.Fatal(fmt.Errorf("writing range %d: %w", r.id.Range, err))
 			return
 		}

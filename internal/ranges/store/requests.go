@@ -21,6 +21,9 @@ const (
 	importHoldTime = 10 * time.Second
 )
 
+// handOnTime is far more than a store that has found damage takes to hand its leases on.
+const handOnTime = 15 * time.Second
+
 const longestPoll = 40 * time.Millisecond
 
 // Submit starts a request, which it does not modify and may keep. It may read the disk, but never waits. done is
@@ -63,6 +66,18 @@ func (h host) Resume(c *holder.Call) {
 	} else {
 		h.serve(c)
 	}
+}
+
+// HandOn lets a call fail only if no sound replica has taken the lease in time.
+func (h host) HandOn(c *holder.Call, err error) bool {
+	if !h.cfg.Engine.MetDamage(err) || time.Since(h.cfg.Engine.Damage().Found) > handOnTime {
+		return false
+	}
+	if r := h.index.find(routingKey(c.Request)); r != nil && !r.Shared() {
+		return false
+	}
+	h.sendBack(c, holder.Wait{})
+	return true
 }
 
 func (s *Store) serve(c *holder.Call) {

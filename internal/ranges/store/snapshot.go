@@ -3,9 +3,12 @@ package store
 import (
 	"context"
 	"io"
+	"sync/atomic"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
@@ -17,12 +20,17 @@ var (
 	copyBlocked = probe.New("snapshot_met_overlapping_replica")
 )
 
+// unreadablePause keeps a range served most of the time, should none of its replicas be able to make a copy.
+const unreadablePause = 5 * time.Second
+
 // SendCopy reads the range's state from the same pinned view as its rows, so the two agree whatever
 // happens to the replica meanwhile (R3). It pins nothing until the network gives it a turn.
 func (h host) SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wire.Replica, leaderTerm uint64) (index uint64, err error) {
 	release := func() {}
 	defer func() { release() }()
-	err = h.cfg.Network.SendSnapshot(ctx, to.Store, func(begin func(*wire.SnapshotHeader) error, body io.Writer) error {
+	var unreadable atomic.Bool
+	err = h.cfg.Network.SendSnapshot(ctx, to.Store, func(begin func(*wire.SnapshotHeader) error, body io.Writer) (err error) {
+		defer func() { unreadable.Store(h.cfg.Engine.MetDamage(err)) }()
 		view, err := h.cfg.Engine.Pin()
 		if err != nil {
 			return err
@@ -49,6 +57,10 @@ func (h host) SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wir
 	})
 	if err != nil {
 		h.cfg.Logger.Debug("snapshot not taken", "range", rangeID, "node", wire.NodeOf(to.Store), "error", err)
+	}
+	// Only the leader sends copies, and it hands its lease to no node that has a fault too, wherever that is.
+	if r := h.index.get(rangeID); r != nil && unreadable.Load() && pace.Sleep(ctx, unreadablePause) {
+		h.Post(r, r.Yield)
 	}
 	return index, err
 }

@@ -84,8 +84,8 @@ func (db *DB) Commit(b *Batch) error {
 		if db.hasRoom() {
 			db.freeze(nil)
 			db.wakeFlusher.send()
-		} else {
-			db.awaitRoom()
+		} else if err := db.awaitRoom(); err != nil {
+			return err
 		}
 	}
 	active := db.state.Load().active
@@ -114,7 +114,9 @@ func (db *DB) CommitApart(b *Batch) error {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	for !db.hasRoom() {
-		db.awaitRoom()
+		if err := db.awaitRoom(); err != nil {
+			return err
+		}
 	}
 	db.freeze(own)
 	db.wakeFlusher.send()
@@ -128,9 +130,15 @@ func (db *DB) hasRoom() bool {
 }
 
 // awaitRoom waits until there may be room. It needs db.mu.
-func (db *DB) awaitRoom() {
+func (db *DB) awaitRoom() error {
+	if failure := db.trouble.failure.Load(); failure != nil && db.trouble.gaveUp() {
+		return *failure
+	}
 	probeStalled.Hit()
+	db.trouble.waiting.Add(1)
 	db.roomy.Wait()
+	db.trouble.waiting.Add(-1)
+	return nil
 }
 
 // freeze starts a new active buffer, and freezes the old one and then newer, unless that is nil. It needs db.mu.
@@ -143,11 +151,12 @@ func (db *DB) freeze(newer *buffer.Buffer) {
 }
 
 // holdBack slows a writer by more the further compaction is behind: to 1 GB/s at first, and 10 MB/s ten runs later.
-// It never stops one, since a writer that waits holds up every range that it serves.
+// It never stops one, since a writer that waits holds up every range that it serves. Compaction cannot catch up
+// with a damaged table in its way, so nobody waits for it then.
 func (db *DB) holdBack(owed *time.Duration, size int) {
 	const longest = time.Second
 	excess := db.backlog(db.state.Load().tree) - slowBacklog
-	if excess <= 0 {
+	if excess <= 0 || db.Damage() != nil {
 		return
 	}
 	if *owed += time.Duration(int64(size) * excess * excess); *owed >= time.Millisecond {

@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -34,6 +35,9 @@ func (db *DB) keepCompacting() {
 	complain := rate.Sometimes{Interval: 5 * time.Second}
 	for failures := 0; db.closing.Err() == nil; {
 		worked, err := db.compact(db.plan)
+		if errors.Is(err, ErrDamaged) {
+			_, _ = db.compact(db.planAboveDamage) // its failure is no news
+		}
 		switch {
 		case err != nil && db.closing.Err() == nil:
 			complain.Do(func() { db.opts.Logger.Error("a compaction failed, and will be tried again", "error", err) })

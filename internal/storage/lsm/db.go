@@ -10,6 +10,7 @@ package lsm
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -45,12 +46,13 @@ type Options struct {
 
 const maxBufferBytes = 512 << 20
 
-// openFiles returns how many tables may be open. It leaves half of the process's limit to sockets and the log.
-func openFiles() int {
-	const most = 32 << 10
-	limit := syscall.Rlimit{Cur: most}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for an unknown resource
-	return int(min(limit.Cur/2, most))
+// OpenFiles returns the process's limit on open files, and how many of those may be tables: half at most.
+func OpenFiles() (limit, tables int) {
+	const mostTables = 32 << 10
+	allowed := syscall.Rlimit{Cur: mostTables}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &allowed) // fails only for an unknown resource
+	limit = int(min(allowed.Cur, math.MaxInt32))
+	return limit, min(limit/2, mostTables)
 }
 
 // DB is an open tree.
@@ -86,6 +88,8 @@ type DB struct {
 	// lowered is how far the young runs have been merged into a level, while that is under way.
 	lowered []byte
 
+	trouble trouble
+
 	flushes, ingests, compacted           atomic.Int64
 	wakeFlusher, wakeCompactor, wakeSweep signal
 	closing                               context.Context
@@ -106,8 +110,9 @@ func (s signal) send() {
 // Open opens or creates the tree in o.Dir.
 func Open(o Options) (*DB, error) {
 	o.BufferBytes = min(o.BufferBytes, maxBufferBytes)
+	_, tables := OpenFiles()
 	db := &DB{
-		opts: o, cache: table.NewCache(o.CacheBytes, openFiles()),
+		opts: o, cache: table.NewCache(o.CacheBytes, tables),
 		wakeFlusher: make(signal, 1), wakeCompactor: make(signal, 1), wakeSweep: make(signal, 1),
 	}
 	db.roomy.L = &db.mu

@@ -251,7 +251,7 @@ func TestWritersAreSlowedWhileCompactionIsBehind(t *testing.T) {
 	var unreadable atomic.Bool
 	inBubble(t, 32<<10, func(op errorfs.Op) error {
 		if unreadable.Load() && op.Kind == errorfs.OpFileReadAt {
-			return syscall.EIO
+			return syscall.ENOMEM
 		}
 		return nil
 	}, func(t *testing.T, db *DB, _ vfs.FS) {

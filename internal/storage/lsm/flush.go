@@ -24,6 +24,8 @@ type flushRequest struct {
 	tables *Builder
 	batch  *Batch
 	done   chan error
+	// applied says that the tree has the change, though perhaps not durably.
+	applied bool
 }
 
 // Flush makes everything before the call durable.
@@ -31,7 +33,7 @@ func (db *DB) Flush() error { return db.Replace(nil, &Builder{}, &Batch{}) }
 
 // Replace removes all entries in the spans, puts there what the builder's tables have in them, and applies the batch,
 // which must write elsewhere. It does so atomically and durably, after all earlier writes. After an error, all of
-// that may have been done or none.
+// that may have been done or none. See Persevere.
 func (db *DB) Replace(spans []span.Span, tables *Builder, b *Batch) error {
 	if b.err != nil {
 		return b.err
@@ -43,11 +45,16 @@ func (db *DB) Replace(spans []span.Span, tables *Builder, b *Batch) error {
 	for _, s := range spans {
 		request.spans = append(request.spans, span.Span{Start: bytes.Clone(s.Start), End: bytes.Clone(s.End)})
 	}
-	db.mu.Lock()
-	db.requests = append(db.requests, request)
-	db.mu.Unlock()
-	db.wakeFlusher.send()
-	return <-request.done
+	return db.Patiently(func() error {
+		if request.applied {
+			request = &flushRequest{tables: &Builder{}, batch: &Batch{}, done: request.done}
+		}
+		db.mu.Lock()
+		db.requests = append(db.requests, request)
+		db.mu.Unlock()
+		db.wakeFlusher.send()
+		return <-request.done
+	})
 }
 
 func (db *DB) keepFlushing() {
@@ -85,6 +92,7 @@ func (db *DB) flushRequested(idle, failedBefore bool) (err error) {
 	requests := db.requests
 	db.requests = nil
 	db.mu.Unlock()
+	db.trouble.progress()
 	if failedBefore {
 		// While the disk stays full, each attempt must not leave another frozen buffer for reads to search.
 		err = db.flushFrozen(nil)
@@ -97,6 +105,7 @@ func (db *DB) flushRequested(idle, failedBefore bool) (err error) {
 		}
 		err = db.flushFrozen(requests)
 	}
+	db.flushEnded(err)
 	for _, request := range requests {
 		request.done <- err
 	}
@@ -117,6 +126,7 @@ func (db *DB) flushFrozen(requests []*flushRequest) error {
 		return db.save()
 	}
 	hurried := func() bool {
+		db.trouble.progress()
 		db.mu.Lock()
 		defer db.mu.Unlock()
 		s := db.state.Load()
@@ -131,6 +141,7 @@ func (db *DB) flushFrozen(requests []*flushRequest) error {
 		e.put(e.addRun(), Everything, out.take())
 		for _, request := range requests {
 			e.replace(request.spans, request.tables.take())
+			request.applied = true
 		}
 	})
 	db.flushes.Add(1)

@@ -27,7 +27,7 @@ func (db *DB) Ingest(content []byte, path string) error {
 	db.holdBack(new(time.Duration), len(content))
 	s := slice{file: db.newFile(db.lastFile.Add(1), info), bytes: info.DataBytes}
 	var target uint64
-	if err = db.putFile(db.tablePath(s.file.number), content, path); err == nil {
+	if err = db.Patiently(func() error { return db.putFile(db.tablePath(s.file.number), content, path) }); err == nil {
 		s.Span, err = keysOf(&s.file.Table)
 	}
 	if err == nil {

@@ -80,7 +80,7 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 	if worthwhile && garbage >= max(size, db.idleBytes()) {
 		urgency = max(urgency, 1)
 	}
-	similar := t.similarYoungRuns()
+	similar := similarRuns(t.young())
 	if !worthwhile && similar < 2 {
 		urgency = 0
 	}
@@ -118,11 +118,26 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 	return c, err
 }
 
-// similarYoungRuns counts the newest runs of which none is much larger than all those before it.
-func (t *tree) similarYoungRuns() (n int) {
+// planAboveDamage merges the young runs that are newer than any damaged one, or each flush would add a run for good.
+func (db *DB) planAboveDamage(t *tree) (c compaction, err error) {
+	young := t.young()
+	if i := slices.IndexFunc(young, func(r run) bool {
+		return slices.ContainsFunc(r.slices, func(s slice) bool { return s.file.Damaged() })
+	}); i >= 0 {
+		young = young[:i]
+	}
+	if n := similarRuns(young); n >= 2 {
+		c.jobs, err = db.divide(t, 0, n-1, new([]byte), math.MaxInt)
+	}
+	c.workers = 1
+	return c, err
+}
+
+// similarRuns counts the newest of some young runs, of which none is much larger than all those before it.
+func similarRuns(young []run) (n int) {
 	var size int64
-	for i, r := range t.young() {
-		if i > 0 && r.bytes > 2*size && len(t.young())-i < 2*youngRuns-1 {
+	for i, r := range young {
+		if i > 0 && r.bytes > 2*size && len(young)-i < 2*youngRuns-1 {
 			break
 		}
 		size, n = size+r.bytes, n+1

@@ -30,6 +30,7 @@ package mvcc
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"syscall"
@@ -38,6 +39,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/storage/lsm"
+	"github.com/tallowmere/waybill/internal/storage/lsm/table"
 	"github.com/tallowmere/waybill/internal/storage/storev2"
 )
 
@@ -112,6 +114,23 @@ func (e *Engine) Close() error {
 // Flush makes everything committed before the call durable.
 func (e *Engine) Flush() error { return diskError("flushing the store", e.db.Flush()) }
 
+// Damage is the tree's.
+func (e *Engine) Damage() *table.Damage { return e.db.Damage() }
+
+// FlushTrouble is the tree's.
+func (e *Engine) FlushTrouble() error { return e.db.FlushTrouble() }
+
+// Stuck is the tree's.
+func (e *Engine) Stuck() bool { return e.db.Stuck() }
+
+// Persevere is the tree's.
+func (e *Engine) Persevere(ctx context.Context) { e.db.Persevere(ctx) }
+
+// MetDamage reports whether an error comes of a damaged table. Other errors with that code may be the same on every replica.
+func (e *Engine) MetDamage(err error) bool {
+	return e.Damage() != nil && api.HasCode(err, api.Code_DAMAGED)
+}
+
 // Metrics measures the tree.
 func (e *Engine) Metrics() lsm.Metrics { return e.db.Metrics() }
 
@@ -125,7 +144,7 @@ func diskError(doing string, err error) error {
 	}
 	switch {
 	case errors.Is(err, lsm.ErrDamaged):
-		return api.Errorf(api.Code_DAMAGED, "%s: %v; restart this node with an empty directory to rebuild it from its peers", doing, err)
+		return api.Errorf(api.Code_DAMAGED, "%s: %v; see 'waybill status'", doing, err)
 	case errors.Is(err, syscall.ENOSPC):
 		return api.Errorf(api.Code_DISK_FULL, "%s: %v; free some space on this node's disk", doing, err)
 	default:

@@ -69,8 +69,14 @@ func (e *Engine) newStaged(s span.Span) *Staged {
 
 // Stage reads a snapshot of s up to its end. The caller must Apply or Discard it.
 func (e *Engine) Stage(r io.Reader, s span.Span) (*Staged, error) {
+	// Damage that would stop Apply had better be met while the replica still runs.
+	view := e.db.Pin()
+	_, err := storedSpans(view, s)
+	view.Close()
 	st := e.newStaged(s)
-	err := readFrames(r, s, st.add)
+	if err == nil {
+		err = readFrames(r, s, st.add)
+	}
 	if err == nil {
 		err = st.tables.Finish()
 	}
@@ -118,6 +124,20 @@ func (st *Staged) spill() error {
 	return nil
 }
 
+// spillAfresh puts the entries that are still held in a table, and can be tried again.
+func (st *Staged) spillAfresh() error {
+	held := st.held
+	err := st.spill()
+	if err == nil {
+		err = st.tables.Finish()
+	}
+	if err != nil {
+		st.tables.Discard()
+		st.held = held
+	}
+	return err
+}
+
 // keyOf checks a stored record or version, and returns the key that it belongs to.
 func keyOf(stored entry.Entry) ([]byte, error) {
 	if stored.Erasure() {
@@ -155,7 +175,7 @@ func (st *Staged) Apply(replaced span.Span, locals ...Local) error {
 		return err
 	}
 	if err = st.applySmall(replaced, stored, locals); errors.Is(err, errNotSmall) {
-		if err = st.spill(); err == nil {
+		if err = e.db.Patiently(st.spillAfresh); err == nil {
 			defer e.forget(replaced)
 			err = e.db.Replace(span.NewSet(append(stored, st.kinds...)...), st.tables, &e.NewBatch().setLocals(locals).b)
 		}

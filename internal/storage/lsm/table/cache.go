@@ -6,7 +6,14 @@ import (
 )
 
 // Cache bounds what a set of tables keeps: the bytes of their indexes' and filters' pages, and their open files.
-type Cache struct{ pages, files clock }
+// It also hears of their damage.
+type Cache struct {
+	pages, files clock
+	damage       atomic.Pointer[Damage]
+}
+
+// Damage returns the first that a read of any of the tables has met, or nil.
+func (c *Cache) Damage() *Damage { return c.damage.Load() }
 
 // NewCache returns a cache with those bounds.
 func NewCache(bytes int64, openFiles int) *Cache {

@@ -6,6 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -33,9 +35,27 @@ func (h *handle) evict() {
 	}
 }
 
-func (t *Table) damaged(offset int64) error {
-	return fmt.Errorf("%w: %s, at byte %d", ErrDamaged, t.path, offset)
+// Damage is the error of a read that found a table missing, changed or unreadable.
+type Damage struct {
+	Path   string
+	Offset int64
+	Found  time.Time
 }
+
+func (d *Damage) Error() string {
+	return fmt.Sprintf("%v: %s, at byte %d", ErrDamaged, d.Path, d.Offset)
+}
+func (d *Damage) Unwrap() error { return ErrDamaged }
+
+func (t *Table) damaged(offset int64) error {
+	d := &Damage{t.path, offset, time.Now()}
+	t.broken.Store(true)
+	t.cache.damage.CompareAndSwap(nil, d)
+	return d
+}
+
+// Damaged reports whether a read of the table has met damage.
+func (t *Table) Damaged() bool { return t.broken.Load() }
 
 // readCached reports whether it could read from the operating system's cache, with no wait for the disk.
 func (h *handle) readCached(into []byte, offset int64) bool {
@@ -64,10 +84,15 @@ func (t *Table) readAt(into []byte, offset int64, brief bool) (err error) {
 	if !wasOpen {
 		err = t.openAndRead(into, offset)
 	}
-	if err != nil && (errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist)) {
+	if err != nil && (errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || unreadable(err)) {
 		return t.damaged(offset)
 	}
 	return err
+}
+
+// unreadable reports whether the disk has a bad sector, or the file system has found its own checksum wrong.
+func unreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENODATA)
 }
 
 func (t *Table) openAndRead(into []byte, offset int64) error {

@@ -15,10 +15,11 @@ import (
 type Table struct {
 	root atomic.Pointer[root]
 	Info
-	file  handle
-	fs    vfs.FS
-	path  string
-	cache *Cache
+	file   handle
+	fs     vfs.FS
+	path   string
+	cache  *Cache
+	broken atomic.Bool
 }
 
 // root is the way to all of a table's cached pages. It is a three-thousandth of the table's size, and stays once it

@@ -1,0 +1,196 @@
+package server_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	mathrand "math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+)
+
+const rottenRows = 200
+
+// rotten is a cluster whose rows are in tables, in which bits can flip.
+type rotten struct {
+	cluster
+	values [rottenRows][]byte
+}
+
+func rowKey(i int) []byte { return fmt.Appendf(nil, "row/%04d", i) }
+
+func startRotten(t *testing.T, nodes int) *rotten {
+	r := &rotten{cluster: start(t, nodes)}
+	for i := range r.values {
+		r.values[i] = make([]byte, 2000)
+		_, _ = rand.Read(r.values[i])
+		_, err := r.db.Put(r.ctx, rowKey(i), r.values[i])
+		require.NoError(t, err)
+	}
+	for i := range nodes {
+		r.awaitHealthy()
+		r.requireRow(i, 0)
+		r.Restart(i)
+	}
+	r.awaitHealthy()
+	return r
+}
+
+// flip damages a row under a running node, which has not read it since it started.
+func (r *rotten) flip(node, row int) {
+	disk, dir, flipped := r.Disk(node), servertest.Dir+"/data/engine/", 0
+	names, err := disk.List(dir)
+	require.NoError(r.t, err)
+	for _, name := range names {
+		if !strings.HasSuffix(name, ".table") {
+			continue
+		}
+		file, err := disk.OpenReadWrite(dir+name, vfs.WriteCategoryUnspecified)
+		require.NoError(r.t, err)
+		content, err := io.ReadAll(file)
+		require.NoError(r.t, err)
+		if at := bytes.Index(content, r.values[row][:64]); at >= 0 {
+			_, err = file.WriteAt([]byte{content[at] ^ 1}, int64(at))
+			require.NoError(r.t, err)
+			flipped++
+		}
+		require.NoError(r.t, file.Close())
+	}
+	require.Positive(r.t, flipped)
+}
+
+func (r *rotten) lend(node int) {
+	r.t.Helper()
+	eventually(r.t, func(t *assert.CollectT) { require.NoError(t, r.db.TransferLease(r.ctx, rowKey(0), node+1)) })
+}
+
+func (r *rotten) requireRow(node, row int) {
+	r.t.Helper()
+	r.lend(node)
+	value, err := r.db.Get(r.ctx, rowKey(row))
+	require.NoError(r.t, err)
+	require.True(r.t, bytes.Equal(r.values[row], value))
+}
+
+func (r *rotten) requireWhole() {
+	r.t.Helper()
+	for node := range 3 {
+		for _, row := range []int{50, 100, 150} {
+			r.requireRow(node, row)
+		}
+	}
+}
+
+// collect makes every replica read all rows as it applies an entry.
+func (r *rotten) collect() {
+	_, err := r.db.SetSetting(r.ctx, "history", "2s")
+	require.NoError(r.t, err)
+}
+
+func TestRowThatIsDamagedAtItsHolderIsServedByAnother(t *testing.T) {
+	r := startRotten(t, 3)
+	r.flip(0, 50)
+	r.requireRow(0, 50)
+	r.awaitLife(0, 1)
+	r.requireWhole()
+}
+
+// The first to go can be replaced only if the other gets past the entry that it cannot apply.
+func TestFollowersThatMeetDamageAtOnceAreRebuiltInTurn(t *testing.T) {
+	r := startRotten(t, 3)
+	r.lend(2)
+	r.flip(0, 50)
+	r.flip(1, 150)
+	r.collect()
+	for began := time.Now(); wire.LifeOf(r.Node(0).Store()) == 0 || wire.LifeOf(r.Node(1).Store()) == 0; time.Sleep(10 * time.Millisecond) {
+		require.Less(t, time.Since(began), servertest.Patience)
+		r.put("the range keeps its majority")
+	}
+	r.awaitHealthy()
+	r.requireWhole()
+}
+
+func TestDamagedStoreStaysWhileItsRangesNeedIt(t *testing.T) {
+	r := startRotten(t, 3)
+	r.lend(0)
+	r.Stop(2)
+	r.flip(0, 50)
+	value, err := r.db.Get(r.ctx, rowKey(50))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(r.values[50], value))
+	r.awaitProblem("Node 1's disk has a fault: a table is damaged")
+	r.collect()
+	for began := time.Now(); time.Since(began) < 4*time.Second; time.Sleep(50 * time.Millisecond) {
+		r.put("with the damaged node's acknowledgement")
+	}
+	require.Equal(t, wire.NewStoreID(1, 0), r.Node(0).Store())
+
+	r.Restart(2)
+	r.awaitLife(0, 1)
+	r.requireWhole()
+}
+
+func TestDamageAtAHolderDoesNotStopALostReplicaBeingRebuilt(t *testing.T) {
+	r := startRotten(t, 3)
+	r.lend(0)
+	r.flip(0, 50)
+	r.Wipe(2)
+	r.Launch(2)
+	r.awaitLife(2, 1)
+	r.awaitLife(0, 1)
+	r.requireWhole()
+}
+
+func TestOnlyOneOfTwoNodesIsClearedToGiveUp(t *testing.T) {
+	c := start(t, 3)
+	c.awaitHealthy()
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	for i := range 2 {
+		require.NoError(t, c.db.Drain(c.ctx, i+1))
+	}
+	var cleared atomic.Int32
+	var asking sync.WaitGroup
+	for _, node := range []*server.Node{c.Node(0), c.Node(1)} {
+		asking.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(mathrand.N(20 * time.Millisecond)) {
+				if node.ClearToGiveUp(ctx) == nil {
+					cleared.Add(1)
+					time.AfterFunc(time.Second, cancel)
+					return
+				}
+			}
+		})
+	}
+	asking.Wait()
+	require.EqualValues(t, 1, cleared.Load())
+}
+
+func TestOnlyNodeServesAllButItsDamagedRows(t *testing.T) {
+	r := startRotten(t, 1)
+	r.flip(0, 50)
+	ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
+	defer cancel()
+	_, err := r.db.Get(ctx, rowKey(50))
+	require.ErrorIs(t, err, waybill.ErrDamaged)
+	r.awaitProblem("a table is damaged")
+	r.collect()
+	for began := time.Now(); time.Since(began) < 4*time.Second; time.Sleep(50 * time.Millisecond) {
+		r.put("v")
+	}
+	r.requireValue("v")
+}

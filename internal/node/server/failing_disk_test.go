@@ -1,0 +1,154 @@
+package server_test
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+)
+
+// failingDisk does something to each operation of the first node's disk while it is on.
+type failingDisk struct {
+	cluster
+	on  atomic.Bool
+	met atomic.Int64
+}
+
+// hang in place of an error makes the operation wait until the fault ends.
+const hang = syscall.Errno(0)
+
+func startFailing(t *testing.T, nodes int, fault syscall.Errno, affects func(errorfs.Op) bool) *failingDisk {
+	t.Parallel()
+	d, started := &failingDisk{}, 0
+	d.cluster = connect(t, servertest.Start(t, nodes, func(cfg *server.Config) {
+		cfg.Limits.MemTableBytes, cfg.Limits.BulkBytes = 1<<20, 16<<10
+		if started++; started > 1 {
+			return
+		}
+		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if !d.on.Load() || !affects(op) {
+				return nil
+			}
+			if d.met.Add(1); fault != hang {
+				return fault
+			}
+			for d.on.Load() {
+				time.Sleep(10 * time.Millisecond)
+			}
+			return nil
+		}))
+	}))
+	t.Cleanup(func() { d.on.Store(false) })
+	d.awaitHealthy()
+	return d
+}
+
+func tableSyncs(op errorfs.Op) bool {
+	return op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".table")
+}
+
+func (c cluster) fill(bytes int) {
+	c.t.Helper()
+	value := make([]byte, 64<<10)
+	_, _ = rand.Read(value)
+	for i := range bytes / len(value) {
+		ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
+		_, err := c.db.Put(ctx, fmt.Appendf(nil, "k%d", i), value)
+		cancel()
+		require.NoError(c.t, err)
+	}
+}
+
+// Its log still takes writes, so it could keep its leases. The other two are a majority.
+func TestNodeThatCannotFlushHoldsUpNoRangeAndRecovers(t *testing.T) {
+	for name, fault := range map[string]syscall.Errno{"errors": syscall.EIO, "a hang": hang} {
+		t.Run(name, func(t *testing.T) {
+			d := startFailing(t, 3, fault, tableSyncs)
+			d.put("before")
+			d.requireServedBy(0, "before")
+			d.on.Store(true)
+			d.fill(12 << 20)
+			d.put("during")
+			d.awaitProblem("Node 1's disk has a fault")
+
+			d.on.Store(false)
+			d.awaitLife(0, 0)
+			eventually(t, func(t *assert.CollectT) { require.NoError(t, d.db.TransferLease(d.ctx, []byte(key), 1)) })
+			d.requireValue("during")
+		})
+	}
+}
+
+func TestNodeThatCannotFlushCanBeStopped(t *testing.T) {
+	d := startFailing(t, 3, syscall.EIO, tableSyncs)
+	d.on.Store(true)
+	d.fill(12 << 20)
+	go func(n *server.Node) { _ = n.Close() }(d.Node(0))
+	require.ErrorContains(t, d.AwaitExit(0), "input/output error")
+	d.Restart(0)
+	d.awaitLife(0, 0)
+}
+
+// A failed write of a committed entry would end the node, and again at each start.
+func TestEveryKindOfBulkWorkWaitsForRoom(t *testing.T) {
+	rows := func(yield func(waybill.Row, error) bool) {
+		for i := 0; i < 5000 && yield(waybill.Row{Key: fmt.Appendf(nil, "z%06d", i), Value: make([]byte, 100)}, nil); {
+			i++
+		}
+	}
+	// Each prepares something, and returns the step that is taken on a full disk.
+	for name, prepare := range map[string]func(*failingDisk) func() error{
+		"an abort": func(d *failingDisk) func() error {
+			held, err := d.db.ImportRows(d.ctx, rows, waybill.ImportOptions{Hold: true})
+			require.NoError(d.t, err)
+			return func() error { return d.db.AbortImport(d.ctx, held.Job) }
+		},
+		"a merge": func(d *failingDisk) func() error {
+			require.NoError(d.t, d.db.Split(d.ctx, []byte("m")))
+			return func() error { return d.db.Merge(d.ctx, []byte("a")) }
+		},
+		"a removal": func(d *failingDisk) func() error {
+			d.Restart(d.Add())
+			return func() error { return d.db.Decommission(d.ctx, 1, nil) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := startFailing(t, 3, syscall.ENOSPC, func(op errorfs.Op) bool {
+				return op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "/engine/")
+			})
+			d.put("v")
+			step, ended := prepare(d), make(chan error, 1)
+			d.on.Store(true)
+			go func() { ended <- step() }()
+			d.awaitProblem("no space left")
+			time.Sleep(time.Second)
+			d.on.Store(false)
+			require.NoError(t, <-ended)
+			d.requireValue("v")
+			d.awaitHealthy()
+		})
+	}
+}
+
+func TestNodeOutOfDescriptorsWaitsForOne(t *testing.T) {
+	d := startFailing(t, 1, syscall.EMFILE, func(op errorfs.Op) bool {
+		return op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpOpen || op.Kind == errorfs.OpOpenDir
+	})
+	d.on.Store(true)
+	time.AfterFunc(2*time.Second, func() { d.on.Store(false) })
+	d.fill(4 << 20)
+	require.Positive(t, d.met.Load())
+	d.awaitLife(0, 0)
+}

@@ -1,0 +1,100 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/retry"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
+)
+
+// A node whose engine is damaged, or cannot flush, says so and hands its leases on, as for a slow disk. It goes on
+// voting and acknowledging. It waits for a disk that cannot be written, and gives up a damaged store when that is safe (R12).
+
+var probeGivenUp = probe.New("server_damaged_store_given_up")
+
+const faultPoll = 100 * time.Millisecond
+
+var askToGiveUp = retry.Policy{First: 500 * time.Millisecond, Max: 10 * time.Second}
+
+type faults struct {
+	// patience ends when the engine is to wait for its disk no more, because the incarnation is closing.
+	patience    context.Context
+	endPatience context.CancelFunc
+	// stopped gets the damage that has stopped the store.
+	stopped chan error
+}
+
+// diskFault is what the status says of the disk, if anything.
+func (inc *incarnation) diskFault() string {
+	if damage := inc.storage.engine.Damage(); damage != nil {
+		return fmt.Sprintf("%v. The node rebuilds its store once all other replicas of its ranges are up to date, and a sound one serves each", damage)
+	}
+	if err := inc.storage.engine.FlushTrouble(); err != nil {
+		return fmt.Sprintf("%v. The node waits until its disk takes writes again", err)
+	}
+	return ""
+}
+
+func (inc *incarnation) healDamage(ctx context.Context) {
+	for inc.storage.engine.Damage() == nil {
+		if !pace.Sleep(ctx, faultPoll) {
+			return
+		}
+	}
+	inc.log.Error("the store is damaged, and hands its leases on", "error", inc.storage.engine.Damage())
+	inc.publish()
+	for failures := 1; askToGiveUp.Wait(ctx, failures); failures++ {
+		err := inc.admin.ClearToGiveUp(ctx)
+		if err == nil {
+			probeGivenUp.Hit()
+			inc.markStale()
+			return
+		} else if ctx.Err() == nil {
+			inc.log.Warn("the damaged store is still needed", "reason", err)
+		}
+	}
+}
+
+// fatal is told of a failure after which the store does nothing more.
+func (inc *incarnation) fatal(err error) {
+	switch {
+	case inc.faults.patience.Err() != nil:
+		inc.log.Warn("a write was cut short as the store closed", "error", err)
+	case inc.storage.engine.MetDamage(err):
+		select {
+		case inc.faults.stopped <- err:
+		default:
+		}
+	case inc.cfg.Fatal == nil:
+		panic(err)
+	default:
+		inc.cfg.Fatal(err)
+	}
+}
+
+// notes is the disk as liveness sees it, which hangs while the engine is stuck (L2). The store's loops then wait too, and
+// can hand no lease on, so the leases must lapse.
+type notes struct {
+	*raftlog.Log
+	inc *incarnation
+}
+
+func (n notes) SetNote(name string, value []byte, done func()) {
+	stuck := func() bool { return n.inc.storage.engine.Stuck() && len(n.inc.members.Stores()) > 1 }
+	if done == nil || !stuck() {
+		n.Log.SetNote(name, value, done)
+		return
+	}
+	n.Log.SetNote(name, value, func() {
+		go func() {
+			for stuck() && pace.Sleep(n.inc.faults.patience, faultPoll) {
+				continue
+			}
+			done()
+		}()
+	})
+}

@@ -1,0 +1,82 @@
+package lsm
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/internal/storage/lsm/table"
+)
+
+// hungTime is how long a flush may wait for the disk in one place before it counts as hung.
+const hungTime = 5 * time.Second
+
+var errHung = fmt.Errorf("a flush has been waiting for the disk for over %v", hungTime)
+
+// trouble is what is known of a disk that does not take flushes.
+type trouble struct {
+	// failure is the last flush's error, if it had one.
+	failure atomic.Pointer[error]
+	// moved is when the flush that is under way last got further. It is nil between flushes.
+	moved atomic.Pointer[time.Time]
+	// waiting counts the writers that wait for a flush.
+	waiting  atomic.Int32
+	patience atomic.Pointer[context.Context]
+}
+
+func (t *trouble) progress() { t.moved.Store(new(time.Now())) }
+
+func (t *trouble) gaveUp() bool {
+	ctx := t.patience.Load()
+	return ctx != nil && (*ctx).Err() != nil
+}
+
+func (db *DB) flushEnded(err error) {
+	if db.trouble.moved.Store(nil); err == nil {
+		db.trouble.failure.Store(nil)
+	} else {
+		db.trouble.failure.Store(&err)
+		db.wakeWriters()
+	}
+}
+
+func (db *DB) wakeWriters() {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.roomy.Broadcast()
+}
+
+// Damage returns the first that a read or a compaction has met since Open, or nil.
+func (db *DB) Damage() *table.Damage { return db.cache.Damage() }
+
+// FlushTrouble says why nothing can be made durable at present, or is nil.
+func (db *DB) FlushTrouble() error {
+	if failure := db.trouble.failure.Load(); failure != nil {
+		return *failure
+	}
+	if moved := db.trouble.moved.Load(); moved != nil && time.Since(*moved) > hungTime {
+		return errHung
+	}
+	return nil
+}
+
+// Stuck reports whether writers wait for a flush that fails or hangs.
+func (db *DB) Stuck() bool { return db.trouble.waiting.Load() > 0 && db.FlushTrouble() != nil }
+
+// Persevere makes Flush, Replace and Ingest wait for a disk that is full or failing, as Commit does, where they would
+// fail. Once ctx has ended, all of those fail rather than wait.
+func (db *DB) Persevere(ctx context.Context) {
+	db.trouble.patience.Store(&ctx)
+	context.AfterFunc(ctx, db.wakeWriters)
+}
+
+// Patiently repeats a write until it succeeds, if the tree perseveres.
+func (db *DB) Patiently(write func() error) error {
+	for failures := 1; ; failures++ {
+		err, ctx := write(), db.trouble.patience.Load()
+		if err == nil || ctx == nil || !afterFailure.Wait(*ctx, failures) {
+			return err
+		}
+	}
+}
