@@ -25,7 +25,7 @@ func (s *State) HasWitnessed(end hlc.Timestamp, keys span.Span) bool {
 			spans = append(spans, w.Spans...)
 		}
 	}
-	return len(spans) > 0 && len(setOf(spans).Gaps(keys)) == 0
+	return len(spans) > 0 && len(span.NewSet(setOf(spans)...).Gaps(keys)) == 0
 }
 
 // WithWitnessed returns a copy of the state that has witnessed a link for some keys, and has forgotten the

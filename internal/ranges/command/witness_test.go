@@ -53,3 +53,11 @@ func TestOnlyTheRecordsOfReleasedURLsAreCrowdedOut(t *testing.T) {
 	require.True(t, s.HasWitnessed(200, all))
 	require.Len(t, s.Witnessed, 102+maxReleased)
 }
+
+func TestRecordsOfOneEndVouchTogetherWhateverTheirKeys(t *testing.T) {
+	all, part := keysFrom("a", "z"), keysFrom("b", "c")
+	for _, order := range [][]span.Span{{all, part}, {part, all}} {
+		s := (&State{}).WithWitnessed(&wire.Witness{End: 10, Chain: 2}, order[0]).WithWitnessed(&wire.Witness{End: 10, Chain: 1}, order[1])
+		require.True(t, s.HasWitnessed(10, all))
+	}
+}
