@@ -5,6 +5,7 @@
 **Cause.** A get encoded its key only when its turn came, and a transaction's own writes were returned as they were kept.
 
 **Fix.** Both are copied. Two siblings are too: a scan and a feed went on, after a lost node, from the key of a row that the caller might have changed.
+The same tester then showed that on real nodes: a scan ended normally with about 120 of 4,000 rows.
 
 **Test.** `buffers.test.ts`.
 

@@ -23,7 +23,10 @@ func TestBackupsUnderTLS(t *testing.T) {
 	start(t, "dev", "--dir", dir, "--port", "0", "--certs-dir", admin)
 	c := awaitCluster(t, dir)
 	as := func(certs string, args ...string) *process {
-		return start(t, append(args, "--endpoints", c.Endpoints[0], "--certs-dir", certs)...)
+		if certs != "" {
+			args = append(args, "--certs-dir", certs)
+		}
+		return start(t, append(args, "--endpoints", c.Endpoints[0])...)
 	}
 	as(admin, "put", "k", "v").requireExit(0)
 	as("", "get", "k", "--timeout", "500ms").requireExit(1)
