@@ -382,7 +382,9 @@ type BackupSchedule struct {
 	// Why the last of its compactions, expiries or regular full backups failed, until the next succeeds.
 	UpkeepFailure *Error `protobuf:"bytes,11,opt,name=upkeep_failure,json=upkeepFailure,proto3" json:"upkeep_failure,omitempty"`
 	// What is wrong with the newest chain, as far as the cluster has found.
-	Damage        string `protobuf:"bytes,12,opt,name=damage,proto3" json:"damage,omitempty"`
+	Damage string `protobuf:"bytes,12,opt,name=damage,proto3" json:"damage,omitempty"`
+	// Only in SetSchedule, and as in SetSettingRequest, except that zero checks nothing.
+	NextRevision  uint64 `protobuf:"varint,13,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +503,13 @@ func (x *BackupSchedule) GetDamage() string {
 	return ""
 }
 
+func (x *BackupSchedule) GetNextRevision() uint64 {
+	if x != nil {
+		return x.NextRevision
+	}
+	return 0
+}
+
 type ListSchedulesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -582,8 +591,10 @@ func (x *ListSchedulesResponse) GetSchedules() []*BackupSchedule {
 }
 
 type RemoveScheduleRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// As in BackupSchedule.
+	NextRevision  uint64 `protobuf:"varint,2,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +634,13 @@ func (x *RemoveScheduleRequest) GetUrl() string {
 		return x.Url
 	}
 	return ""
+}
+
+func (x *RemoveScheduleRequest) GetNextRevision() uint64 {
+	if x != nil {
+		return x.NextRevision
+	}
+	return 0
 }
 
 type RemoveScheduleResponse struct {
@@ -1314,7 +1332,7 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x13GetLastLinkResponse\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\rR\x04link\x12\x12\n" +
-	"\x04head\x18\x03 \x01(\tR\x04head\"\x83\x03\n" +
+	"\x04head\x18\x03 \x01(\tR\x04head\"\xa8\x03\n" +
 	"\x0eBackupSchedule\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05every\x18\x02 \x01(\x03R\x05every\x12\x1d\n" +
@@ -1329,12 +1347,14 @@ const file_api_backup_proto_rawDesc = "" +
 	"\acovered\x18\b \x01(\x06R\acovered\x12\x18\n" +
 	"\aoverdue\x18\t \x01(\bR\aoverdue\x128\n" +
 	"\x0eupkeep_failure\x18\v \x01(\v2\x11.waybill.v1.ErrorR\rupkeepFailure\x12\x16\n" +
-	"\x06damage\x18\f \x01(\tR\x06damage\"\x16\n" +
+	"\x06damage\x18\f \x01(\tR\x06damage\x12#\n" +
+	"\rnext_revision\x18\r \x01(\x04R\fnextRevision\"\x16\n" +
 	"\x14ListSchedulesRequest\"Q\n" +
 	"\x15ListSchedulesResponse\x128\n" +
-	"\tschedules\x18\x01 \x03(\v2\x1a.waybill.v1.BackupScheduleR\tschedules\")\n" +
+	"\tschedules\x18\x01 \x03(\v2\x1a.waybill.v1.BackupScheduleR\tschedules\"N\n" +
 	"\x15RemoveScheduleRequest\x12\x10\n" +
-	"\x03url\x18\x01 \x01(\tR\x03url\"2\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12#\n" +
+	"\rnext_revision\x18\x02 \x01(\x04R\fnextRevision\"2\n" +
 	"\x16RemoveScheduleResponse\x12\x18\n" +
 	"\aremoved\x18\x01 \x01(\bR\aremoved\"Y\n" +
 	"\x16StartCompactionRequest\x12\x10\n" +

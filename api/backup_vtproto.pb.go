@@ -156,6 +156,7 @@ func (m *BackupSchedule) CloneVT() *BackupSchedule {
 	r.Overdue = m.Overdue
 	r.UpkeepFailure = m.UpkeepFailure.CloneVT()
 	r.Damage = m.Damage
+	r.NextRevision = m.NextRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -212,6 +213,7 @@ func (m *RemoveScheduleRequest) CloneVT() *RemoveScheduleRequest {
 	}
 	r := new(RemoveScheduleRequest)
 	r.Url = m.Url
+	r.NextRevision = m.NextRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -750,6 +752,11 @@ func (m *BackupSchedule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextRevision))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.Damage) > 0 {
 		i -= len(m.Damage)
 		copy(dAtA[i:], m.Damage)
@@ -951,6 +958,11 @@ func (m *RemoveScheduleRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextRevision))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Url) > 0 {
 		i -= len(m.Url)
@@ -1721,6 +1733,9 @@ func (m *BackupSchedule) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NextRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1760,6 +1775,9 @@ func (m *RemoveScheduleRequest) SizeVT() (n int) {
 	l = len(m.Url)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NextRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2999,6 +3017,25 @@ func (m *BackupSchedule) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Damage = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextRevision", wireType)
+			}
+			m.NextRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3218,6 +3255,25 @@ func (m *RemoveScheduleRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Url = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextRevision", wireType)
+			}
+			m.NextRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5696,6 +5752,25 @@ func (m *BackupSchedule) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Damage = stringValue
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextRevision", wireType)
+			}
+			m.NextRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5919,6 +5994,25 @@ func (m *RemoveScheduleRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Url = stringValue
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextRevision", wireType)
+			}
+			m.NextRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
