@@ -34,3 +34,21 @@ func Weight(refs []*Ref) (weight uint64) {
 	}
 	return weight
 }
+
+// State names an import's outcome as users see it.
+func (o *Outcome) State() string {
+	switch {
+	case o.Partial:
+		return "partial"
+	case o.Committed != 0:
+		return "committed"
+	case o.Aborted == nil:
+		return "not_committed"
+	case *o.Aborted == 0:
+		return "undecided"
+	}
+	return "aborted"
+}
+
+// Decided returns when the import committed or was aborted, or zero.
+func (o *Outcome) Decided() uint64 { return max(o.Committed, o.GetAborted()) }

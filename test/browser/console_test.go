@@ -76,6 +76,15 @@ func TestAnOperatorLooksAround(t *testing.T) {
 	b.await(`document.documentElement.scrollWidth <= 390`)
 	c.Stop(2)
 	b.awaitText("Node 3 at")
+
+	// A page that is not replaced stops claiming health.
+	c.Restart(2)
+	b.awaitText("Healthy")
+	b.must("Page.navigate", object{"url": site + "/?paused"})
+	b.awaitText("resume")
+	b.await(`document.body.innerText.includes("Healthy") && !document.body.innerText.includes("says nothing of the present")`)
+	b.await(`document.getAnimations().forEach(a => a.finish()) ?? true`)
+	b.await(`!document.body.innerText.includes("Healthy") && document.body.innerText.includes("says nothing of the present")`)
 	require.Empty(t, b.complaints)
 }
 

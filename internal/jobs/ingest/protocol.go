@@ -191,6 +191,15 @@ func (p *Protocol) abort(ctx context.Context, id uint64) (*wire.ImportEntry, err
 
 // Undo is Abort as a job.Runner needs it. A job that has not begun to ingest, by its own record, is left out of the status table.
 func (p *Protocol) Undo(ctx context.Context, h *job.Handle, begun bool) error {
+	return p.undo(ctx, h, begun, false)
+}
+
+// UndoRestore is Undo for a job that begins with RESERVE. Its entry says so, even if it had not got that far.
+func (p *Protocol) UndoRestore(ctx context.Context, h *job.Handle, begun bool) error {
+	return p.undo(ctx, h, begun, true)
+}
+
+func (p *Protocol) undo(ctx context.Context, h *job.Handle, begun, restore bool) error {
 	// The cluster's own tables lose history only while nodes are stopped.
 	if h.Inherited() {
 		f, err := p.recall(ctx, h.ID(), true)
@@ -201,6 +210,11 @@ func (p *Protocol) Undo(ctx context.Context, h *job.Handle, begun bool) error {
 	}
 	if !begun {
 		return nil
+	}
+	if restore {
+		if _, err := p.statuses.whileUndecided(ctx, h.ID(), func(e *wire.ImportEntry) { e.OnExisting = wire.ImportStep_RESERVE }); err != nil {
+			return err
+		}
 	}
 	err := p.Abort(ctx, h.ID())
 	if errors.Is(err, ErrCommitted) {

@@ -68,7 +68,9 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 func (r runner) Retire(tx *kv.Tx, id uint64) (bool, error) { return r.Protocol.Retire(tx, id) }
 
 func (r runner) Undo(ctx context.Context, h *job.Handle) error {
-	err := r.Protocol.Undo(ctx, h, true)
+	var req api.StartRestoreRequest
+	dry := req.UnmarshalVT(h.Spec()) == nil && req.DryRun
+	err := r.Protocol.UndoRestore(ctx, h, !dry)
 	if err == nil && h.Checkpoint() != nil {
 		r.unpin(ctx, h)
 	}

@@ -9,7 +9,7 @@ import (
 
 func (f findings) judgeBackups(r report) {
 	if f.tablesErr == nil && len(f.backups) == 0 {
-		r.note("There is no backup.")
+		r.note("The cluster keeps no backup up to date.")
 	}
 	for _, b := range f.backups {
 		age := max(hlc.Time(f.now).Sub(hlc.Time(b.End)), 0).Round(time.Second)

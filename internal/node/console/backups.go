@@ -1,7 +1,6 @@
 package console
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -19,14 +18,14 @@ type backupList struct {
 	Err       error
 	Schedules []*api.BackupSchedule
 	Backups   []backup
-	// Unsearched is the ID below which the timelines have not looked for imports, if that may have missed some.
-	Unsearched uint64
 }
 
 type backup struct {
 	URL     string
 	Catalog result[chain.Catalog]
 	Windows []*api.Window
+	// Damaged says that some chain is, so that a restore within the windows may fail.
+	Damaged bool
 	// Chains is newest first, and Older counts those left out.
 	Chains []timeline
 	Older  int
@@ -46,18 +45,8 @@ func (c *Console) backups(r *http.Request) any {
 	}
 	page.Schedules, page.Err = c.cfg.Schedules(ctx)
 	wg.Wait()
-	since := c.cfg.Now()
-	for _, b := range page.Backups {
-		for _, ch := range b.drawn() {
-			if len(ch.Links) > 0 {
-				since = min(since, ch.Links[0].Start)
-			}
-		}
-	}
-	imports := c.findJobs(r.Context(), 0, since, searchedJobs, jobRow.loadsRows)
-	page.Err, page.Unsearched = cmp.Or(page.Err, imports.Err), imports.Next
 	for i := range page.Backups {
-		page.Backups[i].draw(imports.Jobs, c.cfg.Now())
+		page.Backups[i].draw(c.cfg.Now())
 	}
 	return page
 }
@@ -66,9 +55,10 @@ func (b *backup) drawn() chain.Catalog {
 	return b.Catalog.Value[max(len(b.Catalog.Value)-drawnChains, 0):]
 }
 
-func (b *backup) draw(imports []jobRow, now hlc.Timestamp) {
+func (b *backup) draw(now hlc.Timestamp) {
 	b.Windows, b.Older = b.Catalog.Value.Windows(nil), len(b.Catalog.Value)-len(b.drawn())
+	b.Damaged = slices.ContainsFunc(b.Catalog.Value, func(ch chain.Chain) bool { return ch.Damage != nil })
 	for _, ch := range slices.Backward(b.drawn()) {
-		b.Chains = append(b.Chains, newTimeline(ch, imports, now, len(b.Chains) == 0))
+		b.Chains = append(b.Chains, newTimeline(ch, now, len(b.Chains) == 0))
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -43,6 +44,8 @@ type Config struct {
 	// Unfinished returns the jobs that are running or held, and Older up to limit jobs below an ID, newest first.
 	Unfinished func(context.Context) ([]*api.Job, error)
 	Older      func(ctx context.Context, before uint64, limit int) iter.Seq2[*wire.JobRecord, error]
+	// Outcomes returns the import status table's entries for some jobs.
+	Outcomes func(ctx context.Context, ids []uint64) (map[uint64]*chainpb.Outcome, error)
 	// Backups returns the URLs that the cluster backs up to. Catalog is called with no others.
 	Backups   func(context.Context) ([]string, error)
 	Schedules func(context.Context) ([]*api.BackupSchedule, error)

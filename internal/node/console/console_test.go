@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"html"
 	"iter"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
 	"slices"
+	"sort"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -159,25 +161,20 @@ func TestTwoClicksFindTheHotRangeAmong60000(t *testing.T) {
 }
 
 func TestTimeline(t *testing.T) {
+	begunAt := func(hours uint64) uint64 {
+		return uint64(sort.Search(math.MaxInt, func(id int) bool { return uint64(api.JobIDTime(uint64(id)).UnixMilli()) >= hours*3600_000 }))
+	}
 	some, all := chainpb.Spans(span.Set{keys.UserSpan([]byte("a"), []byte("b"))}), chainpb.Spans(span.Set{keys.Users})
 	ch := chain.Chain{Number: 1, Links: []chain.Link{
 		{Manifest: &chainpb.Manifest{Start: 0, End: 2 * hour, Scope: some, Introduced: some}},
 		{Manifest: &chainpb.Manifest{Link: 1, Start: 2 * hour, End: 5 * hour, Scope: all, Introduced: all}},
-		{Manifest: &chainpb.Manifest{Link: 2, Start: 5 * hour, End: 8 * hour, Scope: all, Ledger: chain.Statuses{{Import: 1}, {Import: 2, Committed: 7 * hour}}}},
+		{Manifest: &chainpb.Manifest{Link: 2, Start: 5 * hour, End: 8 * hour, Scope: all, Ledger: chain.Statuses{
+			{Import: begunAt(3), Aborted: new(4 * hour)}, {Import: begunAt(3) + 1, Committed: 7 * hour}, {Import: begunAt(6), Aborted: new(uint64)},
+		}}},
 	}}
 	cfg := broken()
-	cfg.Older = older([]*wire.JobRecord{
-		{Job: &api.Job{Id: 8, Kind: "restore", State: api.Job_SUCCEEDED, Created: 8 * hour, Finished: 9 * hour}, Spec: encoded(&api.StartRestoreRequest{DryRun: true})},
-		{Job: &api.Job{Id: 7, Kind: "import", State: api.Job_FAILED, Created: 8 * hour, Finished: 9 * hour}, Spec: encoded(&api.ImportSpec{DryRun: true})},
-		{Job: &api.Job{Id: 6, Kind: "compaction", Created: 8 * hour}},
-		{Job: &api.Job{Id: 4, Kind: "backup", Created: 8 * hour}},
-		{Job: &api.Job{Id: 3, Kind: "import", State: api.Job_HELD, Created: 9 * hour}},
-		{Job: &api.Job{Id: 2, Kind: "import", State: api.Job_SUCCEEDED, Created: 3 * hour, Finished: 7 * hour}},
-		{Job: &api.Job{Id: 1, Kind: "import", State: api.Job_CANCELLED, Created: 3 * hour, Finished: 4 * hour}},
-	})
-	jobs := (&Console{cfg: cfg}).findJobs(t.Context(), 0, 0, listedJobs, jobRow.loadsRows).Jobs
 	var got []string
-	for _, row := range newTimeline(ch, jobs, 10*hour, true).Rows {
+	for _, row := range newTimeline(ch, 10*hour, true).Rows {
 		for _, m := range row.Bars {
 			if m.Class == "aborted" {
 				require.Len(t, row.Bars, 1, "nothing may be drawn over it")
@@ -187,7 +184,7 @@ func TestTimeline(t *testing.T) {
 	}
 	require.Equal(t, []string{
 		"partial 0+2", "window 2+6", "uncovered 8+2", "full 0+2", "link 2+3", "link 5+3",
-		"introduced 0+0", "introduced 2+0", "committed 3+4", "commit 7+0", "aborted 3+1", "undecided 9+1",
+		"introduced 0+0", "introduced 2+0", "committed 3+4", "commit 7+0", "aborted 3+1", "undecided 6+2",
 	}, got)
 
 	cfg.Backups = func(context.Context) ([]string, error) { return []string{"s3://b/p"}, nil }
@@ -205,7 +202,7 @@ func TestManyLinksMakeASmallPage(t *testing.T) {
 	for i := range hlc.Timestamp(60_000) {
 		ch.Links = append(ch.Links, chain.Link{Manifest: &chainpb.Manifest{Link: uint32(i), Start: i * step, End: (i + 1) * step, Scope: all}})
 	}
-	drawn := newTimeline(ch, nil, 0, false)
+	drawn := newTimeline(ch, 0, false)
 	bars := drawn.links()
 	require.Less(t, len(bars), 300)
 	require.Contains(t, bars[len(bars)-1].Title, "to 59999,")
@@ -223,4 +220,12 @@ func TestSchedulesShowTheirLastError(t *testing.T) {
 		}, nil
 	}
 	require.Regexp(t, `(?s)b/good.*on time.*<td>10s<td>7d<td>1h\s.*b/never.*a&#34; to end.*failing.*no &lt;room&gt;.*b/late.*overdue`, open(t, cfg)("/backups"))
+}
+
+// A browser alters whatever in a form's field is not plain text.
+func TestAnyBoundSurvivesTheForm(t *testing.T) {
+	for _, key := range []string{"plain é", "k\xff", "a\nb", `"quoted"`, "`raw`", `back\slash`} {
+		text := toType(keys.User([]byte(key)))
+		require.Equal(t, key, string(typedKey(strings.ToValidUTF8(strings.ReplaceAll(text, "\n", ""), "?"))))
+	}
 }

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
@@ -17,9 +19,7 @@ const (
 	listedJobs = 100
 	// searchedJobs is how many jobs one page looks through. Frequent backups can put many between two imports.
 	searchedJobs = 20_000
-	// longestHold is about the longest that an import stays undecided.
-	longestHold = 25 * time.Hour
-	kindRestore = "restore"
+	kindRestore  = "restore"
 )
 
 // jobList is a page of jobs, newest first.
@@ -35,9 +35,8 @@ type jobRow struct {
 	// Took is the time so far, if the job has not finished.
 	Took   time.Duration
 	DryRun bool
-	// Rows is what an import or a restore wrote, and Committed when those appeared.
-	Rows      uint64
-	Committed hlc.Timestamp
+	// Outcome is what became of the rows of an import or a restore.
+	Outcome *chainpb.Outcome
 }
 
 func newJobRow(record *wire.JobRecord, now hlc.Timestamp) jobRow {
@@ -49,12 +48,12 @@ func newJobRow(record *wire.JobRecord, now hlc.Timestamp) jobRow {
 		var spec api.ImportSpec
 		var result api.ImportResult
 		_, _ = spec.UnmarshalVT(record.Spec), result.UnmarshalVT(j.Result)
-		j.DryRun, j.Rows, j.Committed = spec.DryRun, result.Rows, result.Timestamp
+		j.DryRun, j.Outcome = spec.DryRun, j.outcome(result.Rows, result.Timestamp)
 	case kindRestore:
 		var spec api.StartRestoreRequest
 		var result api.RestoreResult
 		_, _ = spec.UnmarshalVT(record.Spec), result.UnmarshalVT(j.Result)
-		j.DryRun, j.Rows, j.Committed = spec.DryRun, result.Rows, result.Timestamp
+		j.DryRun, j.Outcome = spec.DryRun, j.outcome(result.Rows, result.Timestamp)
 	}
 	return j
 }
@@ -71,20 +70,16 @@ func (j jobRow) loadsRows() bool {
 	return (j.Kind == api.KindImport || j.Kind == kindRestore) && !j.DryRun
 }
 
-// Outcome says what became of an import's rows, in the words of `backup imports`.
-func (j jobRow) Outcome() string {
-	switch {
-	case j.State == api.Job_SUCCEEDED:
-		return "committed"
-	case j.State.Finished():
-		return "aborted"
+// outcome goes by the job alone, for one that has no entry in the import status table.
+func (j jobRow) outcome(rows uint64, committed hlc.Timestamp) *chainpb.Outcome {
+	if j.State == api.Job_SUCCEEDED {
+		return &chainpb.Outcome{Committed: cmp.Or(committed, j.Finished), Rows: &rows}
 	}
-	return "undecided"
+	return &chainpb.Outcome{Aborted: new(j.Finished)}
 }
 
-// findJobs lists up to limit jobs below an ID, or from the newest if that is zero. It leaves off where they are too old to
-// have lasted until since.
-func (c *Console) findJobs(ctx context.Context, before uint64, since hlc.Timestamp, limit int, want func(jobRow) bool) jobList {
+// findJobs lists a page of the jobs below an ID, or from the newest if that is zero.
+func (c *Console) findJobs(ctx context.Context, before uint64, want func(jobRow) bool) jobList {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	page, now := jobList{Before: before}, c.cfg.Now()
@@ -97,11 +92,8 @@ func (c *Console) findJobs(ctx context.Context, before uint64, since hlc.Timesta
 			break
 		}
 		j := newJobRow(record, now)
-		if searched == searchedJobs || len(page.Jobs) == limit && want(j) {
+		if searched == searchedJobs || len(page.Jobs) == listedJobs && want(j) {
 			page.Next = before
-			break
-		}
-		if hlc.Add(j.Created, longestHold) < since {
 			break
 		}
 		if before, searched = j.Id, searched+1; want(j) {
@@ -118,7 +110,7 @@ func beforeOf(r *http.Request) uint64 {
 
 // jobs lists the unfinished jobs, however old, and then a page of the others.
 func (c *Console) jobs(r *http.Request) any {
-	page := c.findJobs(r.Context(), beforeOf(r), 0, listedJobs, func(jobRow) bool { return true })
+	page := c.findJobs(r.Context(), beforeOf(r), func(jobRow) bool { return true })
 	if page.Before != 0 || page.Err != nil {
 		return page
 	}
@@ -129,7 +121,12 @@ func (c *Console) jobs(r *http.Request) any {
 	for _, j := range unfinished {
 		row := newJobRow(&wire.JobRecord{Job: j}, c.cfg.Now())
 		if i := slices.IndexFunc(page.Jobs, func(listed jobRow) bool { return listed.Id == j.Id }); i >= 0 {
-			row.DryRun, page.Jobs = page.Jobs[i].DryRun, slices.Delete(page.Jobs, i, i+1)
+			row.DryRun = page.Jobs[i].DryRun
+			page.Jobs = slices.Delete(page.Jobs, i, i+1)
+		} else {
+			for record, err := range c.cfg.Older(ctx, j.Id+1, 1) {
+				row.DryRun = err == nil && newJobRow(record, 0).DryRun
+			}
 		}
 		first = append(first, row)
 	}
@@ -137,6 +134,24 @@ func (c *Console) jobs(r *http.Request) any {
 	return page
 }
 
+// imports takes outcomes from the import status table, as backups do.
 func (c *Console) imports(r *http.Request) any {
-	return c.findJobs(r.Context(), beforeOf(r), 0, listedJobs, jobRow.loadsRows)
+	page := c.findJobs(r.Context(), beforeOf(r), jobRow.loadsRows)
+	var ids []uint64
+	for _, j := range page.Jobs {
+		ids = append(ids, j.Id)
+	}
+	if len(ids) == 0 {
+		return page
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), readTimeout)
+	defer cancel()
+	outcomes, err := c.cfg.Outcomes(ctx, ids)
+	if err != nil {
+		return jobList{Err: err}
+	}
+	for i, j := range page.Jobs {
+		page.Jobs[i].Outcome = cmp.Or(outcomes[j.Id], j.Outcome)
+	}
+	return page
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 )
 
@@ -37,6 +38,7 @@ func encoded(m interface{ MarshalVT() ([]byte, error) }) []byte {
 func withJobs(records ...*wire.JobRecord) Config {
 	cfg := broken()
 	cfg.Older, cfg.Unfinished = older(records), func(context.Context) ([]*api.Job, error) { return nil, nil }
+	cfg.Outcomes = func(context.Context, []uint64) (map[uint64]*chainpb.Outcome, error) { return nil, nil }
 	return cfg
 }
 
@@ -56,7 +58,7 @@ func TestImportsShowTheirOutcome(t *testing.T) {
 		&wire.JobRecord{Job: &api.Job{Id: 5, Kind: "import", State: api.Job_SUCCEEDED, Description: "trial.csv"}, Spec: encoded(&api.ImportSpec{DryRun: true})},
 		&wire.JobRecord{Job: &api.Job{Id: 4, Kind: "expiry"}},
 		&wire.JobRecord{Job: &api.Job{Id: 3, Kind: "import", State: api.Job_HELD}},
-		&wire.JobRecord{Job: &api.Job{Id: 2, Kind: "import", State: api.Job_FAILED, Error: &api.Error{Message: "line 3"}}},
+		&wire.JobRecord{Job: &api.Job{Id: 2, Kind: "import", State: api.Job_FAILED, Finished: 5, Error: &api.Error{Message: "line 3"}}},
 		&wire.JobRecord{Job: &api.Job{Id: 1, Kind: "import", State: api.Job_SUCCEEDED, Result: encoded(&api.ImportResult{Rows: 1200, Timestamp: 7})}},
 	))("/imports")
 	require.Regexp(t, `(?s)>3<.*>undecided<.*>2<.*>aborted<.*line 3.*>1<.*>committed<.*1,200.*00:00:00.000000007Z`, page)
@@ -86,4 +88,18 @@ func TestEveryJobCanBeReached(t *testing.T) {
 		}
 		return "backup"
 	}))
+}
+
+func TestOnlyDryRunsAreCalledSo(t *testing.T) {
+	dry := encoded(&api.ImportSpec{DryRun: true})
+	held, old := &api.Job{Id: 500, Kind: "import", State: api.Job_HELD}, &api.Job{Id: 1, Kind: "import"}
+	records := []*wire.JobRecord{{Job: held}}
+	for id := uint64(400); id > 200; id-- {
+		records = append(records, &wire.JobRecord{Job: &api.Job{Id: id, Kind: "import", State: api.Job_SUCCEEDED}, Spec: dry})
+	}
+	cfg := withJobs(append(records, &wire.JobRecord{Job: old, Spec: dry})...)
+	cfg.Unfinished = func(context.Context) ([]*api.Job, error) { return []*api.Job{held, old}, nil }
+	page := open(t, cfg)("/jobs")
+	require.Regexp(t, `>500</code><td>import<td>`, page)
+	require.Regexp(t, `>1</code><td>import <small class="whole">dry run`, page)
 }

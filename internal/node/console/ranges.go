@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -66,7 +67,7 @@ type cell struct {
 func (c *Console) ranges(r *http.Request) any {
 	query := r.URL.Query()
 	m := &rangeMap{From: query.Get("from"), To: query.Get("to")}
-	if m.Within = keys.UserSpan([]byte(m.From), []byte(m.To)); m.Within.Empty() {
+	if m.Within = keys.UserSpan(typedKey(m.From), typedKey(m.To)); m.Within.Empty() {
 		return m
 	}
 	ranges, silent := c.cfg.Leases(r.Context(), m.Within)
@@ -78,6 +79,23 @@ func (c *Console) ranges(r *http.Request) any {
 		m.Listed = ranges[:listedBusiest]
 	}
 	return m
+}
+
+// toType gives a bound as a form can hold it: quoted, unless it is plain text.
+func toType(key []byte) string {
+	bare := string(keys.Bare(key))
+	if quoted := strconv.Quote(bare); quoted != `"`+bare+`"` {
+		return quoted
+	}
+	return bare
+}
+
+// typedKey undoes toType.
+func typedKey(text string) []byte {
+	if bare, err := strconv.Unquote(text); err == nil && text[0] == '"' {
+		return []byte(bare)
+	}
+	return []byte(text)
 }
 
 // urgency puts keys without a leaseholder before the busiest range.
@@ -124,7 +142,7 @@ func (m *rangeMap) addColumns(ranges []*wire.RangeLoad, lanes map[uint32]*lane) 
 			col.Cells = append(col.Cells, cell{Lane: lanes[node], load: loads[node]})
 		}
 		from, to := run[0].Start, run[len(run)-1].End
-		col.Link = "/ranges?" + url.Values{"from": {string(keys.Bare(from))}, "to": {string(keys.Bare(to))}}.Encode()
+		col.Link = "/ranges?" + url.Values{"from": {toType(from)}, "to": {toType(to)}}.Encode()
 		col.Title = fmt.Sprintf("%s to %s: %s requests a second", showFrom(from), showTo(to), showRate(col.load))
 		m.Columns, m.Peak = append(m.Columns, col), max(m.Peak, col.load)
 	}

@@ -1,12 +1,14 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
@@ -26,6 +28,8 @@ type timeline struct {
 	Rows   []timelineRow
 	Ticks  []tick
 	Listed []chain.Link // newest first
+	// Earlier counts the imports that were decided before the chain's start.
+	Earlier int
 
 	start, end hlc.Timestamp
 }
@@ -42,7 +46,7 @@ type bar struct {
 }
 
 // newTimeline draws the newest chain up to now, to show what no backup holds yet.
-func newTimeline(ch chain.Chain, imports []jobRow, now hlc.Timestamp, newest bool) timeline {
+func newTimeline(ch chain.Chain, now hlc.Timestamp, newest bool) timeline {
 	t := timeline{Chain: ch}
 	if len(ch.Links) == 0 {
 		return t
@@ -55,11 +59,12 @@ func newTimeline(ch chain.Chain, imports []jobRow, now hlc.Timestamp, newest boo
 			t.Listed = append(t.Listed, l)
 		}
 	}
+	imports := t.imports()
 	t.Rows = []timelineRow{
 		{"Restorable", 0, t.windows()}, {"Links", 26, t.links()}, {"Introduced", 52, t.introductions()},
 		// Each outcome has its own row, since a period can cover any other.
-		{"Committed", 78, append(t.imports(imports, "committed", now), t.commits()...)},
-		{"Aborted", 104, t.imports(imports, "aborted", now)}, {"Undecided", 130, t.imports(imports, "undecided", now)},
+		{"Committed", 78, slices.Concat(imports["committed"], imports["partial"], imports["commit"])},
+		{"Aborted", 104, imports["aborted"]}, {"Undecided", 130, slices.Concat(imports["undecided"], imports["not_committed"])},
 	}
 	layout := time.TimeOnly
 	if time.Duration(t.end-t.start) > 12*time.Hour {
@@ -90,9 +95,14 @@ func (t *timeline) windows() (bars []bar) {
 	if t.start < whole.Start {
 		bars = append(bars, t.period(t.start, whole.Start, "partial", "Restorable for some of the chain's keys"))
 	}
-	bars = append(bars, t.period(whole.Start, whole.End, "window", "Restorable"))
-	if whole.End < t.end {
-		bars = append(bars, t.period(whole.End, t.end, "uncovered", "Not backed up yet"))
+	reached := max(whole.End, t.ReachEnd)
+	if t.Damage == nil {
+		bars = append(bars, t.period(whole.Start, whole.End, "window", "Restorable"))
+	} else {
+		bars = append(bars, t.period(whole.Start, reached, "failed", "Damaged"))
+	}
+	if reached < t.end {
+		bars = append(bars, t.period(reached, t.end, "uncovered", "Not backed up yet"))
 	}
 	return bars
 }
@@ -125,21 +135,23 @@ func (t *timeline) introductions() (bars []bar) {
 	return bars
 }
 
-// imports shows how long each import or restore with an outcome ran, from its job.
-func (t *timeline) imports(imports []jobRow, outcome string, now hlc.Timestamp) (bars []bar) {
-	for _, j := range slices.Backward(imports) {
-		if end := j.end(now); j.Outcome() == outcome && j.Created <= t.end && end >= t.start {
-			bars = append(bars, t.period(j.Created, end, outcome, fmt.Sprintf("The %s %d (%s)", j.Kind, j.Id, outcome)))
+// imports returns, by class, how long each import or restore ran and when its rows appeared. It goes by what the chain
+// records, as a restore does, and not by what has happened since.
+func (t *timeline) imports() map[string][]bar {
+	bars := map[string][]bar{}
+	for _, o := range chain.StatusesOf(t.Links) {
+		state, end, kind := o.State(), cmp.Or(o.Decided(), t.Last().End), api.KindImport
+		if end <= t.start {
+			t.Earlier++
+			continue
 		}
-	}
-	return bars
-}
-
-// commits shows when imports' rows appeared, from the chain's own status table.
-func (t *timeline) commits() (bars []bar) {
-	for _, outcome := range chain.StatusesOf(t.Links) {
-		if t.start < outcome.Committed && outcome.Committed <= t.end {
-			bars = append(bars, t.moment(outcome.Committed, "commit", fmt.Sprintf("Job %d committed", outcome.Import)))
+		if o.Restore {
+			kind = kindRestore
+		}
+		began := min(hlc.Timestamp(api.JobIDTime(o.Import).UnixNano()), end)
+		bars[state] = append(bars[state], t.period(began, end, state, fmt.Sprintf("The %s %d (%s)", kind, o.Import, state)))
+		if o.Committed != 0 {
+			bars["commit"] = append(bars["commit"], t.moment(o.Committed, "commit", fmt.Sprintf("Job %d committed", o.Import)))
 		}
 	}
 	return bars

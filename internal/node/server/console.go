@@ -8,11 +8,12 @@ import (
 	"slices"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/node/admin"
@@ -51,7 +52,10 @@ func (inc *incarnation) startConsole(keeper *maintenance.Maintainer, backups *ba
 			if err != nil {
 				return nil, err
 			}
-			return archive.Load(ctx, blobs)
+			return backup.LoadAsKnown(ctx, inc.db, blobs, url)
+		},
+		Outcomes: func(ctx context.Context, ids []uint64) (map[uint64]*chainpb.Outcome, error) {
+			return ingest.OutcomesOf(ctx, inc.db, ids)
 		},
 	})
 	inc.console = pages

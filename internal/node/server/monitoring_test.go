@@ -30,15 +30,16 @@ import (
 type watched struct {
 	cluster
 	address string
+	blobs   *blobtest.Memory
 }
 
 func startWatched(t *testing.T) watched {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	w, blobs := watched{address: listener.Addr().String()}, blobtest.NewMemory()
+	w := watched{address: listener.Addr().String(), blobs: blobtest.NewMemory()}
 	w.cluster = connect(t, servertest.Start(t, 3, func(cfg *server.Config) {
-		cfg.Blobs, cfg.HTTP, listener = blobs.Open, listener, nil
+		cfg.Blobs, cfg.HTTP, listener = w.blobs.Open, listener, nil
 	}))
 	return w
 }

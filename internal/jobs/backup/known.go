@@ -1,0 +1,26 @@
+package backup
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/client/kv"
+)
+
+// LoadAsKnown is Load for showing, not for restoring. It adds the damage that a check of the chain's files has found,
+// so that it calls damaged whatever [Service.Health] does.
+func LoadAsKnown(ctx context.Context, db *kv.DB, store blob.Store, url string) (chain.Catalog, error) {
+	catalog, err := Load(ctx, db, store, url)
+	if err != nil {
+		return nil, err
+	}
+	chains, err := Protections(ctx, db)
+	for i, c := range catalog {
+		if p := chains[url]; p.GetChain() == c.Number && p.GetDamage() != "" && c.Damage == nil {
+			catalog[i].Damage = errors.New(p.Damage)
+		}
+	}
+	return catalog, err
+}
