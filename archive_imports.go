@@ -41,7 +41,10 @@ type ArchivedImport struct {
 // Imports returns the imports that the backup knows, in order of their decisions, and then the others. One is listed
 // more than once if the cluster lost its commit.
 func (a *Archive) Imports() ([]ArchivedImport, error) {
-	if _, err := a.plan(Latest, nil); err != nil {
+	if len(a.catalog) == 0 {
+		return nil, chain.NoBackup()
+	}
+	if err := a.catalog.CutShort(); err != nil {
 		return nil, err
 	}
 	byJob := map[JobID][]ArchivedImport{}

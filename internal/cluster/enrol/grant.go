@@ -66,7 +66,7 @@ func (g Granter) check(ctx context.Context, req *wire.JoinRequest) error {
 }
 
 func (g Granter) grant(ctx context.Context, r registry, req *wire.JoinRequest) (store wire.StoreID, err error) {
-	p, err := policy.ReadIn(r.tx)
+	p, err := policy.ReadIn(r.tx, g.Members)
 	if err != nil {
 		return 0, err
 	}

@@ -45,10 +45,10 @@ func RaiseVersion(ctx context.Context, db *kv.DB, members *member.Table) error {
 			return err
 		}
 		common := CommonVersion(members, last)
-		if raised, err = policy.ReadIn(tx); err != nil || common <= member.ClusterVersion(raised) {
+		if raised, err = policy.ReadIn(tx, members); err != nil || common <= member.ClusterVersion(raised) {
 			return err
 		}
-		raised, err = policy.UpdateIn(tx, func(p *wire.Policy) error {
+		raised, err = policy.UpdateIn(tx, members, func(p *wire.Policy) error {
 			p.ClusterVersion = common
 			return nil
 		})

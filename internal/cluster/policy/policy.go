@@ -19,16 +19,27 @@ const version = 1
 // Key returns the key of the policy's row.
 func Key() []byte { return keys.System("policy", []byte("current")) }
 
-// Read returns the stored policy, which is never nil.
-func Read(ctx context.Context, db *kv.DB) (*wire.Policy, error) {
-	return decode(db.Get(ctx, Key(), 0))
+// Gossip gives the newest policy that a node has heard of, or nil. It carries only what has committed, so it is
+// ahead of the row only if that has lost changes, as in a recovery. Nodes follow it, so it then stands for the row.
+type Gossip interface{ Policy() *wire.Policy }
+
+// Read returns the policy in force, which is never nil.
+func Read(ctx context.Context, db *kv.DB, heard Gossip) (*wire.Policy, error) {
+	row, err := db.Get(ctx, Key(), 0)
+	return decode(row, err, heard)
 }
 
 // ReadIn is Read within a transaction.
-func ReadIn(tx *kv.Tx) (*wire.Policy, error) { return decode(tx.GetForUpdate(Key())) }
+func ReadIn(tx *kv.Tx, heard Gossip) (*wire.Policy, error) {
+	row, err := tx.GetForUpdate(Key())
+	return decode(row, err, heard)
+}
 
-func decode(row *wire.Row, err error) (*wire.Policy, error) {
+func decode(row *wire.Row, err error, heard Gossip) (*wire.Policy, error) {
 	p, err := systable.Decode[wire.Policy](row, err, version)
+	if newer := heard.Policy(); err == nil && newer.GetRevision() > p.GetRevision() {
+		return newer.CloneVT(), nil
+	}
 	if p == nil && err == nil {
 		p = &wire.Policy{Version: version}
 	}
@@ -36,17 +47,17 @@ func decode(row *wire.Row, err error) (*wire.Policy, error) {
 }
 
 // Update edits the stored policy, and returns the result. edit may run more than once.
-func Update(ctx context.Context, db *kv.DB, edit func(*wire.Policy) error) (p *wire.Policy, err error) {
+func Update(ctx context.Context, db *kv.DB, heard Gossip, edit func(*wire.Policy) error) (p *wire.Policy, err error) {
 	_, err = db.Update(ctx, func(tx *kv.Tx) (err error) {
-		p, err = UpdateIn(tx, edit)
+		p, err = UpdateIn(tx, heard, edit)
 		return err
 	})
 	return p, err
 }
 
 // UpdateIn is Update within a transaction.
-func UpdateIn(tx *kv.Tx, edit func(*wire.Policy) error) (*wire.Policy, error) {
-	p, err := ReadIn(tx)
+func UpdateIn(tx *kv.Tx, heard Gossip, edit func(*wire.Policy) error) (*wire.Policy, error) {
+	p, err := ReadIn(tx, heard)
 	if err != nil {
 		return nil, err
 	}

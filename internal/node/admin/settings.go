@@ -13,13 +13,13 @@ import (
 
 // readPolicy returns the stored policy, and spreads it in case gossip has missed it.
 func (s *Service) readPolicy(ctx context.Context) (*wire.Policy, error) {
-	p, err := policy.Read(ctx, s.cfg.DB)
+	p, err := policy.Read(ctx, s.cfg.DB, s.cfg.Members)
 	s.cfg.Members.SetPolicy(p)
 	return p, err
 }
 
 func (s *Service) updatePolicy(ctx context.Context, edit func(*wire.Policy) error) (*wire.Policy, error) {
-	p, err := policy.Update(ctx, s.cfg.DB, edit)
+	p, err := policy.Update(ctx, s.cfg.DB, s.cfg.Members, edit)
 	if err == nil {
 		s.cfg.Members.SetPolicy(p)
 	}

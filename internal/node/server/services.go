@@ -56,7 +56,7 @@ func (inc *incarnation) startServices() {
 		Members: inc.members, Store: inc.store, Router: inc.db.Router(), Engine: inc.storage.engine, Logger: inc.log,
 		Defaults:   inc.cfg.Limits.settings(),
 		ReadHolds:  func(ctx context.Context) (maintenance.Holds, error) { return backup.LoadHolds(ctx, inc.db) },
-		ReadPolicy: func(ctx context.Context) (*wire.Policy, error) { return policy.Read(ctx, inc.db) },
+		ReadPolicy: func(ctx context.Context) (*wire.Policy, error) { return policy.Read(ctx, inc.db, inc.members) },
 	})
 	inc.keeper = keeper
 	wire.RegisterMaintenanceServer(inc.server, keeper)

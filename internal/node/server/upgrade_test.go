@@ -30,7 +30,7 @@ func releases(t *testing.T, n int, versions map[int]protocol.Versions) cluster {
 }
 
 func (c cluster) version() uint32 {
-	p, _ := policy.Read(c.ctx, c.KV(0))
+	p, _ := policy.Read(c.ctx, c.KV(0), &member.Table{})
 	return member.ClusterVersion(p)
 }
 
