@@ -111,7 +111,9 @@ func TestRunbookLostMajority(t *testing.T) {
 	eventually(t, "the ranges are listed", func() bool { return strings.Contains(d.run(d.steps[0]), "node 2 and node 3") })
 	moved := d.Spares[1]
 	require.NoError(t, os.Rename(d.Nodes[1].Store, moved.Store))
-	d.start(moved)
+	require.NoError(t, moved.Start())
+	d.run("until waybill status | grep 'waybill node abandon 3'; do sleep 0.2; done")
+	d.run(blocks(t, "docs/runbook.md", "Awaited node")[0], "NODE=3")
 	require.Equal(t, d.sum, d.run("waybill fingerprint"))
 
 	d.destroy(moved)

@@ -71,6 +71,7 @@ func allFaults() []fault {
 		{"disk-old-unseen", (*strike).diskOldUnseen, alone},
 		{rewindName, nil, ownRounds},
 		{"disk-empty", (*strike).diskEmpty, 0},
+		{"disk-lost-in-outage", (*strike).diskLostInOutage, alone},
 		{"manifest", (*strike).manifest, alone},
 		{"lost-replies", (*strike).lostReplies, beside},
 		{"slow-network", (*strike).slowNetwork, beside},

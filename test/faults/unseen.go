@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/waybill"
@@ -35,7 +37,7 @@ func (s *strike) diskOldUnseen() error {
 	old, knows := pair[0], pair[1]
 	absent := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return slices.Contains(pair, m) })
 	s.logf("%v gets an old disk, and only %v can tell", old, knows)
-	if err := errors.Join(killTogether(append(absent, old)...), old.copyDisk(), old.Start()); err != nil {
+	if err := errors.Join(killTogether(absent...), s.copyInUse(old)); err != nil {
 		return err
 	}
 	// This fails if the marker's range has just moved. The load's writes are at stake all the same.
@@ -68,6 +70,36 @@ func (s *strike) diskOldUnseen() error {
 		return err
 	}
 	return marker(s.ctx)
+}
+
+// copyInUse copies a member's disk so that it goes on acknowledging writes beside an absent node: while it is paused, or
+// between a clean stop and a start.
+func (s *strike) copyInUse(m *member) error {
+	if s.oneIn(2) {
+		m.Stop(patience)
+		return errors.Join(m.copyDisk(), m.Start())
+	}
+	err := m.Pause()
+	time.Sleep(100 * time.Millisecond) // for its calls to the disk to return
+	return errors.Join(err, m.copyDisk(), m.Resume())
+}
+
+// diskLostInOutage brings a node back from a power cut with no disk. Its ranges must wait until the operator gives that up.
+func (s *strike) diskLostInOutage() error {
+	return s.loseDisk(func(m *member, reborn func(context.Context) error) error {
+		others := slices.DeleteFunc(slices.Clone(s.members), func(other *member) bool { return other == m })
+		if err := errors.Join(killTogether(others...), os.RemoveAll(m.store), startAll(s.members...)); err != nil {
+			return err
+		}
+		return s.await(s.ctx, "the status to ask for an operator", func(ctx context.Context) error {
+			status, err := s.operator.Status(ctx)
+			if err == nil && strings.Contains(strings.Join(status.Problems, "\n"), fmt.Sprintf("'waybill node abandon %d'", m.id)) {
+				s.logf("abandoning %v", m)
+				return s.operator.Abandon(ctx, m.id)
+			}
+			return reborn(ctx) // It may have had no replica.
+		})
+	})
 }
 
 // twoReplicas writes the marker, and picks two members that hold it.

@@ -30,23 +30,23 @@ var leaseBugs = []bug{
 	},
 	successorWritesBeneathRead,
 	{
-		"R6", "any peer's check vouches for a restarted store",
-		[]edit{{"internal/ranges/liveness/vouch.go", "if v == witnessed {", "if v >= passed {"}},
-		storeTests, "TestOldDiskBesideAnAbsenteeMakesNoMajority/down",
+		"R6", "a vote in doubt counts as any other",
+		[]edit{{"internal/ranges/lease/doubt.go", "n[Doubtful] == 0 ||", "true ||"}},
+		storeTests, "TestOldDiskBesideAnAbsenteeMakesNoMajority/cut_off$",
 	},
 	{
-		"R6", "a peer that was cut off vouches for a restarted store",
-		[]edit{{"internal/ranges/liveness/vouch.go", " || lineage.GetTicks() > w.ticks+missedTicks", ""}},
-		storeTests, "TestOldDiskBesideAnAbsenteeMakesNoMajority/cut_off",
+		"R6", "a leader vouches for its voters before it serves",
+		[]edit{{"internal/ranges/replica/vouch.go", "peer.Grant().Epoch, true", "peer.Grant().Epoch, false"}},
+		storeTests, "TestReplicasStayInDoubtUntilTheirLeaderServes",
 	},
 	{
-		"R6", "a peer that was paused vouches for a restarted store",
-		[]edit{{"internal/ranges/liveness/vouch.go", " || w.answered < m.vouching.resumed", ""}},
+		"R6", "a clean stop speaks for every later start",
+		[]edit{{"internal/ranges/liveness/note.go", "promises.Stopped == identity.Incarnation", "true"}},
 		"./internal/ranges/liveness", "TestWhoVouchesForARestart",
 	},
 	{
 		"R6", "a replica that nobody vouches for acknowledges entries",
-		[]edit{{"internal/ranges/replica/follow.go", "		return r.counts()\n", "		return true\n"}},
+		[]edit{{"internal/ranges/replica/follow.go", "		return r.follows(m.Term)\n", "		return true\n"}},
 		storeTests, "TestUnvouchedReplicaAcknowledgesNothing",
 	},
 	{

@@ -32,7 +32,7 @@ func (w *world) injectFaults(d dice) {
 	all := []func(fault){
 		fault.crash, fault.crashAtDisk, fault.crashAll, fault.restart, fault.loseDisk, fault.slowDisk, fault.fullDisk,
 		fault.isolate, fault.partition, fault.pause, fault.loseReplies, fault.slowNetwork, fault.resetConnections,
-		fault.shiftClock, fault.failBlobs,
+		fault.shiftClock, fault.failBlobs, fault.loseRecentWrites,
 	}
 	d.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	kinds := all[:between(d, 2, len(all))]
@@ -55,8 +55,7 @@ func (w *world) injectFaults(d dice) {
 	}
 }
 
-// copyDisks waits after copying until every peer has stored a later position, which is what the
-// promise about old disks assumes.
+// copyDisks waits after copying until every peer has stored a later position, so that these copies must be found old.
 func (w *world) copyDisks() *atomic.Pointer[map[*machine]*crashfs.FS] {
 	copies := map[*machine]*crashfs.FS{}
 	for _, m := range w.machines {
@@ -164,7 +163,7 @@ func (f fault) loseDisk() {
 		// A node with no replica on either disk may have no peer to remember it, and has lost nothing.
 		held := f.holdsReplicas(f.target.disk)
 		noticeable := empty || held || f.holdsReplicas((*old)[f.target])
-		f.target.mayRejoin, f.target.mustRejoin = true, noticeable
+		f.target.mayRejoin, f.target.mustRejoin, f.target.emptied = true, noticeable, empty
 		if f.target.disk = (*old)[f.target]; empty {
 			f.target.disk = crashfs.New()
 		}

@@ -32,14 +32,17 @@ type machine struct {
 	// busy is set while a fault has the machine down or is about to.
 	busy atomic.Bool
 
-	// node is the latest to have started.
-	node atomic.Pointer[server.Node]
+	// node is the latest to have started, and latest the last process that tried.
+	node   atomic.Pointer[server.Node]
+	latest atomic.Pointer[process]
 
 	// Only the fault that set busy may use these.
 	disk    *crashfs.FS
 	process *process
 	// mayRejoin says that the disk was lost, and mustRejoin that the cluster has to notice.
 	mayRejoin, mustRejoin bool
+	// emptied says that the operator knows of the loss.
+	emptied bool
 }
 
 // process is one run of a node. After a crash it winds down on a disk that nobody will read, with no
@@ -50,8 +53,8 @@ type process struct {
 	socket *socket
 	node   *server.Node
 	// fuse counts down the changes to files that are left before a crash.
-	fuse     atomic.Int64
-	stopping atomic.Bool
+	fuse               atomic.Int64
+	stopping, crashing atomic.Bool
 
 	once sync.Once
 	// dead is closed once remains is set.
@@ -75,6 +78,7 @@ func (m *machine) start(fuse int64) {
 	p := &process{machine: m, disk: m.disk, socket: w.network.open(m.address), dead: make(chan struct{})}
 	p.fuse.Store(fuse)
 	m.process = p
+	m.latest.Store(p)
 	var err error
 	p.node, err = server.Start(server.Config{
 		FS: errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.beforeDisk)), Dir: storeDir,
@@ -119,6 +123,7 @@ func (p *process) failed(err error) {
 func (p *process) crash() {
 	p.once.Do(func() {
 		d := p.world.dice
+		p.crashing.Store(true)
 		p.socket.unplug(d.oneIn(2))
 		kept := oneOf(d, 0, 0, 30, 70, 100)
 		p.remains = p.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: d.Rand})

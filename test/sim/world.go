@@ -78,8 +78,8 @@ func Run(seed uint64, r Reporter, logLevel slog.Level) {
 	var running sync.WaitGroup
 	running.Go(func() { w.load.Run(ctx) })
 	w.injectFaults(d.fork())
-	if last := d.fork(); last.oneIn(4) {
-		w.startOldDiskUnseen(last)
+	if last := d.fork(); last.oneIn(2) {
+		w.hideOldDisk(last)
 	}
 	w.logf("all faults have ended")
 	time.Sleep(calmTime)
@@ -200,6 +200,7 @@ func (w *world) awaitHealth() error {
 		status, err := w.clients[0].Status(ctx)
 		if err == nil && !status.Healthy {
 			err = fmt.Errorf("%q", status.Problems)
+			w.abandonIfAsked(ctx, status.Problems)
 		}
 		for _, m := range w.machines {
 			if err == nil && m.process.node != nil {

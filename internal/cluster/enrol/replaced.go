@@ -6,13 +6,12 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 )
 
-// Replaced returns the node whose present store the asker has lost or given up, or zero. It goes by the member
-// table alone, so it works while the cluster's own tables are not served.
+// Replaced returns the node whose present store the asker has given up, or zero. An empty directory gives up nothing, since
+// it may be a volume that is not mounted (U6). It goes by the member table alone, so it works while the cluster's own tables are not served.
 func (g Granter) Replaced(ctx context.Context, req *wire.JoinRequest) (node uint32) {
-	for _, m := range g.Members.Members() {
-		if (m.Store == req.Previous || req.Previous == 0 && m.Address == req.Address) && g.check(ctx, req) == nil {
-			return wire.NodeOf(m.Store)
-		}
+	node = wire.NodeOf(req.Previous)
+	if req.Previous == 0 || g.Members.Node(node).GetStore() != req.Previous || g.check(ctx, req) != nil {
+		return 0
 	}
-	return 0
+	return node
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
@@ -16,14 +17,21 @@ import (
 // Merely ceasing to wait would not do: if a disk that goes on was an old one after all, the node would
 // return with logs that contradict the others'.
 func (s *Service) AbandonNode(ctx context.Context, req *api.AbandonNodeRequest) (*api.AbandonNodeResponse, error) {
-	m, err := s.member(ctx, req.Node)
-	if err != nil {
-		return nil, err
+	// Even a node that was decommissioned may be awaited, by replicas that never heard it leave.
+	m := s.cfg.Members.Node(req.Node)
+	if m == nil {
+		var err error
+		if m, err = s.member(ctx, req.Node); err != nil {
+			return nil, err
+		}
 	}
 	nodes := s.nodes(ctx)
 	// A life that has never spoken is what an earlier call leaves.
 	if m.Version != 0 || wire.LifeOf(m.Store) == 0 {
 		if err := checkAbandon(nodes, req.Node); err != nil {
+			return nil, err
+		}
+		if err := s.checkAllRangesSeen(ctx, nodes, req.Node); err != nil {
 			return nil, err
 		}
 		next := wire.NewStoreID(req.Node, wire.LifeOf(m.Store)+1)
@@ -51,6 +59,25 @@ func checkAbandon(nodes []*api.Node, node uint32) error {
 	return nil
 }
 
+// checkAllRangesSeen refuses while some range has no replica on a node that answers: nobody can say whether it needs this one.
+func (s *Service) checkAllRangesSeen(ctx context.Context, nodes []*api.Node, node uint32) error {
+	unseen := func(d *wire.Descriptor) bool {
+		return !slices.ContainsFunc(nodes, func(n *api.Node) bool { return n.Live && d.ReplicaOn(wire.NewStoreID(n.Id, n.Life)) != nil })
+	}
+	var away []*wire.Descriptor
+	err := s.visitSomeRanges(ctx, keys.All, unseen, func(r *wire.Route) error {
+		if r.Holder == 0 && unseen(r.Range) {
+			away = append(away, r.Range)
+		}
+		return nil
+	})
+	if err == nil && len(away) > 0 {
+		err = api.Errorf(api.Code_REFUSED, "no running node has a replica of %s, which may need the disk of node %d: %s. Start the other "+
+			"nodes first or, if their disks are gone for good, see 'waybill recover --help'", count(len(away), "range"), node, examples(away))
+	}
+	return err
+}
+
 // awaitedBy returns, in order, the nodes whose checks any of these wait for.
 func awaitedBy(nodes []*api.Node) (awaited []uint32) {
 	for _, n := range nodes {
@@ -67,7 +94,7 @@ func (f findings) judgeAwaited(r report) {
 	}
 	awaited := awaitedBy(f.nodes)
 	for _, node := range awaited[:min(len(awaited), maxExamples)] {
-		r.problem("Ranges wait for node %d, because their other nodes have restarted and only it can confirm that their disks are "+
+		r.problem("Ranges wait for node %d, because another of their nodes has restarted and only it can confirm that this disk is "+
 			"up to date. Start it again or, if that cannot be done, go on without it: 'waybill node abandon %[1]d'.", node)
 	}
 }

@@ -13,18 +13,21 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
-// CheckReplaceable fails with UNAVAILABLE unless each of a store's ranges has a majority without it (U6). An empty
+// CheckReplaceable fails with UNAVAILABLE unless each of a store's ranges is served, and has a majority without it (U6). An empty
 // directory may only be a volume that is not mounted, and a disk whose life has been ended can never help again.
 func (s *Service) CheckReplaceable(ctx context.Context, store wire.StoreID) error {
-	var ranges []*wire.Descriptor
+	var ranges, unserved []*wire.Descriptor
 	others := map[wire.StoreID]bool{}
 	// Every range is asked, since the directory may not know yet that one has come to the store.
 	err := s.visitRanges(ctx, keys.All, func(r *wire.Route) error {
-		if heard := s.router.Cached(r.Range.Start, false); r.Holder == 0 && heard != nil {
+		served := r.Holder != 0
+		if heard := s.router.Cached(r.Range.Start, false); !served && heard != nil {
 			r = heard // from the replicas that are left
 		}
 		if r.Range.Id == 0 || r.Range.ReplicaOn(store) != nil {
-			ranges = append(ranges, r.Range)
+			if ranges = append(ranges, r.Range); !served {
+				unserved = append(unserved, r.Range)
+			}
 			for _, voter := range voters(r.Range) {
 				others[voter] = true
 			}
@@ -46,6 +49,11 @@ func (s *Service) CheckReplaceable(ctx context.Context, store wire.StoreID) erro
 		return api.Errorf(api.Code_UNAVAILABLE, "the store of node %d is empty, and without its old disk no majority is left to %s: %s. "+
 			"Check --store and that its volume is mounted, or start the other nodes; if the disks are gone for good, see 'waybill recover --help'",
 			wire.NodeOf(store), count(len(stranded), "range"), examples(stranded))
+	}
+	if len(unserved) > 0 {
+		return api.Errorf(api.Code_UNAVAILABLE, "the store of node %d is empty, and %s may wait for its old disk: %s. "+
+			"Check --store and that its volume is mounted; if the disk is gone for good, see 'waybill status'",
+			wire.NodeOf(store), count(len(unserved), "range"), examples(unserved))
 	}
 	return nil
 }

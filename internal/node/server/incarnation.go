@@ -145,10 +145,11 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	inc.db = kv.New(router)
 	inc.onClose(func() {
 		// Each of these may be waiting for those before it, and none may outlast the store.
-		router.Close()
-		requests.Close()
-		inc.server.Stop()
-		inc.store.Close()
+		inc.store.Stop(func() {
+			router.Close()
+			requests.Close()
+			inc.server.Stop()
+		})
 	})
 	return nil
 }

@@ -32,7 +32,7 @@ func (inc *incarnation) awaitCatchUp(ctx context.Context) {
 
 // describe adds what only this node knows to its description.
 func (inc *incarnation) describe(node *api.Node) {
-	node.Unvouched, node.WaitsForTime = !inc.liveness.AllVouched(), inc.liveness.FutureBound()
+	node.Unvouched, node.WaitsForTime = inc.store.Unvouched(), inc.liveness.FutureBound()
 	for _, store := range inc.liveness.Disagreeing() {
 		node.DisagreeingNodes = append(node.DisagreeingNodes, wire.NodeOf(store))
 	}

@@ -59,7 +59,7 @@ func TestEmptyDiskRejoins(t *testing.T) {
 	c.put("v")
 	c.Wipe(0)
 	c.Launch(0)
-	require.ErrorContains(t, c.Init(0), "already belongs to cluster")
+	require.Regexp(t, "(already belongs to|still called by running nodes of) cluster", c.Init(0))
 	c.awaitLife(0, 1)
 	c.requireServedBy(0, "v")
 }

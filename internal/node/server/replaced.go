@@ -6,9 +6,10 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
 )
 
-// abandonReplaced stops ranges waiting for a node that is back without its disk (R6). Its new life may have
+// abandonReplaced stops ranges waiting for a node that has found its own store old or damaged (R6). Its new life may have
 // to be granted by one of those very ranges. All nodes are asked, since the replicas that wait need not be here.
 func (inc *incarnation) abandonReplaced(ctx context.Context, req *wire.JoinRequest) {
 	if node := (enrol.Granter{Members: inc.members, Dial: inc.cfg.dial}).Replaced(ctx, req); node != 0 {
@@ -18,7 +19,12 @@ func (inc *incarnation) abandonReplaced(ctx context.Context, req *wire.JoinReque
 	}
 }
 
-// gone reports whether a store can never return.
-func (inc *incarnation) gone(store wire.StoreID) bool {
-	return inc.members.Superseded(store) || inc.members.Removed(store)
+func (inc *incarnation) gone(store wire.StoreID) liveness.Fate {
+	switch {
+	case inc.members.Superseded(store):
+		return liveness.Lost
+	case inc.members.Removed(store):
+		return liveness.Removed
+	}
+	return liveness.Member
 }

@@ -84,6 +84,8 @@ func TestInitOnALoneEmptyDiskFoundsNoSecondCluster(t *testing.T) {
 
 	c.Launch(1)
 	c.Launch(2)
+	c.requireWaitFor(1)
+	require.NoError(t, c.db.Abandon(c.ctx, 1))
 	c.AwaitReady(0)
 	c.awaitHealthy()
 	c.requireValue("kept")

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
 )
 
 // requireWaitFor checks that the key is not served, and that the status names the node that it waits for.
@@ -30,8 +32,8 @@ func (c cluster) startOldBesideAbsentee() {
 	c.put("old")
 	c.Crash(2)
 	old := c.CopyDisk(1)
-	c.Restart(1)
 	c.put("acknowledged")
+	time.Sleep(3 * liveness.Tick) // in which node 1 stores how far that disk has come
 	c.Crash(0)
 	c.SetDisk(1, old)
 	c.Launch(1)
@@ -94,8 +96,8 @@ func TestPowerCutAndRestartsBesideADeadNodeNeedNoOperator(t *testing.T) {
 	c.awaitLife(0, 0)
 }
 
-// R6: the node that is waited for can never confirm anything, and its new life needs the ranges that wait.
-func TestNodeThatLostItsDiskInAPowerCutIsNotWaitedFor(t *testing.T) {
+// R6, U6: only the operator knows that the disk is gone, and not just unmounted.
+func TestNodeThatLostItsDiskInAPowerCutRejoinsOnceAbandoned(t *testing.T) {
 	c := start(t, 3)
 	c.put("v")
 	for i := range 3 {
@@ -105,6 +107,8 @@ func TestNodeThatLostItsDiskInAPowerCutIsNotWaitedFor(t *testing.T) {
 	for i := range 3 {
 		c.Launch(i)
 	}
+	c.requireWaitFor(3)
+	require.NoError(t, c.db.Abandon(c.ctx, 3))
 	c.awaitLife(2, 1)
 	c.requireServedBy(2, "v")
 }

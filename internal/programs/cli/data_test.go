@@ -195,6 +195,7 @@ func TestAChangeWithNoAnswerIsNotReportedAsAFailure(t *testing.T) {
 	code, stderr := try("put a 2 --id mine")
 	require.Contains(t, []int{1, 4}, code, stderr)
 	orders.Wait()
+	cluster.Launch(2)
 	cluster.Restart(1)
 	if code == 1 {
 		require.Equal(t, "1\n", s.ok("get", "a"))

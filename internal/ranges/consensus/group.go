@@ -129,7 +129,7 @@ func (g *Group) Step(m *wire.RangeMessage) {
 		return // a node that is probing would take it for an empty log, and send a copy of the range
 	}
 	g.probing = g.probing || m.Reject || raftpb.MessageType(m.Type) != raftpb.MsgAppResp
-	if refusesVote(m) {
+	if refusesVote(m) || AsksForVote(m) {
 		g.learnCommit(m)
 	}
 	g.step(fromWire(m))

@@ -19,6 +19,7 @@ type Peer interface {
 	Grant() liveness.Grant
 	Supported() uint64
 	Ceilings() (ended, current hlc.Timestamp)
+	Lost() bool
 }
 
 // Peers finds a Peer by its store.
@@ -36,6 +37,8 @@ type Report struct {
 	Ceiling hlc.Timestamp
 	// Exact means that Ceiling is the holder's own high-water mark, which needs no majority.
 	Exact bool
+	// Doubtful means that the store which reports may have forgotten what it granted (R6).
+	Doubtful bool
 }
 
 type promise struct {

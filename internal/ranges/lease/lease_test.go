@@ -19,6 +19,7 @@ type fakePeer struct {
 
 func (p *fakePeer) Grant() liveness.Grant                    { return p.grant }
 func (p *fakePeer) Supported() uint64                        { return p.epoch }
+func (p *fakePeer) Lost() bool                               { return false }
 func (p *fakePeer) Ceilings() (ended, current hlc.Timestamp) { return p.ended, p.current }
 
 // peers holds stores 1 to 5, each supported in epoch 1.

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -57,29 +56,32 @@ func (t *Tenure) Reported(store wire.StoreID, r Report) {
 
 // Floor returns, once and as soon as the reports allow, a timestamp at or above every read served
 // under the prior lease. Each such read was under the ceilings of a majority, which shares a store
-// with any majority that reports (L9).
+// that remembers with any decisive set that reports (L9).
 func (t *Tenure) Floor(d *wire.Descriptor) (floor hlc.Timestamp, prior ID, ok bool) {
 	if t.prior.Term == 0 {
 		return 0, ID{}, false
 	}
-	// Negated, the lowest ceiling that a majority stays under is the highest that it reaches.
-	const none = math.MinInt64
-	best := reached(d, func(store wire.StoreID) int64 {
-		if r, answered := t.reports[store]; answered {
-			return -int64(r.Ceiling)
-		}
-		return none
-	})
 	for _, r := range t.reports {
 		if r.Exact {
-			best = -int64(r.Ceiling)
+			floor, ok = r.Ceiling, true
+			break
+		}
+		if (!ok || r.Ceiling < floor) && t.decisiveUpTo(d, r.Ceiling) {
+			floor, ok = r.Ceiling, true
 		}
 	}
-	if best == none {
+	if !ok {
 		return 0, ID{}, false
 	}
 	prior, t.prior, t.reports = t.prior, ID{}, nil
-	return hlc.Timestamp(-best), prior, true
+	return floor, prior, true
+}
+
+func (t *Tenure) decisiveUpTo(d *wire.Descriptor, ceiling hlc.Timestamp) bool {
+	return Decisive(d, func(store wire.StoreID) Weight {
+		r, answered := t.reports[store]
+		return WeightOf(t.peers(store), answered && r.Ceiling <= ceiling, r.Doubtful)
+	})
 }
 
 // Quorum returns who backs the tenure now, for use on other goroutines.

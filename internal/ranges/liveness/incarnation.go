@@ -8,7 +8,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
 
-// maxLineage is how many earlier incarnations a disk remembers.
+// maxLineage is how many earlier incarnations a disk remembers, unless more have passed since its peers last checked it.
 const maxLineage = 256
 
 var (
@@ -49,6 +49,35 @@ func (k *seenPosition) note(incarnation, position uint64) bool {
 	}
 }
 
+func (k *seenPosition) echo() *wire.LogPosition {
+	if k == nil {
+		return nil
+	}
+	return &wire.LogPosition{Incarnation: k.incarnation, Position: k.position.Load()}
+}
+
+// outrun reports whether a peer has heard this very incarnation say more than it knows, as after a machine is resumed from
+// an image with its memory.
+func (m *machine) outrun(now instant, echo *wire.LogPosition) bool {
+	return echo.GetIncarnation() == m.incarnation && echo.Position > now.position
+}
+
+// trimLineage spares the last incarnation that all peers checked, and those after it: a peer's knowledge may be of any of them.
+func trimLineage(ends []*wire.LogPosition, checked uint64) []*wire.LogPosition {
+	for len(ends) > maxLineage && starts(ends[0].Incarnation) < checked {
+		ends = ends[1:]
+	}
+	return ends
+}
+
+// noteChecks looks whether all peers have checked this incarnation. A store with none may be from before it had any.
+func (m *machine) noteChecks() {
+	if slices.ContainsFunc(m.peers, func(p *peer) bool { return p.wanted && p.checked() }) &&
+		!slices.ContainsFunc(m.peers, func(p *peer) bool { return p.wanted && !p.checked() }) {
+		m.checked = starts(m.incarnation)
+	}
+}
+
 // within reports whether a disk with this lineage holds everything up to the position (R4).
 func (k *seenPosition) within(lineage []*wire.LogPosition) bool {
 	if k == nil {
@@ -74,13 +103,11 @@ func (m *machine) meet(now instant, p *peer, h *wire.Heartbeat) bool {
 		}
 		if !p.seen.within(h.Request.Lineage.Ends) {
 			probeOldDisk.Hit()
-			m.foundOld(p, h.Incarnation)
 			m.send(now, p, &wire.Heartbeat{Answer: &wire.SupportAnswer{Requester: h.Incarnation, Stale: true}})
 			return false
 		}
 		p.seen = newSeenPosition(h.Incarnation, h.Position)
 	}
-	m.watchFrom(p, h)
 	m.endEpoch(p)
 	m.endSession(p)
 	p.session.open, m.dirty = true, true

@@ -43,17 +43,19 @@ type envelope struct {
 	heartbeat *wire.Heartbeat
 }
 
-// machine decides everything about support. Its inputs are advance, synced, want, receive and vouched.
+// machine decides everything about support. Its inputs are advance, synced, want, receive and those in vouch.go.
 type machine struct {
 	incarnation uint64
 	lineage     *wire.Lineage
-	self        *peer
-	peers       []*peer // the others, in a fixed order
-	byID        map[wire.StoreID]*peer
-	lastEpoch   uint64
-	bound       bound
-	vouching    vouching
-	disk        diskHealth
+	// checked is the count of starts of the last incarnation that all its peers checked.
+	checked   uint64
+	self      *peer
+	peers     []*peer // the others, in a fixed order
+	byID      map[wire.StoreID]*peer
+	lastEpoch uint64
+	bound     bound
+	vouching  vouching
+	disk      diskHealth
 
 	nextTick time.Duration
 	tickDue  bool          // a tick awaits its write
@@ -79,8 +81,7 @@ type peer struct {
 	support support
 	grant   Grant
 	granted bool // the grant had not run out when last looked at
-	watch   watch
-	verdict verdict
+	lost    bool
 
 	wanted      bool
 	wantedUntil time.Duration // the peer wants this store until then
@@ -98,7 +99,9 @@ type session struct {
 
 	request    *wire.SupportRequest // the latest
 	receivedAt time.Duration
-	clock      clockSample
+	// lastAnswered is when the latest request that the peer has answered was sent.
+	lastAnswered time.Duration
+	clock        clockSample
 	// owed is an answer that waits to share a packet with the next request.
 	owed *wire.SupportAnswer
 }
@@ -133,13 +136,12 @@ func (m *machine) touch(p *peer, changed bool) {
 }
 
 func (m *machine) send(now instant, p *peer, h *wire.Heartbeat) {
-	h.Incarnation, h.Position = m.incarnation, now.position
+	h.Incarnation, h.Position, h.Echo = m.incarnation, now.position, p.seen.echo()
 	m.out.messages = append(m.out.messages, envelope{p.id, h})
 }
 
 // advance lets time pass. It must be called by the time that deadline returns.
 func (m *machine) advance(now instant) {
-	m.noteStall(now)
 	m.expire(now, m.self)
 	for _, p := range m.peers {
 		m.expire(now, p)
@@ -148,7 +150,7 @@ func (m *machine) advance(now instant) {
 		m.settled, m.out.changed = true, true
 	}
 	m.judgeClock(now)
-	m.excuseGone()
+	m.learnFates()
 	if now.mono >= m.nextTick {
 		m.judgeDisk(now)
 		m.nextTick, m.tickDue = now.mono+Tick, true
@@ -196,7 +198,7 @@ func (m *machine) want(now instant, ids []wire.StoreID) {
 	}
 	for _, p := range m.peers {
 		was := p.wanted
-		p.wanted = slices.Contains(ids, p.id)
+		p.wanted = slices.Contains(ids, p.id) || p == m.vouching.voucher
 		if p.wanted && !was {
 			m.ask(now, p)
 		}
@@ -210,7 +212,10 @@ func (m *machine) receive(now instant, from wire.StoreID, h *wire.Heartbeat) {
 	if m.stale || p == m.self || h.Incarnation == 0 {
 		return
 	}
-	m.noteStall(now)
+	if m.outrun(now, h.Echo) {
+		m.becomeStale(p)
+		return
+	}
 	p.unanswered = 0
 	if h.Request != nil {
 		m.onRequest(now, p, h)

@@ -223,7 +223,7 @@ func TestDelayedHeartbeatFromEarlierIncarnationIsHarmless(t *testing.T) {
 }
 
 // R4: a peer that was away for more restarts than a lineage holds does not condemn an intact disk.
-func TestLineageIsBounded(t *testing.T) {
+func TestLineageIsBoundedOnceChecked(t *testing.T) {
 	w := newWorld(t, 0, 2)
 	s := w.stores[0]
 	w.isolate(s)
@@ -231,8 +231,11 @@ func TestLineageIsBounded(t *testing.T) {
 		w.restart(s)
 		w.run(2 * worldStep)
 	}
-	require.Len(t, s.m.lineage.Ends, maxLineage)
 	w.heal()
+	w.run(3 * Tick)
+	w.requireHealthy()
+	w.restart(s)
+	require.Len(t, s.m.lineage.Ends, maxLineage)
 	w.run(2 * Tick)
 	w.requireHealthy()
 }

@@ -63,8 +63,8 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 	}
 	m := &machine{
 		incarnation: newIncarnation(identity.Incarnation, random),
-		lineage:     &wire.Lineage{Ticks: promises.Ticks},
-		vouching:    vouching{ticks: promises.Ticks, through: promises.Vouched},
+		lineage:     &wire.Lineage{},
+		checked:     promises.Checked,
 		byID:        map[wire.StoreID]*peer{},
 		settled:     identity.Incarnation == 0,
 		clockOK:     true,
@@ -75,9 +75,7 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 	}
 	if identity.Incarnation != 0 {
 		ends := append(identity.Lineage.GetEnds(), &wire.LogPosition{Incarnation: identity.Incarnation, Position: position})
-		m.lineage.Ends = ends[max(len(ends)-maxLineage, 0):]
-	} else {
-		m.vouching.through = starts(m.incarnation)
+		m.lineage.Ends = trimLineage(ends, m.checked)
 	}
 	m.self, m.peers = m.peer(self), nil
 	// Epochs begin with the count of starts, so they keep rising across restarts.
@@ -86,6 +84,9 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 	m.self.session = session{stored: true, answered: true}
 	for _, k := range promises.Peers {
 		m.peer(k.Store).seen = newSeenPosition(k.Incarnation, k.Position)
+	}
+	if promises.Voucher != 0 {
+		m.vouching = vouching{voucher: m.peer(promises.Voucher), sealed: promises.Stopped == identity.Incarnation}
 	}
 	m.writeNote(identityNote, &wire.LivenessNote{Incarnation: m.incarnation, Lineage: m.lineage})
 	return m, nil
@@ -97,21 +98,25 @@ func (m *machine) flush(now instant) {
 		return
 	}
 	m.writing = &write{began: now.mono, tick: m.tickDue, meets: map[*peer]*seenPosition{}}
-	if m.tickDue {
-		m.vouching.ticks++
-	}
 	m.tickDue, m.dirty = false, false
 	m.bound.written = max(m.bound.written, hlc.Add(m.agreedCeiling(now), slack))
-	n := &wire.LivenessNote{Bound: m.bound.written, Ticks: m.vouching.ticks, Vouched: m.vouching.through}
 	for _, p := range m.peers {
-		if p.seen != nil {
-			n.Peers = append(n.Peers, &wire.PeerPosition{Store: p.id, Incarnation: p.seen.incarnation, Position: p.seen.position.Load()})
-		}
 		if p.session.open && !p.session.stored {
 			m.writing.meets[p] = p.seen
 		}
 	}
-	m.writeNote(promisesNote, n)
+	m.noteChecks()
+	m.writeNote(promisesNote, m.promises())
+}
+
+func (m *machine) promises() *wire.LivenessNote {
+	n := &wire.LivenessNote{Bound: m.bound.written, Checked: m.checked, Voucher: m.vouching.voucherID()}
+	for _, p := range m.peers {
+		if p.seen != nil {
+			n.Peers = append(n.Peers, &wire.PeerPosition{Store: p.id, Incarnation: p.seen.incarnation, Position: p.seen.position.Load()})
+		}
+	}
+	return n
 }
 
 // synced tells the machine that the write in flight is durable.

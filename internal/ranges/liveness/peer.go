@@ -29,11 +29,16 @@ type view struct {
 	support  support
 	seen     *seenPosition
 	admitted bool
-	verdict  verdict
+	lost     bool
+	old      bool
 }
 
 func (p *Peer) publish(from *peer) {
-	p.view.Store(&view{grant: from.grant, support: from.support, seen: from.seen, admitted: from.checked(), verdict: from.verdict})
+	request := from.session.request
+	p.view.Store(&view{
+		grant: from.grant, support: from.support, seen: from.seen, admitted: from.checked(),
+		lost: from.lost, old: request != nil && !request.WeighsDoubt,
+	})
 }
 
 // Grant returns the support that the peer gives this store.
@@ -53,3 +58,9 @@ func (p *Peer) Ceilings() (ended, current hlc.Timestamp) {
 // Checked reports whether the two stores have checked and stored each other's incarnations (R4), so
 // that each admits the other's range messages.
 func (p *Peer) Checked() bool { return p.checked.Load() }
+
+// Lost reports whether the peer's store has been replaced or abandoned.
+func (p *Peer) Lost() bool { return p.view.Load().lost }
+
+// OldRelease reports whether the peer runs a release that would take a vote in doubt for a sure one.
+func (p *Peer) OldRelease() bool { return p.view.Load().old }

@@ -31,7 +31,7 @@ func (m *machine) ask(now instant, p *peer) {
 func (m *machine) request(now instant, p *peer) {
 	p.lastAsked, p.askDue = max(now.mono, p.lastAsked+1), false
 	r := &wire.SupportRequest{Sent: int64(p.lastAsked), Ceiling: hlc.Add(now.clock, Period), Wanted: p.wanted}
-	r.Ticks, r.Unvouched, r.WriteTime = m.vouching.ticks, !m.allVouched(), int64(m.disk.writeTime)
+	r.WeighsDoubt, r.WriteTime = true, int64(m.disk.writeTime)
 	// A store that cannot hear its supporters would otherwise keep them bound to leases that it cannot use (L10).
 	p.unanswered = cmp.Or(p.unanswered, now.mono)
 	p.probed = p.grant.Epoch != 0 && now.mono-p.unanswered > silenceTime
@@ -54,7 +54,7 @@ func (m *machine) onRequest(now instant, p *peer, h *wire.Heartbeat) {
 		p.wantedUntil = now.mono + Period
 	}
 	if known || m.meet(now, p, h) {
-		s.request, s.receivedAt, p.watch.ticks = r, now.mono, r.Ticks
+		s.request, s.receivedAt = r, now.mono
 		if r.Probe {
 			m.send(now, p, &wire.Heartbeat{})
 		} else if s.stored {
@@ -85,9 +85,6 @@ func (m *machine) answer(now instant, p *peer) {
 	s.ceiling = max(s.ceiling, min(r.Ceiling, m.bound.durable))
 	m.touch(p, begins)
 	p.session.owed = &wire.SupportAnswer{Requester: p.seen.incarnation, Sent: r.Sent, Epoch: s.epoch, Ceiling: s.ceiling}
-	if r.Unvouched {
-		p.session.owed.WatchedSince, p.session.owed.OldDisks = p.watch.since, m.oldDisks()
-	}
 	if begins || !r.Patient || !m.idle {
 		m.send(now, p, &wire.Heartbeat{Answer: p.takeAnswer(now)})
 	}
@@ -112,8 +109,8 @@ func (m *machine) onAnswer(now instant, p *peer, h *wire.Heartbeat) {
 		return
 	}
 	sent := time.Duration(a.Sent)
-	s.answered, p.watch.answered = true, max(p.watch.answered, sent)
-	m.heardVerdict(p, a)
+	s.answered, s.lastAnswered = true, max(s.lastAnswered, sent)
+	m.passedBy(p)
 	m.extend(now, p, Grant{Epoch: a.Epoch, Until: sent + usable, Ceiling: a.Ceiling})
 	m.sampleClock(now, p, sent+time.Duration(a.Held), a.Wall)
 }

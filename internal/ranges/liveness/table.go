@@ -5,7 +5,7 @@
 // monotonic clocks, and runs under an epoch that a lapse or a restart ends for good (L3). Each grant
 // carries a timestamp ceiling that the supporter will still know after a crash (L4). The same
 // heartbeats catch a store that returns with an old disk (R4) and one whose wall clock is wrong (T1).
-// They also tell a restarted store which of its replicas are vouched for (R6), and any store whether its disk is slow.
+// They also let one peer vouch for a store that was stopped cleanly (R6), and tell any store whether its disk is slow.
 //
 // All decisions are made by machine, which does no I/O. Table drives it, and publishes its results
 // for lock-free reading. All methods are safe for concurrent use.
@@ -61,7 +61,8 @@ type Table struct {
 
 	peers            atomic.Pointer[map[wire.StoreID]*Peer] // replaced, never modified
 	settled, clockOK atomic.Bool
-	allVouched       atomic.Bool
+	voucher          atomic.Uint32
+	resumed          atomic.Bool
 	diskSlow         atomic.Bool
 	diskChanged      chan struct{}
 
@@ -167,7 +168,8 @@ func (t *Table) step(input func(instant)) {
 func (t *Table) announce(out output) {
 	t.cfg.Clock.Agree(t.machine.bound.agreement(t.Mono()))
 	t.settled.Store(t.machine.settled)
-	t.allVouched.Store(t.machine.allVouched())
+	t.resumed.Store(t.machine.vouching.resumed)
+	t.voucher.Store(t.machine.vouching.voucherID())
 	if ok := t.machine.clockOK; t.clockOK.Swap(ok) != ok {
 		if ok {
 			t.cfg.Logger.Info("the clock agrees with other nodes again")
@@ -247,24 +249,14 @@ func (t *Table) Admit(from wire.StoreID, incarnation, position uint64) bool {
 	return v.seen.note(incarnation, position) && v.admitted
 }
 
-// Awaited returns the stores that must check this one before its replica of a range counts toward a
-// majority (R6). It returns none if the replica is vouched for.
-func (t *Table) Awaited(d *wire.Descriptor) []wire.StoreID {
-	return awaited(d, t.cfg.Self, func(id wire.StoreID) verdict { return t.Peer(id).view.Load().verdict })
+// FoundOld says that a peer has proved in another way that this disk has lost writes.
+func (t *Table) FoundOld(by wire.StoreID) {
+	t.step(func(instant) {
+		if !t.machine.stale {
+			t.machine.becomeStale(t.machine.peer(by))
+		}
+	})
 }
-
-// Excuse keeps replicas from waiting for the stores that can never return, now or later. gone must not
-// call the table.
-func (t *Table) Excuse(gone func(wire.StoreID) bool) {
-	t.step(func(instant) { t.machine.vouching.gone = gone })
-}
-
-// SetAllVouched records that every replica of the store has been vouched for, which settles this restart
-// and all before it.
-func (t *Table) SetAllVouched() { t.step(t.machine.vouched) }
-
-// AllVouched reports whether SetAllVouched was called, or this is the store's first run.
-func (t *Table) AllVouched() bool { return t.allVouched.Load() }
 
 // Mono reads the monotonic clock on which Grant.Until is counted.
 func (t *Table) Mono() time.Duration { return time.Since(t.start) }
@@ -313,5 +305,5 @@ func (t *Table) FutureBound() hlc.Timestamp {
 }
 
 // Changed is signalled when an epoch starts or ends in either direction, when a grant runs out or
-// resumes, and when Checked, Awaited, Settled or ClockOK changes. It is meant for one receiver.
+// resumes, and when Checked, Lost, Voucher, Settled or ClockOK changes. It is meant for one receiver.
 func (t *Table) Changed() <-chan struct{} { return t.changed }

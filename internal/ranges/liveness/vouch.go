@@ -1,157 +1,146 @@
 package liveness
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
 
-// A peer's check of a disk (R4) is worth only as much as the peer heard before the disk's store stopped.
-// So a restarted store's replica counts toward its range's majority (R6) only if one of the other
-// replicas is a witness, which heard the store to its end, or if all of them have checked it.
+// A store that is stopped beside a silent peer would restart in doubt, and its ranges would wait for that peer (R6).
+// So its last write names a voucher, one store that must check the disk before any later run takes part in a range.
+// Every run from that disk which could have forgotten something is then known to the voucher. If the voucher passes
+// the very next run, there was no other.
 
-const (
-	// missedTicks is how many of a store's last ticks a witness may have missed. They cover heartbeats
-	// that were still queued when it stopped.
-	missedTicks = 3
-	// stallTime is how late a tick must be for a store to doubt that it heard all that its peers did.
-	stallTime = 4 * Tick
-)
+// farewellTime is how long a store that is about to stop waits to hear from its peers.
+const farewellTime = Tick
 
-var probeWitness = probe.New("restart_vouched_for_by_witness")
+var probeResumed = probe.New("restart_vouched_for_by_voucher")
 
 // vouching is a store's own side of R6.
 type vouching struct {
-	// ticks counts the disk's ticks, over all incarnations.
-	ticks uint64
-	// through is the count of starts of the last incarnation in which all replicas were vouched for. Each
-	// start since then may have been from an old disk.
-	through uint64
-	// resumed is when the store's last stall ended.
-	resumed time.Duration
-	// gone, unless nil, reports whether a store can never return.
-	gone func(wire.StoreID) bool
+	// voucher has yet to check this incarnation. It may be nil.
+	voucher *peer
+	// sealed says that the last run named the voucher, and resumed that the voucher has since passed this one.
+	sealed, resumed bool
+	fate            func(wire.StoreID) Fate
 }
 
-// A watch is what this incarnation has seen of a peer. It is never stored: a store that was down saw nothing.
-type watch struct {
-	// since is the peer's count of starts when the watch began, or zero. It has missed no stop since.
-	since uint64
-	// ticks is the peer's count as of its last request.
-	ticks uint64
-	// answered is when the last request that the peer answered was sent.
-	answered time.Duration
-	// lineage is that of the latest incarnation met, if it showed one.
-	lineage *wire.Lineage
-	// old says that the peer's latest start was from an old disk.
-	old bool
-}
+// Fate is what the cluster has decided about a store.
+type Fate uint8
 
-// A verdict is what a peer has to say about this incarnation's disk.
-type verdict uint8
-
+// A store that is no Member never returns.
 const (
-	unheard verdict = iota
-	// excused: it will never say anything, because its own disk is old or gone.
-	excused
-	// passed: it remembers nothing that the disk lacks.
-	passed
-	// witnessed: the same, and it heard the store until each stop that is in doubt.
-	witnessed
+	Member Fate = iota
+	// Removed is a store that gave up its replicas first.
+	Removed
+	// Lost is a store that was replaced or abandoned, with whatever it held.
+	Lost
 )
 
-// awaited returns the stores that a replica on self waits for. Learners are asked too, because the old
-// disk may date from just before one became a voter.
-func awaited(d *wire.Descriptor, self wire.StoreID, verdictOf func(wire.StoreID) verdict) (stores []wire.StoreID) {
-	for _, r := range d.Replicas {
-		if r.Store == self {
-			continue
+func (v *vouching) voucherID() wire.StoreID {
+	if v.voucher == nil {
+		return 0
+	}
+	return v.voucher.id
+}
+
+// passedBy takes note of a peer that has checked and stored this incarnation.
+func (m *machine) passedBy(p *peer) {
+	if v := &m.vouching; p == v.voucher {
+		if v.resumed = v.sealed; v.resumed {
+			probeResumed.Hit()
 		}
-		v := verdictOf(r.Store)
-		if v == witnessed {
-			return nil
-		}
-		if v == unheard {
-			stores = append(stores, r.Store)
-		}
-	}
-	return stores
-}
-
-func (m *machine) allVouched() bool { return m.vouching.through == starts(m.incarnation) }
-
-// vouched tells the machine that all the store's replicas count.
-func (m *machine) vouched(now instant) {
-	m.vouching.through, m.dirty = starts(m.incarnation), true
-	m.flush(now)
-}
-
-// noteStall notices that the process was paused or starved, which is as bad as having been down.
-func (m *machine) noteStall(now instant) {
-	if now.mono > m.nextTick+stallTime {
-		m.vouching.resumed = now.mono
+		v.voucher, m.out.changed = nil, true
 	}
 }
 
-// watchFrom follows a peer into an incarnation that has passed the check. After a stall only an answer
-// to a later request shows that the two were in touch, since older heartbeats may have lain in a buffer.
-func (m *machine) watchFrom(p *peer, h *wire.Heartbeat) {
-	w, lineage := &p.watch, h.Request.Lineage
-	if w.since == 0 || lineage.GetTicks() > w.ticks+missedTicks || w.answered < m.vouching.resumed {
-		w.since = starts(h.Incarnation)
-	}
-	w.lineage, w.old = lineage, false
-	if p.verdict == excused {
-		p.verdict = unheard
-	}
-}
-
-// foundOld notes an incarnation that failed the check, unless its request was merely late.
-func (m *machine) foundOld(p *peer, incarnation uint64) {
-	if !slices.ContainsFunc(p.watch.lineage.GetEnds(), func(end *wire.LogPosition) bool { return end.Incarnation == incarnation }) {
-		p.watch.old = true
-		m.raiseVerdict(p, excused)
-	}
-}
-
-// oldDisks is for peers that cannot tell by themselves, and would wait for those stores for ever.
-func (m *machine) oldDisks() (stores []wire.StoreID) {
-	for _, p := range m.peers {
-		if p.watch.old {
-			stores = append(stores, p.id)
-		}
-	}
-	return stores
-}
-
-// heardVerdict takes in an answer that has passed this incarnation.
-func (m *machine) heardVerdict(p *peer, a *wire.SupportAnswer) {
-	m.raiseVerdict(p, passed)
-	if a.WatchedSince != 0 && a.WatchedSince <= m.vouching.through && !m.allVouched() {
-		probeWitness.Hit()
-		m.raiseVerdict(p, witnessed)
-	}
-	for _, id := range a.OldDisks {
-		m.raiseVerdict(m.peer(id), excused)
-	}
-}
-
-func (m *machine) excuseGone() {
-	if m.allVouched() || m.vouching.gone == nil {
+func (m *machine) learnFates() {
+	v := &m.vouching
+	if v.fate == nil {
 		return
 	}
 	for _, p := range m.peers {
-		if p.verdict == unheard && m.vouching.gone(p.id) {
-			m.raiseVerdict(p, excused)
+		fate := v.fate(p.id)
+		if fate == Lost && !p.lost {
+			p.lost = true
+			m.touch(p, true)
+		}
+		if fate != Member && p == v.voucher {
+			v.voucher, m.out.changed = nil, true
 		}
 	}
 }
 
-func (m *machine) raiseVerdict(p *peer, v verdict) {
-	if v > p.verdict {
-		p.verdict = v
-		m.touch(p, true)
+// callRoll asks all peers for an answer at once.
+func (m *machine) callRoll(now instant) {
+	m.idle = false
+	for _, p := range m.peers {
+		if p.wanted {
+			m.ask(now, p)
+		}
 	}
+}
+
+// roll returns a peer that has answered a request from since or later, if any, and whether some other has not.
+func (m *machine) roll(since time.Duration) (present wire.StoreID, incomplete bool) {
+	for _, p := range m.peers {
+		switch {
+		case !p.wanted || p.lost:
+		case p.session.answered && p.session.lastAnswered >= since:
+			present = p.id
+		default:
+			incomplete = true
+		}
+	}
+	return present, incomplete
+}
+
+// seal is the machine's last input.
+func (m *machine) seal(voucher wire.StoreID) {
+	if !m.stale {
+		n := m.promises()
+		n.Voucher, n.Stopped = voucher, m.incarnation
+		m.writeNote(promisesNote, n)
+	}
+}
+
+// ChooseVoucher is for a store that is about to stop. If a peer is silent, it returns one that is not, for Seal.
+func (t *Table) ChooseVoucher() (voucher wire.StoreID) {
+	began := t.Mono()
+	t.step(t.machine.callRoll)
+	for {
+		var incomplete bool
+		t.step(func(instant) { voucher, incomplete = t.machine.roll(began) })
+		if !incomplete {
+			return 0
+		}
+		if t.Mono() > began+farewellTime {
+			return voucher
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// Seal closes the table, and names the voucher for the next start. All the store's replicas must have been vouched for,
+// and have stopped. It takes effect once the disk has synced.
+func (t *Table) Seal(voucher wire.StoreID) {
+	t.Close()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.machine.seal(voucher)
+	for _, n := range t.machine.takeOutput().notes {
+		t.cfg.Disk.SetNote(n.name, n.value, nil)
+	}
+}
+
+// Voucher returns the store that must check this one before any replica here takes part in its range, or zero.
+func (t *Table) Voucher() wire.StoreID { return t.voucher.Load() }
+
+// Resumed reports whether the disk is known to be just as the last run left it, with all its replicas vouched for.
+func (t *Table) Resumed() bool { return t.resumed.Load() }
+
+// Excuse keeps replicas from waiting for stores that can never return, now or later. fate must not call the table.
+func (t *Table) Excuse(fate func(wire.StoreID) Fate) {
+	t.step(func(instant) { t.machine.vouching.fate = fate })
 }

@@ -40,6 +40,14 @@ type image struct {
 	position uint64
 }
 
+func (i image) with(notes []note) image {
+	next := image{maps.Clone(i.notes), i.position + 1}
+	for _, n := range notes {
+		next.notes[n.name] = n.value
+	}
+	return next
+}
+
 type store struct {
 	id        wire.StoreID
 	m         *machine // nil while down
@@ -155,10 +163,7 @@ func (w *world) input(s *store, input func(instant)) {
 			if s.m != m {
 				return
 			}
-			s.disk = image{maps.Clone(s.disk.notes), s.disk.position + 1}
-			for _, n := range out.notes {
-				s.disk.notes[n.name] = n.value
-			}
+			s.disk = s.disk.with(out.notes)
 			w.input(s, m.synced)
 		})
 	}

@@ -255,7 +255,7 @@ func (r *Replica) openRight(c *command.Command, own bool) *Replica {
 	}
 	now := r.env.Mono()
 	right.newborn = own
-	right.vouched.Store(r.vouched.Load())
+	r.bequeath(right)
 	switch {
 	case removed:
 		right.Remove()

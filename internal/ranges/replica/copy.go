@@ -104,6 +104,7 @@ func (r *Replica) Install(data *mvcc.Staged, m command.Machine, done func(error)
 		copyInstalled.Hit()
 		if !m.State.Range.Span().Covers(old) {
 			copyOverSplit.Hit()
+			r.noteParent()
 		}
 		r.suspend()
 		r.offload(func(ctx context.Context) error { return r.replaceData(ctx, data, m, old) }, func() { done(r.reopen(m)) })

@@ -69,15 +69,16 @@ func (e *election) giveWay(now, least time.Duration) {
 	}
 }
 
-// mayVote reports whether the store can stand by its votes in this range: it has outlived whatever it
-// promised before a restart (L3), and its disk is vouched for (R6).
-func (r *Replica) mayVote() bool { return (r.newborn || r.env.Liveness.Settled()) && r.counts() }
+// mayVote reports whether the store has outlived whatever it promised before a restart (L3), and waits for no voucher (R6).
+func (r *Replica) mayVote() bool {
+	return (r.newborn || r.env.Liveness.Settled()) && r.env.Liveness.Voucher() == 0
+}
 
 // admits decides whether Raft may see a message. This is where backing keeps a lease safe (L2).
 func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
 	switch consensus.PurposeOf(m) {
 	case consensus.Replication:
-		return r.counts()
+		return r.follows(m.Term)
 	case consensus.HandoffOrder:
 		r.unpublished = r.unpublished && r.env.Mono() < r.opened+publishTime
 		r.election.orderedTerm = m.Term + 1
@@ -102,7 +103,7 @@ func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
 		}
 		return false
 	}
-	return r.mayVote() || !consensus.AsksForVote(m)
+	return !consensus.AsksForVote(m) || r.mayVote() && (r.sure() || !r.env.Liveness.Peer(sender.Holder).OldRelease())
 }
 
 // joinHandoff takes part in an election that the last holder ordered. That holder has stopped, so no
@@ -113,12 +114,12 @@ func (r *Replica) joinHandoff(target lease.ID) bool {
 		r.election.due = r.env.Mono() + handoffTime
 		r.setHint(target)
 	}
-	return r.counts()
+	return r.sure()
 }
 
 // claimed answers a leader that asks for backing.
 func (r *Replica) claimed(leader *wire.Replica, m *wire.RangeMessage) {
-	if r.heedVoucher(leader, m); !r.counts() {
+	if r.heedVoucher(leader, m); !r.follows(m.Term) {
 		return
 	}
 	if m.Handoff {
@@ -145,7 +146,7 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 	r.election.due, r.election.backoff, r.election.auditDue, r.election.backed = 0, 0, 0, leader
 	r.election.successor = 0
 	r.setHint(id)
-	answer := &wire.RangeMessage{Kind: wire.RangeMessage_BACKING, Term: term, Epoch: epoch, Generation: r.Route().Range.Generation}
+	answer := &wire.RangeMessage{Kind: wire.RangeMessage_BACKING, Term: term, Epoch: epoch, Generation: r.Route().Range.Generation, Doubtful: !r.Vouched()}
 	if prior.Term == 0 {
 		r.tell(leader, answer)
 		return
@@ -192,7 +193,7 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 	if r.holder != nil && (now >= e.resigned+fateTime || !r.holder.Waiting() || !lease.Majority(r.desc(), r.inTouch)) {
 		r.dropHolder(false)
 	}
-	if due = Never; r.holder != nil || !r.counts() && r.replaying() {
+	if due = Never; !r.sure() && r.replaying() || r.holder != nil {
 		due = now
 	}
 	if _, bound := r.backing.Bound(); bound {
@@ -218,7 +219,7 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 		return min(due, e.due)
 	}
 	r.setHint(lease.ID{})
-	if !r.mayVote() || !r.env.Liveness.ClockOK() || !lease.Majority(r.desc(), r.inTouch) {
+	if !r.mayVote() || !r.env.Liveness.ClockOK() || !r.couldWin() {
 		// The store wakes all its replicas when any of these changes.
 		e.due, e.backoff = 0, 0
 		return due
@@ -230,6 +231,7 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 func (r *Replica) campaign(now time.Duration) {
 	campaigned.Hit()
 	r.election.postpone(now, r.stretched(campaignGap))
+	r.openBallot()
 	r.group.Campaign()
 }
 

@@ -57,6 +57,8 @@ type leadership struct {
 type follower struct {
 	// generation is that of the descriptor it has applied, and match its log's end at the last tick.
 	generation, match uint64
+	// doubtful says that it backs the term, but has yet to be vouched for.
+	doubtful bool
 	lag
 	// retained is when the log was last asked to keep the entries that it lacks.
 	retained time.Duration
@@ -84,6 +86,7 @@ func (r *Replica) elected(term uint64) {
 	id, now := lease.ID{Holder: r.env.Store, Term: term}, r.env.Mono()
 	r.lead = &leadership{Tenure: lease.NewTenure(id, r.peer), deadline: now + r.stretched(startTime), promptUntil: now + promptTime, followers: map[uint32]*follower{}}
 	r.lead.ordered, r.election = r.election.orderedTerm == term, election{ledTerm: term}
+	r.trust.term = term
 	r.lead.Backed(id.Holder, r.backing.Back(id))
 	r.setHint(id)
 	r.claim(now)
@@ -137,15 +140,13 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 		if to.Store == r.env.Store || !r.inTouch(to.Store) {
 			continue
 		}
-		if lead.Backs(to.Store, now) && prior.Term == 0 && lead.follower(to.Serial).generation >= r.desc().Generation {
+		if f := lead.follower(to.Serial); lead.Backs(to.Store, now) && prior.Term == 0 && f.generation >= r.desc().Generation && !f.doubtful {
 			continue
 		}
 		asked = true
 		if due {
-			r.tell(to, &wire.RangeMessage{
-				Kind: wire.RangeMessage_CLAIM, Term: lead.Term, PriorHolder: prior.Holder, PriorTerm: prior.Term, Epoch: r.vouchFor(to, now),
-				Handoff: lead.ordered,
-			})
+			claim := &wire.RangeMessage{Kind: wire.RangeMessage_CLAIM, Term: lead.Term, PriorHolder: prior.Holder, PriorTerm: prior.Term, Handoff: lead.ordered}
+			r.tell(to, r.vouchIn(claim, to, now))
 		}
 	}
 	if !asked {
@@ -165,9 +166,10 @@ func (r *Replica) backed(by *wire.Replica, m *wire.RangeMessage) {
 	if lead == nil || m.Term != lead.Term {
 		return
 	}
-	lead.follower(by.Serial).generation = m.Generation
+	f := lead.follower(by.Serial)
+	f.generation, f.doubtful = m.Generation, m.Doubtful
 	news := lead.Backed(by.Store, m.Epoch)
-	lead.Reported(by.Store, lease.Report{Lease: lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm}, Ceiling: m.Ceiling, Exact: m.Exact})
+	lead.Reported(by.Store, lease.Report{Lease: lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm}, Ceiling: m.Ceiling, Exact: m.Exact, Doubtful: m.Doubtful})
 	r.acquireAboveReports()
 	if h := r.Holder(); h != nil {
 		if news {
@@ -189,7 +191,9 @@ func (r *Replica) leaseRecord(c *command.Command, accepted bool, m command.Machi
 	if !accepted {
 		prior := lease.ID{Holder: m.Progress.Holder, Term: m.Progress.LeaseTerm}
 		r.lead.Ask(prior)
-		r.lead.Reported(r.env.Store, r.backing.Report(prior))
+		own := r.backing.Report(prior)
+		own.Doubtful = !r.Vouched()
+		r.lead.Reported(r.env.Store, own)
 		r.lead.claims = repeat{}
 		r.acquireAboveReports()
 		r.claim(r.env.Mono())
@@ -216,8 +220,14 @@ func (r *Replica) leaseRecord(c *command.Command, accepted bool, m command.Machi
 		r.unpublished = false
 		r.env.Host.Publish(r.desc())
 	}
+	r.vouch(m.Progress.Index)
 	r.tickHolder(h, r.env.Mono())
 	r.publish()
+	if r.ballot.epochs != nil {
+		// Followers that are in doubt can be vouched for now.
+		r.ballot, r.lead.claims = ballot{}, repeat{}
+		r.claim(r.env.Mono())
+	}
 }
 
 // acquireAboveReports proposes a lease record that raises the floor over the last holder's reads (L9).
@@ -333,8 +343,8 @@ func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) (due time.Dura
 			return
 		}
 		followers.Live = append(followers.Live, store)
-		// Only a follower that is vouched for backs a leader, and it has to do so anew after each restart.
-		if known.note(f.Match, last, now); !r.lead.Backs(store, now) {
+		// A follower backs its leader anew after each restart, and says then whether it is vouched for.
+		if known.note(f.Match, last, now); !r.lead.Backs(store, now) || known.doubtful {
 			return
 		}
 		if known.caughtUp {

@@ -82,6 +82,7 @@ func (r *Replica) member(serial uint32) *wire.Replica {
 
 func (r *Replica) send(m *wire.RangeMessage) {
 	if consensus.GrantsVote(m) {
+		m.Doubtful = !r.Vouched()
 		r.election.giveWay(r.env.Mono(), r.stretched(electionTime))
 	}
 	if to := r.member(m.To); consensus.IsHandoffVote(m) && to != nil && m.Term > r.hint.Term {
@@ -139,7 +140,11 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
 		if r.lead == nil && (m.Urgent || len(m.Entries) > 0) {
 			r.urgent.Store(m.Urgent)
 		}
-		if r.admits(lease.ID{Holder: store, Term: m.Term}, m) {
+		switch {
+		case !r.admits(lease.ID{Holder: store, Term: m.Term}, m):
+		case consensus.GrantsVote(m):
+			r.countVote(store, m)
+		default:
 			r.group.Step(m)
 		}
 	case wire.RangeMessage_CLAIM:

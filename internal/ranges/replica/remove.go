@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 )
 
@@ -29,13 +30,23 @@ func (r *Replica) Remove() {
 		if r.retired {
 			return
 		}
+		r.noteParent()
 		r.suspend()
 		r.setHint(lease.ID{})
 		keys := r.desc().Span()
-		r.offload(func(context.Context) error { return r.env.Engine.Remove(keys, tombstoneLocals(r.id)...) }, func() {
-			r.env.Host.Removed(r)
-		})
+		r.offload(func(context.Context) error { return r.erase(keys) }, func() { r.env.Host.Removed(r) })
 	})
+}
+
+// erase never lowers a tombstone, which a split that is applied late may find in its new range's place.
+func (r *Replica) erase(keys span.Span) error {
+	locals := tombstoneLocals(r.id)
+	if buried, err := HasTombstone(r.env.Engine, r.id); err != nil {
+		return err
+	} else if buried {
+		locals = locals[1:]
+	}
+	return r.env.Engine.Remove(keys, locals...)
 }
 
 func (r *Replica) auditIfLonely(now time.Duration) {

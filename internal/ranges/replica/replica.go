@@ -39,6 +39,7 @@ type Env struct {
 	// trouble that is all of them, and the questions would keep it there.
 	LonelyAudits *rate.Limiter
 	CatchUps     *CatchUps
+	Births       Births
 	// Published counts the routes that replicas have replaced.
 	Published atomic.Uint64
 }
@@ -118,10 +119,8 @@ type Replica struct {
 	election election
 	// newborn says that the range began after the store did, so no promise can have been forgotten.
 	newborn bool
-	// vouched says that the replica counts toward its range's majority (R6).
-	vouched atomic.Bool
-	// replayTo is the last index that was known to be committed when the replica was opened.
-	replayTo uint64
+	trust   trust
+	ballot  ballot
 	// lead is set while the replica is its group's leader.
 	lead *leadership
 	// holder may have stopped. It stays until the fate of its proposals is known.
@@ -156,7 +155,10 @@ func Open(env *Env, m command.Machine) (*Replica, error) {
 	r.publish()
 	var err error
 	r.group, err = consensus.Open(env.Log, r.id, &r.machine)
-	r.replayTo = env.Log.Group(r.id).State().Commit
+	r.trust.replayTo = env.Log.Group(r.id).State().Commit
+	if env.Births.recent(d) {
+		r.vouch(0)
+	}
 	return r, cmp.Or(err, r.loadRecords())
 }
 

@@ -1,57 +1,170 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 )
 
-// counts reports whether the replica may vote, acknowledge entries and back a leader. After a restart it
-// may not until it is vouched for (R6), by the replicas of the last descriptor that its disk knows.
-func (r *Replica) counts() bool {
-	if r.vouched.Load() {
+// A replica cannot tell that its disk is an old one, so it starts in doubt (R6). It then votes, but that counts for less (see
+// ballot.go), and it follows only a leader that such votes have elected. It is vouched for once a holder that serves says so.
+
+var (
+	followedInDoubt = probe.New("leader_followed_in_doubt")
+	lostEntries     = probe.New("holder_showed_old_disk")
+)
+
+// trust is what a replica knows of its own past.
+type trust struct {
+	vouched atomic.Bool
+	// since is the end of the holder's log when it vouched. An earlier run may have known the ranges that split off up to there.
+	since uint64
+	// term is one that the replica may follow or lead though it is in doubt.
+	term uint64
+	// inherited says that the replica was on the disk when the store started.
+	inherited bool
+	// replayTo is the last index that was known to be committed when the replica was opened.
+	replayTo uint64
+}
+
+// Inherit says that the replica was on the disk when the store started. It must be called before the replica's loop has it.
+func (r *Replica) Inherit() { r.trust.inherited = true }
+
+func (r *Replica) vouch(since uint64) {
+	if !r.Vouched() {
+		r.trust.since = since
+		r.trust.vouched.Store(true)
+	}
+}
+
+// Vouched reports whether the replica is out of doubt. It may be called on any goroutine.
+func (r *Replica) Vouched() bool { return r.trust.vouched.Load() }
+
+// Unvouched reports whether the replica has been in doubt since its store started. It may be called on any goroutine.
+func (r *Replica) Unvouched() bool { return r.trust.inherited && !r.Vouched() }
+
+// Current reports whether the replica is vouched for, and no earlier run can have known a range that has yet to split off it.
+func (r *Replica) Current() bool { return r.Vouched() && r.machine.Progress.Index >= r.trust.since }
+
+// sure is Vouched, after a look at what the store has learnt meanwhile.
+func (r *Replica) sure() bool {
+	if r.Vouched() {
 		return true
 	}
-	live := r.env.Liveness
-	counts := live.AllVouched() || !r.replaying() && len(live.Awaited(r.desc())) == 0
-	r.vouched.Store(counts)
-	return counts
-}
-
-func (r *Replica) replaying() bool { return r.machine.Progress.Index < r.replayTo }
-
-// vouchFor returns the epoch that tells a follower that this leader serves, or zero. A majority that counts
-// then has every committed entry, whatever the follower's disk has lost. This is how a replica gets going
-// whose descriptor names stores that have since left the range.
-func (r *Replica) vouchFor(follower *wire.Replica, now time.Duration) uint64 {
-	if r.Holder() == nil || !r.quorum().Cover().Allows(now, 0) {
-		return 0
+	if live := r.env.Liveness; r.trust.inherited && live.Resumed() || live.Voucher() == 0 && r.checkedBesideOldRelease() {
+		r.vouch(0)
 	}
-	return r.peer(follower.Store).Grant().Epoch
+	return r.Vouched()
 }
 
-// heedVoucher acts on what vouchFor put in a claim. The epoch shows that it was meant for this incarnation.
+// checkedBesideOldRelease is the rule for a range with a replica that cannot weigh doubt: all the others have checked this disk.
+func (r *Replica) checkedBesideOldRelease() bool {
+	old := slices.ContainsFunc(r.desc().Replicas, func(other *wire.Replica) bool { return r.env.Liveness.Peer(other.Store).OldRelease() })
+	return old && !r.replaying() && !slices.ContainsFunc(r.desc().Replicas, r.unchecked)
+}
+
+func (r *Replica) replaying() bool { return r.machine.Progress.Index < r.trust.replayTo }
+
+// unchecked reports whether another replica's store has yet to check this one's disk (R4), and still could.
+func (r *Replica) unchecked(other *wire.Replica) bool {
+	peer := r.env.Liveness.Peer(other.Store)
+	return other.Store != r.env.Store && !peer.Checked() && !peer.Lost()
+}
+
+// follows reports whether the replica may acknowledge and back the leader of a term.
+func (r *Replica) follows(term uint64) bool { return r.sure() || term == r.trust.term }
+
+// vouchIn adds to a claim what this leader can say for a follower. The epoch shows which incarnation that is meant for.
+//
+// A holder has every committed entry, and knows of no later term. A leader that does not serve yet can only tell those who
+// elected it that nothing which they may have forgotten stands against its term.
+func (r *Replica) vouchIn(claim *wire.RangeMessage, to *wire.Replica, now time.Duration) *wire.RangeMessage {
+	peer := r.peer(to.Store)
+	if r.Holder() != nil && r.quorum().Cover().Allows(now, 0) {
+		claim.Epoch = peer.Grant().Epoch
+		claim.Index, claim.Commit = r.group.Reach(to.Serial)
+	} else if r.electedBy(to.Store) {
+		claim.Epoch, claim.Doubtful = peer.Grant().Epoch, true
+	}
+	return claim
+}
+
+// heedVoucher acts on what vouchIn put in a claim.
 func (r *Replica) heedVoucher(leader *wire.Replica, claim *wire.RangeMessage) {
-	if claim.Epoch != 0 && claim.Epoch == r.peer(leader.Store).Supported() {
-		r.vouched.Store(true)
+	switch {
+	case claim.Epoch == 0 || claim.Epoch != r.peer(leader.Store).Supported() || r.env.Liveness.Voucher() != 0 || r.sure():
+	case claim.Doubtful:
+		followedInDoubt.Hit()
+		r.trust.term = max(r.trust.term, claim.Term)
+	case claim.Commit <= r.env.Log.Group(r.id).LastIndex():
+		r.vouch(claim.Index)
+	case r.group.Status().Term <= claim.Term:
+		// Only the leader of a later term could have taken back what this replica acknowledged.
+		lostEntries.Hit()
+		r.env.Liveness.FoundOld(leader.Store)
 	}
 }
 
-// Vouched reports whether the replica has been seen to count. It may be called on any goroutine.
-func (r *Replica) Vouched() bool { return r.vouched.Load() }
+// bequeath passes what is known of this replica on to that of a range which has just split off.
+func (r *Replica) bequeath(right *Replica) {
+	if right.trust.inherited = r.trust.inherited; r.sure() && r.machine.Progress.Index > r.trust.since {
+		right.vouch(0)
+	}
+}
 
-// Awaited returns the absent stores that alone keep the replica from counting, if the others would be a
-// majority. It may be called on any goroutine.
-func (r *Replica) Awaited() []wire.StoreID {
-	if r.Vouched() || r.env.Liveness.AllVouched() {
+// Births tells which ranges began after the store did, for replicas that come as a copy since their split was skipped.
+type Births struct {
+	mu sync.Mutex
+	// parents were each true of their range at some time in this run.
+	parents []*wire.Descriptor
+}
+
+const maxParents = 1024
+
+// noteParent is for a replica that is about to give up keys without applying the splits that took them.
+func (r *Replica) noteParent() {
+	if !r.Current() {
+		return
+	}
+	b := &r.env.Births
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.parents = append(b.parents[max(len(b.parents)+1-maxParents, 0):], r.desc())
+}
+
+// recent rests on this: a range's first key never changes.
+func (b *Births) recent(d *wire.Descriptor) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.ContainsFunc(b.parents, func(parent *wire.Descriptor) bool {
+		return d.Generation > parent.Generation && parent.Span().Contains(d.Start) && !bytes.Equal(d.Start, parent.Start)
+	})
+}
+
+// Awaited returns the absent stores that keep a replica in doubt from electing a leader, although the others are a majority.
+// It may be called on any goroutine.
+func (r *Replica) Awaited() (absent []wire.StoreID) {
+	if r.Vouched() {
 		return nil
 	}
 	d := r.Route().Range
-	absent := r.env.Liveness.Awaited(d)
-	if !lease.Majority(d, func(store wire.StoreID) bool { return !slices.Contains(absent, store) }) {
+	if !lease.Majority(d, r.present) {
 		return nil
 	}
+	for _, other := range d.Replicas {
+		if (other.Role != wire.Replica_LEARNER || onlyVoter(d)) && !r.inTouch(other.Store) && other.Store != r.env.Store && !r.peer(other.Store).Lost() {
+			absent = append(absent, other.Store)
+		}
+	}
 	return absent
+}
+
+func (r *Replica) present(store wire.StoreID) bool {
+	return store == r.env.Store || r.inTouch(store) && !r.peer(store).Lost()
 }

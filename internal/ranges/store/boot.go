@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -11,7 +12,6 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
-	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 // format versions the replicas' states, commands and records.
@@ -53,7 +53,7 @@ func CheckFormat(e *mvcc.Engine) error {
 }
 
 func (s *Store) load() error {
-	if err := s.horizon.load(s.cfg.Engine); err != nil {
+	if err := cmp.Or(s.dropped.check(s.cfg.Log, s.cfg.Engine), s.horizon.load(s.cfg.Engine)); err != nil {
 		return err
 	}
 	ids, err := replica.Stored(s.cfg.Engine)
@@ -61,9 +61,12 @@ func (s *Store) load() error {
 		return err
 	}
 	for _, id := range ids {
-		if err := s.loadReplica(id); err != nil {
+		r, err := s.openReplica(id)
+		if err != nil {
 			return err
 		}
+		r.Inherit()
+		s.start(r)
 	}
 	s.index.want()
 	// A group with no replica stays unless it has a tombstone: a split that the engine lost will be applied
@@ -80,17 +83,16 @@ func (s *Store) load() error {
 	return nil
 }
 
-// dropLog forgets the entries and votes of a replica whose tombstone is durable.
-func (s *Store) dropLog(id raftlog.GroupID) {
-	s.cfg.Log.Append([]raftlog.Write{{Group: s.cfg.Log.Group(id), Drop: true}}, nil)
+func (s *Store) openReplica(id uint64) (*replica.Replica, error) {
+	m, err := replica.Load(s.cfg.Engine.Local, id)
+	if err != nil {
+		return nil, err
+	}
+	return replica.Open(&s.env, m)
 }
 
 func (s *Store) loadReplica(id uint64) error {
-	m, err := replica.Load(s.cfg.Engine.Local, id)
-	if err != nil {
-		return err
-	}
-	r, err := replica.Open(&s.env, m)
+	r, err := s.openReplica(id)
 	if err == nil {
 		s.start(r)
 	}

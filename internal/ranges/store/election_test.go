@@ -51,7 +51,7 @@ func TestClaimFromBeforeARestartBindsNobody(t *testing.T) {
 		c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool { return to != 3 || m.Range != left })
 		c.Split("k")
 		c.Must(Put("m", "before"))
-		c.Crash(2)
+		c.Abandon(2)
 		c.Crash(1)
 		c.SetFilter(nil)
 		c.Restart(1)
@@ -130,7 +130,7 @@ func TestClaimFromAnEndedEpochIsNotBacked(t *testing.T) {
 		c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool { return to != 3 || m.Range != left })
 		c.Split("k")
 		right := c.Route("m")
-		c.Crash(2)
+		c.Abandon(2)
 		c.Crash(1)
 		c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool {
 			if m.Range == right.Range.Id && m.Kind == wire.RangeMessage_BACKING && m.Term == right.Term {

@@ -25,13 +25,20 @@ var missedSuccessions = map[string]func(*Cluster){
 	"handoff": func(c *Cluster) { deafen(c); c.Transfer("m", 2) },
 	"split":   func(c *Cluster) { deafen(c); c.Split("l") },
 	"failover": func(c *Cluster) {
+		// If it lost the split, the log would be kept for the copy that it is then offered.
+		require.NoError(c.T, c.Engine(1).Flush())
 		deafen(c)
 		c.Crash(1)
 		time.Sleep(3 * time.Second)
 		c.Restart(1)
 	},
-	"restart": func(c *Cluster) { deafen(c); successions["restart of all"](c) },
-	"merge":   func(c *Cluster) { missMerge(c); deafen(c); c.Restart(3) },
+	"restart": func(c *Cluster) {
+		// Its vote is needed (R6), so it must not lose the split that made its replica.
+		require.NoError(c.T, c.Engine(3).Flush())
+		deafen(c)
+		successions["restart of all"](c)
+	},
+	"merge": func(c *Cluster) { missMerge(c); deafen(c); c.Restart(3) },
 }
 
 // deafen keeps the entries and copies of users' ranges from store 3, and keeps it from being elected.

@@ -196,13 +196,13 @@ func TestReplicasMoveToOtherStores(t *testing.T) {
 // if the holder is lost just then.
 func TestRangeRecoversWithAReplicaThatSkippedItsSplit(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
-		c.Crash(3)
+		c.Cut(3, true)
 		c.Must(Put("m", "v"))
 		c.Split("k")
 		right := c.Route("m").Range.Id
 		c.Outrun()
 		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool { return from != 1 || m.Range != right })
-		c.Restart(3)
+		c.Cut(3, false)
 		c.Transfer("a", 3)
 		require.Nil(t, c.Store(3).Lookup(Key("m"), false))
 		c.Crash(1)

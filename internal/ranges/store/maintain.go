@@ -24,7 +24,6 @@ const (
 func (s *Store) maintain() {
 	s.tasks.Go(func() { pace.Every(s.ctx, time.Second, s.cutLog) })
 	s.tasks.Go(s.expireOutcomes)
-	s.tasks.Go(s.awaitVouchers)
 	s.tasks.Go(func() {
 		var applied map[raftlog.GroupID]uint64
 		pace.Every(s.ctx, auditTime, func() { applied = s.auditIdle(applied) })

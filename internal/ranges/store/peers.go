@@ -18,5 +18,5 @@ func (s *Store) Unheard() (stores []wire.StoreID) {
 // Vouched reports whether the store has a replica of a range, and that counts (R6).
 func (s *Store) Vouched(rangeID uint64) bool {
 	r := s.index.get(rangeID)
-	return r != nil && (r.Vouched() || s.cfg.Liveness.AllVouched())
+	return r != nil && r.Vouched()
 }

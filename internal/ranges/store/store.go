@@ -73,6 +73,7 @@ type Store struct {
 	news      news
 	courier   courier
 	horizon   horizon
+	dropped   dropped
 	retention retention
 	// watches has, for each replica that calls wait to be served by, what ends when the first of them stops waiting.
 	watches sync.Map

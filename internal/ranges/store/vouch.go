@@ -2,29 +2,33 @@ package store
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 )
 
-const vouchPoll = 50 * time.Millisecond
-
-// awaitVouchers tells the liveness table once every replica counts (R6), so that the next restart need
-// not answer for this one too.
-func (s *Store) awaitVouchers() {
-	live := s.cfg.Liveness
-	for !live.AllVouched() && pace.Sleep(s.ctx, vouchPoll) {
-		if !slices.ContainsFunc(s.index.all(), func(r *replica.Replica) bool { return !r.Vouched() }) {
-			live.SetAllVouched()
-		}
+// Stop is Close for a store that may start again, and should not have to wait then for a peer that is silent now (R6).
+// It calls detach first, once it needs the network no more.
+func (s *Store) Stop(detach func()) {
+	voucher := s.cfg.Liveness.ChooseVoucher()
+	detach()
+	s.Close()
+	if voucher != 0 && !slices.ContainsFunc(s.index.all(), func(r *replica.Replica) bool { return !r.Current() }) {
+		s.cfg.Liveness.Seal(voucher)
 	}
 }
 
-// Absent returns, in order, the stores that replicas here are missing. Some replica is not vouched for
-// until each awaited one has checked it (R6), and some range has no majority without a needed one.
+// Unvouched reports whether some replica has been in doubt since the store started.
+func (s *Store) Unvouched() bool {
+	return slices.ContainsFunc(s.index.all(), (*replica.Replica).Unvouched)
+}
+
+// Absent returns, in order, the stores that replicas here are missing. Some replica stays in doubt until each
+// awaited one is back (R6), and some range has no majority without a needed one.
 func (s *Store) Absent() (awaited, needed []wire.StoreID) {
+	if voucher := s.cfg.Liveness.Voucher(); voucher != 0 {
+		awaited = append(awaited, voucher)
+	}
 	for _, r := range s.index.all() {
 		awaited = append(awaited, r.Awaited()...)
 		needed = append(needed, s.needed(r.Route().Range)...)

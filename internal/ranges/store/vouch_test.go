@@ -7,46 +7,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/ranges/consensus"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
 )
 
-// R6: store 2 has lost a write that store 3 never had, and store 1 is off.
-func TestOldDiskBesideAnAbsenteeMakesNoMajority(t *testing.T) {
-	for name, test := range map[string]struct{ leave, comeBack func(*Cluster) }{
-		"down":    {func(c *Cluster) { c.Crash(3) }, func(c *Cluster) { c.Restart(3) }},
-		"cut off": {func(c *Cluster) { c.Cut(3, true) }, func(c *Cluster) { c.Cut(3, false) }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			Run(t, 3, func(c *Cluster) {
-				c.Must(Put("k", "old"))
-				test.leave(c)
-				time.Sleep(2 * time.Second)
-				putBack := c.CopyDisk(2)
-				c.Must(Put("k", "acknowledged"))
-				c.Crash(1)
-				putBack()
-				c.Restart(2)
-				test.comeBack(c)
-				r, err := c.Do(Get("k", 0))
-				require.Error(c.T, err, "it read %v", r)
-				awaited, needed := c.Store(2).Absent()
-				require.Equal(c.T, []wire.StoreID{1}, awaited)
-				require.Empty(c.T, needed)
-			})
-		})
-	}
-}
-
-// R6: store 3 was down when store 2 stopped, and now leads with nobody else to acknowledge or back it.
+// R6: store 3 leads, with nobody else to acknowledge or back it.
 func TestUnvouchedReplicaAcknowledgesNothing(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
 		c.Crash(2)
-		c.Crash(3)
-		c.Restart(3)
 		c.Must(Put("k", "v"))
 		c.Transfer("k", 3)
 		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
-			if from == 2 {
+			if from == 2 && consensus.PurposeOf(m) != consensus.Ballot {
 				c.T.Errorf("store 2 sent %v", m)
 			}
 			return true
@@ -63,9 +35,9 @@ func TestUnvouchedReplicaAcknowledgesNothing(t *testing.T) {
 
 // R6.
 func TestRestartsThatNeedNoOperator(t *testing.T) {
-	restart := func(c *Cluster, ids ...wire.StoreID) {
+	restart := func(c *Cluster, stop func(wire.StoreID), ids ...wire.StoreID) {
 		for _, id := range ids {
-			c.Crash(id)
+			stop(id)
 			time.Sleep(5 * time.Second)
 			c.Restart(id)
 			c.Must(Put("k", "v"))
@@ -73,25 +45,33 @@ func TestRestartsThatNeedNoOperator(t *testing.T) {
 		}
 	}
 	for name, script := range map[string]func(*Cluster){
-		"rolling": func(c *Cluster) { restart(c, 1, 2, 3, 1, 2, 3) },
-		"beside a dead store": func(c *Cluster) {
+		"rolling crashes": func(c *Cluster) { restart(c, c.Crash, 1, 2, 3, 1, 2, 3) },
+		"rolling stops":   func(c *Cluster) { restart(c, c.Stop, 1, 2, 3, 1, 2, 3) },
+		"stops beside a dead store": func(c *Cluster) {
 			c.Crash(1)
-			restart(c, 2, 3, 2, 3)
+			restart(c, c.Stop, 2, 3, 2, 3)
 		},
-		"a power cut, and then beside a dead store": func(c *Cluster) {
+		"two crashes": func(c *Cluster) {
+			c.Crash(1)
+			c.Crash(2)
+			c.Restart(1)
+			c.Restart(2)
+		},
+		"a power cut, and then stops beside a dead store": func(c *Cluster) {
 			c.Crash(1)
 			c.Crash(2)
 			c.Crash(3)
 			c.Restart(1)
 			c.Restart(2)
-			restart(c, 3)
+			restart(c, c.Crash, 3)
+			c.Split("m")
 			c.Crash(1)
-			restart(c, 2, 3)
+			restart(c, c.Stop, 2, 3)
 		},
 		"a store whose range has since left a dead one": func(c *Cluster) {
 			c.Crash(2)
 			c.ChangeReplicas("k", 4, 3)
-			restart(c, 1)
+			restart(c, c.Stop, 1)
 			c.Crash(3)
 			c.Restart(2)
 			time.Sleep(3 * time.Second)
@@ -107,6 +87,36 @@ func TestRestartsThatNeedNoOperator(t *testing.T) {
 			})
 		})
 	}
+}
+
+// R6: to store 3, this is the same as having been cut off while the others went on.
+func TestCrashBesideADeadStoreWaitsUntilThatIsAbandoned(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Crash(1)
+		c.Must(Put("k", "acknowledged"))
+		c.Crash(2)
+		c.Restart(2)
+		requireWait(c, 2)
+		c.Abandon(1)
+		requireAcknowledged(c)
+	})
+}
+
+// R6: the leader that all three elected dies before it has passed on the write that store 2 has lost.
+func TestReplicasStayInDoubtUntilTheirLeaderServes(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		loseLastSync(c)
+		c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool { return len(m.Entries) == 0 })
+		for id := range wire.StoreID(3) {
+			c.Restart(id + 1)
+		}
+		time.Sleep(4 * time.Second)
+		c.Crash(1)
+		c.SetFilter(nil)
+		requireWait(c, 2)
+		c.Restart(1)
+		requireAcknowledged(c)
+	})
 }
 
 // While the third replica is joining, the second is needed for a majority.

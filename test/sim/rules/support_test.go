@@ -29,6 +29,7 @@ func (s *support) Supported() uint64 {
 	return s.given
 }
 
+func (s *support) Lost() bool                               { return false }
 func (s *support) Ceilings() (ended, current hlc.Timestamp) { return s.ended, s.ceiling }
 
 func (s *support) end() { s.given, s.ended = 0, s.ceiling }

@@ -4,6 +4,7 @@
 package storetest
 
 import (
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -46,9 +47,12 @@ type node struct {
 	skew    atomic.Int64
 	cut     atomic.Bool
 	stalled atomic.Bool
-	lag     atomic.Int64
-	asks    atomic.Int64
-	running atomic.Pointer[process]
+	// old says that the disk has been put back, and retired that the store has found that out.
+	old, retired atomic.Bool
+	abandoned    atomic.Bool
+	lag          atomic.Int64
+	asks         atomic.Int64
+	running      atomic.Pointer[process]
 }
 
 // process is one run of a node.
@@ -89,7 +93,9 @@ func Run(t *testing.T, n int, test func(*Cluster)) {
 	})
 }
 
-func (c *Cluster) start(n *node, bootstrap bool) {
+func (c *Cluster) start(n *node, bootstrap bool) { require.NoError(c.T, c.tryStart(n, bootstrap)) }
+
+func (c *Cluster) tryStart(n *node, bootstrap bool) error {
 	quiet := slog.New(slog.DiscardHandler)
 	clock := hlc.NewClock(func() time.Time { return time.Now().Add(time.Duration(n.skew.Load())) })
 	p := &process{inbox: make(chan func(), 4096), done: make(chan struct{})}
@@ -104,14 +110,27 @@ func (c *Cluster) start(n *node, bootstrap bool) {
 	}
 	p.live, err = liveness.Start(liveness.Config{
 		Self: n.id, Clock: clock, Disk: p.log, Send: net.heartbeat, Logger: quiet,
-		Stale: func() { c.T.Errorf("store %d was found stale", n.id) },
+		Stale: func() {
+			if n.retired.Store(true); !n.old.Load() {
+				c.T.Errorf("store %d was found stale", n.id)
+			}
+		},
 	})
 	require.NoError(c.T, err)
 	p.store, err = store.Open(store.Config{
 		ID: n.id, Engine: p.engine, Log: p.log, Clock: clock, Liveness: p.live, Network: net, Cluster: net, Logger: quiet,
 		OutcomeTime: OutcomeTime,
 	})
-	require.NoError(c.T, err)
+	if err != nil {
+		p.live.Close()
+		return errors.Join(err, p.log.Close(), p.engine.Close())
+	}
+	p.live.Excuse(func(id wire.StoreID) liveness.Fate {
+		if c.node(id).abandoned.Load() {
+			return liveness.Lost
+		}
+		return liveness.Member
+	})
 	n.running.Store(p)
 	c.tasks.Go(func() {
 		for {
@@ -123,6 +142,7 @@ func (c *Cluster) start(n *node, bootstrap bool) {
 			}
 		}
 	})
+	return nil
 }
 
 func (c *Cluster) node(id wire.StoreID) *node { return c.nodes[id-1] }
@@ -147,6 +167,27 @@ func (c *Cluster) Crash(id wire.StoreID) {
 	require.NoError(c.T, p.log.Close())
 	require.NoError(c.T, p.engine.Close())
 }
+
+// Stop stops a store as its operator would.
+func (c *Cluster) Stop(id wire.StoreID) {
+	n := c.node(id)
+	p := n.running.Load()
+	p.store.Stop(func() {
+		n.running.Store(nil)
+		close(p.done)
+	})
+	p.live.Close()
+	require.NoError(c.T, errors.Join(p.log.Close(), p.engine.Close()))
+}
+
+// Abandon crashes a store for good, and lets the others know.
+func (c *Cluster) Abandon(id wire.StoreID) {
+	c.Crash(id)
+	c.node(id).abandoned.Store(true)
+}
+
+// TryRestart is Restart for a store that may refuse its disk.
+func (c *Cluster) TryRestart(id wire.StoreID) error { return c.tryStart(c.node(id), false) }
 
 // Restart starts a crashed store again.
 func (c *Cluster) Restart(id wire.StoreID) { c.start(c.node(id), false) }

@@ -1,9 +1,16 @@
 package storetest
 
 import (
+	"bytes"
+	"io"
+	"slices"
+	"strings"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/statefile"
 )
 
 // CopyDisk copies what a store has synced, and returns a function that crashes the store and puts the copy back.
@@ -13,5 +20,42 @@ func (c *Cluster) CopyDisk(id wire.StoreID) (putBack func()) {
 	return func() {
 		c.Crash(id)
 		n.fs = disk
+		n.old.Store(true)
 	}
 }
+
+// CopyEngine is CopyDisk for the engine's files alone.
+func (c *Cluster) CopyEngine(id wire.StoreID) (putBack func()) {
+	n := c.node(id)
+	require.NoError(c.T, c.Engine(id).Flush())
+	disk := n.fs.CrashClone(vfs.CrashCloneCfg{})
+	return func() {
+		c.Crash(id)
+		require.NoError(c.T, n.fs.RemoveAll("engine"))
+		_, err := vfs.Clone(disk, n.fs, "engine", "engine", vfs.CloneSync)
+		require.NoError(c.T, err)
+		require.NoError(c.T, statefile.SyncDir(n.fs, n.fs.PathDir("engine")))
+	}
+}
+
+// FlipInLog flips a bit of some text in the last segment of a crashed store's log.
+func (c *Cluster) FlipInLog(id wire.StoreID, text string) {
+	n := c.node(id)
+	n.old.Store(true)
+	names, err := n.fs.List("log")
+	require.NoError(c.T, err)
+	last := slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".seg") }))
+	file, err := n.fs.OpenReadWrite("log/"+last, vfs.WriteCategoryUnspecified)
+	require.NoError(c.T, err)
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	require.NoError(c.T, err)
+	at := bytes.Index(content, []byte(text))
+	require.Positive(c.T, at)
+	_, err = file.WriteAt([]byte{content[at] ^ 1}, int64(at))
+	require.NoError(c.T, err)
+	require.NoError(c.T, file.Sync())
+}
+
+// FoundOld reports whether a store has learnt that its disk is old.
+func (c *Cluster) FoundOld(id wire.StoreID) bool { return c.node(id).retired.Load() }

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
+)
+
+var electedInDoubt = probe.New("votes_in_doubt_were_decisive")
+
+// ballot keeps the votes of one campaign from Raft until they are decisive (R6). Raft would take any majority.
+type ballot struct {
+	// epochs are those under which this store supported the others when the campaign began. A vote in doubt counts only
+	// under the same one: the other votes must all be later than the start at which its sender may have forgotten something.
+	epochs map[wire.StoreID]uint64
+	votes  []vote
+}
+
+type vote struct {
+	store   wire.StoreID
+	message *wire.RangeMessage
+	held    bool
+}
+
+func (r *Replica) openBallot() {
+	r.ballot = ballot{epochs: map[wire.StoreID]uint64{}}
+	for _, other := range r.desc().Replicas {
+		r.ballot.epochs[other.Store] = r.peer(other.Store).Supported()
+	}
+}
+
+// fresh reports whether a store has been in touch, in one incarnation, since the campaign began.
+func (r *Replica) fresh(store wire.StoreID) bool {
+	epoch := r.ballot.epochs[store]
+	return epoch != 0 && epoch == r.peer(store).Supported()
+}
+
+// electedBy reports whether a store has voted, in doubt, for the term that this replica leads.
+func (r *Replica) electedBy(store wire.StoreID) bool {
+	return r.fresh(store) && slices.ContainsFunc(r.ballot.votes, func(v vote) bool {
+		return v.store == store && v.message.Doubtful && v.message.Term == r.lead.Term
+	})
+}
+
+// countVote takes a vote, or the promise of one.
+func (r *Replica) countVote(store wire.StoreID, m *wire.RangeMessage) {
+	b, held := &r.ballot, m.Doubtful || !r.sure()
+	if !held {
+		r.group.Step(m)
+	}
+	if b.epochs == nil || m.Doubtful && !r.fresh(store) {
+		return
+	}
+	b.votes = append(b.votes, vote{store, m, held})
+	alike := func(v vote) bool { return v.message.Type == m.Type && v.message.Term == m.Term }
+	decisive := lease.Decisive(r.desc(), func(store wire.StoreID) lease.Weight {
+		if store == r.env.Store {
+			return lease.WeightOf(r.peer(store), true, !r.Vouched())
+		}
+		i := slices.IndexFunc(b.votes, func(v vote) bool { return v.store == store && alike(v) })
+		return lease.WeightOf(r.peer(store), i >= 0, i >= 0 && b.votes[i].message.Doubtful)
+	})
+	for i, v := range b.votes {
+		if decisive && v.held && alike(v) {
+			electedInDoubt.Hit()
+			b.votes[i].held = false
+			r.group.Step(v.message)
+		}
+	}
+}
+
+// couldWin reports whether the votes of the stores that are in touch might be decisive.
+func (r *Replica) couldWin() bool {
+	d, doubtful := r.desc(), !r.sure()
+	// An only voter asks nobody, but its disk may date from just before a learner became the second.
+	if doubtful && onlyVoter(d) && slices.ContainsFunc(d.Replicas, r.unchecked) {
+		return false
+	}
+	return lease.Decisive(d, func(store wire.StoreID) lease.Weight {
+		return lease.WeightOf(r.peer(store), r.inTouch(store), doubtful && store == r.env.Store)
+	})
+}
+
+// onlyVoter reports whether one replica is a majority.
+func onlyVoter(d *wire.Descriptor) bool {
+	return slices.ContainsFunc(d.Replicas, func(r *wire.Replica) bool {
+		return lease.Majority(d, func(store wire.StoreID) bool { return store == r.Store })
+	})
+}

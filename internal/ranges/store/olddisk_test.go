@@ -1,0 +1,212 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
+)
+
+// requireWait checks that a key is not served, and that a store waits for store 1.
+func requireWait(c *Cluster, at wire.StoreID) {
+	c.T.Helper()
+	r, err := c.Do(Get("k", 0))
+	require.Error(c.T, err, "it read %v", r)
+	awaited, _ := c.Store(at).Absent()
+	require.Equal(c.T, []wire.StoreID{1}, awaited)
+}
+
+func requireAcknowledged(c *Cluster) {
+	c.T.Helper()
+	require.Equal(c.T, "acknowledged", Value(c.Must(Get("k", 0))))
+}
+
+// R6: store 2 has lost a write that store 3 never had, and store 1 is off.
+func TestOldDiskBesideAnAbsenteeMakesNoMajority(t *testing.T) {
+	for name, copyDisk := range map[string]func(*Cluster) (putBack func()){
+		"down": func(c *Cluster) func() {
+			c.Crash(3)
+			time.Sleep(2 * time.Second)
+			putBack := c.CopyDisk(2)
+			return func() {
+				putBack()
+				c.Restart(3)
+			}
+		},
+		"cut off": func(c *Cluster) func() {
+			c.Cut(3, true)
+			time.Sleep(2 * time.Second)
+			return c.CopyDisk(2)
+		},
+		"cut off as the disk is copied": func(c *Cluster) func() {
+			c.Cut(3, true)
+			return c.CopyDisk(2)
+		},
+		"cut off after a clean stop that named store 1": func(c *Cluster) func() {
+			c.Cut(3, true)
+			c.Stop(2)
+			putBack := c.CopyDisk(2)
+			c.Restart(2)
+			return putBack
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 3, func(c *Cluster) {
+				c.Must(Put("k", "old"))
+				time.Sleep(time.Second)
+				putBack := copyDisk(c)
+				c.Must(Put("k", "acknowledged"))
+				c.Crash(1)
+				putBack()
+				c.Restart(2)
+				c.Cut(3, false)
+				requireWait(c, 2)
+				if c.Restart(1); awaitOld(c, 2) {
+					c.Abandon(2)
+				}
+				requireAcknowledged(c)
+			})
+		})
+	}
+}
+
+func awaitOld(c *Cluster, id wire.StoreID) bool {
+	time.Sleep(time.Second)
+	return c.FoundOld(id)
+}
+
+// loseLastSync cuts the power of all. Store 2's disk then lacks its last sync, of which store 1 had not stored the position
+// yet, and the write in it never reached store 3.
+func loseLastSync(c *Cluster) {
+	c.Must(Put("k", "old"))
+	time.Sleep(2*time.Second + 50*time.Millisecond)
+	c.Lag(3, 10*time.Millisecond)
+	putBack := c.CopyDisk(2)
+	c.Must(Put("k", "acknowledged"))
+	c.Crash(1)
+	putBack()
+	c.Crash(3)
+	time.Sleep(time.Second)
+	c.Lag(3, 0)
+}
+
+// R6.
+func TestOldDiskThatNoPeerCanTellLosesNothing(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		loseLastSync(c)
+		c.Lag(1, 10*time.Millisecond)
+		for id := range wire.StoreID(3) {
+			c.Restart(id + 1)
+		}
+		requireAcknowledged(c)
+		require.False(c.T, c.FoundOld(2))
+	})
+}
+
+// R6: a leader replies once its own sync is done, whose position no message has carried. With a flipped bit, that frame
+// passes for a torn write.
+func TestFlippedBitInALeadersLastFrameLosesNothing(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Must(Put("k", "old"))
+		time.Sleep(1100 * time.Millisecond)
+		c.SetFilter(func(from, to wire.StoreID, m *wire.RangeMessage) bool {
+			return from != 1 || to != 3 || len(m.Entries) == 0
+		})
+		c.Stall(1, true)
+		reply := c.Start(1, Put("k", "acknowledged"))
+		time.Sleep(10 * time.Millisecond)
+		c.SetFilter(func(from, _ wire.StoreID, _ *wire.RangeMessage) bool { return from != 1 })
+		c.Stall(1, false)
+		acknowledged := <-reply
+		require.False(c.T, acknowledged.Redirect)
+		require.NoError(c.T, acknowledged.Err())
+		c.Crash(1)
+		c.SetFilter(nil)
+		c.FlipInLog(1, "acknowledged")
+
+		c.Cut(2, true)
+		c.Restart(1)
+		time.Sleep(10 * time.Second)
+		c.Cut(2, false)
+		requireAcknowledged(c)
+	})
+}
+
+// R6: store 4's disk is put back to when it had just joined. Store 3 has never heard store 4, and store 1 is off.
+func TestOldDiskWithNoReplicasIsNotVouchedFor(t *testing.T) {
+	Run(t, 4, func(c *Cluster) {
+		c.Must(Put("k", "old"))
+		time.Sleep(time.Second)
+		putBack := c.CopyDisk(4)
+
+		c.Cut(3, true)
+		c.ChangeReplicas("k", 4, 2)
+		time.Sleep(3 * time.Second)
+		// Store 3 learns of its new peer, while that is out of reach.
+		c.Cut(4, true)
+		c.Cut(3, false)
+		time.Sleep(5 * time.Second)
+		require.NotNil(c.T, c.Store(3).Lookup(Key("k"), false).Range.ReplicaOn(4))
+		c.Cut(3, true)
+		c.Cut(4, false)
+		time.Sleep(5 * time.Second)
+		c.Must(Put("k", "acknowledged"))
+
+		c.Crash(1)
+		putBack()
+		c.Restart(4)
+		c.Cut(3, false)
+		requireWait(c, 4)
+	})
+}
+
+// R4: the node is restarted in a loop while it has no network.
+func TestOldDiskIsFoundAfterManyStarts(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		time.Sleep(time.Second)
+		putBack := c.CopyDisk(2)
+		c.Must(Put("k", "v"))
+		time.Sleep(time.Second)
+		putBack()
+		c.Cut(2, true)
+		for range 300 {
+			c.Restart(2)
+			c.Crash(2)
+		}
+		c.Cut(2, false)
+		c.Restart(2)
+		require.True(c.T, awaitOld(c, 2))
+	})
+}
+
+// The log forgets a removed replica's entries and votes, and only the engine has its tombstone.
+func TestOldEngineBringsBackNoRemovedReplica(t *testing.T) {
+	for name, test := range map[string]struct {
+		change  func(*Cluster)
+		damaged bool
+	}{
+		"writes":    {func(c *Cluster) { c.Must(Put("k", "v")) }, false},
+		"a removal": {func(c *Cluster) { c.ChangeReplicas("k", 4, 2) }, true},
+		"a merge":   {func(c *Cluster) { c.Must(c.Merge("k")) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 4, func(c *Cluster) {
+				c.Split("m")
+				time.Sleep(time.Second)
+				putBack := c.CopyEngine(2)
+				test.change(c)
+				time.Sleep(5 * time.Second)
+				putBack()
+				if err := c.TryRestart(2); test.damaged {
+					require.True(c.T, api.HasCode(err, api.Code_DAMAGED), "%v", err)
+				} else {
+					require.NoError(c.T, err)
+				}
+			})
+		})
+	}
+}
