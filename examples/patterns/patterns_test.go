@@ -122,3 +122,11 @@ func TestThePageShowsThisCode(t *testing.T) {
 		require.Contains(t, string(code), string(block[1]))
 	}
 }
+
+func TestQueueDoesNotTakeTheItemsOfOneWhoseNameStartsWithItsOwn(t *testing.T) {
+	db := open(t)
+	require.NoError(t, enqueue(t.Context(), db, "a/b", nil))
+	found, err := dequeue(t.Context(), db, "a", func(*waybill.Tx, []byte) error { return nil })
+	require.NoError(t, err)
+	require.False(t, found)
+}

@@ -4,13 +4,16 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"net/url"
 	"time"
 
 	"github.com/tallowmere/waybill"
 )
 
+func queuePrefix(queue string) string { return "queue/" + url.PathEscape(queue) + "/" }
+
 func enqueue(ctx context.Context, db *waybill.DB, queue string, item []byte) error {
-	_, err := db.Put(ctx, fmt.Appendf(nil, "queue/%s/%020d-%s", queue, time.Now().UnixNano(), rand.Text()), item)
+	_, err := db.Put(ctx, fmt.Appendf(nil, "%s%020d-%s", queuePrefix(queue), time.Now().UnixNano(), rand.Text()), item)
 	return err
 }
 
@@ -18,7 +21,7 @@ func enqueue(ctx context.Context, db *waybill.DB, queue string, item []byte) err
 func dequeue(ctx context.Context, db *waybill.DB, queue string, handle func(*waybill.Tx, []byte) error) (found bool, err error) {
 	_, err = db.Update(ctx, func(tx *waybill.Tx) error {
 		found = false // The function may run again.
-		for row, err := range tx.Scan(waybill.Prefix("queue/"+queue+"/"), waybill.Limit(1)) {
+		for row, err := range tx.Scan(waybill.Prefix(queuePrefix(queue)), waybill.Limit(1)) {
 			if err == nil {
 				err = tx.Delete(row.Key)
 			}

@@ -1,5 +1,5 @@
 import { type Bounds, type Json, type Row, rowOf, type Timestamp, toBytes } from "./data.js";
-import { type CallOptions, NoAnswer, passes, type Transport } from "./transport.js";
+import { type CallOptions, Deadline, NoAnswer, passes, type Transport } from "./transport.js";
 
 export interface ChangesOptions extends CallOptions {
   /** The changes start after this time. With `follow` it may be left out, for the present. */
@@ -22,7 +22,8 @@ export async function* changes(transport: Transport, bounds: Bounds, { since, un
     try {
       let [done, first] = [false, true];
       for await (const { line, headers } of transport.lines("/v1/changes", { ...bounds.json(), ...period }, deadline.leftMs, call.signal)) {
-        deadline = transport.deadline(call);
+        // Once it has begun, a follower waits out any outage.
+        deadline = follow ? new Deadline(Infinity, call.signal) : transport.deadline(call);
         // A time such as "-5m" would mean another one when it is sent again.
         if (first) [since, first] = [headers.get("Waybill-Since") ?? since, false];
         if ((done = line.done === true)) continue;

@@ -102,8 +102,9 @@ export class Client {
       try {
         value = await run(attempt);
       } catch (error) {
-        if ((await this.overtaken(attempt, deadline)) && (await deadline.backOff())) continue;
-        throw error;
+        if (!(await this.overtaken(attempt, deadline))) throw error;
+        if (await deadline.backOff()) continue;
+        throw new WaybillError({ code: "conflict", message: "the function failed on rows that have changed since, and there is no time to run it again" });
       }
       const request = attempt.end();
       try {
@@ -128,7 +129,10 @@ export class Client {
   private async overtaken(attempt: Attempt, deadline: Deadline): Promise<boolean> {
     const { reads, read_timestamp } = attempt.end() ?? {};
     if (!read_timestamp) return false;
-    return this.transport.ask("/v1/txn", { reads, read_timestamp }, deadline).then(() => false, (error) => hasCode(error, "conflict", "not_covered"));
+    return this.transport.ask("/v1/txn", { reads, read_timestamp }, deadline).then(() => false, (error) => {
+      if (!passes(error)) return hasCode(error, "conflict", "not_covered");
+      throw new WaybillError({ code: "unavailable", message: `the function failed, and its reads could not be checked: ${error.message}` });
+    });
   }
 
   /** Sends the same request until it is answered. The ID makes the cluster apply it once. */

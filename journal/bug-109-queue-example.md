@@ -1,0 +1,11 @@
+# 109. The example of a queue took other queues' items
+
+**How it showed.** `dequeue("a")` would take the items of `a/b`. An independent tester of the clients saw it in the code.
+
+**Cause.** Names were not escaped, as those of the example of an index are.
+
+**Fix.** They are.
+
+**Test.** `TestQueueDoesNotTakeTheItemsOfOneWhoseNameStartsWithItsOwn`.
+
+**Cost.** None.
