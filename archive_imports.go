@@ -64,20 +64,7 @@ func (a *Archive) Imports() ([]ArchivedImport, error) {
 }
 
 func archivedImport(o *chainpb.Outcome) ArchivedImport {
-	imp := ArchivedImport{Job: JobID(o.Import), Timestamp: Timestamp(max(o.Committed, o.GetAborted())), Rows: o.Rows, Restore: o.Restore}
-	switch {
-	case o.Partial:
-		imp.State = ImportPartial
-	case o.Committed != 0:
-		imp.State = ImportCommitted
-	case o.Aborted == nil:
-		imp.State = ImportNotCommitted
-	case *o.Aborted == 0:
-		imp.State = ImportUndecided
-	default:
-		imp.State = ImportAborted
-	}
-	return imp
+	return ArchivedImport{Job: JobID(o.Import), State: ImportState(o.State()), Timestamp: Timestamp(o.Decided()), Rows: o.Rows, Restore: o.Restore}
 }
 
 func (imp ArchivedImport) showed() bool {

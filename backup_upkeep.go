@@ -54,8 +54,13 @@ type BackupSchedule struct {
 
 // SetBackupSchedule makes or replaces the schedule of a URL. Its first backup is due at once.
 func (db *DB) SetBackupSchedule(ctx context.Context, s BackupSchedule) (BackupSchedule, error) {
-	set, err := callBackups(ctx, db, api.BackupsClient.SetSchedule,
-		&api.BackupSchedule{Url: s.URL, Every: int64(s.Every), FullEvery: int64(s.FullEvery), Keep: int64(s.Keep), Span: s.Span.message()})
+	var set *api.BackupSchedule
+	err := db.amendSchedule(ctx, func(ctx context.Context, backups api.BackupsClient, next uint64) (err error) {
+		set, err = backups.SetSchedule(ctx, &api.BackupSchedule{
+			Url: s.URL, Every: int64(s.Every), FullEvery: int64(s.FullEvery), Keep: int64(s.Keep), Span: s.Span.message(), NextRevision: next,
+		})
+		return err
+	})
 	if err != nil {
 		return BackupSchedule{}, err
 	}
@@ -75,8 +80,12 @@ func (db *DB) BackupSchedules(ctx context.Context) (schedules []BackupSchedule, 
 // RemoveBackupSchedule ends the schedule of a URL, and reports whether there was one. The chain keeps
 // its hold on history until [DB.ReleaseBackup].
 func (db *DB) RemoveBackupSchedule(ctx context.Context, url string) (removed bool, err error) {
-	resp, err := callBackups(ctx, db, api.BackupsClient.RemoveSchedule, &api.RemoveScheduleRequest{Url: url})
-	return resp.GetRemoved(), err
+	err = db.amendSchedule(ctx, func(ctx context.Context, backups api.BackupsClient, next uint64) error {
+		resp, err := backups.RemoveSchedule(ctx, &api.RemoveScheduleRequest{Url: url, NextRevision: next})
+		removed = resp.GetRemoved()
+		return err
+	})
+	return removed, err
 }
 
 func newSchedule(s *api.BackupSchedule) BackupSchedule {

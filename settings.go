@@ -3,6 +3,8 @@ package waybill
 import (
 	"context"
 
+	"google.golang.org/grpc"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/client/route"
 )
@@ -42,25 +44,49 @@ func (db *DB) SetSetting(ctx context.Context, name, value string) (setting Setti
 	return setting, err
 }
 
-// amend makes a call that changes a setting or an order. All its copies name the same revision, so only one of them
-// takes effect, and none after a later change.
-func (db *DB) amend(ctx context.Context, call func(admin api.AdminClient, next uint64) error) (err error) {
-	for range route.Soon.Attempts(ctx) {
-		var seen *api.ListSettingsResponse
-		copies := 0
-		err = db.administer(ctx, func(admin api.AdminClient) (err error) {
-			if seen == nil {
-				if seen, err = admin.ListSettings(ctx, &api.ListSettingsRequest{}); err != nil {
-					return err
-				}
-			}
-			copies++
-			return call(admin, seen.NextRevision)
+// amend is administer for a call that changes a setting or an order.
+func (db *DB) amend(ctx context.Context, call func(admin api.AdminClient, next uint64) error) error {
+	return inTurn(ctx, func(t *turn) error {
+		return db.administer(ctx, func(admin api.AdminClient) error {
+			return t.take(ctx, admin, func(next uint64) error { return call(admin, next) })
 		})
-		if !api.HasCode(err, api.Code_CONFLICT) {
+	})
+}
+
+// amendSchedule is callAnyNode for a call that changes a schedule.
+func (db *DB) amendSchedule(ctx context.Context, call func(ctx context.Context, backups api.BackupsClient, next uint64) error) error {
+	return inTurn(ctx, func(t *turn) error {
+		return db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+			return t.take(ctx, api.NewAdminClient(conn), func(next uint64) error { return call(ctx, api.NewBackupsClient(conn), next) })
+		})
+	})
+}
+
+// A turn is the revision that all copies of an operator's call name, so that none takes effect after a later change.
+type turn struct {
+	seen   *api.ListSettingsResponse
+	copies int
+}
+
+// take sends one copy.
+func (t *turn) take(ctx context.Context, admin api.AdminClient, send func(next uint64) error) (err error) {
+	if t.seen == nil {
+		if t.seen, err = admin.ListSettings(ctx, &api.ListSettingsRequest{}); err != nil {
+			return err
+		}
+	}
+	t.copies++
+	return send(t.seen.NextRevision)
+}
+
+// inTurn makes a call anew whenever another has taken its turn, as long as no copy of it can have taken effect.
+func inTurn(ctx context.Context, call func(*turn) error) (err error) {
+	for range route.Soon.Attempts(ctx) {
+		var t turn
+		if err = call(&t); !api.HasCode(err, api.Code_CONFLICT) {
 			break
 		}
-		if copies > 1 {
+		if t.copies > 1 {
 			return api.Errorf(api.Code_OUTCOME_UNKNOWN, "an answer was lost, and another change has been made since: look at the result, and repeat this one if it is still wanted")
 		}
 	}

@@ -383,7 +383,7 @@ type BackupSchedule struct {
 	UpkeepFailure *Error `protobuf:"bytes,11,opt,name=upkeep_failure,json=upkeepFailure,proto3" json:"upkeep_failure,omitempty"`
 	// What is wrong with the newest chain, as far as the cluster has found.
 	Damage string `protobuf:"bytes,12,opt,name=damage,proto3" json:"damage,omitempty"`
-	// Only in SetSchedule, and as in SetSettingRequest, except that zero checks nothing.
+	// Only in SetSchedule, and as in SetSettingRequest.
 	NextRevision  uint64 `protobuf:"varint,13,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

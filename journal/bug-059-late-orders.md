@@ -1,7 +1,7 @@
 # Bug 59: a late copy of a setting or an order undid a later one
 
 **Seen as** `history` back at `5s` after it had been set to `1000h`, and history collected. A node had dropped off the network with the first call, and
-committed it on its return. Found by the review of `members` before this round, which suspected the same of drains. That was real too.
+committed it on its return. Found by the review of `members` before this round, which suspected the same of drains. That was real too, and so was a late `backup schedule set`, which could bring a shorter `--keep` back.
 
 **Cause.** The client took the call for safe to repeat, and each copy was a transaction of its own.
 
@@ -9,6 +9,8 @@ committed it on its return. Found by the review of `members` before this round, 
 The client starts over only if it sent a single copy; otherwise it cannot know whether its own change was overruled, and says so. An order that stands already is stored
 again, or an `undrain` would not bar a drain that is still on its way. For an older client, the node takes the revision that it knew when the call arrived.
 
-**Cost.** One more round trip for each setting or order.
+Schedules take their turn in the same revisions. `backup release` does not: a late copy only ends a hold that the next link renews.
 
-**Tests.** `TestRepeatedSettingUndoesNoLaterOne`, `TestRepeatedDrainUndoesNoUndrain`.
+**Cost.** One more round trip for each setting, order or schedule.
+
+**Tests.** `TestRepeatedSettingUndoesNoLaterOne`, `TestRepeatedDrainUndoesNoUndrain`, `TestRepeatedScheduleUndoesNoLaterOne`.

@@ -58,31 +58,38 @@ func readRow[T any, M storedRow[T]](ctx context.Context, db *kv.DB, table string
 
 // editRow replaces a URL's row of a system table, or its absence, with what edit returns, unless that is nil.
 func editRow[T any, M storedRow[T]](ctx context.Context, db *kv.DB, table string, version uint32, location blob.Location, edit func(tx *kv.Tx, old *T) (*T, error)) error {
-	_, err := db.Update(ctx, func(tx *kv.Tx) error {
-		key, row, err := findRow(tx, table, location, true)
-		old, err := systable.Decode[T, M](row, err, version)
-		if err != nil {
-			return err
-		}
-		edited, err := edit(tx, old)
-		if edited == nil || err != nil {
-			return err
-		}
-		return systable.Put(tx, key, M(edited))
-	})
+	_, err := db.Update(ctx, func(tx *kv.Tx) error { return editRowIn[T, M](tx, table, version, location, edit) })
 	return err
+}
+
+func editRowIn[T any, M storedRow[T]](tx *kv.Tx, table string, version uint32, location blob.Location, edit func(tx *kv.Tx, old *T) (*T, error)) error {
+	key, row, err := findRow(tx, table, location, true)
+	old, err := systable.Decode[T, M](row, err, version)
+	if err != nil {
+		return err
+	}
+	edited, err := edit(tx, old)
+	if edited == nil || err != nil {
+		return err
+	}
+	return systable.Put(tx, key, M(edited))
 }
 
 // deleteRow removes a URL's row from a system table, and reports whether it was there.
 func deleteRow(ctx context.Context, db *kv.DB, table string, location blob.Location) (found bool, err error) {
-	_, err = db.Update(ctx, func(tx *kv.Tx) error {
-		key, _, err := findRow(tx, table, location, true)
-		if found = err == nil; found {
-			return tx.Delete(key)
-		} else if api.HasCode(err, api.Code_NOT_FOUND) {
-			return nil
-		}
+	_, err = db.Update(ctx, func(tx *kv.Tx) (err error) {
+		found, err = deleteRowIn(tx, table, location)
 		return err
 	})
 	return found, err
+}
+
+func deleteRowIn(tx *kv.Tx, table string, location blob.Location) (found bool, err error) {
+	key, _, err := findRow(tx, table, location, true)
+	if err == nil {
+		return true, tx.Delete(key)
+	} else if api.HasCode(err, api.Code_NOT_FOUND) {
+		return false, nil
+	}
+	return false, err
 }

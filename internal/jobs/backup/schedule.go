@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
@@ -29,6 +31,7 @@ const (
 
 // SetSchedule implements api.BackupsServer.
 func (s *Service) SetSchedule(ctx context.Context, req *api.BackupSchedule) (*api.BackupSchedule, error) {
+	inTurn := s.cfg.InTurn(req.NextRevision)
 	location, err := blob.ParseURL(req.Url)
 	if err != nil {
 		return nil, err
@@ -41,18 +44,26 @@ func (s *Service) SetSchedule(ctx context.Context, req *api.BackupSchedule) (*ap
 		return nil, err
 	}
 	set := &api.BackupSchedule{Url: location.String(), Every: req.Every, FullEvery: req.FullEvery, Keep: req.Keep, Span: req.Span}
-	err = editRow(ctx, s.cfg.DB, scheduleTable, scheduleVersion, location, func(tx *kv.Tx, row *wire.ScheduleRow) (*wire.ScheduleRow, error) {
-		now := tx.ReadTimestamp()
-		row = cmp.Or(row, &wire.ScheduleRow{Version: scheduleVersion})
-		set.Next, set.Last, set.Failure = now, row.Schedule.GetLast(), row.Schedule.GetFailure()
-		row.Schedule, row.Since, row.NothingToExpire = set, now, 0
-		return row, nil
+	err = inTurn(ctx, func(tx *kv.Tx) (changes bool, err error) {
+		err = editRowIn(tx, scheduleTable, scheduleVersion, location, func(tx *kv.Tx, row *wire.ScheduleRow) (*wire.ScheduleRow, error) {
+			now := tx.ReadTimestamp()
+			changes = row == nil || !sameOrders(row.Schedule, set)
+			row = cmp.Or(row, &wire.ScheduleRow{Version: scheduleVersion})
+			set.Next, set.Last, set.Failure = now, row.Schedule.GetLast(), row.Schedule.GetFailure()
+			row.Schedule, row.Since, row.NothingToExpire = set, now, 0
+			return row, nil
+		})
+		return changes, err
 	})
 	if err != nil {
 		return nil, err
 	}
 	// A backup that ended under an old name just now found no schedule to follow.
 	return set, s.cfg.moveProtections(ctx, aliases, location)
+}
+
+func sameOrders(a, b *api.BackupSchedule) bool {
+	return a.Url == b.Url && a.Every == b.Every && a.FullEvery == b.FullEvery && a.Keep == b.Keep && proto.Equal(a.Span, b.Span)
 }
 
 // checkSchedule refuses a schedule whose every backup would fail. A server that is down may come back, and on one
@@ -86,7 +97,11 @@ func (s *Service) RemoveSchedule(ctx context.Context, req *api.RemoveScheduleReq
 	if err != nil {
 		return nil, err
 	}
-	removed, err := deleteRow(ctx, s.cfg.DB, scheduleTable, location)
+	var removed bool
+	err = s.cfg.InTurn(req.NextRevision)(ctx, func(tx *kv.Tx) (_ bool, err error) {
+		removed, err = deleteRowIn(tx, scheduleTable, location)
+		return removed, err
+	})
 	if err == nil && !removed {
 		var aliases []blob.Location
 		aliases, err = s.cfg.removeAliases(ctx, location)

@@ -89,6 +89,8 @@ type Config struct {
 	Idle   func() time.Duration
 	Rate   func() uint64
 	Logger *slog.Logger
+	// InTurn is told of an operator's call as it arrives. It returns what runs the call's change, unless a later one has overtaken that.
+	InTurn func(nextRevision uint64) func(context.Context, func(*kv.Tx) (changes bool, err error)) error
 	// AllSign reports whether every node's release signs manifests.
 	AllSign func(context.Context) (bool, error)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/placement/balance"
 )
 
@@ -132,7 +133,7 @@ func checkStands(p *wire.Policy, node uint32, kind wire.Order_Kind) error {
 // remove ends a node's membership.
 func (s *Service) remove(ctx context.Context, node uint32) error {
 	everyone := s.cfg.Members.Everyone()
-	_, err := s.updatePolicy(ctx, func(p *wire.Policy) error {
+	_, err := s.updatePolicy(ctx, func(_ *kv.Tx, p *wire.Policy) error {
 		if err := checkStands(p, node, wire.Order_DECOMMISSION); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/feed"
+	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/cluster/policy"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
 	"github.com/tallowmere/waybill/internal/jobs/importer"
@@ -45,6 +46,9 @@ func (inc *incarnation) startServices() {
 		Limits: inc.cfg.Limits.Backup, Logger: inc.log, Idle: inc.meter.Idle,
 		Rate:    func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate },
 		AllSign: inc.allSignBackups,
+		InTurn: func(next uint64) func(context.Context, func(*kv.Tx) (bool, error)) error {
+			return inc.admin.InTurn(next)
+		},
 	})
 	api.RegisterBackupsServer(inc.server, backups)
 	wire.RegisterBackupWorkerServer(inc.server, backups)
