@@ -2,11 +2,14 @@ package sim
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
 )
 
 // P10: callers that cancel a slow call, as an HTTP server does when its client hangs up, leave no trace in the
@@ -31,5 +34,63 @@ func TestKeyRecoversFromCallersThatCancel(t *testing.T) {
 		think.Store(quick)
 		time.Sleep(time.Second)
 		require.Greater(s.t, callers.during(time.Second), usual/2)
+	})
+}
+
+// hastyCallers makes 100 calls a second, and cancels each after 700 ms. It requires that they succeed again soon after
+// some trouble has ended.
+func (s stage) hastyCallers(call func(context.Context) error, trouble func()) {
+	var succeeded atomic.Int64
+	var running sync.WaitGroup
+	defer running.Wait()
+	callers := s.crowd(1, func(context.Context, int) error {
+		running.Go(func() {
+			ctx, cancel := context.WithCancel(context.Background())
+			defer time.AfterFunc(700*time.Millisecond, cancel).Stop()
+			if call(ctx) == nil {
+				succeeded.Add(1)
+			}
+		})
+		time.Sleep(10 * time.Millisecond)
+		return nil
+	})
+	defer callers.disperse()
+	trouble()
+	time.Sleep(4 * time.Second)
+	before := succeeded.Load()
+	time.Sleep(time.Second)
+	require.Greater(s.t, succeeded.Load()-before, int64(90))
+}
+
+// P10: a write that waits for a lock sends no word when it is cancelled.
+func TestKeyRecoversFromWritesThatAreCancelled(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.hastyCallers(func(ctx context.Context) error {
+			_, err := s.db.Put(ctx, []byte("hot"), number())
+			return err
+		}, func() {
+			slow := s.crowd(16, func(ctx context.Context, _ int) error {
+				ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+				defer cancel()
+				_, err := rewrite(ctx, s.db, "hot", 200*time.Millisecond)
+				return err
+			})
+			time.Sleep(time.Second)
+			slow.disperse()
+		})
+	})
+}
+
+// P10: the commits of a key queue up while another of their ranges is away.
+func TestCommitQueueRecoversFromCallersThatCancel(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.spread("a", "z")
+		s.hastyCallers(func(ctx context.Context) error {
+			_, err := s.db.Exec(ctx, waybill.NewTxn().Add([]byte("a"), 1).Add(append([]byte("z"), number()...), 1))
+			return err
+		}, func() {
+			s.node(2).crash()
+			time.Sleep(3 * time.Second)
+		})
 	})
 }

@@ -82,3 +82,13 @@ var lastNumber atomic.Int64
 
 // number returns a value that no key has had, and to which a counter can add.
 func number() []byte { return strconv.AppendInt(nil, lastNumber.Add(1_000_000), 10) }
+
+// spread begins a range at each key, and gives them to the first node, the second, and so on.
+func (s stage) spread(keys ...string) {
+	for _, key := range keys {
+		require.NoError(s.t, s.db.Split(s.within(patience), []byte(key)))
+	}
+	for i, key := range keys {
+		require.NoError(s.t, s.db.TransferLease(s.within(patience), []byte(key), i%len(s.machines)+1))
+	}
+}

@@ -95,12 +95,12 @@ func (h *committer) awaitPlace(c *Call, queued *txn.Queued, mono time.Duration) 
 		ahead = h.txns.Queue.Ahead(queued, mono)
 	default:
 		if ahead = h.txns.Queue.AheadOfPrepares(queued, mono); ahead == nil {
-			queued.Preparing, queued.Expires = true, mono+txn.PrepareTime
+			queued.Preparing, queued.Expires, queued.Leaves = true, mono+txn.PrepareTime, 0
 			return h.crossesRanges()
 		}
 	}
 	if !queued.Preparing {
-		queued.Expires = c.party.Stays(mono)
+		queued.Expires, queued.Leaves = c.party.Stays(mono), c.party.Leaves
 	}
 	if ahead == nil {
 		return verdict{}

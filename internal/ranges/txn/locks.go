@@ -9,8 +9,8 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 )
 
-// LockTime is how long an owner may keep others waiting in its first run, and how long a waiter keeps its
-// place after its call has been sent back.
+// LockTime is how long an owner may keep others waiting in its first run, and how long it keeps its lock or
+// its place among the commits after its call has been sent back.
 const LockTime = 100 * time.Millisecond
 
 const (
@@ -156,7 +156,8 @@ func (l *Locks) Acquire(key []byte, o Owner, now time.Duration) *Signal {
 		if !found {
 			k.waiters = slices.Insert(k.waiters, i, &waiter{Owner: o})
 		}
-		k.waiters[i].expires = o.Stays(now)
+		// A call that has been sent back may never return. If it does, its age gives it its place again.
+		k.waiters[i].expires = cmp.Or(o.Leaves, o.Stays(now))
 		return &k.waiters[i].granted
 	}
 	k.grant(o, o.Until(now, o.lockTime()))

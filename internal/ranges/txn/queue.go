@@ -43,12 +43,17 @@ type Queued struct {
 	Crosses, Blind, Preparing bool
 	// Expires is the monotonic time from which others need not wait for it.
 	Expires time.Duration
+	// Leaves, if not zero, is when its call is sent back. It keeps its place until it expires, but since its caller
+	// may have gone, no later commit waits for it meanwhile.
+	Leaves time.Duration
 
 	gone Signal
 }
 
 // Gone returns a signal for when the commit leaves its queue.
 func (c *Queued) Gone() *Signal { return &c.gone }
+
+func (c *Queued) absent(now time.Duration) bool { return c.Leaves != 0 && c.Leaves <= now }
 
 // Empty reports whether no commit is queued.
 func (q *Queue) Empty() bool { return q.byID.size == 0 }
@@ -127,9 +132,23 @@ func (q *Queue) AheadOfPrepares(c *Queued, now time.Duration) *Queued {
 }
 
 func (q *Queue) ahead(c *Queued, now time.Duration, counts func(*Queued) bool) *Queued {
+	var passed []*Queued
+	present := func(earlier *Queued) bool {
+		matters := counts(earlier)
+		if matters && earlier.absent(now) {
+			passed = append(passed, earlier)
+			return false
+		}
+		return matters
+	}
 	for _, key := range c.Keys {
-		if earlier := q.last(key, c, now, counts); earlier != nil {
+		if earlier := q.last(key, c, now, present); earlier != nil {
 			return earlier
+		}
+	}
+	for _, earlier := range passed {
+		if q.Find(earlier.ID) == earlier {
+			q.Remove(earlier, false)
 		}
 	}
 	return nil
@@ -181,6 +200,16 @@ func (q *Queue) Sweep(now time.Duration) {
 		q.sweep = now + time.Second
 		q.removeAll(func(c *Queued) bool { return c.Expires+forgetTime <= now })
 	}
+}
+
+// expire wakes those who wait for a commit that is absent or has expired.
+func (q *Queue) expire(now time.Duration) {
+	q.removeAll(func(c *Queued) bool {
+		if c.absent(now) {
+			c.gone.fire()
+		}
+		return c.Expires <= now && c.gone.awaited()
+	})
 }
 
 // WriterIn returns a commit that may write some of the keys, or nil.

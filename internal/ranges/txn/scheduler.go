@@ -105,7 +105,7 @@ func (s *Scheduler) Park(w *Waiter, on *Signal, a *Party) {
 func (s *Scheduler) Expire(now time.Duration) {
 	s.Locks.expire(now)
 	s.Spans.Release(0, now)
-	s.Queue.removeAll(func(c *Queued) bool { return c.Expires <= now && c.gone.awaited() })
+	s.Queue.expire(now)
 	s.Room.WakeOverdue(now)
 }
 
