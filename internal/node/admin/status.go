@@ -163,11 +163,12 @@ func (f findings) judgeJobs(r report) {
 		r.problem("The cluster's own tables cannot be read, so its imports and backups are unknown.")
 	}
 	for _, j := range f.jobs {
-		if j.State == api.Job_HELD {
+		switch {
+		case j.State == api.Job_HELD:
 			r.note("Import %d is undecided. Run 'waybill import commit %[1]d' or 'waybill import abort %[1]d'.", j.Id)
-		} else if j.Parked {
+		case j.Parked:
 			r.note("%s", j.ParkedNote())
-		} else {
+		default:
 			r.note("Job %d (%s) is running.", j.Id, j.Kind)
 		}
 	}
