@@ -2,6 +2,7 @@ package node
 
 import (
 	"io/fs"
+	"strings"
 	"syscall"
 	"time"
 
@@ -29,11 +30,22 @@ func (d disk) open(name string, open func() (vfs.File, error)) (vfs.File, error)
 	if err := d.use(name); err != nil {
 		return nil, err
 	}
+	return d.openExisting(name, open)
+}
+
+func (d disk) openExisting(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	if d.Load().NoFiles {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EMFILE}
+	}
 	f, err := open()
 	if err != nil {
 		return nil, err
 	}
 	return file{f, d.machine, name}, nil
+}
+
+func (d disk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	return d.openExisting(name, func() (vfs.File, error) { return d.FS.Open(name, opts...) })
 }
 
 func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -66,6 +78,17 @@ type file struct {
 	name string
 }
 
+func (f file) isTable() bool { return strings.HasSuffix(f.name, ".table") }
+
+// ReadAt sees the first read of each table, though not those that the operating system's cache can answer.
+func (f file) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if bad := f.Load().BadRead; bad != 0 && n > 0 && f.isTable() && f.spoilt.Swap(bad) != bad {
+		p[0] ^= 1
+	}
+	return n, err
+}
+
 func (f file) Write(p []byte) (int, error) {
 	if err := f.use(f.name); err != nil {
 		return 0, err
@@ -93,7 +116,10 @@ func (f file) SyncData() error { return f.sync(f.File.SyncData) }
 func (f file) sync(sync func() error) error {
 	_ = f.use(f.name) // a sync needs no room
 	time.Sleep(f.Load().SyncDelay)
-	if f.Load().Broken {
+	for f.isTable() && f.Load().TablesStalled {
+		time.Sleep(pollEvery)
+	}
+	if c := f.Load(); c.Broken || c.TablesBroken && f.isTable() {
 		return &fs.PathError{Op: "sync", Path: f.name, Err: syscall.EIO}
 	}
 	return sync()

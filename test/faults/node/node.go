@@ -34,6 +34,12 @@ type Conditions struct {
 	NearlyFull, Full bool
 	// Broken fails every sync.
 	Broken bool
+	// TablesBroken fails the syncs of tables alone, and TablesStalled holds them.
+	TablesBroken, TablesStalled bool
+	// NoFiles fails whatever needs a new file descriptor.
+	NoFiles bool
+	// BadRead flips a bit in the next read of a table whenever it changes, unless to zero.
+	BadRead uint64
 }
 
 // Save replaces the file of conditions. A running node follows within milliseconds.
@@ -53,6 +59,8 @@ const pollEvery = 5 * time.Millisecond
 type machine struct {
 	atomic.Pointer[Conditions]
 	path string
+	// spoilt is the last BadRead that has happened.
+	spoilt atomic.Uint64
 }
 
 func (m *machine) reload() error {
@@ -104,6 +112,7 @@ func Run(args []string) (err error) {
 	if err := m.reload(); err != nil {
 		return err
 	}
+	m.spoilt.Store(m.Load().BadRead)
 	if cfg.Listener, err = net.Listen("tcp", *listen); err != nil {
 		return err
 	}
