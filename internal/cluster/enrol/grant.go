@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -30,9 +31,9 @@ func (g Granter) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRes
 		return nil, err
 	}
 	for _, m := range g.Members.Members() {
-		if m.Address == req.Address && req.Previous == 0 {
+		if m.Store == req.Previous || m.Address == req.Address && req.Previous == 0 {
 			if err := g.CheckReplaceable(ctx, m.Store); err != nil {
-				return nil, err
+				return nil, cmp.Or(g.checkGone(ctx, &wire.Registration{Store: m.Store}, req.Address), err)
 			}
 		}
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // CheckReplaceable fails with UNAVAILABLE unless each of a store's ranges is served, and has a majority without it (U6). An empty
-// directory may only be a volume that is not mounted, and a disk whose life has been ended can never help again.
+// directory may only be a volume that is not mounted, damage may pass, and a disk whose life has been ended can never help again.
 func (s *Service) CheckReplaceable(ctx context.Context, store wire.StoreID) error {
 	var ranges, unserved []*wire.Descriptor
 	others := map[wire.StoreID]bool{}
@@ -46,12 +46,12 @@ func (s *Service) CheckReplaceable(ctx context.Context, store wire.StoreID) erro
 		}
 	}
 	if len(stranded) > 0 {
-		return api.Errorf(api.Code_UNAVAILABLE, "the store of node %d is empty, and without its old disk no majority is left to %s: %s. "+
+		return api.Errorf(api.Code_UNAVAILABLE, "the store of node %d is empty or unusable, and without its old disk no majority is left to %s: %s. "+
 			"Check --store and that its volume is mounted, or start the other nodes; if the disks are gone for good, see 'waybill recover --help'",
 			wire.NodeOf(store), count(len(stranded), "range"), examples(stranded))
 	}
 	if len(unserved) > 0 {
-		return api.Errorf(api.Code_UNAVAILABLE, "the store of node %d is empty, and %s may wait for its old disk: %s. "+
+		return api.Errorf(api.Code_UNAVAILABLE, "the store of node %d is empty or unusable, and %s may wait for its old disk: %s. "+
 			"Check --store and that its volume is mounted; if the disk is gone for good, see 'waybill status'",
 			wire.NodeOf(store), count(len(unserved), "range"), examples(unserved))
 	}
