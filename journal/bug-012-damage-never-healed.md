@@ -10,11 +10,14 @@ to their routers for 15 s, so they cost time and not an error. A leader that can
 only once all other voters of its ranges are current and a sound node holds each (R12). It raises a flag before it asks the others, so of two that ask at once, one sees the other's.
 Compaction goes on above the damage, and holds nobody back.
 
+Three siblings went with it. A damaged log entry that a follower needed made Raft panic; it now counts as damage, and a snapshot goes in its place. A snapshot replaces a range
+even if nothing of that can be read. And two stores that could not start both got new lives, though a range needed them and the fault might have passed; they now wait as empty ones do (U6).
+
 **What would not have worked.** Giving up whenever gossip shows a live majority lets two nodes go at once. Stopping a replica at the entry that it cannot apply leads to a deadlock if
 both followers meet damage in one collection: replacing the first needs the second to apply a change of replicas. So such a replica asks for a copy, with the message for a missing
 one, which `6de72b7` answers too.
 
 **Limits.** One bit costs the node's whole store, and `aside-N` keeps its space until it is removed. If every replica of a range is damaged, all stay and serve what they can read;
-rows are not pieced together from several. A restart forgets the damage until it is met again.
+rows are not pieced together from several. A restart forgets the damage until it is met again. A damaged log entry that is still to apply ends the process, whose next start finds it.
 
-**Tests.** `damage_test.go` in `server`; `TestDamageInCompactionsWayIsReportedAndSlowsNoWriter`, `TestBadSectorIsDamage`. The review's three cases on real processes passed.
+**Tests.** `damage_test.go` in `server`; `TestDamageInCompactionsWayIsReportedAndSlowsNoWriter`, `TestBadSectorIsDamage`, `TestSnapshotReplacesWhatCannotBeRead`; the faults `disk-rot` and `disk-rot-two`. The review's three cases on real processes passed.

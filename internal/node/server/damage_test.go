@@ -50,27 +50,44 @@ func startRotten(t *testing.T, nodes int) *rotten {
 	return r
 }
 
-// flip damages a row under a running node, which has not read it since it started.
-func (r *rotten) flip(node, row int) {
-	disk, dir, flipped := r.Disk(node), servertest.Dir+"/data/engine/", 0
+// flip damages a row in the tables of a running node, which has not read it since it started.
+func (r *rotten) flip(node, row int) { r.flipIn(node, "engine", ".table", r.values[row][:64]) }
+
+func (r *rotten) flipIn(node int, dir, suffix string, text []byte) {
+	r.alter(node, dir, suffix, func(content []byte) bool {
+		at := bytes.Index(content, text)
+		if at >= 0 {
+			content[at] ^= 1
+		}
+		return at >= 0
+	})
+}
+
+func (r *rotten) alter(node int, dir, suffix string, change func(content []byte) bool) {
+	disk, changed := r.Disk(node), 0
+	dir = servertest.Dir + "/data/" + dir + "/"
 	names, err := disk.List(dir)
 	require.NoError(r.t, err)
 	for _, name := range names {
-		if !strings.HasSuffix(name, ".table") {
+		if !strings.HasSuffix(name, suffix) {
 			continue
 		}
 		file, err := disk.OpenReadWrite(dir+name, vfs.WriteCategoryUnspecified)
 		require.NoError(r.t, err)
-		content, err := io.ReadAll(file)
+		before, err := io.ReadAll(file)
 		require.NoError(r.t, err)
-		if at := bytes.Index(content, r.values[row][:64]); at >= 0 {
-			_, err = file.WriteAt([]byte{content[at] ^ 1}, int64(at))
-			require.NoError(r.t, err)
-			flipped++
+		if content := bytes.Clone(before); change(content) {
+			changed++
+			for at := range content {
+				if content[at] != before[at] {
+					_, err = file.WriteAt(content[at:at+1], int64(at))
+					require.NoError(r.t, err)
+				}
+			}
 		}
 		require.NoError(r.t, file.Close())
 	}
-	require.Positive(r.t, flipped)
+	require.Positive(r.t, changed)
 }
 
 func (r *rotten) lend(node int) {
@@ -114,7 +131,12 @@ func TestFollowersThatMeetDamageAtOnceAreRebuiltInTurn(t *testing.T) {
 	r := startRotten(t, 3)
 	r.lend(2)
 	r.flip(0, 50)
-	r.flip(1, 150)
+	r.alter(1, "engine", ".table", func(content []byte) bool {
+		for at := 0; at < len(content); at += 50 {
+			content[at] ^= 1
+		}
+		return true
+	})
 	r.collect()
 	for began := time.Now(); wire.LifeOf(r.Node(0).Store()) == 0 || wire.LifeOf(r.Node(1).Store()) == 0; time.Sleep(10 * time.Millisecond) {
 		require.Less(t, time.Since(began), servertest.Patience)
@@ -155,6 +177,23 @@ func TestDamageAtAHolderDoesNotStopALostReplicaBeingRebuilt(t *testing.T) {
 	r.requireWhole()
 }
 
+func TestDamagedLogEntryThatAFollowerNeedsStopsNoNode(t *testing.T) {
+	t.Parallel()
+	r := &rotten{cluster: connect(t, servertest.Start(t, 3, func(cfg *server.Config) { cfg.Limits.LogCacheBytes = 1 }))}
+	r.awaitHealthy()
+	r.lend(0)
+	r.Stop(2)
+	r.fill(5 << 20) // That is more than a leader sends to a follower that does not answer.
+	const text = "the absent follower needs this entry"
+	r.put(text)
+	r.put(text + ", and this")
+	r.flipIn(0, "log", ".seg", []byte(text))
+	r.lend(0)
+	r.Restart(2)
+	r.awaitLife(0, 1)
+	r.requireServedBy(2, text+", and this")
+}
+
 func TestOnlyOneOfTwoNodesIsClearedToGiveUp(t *testing.T) {
 	c := start(t, 3)
 	c.awaitHealthy()
@@ -193,4 +232,25 @@ func TestOnlyNodeServesAllButItsDamagedRows(t *testing.T) {
 		r.put("v")
 	}
 	r.requireValue("v")
+}
+
+// The users' range is on nodes 1, 4 and 5, and the others could grant both new lives. What looks damaged may yet be mended.
+func TestTwoStoresThatCannotStartKeepTheirLivesWhileARangeNeedsThem(t *testing.T) {
+	c := startApart(t)
+	c.put("v")
+	const log, away = servertest.Dir + "/data/log", "/away"
+	for _, i := range []int{3, 4} {
+		c.Stop(i)
+		require.NoError(t, c.Disk(i).Rename(log, away))
+	}
+	c.Launch(3)
+	c.Launch(4)
+	require.Never(t, func() bool { return c.hasSetAside(3) || c.hasSetAside(4) }, 8*time.Second, 100*time.Millisecond)
+	for _, i := range []int{3, 4} {
+		c.Stop(i)
+		require.NoError(t, c.Disk(i).Rename(away, log))
+	}
+	c.Launch(3)
+	c.Launch(4)
+	c.requireValue("v")
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
-// A node whose engine is damaged, or cannot flush, says so and hands its leases on, as for a slow disk. It goes on
+// A node whose store is damaged, or cannot flush, says so and hands its leases on, as for a slow disk. It goes on
 // voting and acknowledging. It waits for a disk that cannot be written, and gives up a damaged store when that is safe (R12).
 
 var probeGivenUp = probe.New("server_damaged_store_given_up")
@@ -28,9 +28,16 @@ type faults struct {
 	stopped chan error
 }
 
+func (s storage) damage() error {
+	if damage := s.engine.Damage(); damage != nil {
+		return damage
+	}
+	return s.raft.Damage()
+}
+
 // diskFault is what the status says of the disk, if anything.
 func (inc *incarnation) diskFault() string {
-	if damage := inc.storage.engine.Damage(); damage != nil {
+	if damage := inc.storage.damage(); damage != nil {
 		return fmt.Sprintf("%v. The node rebuilds its store once all other replicas of its ranges are up to date, and a sound one serves each", damage)
 	}
 	if err := inc.storage.engine.FlushTrouble(); err != nil {
@@ -40,12 +47,12 @@ func (inc *incarnation) diskFault() string {
 }
 
 func (inc *incarnation) healDamage(ctx context.Context) {
-	for inc.storage.engine.Damage() == nil {
+	for inc.storage.damage() == nil {
 		if !pace.Sleep(ctx, faultPoll) {
 			return
 		}
 	}
-	inc.log.Error("the store is damaged, and hands its leases on", "error", inc.storage.engine.Damage())
+	inc.log.Error("the store is damaged, and hands its leases on", "error", inc.storage.damage())
 	inc.publish()
 	for failures := 1; askToGiveUp.Wait(ctx, failures); failures++ {
 		err := inc.admin.ClearToGiveUp(ctx)

@@ -3,8 +3,10 @@ package consensus
 import (
 	"fmt"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
@@ -23,6 +25,15 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 
 func (s storage) FirstIndex() (uint64, error) { return s.Base().Index + 1, nil }
 func (s storage) LastIndex() (uint64, error)  { return s.Group.LastIndex(), nil }
+
+// Entries has Raft send a snapshot in place of applied entries that are damaged, where it would panic.
+func (s storage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.Group.Entries(lo, hi, maxBytes)
+	if api.HasCode(err, api.Code_DAMAGED) && lo <= s.machine.Progress.Index {
+		return nil, raft.ErrCompacted
+	}
+	return entries, err
+}
 
 // Snapshot only names a position. The copy that is really sent is at or after it.
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {

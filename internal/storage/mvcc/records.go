@@ -110,3 +110,15 @@ func storedSpans(view lsm.View, s span.Span) (stored []span.Span, err error) {
 	}
 	return append(stored, versionBounds(s)), diskError("reading the store", cmp.Or(it.Close(), err))
 }
+
+// StrictKinds is the number of kinds whose records never outlast their range's replacement. Those of higher kinds may,
+// in a damaged store, so they must stay true for good.
+const StrictKinds = 16
+
+// strictSpans stands in for storedSpans where that cannot be read.
+func strictSpans(s span.Span) (stored []span.Span) {
+	for kind := range uint32(StrictKinds) {
+		stored = append(stored, recordBounds(kind, s))
+	}
+	return append(stored, versionBounds(s))
+}

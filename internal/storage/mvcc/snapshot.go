@@ -69,14 +69,8 @@ func (e *Engine) newStaged(s span.Span) *Staged {
 
 // Stage reads a snapshot of s up to its end. The caller must Apply or Discard it.
 func (e *Engine) Stage(r io.Reader, s span.Span) (*Staged, error) {
-	// Damage that would stop Apply had better be met while the replica still runs.
-	view := e.db.Pin()
-	_, err := storedSpans(view, s)
-	view.Close()
 	st := e.newStaged(s)
-	if err == nil {
-		err = readFrames(r, s, st.add)
-	}
+	err := readFrames(r, s, st.add)
 	if err == nil {
 		err = st.tables.Finish()
 	}
@@ -160,7 +154,7 @@ func (st *Staged) Discard() {
 
 // Apply replaces all versions and records in `replaced`, which must cover the staged span, and
 // writes the locals. It does so atomically and durably, after all earlier writes. Nothing else may
-// write to `replaced` meanwhile.
+// write to `replaced` meanwhile. Damage does not stop it, but may leave records of other than the strict kinds.
 func (st *Staged) Apply(replaced span.Span, locals ...Local) error {
 	defer st.Discard()
 	if st.spent || !replaced.Covers(st.span) {
@@ -171,10 +165,12 @@ func (st *Staged) Apply(replaced span.Span, locals ...Local) error {
 	view := e.db.Pin()
 	stored, err := storedSpans(view, replaced)
 	view.Close()
-	if err != nil {
-		return err
+	if e.MetDamage(err) {
+		stored, err = strictSpans(replaced), errNotSmall
+	} else if err == nil {
+		err = st.applySmall(replaced, stored, locals)
 	}
-	if err = st.applySmall(replaced, stored, locals); errors.Is(err, errNotSmall) {
+	if errors.Is(err, errNotSmall) {
 		if err = e.db.Patiently(st.spillAfresh); err == nil {
 			defer e.forget(replaced)
 			err = e.db.Replace(span.NewSet(append(stored, st.kinds...)...), st.tables, &e.NewBatch().setLocals(locals).b)

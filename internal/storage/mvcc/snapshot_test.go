@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -291,4 +292,26 @@ func FuzzDecodeStored(f *testing.F) {
 			require.Equal(t, stored, appendRecordKey(nil, recordKind(stored), key, id))
 		}
 	})
+}
+
+// A replica that cannot read its range gets past that only by a copy.
+func TestSnapshotReplacesWhatCannotBeRead(t *testing.T) {
+	var unreadable atomic.Bool
+	e, sender := openOn(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if unreadable.Load() && op.Kind == errorfs.OpFileReadAt {
+			return syscall.EIO
+		}
+		return nil
+	})), 30), sample(t, "sent")
+	commit(t, e, func(b *Batch) {
+		b.Put([]byte("bb"), 1, []byte("stale"))
+		b.SetRecord(StrictKinds-1, []byte("bb"), nil, []byte("stale"))
+	})
+	require.NoError(t, e.Flush())
+	want := snapshotOf(t, sender, between("b", "d"))
+	unreadable.Store(true)
+	require.NoError(t, apply(e, want, between("b", "d")))
+	unreadable.Store(false)
+	require.NotNil(t, e.Damage())
+	require.Equal(t, want, snapshotOf(t, e, between("b", "d")))
 }

@@ -2,9 +2,11 @@ package raftlog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"sort"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
@@ -135,10 +137,22 @@ func (g *Group) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 		f.index, entries[i] = lo+uint64(i), &f.entry
 		err = cmp.Or(err, f.load())
 	}
+	if api.HasCode(err, api.Code_DAMAGED) || errors.Is(err, syscall.EIO) {
+		err = api.Errorf(api.Code_DAMAGED, "the log is damaged: %v", err)
+		g.log.damage.CompareAndSwap(nil, new(err))
+	}
 	if err != nil {
 		return nil, err
 	}
 	return entries, nil
+}
+
+// Damage returns the first that a read of entries has met since Open, or nil.
+func (l *Log) Damage() error {
+	if damage := l.damage.Load(); damage != nil {
+		return *damage
+	}
+	return nil
 }
 
 func (g *Group) locate(lo, hi, maxBytes uint64) ([]fetch, error) {
