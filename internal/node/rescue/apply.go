@@ -16,10 +16,13 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 // skipped is how many replica serials and range IDs are passed over, since lost replicas may have used some.
@@ -47,14 +50,14 @@ func (p *Plan) Apply(ctx context.Context, disk vfs.FS, dir string) (err error) {
 	if err := s.shutOutLost(disk); err != nil {
 		return err
 	}
-	for _, step := range []func(context.Context, Change) error{s.replay, s.takeOver} {
-		for _, change := range p.Changes {
-			if err := errors.Join(ctx.Err(), step(ctx, change)); err != nil {
+	for _, step := range []func(context.Context, *Replica) error{s.replay, s.settle} {
+		for _, r := range p.surveys[own.Store].Replicas {
+			if err := errors.Join(ctx.Err(), step(ctx, r)); err != nil {
 				return err
 			}
 		}
 	}
-	return nil
+	return s.createEmpty()
 }
 
 func same(a, b *Survey) bool {
@@ -88,23 +91,17 @@ func (s share) shutOutLost(disk vfs.FS) error {
 	return member.Save(disk, s.store.Members, known)
 }
 
-func (s share) replay(ctx context.Context, change Change) error {
-	if change.From == nil || change.Store != s.store.Identity.Store {
+// replay applies a replica's whole log, if a change goes on from it or from one that has the same root. A survey has a
+// range before those that split from it.
+func (s share) replay(ctx context.Context, r *Replica) error {
+	if !slices.ContainsFunc(s.Changes, func(c Change) bool { return c.Store == r.Store && c.From != nil && s.rootOf(c.From) == s.rootOf(r) }) {
 		return nil
-	}
-	return s.replayRange(ctx, change.From)
-}
-
-// replayRange applies a replica's whole log, after that of the range that it splits from.
-func (s share) replayRange(ctx context.Context, r *Replica) error {
-	if r.Parent != 0 {
-		if err := s.replayRange(ctx, s.best[r.Parent]); err != nil {
-			return err
-		}
 	}
 	engine := s.store.Engine
 	m, err := replica.Load(engine.Local, r.Range().Id)
-	if err != nil {
+	if api.HasCode(err, api.Code_DAMAGED) {
+		return nil // Another replay has merged it away.
+	} else if err != nil {
 		return err
 	}
 	err = replica.Replay(s.store.Log.Group(groupOf(s.store, m)), &m, func(c *command.Command) error {
@@ -116,41 +113,105 @@ func (s share) replayRange(ctx context.Context, r *Replica) error {
 	return replica.CommitLocals(engine, replica.Locals(m))
 }
 
-func (s share) takeOver(_ context.Context, change Change) error {
-	self, engine := s.store.Identity.Store, s.store.Engine
-	if change.From == nil {
-		if change.Store != self {
-			return nil
-		}
-		return replica.CommitLocals(engine, replica.Locals(command.NewMachine(&command.State{Oldest: s.now, KnownFrom: s.now, Range: &wire.Descriptor{
-			Id: change.ID, Start: change.Span.Start, End: change.Span.End, Generation: s.generation, Pinned: true,
-			Replicas: []*wire.Replica{{Store: self, Serial: 1}}, NextSerial: 2,
-		}}, s.now)))
+// settle makes a spent replica the only one of its range, cuts new ranges out of it, or removes it.
+func (s share) settle(_ context.Context, r *Replica) error {
+	if !slices.Contains(s.spent, r) {
+		return nil
 	}
-	m, err := replica.Load(engine.Local, change.ID)
+	changes := slices.DeleteFunc(slices.Clone(s.Changes), func(c Change) bool { return c.From != r })
+	m, err := replica.Load(s.store.Engine.Local, r.Range().Id)
 	switch {
-	case change.Store != self && api.HasCode(err, api.Code_DAMAGED):
-		return nil // The range has no replica here.
+	case len(changes) == 0 && api.HasCode(err, api.Code_DAMAGED):
+		return nil // It was merged away, or is only in a log that was not replayed.
 	case err != nil:
 		return err
-	case change.Store != self:
-		return replica.RemoveStopped(engine, groupOf(s.store, m), m)
+	case len(changes) == 0:
+		return replica.RemoveStopped(s.store.Engine, s.storedGroup(r, m), m)
 	}
 	// L9: no ceiling can be asked for, but the lost holder served no read later than now.
 	m.Progress.Floor, m.Progress.Released = max(m.Progress.Floor, s.now)+1, true
 	m.State.Merge, m.State.FrozenFor = nil, 0
 	m.State.KnownFrom = m.Progress.Floor // X7: outcomes may be among the writes that it never got.
-	d := m.State.Range
-	d.Replicas = []*wire.Replica{{Store: self, Serial: change.serial()}}
-	d.Generation, d.NextSerial = s.generation, d.NextSerial+skipped
-	return s.commit(m)
-}
-
-// commit stores a range's new state. If it holds the counters of IDs, they pass any that it missed.
-func (s share) commit(m command.Machine) error {
-	lastNode := uint64(slices.Max(slices.Collect(maps.Keys(s.latest))))
 	batch := s.store.Engine.NewBatch()
 	defer batch.Close()
+	if changes[0].cut {
+		return s.cutUp(batch, r, m, changes)
+	}
+	d := m.State.Range
+	d.Replicas = []*wire.Replica{{Store: r.Store, Serial: changes[0].serial()}}
+	d.Generation, d.NextSerial = s.generation, d.NextSerial+skipped
+	if err := s.put(batch, m); err != nil {
+		return err
+	}
+	return batch.Commit()
+}
+
+// storedGroup names a replica, whose log may have ended with its own removal.
+func (s share) storedGroup(r *Replica, m command.Machine) raftlog.GroupID {
+	id := groupOf(s.store, m)
+	id.Serial = max(id.Serial, Change{Store: r.Store, From: r}.serial())
+	return id
+}
+
+// cutUp replaces a replica with new ranges of some of its keys, and then deletes the other keys.
+func (s share) cutUp(batch *mvcc.Batch, r *Replica, m command.Machine, changes []Change) error {
+	engine, whole := s.store.Engine, m.State.Range.Span()
+	m.State.Born = max(m.State.Born, m.Progress.Born)
+	var kept span.Set
+	for _, c := range changes {
+		state := m.State.CloneVT()
+		if !bytes.Equal(c.Span.Start, whole.Start) {
+			_, state = state.Split(c.Span.Start, 0, false)
+		}
+		if !bytes.Equal(c.Span.End, whole.End) {
+			state, _ = state.Split(c.Span.End, 0, false)
+		}
+		state.Range, kept = s.descriptor(c, state.Range.Pinned), append(kept, c.Span)
+		// A part that reaches past the cut could never be resolved.
+		err := engine.Records(command.PartKind, c.Span, func(key, id, value []byte) error {
+			part := &command.Part{}
+			err := part.UnmarshalVT(value)
+			if slices.ContainsFunc(part.Writes, func(w *command.Version) bool { return !c.Span.Contains(w.Key) }) {
+				batch.DeleteRecord(command.PartKind, key, id)
+			}
+			return err
+		})
+		if err := errors.Join(err, s.put(batch, command.NewMachine(state, m.Progress.Floor))); err != nil {
+			return err
+		}
+	}
+	replica.Bury(batch, s.storedGroup(r, m))
+	err := batch.Commit()
+	for _, rest := range kept.Gaps(whole) {
+		if err == nil {
+			err = engine.Remove(rest)
+		}
+	}
+	return err
+}
+
+func (s share) descriptor(c Change, pinned bool) *wire.Descriptor {
+	return &wire.Descriptor{
+		Id: c.ID, Start: c.Span.Start, End: c.Span.End, Generation: s.generation, Pinned: pinned,
+		Replicas: []*wire.Replica{{Store: c.Store, Serial: 1}}, NextSerial: 2,
+	}
+}
+
+func (s share) createEmpty() error {
+	for _, c := range s.Changes {
+		if c.From == nil && c.Store == s.store.Identity.Store {
+			m := command.NewMachine(&command.State{Oldest: s.now, KnownFrom: s.now, Range: s.descriptor(c, true)}, s.now)
+			if err := s.store.Engine.Remove(c.Span, replica.Locals(m)...); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// put stores a range's new state. If it holds the counters of IDs, they pass any that it missed.
+func (s share) put(batch *mvcc.Batch, m command.Machine) error {
+	lastNode := uint64(slices.Max(slices.Collect(maps.Keys(s.latest))))
 	for key, raise := range map[string]func(uint64) uint64{
 		string(keys.RangeCounter): func(n uint64) uint64 { return n + skipped },
 		string(keys.NodeCounter):  func(n uint64) uint64 { return max(n, lastNode) },
@@ -169,5 +230,5 @@ func (s share) commit(m command.Machine) error {
 	for _, local := range replica.Locals(m) {
 		batch.SetLocal(local)
 	}
-	return batch.Commit()
+	return nil
 }

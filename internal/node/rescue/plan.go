@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
@@ -21,6 +22,13 @@ const leap = 1 << 32
 type Plan struct {
 	// Changes are in key order.
 	Changes []Change
+	// Whole is a time as of which every transaction shows in full or not at all, outside the ranges that start empty.
+	// It is zero if no users' keys are in doubt.
+	Whole hlc.Timestamp
+	// Doubts are the unfinished writes in other ranges whose decision a changed range may have lost, in key order.
+	Doubts []Part
+	// Imports have committed after Whole. The cluster checks them by itself, unless it has lost their jobs.
+	Imports []uint64
 	// TLS, if the cluster has it, lets the plan ask the nodes whether they are running.
 	TLS *tls.Config
 
@@ -32,6 +40,8 @@ type Plan struct {
 	latest map[uint32]wire.StoreID
 	// best holds, for each range, the replica with the most advanced log.
 	best map[uint64]*Replica
+	// spent are the replicas that a change goes on from, or that are removed.
+	spent []*Replica
 }
 
 // Change makes one store the only holder of a range.
@@ -41,6 +51,9 @@ type Change struct {
 	Store wire.StoreID
 	// From is the replica to go on from. Without one, the range starts empty.
 	From *Replica
+
+	// cut says that the range is a new one, made of some or all of From's keys.
+	cut bool
 }
 
 // serial returns the one under which the store has kept the replica, whose log may end with its own removal.
@@ -53,34 +66,17 @@ func NewPlan(surveys []*Survey, lost []uint32) (*Plan, error) {
 		return nil, err
 	}
 	p.findBest()
-	var taken span.Set
-	for _, r := range p.newestFirst() {
-		d := r.Range()
-		p.generation = max(p.generation, d.Generation+leap)
-		free := taken.Gaps(d.Span())
-		if len(free) > 0 && !p.canServe(r) {
-			if parent := p.best[r.Parent]; !free[0].Equal(d.Span()) || parent != nil && p.canServe(parent) {
-				return nil, outOfStep(d.Span())
-			}
-			p.Changes = append(p.Changes, Change{ID: d.Id, Span: d.Span(), Store: r.Store, From: r})
-		}
-		if len(free) > 0 {
-			taken = span.NewSet(append(taken, d.Span())...)
-		}
-	}
-	if err := p.fill(taken.Gaps(keys.All)); err != nil {
+	pieces, gaps := p.choose()
+	p.pick(pieces)
+	if err := p.fill(gaps); err != nil {
 		return nil, err
 	}
+	p.findDoubts(pieces)
 	slices.SortFunc(p.Changes, func(a, b Change) int { return bytes.Compare(a.Span.Start, b.Span.Start) })
 	return p, nil
 }
 
 func refuse(format string, args ...any) error { return api.Errorf(api.Code_REFUSED, format, args...) }
-
-func outOfStep(s span.Span) error {
-	return refuse("the surviving replicas from key %q on are out of step with each other: start the surviving nodes, let them "+
-		"catch up for a minute and survey them again; if that does not help, restore a backup into a new cluster", keys.Bare(s.Start))
-}
 
 // admit makes sure that every node is either surveyed or said to be lost.
 func (p *Plan) admit(surveys []*Survey) error {
@@ -141,11 +137,107 @@ func (p *Plan) findBest() {
 	}
 }
 
-func (p *Plan) newestFirst() []*Replica {
-	return slices.SortedFunc(maps.Values(p.best), func(a, b *Replica) int {
-		return cmp.Or(cmp.Compare(b.Range().Generation, a.Range().Generation), cmp.Compare(a.Range().Id, b.Range().Id))
+// choose gives each key to the newest replica that has it, and returns the keys that none has. A replica that missed a
+// split, or whose range has since shrunk, may so keep only some of its keys.
+func (p *Plan) choose() (pieces []Change, gaps span.Set) {
+	var all []*Replica
+	for _, store := range p.stores() {
+		all = append(all, p.surveys[store].Replicas...)
+	}
+	slices.SortStableFunc(all, func(a, b *Replica) int {
+		return cmp.Or(firstIf(!p.overwritten(a), !p.overwritten(b)), cmp.Compare(b.Range().Generation, a.Range().Generation),
+			firstIf(p.isBest(a), p.isBest(b)), cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index))
 	})
+	var taken span.Set
+	for _, r := range all {
+		d := r.Range()
+		p.generation = max(p.generation, d.Generation+leap)
+		for _, free := range taken.Gaps(d.Span()) {
+			pieces = append(pieces, Change{ID: d.Id, Span: free, Store: r.Store, From: r, cut: !p.isBest(r) || !free.Equal(d.Span())})
+			taken = span.NewSet(append(taken, free)...)
+		}
+	}
+	return pieces, taken.Gaps(keys.All)
 }
+
+func firstIf(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+func (p *Plan) isBest(r *Replica) bool { return p.best[r.Range().Id] == r }
+
+// overwritten reports whether a replica comes from changes in a log that a later term has replaced.
+func (p *Plan) overwritten(r *Replica) bool {
+	best := p.best[r.Range().Id]
+	return best != nil && r.Range().Generation > best.Range().Generation || r.Parent != 0 && !p.isBest(r) && p.overwritten(p.parentOf(r))
+}
+
+func (p *Plan) parentOf(r *Replica) *Replica {
+	replicas := p.surveys[r.Store].Replicas
+	return replicas[slices.IndexFunc(replicas, func(other *Replica) bool { return other.Range().Id == r.Parent })]
+}
+
+// rootOf returns the stored replica whose log makes r, which may be r.
+func (p *Plan) rootOf(r *Replica) *Replica {
+	for r.Parent != 0 {
+		r = p.parentOf(r)
+	}
+	return r
+}
+
+// pick makes changes of the pieces that cannot serve as they are. A change replays or removes some replicas, so
+// the ranges that count on those must change too. It also forgets a merge, so nothing would thaw its neighbour.
+func (p *Plan) pick(pieces []Change) {
+	for more := true; more; {
+		more = false
+		pieces = slices.DeleteFunc(slices.Clone(pieces), func(c Change) bool {
+			stranded := c.From.Frozen && slices.ContainsFunc(p.Changes, func(left Change) bool { return bytes.Equal(left.Span.End, c.Span.Start) })
+			if !c.cut && !stranded && p.canServe(c.From) && !slices.ContainsFunc(p.spent, c.From.countsOn) {
+				return false
+			}
+			for _, store := range p.stores() {
+				for _, r := range p.surveys[store].Replicas {
+					if r == c.From || p.isBest(c.From) && r.Range().Id == c.ID {
+						p.spend(p.rootOf(r))
+					}
+				}
+			}
+			if c.cut {
+				c.ID = p.newID()
+			}
+			p.Changes, more = append(p.Changes, c), true
+			return true
+		})
+	}
+}
+
+// spend notes that a replica, and all that its log splits off, will not go on as they are.
+func (p *Plan) spend(r *Replica) {
+	if slices.Contains(p.spent, r) {
+		return
+	}
+	p.spent = append(p.spent, r)
+	for _, child := range p.surveys[r.Store].Replicas {
+		if child.Parent == r.Range().Id {
+			p.spend(child)
+		}
+	}
+}
+
+// countsOn reports whether another replica is, or would grow into, one of this one's range.
+func (r *Replica) countsOn(other *Replica) bool {
+	return other.Range().Span().Overlaps(r.Range().Span()) &&
+		slices.ContainsFunc(r.Descriptors, func(d *wire.Descriptor) bool { return d.ReplicaOn(other.Store) != nil })
+}
+
+// newID names the next change's range. No split takes an ID this high, and each rescue has a higher generation than the last.
+func (p *Plan) newID() uint64 { return p.generation + uint64(len(p.Changes)) }
 
 // canServe reports whether the survivors that may vote are a majority.
 func (p *Plan) canServe(r *Replica) bool {
@@ -168,12 +260,6 @@ func (r *Replica) hasMajority(counts func(wire.StoreID) bool) bool {
 
 func (r *Replica) overlaps(s span.Span) bool { return r.Descriptors[0].Span().Overlaps(s) }
 
-// holds reports whether a store survives with a replica that has some of the keys.
-func (p *Plan) holds(store wire.StoreID, s span.Span) bool {
-	survey := p.surveys[store]
-	return survey != nil && slices.ContainsFunc(survey.Replicas, func(r *Replica) bool { return r.overlaps(s) })
-}
-
 // fill plans an empty range for each span that has no replica left.
 func (p *Plan) fill(gaps span.Set) error {
 	stores := p.stores()
@@ -181,11 +267,7 @@ func (p *Plan) fill(gaps span.Set) error {
 		if !keys.Users.Covers(gap) {
 			return refuse("no replica of the cluster's own tables survives: restore a backup into a new cluster")
 		}
-		if slices.ContainsFunc(stores, func(store wire.StoreID) bool { return p.holds(store, gap) }) {
-			return outOfStep(gap)
-		}
-		// No split takes an ID this high, and each rescue has a higher generation than the last.
-		p.Changes = append(p.Changes, Change{ID: p.generation + uint64(i), Span: gap, Store: stores[i%len(stores)]})
+		p.Changes = append(p.Changes, Change{ID: p.newID(), Span: gap, Store: stores[i%len(stores)]})
 	}
 	return nil
 }

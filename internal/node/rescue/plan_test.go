@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
@@ -70,24 +71,28 @@ func TestPlans(t *testing.T) {
 			on(1, 4, 1, "", "", 1, 2, 3).then(on(1, 4, 2, "", "m", 1, 2, 3)), on(1, 9, 2, "m", "", 1, 2, 3).with(splitOff),
 			on(2, 4, 1, "", "", 1, 2, 3).with(func(r *Replica) { r.Term++ }),
 		}, ""},
-		"keys with no replica start empty":         {[]*Replica{on(2, 4, 2, "", "m", 2, 3, 4)}, "4 on 2;empty on 1;"},
-		"a replica that missed a split is not cut": {[]*Replica{on(1, 4, 1, "", "", 1, 3, 4), on(2, 9, 5, "m", "", 2, 3, 4)}, "out of step"},
+		"keys with no replica start empty":     {[]*Replica{on(2, 4, 2, "", "m", 2, 3, 4)}, "4 on 2;empty on 1;"},
+		"a replica that missed a split is cut": {[]*Replica{on(1, 4, 1, "", "", 1, 3, 4), on(2, 9, 5, "m", "", 2, 3, 4)}, "cut on 1;9 on 2;"},
+		"a replica is cut on both sides of a newer range": {
+			[]*Replica{on(1, 4, 1, "", "", 1, 3, 4), on(2, 9, 5, "g", "m", 2, 3, 4)}, "cut on 1;9 on 2;cut on 1;",
+		},
+		"a range that is frozen for one that changes is thawed": {[]*Replica{
+			on(1, 4, 1, "", "m", 1, 3, 4), on(1, 9, 2, "m", "", 1, 2, 3).with(func(r *Replica) { r.Frozen = true }), on(2, 9, 2, "m", "", 1, 2, 3),
+		}, "4 on 1;9 on 1;"},
 		"keys that a lagging replica has are not emptied": {
-			[]*Replica{on(1, 4, 1, "", "", 1, 2, 3), on(2, 4, 2, "", "m", 1, 2, 3)}, "out of step",
+			[]*Replica{on(1, 4, 1, "", "", 1, 2, 3), on(2, 4, 2, "", "m", 1, 2, 3)}, "4 on 2;cut on 1;",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			plan, err := NewPlan(surveysOf(c.replicas...), []uint32{3, 4, 5})
-			if c.want == "out of step" {
-				require.ErrorContains(t, err, c.want)
-				return
-			}
 			require.NoError(t, err)
 			got := ""
 			for _, change := range plan.Changes {
 				name := fmt.Sprint(change.ID)
 				if change.From == nil {
 					name = "empty"
+				} else if change.cut {
+					name = "cut"
 				}
 				got += fmt.Sprintf("%s on %d;", name, change.Store)
 			}
@@ -107,15 +112,34 @@ func TestSurveysMustAccountForEveryNode(t *testing.T) {
 		"different clusters":   {[]uint32{3, 4, 5}, func(s *Survey) { s.Cluster++ }},
 		"has format 3":         {[]uint32{3, 4, 5}, func(s *Survey) { s.Version++ }},
 		"started afresh":       {[]uint32{3, 4, 5}, func(s *Survey) { s.Members[0] = wire.NewStoreID(1, 1) }},
-		"own tables": {[]uint32{3, 4}, func(s *Survey) {
-			s.Removed, s.Replicas[0].Range().End, s.Replicas[0].Index = []wire.StoreID{5}, keys.Txns.Start, 9
-		}},
 	} {
 		surveys := surveysOf()
 		c.change(surveys[1])
 		_, err := NewPlan(surveys, c.lost)
 		require.ErrorContains(t, err, want)
 	}
+}
+
+func TestNoPlanLacksTheClustersOwnTables(t *testing.T) {
+	surveys := surveysOf()
+	for _, s := range surveys {
+		s.Removed, s.Replicas[0].Range().End = []wire.StoreID{5}, keys.Txns.Start
+	}
+	_, err := NewPlan(surveys, []uint32{3, 4})
+	require.ErrorContains(t, err, "own tables")
+}
+
+func TestPlanSaysHowFarTheLossReaches(t *testing.T) {
+	user := func(key string) []byte { return keys.User([]byte(key)) }
+	surveys := surveysOf(on(1, 4, 1, "", "m", 1, 3, 4).with(func(r *Replica) { r.Floor = 50 }), on(1, 9, 1, "m", "", 1, 2, 3), on(2, 9, 1, "m", "", 1, 2, 3))
+	surveys[1].Commits = map[uint64]hlc.Timestamp{7: 30, 8: 60}
+	doubted := Part{Anchor: user("a"), Vote: 41, Writes: [][]byte{user("x")}}
+	surveys[0].Parts = []Part{{Anchor: user("y"), Vote: 20, Writes: [][]byte{user("z")}}, doubted}
+	plan, err := NewPlan(surveys, []uint32{3, 4, 5})
+	require.NoError(t, err)
+	require.EqualValues(t, 40, plan.Whole)
+	require.Equal(t, []Part{doubted}, plan.Doubts)
+	require.Equal(t, []uint64{8}, plan.Imports)
 }
 
 // A node cannot start with a replica that has no serial.

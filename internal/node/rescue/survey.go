@@ -8,12 +8,14 @@ package rescue
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/ranges/command"
@@ -33,6 +35,19 @@ type Survey struct {
 	// Addresses are where it last knew the members to be.
 	Addresses []string
 	Replicas  []*Replica
+	// Parts are those that write users' keys, and that the replicas' logs leave unresolved.
+	Parts []Part
+	// Commits has the timestamps of the imports that its replicas know to have committed.
+	Commits map[uint64]hlc.Timestamp
+
+	parts map[string]Part
+}
+
+// Part is one range's share of a transaction that another range decides.
+type Part struct {
+	Anchor []byte
+	Vote   hlc.Timestamp `json:",string"`
+	Writes [][]byte
 }
 
 // Replica is one replica as it would be after applying its whole log.
@@ -45,6 +60,10 @@ type Replica struct {
 	Term, Index uint64
 	// Written is at or above its last write.
 	Written hlc.Timestamp `json:",string"`
+	// Floor is below every write that it may have missed, but for those of its parts.
+	Floor hlc.Timestamp `json:",string"`
+	// Frozen says that it waits to be merged into the range on its left.
+	Frozen bool
 	// Imports are those whose outcome it does not know.
 	Imports []uint64
 }
@@ -63,7 +82,7 @@ func Take(disk vfs.FS, dir string) (_ *Survey, err error) {
 }
 
 func take(disk vfs.FS, store *server.Stopped) (*Survey, error) {
-	s := &Survey{Version: surveyVersion, Cluster: store.Identity.Cluster, Store: store.Identity.Store}
+	s := &Survey{Version: surveyVersion, Cluster: store.Identity.Cluster, Store: store.Identity.Store, Commits: map[uint64]hlc.Timestamp{}, parts: map[string]Part{}}
 	known, err := member.Load(disk, store.Members)
 	if err != nil {
 		return nil, err
@@ -74,6 +93,9 @@ func take(disk vfs.FS, store *server.Stopped) (*Survey, error) {
 		} else if m.Address != "" {
 			s.Addresses = append(s.Addresses, m.Address)
 		}
+	}
+	if err := store.Engine.Records(command.PartKind, keys.Users, s.notePart); err != nil {
+		return nil, err
 	}
 	ids, err := replica.Stored(store.Engine)
 	if err != nil {
@@ -87,6 +109,9 @@ func take(disk vfs.FS, store *server.Stopped) (*Survey, error) {
 		if err != nil {
 			return nil, err
 		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.parts)) {
+		s.Parts = append(s.Parts, s.parts[name])
 	}
 	// The member table is saved only now and then.
 	for _, r := range s.Replicas {
@@ -106,18 +131,43 @@ func (s *Survey) add(store *server.Stopped, m command.Machine, parent uint64) er
 		if d := m.State.Range; d.Generation != r.Range().Generation {
 			r.Descriptors = append(r.Descriptors, d)
 		}
+		for _, record := range c.Records {
+			if record.Kind == command.PartKind && keys.Users.Contains(record.Key) {
+				if err := s.notePart(record.Key, record.Id, record.Value); err != nil {
+					return err
+				}
+			}
+		}
 		if c.Right == nil {
 			return nil
 		}
 		return s.add(store, command.NewMachine(c.Right, c.Timestamp), r.Range().Id)
 	})
-	r.Term, r.Index, r.Written = m.Progress.Term, m.Progress.Index, m.Progress.Written
+	r.Term, r.Index, r.Written, r.Floor = m.Progress.Term, m.Progress.Index, m.Progress.Written, m.Progress.Floor
+	r.Frozen = m.State.FrozenFor != 0
 	for _, imp := range m.State.Imports {
 		if imp.Undecided() {
 			r.Imports = append(r.Imports, imp.Id)
+		} else if at := m.State.Committed(imp.Id); at != 0 {
+			s.Commits[imp.Id] = at
 		}
 	}
 	return err
+}
+
+// notePart takes a part's record or, if that is empty, its removal.
+func (s *Survey) notePart(key, id, value []byte) error {
+	name, stored := string(id)+string(key), &command.Part{}
+	if err := stored.UnmarshalVT(value); err != nil || len(stored.Writes) == 0 {
+		delete(s.parts, name)
+		return err
+	}
+	part := Part{Anchor: stored.Id.GetAnchor(), Vote: stored.Vote}
+	for _, w := range stored.Writes {
+		part.Writes = append(part.Writes, w.Key)
+	}
+	s.parts[name] = part
+	return nil
 }
 
 func groupOf(store *server.Stopped, m command.Machine) raftlog.GroupID {

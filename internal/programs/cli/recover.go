@@ -133,5 +133,20 @@ func (a *app) printPlan(plan *rescue.Plan) error {
 			return err
 		}
 	}
-	return t.flush()
+	if err := t.flush(); err != nil {
+		return err
+	}
+	for _, part := range plan.Doubts {
+		for _, key := range part.Writes {
+			a.logf("the key %q, of another range, may lose its last write: one of these ranges decided that", keys.Bare(key))
+		}
+	}
+	if len(plan.Imports) > 0 {
+		a.logf("the imports %v may show in part: once the nodes have started, check with 'waybill job show' that each has succeeded", plan.Imports)
+	}
+	if plan.Whole != 0 {
+		a.logf("later transactions may show in part, in any range, but all are whole as of %s: 'waybill revert --to %d' can go back to then",
+			showTime(waybill.Timestamp(plan.Whole)), plan.Whole)
+	}
+	return nil
 }

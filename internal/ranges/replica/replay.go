@@ -59,3 +59,10 @@ func WriteStopped(ctx context.Context, engine *mvcc.Engine, m command.Machine, c
 func RemoveStopped(engine *mvcc.Engine, id raftlog.GroupID, m command.Machine) error {
 	return engine.Remove(m.State.Range.Span(), tombstoneLocals(id)...)
 }
+
+// Bury has a batch end a replica, and leave its rows.
+func Bury(batch *mvcc.Batch, id raftlog.GroupID) {
+	for _, local := range tombstoneLocals(id) {
+		batch.SetLocal(local)
+	}
+}

@@ -1,0 +1,47 @@
+package rescue
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+)
+
+// findDoubts says how far the loss reaches. Whatever a replica lacks lies above its floor (L6), unless it comes from one of
+// its parts. A part elsewhere is dropped if its anchor has lost the decision, which lay at or above its vote (X2).
+func (p *Plan) findDoubts(pieces []Change) {
+	lower := func(to hlc.Timestamp) { p.Whole = min(cmp.Or(p.Whole, to), to) }
+	for _, c := range p.Changes {
+		if c.From != nil && keys.Users.Covers(c.Span) {
+			lower(max(c.From.Floor, 1))
+		}
+	}
+	changed := func(key []byte) bool {
+		return slices.ContainsFunc(p.Changes, func(c Change) bool { return c.Span.Contains(key) })
+	}
+	for _, piece := range pieces {
+		for _, part := range p.surveys[piece.Store].Parts {
+			if !slices.ContainsFunc(part.Writes, piece.Span.Contains) {
+				continue
+			}
+			here := changed(piece.Span.Start)
+			if here || changed(part.Anchor) {
+				lower(part.Vote - 1)
+			}
+			if !here && changed(part.Anchor) {
+				p.Doubts = append(p.Doubts, part)
+			}
+		}
+	}
+	for _, s := range p.surveys {
+		for id, at := range s.Commits {
+			if p.Whole != 0 && at > p.Whole {
+				p.Imports = append(p.Imports, id)
+			}
+		}
+	}
+	p.Imports = slices.Compact(slices.Sorted(slices.Values(p.Imports)))
+	slices.SortFunc(p.Doubts, func(a, b Part) int { return bytes.Compare(a.Writes[0], b.Writes[0]) })
+}
