@@ -1039,6 +1039,8 @@ type Get struct {
 	Claim     *Claim `protobuf:"bytes,4,opt,name=claim,proto3" json:"claim,omitempty"`
 	// With a lock, and of the present: the read may see a commit that is not yet durable.
 	Early bool `protobuf:"varint,5,opt,name=early,proto3" json:"early,omitempty"`
+	// If not zero, nothing is read, and this owner's locks on the key and on the range's pages last anew.
+	Renews uint64 `protobuf:"fixed64,6,opt,name=renews,proto3" json:"renews,omitempty"`
 	// If not zero, the longest value that the sender has memory for.
 	Room          uint32 `protobuf:"varint,15,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1108,6 +1110,13 @@ func (x *Get) GetEarly() bool {
 		return x.Early
 	}
 	return false
+}
+
+func (x *Get) GetRenews() uint64 {
+	if x != nil {
+		return x.Renews
+	}
+	return 0
 }
 
 func (x *Get) GetRoom() uint32 {
@@ -1810,7 +1819,8 @@ type Attempt struct {
 	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// When this attempt began.
 	Born uint64 `protobuf:"fixed64,2,opt,name=born,proto3" json:"born,omitempty"`
-	// When the first attempt began. Of two attempts that need the same keys, the younger yields.
+	// When the transaction began or, if that is earlier, just before any that it may wait for at its anchor.
+	// Only an older attempt waits for its parts. A younger one yields.
 	Priority      uint64 `protobuf:"fixed64,3,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2002,7 +2012,11 @@ type Prepare struct {
 	Attempt *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Txn     *Txn                   `protobuf:"bytes,3,opt,name=txn,proto3" json:"txn,omitempty"`
 	// A part that writes nothing may vote before it is durable.
-	MayVoteEarly  bool `protobuf:"varint,4,opt,name=may_vote_early,json=mayVoteEarly,proto3" json:"may_vote_early,omitempty"`
+	MayVoteEarly bool `protobuf:"varint,4,opt,name=may_vote_early,json=mayVoteEarly,proto3" json:"may_vote_early,omitempty"`
+	// The transaction's age, if that is not Attempt.priority.
+	Since uint64 `protobuf:"fixed64,5,opt,name=since,proto3" json:"since,omitempty"`
+	// The transaction has no other part and no place at its anchor, so it may wait for an older one.
+	Alone         bool `protobuf:"varint,6,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2061,6 +2075,20 @@ func (x *Prepare) GetTxn() *Txn {
 func (x *Prepare) GetMayVoteEarly() bool {
 	if x != nil {
 		return x.MayVoteEarly
+	}
+	return false
+}
+
+func (x *Prepare) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Prepare) GetAlone() bool {
+	if x != nil {
+		return x.Alone
 	}
 	return false
 }
@@ -2185,7 +2213,9 @@ type Settle struct {
 	// Ask about, and bar, this attempt alone. The answer is a timestamp or ABORTED.
 	Attempt *Attempt `protobuf:"bytes,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// With a caller's own ID that has no outcome, ask about, and bar, only the copies with this Commit.began.
-	Began         uint64 `protobuf:"fixed64,4,opt,name=began,proto3" json:"began,omitempty"`
+	Began uint64 `protobuf:"fixed64,4,opt,name=began,proto3" json:"began,omitempty"`
+	// With an attempt, and without bar: bar it only if it began under an earlier lease, whose node coordinates it.
+	BarOrphan     bool `protobuf:"varint,5,opt,name=bar_orphan,json=barOrphan,proto3" json:"bar_orphan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2246,6 +2276,13 @@ func (x *Settle) GetBegan() uint64 {
 		return x.Began
 	}
 	return 0
+}
+
+func (x *Settle) GetBarOrphan() bool {
+	if x != nil {
+		return x.BarOrphan
+	}
+	return false
 }
 
 // Export reads a page of the versions in (start, end], and counts as a read at end.
@@ -3094,14 +3131,15 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x16\n" +
 	"\x06import\x18\n" +
-	" \x01(\x06R\x06import\"\xc0\x01\n" +
+	" \x01(\x06R\x06import\"\xd8\x01\n" +
 	"\x03Get\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0funcertain_until\x18\x02 \x01(\x06R\x0euncertainUntil\x12\x1d\n" +
 	"\n" +
 	"lock_owner\x18\x03 \x01(\x06R\tlockOwner\x12)\n" +
 	"\x05claim\x18\x04 \x01(\v2\x13.waybill.wire.ClaimR\x05claim\x12\x14\n" +
-	"\x05early\x18\x05 \x01(\bR\x05early\x12\x12\n" +
+	"\x05early\x18\x05 \x01(\bR\x05early\x12\x16\n" +
+	"\x06renews\x18\x06 \x01(\x06R\x06renews\x12\x12\n" +
 	"\x04room\x18\x0f \x01(\rR\x04room\"\x85\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05since\x12\x1c\n" +
@@ -3175,23 +3213,27 @@ const file_api_wire_request_proto_rawDesc = "" +
 	" \x01(\x06R\fmaxTimestamp\x12\x14\n" +
 	"\x05parts\x18\x06 \x03(\fR\x05parts\x12)\n" +
 	"\x10condition_failed\x18\a \x01(\bR\x0fconditionFailed\x12+\n" +
-	"\aresults\x18\b \x03(\v2\x11.waybill.wire.RowR\aresults\"\xaa\x01\n" +
+	"\aresults\x18\b \x03(\v2\x11.waybill.wire.RowR\aresults\"\xd6\x01\n" +
 	"\aPrepare\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12/\n" +
 	"\aattempt\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12#\n" +
 	"\x03txn\x18\x03 \x01(\v2\x11.waybill.wire.TxnR\x03txn\x12$\n" +
-	"\x0emay_vote_early\x18\x04 \x01(\bR\fmayVoteEarly\"A\n" +
+	"\x0emay_vote_early\x18\x04 \x01(\bR\fmayVoteEarly\x12\x14\n" +
+	"\x05since\x18\x05 \x01(\x06R\x05since\x12\x14\n" +
+	"\x05alone\x18\x06 \x01(\bR\x05alone\"A\n" +
 	"\aResolve\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"`\n" +
 	"\x06Finish\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x121\n" +
-	"\bresolved\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\bresolved\"\x86\x01\n" +
+	"\bresolved\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\bresolved\"\xa5\x01\n" +
 	"\x06Settle\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12\x10\n" +
 	"\x03bar\x18\x02 \x01(\bR\x03bar\x12/\n" +
 	"\aattempt\x18\x03 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12\x14\n" +
-	"\x05began\x18\x04 \x01(\x06R\x05began\"\xe3\x01\n" +
+	"\x05began\x18\x04 \x01(\x06R\x05began\x12\x1d\n" +
+	"\n" +
+	"bar_orphan\x18\x05 \x01(\bR\tbarOrphan\"\xe3\x01\n" +
 	"\x06Export\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x06R\x03end\x12\x1c\n" +
