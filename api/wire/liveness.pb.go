@@ -114,10 +114,6 @@ type SupportRequest struct {
 	Lineage *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The answer may wait for the receiver's own next request.
 	Patient bool `protobuf:"varint,5,opt,name=patient,proto3" json:"patient,omitempty"`
-	// The requester's LivenessNote.ticks.
-	Ticks uint64 `protobuf:"varint,6,opt,name=ticks,proto3" json:"ticks,omitempty"`
-	// Some of the requester's replicas do not count yet, so the answer should fill in watched_since and old_disks.
-	Unvouched bool `protobuf:"varint,7,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	// The requester has not heard the receiver lately. It asks for a sign of life, and for no support.
 	Probe bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
 	// The nanoseconds that the requester's last write took.
@@ -193,20 +189,6 @@ func (x *SupportRequest) GetPatient() bool {
 	return false
 }
 
-func (x *SupportRequest) GetTicks() uint64 {
-	if x != nil {
-		return x.Ticks
-	}
-	return 0
-}
-
-func (x *SupportRequest) GetUnvouched() bool {
-	if x != nil {
-		return x.Unvouched
-	}
-	return false
-}
-
 func (x *SupportRequest) GetProbe() bool {
 	if x != nil {
 		return x.Probe
@@ -241,11 +223,7 @@ type SupportAnswer struct {
 	// The sender remembers writes that the requester's disk lacks. Nothing is granted.
 	Stale bool `protobuf:"varint,6,opt,name=stale,proto3" json:"stale,omitempty"`
 	// At least this many nanoseconds passed between the request's arrival and the reading of wall.
-	Held int64 `protobuf:"varint,7,opt,name=held,proto3" json:"held,omitempty"`
-	// The sender was in touch with the requester until each of its stops, from the run with this count of starts on.
-	WatchedSince uint64 `protobuf:"varint,8,opt,name=watched_since,json=watchedSince,proto3" json:"watched_since,omitempty"`
-	// The stores that the sender has found to have old disks.
-	OldDisks      []uint32 `protobuf:"varint,9,rep,packed,name=old_disks,json=oldDisks,proto3" json:"old_disks,omitempty"`
+	Held          int64 `protobuf:"varint,7,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,26 +307,10 @@ func (x *SupportAnswer) GetHeld() int64 {
 	return 0
 }
 
-func (x *SupportAnswer) GetWatchedSince() uint64 {
-	if x != nil {
-		return x.WatchedSince
-	}
-	return 0
-}
-
-func (x *SupportAnswer) GetOldDisks() []uint32 {
-	if x != nil {
-		return x.OldDisks
-	}
-	return nil
-}
-
 // Lineage lists a disk's recent earlier incarnations, oldest first.
 type Lineage struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Ends  []*LogPosition         `protobuf:"bytes,1,rep,name=ends,proto3" json:"ends,omitempty"`
-	// The disk's LivenessNote.ticks when the last of them ended.
-	Ticks         uint64 `protobuf:"varint,2,opt,name=ticks,proto3" json:"ticks,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ends          []*LogPosition         `protobuf:"bytes,1,rep,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,13 +350,6 @@ func (x *Lineage) GetEnds() []*LogPosition {
 		return x.Ends
 	}
 	return nil
-}
-
-func (x *Lineage) GetTicks() uint64 {
-	if x != nil {
-		return x.Ticks
-	}
-	return 0
 }
 
 // LogPosition is a position that a store's log reached in one incarnation.
@@ -461,10 +416,6 @@ type LivenessNote struct {
 	// The store shared ranges with others.
 	Accompanied bool            `protobuf:"varint,5,opt,name=accompanied,proto3" json:"accompanied,omitempty"`
 	Peers       []*PeerPosition `protobuf:"bytes,6,rep,name=peers,proto3" json:"peers,omitempty"`
-	// How many ticks the disk has seen, in all its incarnations.
-	Ticks uint64 `protobuf:"varint,7,opt,name=ticks,proto3" json:"ticks,omitempty"`
-	// The count of starts of the last incarnation in which all the store's replicas were vouched for.
-	Vouched uint64 `protobuf:"varint,8,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	// The count of starts of the last incarnation that all its peers checked.
 	Checked uint64 `protobuf:"varint,9,opt,name=checked,proto3" json:"checked,omitempty"`
 	// The store that must check the disk before any replica on it takes part in its range.
@@ -545,20 +496,6 @@ func (x *LivenessNote) GetPeers() []*PeerPosition {
 		return x.Peers
 	}
 	return nil
-}
-
-func (x *LivenessNote) GetTicks() uint64 {
-	if x != nil {
-		return x.Ticks
-	}
-	return 0
-}
-
-func (x *LivenessNote) GetVouched() uint64 {
-	if x != nil {
-		return x.Vouched
-	}
-	return 0
 }
 
 func (x *LivenessNote) GetChecked() uint64 {
@@ -653,20 +590,18 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
 	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\x12-\n" +
-	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xad\x02\n" +
+	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\x85\x02\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
 	"\x06wanted\x18\x03 \x01(\bR\x06wanted\x12/\n" +
 	"\alineage\x18\x04 \x01(\v2\x15.waybill.wire.LineageR\alineage\x12\x18\n" +
 	"\apatient\x18\x05 \x01(\bR\apatient\x12\x14\n" +
-	"\x05ticks\x18\x06 \x01(\x04R\x05ticks\x12\x1c\n" +
-	"\tunvouched\x18\a \x01(\bR\tunvouched\x12\x14\n" +
 	"\x05probe\x18\b \x01(\bR\x05probe\x12\x1d\n" +
 	"\n" +
 	"write_time\x18\t \x01(\x03R\twriteTime\x12!\n" +
 	"\fweighs_doubt\x18\n" +
-	" \x01(\bR\vweighsDoubt\"\xf1\x01\n" +
+	" \x01(\bR\vweighsDoubtJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xbb\x01\n" +
 	"\rSupportAnswer\x12\x1c\n" +
 	"\trequester\x18\x01 \x01(\x06R\trequester\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x14\n" +
@@ -674,28 +609,24 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\aceiling\x18\x04 \x01(\x06R\aceiling\x12\x12\n" +
 	"\x04wall\x18\x05 \x01(\x06R\x04wall\x12\x14\n" +
 	"\x05stale\x18\x06 \x01(\bR\x05stale\x12\x12\n" +
-	"\x04held\x18\a \x01(\x03R\x04held\x12#\n" +
-	"\rwatched_since\x18\b \x01(\x04R\fwatchedSince\x12\x1b\n" +
-	"\told_disks\x18\t \x03(\rR\boldDisks\"N\n" +
+	"\x04held\x18\a \x01(\x03R\x04heldJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\">\n" +
 	"\aLineage\x12-\n" +
-	"\x04ends\x18\x01 \x03(\v2\x19.waybill.wire.LogPositionR\x04ends\x12\x14\n" +
-	"\x05ticks\x18\x02 \x01(\x04R\x05ticks\"K\n" +
+	"\x04ends\x18\x01 \x03(\v2\x19.waybill.wire.LogPositionR\x04endsJ\x04\b\x02\x10\x03\"K\n" +
 	"\vLogPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xe3\x02\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xbf\x02\n" +
 	"\fLivenessNote\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12/\n" +
 	"\alineage\x18\x03 \x01(\v2\x15.waybill.wire.LineageR\alineage\x12\x14\n" +
 	"\x05bound\x18\x04 \x01(\x06R\x05bound\x12 \n" +
 	"\vaccompanied\x18\x05 \x01(\bR\vaccompanied\x120\n" +
-	"\x05peers\x18\x06 \x03(\v2\x1a.waybill.wire.PeerPositionR\x05peers\x12\x14\n" +
-	"\x05ticks\x18\a \x01(\x04R\x05ticks\x12\x18\n" +
-	"\avouched\x18\b \x01(\x04R\avouched\x12\x18\n" +
+	"\x05peers\x18\x06 \x03(\v2\x1a.waybill.wire.PeerPositionR\x05peers\x12\x18\n" +
 	"\achecked\x18\t \x01(\x04R\achecked\x12\x18\n" +
 	"\avoucher\x18\n" +
 	" \x01(\rR\avoucher\x12\x18\n" +
-	"\astopped\x18\v \x01(\x06R\astopped\"b\n" +
+	"\astopped\x18\v \x01(\x06R\astoppedJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"b\n" +
 	"\fPeerPosition\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +

@@ -133,15 +133,27 @@ func nextLife(known *wire.Registration, req *wire.JoinRequest) (wire.StoreID, er
 	return wire.NewStoreID(number, life+1), nil
 }
 
-// Register records where a running store listens, so that an empty disk there is recognised.
-func Register(ctx context.Context, db *kv.DB, store wire.StoreID, address string) error {
+// Register records where a running store listens, so that an empty disk there is recognised. It changes nothing
+// unless a peer has accepted the store, which may otherwise be a copy at another node's address.
+func Register(ctx context.Context, db *kv.DB, store wire.StoreID, address string, accepted func() bool) error {
 	_, err := db.Update(ctx, func(tx *kv.Tx) error {
 		r := registry{tx}
 		old, err := r.read(wire.NodeOf(store))
-		if err != nil || (old != nil && (old.Store != store || old.Address == address)) {
+		if err != nil || old != nil && old.Store != store {
 			return err
 		}
-		return r.write(old, &wire.Registration{Store: store, Address: address})
+		next := &wire.Registration{Store: store, Address: address}
+		if old.GetAddress() == address {
+			// Another node may have had the address meanwhile.
+			if owner, err := r.number(addressKey(address)); err != nil || owner == wire.NodeOf(store) {
+				return err
+			}
+			next.Nonce = old.Nonce
+		}
+		if old != nil && !accepted() {
+			return api.Errorf(api.Code_UNAVAILABLE, "no other node has checked this one's disk yet")
+		}
+		return r.write(old, next)
 	})
 	return err
 }

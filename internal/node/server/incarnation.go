@@ -179,7 +179,7 @@ func (inc *incarnation) close() error {
 
 func (inc *incarnation) register(ctx context.Context) {
 	for range (retry.Policy{First: time.Second, Max: 2 * time.Second}).Attempts(ctx) {
-		err := enrol.Register(ctx, inc.db, inc.identity.Store, inc.cfg.Advertise)
+		err := enrol.Register(ctx, inc.db, inc.identity.Store, inc.cfg.Advertise, inc.liveness.Accepted)
 		if err == nil {
 			close(inc.registered)
 			return

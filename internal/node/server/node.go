@@ -110,7 +110,10 @@ func (n *Node) begin() (err error) {
 	case identity.Retired:
 		err = errRetired
 	default:
-		if err = n.upgrade(identity); err == nil {
+		if err = n.checkNoTwin(identity); err == nil {
+			err = n.upgrade(identity)
+		}
+		if err == nil {
 			err = n.beginIncarnation(identity)
 		}
 	}

@@ -56,10 +56,21 @@ func (k *seenPosition) echo() *wire.LogPosition {
 	return &wire.LogPosition{Incarnation: k.incarnation, Position: k.position.Load()}
 }
 
-// outrun reports whether a peer has heard this very incarnation say more than it knows, as after a machine is resumed from
-// an image with its memory.
+// outrun reports whether a peer knows more of this store than it does itself. It may have been resumed from an image with its
+// memory, or a copy of it may have started elsewhere, and then the answers to its own requests tell it nothing or go astray.
 func (m *machine) outrun(now instant, echo *wire.LogPosition) bool {
-	return echo.GetIncarnation() == m.incarnation && echo.Position > now.position
+	if echo == nil {
+		return false
+	}
+	if echo.Incarnation == m.incarnation {
+		return echo.Position > now.position
+	}
+	return !newSeenPosition(echo.Incarnation, echo.Position).within(m.lineage.Ends)
+}
+
+// accepted reports whether a peer has checked this incarnation, or there is none to ask.
+func (m *machine) accepted() bool {
+	return slices.ContainsFunc(m.peers, (*peer).checked) || !slices.ContainsFunc(m.peers, func(p *peer) bool { return p.wanted })
 }
 
 // trimLineage spares the last incarnation that all peers checked, and those after it: a peer's knowledge may be of any of them.

@@ -249,6 +249,12 @@ func (t *Table) Admit(from wire.StoreID, incarnation, position uint64) bool {
 	return v.seen.note(incarnation, position) && v.admitted
 }
 
+// Accepted reports whether some peer has checked this store's disk (R4), or the store has no peers.
+func (t *Table) Accepted() (accepted bool) {
+	t.step(func(instant) { accepted = t.machine.accepted() && !t.machine.stale })
+	return accepted
+}
+
 // FoundOld says that a peer has proved in another way that this disk has lost writes.
 func (t *Table) FoundOld(by wire.StoreID) {
 	t.step(func(instant) {

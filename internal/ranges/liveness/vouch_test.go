@@ -115,6 +115,17 @@ func TestWhoVouchesForARestart(t *testing.T) {
 	}
 }
 
+// R4: a copy of the disk has started elsewhere, and its peers have gone over to that.
+func TestStoreWhoseCopyWasAcceptedStops(t *testing.T) {
+	w := newWorld(t, 0, 2)
+	s, peer := w.stores[0], w.stores[1]
+	peer.m.peer(s.id).seen = newSeenPosition(newIncarnation(s.m.incarnation, 1), s.disk.position)
+	w.input(s, func(now instant) {
+		s.m.receive(now, peer.id, &wire.Heartbeat{Incarnation: peer.m.incarnation, Echo: peer.m.peer(s.id).seen.echo()})
+	})
+	require.True(t, s.stale)
+}
+
 // R4: the machine is resumed from an image, with its memory, so its incarnation is the one that its peers know.
 func TestStoreThatWentBackWithItsMemoryStops(t *testing.T) {
 	w := newWorld(t, 0, 3)

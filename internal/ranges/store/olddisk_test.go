@@ -107,6 +107,24 @@ func TestOldDiskThatNoPeerCanTellLosesNothing(t *testing.T) {
 	})
 }
 
+// R6.
+func TestTwoOldDisksLoseNothingThatTheThirdHas(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Must(Put("k", "old"))
+		time.Sleep(2*time.Second + 50*time.Millisecond)
+		second, third := c.CopyDisk(2), c.CopyDisk(3)
+		c.Must(Put("k", "acknowledged"))
+		c.Crash(1)
+		second()
+		third()
+		c.Restart(2)
+		c.Restart(3)
+		requireWait(c, 2)
+		c.Restart(1)
+		requireAcknowledged(c)
+	})
+}
+
 // R6: a leader replies once its own sync is done, whose position no message has carried. With a flipped bit, that frame
 // passes for a torn write.
 func TestFlippedBitInALeadersLastFrameLosesNothing(t *testing.T) {

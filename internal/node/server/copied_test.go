@@ -1,0 +1,60 @@
+package server_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/cluster/enrol"
+	"github.com/tallowmere/waybill/internal/node/server"
+)
+
+// savedCopy copies a node's disk once that has the node's own address.
+func (c cluster) savedCopy(from, to int) {
+	c.Restart(from)
+	c.awaitHealthy()
+	c.SetDisk(to, c.CopyDisk(from))
+}
+
+func TestCopyOfARunningStoreDoesNotStart(t *testing.T) {
+	for name, nodes := range map[string]int{"of one node": 1, "of three": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, nodes)
+			c.put("v")
+			spare := c.Add()
+			c.savedCopy(0, spare)
+			_, err := server.Start(c.Config(spare))
+			require.ErrorContains(t, err, "is a copy of node 1's, which is running at "+c.Endpoints()[0])
+			c.requireValue("v")
+		})
+	}
+}
+
+// A copy of node 1's store that its peers refuse can still reach the cluster's tables, as any client can.
+func TestStoreThatNoPeerAcceptsTakesNoAddress(t *testing.T) {
+	c := start(t, 3)
+	require.Error(t, enrol.Register(c.ctx, c.KV(0), 1, c.Endpoints()[1], func() bool { return false }))
+	c.Wipe(1)
+	c.Launch(1)
+	c.awaitLife(1, 1)
+}
+
+// Node 2 runs for a while at the address of node 3, which is down. Both return to their own, and node 3 later loses its disk.
+func TestEmptyDiskIsRecognisedAtAnAddressThatWasBorrowed(t *testing.T) {
+	c := start(t, 3)
+	two, three := c.Disk(1), c.Disk(2)
+	c.Stop(2)
+	c.Stop(1)
+	c.SetDisk(2, two)
+	c.Restart(2)
+	c.SetDisk(2, three)
+	c.Launch(1)
+	c.Restart(2)
+	c.AwaitReady(1)
+	c.awaitHealthy()
+
+	c.Wipe(2)
+	c.Restart(2)
+	require.Equal(t, wire.NewStoreID(3, 1), c.Node(2).Store())
+}
