@@ -104,7 +104,9 @@ func AppendInFlight(batch []byte, calls int) []byte {
 }
 
 // Split is UnmarshalVT, except that the gets point into the frame and have been checked for ParseGet.
-func (b *RequestBatch) Split(frame []byte) error {
+// It leaves out, undecoded, the requests that take says it has taken. That may be nil.
+func (b *RequestBatch) Split(frame []byte, take func(request []byte, forwarded bool) bool) error {
+	const requests, forwarded = 1, 2
 	for len(frame) > 0 {
 		if frame[0] == getsTag {
 			get, n := protowire.ConsumeBytes(frame[1:])
@@ -114,9 +116,15 @@ func (b *RequestBatch) Split(frame []byte) error {
 			b.Gets, frame = append(b.Gets, get), frame[1+n:]
 			continue
 		}
-		field, _, n := protowire.ConsumeField(frame)
+		field, kind, n := protowire.ConsumeField(frame)
 		if n < 0 || field == protowire.Number(getsTag>>3) {
 			return ErrGarbled
+		}
+		if take != nil && kind == protowire.BytesType && (field == requests || field == forwarded) {
+			if request, _ := protowire.ConsumeBytes(frame[1:n]); take(request, field == forwarded) {
+				frame = frame[n:]
+				continue
+			}
 		}
 		if err := b.UnmarshalVT(frame[:n]); err != nil {
 			return err

@@ -25,7 +25,7 @@ func requestBatch() (encoded []byte, requests []*wire.Request) {
 func TestRequestBatchMadeByHandIsTheSameMessage(t *testing.T) {
 	encoded, requests := requestBatch()
 	split, decoded := &wire.RequestBatch{}, &wire.RequestBatch{}
-	require.NoError(t, split.Split(encoded))
+	require.NoError(t, split.Split(encoded, nil))
 	require.NoError(t, decoded.UnmarshalVT(encoded))
 	require.Equal(t, decoded, split)
 	require.True(t, split.Ping)
@@ -73,7 +73,7 @@ func FuzzBatches(f *testing.F) {
 	f.Add(responseBatch(f, wire.Found{}))
 	f.Add([]byte{0xa2, 0x00, 0x01, 0x00}) // a short get, under a tag that is spelt in two bytes
 	f.Fuzz(func(_ *testing.T, frame []byte) {
-		if batch := new(wire.RequestBatch); batch.Split(frame) == nil {
+		if batch := new(wire.RequestBatch); batch.Split(frame, nil) == nil {
 			for _, get := range batch.Gets {
 				wire.ParseGet(get)
 			}

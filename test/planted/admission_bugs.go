@@ -20,7 +20,7 @@ var admissionBugs = []bug{
 	},
 	{
 		"A3", "a client's frame is read before there is room for it",
-		[]edit{{"internal/node/kvservice/admit.go", "case !st.fromClient:", "case true:"}},
+		[]edit{{"internal/node/kvservice/admit.go", "case !st.fromClient:\n\t\tc.Charge", "case true:\n\t\tc.Charge"}},
 		requestTests, "TestLargeCommitsAreNotReadUntilThereIsRoom",
 	},
 	{

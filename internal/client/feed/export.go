@@ -106,11 +106,16 @@ func (f *reader) eachRange(ctx context.Context, keys span.Set, visit func(span.S
 
 // exportPiece follows resume keys through a span, however many ranges it has become.
 func (f *reader) exportPiece(ctx context.Context, rest span.Span, give func(block []byte) bool) error {
-	for !rest.Empty() {
+	for first := true; !rest.Empty(); first = false {
 		resp, err := f.exportPage(ctx, rest, f.Since, f.Until)
 		switch {
 		case err != nil:
 			return err
+		case first && f.Ahead != 0 && len(resp.Block) > PageBytes+PageBytes/4:
+			// It is read again once the feed has come this far.
+			if !give(nil) {
+				return nil
+			}
 		case resp.ResumeBelow != 0:
 			if before, _ := cutKey(resp.Block, resp.Resume); len(before) > 0 && !give(before) {
 				return nil

@@ -34,7 +34,7 @@ type Options struct {
 	// A zero Until is the present. With Follow there is no end, and a zero Since is the present.
 	Since, Until hlc.Timestamp
 	Follow       bool
-	// Ahead, unless zero, is how many ranges to read at once.
+	// Ahead, unless zero, is how many ranges to read at once, and keeps no large value from those.
 	Ahead int
 }
 

@@ -35,14 +35,15 @@ func (db *DB) Read(ctx context.Context, key []byte, at hlc.Timestamp) (*wire.Row
 	return &wire.Row{Key: key, Value: found.Value, Timestamp: found.Timestamp, Deleted: found.Deleted}, found.ReadAt, nil
 }
 
-// FirstRead is a Read of the present whose timestamp is also at or above every commit acknowledged in the
-// key's range, for a caller that will read on as of it. Unlike Read, it waits for the range's prepared parts.
-func (db *DB) FirstRead(ctx context.Context, key []byte) (*wire.Row, hlc.Timestamp, error) {
+// ReadFor is Read on behalf of a caller that may read on as of its timestamp. For the present, that is also at or above
+// every commit acknowledged in the key's range, so it waits for the range's prepared parts. It fails with
+// [wire.WantsRoom] if the value is longer than room.
+func (db *DB) ReadFor(ctx context.Context, key []byte, at hlc.Timestamp, room uint32) (*wire.Row, hlc.Timestamp, error) {
 	if err := checkKey(key); err != nil {
 		return nil, 0, err
 	}
-	req := getRequest(key, 0, 0)
-	req.FreshRange = true
+	req := getRequest(key, at, 0)
+	req.FreshRange, req.Get.Room = at == 0, room
 	resp, err := db.router.Do(ctx, req)
 	if err != nil {
 		return nil, 0, err

@@ -18,6 +18,11 @@ var errEmpty = api.Errorf(api.Code_INVALID, "the transaction is empty: it needs 
 
 // Exec commits a one-shot transaction on users' keys, in one round trip.
 func (db *DB) Exec(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
+	return db.ExecWithin(ctx, req, 0)
+}
+
+// ExecWithin is Exec, but does nothing and fails with [wire.WantsRoom] if its gets return more than room, unless that is zero.
+func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) (*api.TxnResponse, error) {
 	if req == nil {
 		return nil, errEmpty
 	}
@@ -26,9 +31,13 @@ func (db *DB) Exec(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, 
 		return nil, err
 	}
 	for tries := 1; ; tries++ {
+		txn.Room = 0 // It is no part of the content that an ID names.
 		c, err := db.identify(req.Id, txn)
 		if err != nil {
 			return nil, err
+		}
+		if len(txn.Gets) > 0 {
+			txn.Room = room
 		}
 		resp, err := db.commit(ctx, req.Id, c, false)
 		if err == nil {

@@ -22,7 +22,7 @@ type ScanOptions struct {
 	// Limit, unless zero, is the most rows to return.
 	Limit   int
 	Reverse bool
-	// FreshRange makes the timestamp of a scan of the present fresh for all of its first range, as in FirstRead.
+	// FreshRange makes the timestamp of a scan of the present fresh for all of its first range, as in ReadFor.
 	FreshRange bool
 	// Begun says that the scan goes on with an earlier one, and so is not new work.
 	Begun bool

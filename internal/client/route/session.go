@@ -231,7 +231,7 @@ func (s *session) receive() error {
 	var answers []wire.Answer
 	var waiters []*waiter
 	news := &wire.ResponseBatch{}
-	s.stream.OnProgress(func() { s.heard.Store(true) })
+	s.stream.OnProgress(func(int) { s.heard.Store(true) })
 	for {
 		frame, err := s.stream.RecvFrame()
 		if err != nil {

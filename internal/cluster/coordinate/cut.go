@@ -56,8 +56,18 @@ func cut(anchor []byte, txn *wire.Txn, locate func(key []byte) (*wire.Route, err
 	c := cutter{whole: txn, locate: locate, byKey: room.byKey[:0], spare: room.parts[:]}
 	c.others = room.others[:0]
 	c.partOf(anchor)
+	var spans []span.Span
 	for _, read := range txn.Reads {
-		c.addRead(read)
+		if len(read.End) != 0 {
+			spans = append(spans, read.Span())
+			continue
+		}
+		p := c.partOf(read.Start)
+		p.txn.Reads = append(p.txn.Reads, read)
+	}
+	// Spans that overlap would each be cut at every bound.
+	for _, read := range span.NewSet(spans...) {
+		c.addSpan(read)
 	}
 	for _, condition := range txn.Conditions {
 		p := c.partOf(condition.Key)
@@ -78,13 +88,8 @@ func cut(anchor []byte, txn *wire.Txn, locate func(key []byte) (*wire.Route, err
 	return c.cutting, c.err
 }
 
-func (c *cutter) addRead(read *wire.Span) {
-	if len(read.End) == 0 {
-		p := c.partOf(read.Start)
-		p.txn.Reads = append(p.txn.Reads, read)
-		return
-	}
-	for rest := read.Span(); !rest.Empty() && c.err == nil; {
+func (c *cutter) addSpan(rest span.Span) {
+	for !rest.Empty() && c.err == nil {
 		p := c.partOf(rest.Start)
 		p.txn.Reads = append(p.txn.Reads, wire.NewSpan(rest.Intersect(p.bounds)))
 		rest.Start = p.bounds.End

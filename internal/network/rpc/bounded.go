@@ -46,7 +46,7 @@ func (s *Server) readInTurn(ctx context.Context, request Unread) ([]byte, error)
 	select {
 	case s.largeCall <- struct{}{}:
 		context.AfterFunc(ctx, func() { <-s.largeCall })
-		return request.Read(keepaliveTimeout)
+		return request.Read(ctx, keepaliveTimeout, func(int) {})
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -2,10 +2,36 @@ package rpc
 
 import (
 	"fmt"
+	"runtime"
+	"sync"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 )
+
+// Watched is a large answer whose server must know when gRPC has let go of it, which can be long after its handler has returned.
+type Watched struct {
+	Message proto.Message
+	Freed   func()
+}
+
+// onFree is a pool that only learns when its one buffer comes back.
+type onFree func()
+
+func (onFree) Get(size int) *[]byte { return new(make([]byte, size)) }
+func (f onFree) Put(*[]byte)        { f() }
+
+func (w Watched) marshal() (mem.BufferSlice, error) {
+	data, err := proto.Marshal(w.Message)
+	if err != nil || mem.IsBelowBufferPoolingThreshold(cap(data)) {
+		w.Freed()
+		return mem.BufferSlice{mem.SliceBuffer(data)}, err
+	}
+	// A connection that breaks may leave its buffers to the collector.
+	freed := sync.OnceFunc(w.Freed)
+	runtime.AddCleanup(&data[0], func(freed func()) { freed() }, freed)
+	return mem.BufferSlice{mem.NewBuffer(&data, onFree(freed))}, nil
+}
 
 type codec struct{}
 
@@ -13,6 +39,8 @@ func (codec) Name() string { return "proto" }
 
 func (codec) Marshal(v any) (mem.BufferSlice, error) {
 	switch m := v.(type) {
+	case Watched:
+		return m.marshal()
 	case Message:
 		data := make([]byte, m.SizeVT())
 		_, err := m.MarshalToSizedBufferVT(data)

@@ -20,17 +20,17 @@ func (s *Stream) NextSize() (int, error) {
 
 // OnProgress has a function called whenever bytes come in, so that a large frame on a slow link need not be
 // taken for silence. Only the goroutine that receives may call it, and only once.
-func (s *Stream) OnProgress(progress func()) { s.source.progress = progress }
+func (s *Stream) OnProgress(progress func(bytes int)) { s.source.progress = progress }
 
 type progressReader struct {
 	io.Reader
-	progress func()
+	progress func(bytes int)
 }
 
 func (r *progressReader) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
 	if n > 0 && r.progress != nil {
-		r.progress()
+		r.progress(n)
 	}
 	return n, err
 }

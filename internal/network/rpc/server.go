@@ -109,7 +109,7 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 	s, hangUp := c.server, func() { _ = raw.Close() }
 	defer context.AfterFunc(s.ctx, hangUp)()
 	leave := s.strangers.Enter(hangUp)
-	conn, info, err := c.TransportCredentials.ServerHandshake(raw)
+	conn, info, err := c.handshake(raw)
 	preface := make([]byte, prefaceBytes)
 	if err == nil {
 		_, err = io.ReadFull(conn, preface)
@@ -135,6 +135,34 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 		s.serveStream(newStream(ctx, conn, raw), rest[0], Kind(rest[1]))
 	})
 	return nil, nil, credentials.ErrConnDispatched
+}
+
+// handshake lets a caller whose certificate is refused hear why. It learns that only by reading, after it has
+// begun to write, and closing a socket that has unread bytes resets it.
+func (c sorter) handshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if c.Info().SecurityProtocol != "tls" {
+		return c.TransportCredentials.ServerHandshake(raw)
+	}
+	kept := &keptOpen{Conn: raw, keeping: true}
+	conn, info, err := c.TransportCredentials.ServerHandshake(kept)
+	if kept.keeping = false; err != nil {
+		_ = raw.SetReadDeadline(time.Now().Add(lingerTime))
+		_, _ = io.Copy(io.Discard, raw)
+	}
+	return conn, info, err
+}
+
+// keptOpen ignores Close for a time. gRPC closes a connection whose handshake has failed anyway.
+type keptOpen struct {
+	net.Conn
+	keeping bool
+}
+
+func (c *keptOpen) Close() error {
+	if c.keeping {
+		return nil
+	}
+	return c.Conn.Close()
 }
 
 // rewound is a connection whose first bytes are read a second time.

@@ -51,8 +51,8 @@ func NextRequest(ctx context.Context) (Unread, error) {
 	return Unread{int(size), stream}, nil
 }
 
-// Read returns the request, or fails once a piece of it has taken longer than patience.
-func (u Unread) Read(patience time.Duration) ([]byte, error) {
+// Read returns the request, or fails once a piece of it has taken longer than patience, or ctx has ended. It tells moved of each.
+func (u Unread) Read(ctx context.Context, patience time.Duration, moved func(bytes int)) ([]byte, error) {
 	data := make([]byte, u.Size)
 	for rest := data; len(rest) > 0; rest = rest[min(len(rest), pieceBytes):] {
 		piece, done := rest[:min(len(rest), pieceBytes)], make(chan error, 1)
@@ -62,6 +62,9 @@ func (u Unread) Read(patience time.Duration) ([]byte, error) {
 			if err != nil {
 				return nil, err
 			}
+			moved(len(piece))
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
 		case <-time.After(patience):
 			return nil, api.Errorf(api.Code_UNAVAILABLE, "the rest of the request has not come for %v", patience)
 		}

@@ -1,13 +1,9 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"io"
-	"net/http"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -44,9 +40,18 @@ func (s *service) admit(call func() error) error {
 type holding struct {
 	*service
 	held [admission.Classes]admission.Cost
+	// body is set if that is what the bytes are held for.
+	body *steadyBody
+	// answered, unless nil, gives back the room of a gRPC call's answer.
+	answered func()
 }
 
+type holdingKey struct{}
+
 func (h *holding) release() {
+	if h.body != nil {
+		h.body.end()
+	}
 	for class, cost := range h.held {
 		if cost != (admission.Cost{}) {
 			h.budget.Release(admission.Class(class), cost)
@@ -93,35 +98,6 @@ func withDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, defaultTimeout)
 }
 
-// admitBody waits until the node has room for an HTTP request's body, before that is read.
-func (h *holding) admitBody(w http.ResponseWriter, r *http.Request) error {
-	size := r.ContentLength
-	if size < 0 {
-		// Its length is not known, so unless it ends soon it may be the longest.
-		head, _ := io.ReadAll(io.LimitReader(r.Body, smallBytes+1)) // an error comes again
-		if r.Body, size = io.NopCloser(io.MultiReader(bytes.NewReader(head), r.Body)), int64(len(head)); size > smallBytes {
-			size = maxBodyBytes
-		}
-	}
-	if size <= smallBytes {
-		return nil
-	}
-	r.Body = io.NopCloser(steadyBody{r.Body, http.NewResponseController(w)})
-	return h.takeBytes(r.Context(), copies*min(size, maxBodyBytes))
-}
-
-// steadyBody fails if its sender stalls, who would keep the budget from others.
-type steadyBody struct {
-	io.Reader
-	conn *http.ResponseController
-}
-
-func (b steadyBody) Read(p []byte) (int, error) {
-	_ = b.conn.SetReadDeadline(time.Now().Add(stallLimit)) // fails only without a connection
-	defer func() { _ = b.conn.SetReadDeadline(time.Time{}) }()
-	return b.Reader.Read(p)
-}
-
 // admitting returns the KV service, with each large request admitted before it is read.
 func (s *service) admitting(desc grpc.ServiceDesc) *grpc.ServiceDesc {
 	desc.Methods, desc.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
@@ -129,7 +105,11 @@ func (s *service) admitting(desc grpc.ServiceDesc) *grpc.ServiceDesc {
 		desc.Methods[i].Handler = func(server any, ctx context.Context, _ func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
 			h := holding{service: s}
 			defer h.release()
-			return method.Handler(server, ctx, func(into any) error { return h.receive(ctx, into.(proto.Message)) }, next)
+			answer, err := method.Handler(server, context.WithValue(ctx, holdingKey{}, &h), func(into any) error { return h.receive(ctx, into.(proto.Message)) }, next)
+			if h.answered != nil {
+				answer = rpc.Watched{Message: answer.(proto.Message), Freed: h.answered}
+			}
+			return answer, err
 		}
 	}
 	for i, stream := range desc.Streams {
@@ -181,5 +161,9 @@ func (h *holding) read(ctx context.Context) ([]byte, error) {
 	if h.unread.Add(-rpc.UnreadBytes); err != nil {
 		return nil, err
 	}
-	return request.Read(stallLimit)
+	ctx, giveWay := context.WithCancelCause(ctx)
+	defer giveWay(nil)
+	transfer := h.budget.Receiving(request.Size, func() { giveWay(admission.ErrTooSlow) })
+	defer transfer.End()
+	return request.Read(ctx, stallLimit, func(bytes int) { _ = transfer.Moved(bytes) })
 }

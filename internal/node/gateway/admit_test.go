@@ -21,7 +21,7 @@ func TestCallsPastTheLimitAreRefusedAtOnce(t *testing.T) {
 			calls.Go(func() { assert.NoError(t, s.admit(func() error { <-release; return nil })) })
 		}
 		synctest.Wait()
-		_, err := s.Get(t.Context(), &api.GetRequest{Key: []byte("k")})
+		_, _, err := s.get(t.Context(), &api.GetRequest{Key: []byte("k")})
 		require.ErrorIs(t, err, errOverloaded)
 		require.ErrorIs(t, s.scan(t.Context(), &api.ScanRequest{}, nil, nil), errOverloaded)
 		close(release)

@@ -5,11 +5,11 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/client/feed"
@@ -25,18 +25,18 @@ const (
 var errManyFeeds = api.Errorf(api.Code_OVERLOADED, "the node is giving changes to %d callers, which is the limit; ask another node, or use the Go client", maxFeeds)
 
 func (s *service) Changes(req *api.ChangesRequest, stream grpc.ServerStreamingServer[api.ChangesResponse]) error {
-	return s.changes(stream.Context(), req, stream.Send)
+	return s.changes(stream.Context(), req, stream.Send, nil)
 }
 
-func (s *service) changes(ctx context.Context, req *api.ChangesRequest, send func(*api.ChangesResponse) error) error {
+func (s *service) changes(ctx context.Context, req *api.ChangesRequest, send func(*api.ChangesResponse) error, abort func()) error {
 	defer s.feeds.Add(-1)
 	if s.feeds.Add(1) > maxFeeds {
 		return errManyFeeds
 	}
-	return s.admit(func() error { return s.sendChanges(ctx, req, send) })
+	return s.admit(func() error { return s.sendChanges(ctx, req, send, abort) })
 }
 
-func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send func(*api.ChangesResponse) error) error {
+func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send func(*api.ChangesResponse) error, abort func()) error {
 	options := feed.Options{
 		Span: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), Since: req.Since, Until: req.Until, Follow: req.Follow, Ahead: feedAhead,
 	}
@@ -52,9 +52,9 @@ func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send
 		for _, v := range batch.Versions {
 			resp.Versions = append(resp.Versions, &api.Version{Key: keys.Bare(v.Key), Value: v.Value, Timestamp: v.Timestamp, Deleted: v.Deleted, Import: v.Import})
 		}
-		s.budget.Charge(admission.New, admission.Cost{Bytes: feedBytes})
-		err := send(resp)
-		if s.budget.Release(admission.New, admission.Cost{Bytes: feedBytes}); err != nil {
+		// A page that a value has overrun is held in all those forms too, and the next may be another.
+		held := feedBytes + 4*max(resp.SizeVT()-feed.PageBytes, 0)
+		if err := s.await(ctx, startSending(held, func() error { return send(resp) }), abort); err != nil {
 			return err
 		}
 	}
@@ -67,7 +67,7 @@ func (s *service) httpChanges(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	out, started := bufio.NewWriterSize(w, 64<<10), false
+	conn, out, started := http.NewResponseController(w), bufio.NewWriterSize(w, 64<<10), false
 	err = s.changes(r.Context(), req, func(resp *api.ChangesResponse) error {
 		if !started {
 			started = true
@@ -89,8 +89,8 @@ func (s *service) httpChanges(w http.ResponseWriter, r *http.Request) error {
 		if err := out.Flush(); err != nil {
 			return err
 		}
-		return http.NewResponseController(w).Flush()
-	})
+		return conn.Flush()
+	}, func() { _ = conn.SetWriteDeadline(time.Now()) })
 	if !started {
 		return err
 	}

@@ -12,9 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
-	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
 )
@@ -56,9 +54,28 @@ func bounded[T any](ctx context.Context, s *service, call func(context.Context) 
 	return answer, err
 }
 
-func (s *service) Get(ctx context.Context, req *api.GetRequest) (*api.GetResponse, error) {
-	return bounded(ctx, s, func(ctx context.Context) (*api.GetResponse, error) {
-		row, at, err := s.read(ctx, keys.User(req.Key), req.AsOf)
+// inRoom is bounded for a call that may have a large answer. Unless release is nil, that holds room until it is called.
+func inRoom[T any](ctx context.Context, s *service, call func(ctx context.Context, room uint32) (T, error)) (answer T, release func(), err error) {
+	answer, err = bounded(ctx, s, func(ctx context.Context) (answer T, err error) {
+		try := func(room uint32) (err error) {
+			answer, err = call(ctx, room)
+			return err
+		}
+		release, err = s.budget.MakeRoom(ctx, try(admission.SmallAnswer), try)
+		return answer, err
+	})
+	return answer, release, err
+}
+
+func (s *service) Get(ctx context.Context, req *api.GetRequest) (resp *api.GetResponse, err error) {
+	resp, ctx.Value(holdingKey{}).(*holding).answered, err = s.get(ctx, req)
+	return resp, err
+}
+
+// get takes any read of the present for the first of a transaction, since the caller does not say.
+func (s *service) get(ctx context.Context, req *api.GetRequest) (*api.GetResponse, func(), error) {
+	return inRoom(ctx, s, func(ctx context.Context, room uint32) (*api.GetResponse, error) {
+		row, at, err := s.db.ReadFor(ctx, keys.User(req.Key), req.AsOf, room)
 		if err != nil {
 			return nil, err
 		}
@@ -66,21 +83,18 @@ func (s *service) Get(ctx context.Context, req *api.GetRequest) (*api.GetRespons
 	})
 }
 
-// read takes any read of the present for the first of a transaction, since the caller does not say.
-func (s *service) read(ctx context.Context, key []byte, at hlc.Timestamp) (*wire.Row, hlc.Timestamp, error) {
-	if at == 0 {
-		return s.db.FirstRead(ctx, key)
-	}
-	return s.db.Read(ctx, key, at)
-}
-
 func (s *service) Scan(req *api.ScanRequest, stream grpc.ServerStreamingServer[api.ScanResponse]) error {
 	return s.scan(stream.Context(), req, stream.Send, nil)
 }
 
-func (s *service) Txn(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
-	return bounded(ctx, s, func(ctx context.Context) (*api.TxnResponse, error) {
-		return s.db.Exec(ctx, req)
+func (s *service) Txn(ctx context.Context, req *api.TxnRequest) (resp *api.TxnResponse, err error) {
+	resp, ctx.Value(holdingKey{}).(*holding).answered, err = s.txn(ctx, req)
+	return resp, err
+}
+
+func (s *service) txn(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, func(), error) {
+	return inRoom(ctx, s, func(ctx context.Context, room uint32) (*api.TxnResponse, error) {
+		return s.db.ExecWithin(ctx, req, room)
 	})
 }
 

@@ -67,7 +67,11 @@ func (s *service) serveAdmitted(w http.ResponseWriter, r *http.Request, handle f
 	if err := h.admitBody(w, r); err != nil {
 		return err
 	}
-	return handle(w, r)
+	err := handle(w, r)
+	if err != nil && h.body != nil && h.body.err == admission.ErrTooSlow { //nolint:errorlint // A parser has reworded it.
+		return h.body.err
+	}
+	return err
 }
 
 func reply(w http.ResponseWriter, status int, body apijson.Object) {
@@ -109,7 +113,7 @@ func (s *service) httpGet(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	resp, err := s.Get(r.Context(), req)
+	resp, release, err := s.get(r.Context(), req)
 	if err != nil {
 		return err
 	}
@@ -117,7 +121,7 @@ func (s *service) httpGet(w http.ResponseWriter, r *http.Request) error {
 	if resp.Row.Absent {
 		status, body = http.StatusNotFound, apijson.Error(kv.NotFound(keys.User(req.Key)))
 	}
-	reply(w, status, body.Time("read_timestamp", resp.ReadTimestamp))
+	s.answer(w, status, body.Time("read_timestamp", resp.ReadTimestamp), resp.SizeVT(), release)
 	return nil
 }
 
@@ -169,9 +173,9 @@ func (s *service) httpTxn(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	resp, err := s.Txn(r.Context(), req)
+	resp, release, err := s.txn(r.Context(), req)
 	if err == nil {
-		reply(w, http.StatusOK, apijson.TxnResult(resp))
+		s.answer(w, http.StatusOK, apijson.TxnResult(resp), resp.SizeVT(), release)
 	}
 	return err
 }

@@ -2,13 +2,11 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -29,8 +27,6 @@ const (
 
 var (
 	probeSlowScan = probe.New("scan_dropped_page_for_a_slow_reader")
-
-	errStalled = api.Errorf(api.Code_OVERLOADED, "the scan was not read for %v, and the node needs its memory; go on from the last key, as of the same time", stallLimit)
 )
 
 // scan is one caller's scan. It holds pages only while the caller keeps up, and is otherwise just a position
@@ -45,21 +41,19 @@ type scan struct {
 	pulse  pulse
 
 	send func(*api.ScanResponse) error
-	// abort makes a send fail. Without it, one fails when the scan returns.
-	abort func()
 }
 
-// scan calls send at least once, unless it fails first.
+// scan calls send at least once, unless it fails first. abort is as for await.
 func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api.ScanResponse) error, abort func()) error {
 	sc := &scan{
-		service: s, rest: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), send: send, abort: abort, pulse: newPulse(),
+		service: s, rest: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), send: send, pulse: newPulse(),
 		options: kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse, FreshRange: true},
 	}
 	return s.admit(func() error {
 		for !sc.done {
 			slow, err := sc.sendPages(ctx)
 			if slow != nil {
-				err = sc.await(ctx, slow)
+				err = sc.await(ctx, slow, abort)
 			}
 			if err != nil {
 				return err
@@ -67,12 +61,6 @@ func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api
 		}
 		return nil
 	})
-}
-
-// sending is a message on its way to the caller.
-type sending struct {
-	bytes int
-	sent  chan error
 }
 
 // sendPages goes on from the scan's position until it is done, the caller proves slow, or others wait for room.
@@ -95,8 +83,7 @@ func (sc *scan) sendPages(ctx context.Context) (slow *sending, err error) {
 			resp, size := oneMessage(rows)
 			rows, resp.ReadTimestamp = rows[len(resp.Rows):], page.At
 			sc.pass(resp)
-			message := &sending{bytes: size, sent: make(chan error, 1)}
-			go func() { message.sent <- sc.send(resp) }()
+			message := startSending(2*size, func() error { return sc.send(resp) }) // as rows, and encoded
 			select {
 			case err := <-message.sent:
 				if err != nil {
@@ -130,38 +117,6 @@ func (sc *scan) pass(resp *api.ScanResponse) {
 	if sc.options.Limit > 0 {
 		sc.options.Limit -= len(resp.Rows)
 		sc.done = sc.options.Limit == 0
-	}
-}
-
-func (sc *scan) othersWait() bool { return !sc.budget.HasRoom(admission.New, admission.Cost{Bytes: 1}) }
-
-// await waits for a slow caller to take a message.
-func (sc *scan) await(ctx context.Context, message *sending) error {
-	held := admission.Cost{Bytes: 2 * int64(message.bytes)} // as rows, and encoded
-	sc.budget.Charge(admission.New, held)
-	defer sc.budget.Release(admission.New, held)
-	sc.stalled.Add(held.Bytes)
-	defer sc.stalled.Add(-held.Bytes)
-	for {
-		var cause error
-		admitted := sc.admitted.Load()
-		select {
-		case err := <-message.sent:
-			return err
-		case <-ctx.Done():
-			cause = ctx.Err()
-		case <-time.After(stallLimit):
-			inTheWay := sc.admitted.Load() == admitted || sc.stalled.Load() > sc.budget.Limit().Bytes/2
-			if sc.budget.HasRoom(admission.New, callCost) && (!inTheWay || !sc.othersWait()) {
-				continue
-			}
-			cause = errStalled
-		}
-		if sc.abort != nil {
-			sc.abort()
-			cause = cmp.Or(cause, <-message.sent)
-		}
-		return cause
 	}
 }
 

@@ -91,29 +91,26 @@ func (st *stream) checkSize(req *wire.Request) error {
 
 // awaitFrame waits for the next frame, and until the node has room for it. The caller releases what it returns
 // once the frame's requests have been admitted.
-func (st *stream) awaitFrame() (held share, err error) {
-	size, err := st.conn.NextSize()
-	if err != nil || size <= smallBytes {
-		return share{}, err
+func (st *stream) awaitFrame() (size int, held share, err error) {
+	switch size, err = st.conn.NextSize(); {
+	case err != nil || size <= smallBytes:
+	case !st.fromClient:
+		held, err = st.await(share{bytes: int64(size)})
+	case size > maxClientFrame:
+		err = errOddFrame
+	default:
+		held, err = st.await(share{bytes: copies * int64(size)})
 	}
-	if st.fromClient && size > maxClientFrame {
-		return share{}, errOddFrame
-	}
-	return st.await(share{bytes: copies * int64(size)})
+	return size, held, err
 }
 
-// awaitRows waits until the node has room to decode a frame, if awaitFrame had to make room to read it.
+// awaitRows waits until the node has room to decode a client's large frame.
 func (st *stream) awaitRows(frame []byte, held share) (share, error) {
-	if held.bytes == 0 {
-		return held, nil
-	}
 	rows, otherBytes := wire.BatchRows(frame)
-	if st.fromClient {
-		if rows > api.MaxTxnRows+maxOtherBytes || otherBytes > maxOtherBytes {
-			return held, errOddFrame
-		}
-		rows += otherBytes / otherBytesPerRow
+	if rows > api.MaxTxnRows+maxOtherBytes || otherBytes > maxOtherBytes {
+		return held, errOddFrame
 	}
+	rows += otherBytes / otherBytesPerRow
 	room, err := st.await(share{rows: st.server.admission.RowsCost(rows).Rows})
 	return held.plus(room), err
 }
@@ -151,9 +148,12 @@ func (st *stream) reassure() {
 }
 
 // noteProgress is called by the reader whenever bytes come in.
-func (st *stream) noteProgress() {
+func (st *stream) noteProgress(bytes int) {
 	if st.readingSince == 0 {
 		return
+	}
+	if st.arriving != nil {
+		_ = st.arriving.Moved(bytes) // Giving way closes the stream.
 	}
 	if now := st.server.mono(); now-st.readingSince > reassureEvery {
 		st.readingSince = now

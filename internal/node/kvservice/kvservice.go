@@ -107,6 +107,7 @@ type Server struct {
 	admission     *admission.Controller
 	workers, bulk workers
 	offers        offers
+	turns         turns
 }
 
 // Start starts a server and attaches it to the router.
@@ -121,6 +122,7 @@ func Start(config Config) *Server {
 		admission:   config.Admission,
 		offers:      offers{fetch: config.Fetch, disk: config.Disk, taking: map[uint64][]func(*wire.Response){}},
 	}
+	s.turns.init(config.Admission)
 	available := cores.Available()
 	s.peekers.New = func() any { return &peeker{} }
 	s.workers.start(s, min(max(minWorkers, workersPerCore*available), maxWorkers))
@@ -176,7 +178,7 @@ func (s *Server) submit(req *wire.Request, waited time.Duration, to submitter, d
 	if s.meter != nil {
 		done = s.meter.Watch(req, waited, done)
 	}
-	switch {
+	switch done = heldToRoom(req, done); {
 	case req.Expired(waited):
 		probeAbandoned.Hit()
 		done(&wire.Response{Error: errExpired})

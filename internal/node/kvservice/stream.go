@@ -34,8 +34,10 @@ type stream struct {
 
 	// readingSince is not zero while the reader takes in a large frame.
 	readingSince time.Duration
-	gapPeriod    int64
-	keys         [][]byte
+	// arriving watches it, if it is a client's.
+	arriving  *admission.Transfer
+	gapPeriod int64
+	keys      [][]byte
 
 	// writing has a token while the sender or the reader writes, and guards what they write with. Simulated
 	// time would stand still while a mutex was waited for.
@@ -88,20 +90,33 @@ func (st *stream) receive() {
 
 // read takes in the next batch, and returns the budget that it holds.
 func (st *stream) read(into *wire.RequestBatch) (held share, err error) {
-	if held, err = st.awaitFrame(); err != nil {
+	size, held, err := st.awaitFrame()
+	if err != nil {
 		return held, err
 	}
 	if held.bytes > 0 {
-		st.readingSince = st.server.mono() + 1
+		if st.readingSince = st.server.mono() + 1; st.fromClient {
+			st.arriving = st.server.admission.Receiving(size, st.conn.Close)
+		}
 	}
 	frame, err := st.conn.RecvFrame()
+	if st.arriving != nil {
+		st.arriving.End()
+		st.arriving = nil
+	}
 	if st.readingSince = 0; err != nil {
 		return held, err
 	}
-	if held, err = st.awaitRows(frame, held); err != nil {
-		return held, err
+	switch {
+	case held.bytes == 0:
+	case !st.fromClient:
+		return held, into.Split(frame, st.setAside)
+	default:
+		if held, err = st.awaitRows(frame, held); err != nil {
+			return held, err
+		}
 	}
-	return held, into.Split(frame)
+	return held, into.Split(frame, nil)
 }
 
 // takeBatch serves what it can of a batch without waiting, and leaves the rest to the workers.
@@ -176,7 +191,7 @@ func (st *stream) serve(req *wire.Request, waited time.Duration, to submitter) {
 		done(wire.Failure(err))
 		return
 	}
-	st.server.submit(req, waited, to, done)
+	st.server.submit(req, waited, to, st.withinRoom(req, st.server.Submit, done))
 }
 
 // isRead reports whether the request returns rows, and leaves nothing behind that its router must hear of.
@@ -217,9 +232,10 @@ func (st *stream) relay(req *wire.Request) {
 	held := st.shareOf(req)
 	held.new, held.finishing = 0, 1 // it waits for the holder's credit instead
 	st.server.admission.Charge(admission.Finishing, held.finishingCost())
-	done := func(resp *wire.Response) {
-		st.respond(req.Id, isRead(req), held, resp)
-	}
+	st.passOn(req, st.withinRoom(req, st.passOn, func(resp *wire.Response) { st.respond(req.Id, isRead(req), held, resp) }))
+}
+
+func (st *stream) passOn(req *wire.Request, done func(*wire.Response)) {
 	if !st.server.tasks.Go(func(context.Context) { done(st.server.router.Relay(st.conn.Context(), req)) }) {
 		done(wire.Failure(errNotServing))
 	}

@@ -1,0 +1,96 @@
+package kvservice
+
+import (
+	"bytes"
+	"context"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
+)
+
+// A large transaction from another node cannot wait for the budget, which may all be held by work that waits for that
+// node (A2). It waits for a turn instead, undecoded and without holding up its stream. Each stage of a transaction has its
+// own turns, and waits only for later stages, so no nodes wait for each other in a circle.
+
+const (
+	// The requests that wait may take this part of the budget's bytes.
+	waitingShare = 4
+	// bytesPerRow weighs a transaction of few, large rows.
+	bytesPerRow = 128
+)
+
+var errNoTurn = api.Errorf(api.Code_OVERLOADED, "the node has no room for another large transaction now")
+
+type turns struct {
+	waiting *semaphore.Weighted
+	stages  [wire.Stages]*semaphore.Weighted
+}
+
+func (t *turns) init(budget *admission.Controller) {
+	t.waiting = semaphore.NewWeighted(budget.Limit().Bytes / waitingShare)
+	for stage := range t.stages {
+		t.stages[stage] = semaphore.NewWeighted(budget.Limit().Rows)
+	}
+}
+
+// setAside takes a request out of a node's frame, if it is a large transaction.
+func (st *stream) setAside(encoded []byte, forwarded bool) bool {
+	if len(encoded) <= smallBytes {
+		return false
+	}
+	txn, ok := wire.PeekTxn(encoded, forwarded)
+	if !ok {
+		return false
+	}
+	s := st.server
+	st.out.owed.Add(1)
+	held := share{bytes: min(int64(len(encoded)), s.admission.Limit().Bytes/waitingShare)}
+	if !s.turns.waiting.TryAcquire(held.bytes) {
+		st.respond(txn.ID, false, share{}, wire.Failure(errNoTurn))
+		return true
+	}
+	s.admission.Charge(admission.Finishing, held.finishingCost())
+	encoded = bytes.Clone(encoded)
+	if !s.tasks.Go(func(context.Context) { st.serveInTurn(encoded, txn, held) }) {
+		held.release(s.admission)
+	}
+	return true
+}
+
+func (st *stream) serveInTurn(encoded []byte, txn wire.PeekedTxn, waiting share) {
+	s := st.server
+	ctx, cancel := st.patienceOf(txn.TimeoutMs)
+	defer cancel()
+	stage, weight := s.turns.stages[txn.Stage], s.admission.RowsCost(max(txn.Rows, len(encoded)/bytesPerRow)).Rows
+	err := stage.Acquire(ctx, weight)
+	s.turns.waiting.Release(waiting.bytes)
+	if err != nil {
+		st.respond(txn.ID, false, waiting, wire.Failure(errNoTurn))
+		return
+	}
+	req := new(wire.Request)
+	if err = req.UnmarshalVT(encoded); err == nil {
+		err = st.check(req)
+	}
+	if err == nil && txn.Stage != wire.Forwarded {
+		err = st.checkSize(req)
+	}
+	held := st.shareOf(req)
+	s.admission.Charge(admission.Finishing, held.finishingCost())
+	waiting.release(s.admission)
+	done := func(resp *wire.Response) {
+		stage.Release(weight)
+		st.respond(txn.ID, false, held, resp)
+	}
+	switch {
+	case err != nil:
+		done(wire.Failure(err))
+	case txn.Stage == wire.Forwarded:
+		done(s.router.Relay(st.conn.Context(), req))
+	default:
+		s.Submit(req, done)
+	}
+}

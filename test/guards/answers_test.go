@@ -1,0 +1,125 @@
+//go:build linux
+
+package guards
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
+)
+
+func (c *cluster) dial(node int) *grpc.ClientConn {
+	conn, err := grpc.NewClient(c.Nodes[node].Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
+func (c *cluster) putLarge(names ...string) {
+	db := c.open()
+	for _, name := range names {
+		_, err := db.Put(c.t.Context(), []byte(name), bytes.Repeat([]byte("v"), api.MaxValueBytes))
+		require.NoError(c.t, err)
+	}
+}
+
+// The caller reads its answers as fast as it can.
+func TestManyGRPCGetsOfALargeValueStayWithinTheCap(t *testing.T) {
+	c := startCluster(t, 1)
+	c.putLarge("k")
+	request, err := proto.Marshal(&api.GetRequest{Key: []byte("k")})
+	require.NoError(t, err)
+	conn, ctx := c.dial(0), within(t, time.Minute)
+	var calls sync.WaitGroup
+	var once sync.Once
+	for range 3000 {
+		calls.Go(func() {
+			err := conn.Invoke(ctx, api.KV_Get_FullMethodName, request, nil, grpc.ForceCodecV2(encoded{}))
+			if err != nil && status.Code(err) != codes.ResourceExhausted {
+				once.Do(func() { t.Error(err) })
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func TestUnreadHTTPGetsOfALargeValueStayWithinTheCap(t *testing.T) {
+	c := startCluster(t, 1)
+	c.putLarge("k")
+	for range 1500 {
+		conn, err := net.Dial("tcp", c.Nodes[0].HTTP)
+		require.NoError(t, err)
+		defer conn.Close()
+		req, err := http.NewRequest(http.MethodPost, "http://"+c.Nodes[0].HTTP+"/v1/get", strings.NewReader(`{"key":"k"}`))
+		require.NoError(t, err)
+		require.NoError(t, req.Write(conn))
+		time.Sleep(5 * time.Millisecond)
+	}
+	time.Sleep(3 * time.Second)
+	status, answer := c.post(t.Context(), 0, "/v1/scan", `{"prefix":"none"}`)
+	require.Equal(t, http.StatusOK, status, answer)
+}
+
+// Each transaction is within every limit, and its caller reads the answer at once.
+func TestManyTransactionsWithLargeResultsStayWithinTheCap(t *testing.T) {
+	c := startCluster(t, 1)
+	db, txn := c.open(), waybill.NewTxn()
+	for i := range 15 {
+		c.putLarge(fmt.Sprint("k", i))
+		txn.Get(fmt.Append(nil, "k", i))
+	}
+	ctx := within(t, 5*time.Minute)
+	var calls errgroup.Group
+	for range 200 {
+		calls.Go(func() error {
+			_, err := db.Exec(ctx, txn)
+			return err
+		})
+	}
+	require.NoError(t, calls.Wait())
+}
+
+// Whichever way a transaction comes, and wherever its keys are, a large answer is given once there is room for it.
+func TestLargeResultsAreGivenWhole(t *testing.T) {
+	c := startCluster(t, 3)
+	db := c.open()
+	require.NoError(t, db.Split(t.Context(), []byte("m")))
+	c.putLarge("a", "z")
+	stub, commits := api.NewKVClient(c.dial(1)), 0
+	for _, keys := range []string{"a", "z", "az"} {
+		for _, id := range []string{"", "go " + keys} {
+			req := &api.TxnRequest{Id: id, Writes: []*api.TxnRequest_Write{{Kind: api.TxnRequest_Write_ADD, Key: []byte("count"), Delta: 1}}}
+			req.Gets = bytes.Split([]byte(keys), nil)
+			result, err := db.Exec(within(t, time.Minute), (*waybill.Txn)(req))
+			require.NoError(t, err, keys)
+			resp, err := stub.Txn(within(t, time.Minute), req)
+			require.NoError(t, err, keys)
+			for i := range keys {
+				require.Len(t, result.Gets[i].Value, api.MaxValueBytes)
+				require.Len(t, resp.Gets[i].Value, api.MaxValueBytes)
+			}
+			if commits++; id == "" {
+				commits++
+			}
+		}
+	}
+	count, err := db.Get(t.Context(), []byte("count"))
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprint(commits), string(count))
+}
