@@ -2487,7 +2487,7 @@ type ImportStep struct {
 	Block []byte `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
 	// For BEGIN.
 	OnExisting ImportStep_OnExisting `protobuf:"varint,4,opt,name=on_existing,json=onExisting,proto3,enum=waybill.wire.ImportStep_OnExisting" json:"on_existing,omitempty"`
-	// For COMMIT and INQUIRE.
+	// For COMMIT and INQUIRE. From protocol 4, for a restore's BEGIN among own IDs: the time that it goes back to.
 	Timestamp uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// For BEGIN, a time at which the import status table had the import as undecided. It fails with CONFLICT where an
 	// import that was decided since has been forgotten. For COMMIT and FENCE, a time at which it was decided.

@@ -93,18 +93,32 @@ func New(db *kv.DB, limits Limits) *Protocol {
 // RESERVE it fails with an ExistsError if the span has any. Outcomes under callers' own IDs
 // are always replaced. After any failure, call Abort.
 func (p *Protocol) Begin(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting) error {
+	return p.begin(ctx, id, s, rule, 0)
+}
+
+// Reserve is Begin for a restore, which takes the outcomes under own IDs, if it has those, back to a time (X6).
+func (p *Protocol) Reserve(ctx context.Context, id uint64, s span.Span, asOf hlc.Timestamp) error {
+	if !p.canInquire() {
+		asOf = 0
+	}
+	return p.begin(ctx, id, s, wire.ImportStep_RESERVE, asOf)
+}
+
+func (p *Protocol) begin(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting, asOf hlc.Timestamp) error {
 	for {
 		// The status table comes first, so that Abort knows of every range that the import may have reached.
 		undecidedAt, err := p.statuses.open(ctx, id, s, rule)
 		if err != nil {
 			return err
 		}
-		begin := func(part span.Span, rule wire.ImportStep_OnExisting) error {
-			_, err := p.gradually(ctx, s.Intersect(part), &wire.ImportStep{Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule, StatusTime: undecidedAt})
+		begin := func(part span.Span, rule wire.ImportStep_OnExisting, asOf hlc.Timestamp) error {
+			_, err := p.gradually(ctx, s.Intersect(part), &wire.ImportStep{
+				Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule, StatusTime: undecidedAt, Timestamp: asOf,
+			})
 			return err
 		}
-		if err = begin(keys.Users, rule); err == nil {
-			err = begin(keys.Txns, wire.ImportStep_REPLACE)
+		if err = begin(keys.Users, rule, 0); err == nil {
+			err = begin(keys.Txns, wire.ImportStep_REPLACE, asOf)
 		}
 		// A range has forgotten some import that was decided since, so the status table must say that it was not this one (I5).
 		if !api.HasCode(err, api.Code_CONFLICT) {

@@ -6,12 +6,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
 
 // X6. This is a restore of all keys, to a time before the payment, whose job has got no further than its commit.
@@ -29,4 +33,42 @@ func TestRepeatAppliesAsSoonAsARestoreHasCommitted(t *testing.T) {
 		c.exec(pay("invoice"))
 		require.Equal(t, state{"paid": "100"}, c.scan(""))
 	}
+}
+
+// X6. The first release kept outcomes as records, which no backup holds.
+func TestRestoreEndsOnlyTheLaterOutcomesOfTheFirstRelease(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, blobtest.NewMemory().Faulty)
+	c.exec(pay("model"))
+	row, err := c.KV(0).Get(t.Context(), keys.Txn("model"), 0)
+	require.NoError(t, err)
+	early, late := c.now("").at, c.exec(waybill.NewTxn().Put([]byte("paid"), []byte("200"))).Timestamp
+	c.Stop(0)
+	store, err := server.OpenStopped(c.Disk(0), servertest.Dir)
+	require.NoError(t, err)
+	batch := store.Engine.NewBatch()
+	for id, at := range map[string]waybill.Timestamp{"early": early, "late": late} {
+		outcome := &command.Outcome{}
+		require.NoError(t, outcome.UnmarshalVT(row.Value))
+		outcome.Timestamp = uint64(at)
+		txn.Store(command.OutcomeRecord(&wire.TxnID{Anchor: keys.Txn(id)}).With(outcome), batch)
+	}
+	require.NoError(t, batch.Commit())
+	batch.Close()
+	require.NoError(t, store.Close())
+	c.Restart(0)
+
+	restore := func(asOf waybill.Timestamp) {
+		c.backUp()
+		c.write(state{"paid": ""})
+		c.restore(waybill.RestoreOptions{AsOf: asOf})
+		require.Equal(t, early, c.exec(pay("early")).Timestamp)
+	}
+	restore(early)
+	without := c.now("").at
+	restore(late)
+	require.Equal(t, late, c.exec(pay("late")).Timestamp, "its write is back")
+	restore(without)
+	c.exec(pay("late"))
+	require.Equal(t, state{"paid": "200"}, c.scan(""))
 }

@@ -108,7 +108,7 @@ func (r *run) ingest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := r.reserve(ctx, sections); err != nil {
+	if err := r.reserve(ctx, plan, sections); err != nil {
 		return err
 	}
 	if err := r.admitUnknown(ctx, plan); err != nil {
@@ -133,7 +133,7 @@ func (r *run) save(ctx context.Context, checkpoint *wire.RestoreCheckpoint) erro
 }
 
 // reserve claims the key space that the rows will land in, and splits it to take them.
-func (r *run) reserve(ctx context.Context, sections []archive.Unit) error {
+func (r *run) reserve(ctx context.Context, plan *chainpb.Plan, sections []archive.Unit) error {
 	into := target(chain.Hull(chainpb.Set(r.saved.Spans)), r.req.IntoPrefix)
 	// Begin is the check that counts. This one keeps a restore that will be refused from splitting anything.
 	for row, err := range r.DB.Scan(ctx, into.Intersect(keys.Users), kv.ScanOptions{Limit: 1}) {
@@ -150,7 +150,11 @@ func (r *run) reserve(ctx context.Context, sections []archive.Unit) error {
 	if err := r.presplit(ctx, sections); err != nil {
 		return err
 	}
-	return r.Protocol.Begin(ctx, r.handle.ID(), into, wire.ImportStep_RESERVE)
+	asOf := plan.AsOf
+	if plan.Cluster != r.DB.Router().Node().Cluster {
+		asOf = 1 // Nothing of this cluster's own history comes back.
+	}
+	return r.Protocol.Reserve(ctx, r.handle.ID(), into, asOf)
 }
 
 func (r *run) presplit(ctx context.Context, units []archive.Unit) error {

@@ -113,6 +113,24 @@ func (s *State) Replaced(anchor []byte) hlc.Timestamp {
 	return s.lastCommit(anchor, func(*Import) bool { return true })
 }
 
+// Undone reports whether restores of own IDs have taken the range back to before something that happened at a time. The last one
+// may go back to a time after an earlier one.
+func (s *State) Undone(anchor []byte, at hlc.Timestamp) bool {
+	for upTo := hlc.Max; at <= upTo; {
+		var last *Import
+		for _, imp := range s.Imports {
+			if imp.Phase == Import_COMMITTED && imp.AsOf != 0 && imp.Timestamp <= upTo && imp.Timestamp > max(at, last.GetTimestamp()) && imp.overlaps(anchor, nil) {
+				last = imp
+			}
+		}
+		if last == nil {
+			return false
+		}
+		upTo = min(last.AsOf, last.Timestamp-1)
+	}
+	return true
+}
+
 func (s *State) lastCommit(key []byte, match func(*Import) bool) (at hlc.Timestamp) {
 	for _, imp := range s.Imports {
 		if match(imp) && imp.Phase == Import_COMMITTED && imp.overlaps(key, nil) {

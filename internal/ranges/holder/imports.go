@@ -100,7 +100,7 @@ func (h *importer) openImport(step *wire.ImportStep, s span.Span, now hlc.Timest
 	ts := h.highWater.Next(now)
 	return h.change(&command.Command{Timestamp: ts, State: h.state.WithImport(step.Import, func(imp *command.Import) {
 		if imp.Cover(s); imp.Opened == 0 {
-			imp.OnExisting = step.OnExisting
+			imp.OnExisting, imp.AsOf = step.OnExisting, step.Timestamp
 			imp.Enter(command.Import_OPEN, ts)
 		}
 	})})

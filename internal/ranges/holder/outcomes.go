@@ -33,7 +33,12 @@ func (o outcomes) ofOwnID(id *wire.TxnID) (*command.Outcome, error) {
 	case err != nil:
 		return nil, err
 	case row.Timestamp == 0 || row.Deleted || row.Timestamp < o.state.Replaced(id.Anchor):
-		return o.read(command.OutcomeRecord(id))
+		// No backup has such a record, so a restore leaves those that are not later than its time.
+		outcome, err := o.read(command.OutcomeRecord(id))
+		if outcome != nil && o.state.Undone(id.Anchor, outcome.Timestamp) {
+			return nil, err
+		}
+		return outcome, err
 	}
 	outcome := &command.Outcome{}
 	return outcome, outcome.UnmarshalVT(row.Value)
