@@ -3,6 +3,7 @@ package source
 import (
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -52,6 +53,22 @@ func (b *Batcher) Flush() error {
 	}
 	b.batch = nil
 	return b.in.Emit(full)
+}
+
+// arriving emits an empty batch now and then while a file's bytes come, which may take long to make a row.
+type arriving struct {
+	io.Reader
+	in    Input
+	shown time.Time
+}
+
+func (a *arriving) Read(p []byte) (int, error) {
+	n, err := a.Reader.Read(p)
+	if err == nil && time.Since(a.shown) >= 5*batchAge {
+		_ = a.in.Emit(&api.ImportRows{Input: a.in.Index}) // A failure is not the file's, and comes again with its rows.
+		a.shown = time.Now()
+	}
+	return n, err
 }
 
 // CheckRow refuses a row that the store cannot hold.

@@ -16,6 +16,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
@@ -117,7 +118,7 @@ func NewFormat(spec *api.ImportFormat) (*Format, error) {
 
 // Read emits every row of a file.
 func (f *Format) Read(in Input, file io.Reader) error {
-	plain, err := decompress(in.Name, file)
+	plain, err := decompress(in.Name, &arriving{file, in, time.Now()})
 	if err != nil {
 		return in.readError(err)
 	}
