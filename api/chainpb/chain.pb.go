@@ -709,7 +709,9 @@ type Outcome struct {
 	Rows    *uint64 `protobuf:"varint,4,opt,name=rows,proto3,oneof" json:"rows,omitempty"`
 	Restore bool    `protobuf:"varint,5,opt,name=restore,proto3" json:"restore,omitempty"`
 	// It committed, but some ranges have lost their part of it.
-	Partial       bool `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`
+	// It is a restore that replaces all outcomes under own IDs. Those from before its commit end there, though they are deleted later.
+	OwnIds        bool `protobuf:"varint,7,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +784,13 @@ func (x *Outcome) GetRestore() bool {
 func (x *Outcome) GetPartial() bool {
 	if x != nil {
 		return x.Partial
+	}
+	return false
+}
+
+func (x *Outcome) GetOwnIds() bool {
+	if x != nil {
+		return x.OwnIds
 	}
 	return false
 }
@@ -1283,14 +1292,15 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x03Pin\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x12\n" +
-	"\x04link\x18\x03 \x01(\rR\x04link\"\xc0\x01\n" +
+	"\x04link\x18\x03 \x01(\rR\x04link\"\xd9\x01\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x06R\tcommitted\x12\x1d\n" +
 	"\aaborted\x18\x03 \x01(\x06H\x00R\aaborted\x88\x01\x01\x12\x17\n" +
 	"\x04rows\x18\x04 \x01(\x04H\x01R\x04rows\x88\x01\x01\x12\x18\n" +
 	"\arestore\x18\x05 \x01(\bR\arestore\x12\x18\n" +
-	"\apartial\x18\x06 \x01(\bR\apartialB\n" +
+	"\apartial\x18\x06 \x01(\bR\apartial\x12\x17\n" +
+	"\aown_ids\x18\a \x01(\bR\x06ownIdsB\n" +
 	"\n" +
 	"\b_abortedB\a\n" +
 	"\x05_rows\"\x98\x02\n" +

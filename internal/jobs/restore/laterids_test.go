@@ -72,3 +72,21 @@ func TestRestoreEndsOnlyTheLaterOutcomesOfTheFirstRelease(t *testing.T) {
 	c.exec(pay("late"))
 	require.Equal(t, state{"paid": "200"}, c.scan(""))
 }
+
+// X6. At a restore's commit timestamp, the later outcomes are not deleted yet.
+func TestChainBringsBackNoOutcomeThatARestoreHadEnded(t *testing.T) {
+	t.Parallel()
+	blobs := blobtest.NewFaulty(blobtest.NewMemory().Open)
+	c, next := start(t, 1, blobs), start(t, 1, blobs)
+	early := c.exec(pay("early")).Timestamp
+	c.exec(pay("late"))
+	c.backUp()
+	c.write(state{"paid": ""})
+	restored := c.restore(waybill.RestoreOptions{AsOf: early})
+	c.backUp()
+
+	next.restore(waybill.RestoreOptions{AsOf: restored.Timestamp})
+	require.Equal(t, early, next.exec(pay("early")).Timestamp)
+	next.exec(pay("late"))
+	require.Equal(t, state{"paid": "200"}, next.scan(""))
+}

@@ -32,6 +32,17 @@ func (r *run) withOwnIDs(catalog chain.Catalog, plan *chainpb.Plan) (*chainpb.Pl
 
 func (r *run) restoresOwnIDs() bool { return chain.Overlaps(chainpb.Set(r.saved.Spans), keys.Txns) }
 
+// lastReplacement returns when, by a plan's time, a restore had last replaced the outcomes under own IDs. The chain still has
+// the earlier ones for as long as that job took to delete them (X6).
+func lastReplacement(plan *chainpb.Plan) (at hlc.Timestamp) {
+	for _, outcome := range plan.Ledger {
+		if outcome.OwnIds && outcome.Committed <= plan.AsOf {
+			at = max(at, outcome.Committed)
+		}
+	}
+	return at
+}
+
 // admitUnknown tells the cluster up to when own IDs may have outcomes that it will not get (X7).
 func (r *run) admitUnknown(ctx context.Context, plan *chainpb.Plan) error {
 	if r.req.DryRun {

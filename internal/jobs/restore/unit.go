@@ -38,12 +38,15 @@ func (s *Service) RestoreUnit(ctx context.Context, req *wire.RestoreUnitRequest)
 func copyRows(ctx context.Context, store blob.Store, req *wire.RestoreUnitRequest, add func(key, value []byte) error) (*wire.RestoreSum, error) {
 	var sum fingerprint.Sum
 	key := keys.User(req.IntoPrefix)
-	prefixEnd := len(key)
+	prefixEnd, replaced := len(key), lastReplacement(req.Plan)
 	for e, err := range archive.State(ctx, store, req.Plan) {
 		if err != nil {
 			return nil, err
 		}
 		if keys.Txns.Contains(e.Key) {
+			if e.Timestamp < replaced {
+				continue
+			}
 			if err := add(e.Key, e.Value); err != nil {
 				return nil, err
 			}
