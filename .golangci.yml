@@ -35,4 +35,4 @@ issues:
   max-same-issues: 0
 run:
   allow-parallel-runners: true
-  build-tags: [browser, install]
+  build-tags: [browser, install, released]
