@@ -35,6 +35,8 @@ func (s *State) WithWitnessed(link *wire.Witness, keys span.Span) *State {
 	next.Witnessed = joinWitnessed(next.Witnessed, []*Witnessed{
 		{Url: link.Url, Chain: link.Chain, End: link.End, Spans: []*wire.Span{wire.NewSpan(clone(keys))}},
 	})
+	// A full backup's parent lies in the chain before, and may end after a rival that still takes its place.
+	continues := slices.ContainsFunc(s.Witnessed, func(w *Witnessed) bool { return w.End == link.Parent && w.Url == link.Url && w.Chain == link.Chain })
 	attempts, released := 0, 0
 	next.Witnessed = slices.DeleteFunc(next.Witnessed, func(w *Witnessed) bool {
 		switch {
@@ -42,7 +44,7 @@ func (s *State) WithWitnessed(link *wire.Witness, keys span.Span) *State {
 			return false
 		case w.Url == link.Url && w.Chain == link.Chain:
 			attempts++
-			return w.End < link.Parent || attempts > maxAttempts
+			return continues && w.End < link.Parent || attempts > maxAttempts
 		case w.Url == link.Url:
 			// The chain before this one goes on while this one's full backup is made.
 			return w.Chain+1 < link.Chain && w.End < link.Parent

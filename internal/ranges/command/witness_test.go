@@ -61,3 +61,13 @@ func TestRecordsOfOneEndVouchTogetherWhateverTheirKeys(t *testing.T) {
 		require.True(t, s.HasWitnessed(10, all))
 	}
 }
+
+func TestFullBackupKeepsTheRecordOfARivalThatEndsBeforeItsParent(t *testing.T) {
+	all, s := keysFrom("a", "z"), &State{}
+	for _, link := range []*wire.Witness{
+		{End: 10, Chain: 1}, {End: 20, Parent: 10, Chain: 2}, {End: 30, Parent: 10, Chain: 1}, {End: 40, Parent: 30, Chain: 2},
+	} {
+		s = s.WithWitnessed(link, all)
+	}
+	require.True(t, s.HasWitnessed(20, all))
+}
