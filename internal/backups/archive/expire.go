@@ -25,6 +25,8 @@ type Expiry struct {
 	Known []*chainpb.Tip
 	// Held may be nil.
 	Held Held
+	// GivingUp, unless nil, is called before a chain is marked.
+	GivingUp func() error
 	// Settled reports whether all that a job will ever refer to shows in kept, the chains that stay.
 	// gone is the numbers of the others.
 	Settled func(job uint64, kept chain.Catalog, gone []uint32) (bool, error)
@@ -160,10 +162,16 @@ func (x Expiry) giveUp(ctx context.Context, store blob.Store, catalog chain.Cata
 			spared = append(spared, number)
 			continue
 		}
-		if givenUp = append(givenUp, number); x.Apply {
-			if err := writeExpiredMarker(ctx, store, *catalog.Find(number)); err != nil {
+		if givenUp = append(givenUp, number); !x.Apply {
+			continue
+		}
+		if x.GivingUp != nil {
+			if err := x.GivingUp(); err != nil {
 				return nil, nil, err
 			}
+		}
+		if err := writeExpiredMarker(ctx, store, *catalog.Find(number)); err != nil {
+			return nil, nil, err
 		}
 	}
 	return givenUp, spared, nil

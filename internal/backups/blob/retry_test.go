@@ -153,3 +153,18 @@ func TestJobOutlastsAnOutageButNotAWrongAddress(t *testing.T) {
 	require.True(t, api.HasCode(<-wrong, api.Code_UNAVAILABLE))
 	require.Less(t, time.Since(back), 2*patience)
 }
+
+// Whoever gets DISK_FULL may delete what the file would have referred to.
+func TestFullStorageIsNoSureRefusalAfterATryOfUnknownFate(t *testing.T) {
+	var calls atomic.Int32
+	store := storeAt(t, mock(t, func(w http.ResponseWriter, _ *http.Request) {
+		if calls.Add(1) == 1 {
+			refuse(w, http.StatusGatewayTimeout, "Timeout")
+		} else {
+			refuse(w, http.StatusInsufficientStorage, "InsufficientStorage")
+		}
+	}), false)
+	for _, want := range []api.Code{api.Code_UNAVAILABLE, api.Code_DISK_FULL} {
+		require.Equal(t, want, api.AsError(store.PutIfAbsent(t.Context(), "x", nil)).Code)
+	}
+}

@@ -27,25 +27,32 @@ type s3Store struct {
 }
 
 func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
-	return s.put(ctx, name, data, minio.PutObjectOptions{})
+	_, err := s.put(ctx, name, data, minio.PutObjectOptions{})
+	return err
 }
 
 func (s *s3Store) PutIfAbsent(ctx context.Context, name string, data []byte) error {
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
-	return s.put(ctx, name, data, options)
+	tries, err := s.put(ctx, name, data, options)
+	if tries > 1 && api.HasCode(err, api.Code_DISK_FULL) {
+		return api.Errorf(api.Code_UNAVAILABLE, "%v, but an earlier try may still be stored", err)
+	}
+	return err
 }
 
-func (s *s3Store) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
+func (s *s3Store) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) (tries int, err error) {
 	// The library sends no checksum by itself.
 	options.UserMetadata = map[string]string{minio.ChecksumCRC32C.Key(): minio.ChecksumCRC32C.ChecksumBytes(data).Encoded()}
-	return s.onObject(ctx, name, func(key string) error {
+	err = s.onObject(ctx, name, func(key string) error {
+		tries++
 		info, err := s.client.PutObject(ctx, s.loc.Bucket, key, bytes.NewReader(data), int64(len(data)), "", "", options)
 		if err != nil || info.ETag != "" {
 			return err
 		}
 		return s.confirm(ctx, key, data)
 	})
+	return tries, err
 }
 
 // confirm follows a write whose answer had no ETag. That is how a proxy answers that has lost its server, but also

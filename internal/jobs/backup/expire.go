@@ -64,7 +64,8 @@ func (e expirer) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	x, err := archive.Expiry{
 		Before: req.Before, BaseBefore: req.BaseBefore, Now: began, Apply: req.Apply,
 		Known: tipsOf(published), Held: m.held, Settled: m.settledAt(ctx, began),
-		Check: func(c chain.Chain) error { return m.readBack(ctx, c) },
+		GivingUp: func() error { return m.save(ctx, func(saved *wire.CompactCheckpoint) { saved.TookEffect = true }) },
+		Check:    func(c chain.Chain) error { return m.readBack(ctx, c) },
 		Rebase: func(c *chain.Chain, link uint32, check func(*chainpb.Manifest) error) error {
 			return m.rebase(ctx, c, link, check)
 		},
@@ -88,11 +89,15 @@ func (m *merger) checkOwner(ctx context.Context) error {
 	return err
 }
 
-// Undo brings nothing back: what was deleted was unneeded, and the next expiry finds the rest.
+// Undo brings no time back, and says so if any may be gone. The next expiry does the rest.
 func (e expirer) Undo(ctx context.Context, h *job.Handle) error {
 	var req api.StartExpiryRequest
 	if req.UnmarshalVT(h.Spec()) == nil {
 		e.undoMerger(ctx, h, req.Url)
+	}
+	var saved wire.CompactCheckpoint
+	if saved.UnmarshalVT(h.Checkpoint()) == nil && (saved.TookEffect || len(saved.Staged)+len(saved.Published) > 0) {
+		return job.Partial(h.Failure().Message + "; the expiry had begun to give up old times: `waybill backup windows` shows what is left, and another expiry does the rest")
 	}
 	return nil
 }

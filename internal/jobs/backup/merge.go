@@ -218,6 +218,10 @@ func (m *merger) publish(ctx context.Context, name string, manifest chain.Messag
 		return nil, err
 	}
 	file, err := archive.PublishCopy(ctx, m.store, name, staged)
+	if api.HasCode(err, api.Code_DISK_FULL) {
+		// It will never arrive, and its objects may be what has filled the storage.
+		return nil, cmp.Or(m.save(ctx, func(saved *wire.CompactCheckpoint) { delete(saved.Staged, name) }), err)
+	}
 	if file == nil {
 		return nil, cmp.Or(err, error(api.Errorf(api.Code_DAMAGED, "%s is gone, although it was just stored", staged)))
 	}

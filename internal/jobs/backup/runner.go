@@ -202,11 +202,7 @@ func (r *run) addLink(ctx context.Context, catalog chain.Catalog, claimed <-chan
 	if err := r.save(ctx); err != nil {
 		return chain.Link{}, err
 	}
-	link, err := archive.Publish(ctx, r.store, manifest)
-	if api.HasCode(err, api.Code_UNAVAILABLE) {
-		err = api.Errorf(api.Code_OUTCOME_UNKNOWN, "%v: `waybill backup list` shows whether %v exists", err, link.ID())
-	}
-	return link, err
+	return archive.Publish(ctx, r.store, manifest)
 }
 
 func (r *run) save(ctx context.Context) error {
@@ -237,7 +233,13 @@ func (r runner) Undo(lasting context.Context, h *job.Handle) error {
 		return job.ErrTookEffect
 	case run.saved.Publishing:
 		archive.Unpin(ctx, run.store, h.ID())
-		return protectInCase(lasting, r.DB, run.location, run.saved.Draft)
+		if err := protectInCase(lasting, r.DB, run.location, run.saved.Draft); err != nil {
+			return err
+		}
+		if err == nil && h.Failure().Code != api.Code_UNAVAILABLE {
+			return nil
+		}
+		return job.Partial(fmt.Sprintf("%s; `waybill backup list` shows whether %v exists", h.Failure().Message, chain.Link{Manifest: run.saved.Draft}.ID()))
 	default:
 		r.tidy(ctx, run.store, h.ID(), func() ([]string, error) { return catalog.Writers(), err })
 		return nil

@@ -105,6 +105,8 @@ func (t execution) undo(ctx context.Context) error {
 	case errors.Is(err, ErrTookEffect):
 		probeTookEffect.Hit()
 		return t.change(ctx, (*state).tookEffect)
+	case errors.As(err, new(partialError)):
+		return t.change(ctx, func(s *state) { s.endInPart(err) })
 	default:
 		return err
 	}

@@ -29,8 +29,8 @@ type Runner interface {
 	// Run does the work, or goes on with it from the handle's checkpoint. It returns the kind's
 	// result message. An error fails the job, unless it comes from [Hold].
 	Run(ctx context.Context, h *Handle) (result []byte, err error)
-	// Undo removes what a failed or cancelled job left behind. It is called until it returns nil or
-	// ErrTookEffect.
+	// Undo removes what a failed or cancelled job left behind. It is called until it returns nil,
+	// ErrTookEffect or a [Partial].
 	Undo(ctx context.Context, h *Handle) error
 }
 
@@ -51,7 +51,7 @@ type partialError struct{ reason *api.Error }
 func (e partialError) Error() string { return e.reason.Error() }
 func (e partialError) Unwrap() error { return e.reason }
 
-// Partial is returned by Run for work that has taken effect, and can be neither finished nor undone. The job
+// Partial is returned by Run or Undo for work that has taken effect, or may have, and can be neither finished nor undone. The job
 // fails with OUTCOME_UNKNOWN.
 func Partial(reason string) error {
 	return partialError{&api.Error{Code: api.Code_OUTCOME_UNKNOWN, Message: printable(reason)}}
@@ -90,6 +90,9 @@ func (h *Handle) Spec() []byte { return h.record.Load().Spec }
 
 // Inherited reports whether the job had an earlier owner.
 func (h *Handle) Inherited() bool { return h.inherited }
+
+// Failure returns why the job is being undone, or nil.
+func (h *Handle) Failure() *api.Error { return h.record.Load().Job.Error }
 
 // Irrevocable reports whether Undo has said that the job has taken effect.
 func (h *Handle) Irrevocable() bool { return h.record.Load().Irrevocable }
