@@ -4,6 +4,11 @@ const chainProperty = "TestSplitsPagesBackupTimesAndCompactionNeverChangeARestor
 
 var chainBugs = []bug{
 	{
+		"B13", "a head vouches for a merged link that nobody has signed",
+		[]edit{{"internal/backups/chain/sign.go", "!mergedSignedBy(m, key)", "false"}},
+		"./internal/backups/archive", "TestExpectedHeadVouchesForWhatIsRead",
+	},
+	{
 		"B12", "a joined link keeps only each key's last version",
 		[]edit{{"internal/jobs/backup/join.go", "req.Join = true", "req.Join = false"}},
 		"./internal/jobs/restore", "TestScheduleJoinsALongChainAndKeepsEveryMoment",

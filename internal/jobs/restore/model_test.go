@@ -193,7 +193,9 @@ func (w *chains) drawStop() func(blobtest.Call) bool {
 	}
 	op := pick(w.random, []blobtest.Op{blobtest.OpPutIfAbsent, blobtest.OpPut, blobtest.OpList, blobtest.OpGetRange, blobtest.OpDelete})
 	lastSlot := slices.ContainsFunc(w.paused, func(p paused) bool { return p.merges })
-	return func(call blobtest.Call) bool { return call.Op == op && !(lastSlot && strings.HasSuffix(call.Name, ".pack")) }
+	return func(call blobtest.Call) bool {
+		return call.Op == op && (!lastSlot || !strings.HasSuffix(call.Name, ".pack"))
+	}
 }
 
 // excuse returns a check that a job succeeded, unless it ran while files were away, or met what another had just replaced.
