@@ -5,11 +5,10 @@
 **Cause.** Where the ranges are many or slow to ask, a node waits out the clock offset from its own reading. Holders go on committing above their high-water marks,
 which the clocks had reached before the step.
 
-**Fix.** The clock notices when its wall falls behind the monotonic clock or the agreed time, and remembers the highest time that it may have shown. After a restart that is the durable bound.
+**Fix.** The clock notices when its wall falls behind the monotonic clock or the agreed time, and remembers the highest time that it may have shown. After a restart that is the durable bound,
+and a node that was away meanwhile learns it from the ceilings that its peers grant.
 The wait starts from there. If it takes over 3 s, every range is asked instead, however many there are.
 
 **Cost.** Such a `now` may wait 2 s just after a node's restart.
 
-**Not covered.** A node that was down or not yet a member while the clocks were ahead learns of that time from its peers' clocks, and so not if most of those have restarted since.
-
-**Test.** `TestNowCoversCommitsAfterAllClocksStepBack`.
+**Tests.** `TestNowCoversCommitsAfterAllClocksStepBack`, `TestNowCoversCommitsAtANodeThatMissedTheStepBack`.

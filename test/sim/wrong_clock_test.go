@@ -312,3 +312,26 @@ func TestNowCoversCommitsAfterAllClocksStepBack(t *testing.T) {
 		}
 	})
 }
+
+// Node 3 never saw the time that the others have been set back from, and they keep it only on their disks.
+func TestNowCoversCommitsAtANodeThatMissedTheStepBack(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.terminate(s.node(3))
+		s.node(1).skew.Store(int64(time.Minute))
+		s.node(2).skew.Store(int64(time.Minute))
+		time.Sleep(15 * time.Second)
+		committed, err := s.db.Put(s.within(patience), []byte("k"), nil)
+		require.NoError(t, err)
+		for _, m := range s.machines[:2] {
+			m.crash()
+			m.skew.Store(0)
+		}
+		for _, m := range s.machines {
+			m.start(0)
+		}
+		time.Sleep(5 * time.Second)
+		now, err := s.node(3).process.node.KV().Router().Now(s.within(2 * patience))
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, now, hlc.Timestamp(committed))
+	})
+}

@@ -19,6 +19,8 @@ const (
 type Agreement struct {
 	// Limit is the highest timestamp that may be observed.
 	Time, Limit Timestamp
+	// Peak is a time that other clocks have been set back from, or zero.
+	Peak Timestamp
 	// Stale says that Time leaves out how long the node was down.
 	Stale bool
 }
@@ -57,6 +59,7 @@ func (c *Clock) Agree(a Agreement) {
 	} else if a.Time > Add(wall, MaxOffset) {
 		p.peak = max(p.peak, a.Time)
 	}
+	p.peak = max(p.peak, a.Peak)
 	last := low{int64(min(a.Time, c.Now())) - int64(now), now}
 	for n := len(p.lows); n > 0 && p.lows[n-1].offset > last.offset-int64(steadyGrain); n-- {
 		last.offset, p.lows = min(last.offset, p.lows[n-1].offset), p.lows[:n-1]

@@ -31,6 +31,8 @@ type bound struct {
 	// informed says that other clocks have had their say since the start, and bridged that this store's has been among
 	// them, so that agreed has been carried over the time for which the store was down.
 	informed, bridged bool
+	// peak is a ceiling in the future that half of the peers which are heard have granted, or zero.
+	peak hlc.Timestamp
 	// ofAll follows the majority of all the clocks, and ofHeard that of those which are heard.
 	ofAll, ofHeard leap
 }
@@ -54,7 +56,7 @@ func (l *leap) lasted(shown bool, now time.Duration) time.Duration {
 func (b *bound) at(mono time.Duration) hlc.Timestamp { return hlc.Add(b.agreed, mono-b.agreedAt) }
 
 func (b *bound) agreement(mono time.Duration) hlc.Agreement {
-	return hlc.Agreement{Time: hlc.Add(b.at(mono), -Period), Limit: b.at(mono), Stale: !b.informed}
+	return hlc.Agreement{Time: hlc.Add(b.at(mono), -Period), Limit: b.at(mono), Peak: b.peak, Stale: !b.informed}
 }
 
 // readings returns, in order, the ceilings that this store's clock and those of the peers that it hears allow now. It
@@ -96,10 +98,30 @@ func (m *machine) agreedCeiling(now instant) hlc.Timestamp {
 	if size := beyond(ofHeard); b.ofHeard.lasted(size > 0, now.mono) >= size || !b.bridged {
 		agreed = max(agreed, ofHeard)
 	}
-	b.agreed, b.agreedAt = agreed, now.mono
+	b.agreed, b.agreedAt, b.peak = agreed, now.mono, m.grantedAbove(hlc.Add(own, slack+hlc.MaxOffset))
 	b.informed = b.informed || max(ofAll, ofHeard) != 0
 	b.bridged = b.bridged || max(ofAll, ofHeard) != 0 && own < hlc.Add(agreed, Period)
 	return min(own, agreed)
+}
+
+// grantedAbove returns the highest ceiling that half of the supporters have granted, if that is above a time. A peer's
+// ceilings start at its bound, so this tells of clocks that were set back while the store was away.
+func (m *machine) grantedAbove(t hlc.Timestamp) hlc.Timestamp {
+	var high []hlc.Timestamp
+	supporters := 0
+	for _, p := range m.peers {
+		if !p.granted {
+			continue
+		}
+		if supporters++; p.grant.Ceiling > t {
+			high = append(high, p.grant.Ceiling)
+		}
+	}
+	if half := (supporters + 1) / 2; half > 0 && len(high) >= half {
+		slices.Sort(high)
+		return high[len(high)-half]
+	}
+	return 0
 }
 
 // catchUpBound asks for an early write if the bound has fallen behind, as after a restart.
