@@ -80,7 +80,7 @@ var hotBugs = []bug{
 	},
 	{
 		"X9", "parts under different anchors share a key",
-		[]edit{{"internal/ranges/txn/intent.go", "bytes.Equal(p.Anchor, in.Part.Id.GetAnchor()) &&", ""}},
+		[]edit{{"internal/ranges/txn/intent.go", " && bytes.Equal(p.Anchor, in.Part.Id.GetAnchor())", ""}},
 		"./internal/ranges/txn", "TestBlindPartsShareAKey",
 	},
 	{
@@ -115,12 +115,12 @@ var hotBugs = []bug{
 	},
 	{
 		"X10", "a scan's lock holds up no commit",
-		[]edit{{"internal/ranges/txn/scheduler.go", "s.Spans.Against(p.Writes, a.Owner, now)", "s.Spans.Against(nil, a.Owner, now)"}},
+		[]edit{{"internal/ranges/txn/turns.go", "Against(p.Writes, a.Owner, now); scan != nil ||", "Against(nil, a.Owner, now); scan != nil ||"}},
 		storeTests, "TestLockingScanHoldsUp",
 	},
 	{
 		"X10", "a scan's lock holds up no prepare",
-		[]edit{{"internal/ranges/txn/scheduler.go", "if len(s.Spans.locks) > 0 &&", "if false &&"}},
+		[]edit{{"internal/ranges/txn/turns.go", "Against(p.Writes, a.Owner, now); scan != nil {", "Against(nil, a.Owner, now); scan != nil {"}},
 		storeTests, "TestLockingScanHoldsUp",
 	},
 	{

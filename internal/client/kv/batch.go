@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
@@ -36,11 +37,16 @@ type batch struct {
 	// then (P5). Only those join the batch, and none once it is past until, which is zero while the lock is asked for.
 	readAfter, until time.Time
 	waiting          []*waiter
+	// turns counts its times from born.
+	born  time.Time
+	turns admission.Turns
 }
 
 type waiter struct {
 	came time.Time
-	turn chan *handover
+	// deadline counts from the batch's birth, or is zero.
+	deadline time.Duration
+	turn     chan *handover
 }
 
 // handover is what a transaction gets from the one before it.
@@ -58,7 +64,7 @@ func (bs *batches) join(ctx context.Context, key []byte) (*batch, *handover) {
 	bs.mu.Lock()
 	b := bs.byKey[string(key)]
 	if b == nil {
-		if b = (&batch{key: key}); bs.byKey == nil {
+		if b = (&batch{key: key, born: time.Now()}); bs.byKey == nil {
 			bs.byKey = map[string]*batch{}
 		}
 		bs.byKey[string(key)] = b
@@ -66,6 +72,9 @@ func (bs *batches) join(ctx context.Context, key []byte) (*batch, *handover) {
 		return b, nil
 	}
 	w := &waiter{came: time.Now(), turn: make(chan *handover, 1)}
+	if deadline, has := ctx.Deadline(); has {
+		w.deadline = deadline.Sub(b.born)
+	}
 	b.waiting = append(b.waiting, w)
 	bs.mu.Unlock()
 
@@ -114,6 +123,18 @@ func (bs *batches) crowded(b *batch) bool {
 	return len(b.waiting) > 1
 }
 
+// next takes out the waiter whose turn it is: the first, but for those whose time is nearly up.
+func (b *batch) next() *waiter {
+	now := time.Since(b.born)
+	b.turns.End(now)
+	b.turns.Begin(now)
+	i := max(0, slices.IndexFunc(b.waiting, func(w *waiter) bool { return !b.turns.TooLate(w.came.Sub(b.born), w.deadline, now) }))
+	next := b.waiting[i]
+	copy(b.waiting[1:], b.waiting[:i])
+	b.waiting = b.waiting[1:]
+	return next
+}
+
 // leave ends the caller's turn, and reports whether the next transaction took the handover, which may be nil.
 func (bs *batches) leave(b *batch, offered *handover) (taken bool) {
 	bs.mu.Lock()
@@ -122,8 +143,7 @@ func (bs *batches) leave(b *batch, offered *handover) (taken bool) {
 		delete(bs.byKey, string(b.key))
 		return false
 	}
-	next := b.waiting[0]
-	b.waiting = b.waiting[1:]
+	next := b.next()
 	if offered != nil && offered.position < maxBatch && next.came.Before(b.readAfter) && time.Now().Before(b.until) {
 		lockHandedOver.Hit()
 		next.turn <- offered

@@ -1,6 +1,7 @@
 package kv_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -42,4 +43,32 @@ func TestTransactionOfTooManyRowsIsRefused(t *testing.T) {
 	_, err := f.Exec(f.ctx, txn)
 	require.ErrorIs(t, err, waybill.ErrInvalid)
 	require.ErrorContains(t, err, "1048576 writes, conditions and reads")
+}
+
+// A transaction that is within the limits stays so when it runs again, and locks what it reads.
+func TestLocksDoNotCountTowardsTheLimit(t *testing.T) {
+	f := start(t, 1, nil)
+	var wanted [][]byte // 6 MiB that are read, and 6 MiB that are written
+	for i := range 1536 {
+		wanted = append(wanted, fmt.Appendf(nil, "%04096d", i))
+	}
+	update := func(conflicts int) error {
+		_, err := f.Update(f.ctx, func(tx *waybill.Tx) error {
+			if _, err := tx.GetMany(append(wanted, wanted[0])); err != nil {
+				return err
+			}
+			if conflicts--; conflicts >= 0 {
+				f.put(string(wanted[1]), "changed")
+			}
+			for _, key := range wanted {
+				if err := tx.Put(key, nil); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		return err
+	}
+	require.NoError(t, update(0))
+	require.NoError(t, update(1))
 }

@@ -3,6 +3,7 @@ package kv_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -101,4 +102,28 @@ func TestGetManyIsOneSnapshotThoughADeletionIsCollectedMeanwhile(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, rows[1024].Deleted)
 	require.Equal(t, "after", string(rows[0].Value))
+}
+
+// View runs its function five times at most, also if each run takes longer than the history is kept.
+func TestViewThatAlwaysOutlivesHistoryEnds(t *testing.T) {
+	f := start(t, 1, nil)
+	f.put("a", "1", "b", "2")
+	runs := 0
+	_, err := f.View(f.ctx, func(tx *waybill.Tx) error {
+		if runs++; runs > 12 {
+			return errors.New("the test has given up")
+		}
+		if _, err := tx.Get([]byte("a")); err != nil {
+			return err
+		}
+		collect := &wire.Collect{Oldest: max(uint64(f.put("c", "3")), uint64(tx.ReadTimestamp())+1)}
+		require.Eventually(t, func() bool {
+			_, err := f.cluster.KV(0).Router().Do(f.ctx, &wire.Request{Key: keys.Users.Start, End: keys.Users.End, Collect: collect})
+			return err == nil
+		}, patience, patience/6000)
+		_, err := tx.Get([]byte("b"))
+		return err
+	})
+	require.ErrorIs(t, err, waybill.ErrConflict)
+	require.LessOrEqual(t, runs, 5)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
@@ -34,7 +35,8 @@ func (db *DB) Update(ctx context.Context, fn func(*Tx) error) (hlc.Timestamp, er
 	return db.run(ctx, false, fn)
 }
 
-// View is Update for a function that only reads. However busy the keys, it needs only a few runs.
+// View is Update for a function that only reads. However busy the keys, it needs five runs at most. If even
+// the last outlives the kept history, it fails with a conflict.
 func (db *DB) View(ctx context.Context, fn func(*Tx) error) (hlc.Timestamp, error) {
 	return db.run(ctx, true, fn)
 }
@@ -45,6 +47,9 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 		lost   int
 		hot    *contested
 		since  hlc.Timestamp
+		// uncovered is a read whose range did not cover the last snapshot.
+		uncovered *wire.Span
+		longest   time.Duration
 	)
 	if !readOnly {
 		since = db.router.Time()
@@ -57,13 +62,26 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 		tx.managed, tx.readOnly, tx.mayReadEarly, tx.contested = true, readOnly, early, hot
 		tx.claim.Since, tx.claim.Conflicts = since, uint32(tries-1)
 		if lost > 0 {
-			if err := tx.freshen(wanted, lost >= settleAfter); err != nil {
+			if err := tx.freshenFor(uncovered, wanted, lost >= settleAfter); err != nil {
 				return 0, err
 			}
 		}
+		var began time.Time
+		if tries > renewAfter && longest >= longRun {
+			tx.renewal = db.renew(ctx, 2*longest)
+		}
+		if tries > 1 && !readOnly {
+			began = time.Now()
+		}
 		at, again, err := tx.attempt(fn)
-		if !again {
+		if !again || readOnly && tries > settleAfter {
 			return at, err
+		}
+		if !began.IsZero() {
+			longest = max(longest, time.Since(began))
+		}
+		if uncovered = nil; tx.snapshot.uncovered {
+			uncovered = tx.snapshot.lost
 		}
 		ranAgain.Hit()
 		early = early && tries < earlyRuns && tx.spoilt == nil
@@ -132,6 +150,24 @@ func (tx *Tx) attempt(fn func(*Tx) error) (at hlc.Timestamp, again bool, err err
 // mayRunAgain reports whether a commit has failed for good, and a new transaction could succeed.
 func mayRunAgain(err error) bool {
 	return api.HasCode(err, api.Code_CONFLICT) || api.HasCode(err, api.Code_ABORTED)
+}
+
+// freshenFor is freshen, for a snapshot at which a read is covered, unless that is nil. One from a clock that was far
+// ahead would otherwise cost run after run, until the other clocks have caught up.
+func (tx *Tx) freshenFor(read *wire.Span, wanted span.Set, settle bool) error {
+	for tries := 1; ; tries++ {
+		err := tx.freshen(wanted, settle)
+		if err == nil && read != nil {
+			err = tx.db.refresh(tx.ctx, read, &wire.Refresh{From: tx.snapshot.at, To: tx.snapshot.at})
+		}
+		if !api.HasCode(err, api.Code_NOT_COVERED) {
+			return err
+		}
+		if err := backOff(tx.ctx, tries, tx.uncovered(read, err)); err != nil {
+			return err
+		}
+		tx.err, tx.snapshot.lost, tx.snapshot.uncovered = nil, nil, false
+	}
 }
 
 // freshen starts the snapshot at a timestamp that is fresh for wanted, so that reading those keys

@@ -25,6 +25,8 @@ type snapshot struct {
 	fresh span.Set
 	// lost is the read that could not join the others, if a refresh failed.
 	lost *wire.Span
+	// uncovered says that it was lost because some range does not cover its time.
+	uncovered bool
 }
 
 func (s *snapshot) isFresh(read *wire.Span) bool {
@@ -99,6 +101,7 @@ func (tx *Tx) uncovered(wanted *wire.Span, err error) error {
 		return err
 	}
 	tx.err, tx.snapshot.lost = api.Errorf(api.Code_CONFLICT, "the transaction's snapshot cannot be read: %v", err), wanted
+	tx.snapshot.uncovered = true
 	return tx.err
 }
 

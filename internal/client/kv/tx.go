@@ -39,6 +39,7 @@ type Tx struct {
 	claim  wire.Claim
 	// contested is the keys that an earlier run has shown to need locks.
 	contested *contested
+	renewal   *renewal
 
 	mayReadEarly bool
 	// early is what the transaction's only read saw, while that is not known to have committed.
@@ -121,6 +122,7 @@ func (tx *Tx) willLock(key []byte) {
 	tx.ownLocks()
 	tx.claim.Several = tx.claim.Several || len(tx.locked) > 0 && !bytes.Equal(tx.locked[0], key)
 	tx.locked = append(tx.locked, key)
+	tx.renewal.add(tx.lockOwner, key)
 }
 
 // lockFailed takes the error of the last locking read.
@@ -219,17 +221,10 @@ func (tx *Tx) commit() (hlc.Timestamp, error) {
 		err := tx.confirm()
 		return tx.snapshot.at, err
 	}
-	reads := tx.snapshot.compactReads()
-	if len(reads) < len(tx.snapshot.reads) {
-		// A commit gives back the locks that its reads name, and these may have been merged into spans.
-		for _, key := range tx.locked {
-			reads = append(reads, &wire.Span{Start: key})
-		}
-	}
 	m := route.BorrowMessages()
 	defer m.Release()
 	txn := &m.Txn
-	txn.ReadTimestamp, txn.Reads, txn.Writes, txn.LockOwner = tx.snapshot.at, reads, tx.writes.list, tx.lockOwner
+	txn.ReadTimestamp, txn.Reads, txn.Writes, txn.LockOwner = tx.snapshot.at, tx.snapshot.compactReads(), tx.writes.list, tx.lockOwner
 	if tx.early != nil {
 		txn.Conditions = []*wire.Condition{tx.early}
 	}
@@ -258,6 +253,7 @@ func (tx *Tx) commit() (hlc.Timestamp, error) {
 // Rollback ends the transaction without applying it. After Commit it does nothing.
 func (tx *Tx) Rollback() {
 	tx.leaveBatch()
+	tx.renewal.end()
 	locked := slices.Concat(tx.locked, tx.scanned)
 	tx.err, tx.locked, tx.scanned = errEnded, nil, nil
 	if len(locked) == 0 {

@@ -46,6 +46,7 @@ func (s *txScan) next(yield func(*wire.Row, error) bool) error {
 	covered := s.pass(resp)
 	if s.locks() {
 		s.tx.scanned = append(s.tx.scanned, keyIn(covered))
+		s.tx.renewal.add(s.tx.lockOwner, keyIn(covered))
 	}
 	// The loop's body may read, and so move the snapshot up. Rows that are fetched but not yet
 	// yielded must be checked then too, so the whole page counts as read until the scan stops.

@@ -1,6 +1,7 @@
 package coordinate
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -51,6 +52,9 @@ type attempt struct {
 	// needs has the bytes of values that each prepared part last got or wanted, by its key, and values their sum.
 	needs  map[string]int
 	values int
+	// gaveWay is a part that has had to yield. refusedAlone says that the lead did not get its turn.
+	gaveWay      *part
+	refusedAlone bool
 
 	// inquiry is the last request that asked the anchor about a failure or a doubt.
 	inquiry exchange
@@ -73,14 +77,31 @@ func (a *attempt) askAnchor(x *exchange, req *wire.Request, then func(*attempt) 
 	return orders{send: []*exchange{x}, then: then}
 }
 
-// prepare begins the attempt. Only a first one takes early votes, which may run out.
-func (a *attempt) prepare(first bool) orders {
+// prepare begins the attempt. Only a first one takes early votes, which may run out. The lead, if any, goes ahead of
+// the other parts. It can then wait for its turn, which costs one request however many they are (X10).
+func (a *attempt) prepare(first bool, since hlc.Timestamp, lead *part) orders {
 	a.shareRoom()
-	prepares := make([]*exchange, len(a.others))
-	for i, p := range a.others {
-		p.req, prepares[i] = &wire.Request{Key: p.key, Prepare: &wire.Prepare{Id: a.commit.Id, Attempt: a.id, Txn: p.txn, MayVoteEarly: first}}, &p.exchange
+	if since == a.id.Priority {
+		since = 0
 	}
-	return orders{send: prepares, then: (*attempt).voted}
+	prepares := make([]*exchange, 0, len(a.others))
+	for _, p := range a.others {
+		p.req = &wire.Request{Key: p.key, Prepare: &wire.Prepare{Id: a.commit.Id, Attempt: a.id, Txn: p.txn, MayVoteEarly: first, Since: since, Alone: p == lead}}
+		if p != lead {
+			prepares = append(prepares, &p.exchange)
+		}
+	}
+	all := orders{send: prepares, then: (*attempt).voted}
+	if lead == nil {
+		return all
+	}
+	return orders{send: []*exchange{&lead.exchange}, then: func(a *attempt) orders {
+		if lead.succeeded() || lead.wantsRoom() {
+			return all
+		}
+		a.others, a.refusedAlone = []*part{lead}, true
+		return a.voted()
+	}}
 }
 
 func (a *attempt) voted() orders {
@@ -88,7 +109,10 @@ func (a *attempt) voted() orders {
 	prepared := failure == nil
 	for _, p := range a.others {
 		prepared = prepared && p.succeeded()
-		a.noteHot(p.resp)
+		// Transactions that meet in many ranges thus come to wait in the same one.
+		if a.noteHot(p.resp); p.resp.GetYielded() && (a.gaveWay == nil || bytes.Compare(p.key, a.gaveWay.key) < 0) {
+			a.gaveWay = p
+		}
 		// A failed condition can become a lasting outcome, so any other failure comes first.
 		if p.err != nil && !p.wantsRoom() && (failure == nil || api.HasCode(failure, api.Code_CONDITION_FAILED)) {
 			failure = p.err
@@ -155,6 +179,9 @@ func (a *attempt) refused() orders {
 	case a.committed != 0:
 		return a.end(&wire.Response{Timestamp: a.committed, Rows: p.req.Commit.Results, Repeated: true})
 	case p.err == nil:
+		if p.resp.Yielded {
+			a.gaveWay = p
+		}
 		return a.end(nil)
 	case api.HasCode(p.err, api.Code_ABORTED):
 		return a.report(p.err)

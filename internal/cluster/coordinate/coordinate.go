@@ -74,13 +74,15 @@ func New(router Router, store Store) *Coordinator {
 func (c *Coordinator) Close() { c.tasks.Close() }
 
 // Commit starts a transaction, and calls done once, with the response for its client. It is urgent
-// if others queue for its locks. Commit never blocks, and nor may done.
-func (c *Coordinator) Commit(commit *wire.Commit, urgent bool, done func(*wire.Response)) {
-	// A transaction that is sent again keeps its place in line.
+// if others queue for its locks. If it has commits ahead of it at its anchor, eldest is before any of them began.
+// Commit never blocks, and nor may done.
+func (c *Coordinator) Commit(commit *wire.Commit, urgent bool, eldest hlc.Timestamp, done func(*wire.Response)) {
+	// A transaction that is sent again, or runs again, keeps its place in line.
 	now := c.router.Time()
-	t := &transaction{Coordinator: c, done: done, priority: min(cmp.Or(commit.Id.Born, commit.Began, now), now), small: commit.Txn.Small()}
+	sent := min(cmp.Or(commit.Id.Born, commit.Began, now), now)
+	t := &transaction{Coordinator: c, done: done, since: min(cmp.Or(commit.Txn.Claim.GetSince(), sent), now), eldest: eldest, small: commit.Txn.Small()}
 	t.commit, t.urgent, t.early = commit, urgent, commit.Txn.Early() != nil
-	age := min(time.Duration(now-t.priority), maxExtra)
+	age := min(time.Duration(now-sent), maxExtra)
 	t.young, t.deadline = age < patience, time.Now().Add(patience+age)
 	if !t.small {
 		t.deadline = t.deadline.Add(patiencePerMiB * time.Duration(commit.SizeVT()>>20))

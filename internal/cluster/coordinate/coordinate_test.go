@@ -156,7 +156,7 @@ func TestPartsFollowTheAnchorsDecision(t *testing.T) {
 				c := New(router, store)
 				defer c.Close()
 				answers := make(chan *wire.Response, 1)
-				c.Commit(commit, false, func(resp *wire.Response) { answers <- resp })
+				c.Commit(commit, false, 0, func(resp *wire.Response) { answers <- resp })
 				got := <-answers
 				synctest.Wait()
 				require.Empty(t, router.steps)
@@ -187,8 +187,10 @@ func (n *slowNode) Time() hlc.Timestamp { return hlc.Timestamp(time.Now().UnixNa
 
 func (n *slowNode) AskPeer(wire.StoreID, *wire.Request, func(*wire.Response)) bool { return false }
 
-func (n *slowNode) SubmitBrief(req *wire.Request, _ func(*wire.Response)) {
-	if req.Finish.Resolved != nil {
+func (n *slowNode) SubmitBrief(req *wire.Request, done func(*wire.Response)) {
+	if req.Commit != nil { // It lines up again.
+		done(&wire.Response{CrossesRanges: true})
+	} else if req.Finish.Resolved != nil {
 		n.forgotten.Store(true)
 	}
 }
@@ -218,7 +220,7 @@ func (n *slowNode) start(t *testing.T) (send func() error) {
 	commit := &wire.Commit{Id: &wire.TxnID{Anchor: []byte("a")}, Began: n.Time(), Txn: &wire.Txn{Writes: []*wire.Write{{Key: []byte("b")}}}}
 	return func() error {
 		answers := make(chan *wire.Response, 1)
-		c.Commit(commit, false, func(resp *wire.Response) { answers <- resp })
+		c.Commit(commit, false, 0, func(resp *wire.Response) { answers <- resp })
 		return (<-answers).Err()
 	}
 }

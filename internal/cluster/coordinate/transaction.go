@@ -1,8 +1,10 @@
 package coordinate
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,8 +30,9 @@ type transaction struct {
 	*Coordinator
 	attempt
 	// done is nil once the client has its answer.
-	done     func(*wire.Response)
-	priority hlc.Timestamp
+	done func(*wire.Response)
+	// since is when it began, and eldest is as in Commit, for the next attempt.
+	since, eldest hlc.Timestamp
 	// urgent has its requests skip all batching, because a hot key's next turn waits for them.
 	// After an early read only its prepares do: later turns go on, but their commits wait behind it in the queue.
 	urgent, early bool
@@ -73,8 +76,7 @@ func (t *transaction) startAside() {
 	started := t.tasks.Go(func(ctx context.Context) {
 		ctx, cancel := t.context(ctx)
 		defer cancel()
-		if t.failures > 0 && !route.Soon.Wait(ctx, t.failures) {
-			t.answer(wire.Failure(errContended))
+		if !t.awaitTurn(ctx) {
 			return
 		}
 		parts, err := cut(t.commit.Id.Anchor, t.commit.Txn, func(key []byte) (*wire.Route, error) {
@@ -95,10 +97,43 @@ func (t *transaction) startAside() {
 	}
 }
 
+// awaitTurn reports whether the next attempt may begin, and otherwise answers the client. If the last one gave way at
+// the anchor, the commit lines up there again, as when it first came.
+func (t *transaction) awaitTurn(ctx context.Context) bool {
+	pauses := t.failures
+	if t.gaveWay != nil && !t.refusedAlone {
+		pauses = 1 // It waits where it gave way.
+	}
+	if t.failures > 0 && !route.Soon.Wait(ctx, pauses) {
+		t.answer(wire.Failure(errContended))
+		return false
+	}
+	if t.gaveWay == nil || t.gaveWay != t.anchor {
+		return true
+	}
+	lined := make(chan *wire.Response, 1)
+	req := &wire.Request{Key: t.commit.Id.Anchor, Commit: t.commit, Urgent: t.urgent, TimeoutMs: route.TimeoutUntil(t.deadline)}
+	t.store.SubmitBrief(req, func(resp *wire.Response) { lined <- resp })
+	resp := <-lined
+	if t.noteHot(resp); !resp.CrossesRanges {
+		t.answer(resp)
+		return false
+	}
+	t.gaveWay, t.eldest = nil, resp.Timestamp
+	return true
+}
+
 func (t *transaction) begin(parts cutting) {
-	id := &wire.Attempt{Nonce: rand.Uint64() | 1, Born: t.router.Time(), Priority: t.priority}
+	id := &wire.Attempt{Nonce: rand.Uint64() | 1, Born: t.router.Time(), Priority: min(t.since, cmp.Or(t.eldest, t.since))}
+	var lead *part
+	if last := t.gaveWay; last != nil {
+		if i := slices.IndexFunc(parts.others, func(p *part) bool { return p.bounds.Contains(last.key) }); i >= 0 {
+			lead = parts.others[i]
+		}
+	}
+	t.eldest = 0
 	t.attempt = attempt{cutting: parts, commit: t.commit, id: id, hot: t.hot, needs: t.needs}
-	t.carryOut(t.prepare(t.failures == 0))
+	t.carryOut(t.prepare(t.failures == 0, t.since, lead))
 }
 
 func (t *transaction) carryOut(o orders) {

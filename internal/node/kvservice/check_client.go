@@ -50,7 +50,7 @@ func checkForClient(req *wire.Request) error {
 
 // checkForReader is checkForClient, and also refuses what could change or hold up a transaction.
 func checkForReader(req *wire.Request) error {
-	if req.Commit != nil || req.Settle != nil || req.Unlock != nil || req.Get.GetLockOwner() != 0 || req.Scan.GetLockOwner() != 0 {
+	if req.Commit != nil || req.Settle != nil || req.Unlock != nil || req.Get.GetLockOwner() != 0 || req.Get.GetRenews() != 0 || req.Scan.GetLockOwner() != 0 {
 		return auth.Read.Require(auth.Write)
 	}
 	return checkForClient(req)

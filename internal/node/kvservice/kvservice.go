@@ -202,7 +202,7 @@ func (s *Server) commit(req *wire.Request, to submitter, done func(*wire.Respons
 			return
 		}
 		s.router.Learn(resp.Routes...)
-		s.coordinator.Commit(req.Commit, req.Urgent, finish)
+		s.coordinator.Commit(req.Commit, req.Urgent, resp.Timestamp, finish)
 	})
 }
 

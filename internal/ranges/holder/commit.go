@@ -195,7 +195,7 @@ func (h *committer) findOrBar(c *Call) verdict {
 			return waitFor(again)
 		case err != nil:
 			return refuse(h.withKnown(err, req.Id, now))
-		case outcome == nil && !req.Bar:
+		case outcome == nil && !req.Bar && !(req.BarOrphan && req.Attempt != nil && req.Attempt.Born < h.since):
 			return refuse(h.withKnown(errNotCommitted, req.Id, now))
 		case outcome == nil:
 			bar := record.With(&command.Outcome{Timestamp: h.highWater.Next(now), Refusal: errBarred})

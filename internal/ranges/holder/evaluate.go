@@ -23,6 +23,8 @@ var (
 type committer struct {
 	*core
 	evaluating sync.Mutex
+	// since is about when the lease began.
+	since hlc.Timestamp
 }
 
 // evaluation is a commit or prepare between its admission and its proposal. The evaluating lock is
@@ -63,7 +65,7 @@ func (h *committer) evaluate(c *Call, t *wire.Txn, run func(*Call, *txn.Plan) ve
 }
 
 // enter makes a plan wait until nothing under way stands against it, unless it is already known to conflict
-// on the contested key. It runs under mu.
+// on the contested key. The attempt is nil unless it is under way (X10). It runs under mu.
 func (h *committer) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contested []byte, now hlc.Timestamp) (evaluation, verdict) {
 	// A hot key always has a write in flight, so a doomed commit cannot wait until there is none.
 	if in := c.overtaker; contested == nil && in != nil && in.Durable && in.Timestamp > plan.Txn.ReadTimestamp {
@@ -90,16 +92,19 @@ func (h *committer) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contes
 		e.contested = in.Overwrites(plan)
 		return e, verdict{}
 	case txn.Yields(attempt, in):
-		attemptYielded.Hit()
-		return e, respond(&wire.Response{Yielded: true})
-	default:
-		if in.Part == nil {
-			c.overtaker = in
-		} else {
-			h.txns.NoteAwaited(in.Overwrites(plan))
-		}
+		return e, yield()
+	case in.Part == nil:
+		c.overtaker = in
 		return e, await(in.Gone())
+	default:
+		h.txns.NoteAwaited(in.Overwrites(plan))
+		return e, await(h.txns.AwaitPart(&c.party, plan, in, h.env.Mono()))
 	}
+}
+
+func yield() verdict {
+	attemptYielded.Hit()
+	return respond(&wire.Response{Yielded: true})
 }
 
 // run validates the plan's reads and runs it against the present versions (X1).

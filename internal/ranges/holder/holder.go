@@ -64,6 +64,7 @@ func New(env *Env, m command.Machine, records *txn.Records, quorum lease.Quorum,
 	c.open(m.State, quorum)
 	c.births.AddAll(max(m.Progress.Born, m.State.Born))
 	h.reader.core, h.committer.core, h.importer.core, h.collector.core, h.reshaper.core = c, c, c, c, c
+	h.committer.since = max(floor, env.Clock.Now())
 	h.reshaper.shaper = newShaper(env.Store, env.Heard, env.Mono())
 	return h, h.committer.loadParts(m.State.Range.Span())
 }
@@ -79,7 +80,12 @@ func (h *Holder) Serve(c *Call) Wait {
 	defer h.core.resumeWoken()
 	wait := h.serve(c)
 	if wait.Pending() && c.awaiting != nil {
-		return h.importer.pass(c, wait, h.serve)
+		wait = h.importer.pass(c, wait, h.serve)
+	}
+	if !wait.Parked && !wait.AtOnce() && c.party.Wants() {
+		h.core.mu.Lock()
+		defer h.core.mu.Unlock()
+		h.core.txns.Withdraw(&c.party)
 	}
 	return wait
 }
@@ -94,6 +100,8 @@ func mayBeBrief(req *wire.Request) bool {
 
 func (h *Holder) serve(c *Call) Wait {
 	switch req, commits := c.Request, &h.committer; {
+	case req.Get.GetRenews() != 0:
+		return h.core.locked(c, h.reader.renew)
 	case req.Get != nil:
 		return h.reader.get(c)
 	case req.Commit != nil:

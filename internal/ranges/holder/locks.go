@@ -84,6 +84,11 @@ func (h *reader) narrow(lock *txn.SpanLock, reverse bool, resume []byte) {
 	}
 }
 
+func (h *reader) renew(c *Call, _ hlc.Timestamp) verdict {
+	h.txns.Renew(c.Request.Key, c.Request.Get.Renews, h.env.Mono())
+	return respond(&wire.Response{})
+}
+
 func (h *reader) unlock(c *Call, _ hlc.Timestamp) verdict {
 	req := c.Request.Unlock
 	if req.Gone {

@@ -24,19 +24,21 @@ var (
 )
 
 // How long a part may be in others' way before its holder has the anchor decide it. A transaction that
-// keeps being cut short gets more time at each attempt. One that holds nobody up gets mostPatience more, since
-// its coordinator is more likely busy than dead.
+// keeps being cut short gets more time at each attempt, unless its coordinator has lost the anchor. One that holds
+// nobody up gets mostPatience more, since its coordinator is more likely busy than dead.
 const (
 	leastPatience = 500 * time.Millisecond
 	mostPatience  = 10 * time.Second
 )
 
+func patienceWith(attempt *wire.Attempt) time.Duration {
+	struggled := max(attempt.Born, attempt.Priority) - attempt.Priority
+	return leastPatience + time.Duration(min(struggled, uint64(mostPatience)))
+}
+
 func (h *committer) addPart(part *command.Part) *txn.Intent {
-	struggled := time.Duration(max(part.Attempt.Born, part.Attempt.Priority) - part.Attempt.Priority)
-	in := &txn.Intent{
-		Timestamp: part.Vote, Writes: part.Writes, Part: part,
-		Due: h.env.Mono() + leastPatience + min(struggled, mostPatience),
-	}
+	mono := h.env.Mono()
+	in := &txn.Intent{Timestamp: part.Vote, Writes: part.Writes, Part: part, Came: mono, Due: mono + leastPatience}
 	h.txns.Intents.Add(in)
 	return in
 }
@@ -58,6 +60,7 @@ func (h *committer) loadParts(keys span.Span) error {
 		in := h.addPart(part)
 		// The time under earlier holders counts. If the clocks mislead, an attempt is only made again.
 		in.Durable, in.Due = true, in.Due-time.Duration(max(h.env.Clock.Now(), part.Vote)-part.Vote)
+		in.Came = in.Due - leastPatience
 	}
 	return nil
 }
@@ -69,19 +72,24 @@ func (h *committer) abandonedParts(mono time.Duration) (tasks []Task) {
 			// A task keeps trying by itself. Ten at once for each part would keep a slow anchor from ever answering.
 			age := time.Duration(max(h.env.Clock.Now(), in.Part.Vote) - in.Part.Vote)
 			in.Due = mono + min(max(age, leastPatience), mostPatience/2)
-			tasks = append(tasks, settlePart(in.Part))
+			spared := mono+leastPatience/2 < in.Came+patienceWith(in.Part.Attempt)
+			if spared {
+				in.Due = mono + leastPatience
+			}
+			tasks = append(tasks, settlePart(in.Part, spared))
 		}
 		return false
 	})
 	return tasks
 }
 
-// settlePart has a part's anchor decide its attempt, and resolves it accordingly (X2).
-func settlePart(part *command.Part) Task {
+// settlePart has a part's anchor decide its attempt, and resolves it accordingly (X2). One that is spared is
+// barred only if its coordinator is no longer the anchor's holder.
+func settlePart(part *command.Part, spared bool) Task {
 	return func(ctx context.Context, ask Ask) {
 		ctx, cancel := context.WithTimeout(ctx, mostPatience/2)
 		defer cancel()
-		outcome, err := ask(ctx, &wire.Request{Key: part.Id.Anchor, Settle: &wire.Settle{Id: part.Id, Attempt: part.Attempt, Bar: true}})
+		outcome, err := ask(ctx, &wire.Request{Key: part.Id.Anchor, Settle: &wire.Settle{Id: part.Id, Attempt: part.Attempt, Bar: !spared, BarOrphan: spared}})
 		if err == nil || api.HasCode(err, api.Code_ABORTED) {
 			_, _ = ask(ctx, &wire.Request{Key: part.Key, Resolve: &wire.Resolve{Attempt: part.Attempt.Nonce, Timestamp: outcome.GetTimestamp()}})
 		}
@@ -92,7 +100,7 @@ func settlePart(part *command.Part) Task {
 // reads and writes (X1). Its writes stay outside the versioned data until it is resolved (X3).
 func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 	key, req := c.Request.Key, c.Request.Prepare
-	plan.Anchor, plan.Born = req.Id.Anchor, req.Attempt.Born
+	plan.Anchor = req.Id.Anchor
 	var e evaluation
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) (v verdict) {
 		if in := h.txns.Intents.Part(key, req.Attempt.Nonce); in != nil && !in.Holds(plan) {
@@ -105,8 +113,7 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 		if !plan.Within(h.bounds) {
 			return h.crossesRanges()
 		}
-		h.identifyCommit(c, req.Id, plan.Txn)
-		e, v = h.enter(c, plan, req.Attempt, h.contested(c, req.Id, plan), now)
+		e, v = h.takeTurn(c, plan, now)
 		return v
 	}); v.stops() {
 		return v
@@ -118,10 +125,6 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 	return h.leave(c, e, func(c *Call, now hlc.Timestamp) verdict {
 		if err != nil {
 			return h.report(c, e, err)
-		}
-		if h.txns.GivesWay(plan, req.Attempt.Priority, h.env.Mono()) {
-			attemptYielded.Hit()
-			return respond(&wire.Response{Yielded: true})
 		}
 		part := &command.Part{
 			Key: key, Id: req.Id, Attempt: req.Attempt, Vote: h.highWater.Next(now),
@@ -148,6 +151,30 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 	})
 }
 
+// takeTurn begins a prepare's evaluation, unless an older transaction goes first (X10).
+func (h *committer) takeTurn(c *Call, plan *txn.Plan, now hlc.Timestamp) (evaluation, verdict) {
+	req, mono := c.Request.Prepare, h.env.Mono()
+	if h.txns.Departed.Has(req.Attempt.Nonce, mono) {
+		return evaluation{}, yield()
+	}
+	underWay := req.Attempt
+	if req.Since != 0 {
+		underWay = &wire.Attempt{Nonce: underWay.Nonce, Priority: req.Since}
+	}
+	if h.identifyCommit(c, req.Id, plan.Txn, underWay.Priority); req.Alone {
+		underWay = nil
+	}
+	contested := h.contested(c, req.Id, plan)
+	if contested == nil {
+		if yields, turn := h.txns.GivesWay(&c.party, plan, req.Alone, mono); turn != nil {
+			return evaluation{}, await(turn)
+		} else if yields {
+			return evaluation{}, yield()
+		}
+	}
+	return h.enter(c, plan, underWay, contested, now)
+}
+
 // resolve writes or drops a part. A commit may lie below the floor, since the part's locks kept every
 // read and write that it could disturb away. It raises the floor in turn, which protects the part's
 // reads up to the commit timestamp (X1).
@@ -155,6 +182,9 @@ func (h *committer) resolve(c *Call, _ hlc.Timestamp) verdict {
 	req := c.Request.Resolve
 	in := h.txns.Intents.Part(c.Request.Key, req.Attempt)
 	if in == nil {
+		if req.Timestamp == 0 { // The prepare may be waiting here, or yet to come.
+			h.txns.Departed.Add(req.Attempt, h.env.Mono())
+		}
 		// Above the ceiling, a successor that this holder does not know of may have the part (L4).
 		if v := h.adopt(req.Timestamp); v.stops() {
 			return v

@@ -16,11 +16,11 @@ var (
 	chainBroken  = probe.New("queued_commit_failed")
 )
 
-// identifyCommit gives a transaction that took no locks a standing in their queues, by its ID.
-func (h *committer) identifyCommit(c *Call, id *wire.TxnID, t *wire.Txn) {
+// identifyCommit gives a transaction that came without a claim a standing in the queues, by when it began.
+func (h *committer) identifyCommit(c *Call, id *wire.TxnID, t *wire.Txn, since hlc.Timestamp) {
 	claim := t.Claim
-	if claim == nil && t.LockOwner == 0 && c.party.ID == 0 {
-		claim = &wire.Claim{Since: cmp.Or(id.Born, c.Request.Commit.GetBegan())}
+	if claim == nil && c.party.ID == 0 {
+		claim = &wire.Claim{Since: since}
 	}
 	h.identify(c, cmp.Or(t.LockOwner, txn.OwnerID(id)), claim)
 }
@@ -30,7 +30,7 @@ func (h *committer) identifyCommit(c *Call, id *wire.TxnID, t *wire.Txn) {
 // transaction fails before anything is replicated.
 func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evaluation, v verdict) {
 	req, bounds, mono := c.Request.Commit, h.bounds, h.env.Mono()
-	h.identifyCommit(c, req.Id, whole.Txn)
+	h.identifyCommit(c, req.Id, whole.Txn, cmp.Or(req.Id.Born, req.Began))
 	crosses := !whole.Within(bounds)
 	if crosses && (req.Attempt != nil || req.Id.Born == 0) {
 		return e, h.crossesRanges()
@@ -40,8 +40,16 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 		if v = h.awaitPlace(c, queued, mono); v.stops() {
 			return e, v
 		}
+		// One in a single range that must yield just leaves the queue, and then waits as if it had never been there.
+		if e, v = h.enter(c, whole, &wire.Attempt{Priority: queued.Since, Nonce: cmp.Or(req.Attempt.GetNonce(), c.party.ID)}, nil, now); req.Attempt != nil || !v.response.GetYielded() {
+			return e, v
+		}
+		h.dequeue(req.Id, false)
 	}
-	if queued != nil || req.Attempt != nil {
+	if req.Attempt != nil {
+		if yields, _ := h.txns.GivesWay(&c.party, whole, false, mono); yields {
+			return e, yield()
+		}
 		return h.enter(c, whole, req.Attempt, nil, now)
 	}
 	plan, blind := whole, false
@@ -56,7 +64,7 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 		return e, v
 	}
 	if places, behind := h.txns.Places(&c.party, plan, mono); behind || crosses {
-		e.trial = &txn.Queued{ID: req.Id, Keys: places, Writes: plan.Writes, Crosses: crosses, Blind: blind}
+		e.trial = &txn.Queued{ID: req.Id, Since: min(c.party.Claim.Since, now), Keys: places, Writes: plan.Writes, Crosses: crosses, Blind: blind}
 		e.expected = h.txns.Expected(plan, mono)
 	}
 	return e, v
@@ -95,8 +103,10 @@ func (h *committer) awaitPlace(c *Call, queued *txn.Queued, mono time.Duration) 
 		ahead = h.txns.Queue.Ahead(queued, mono)
 	default:
 		if ahead = h.txns.Queue.AheadOfPrepares(queued, mono); ahead == nil {
-			queued.Preparing, queued.Expires, queued.Leaves = true, mono+txn.PrepareTime, 0
-			return h.crossesRanges()
+			queued.Prepare(c.party.Owner, mono)
+			v := h.crossesRanges()
+			v.response.Timestamp = h.txns.Queue.Eldest(queued, mono)
+			return v
 		}
 	}
 	if !queued.Preparing {

@@ -70,7 +70,7 @@ func (h *reshaper) carryOut(c *Call, m move) verdict {
 	case m.handOff != 0:
 		return h.handOff(m.handOff)
 	case m.change != nil:
-		if v := h.readyFor(m.change); v.stops() {
+		if v := h.readyFor(c, m.change); v.stops() {
 			return v
 		}
 		if m.begins {
@@ -85,12 +85,13 @@ func (h *reshaper) carryOut(c *Call, m move) verdict {
 
 // readyFor makes a change wait for the last one, a split for the parts that it would cut in two, and a merge for
 // the other range's reads to be covered.
-func (h *reshaper) readyFor(cmd *command.Command) verdict {
+func (h *reshaper) readyFor(c *Call, cmd *command.Command) verdict {
 	if in := h.txns.Intents.Find(func(in *txn.Intent) bool {
 		return cmd.Right != nil && in.Part != nil && !in.Within(cmd.State.Range.Span()) && !in.Within(cmd.Right.Range.Span())
 	}); in != nil {
 		splitMetPart.Hit()
-		return await(in.Gone())
+		h.identify(c, cmd.Right.Range.Id, &wire.Claim{Since: h.env.Clock.Now()})
+		return await(h.txns.AwaitCut(&c.party, cmd.Right.Range.Start, in, h.env.Mono()))
 	}
 	if cmd.Absorb != 0 {
 		if v := h.adopt(cmd.Timestamp); v.stops() {

@@ -1,7 +1,9 @@
 package store_test
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,4 +61,127 @@ func TestDepartedCallersGetNoLock(t *testing.T) {
 		require.Error(t, (<-waits).Err())
 		require.Error(t, (<-late).Err())
 	})
+}
+
+// amongParts prepares a new part every 5 ms, and commits each 10 ms after its vote. It does so for 10 s, and fails
+// unless a request that comes early on is served meanwhile.
+func amongParts(c *Cluster, part func() *wire.Request, req func() *wire.Request) {
+	commit := func() {
+		prepare := part()
+		if vote := <-c.Start(1, prepare); vote.Timestamp != 0 && vote.Error == nil {
+			time.Sleep(10 * time.Millisecond)
+			<-c.Start(1, &wire.Request{Key: prepare.Key, Resolve: &wire.Resolve{Attempt: prepare.Prepare.Attempt.Nonce, Timestamp: vote.Timestamp}})
+		}
+	}
+	served := make(chan error, 1)
+	for i := 0; i < 2000 && len(served) == 0; i++ {
+		go commit()
+		if time.Sleep(5 * time.Millisecond); i == 10 {
+			go func() {
+				_, err := c.Do(req())
+				served <- err
+			}()
+		}
+	}
+	inTime := len(served) > 0
+	require.NoError(c.T, <-served)
+	time.Sleep(2 * time.Second)
+	require.True(c.T, inTime, "the request waited for 10 s, until the parts stopped coming")
+}
+
+// partThatWrites does not read its keys.
+func partThatWrites(keys ...string) *wire.Request {
+	t := &wire.Txn{}
+	for _, key := range keys {
+		t.Writes = append(t.Writes, &wire.Write{Key: Key(key)})
+	}
+	return partOf(t.Writes[0].Key, t)
+}
+
+// X10.
+func TestWriteIsNotStarvedByReadingParts(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Split("k")
+		amongParts(c, func() *wire.Request { return partThatReads(c) }, func() *wire.Request { return Put("r", "new") })
+	})
+}
+
+// X9, X10.
+func TestLockingReadIsNotStarvedByPartsThatShareItsKey(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Split("k")
+		amongParts(c, func() *wire.Request { return partThatWrites("r") }, func() *wire.Request {
+			get := Get("r", 0)
+			get.Get.LockOwner, get.Get.Claim, get.Get.Early = 1, &wire.Claim{Since: uint64(time.Now().UnixNano())}, true
+			return get
+		})
+	})
+}
+
+func TestSplitIsNotStarvedByPartsOnBothItsSides(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Split("k")
+		amongParts(c, func() *wire.Request { return partThatWrites(fmt.Sprint("l", rand.Int()), fmt.Sprint("x", rand.Int())) }, func() *wire.Request {
+			return &wire.Request{Key: Key("r"), Split: &wire.Split{Range: 1000}}
+		})
+	})
+}
+
+// X10: each of eight keys is free most of the time, but never all at once.
+func TestCommitOnSeveralKeysIsNotStarvedByParts(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Split("k")
+		all := &wire.Txn{}
+		for i := range 8 {
+			all.Writes = append(all.Writes, &wire.Write{Key: Key(fmt.Sprint("r", i)), Kind: wire.Write_ADD, Delta: 1})
+		}
+		var parts atomic.Int64
+		amongParts(c, func() *wire.Request {
+			w := all.Writes[parts.Add(1)%8]
+			return partOf(w.Key, &wire.Txn{Writes: []*wire.Write{w}})
+		}, func() *wire.Request { return Commit(all) })
+	})
+}
+
+// Recovery: a coordinator is killed after a prepare. The part's keys are served again within 3 s, however long before
+// the commit the transaction's ID was made. That is when its caller first asked for it.
+func TestPartOfAKilledCoordinatorIsSettledWithinThreeSeconds(t *testing.T) {
+	for _, age := range []time.Duration{0, 10 * time.Second} {
+		t.Run(age.String(), func(t *testing.T) {
+			Run(t, 3, func(c *Cluster) {
+				c.Split("k")
+				c.Transfer("a", 3)
+				id := NewID(Key("a"))
+				time.Sleep(age)
+				attempt := &wire.Attempt{Nonce: 1, Born: uint64(time.Now().UnixNano()), Priority: id.Born}
+				c.Must(&wire.Request{Key: Key("r"), Prepare: &wire.Prepare{Id: id, Attempt: attempt, Txn: Put("r", "v").Commit.Txn}})
+				c.Crash(3)
+				began := time.Now()
+				c.Must(Get("r", 0))
+				require.Less(t, time.Since(began), 3*time.Second)
+			})
+		})
+	}
+}
+
+// A coordinator whose deadline passes while a prepare is under way aborts the part, and the abort may be served first.
+// Nobody ends the part then. No node has failed, so it should not keep others from its keys for longer than a killed
+// coordinator's may, however long its transaction has been trying.
+func TestPrepareThatComesAfterItsAbortHoldsNobodyUpForLong(t *testing.T) {
+	for _, age := range []time.Duration{0, 10 * time.Second} {
+		t.Run(age.String(), func(t *testing.T) {
+			Run(t, 3, func(c *Cluster) {
+				c.Split("k")
+				id := NewID(Key("a"))
+				time.Sleep(age)
+				attempt := &wire.Attempt{Nonce: 1, Born: uint64(time.Now().UnixNano()), Priority: id.Born}
+				c.Must(&wire.Request{Key: Key("r"), Resolve: &wire.Resolve{Attempt: attempt.Nonce}})
+				// The holder may refuse this.
+				c.Do(&wire.Request{Key: Key("r"), Prepare: &wire.Prepare{Id: id, Attempt: attempt, Txn: Put("r", "v").Commit.Txn}})
+				began := time.Now()
+				c.Must(Get("r", 0))
+				require.Less(t, time.Since(began), 3*time.Second)
+			})
+		})
+	}
 }

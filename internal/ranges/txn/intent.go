@@ -23,15 +23,15 @@ type Intent struct {
 	Part *command.Part
 	// Durable says that its command has applied, and Resolving that a part's removal is proposed.
 	Durable, Resolving bool
-	// Due is the monotonic time from which the part counts as abandoned, if it is in anybody's way.
-	Due time.Duration
+	// Came is the monotonic time at which the part was prepared, and Due when to ask its anchor about it, if it is
+	// in anybody's way.
+	Came, Due time.Duration
 	// Commit is the timestamp at which the part is known to have committed, or zero.
 	Commit hlc.Timestamp
 
-	// inWay says that some request has met it, and blocking that a commit or prepare has.
-	inWay, blocking bool
-	wide            bool
-	gone, changed   Signal
+	// inWay says that some request has met it.
+	inWay, wide   bool
+	gone, changed Signal
 	// slot is one more than its position in the table's list, or zero.
 	slot int
 }
@@ -94,19 +94,7 @@ func (in *Intent) Overwrites(p *Plan) []byte {
 }
 
 // admits reports whether p may be prepared beside a part whose keys it only writes. Commits under one anchor
-// are decided by one range, so their timestamps differ (X9). Once the part has held up a commit, newcomers
-// wait too, or that one might never get its turn.
+// are decided by one range, so their timestamps differ (X9).
 func (in *Intent) admits(p *Plan) bool {
-	return p.Anchor != nil && bytes.Equal(p.Anchor, in.Part.Id.GetAnchor()) && (!in.blocking || p.Born < in.Part.Attempt.Born)
-}
-
-// Yields reports whether an attempt must give up rather than wait for a part. Since only the older
-// of two waits, attempts never wait for each other in a circle. A transaction in one range has no
-// attempt and holds nothing, so it always waits.
-func Yields(a *wire.Attempt, to *Intent) bool {
-	if a == nil || to.Part == nil || to.Resolving {
-		return false
-	}
-	other := to.Part.Attempt
-	return a.Priority > other.Priority || a.Priority == other.Priority && a.Nonce > other.Nonce
+	return p.Anchor != nil && bytes.Equal(p.Anchor, in.Part.Id.GetAnchor())
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 )
 
 // LockTime is how long an owner may keep others waiting in its first run, and how long it keeps its lock or
@@ -75,12 +76,13 @@ type lock struct {
 	commits uint32
 	kept    Signal
 	waiters []*waiter // oldest first
+	turns   admission.Turns
 }
 
 type waiter struct {
 	Owner
-	expires time.Duration
-	granted Signal
+	came, expires time.Duration
+	granted       Signal
 }
 
 func (k *lock) search(o Owner) (int, bool) {
@@ -118,13 +120,20 @@ func (l *Locks) current(key []byte, now time.Duration) *lock {
 }
 
 // pass gives a lock to the oldest waiter that is still there, and reports whether there was one. Otherwise
-// the lock is gone.
+// the lock is gone. Those whose time is nearly up come last.
 func (l *Locks) pass(k *lock, now time.Duration) bool {
+	k.turns.End(now)
 	for len(k.waiters) > 0 {
 		next := k.waiters[0]
-		k.waiters[0], k.waiters = nil, k.waiters[1:]
+		if next.expires > now {
+			next = k.waiters[max(0, slices.IndexFunc(k.waiters, func(w *waiter) bool {
+				return w.expires > now && !k.turns.TooLate(w.came, w.Deadline, now)
+			}))]
+		}
+		k.waiters = without(k.waiters, next)
 		if next.granted.fire(); next.expires > now {
 			l.contended = l.contended || !next.Early && len(k.waiters)+1 >= hotWaiters
+			k.turns.Begin(now)
 			k.grant(next.Owner, next.Until(now, LockTime))
 			return true
 		}
@@ -144,6 +153,7 @@ func (l *Locks) Acquire(key []byte, o Owner, now time.Duration) *Signal {
 	switch {
 	case k == nil:
 		k = &lock{key: key}
+		k.turns.Begin(now)
 		l.locks.add(hashOf(key), k)
 	case k.owner.ID == o.ID:
 		if k.commits < o.Claim.GetPosition() {
@@ -154,7 +164,7 @@ func (l *Locks) Acquire(key []byte, o Owner, now time.Duration) *Signal {
 	default:
 		i, found := k.search(o)
 		if !found {
-			k.waiters = slices.Insert(k.waiters, i, &waiter{Owner: o})
+			k.waiters = slices.Insert(k.waiters, i, &waiter{Owner: o, came: now})
 		}
 		// A call that has been sent back may never return. If it does, its age gives it its place again.
 		k.waiters[i].expires = cmp.Or(o.Leaves, o.Stays(now))
@@ -191,6 +201,15 @@ func (l *Locks) keep(key []byte, o Owner) {
 	if k := l.find(key); k != nil && k.owner.ID == o.ID {
 		k.expires = max(k.expires, o.Stays(0))
 	}
+}
+
+func (l *Locks) keysOf(owner uint64) (keys [][]byte) {
+	for _, k := range l.locks.all() {
+		if k.owner.ID == owner {
+			keys = append(keys, k.key)
+		}
+	}
+	return keys
 }
 
 // OwnerOf returns who has the lock on key, if anyone.

@@ -25,9 +25,11 @@ type Plan struct {
 	Writes []*command.Version
 	// Reads are the transaction's own, then the keys whose present values Run looks up.
 	Reads []*wire.Span
-	// Anchor and Born are those of the attempt, if the plan is to be prepared.
+	// Anchor is the transaction's, if the plan is to be prepared.
 	Anchor []byte
-	Born   hlc.Timestamp
+
+	// covered counts, once that is needed, the transaction's reads of each written key.
+	covered []int32
 }
 
 // NewPlan returns the plan for t, which it does not modify.
@@ -93,12 +95,31 @@ func (p *Plan) Clip(bounds span.Span) (clipped *Plan, blind bool) {
 // EarlyKey returns the key that the transaction read early, or nil.
 func (p *Plan) EarlyKey() []byte { return p.Txn.Early().GetKey() }
 
-// read reports whether key is among the transaction's own reads.
-func (p *Plan) read(key []byte) bool {
-	return slices.ContainsFunc(p.Txn.Reads, func(s *wire.Span) bool {
-		return bytes.Equal(s.Start, key) || isSpan(s) && s.Span().Contains(key)
-	})
+// read reports whether the transaction has read the key of its i-th write, early or not.
+func (p *Plan) read(i int) bool {
+	if !p.Txn.MayConflict() {
+		return false
+	}
+	if bytes.Equal(p.Writes[i].Key, p.EarlyKey()) {
+		return true
+	}
+	if p.covered == nil {
+		p.covered = make([]int32, len(p.Writes)+1)
+		for _, read := range p.Txn.Reads {
+			keys := read.Span()
+			from, _ := position(p.Writes, keys.Start)
+			to, _ := position(p.Writes, keys.End)
+			p.covered[from]++
+			p.covered[max(from, to)]--
+		}
+		for i := range p.Writes {
+			p.covered[i+1] += p.covered[i]
+		}
+	}
+	return p.covered[i] > 0
 }
+
+func (p *Plan) large() bool { return len(p.Reads)+len(p.Writes) > maxIndexedKeys }
 
 // Run checks the conditions and works out the counters, given each key's present version. It returns
 // a row for each get, then one for each counter.
@@ -159,21 +180,19 @@ func add(row *wire.Row, delta int64) ([]byte, error) {
 
 // find returns the first of the sorted writes that lies in [start, end), or nil.
 func find(writes []*command.Version, start, end []byte) *command.Version {
-	i, exact := slices.BinarySearchFunc(writes, start, func(w *command.Version, key []byte) int {
-		return bytes.Compare(w.Key, key)
-	})
+	i, exact := position(writes, start)
 	if exact || i < len(writes) && bytes.Compare(writes[i].Key, end) < 0 {
 		return writes[i]
 	}
 	return nil
 }
 
-func rowOf(w *command.Version, ts hlc.Timestamp) *wire.Row {
-	return &wire.Row{Key: w.Key, Value: w.Value, Deleted: w.Deleted, Timestamp: ts}
+func position(writes []*command.Version, key []byte) (i int, exact bool) {
+	return slices.BinarySearchFunc(writes, key, func(w *command.Version, key []byte) int { return bytes.Compare(w.Key, key) })
 }
 
-func containsKey(list [][]byte, key []byte) bool {
-	return slices.ContainsFunc(list, func(other []byte) bool { return bytes.Equal(other, key) })
+func rowOf(w *command.Version, ts hlc.Timestamp) *wire.Row {
+	return &wire.Row{Key: w.Key, Value: w.Value, Deleted: w.Deleted, Timestamp: ts}
 }
 
 func isSpan(s *wire.Span) bool { return len(s.End) > 0 }

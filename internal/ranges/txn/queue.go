@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
 const (
-	// PrepareTime is how long a commit across ranges may keep others waiting while its parts are prepared. It
-	// also ends any circle of waiters that leads through another transaction's part.
+	// PrepareTime is how long a commit across ranges may keep others waiting while its parts are prepared, unless
+	// its locks would last longer.
 	PrepareTime = 5 * LockTime
 	// forgetTime is how much longer a commit stays in the queue if nobody waits behind it.
 	forgetTime = 5 * time.Second
@@ -26,12 +27,16 @@ const (
 // lost, or out of place, costs others a retry at most.
 type Queue struct {
 	byKey, byID index[*Queued]
-	sweep       time.Duration
+	// arrived has them all, the earliest first.
+	arrived []*Queued
+	sweep   time.Duration
 }
 
 // Queued is a commit in a Queue.
 type Queued struct {
 	ID *wire.TxnID
+	// Since is when its transaction began.
+	Since hlc.Timestamp
 	// Keys are those on which it keeps its place.
 	Keys [][]byte
 	// Writes are what it is expected to write in this range.
@@ -52,6 +57,11 @@ type Queued struct {
 
 // Gone returns a signal for when the commit leaves its queue.
 func (c *Queued) Gone() *Signal { return &c.gone }
+
+// Prepare notes that the commit goes to its coordinator.
+func (c *Queued) Prepare(o Owner, now time.Duration) {
+	c.Preparing, c.Expires, c.Leaves = true, now+max(PrepareTime, o.lockTime()), 0
+}
 
 func (c *Queued) absent(now time.Duration) bool { return c.Leaves != 0 && c.Leaves <= now }
 
@@ -74,6 +84,7 @@ func (q *Queue) Find(id *wire.TxnID) *Queued {
 // Add puts a commit behind all others.
 func (q *Queue) Add(c *Queued) {
 	q.byID.add(idHash(c.ID), c)
+	q.arrived = append(q.arrived, c)
 	for _, key := range c.Keys {
 		q.byKey.add(hashOf(key), c)
 	}
@@ -86,6 +97,7 @@ func (q *Queue) Remove(c *Queued, proposed bool) {
 		q.doubtBehind(c)
 	}
 	q.byID.remove(idHash(c.ID), c)
+	q.arrived = without(q.arrived, c)
 	if !q.byKey.drop(c) {
 		for _, key := range c.Keys {
 			q.byKey.remove(hashOf(key), c)
@@ -214,7 +226,7 @@ func (q *Queue) expire(now time.Duration) {
 
 // WriterIn returns a commit that may write some of the keys, or nil.
 func (q *Queue) WriterIn(keys span.Span, now time.Duration) *Queued {
-	for _, c := range q.byID.all() {
+	for _, c := range q.arrived {
 		if c.Expires > now && find(c.Writes, keys.Start, keys.End) != nil {
 			return c
 		}
@@ -226,7 +238,7 @@ func (q *Queue) WriterIn(keys span.Span, now time.Duration) *Queued {
 func (q *Queue) Clear() { q.removeAll(func(*Queued) bool { return true }) }
 
 func (q *Queue) removeAll(leave func(*Queued) bool) {
-	for _, c := range q.byID.all() {
+	for _, c := range slices.Clone(q.arrived) {
 		if leave(c) {
 			q.Remove(c, false)
 		}

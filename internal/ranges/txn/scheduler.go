@@ -1,12 +1,11 @@
 package txn
 
 import (
-	"cmp"
+	"bytes"
 	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
@@ -14,11 +13,7 @@ import (
 // MaxChain bounds the commits on one key that are not yet durable when another is built on them.
 const MaxChain = 256
 
-var (
-	chainFull      = probe.New("early_read_met_full_chain")
-	commitOutranks = probe.New("commit_gave_way_to_lock")
-	commitQueued   = probe.New("commit_queued_for_lock")
-)
+var chainFull = probe.New("early_read_met_full_chain")
 
 // Scheduler is all that a holder knows of the transactions under way in its range, and decides which of them
 // goes next. Safety rests on Intents alone: the locks and the queue only save retries.
@@ -29,6 +24,8 @@ type Scheduler struct {
 	Spans    SpanLocks
 	Room     Room
 	Departed Departed
+	// wants and cuts have the transactions and splits that wait for parts. Each is Due when its call is sent back.
+	wants, cuts Table
 	// awaited has the hashes of the last few keys on which requests waited for a part.
 	awaited [4]uint64
 }
@@ -75,15 +72,6 @@ func (s *Scheduler) fullChain(key []byte) *Signal {
 	return queued[0].Gone()
 }
 
-// Party is a commit or a prepare that has come to the range, from one try to the next.
-type Party struct {
-	Owner
-	// queuedFor is the key whose lock a commit that took none of its own has had to ask for.
-	queuedFor []byte
-	// holds is the key whose lock the call got at its last try.
-	holds []byte
-}
-
 // Acquire is [Locks.Acquire] for a call that may have to wait for something else once it has the lock.
 func (s *Scheduler) Acquire(key []byte, a *Party, now time.Duration) *Signal {
 	turn := s.Locks.Acquire(key, a.Owner, now)
@@ -106,73 +94,26 @@ func (s *Scheduler) Expire(now time.Duration) {
 	s.Locks.expire(now)
 	s.Spans.Release(0, now)
 	s.Queue.expire(now)
+	s.dropWants(func(w *Intent) bool { return w.Due <= now })
 	s.Room.WakeOverdue(now)
 }
 
-// AwaitLocks returns a signal to wait for if it is not yet the commit's turn. That is so if it shares its lock
-// with commits that come before it, if it writes among keys that an older one has locked by a scan, or if it read
-// nothing and writes a key that another has locked.
-func (s *Scheduler) AwaitLocks(a *Party, p *Plan, now time.Duration) *Signal {
-	if scan := s.Spans.Against(p.Writes, a.Owner, now); scan != nil || s.Locks.Empty() {
-		return scan
-	}
-	if key := p.EarlyKey(); key != nil {
-		return s.Locks.Earlier(key, a.Owner, now)
-	}
-	if a.queuedFor == nil && p.Txn.LockOwner == 0 {
-		for _, w := range p.Writes {
-			if _, locked := s.Locks.OwnerOf(w.Key, now); locked && !p.read(w.Key) {
-				commitQueued.Hit()
-				a.queuedFor = w.Key
-				break
-			}
-		}
-	}
-	if a.queuedFor == nil {
-		return nil
-	}
-	return s.Acquire(a.queuedFor, a, now)
+func (s *Scheduler) dropWants(leave func(*Intent) bool) {
+	s.wants.Remove(leave)
+	s.cuts.Remove(leave)
 }
 
-// Contested returns a key that the plan should leave to others, or nil: one that it read and would write, but
-// that a queued commit writes first, or one whose lock's owner outranks it.
-func (s *Scheduler) Contested(a *Party, p *Plan, now time.Duration) []byte {
-	if s.Locks.Empty() && s.Queue.Empty() {
-		return nil
+// Renew has an owner's locks on key and on pages last anew, if it still has them.
+func (s *Scheduler) Renew(key []byte, owner uint64, now time.Duration) {
+	if k := s.Locks.current(key, now); k != nil && k.owner.ID == owner {
+		k.expires = max(k.expires, k.owner.Until(now, k.owner.lockTime()))
 	}
-	for _, w := range p.Writes {
-		if s.Queue.Len(w.Key) > 0 && p.read(w.Key) && s.Queue.Newest(w.Key, now) != nil {
-			return w.Key
-		}
-		rival, locked := s.Locks.OwnerOf(w.Key, now)
-		if locked && rival.ID != a.ID && p.Txn.MayConflict() && rival.Outranks(a.ownerIn(p)) && (p.Txn.LockOwner != 0 || p.read(w.Key)) {
-			commitOutranks.Hit()
-			return w.Key
+	for _, k := range s.Spans.locks {
+		if k.owner.ID == owner {
+			k.expires = k.owner.Until(now, k.owner.lockTime())
 		}
 	}
-	return nil
 }
-
-// GivesWay reports whether an attempt that began at the given time should be made again later, rather than have
-// its part spoil an older transaction: one that is queued, or that has a lock and has lost before.
-func (s *Scheduler) GivesWay(p *Plan, began hlc.Timestamp, now time.Duration) bool {
-	if len(s.Spans.locks) > 0 && s.Spans.Against(p.Writes, Owner{ID: p.Txn.LockOwner, Claim: cmp.Or(p.Txn.Claim, &wire.Claim{Since: began})}, now) != nil {
-		return true
-	}
-	if s.Locks.Empty() && s.Queue.Empty() {
-		return false
-	}
-	return slices.ContainsFunc(p.Writes, func(w *command.Version) bool {
-		if line := s.Queue.byKey.findKey(w.Key); len(line) > 0 && line[0].Expires > now && line[0].ID.Born < began {
-			return true
-		}
-		rival, _ := s.Locks.OwnerOf(w.Key, now)
-		return p.Txn.LockOwner == 0 && rival.Claim.GetConflicts() > 0 && rival.Claim.Since < began
-	})
-}
-
-// ownerIn leaves out the claim that was made up for a commit that came without one.
-func (a *Party) ownerIn(p *Plan) Owner { return Owner{ID: a.ID, Claim: p.Txn.Claim} }
 
 // Places returns the keys on which a commit would need a place in the queue, and whether others have one there.
 func (s *Scheduler) Places(a *Party, p *Plan, now time.Duration) (keys [][]byte, behind bool) {
@@ -185,26 +126,49 @@ func (s *Scheduler) Places(a *Party, p *Plan, now time.Duration) (keys [][]byte,
 		_, locked := s.Locks.OwnerOf(w.Key, now)
 		add(w.Key, locked || len(p.Writes) <= maxIndexedKeys)
 	}
-	for _, read := range p.Reads {
-		if len(keys) >= 2*maxIndexedKeys || isSpan(read) || find(p.Writes, read.Start, nil) != nil || containsKey(keys, read.Start) {
-			continue
-		}
-		if owner, locked := s.Locks.OwnerOf(read.Start, now); locked && owner.ID == a.ID || string(read.Start) == string(p.EarlyKey()) {
-			add(read.Start, true)
+	read := s.lockedReads(a, p)
+	if early := p.EarlyKey(); early != nil {
+		read = append(read, early)
+	}
+	slices.SortFunc(read, bytes.Compare)
+	for _, key := range slices.CompactFunc(read, bytes.Equal) {
+		if find(p.Writes, key, nil) == nil {
+			add(key, true)
 		}
 	}
 	return keys, behind
 }
 
+// lockedReads returns the keys that the call's transaction has locked to read them, some perhaps twice.
+func (s *Scheduler) lockedReads(a *Party, p *Plan) (keys [][]byte) {
+	if p.Txn.LockOwner == 0 || s.Locks.Empty() {
+		return nil
+	}
+	// The client merges keys into the spans that it has scanned.
+	if slices.ContainsFunc(p.Reads, isSpan) {
+		return s.Locks.keysOf(a.ID)
+	}
+	for _, read := range p.Reads {
+		if k := s.Locks.find(read.Start); k != nil && k.owner.ID == a.ID {
+			keys = append(keys, read.Start)
+		}
+	}
+	return keys
+}
+
 // Release gives up the locks that a commit or prepare has on single keys.
 func (s *Scheduler) Release(a *Party, p *Plan, now time.Duration) {
 	a.holds = nil
-	if a.queuedFor != nil {
-		s.Locks.Release(a.queuedFor, a.Owner, now)
-		a.queuedFor = nil
+	for i := 0; i < len(p.Writes) && !s.Locks.Empty(); i++ {
+		// Only the lock on what it read is kept for the next commit of a batch.
+		if key := p.Writes[i].Key; !a.Claim.GetKeep() {
+			s.Locks.Release(key, a.Owner, now)
+		} else if !p.read(i) {
+			s.Locks.Release(key, Owner{ID: a.ID, Claim: &wire.Claim{Since: a.Claim.Since}}, now)
+		}
 	}
-	for i := 0; i < len(p.Reads) && p.Txn.LockOwner != 0 && !s.Locks.Empty(); i++ {
-		s.Locks.Release(p.Reads[i].Start, a.Owner, now)
+	for _, key := range s.lockedReads(a, p) {
+		s.Locks.Release(key, a.Owner, now)
 	}
 }
 
@@ -238,6 +202,7 @@ func (s *Scheduler) Awaited(writes []*command.Version) []byte {
 func (s *Scheduler) Restart() {
 	s.Locks.Clear()
 	s.Queue.Clear()
+	s.dropWants(func(*Intent) bool { return true })
 	s.Spans.remove(func(*SpanLock) bool { return true })
 	s.Room.WakeAll()
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -170,17 +171,15 @@ func TestBlindPartsShareAKeyAndAreWrittenInTimestampOrder(t *testing.T) {
 		table.Add(in)
 		return in
 	}
-	blocked := func(txn *wire.Txn, anchor string, born uint64) bool {
+	blocked := func(txn *wire.Txn, anchor string) bool {
 		p := plan(t, txn)
-		p.Anchor, p.Born = []byte(anchor), born
+		p.Anchor = []byte(anchor)
 		return table.Blocker(p) != nil
 	}
 	first := part(10)
-	require.False(t, blocked(writing("m"), "a", 20))
-	require.True(t, blocked(writing("m"), "b", 20))
-	require.True(t, blocked(writing("m"), "a", 20), "the other anchor's attempt must get its turn")
-	require.False(t, blocked(writing("m"), "a", 5), "an earlier one of the chain must not wait for a later one")
-	require.True(t, blocked(adding("m", 1), "a", 5))
+	require.False(t, blocked(writing("m"), "a"))
+	require.True(t, blocked(writing("m"), "b"))
+	require.True(t, blocked(adding("m", 1), "a"))
 
 	second, third := part(20), part(40)
 	first.Decide(30)
@@ -206,4 +205,53 @@ func TestClipKeepsWhatLiesInBounds(t *testing.T) {
 	clipped, blind = plan(t, txn).Clip(bounds)
 	require.False(t, blind)
 	require.Equal(t, reading("c", "n").Reads, clipped.Reads)
+}
+
+// X10.
+func TestOnlyYoungerPartsGiveWayToOneThatWaits(t *testing.T) {
+	var s Scheduler
+	part := prepared(9, 9)
+	under := func(anchor string, txn *wire.Txn) *Plan {
+		p := plan(t, txn)
+		p.Anchor = []byte(anchor)
+		return p
+	}
+	givesWay := func(since uint64, p *Plan, now time.Duration) bool {
+		yields, _ := s.GivesWay(&Party{Owner: aged(since)}, p, false, now)
+		return yields
+	}
+	waits := &Party{Owner: aged(10)}
+	waits.Leaves = time.Second
+	s.AwaitPart(waits, under("b", writing("m")), part, 0)
+	require.True(t, givesWay(20, under("a", writing("m")), 0), "the other anchor's attempt must get its turn")
+	require.True(t, givesWay(20, under("a", reading("m", "")), 0))
+	require.False(t, givesWay(5, under("a", writing("m")), 0))
+	require.False(t, givesWay(20, under("b", writing("m")), 0), "it can share the key")
+	require.False(t, givesWay(20, under("a", writing("n")), 0))
+	require.False(t, givesWay(20, under("a", writing("m")), waits.Leaves))
+
+	_, turn := s.GivesWay(&Party{Owner: aged(20)}, under("a", writing("m")), true, 0)
+	next := watch(turn)
+	s.AwaitPart(waits, under("b", writing("m")), part, stuckTime)
+	require.True(t, closed(next), "a part that is stuck holds up only those that need its own keys")
+}
+
+// The scheduler runs under the holder's lock, for which the store's loop waits too. So its work for a large
+// transaction must not grow with the product of its reads and the locks that others have.
+func TestLargeCommitBesideManyLocksTakesLittleTime(t *testing.T) {
+	const rows, locked = 200_000, 5_000
+	var s Scheduler
+	whole := &wire.Txn{ReadTimestamp: 1, Claim: &wire.Claim{Since: 1}}
+	for i := range rows {
+		key := fmt.Appendf(nil, "account/%07d", i)
+		whole.Reads, whole.Writes = append(whole.Reads, &wire.Span{Start: key}), append(whole.Writes, &wire.Write{Key: key})
+		if i >= rows-locked {
+			require.Nil(t, s.Locks.Acquire(key, Owner{ID: 2, Claim: &wire.Claim{Since: 2}}, 0))
+		}
+	}
+	plan, err := NewPlan(whole)
+	require.NoError(t, err)
+	began := time.Now()
+	require.Nil(t, s.AwaitLocks(&Party{Owner: Owner{ID: 1, Claim: whole.Claim}}, plan, 0))
+	require.Less(t, time.Since(began), 2*time.Second)
 }

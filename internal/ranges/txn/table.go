@@ -187,10 +187,10 @@ func (t *Table) Blocker(p *Plan) (blocker *Intent) {
 	}
 	t.near(p, func(in *Intent) bool {
 		if in.blocks(p) {
-			in.inWay, in.blocking, blocker = true, true, cmp.Or(blocker, in)
+			in.inWay, blocker = true, cmp.Or(blocker, in)
 		}
 		// A large plan would meet a large intent again for each of their keys.
-		return blocker != nil && (t.parts == 0 || len(p.Reads)+len(p.Writes) > maxIndexedKeys)
+		return blocker != nil && (t.parts == 0 || p.large())
 	})
 	return blocker
 }

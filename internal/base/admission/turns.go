@@ -1,0 +1,30 @@
+package admission
+
+import "time"
+
+const (
+	// turnMemory is how long a slow turn counts.
+	turnMemory = time.Second
+	// commitTime is what a caller is taken to need after its turn.
+	commitTime = 50 * time.Millisecond
+)
+
+// Turns knows how long the recent turns of a queue have taken. If the queue is longer than its callers' patience, the
+// oldest always has too little time left, so that serving it would finish nothing (P10).
+type Turns struct{ began, longest, noted time.Duration }
+
+// Begin notes that a turn starts at the monotonic time now.
+func (t *Turns) Begin(now time.Duration) { t.began = now }
+
+// End notes that it is over.
+func (t *Turns) End(now time.Duration) {
+	if took := now - t.began; took >= t.longest || now > t.noted+turnMemory {
+		t.longest, t.noted = took, now
+	}
+}
+
+// TooLate reports whether others should go before a caller, because most of its time is gone and the rest would
+// hardly do. A zero deadline is none.
+func (t *Turns) TooLate(came, deadline, now time.Duration) bool {
+	return deadline != 0 && deadline-now < min(now-came, 2*t.longest+commitTime)
+}
