@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -44,10 +45,6 @@ func (s *txScan) next(yield func(*wire.Row, error) bool) error {
 		return err
 	}
 	covered := s.pass(resp)
-	if s.locks() {
-		s.tx.scanned = append(s.tx.scanned, keyIn(covered))
-		s.tx.renewal.add(s.tx.lockOwner, keyIn(covered))
-	}
 	// The loop's body may read, and so move the snapshot up. Rows that are fetched but not yet
 	// yielded must be checked then too, so the whole page counts as read until the scan stops.
 	read := wire.NewSpan(covered)
@@ -81,16 +78,29 @@ func (s *txScan) pageRequest(at, uncertainUntil hlc.Timestamp) *wire.Request {
 	if tx := s.tx; s.locks() {
 		tx.ownLocks()
 		req.Scan.LockOwner, req.Scan.Claim, tx.claim.Several = tx.lockOwner, &tx.claim, true
+		// The lock must be given back even if no page comes.
+		if key := s.nextKey(); len(tx.scanned) == 0 || !bytes.Equal(key, tx.scanned[len(tx.scanned)-1]) {
+			tx.scanned = append(tx.scanned, key)
+			tx.renewal.add(tx.lockOwner, key)
+		}
 	}
 	return req
 }
 
-// keyIn returns a key in the range of a page. Its start may be the empty key, which no request may name.
-func keyIn(page span.Span) []byte {
-	if len(keys.Bare(page.Start)) == 0 {
-		return span.Next(page.Start)
+// nextKey returns a key in the range of the next page. Going backwards that is the last that a key could be.
+func (s *txScan) nextKey() []byte {
+	key := s.rest.Start
+	if s.reverse {
+		end := s.rest.End[:min(len(s.rest.End), 1+api.MaxKeyBytes)]
+		last := len(end) - 1
+		if key = end[:last]; end[last] > 0 {
+			key = slices.Concat(key, []byte{end[last] - 1}, bytes.Repeat([]byte{0xff}, api.MaxKeyBytes-last))
+		}
 	}
-	return page.Start
+	if len(keys.Bare(key)) == 0 { // No request may name the empty key.
+		return span.Next(key)
+	}
+	return key
 }
 
 func (s *txScan) fetch() (*wire.Response, error) {
