@@ -91,14 +91,18 @@ func (h *committer) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contes
 	case in.Part == nil && plan.Txn.Claim != nil:
 		e.contested = in.Overwrites(plan)
 		return e, verdict{}
-	case txn.Yields(attempt, in):
+	case txn.Yields(attempt, in) || h.txns.Intents.YieldsBehind(attempt, in):
 		return e, yield()
 	case in.Part == nil:
 		c.overtaker = in
 		return e, await(in.Gone())
 	default:
 		h.txns.NoteAwaited(in.Overwrites(plan))
-		return e, await(h.txns.AwaitPart(&c.party, plan, in, h.env.Mono()))
+		gone := h.txns.AwaitPart(&c.party, plan, in, h.env.Mono())
+		if attempt != nil && in.Commit == 0 && !in.Resolving {
+			return e, await(in.Changed())
+		}
+		return e, await(gone)
 	}
 }
 

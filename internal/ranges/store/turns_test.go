@@ -185,3 +185,23 @@ func TestPrepareThatComesAfterItsAbortHoldsNobodyUpForLong(t *testing.T) {
 		})
 	}
 }
+
+// X9, X10: a committed part is written only after the undecided ones that share its key. If one of those is older than
+// an attempt that waits for it, that one may be waiting for the attempt in turn.
+func TestAttemptDoesNotWaitForAnOlderOneByWayOfACommittedPart(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Split("k")
+		old := partThatWrites("r")
+		time.Sleep(time.Millisecond)
+		middle := partOf(Key("s"), &wire.Txn{Gets: [][]byte{Key("s")}})
+		time.Sleep(time.Millisecond)
+		young := partThatWrites("r", "s")
+		c.Must(old)
+		vote := c.Must(young).Timestamp
+		waits := c.Start(1, middle)
+		began := time.Now()
+		c.Start(1, &wire.Request{Key: young.Key, Resolve: &wire.Resolve{Attempt: young.Prepare.Attempt.Nonce, Timestamp: vote}})
+		require.True(t, (<-waits).Yielded)
+		require.Less(t, time.Since(began), txn.LockTime)
+	})
+}

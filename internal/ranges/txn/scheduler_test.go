@@ -255,3 +255,15 @@ func TestLargeCommitBesideManyLocksTakesLittleTime(t *testing.T) {
 	require.Nil(t, s.AwaitLocks(&Party{Owner: Owner{ID: 1, Claim: whole.Claim}}, plan, 0))
 	require.Less(t, time.Since(began), 2*time.Second)
 }
+
+// X10: an attempt that waits for its parts may be one that it waits for in the queue.
+func TestQueuedCommitCountsAsOlderThanThoseAhead(t *testing.T) {
+	var q Queue
+	first, second, third, apart := enqueue(&q, "1", "a"), enqueue(&q, "2", "a", "b"), enqueue(&q, "3", "b"), enqueue(&q, "x", "z")
+	first.Since, second.Since, third.Since, apart.Since = 10, 20, 30, 40
+	require.Zero(t, q.Eldest(first, 0))
+	require.Zero(t, q.Eldest(apart, 0))
+	require.EqualValues(t, 9, q.Eldest(third, 0))
+	q.Remove(first, true)
+	require.EqualValues(t, 19, q.Eldest(third, 0), "an endless chain must not keep its first's age")
+}

@@ -50,6 +50,14 @@ func Yields(a *wire.Attempt, to *Intent) bool {
 	return a != nil && to.Part != nil && !to.Resolving && compareAttempts(a, to.Part.Attempt) > 0
 }
 
+// YieldsBehind is Yields for a committed part, which is written only once those that share its keys are decided (X9).
+// To wait for it is to wait for them.
+func (t *Table) YieldsBehind(a *wire.Attempt, to *Intent) bool {
+	return a != nil && to.Commit != 0 && !to.Resolving && t.Find(func(in *Intent) bool {
+		return in.Commit == 0 && Yields(a, in) && bytes.Equal(in.Part.Id.GetAnchor(), to.Part.Id.GetAnchor())
+	}) != nil
+}
+
 // compareAttempts puts the older first.
 func compareAttempts(a, b *wire.Attempt) int {
 	return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.Nonce, b.Nonce))
