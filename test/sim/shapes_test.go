@@ -63,7 +63,8 @@ func (h habit) call(ctx context.Context, db *waybill.DB, keys [][]byte) error {
 			case locks:
 				_, err = tx.GetForUpdate(keys[i])
 			case scans:
-				for _, err = range tx.Scan(waybill.Prefix(string(keys[i]))) {
+				for _, failure := range tx.Scan(waybill.Prefix(string(keys[i]))) {
+					err = failure
 				}
 			default:
 			}

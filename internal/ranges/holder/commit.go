@@ -179,6 +179,7 @@ func (h *committer) findOrBar(c *Call) verdict {
 	}); v.stops() {
 		return v
 	}
+	orphan := req.BarOrphan && req.Attempt != nil && req.Attempt.Born < h.since
 	record := command.OutcomeRecord(req.Id)
 	stored := outcomes{core: h.core, state: r.state}
 	outcome, err := stored.ofCall(req.Id, req.Began)
@@ -195,7 +196,7 @@ func (h *committer) findOrBar(c *Call) verdict {
 			return waitFor(again)
 		case err != nil:
 			return refuse(h.withKnown(err, req.Id, now))
-		case outcome == nil && !req.Bar && !(req.BarOrphan && req.Attempt != nil && req.Attempt.Born < h.since):
+		case outcome == nil && !req.Bar && !orphan:
 			return refuse(h.withKnown(errNotCommitted, req.Id, now))
 		case outcome == nil:
 			bar := record.With(&command.Outcome{Timestamp: h.highWater.Next(now), Refusal: errBarred})

@@ -177,7 +177,7 @@ func TestPrepareThatComesAfterItsAbortHoldsNobodyUpForLong(t *testing.T) {
 				attempt := &wire.Attempt{Nonce: 1, Born: uint64(time.Now().UnixNano()), Priority: id.Born}
 				c.Must(&wire.Request{Key: Key("r"), Resolve: &wire.Resolve{Attempt: attempt.Nonce}})
 				// The holder may refuse this.
-				c.Do(&wire.Request{Key: Key("r"), Prepare: &wire.Prepare{Id: id, Attempt: attempt, Txn: Put("r", "v").Commit.Txn}})
+				_, _ = c.Do(&wire.Request{Key: Key("r"), Prepare: &wire.Prepare{Id: id, Attempt: attempt, Txn: Put("r", "v").Commit.Txn}})
 				began := time.Now()
 				c.Must(Get("r", 0))
 				require.Less(t, time.Since(began), 3*time.Second)
