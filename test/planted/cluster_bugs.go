@@ -43,7 +43,12 @@ var clusterBugs = []bug{
 	},
 	{
 		"U6", "an empty disk takes a life that a range needs",
-		[]edit{{"internal/node/admin/replace.go", "len(stranded) > 0", "false"}},
+		[]edit{{"internal/node/admin/replace.go", "len(stranded) > 0 {", "len(stranded) > 0 {\n\t\treturn nil\n\t} else if false {"}},
 		"./internal/node/server", "TestEmptyDirectoriesEndNoLifeThatARangeNeeds",
+	},
+	{
+		"U6", "an empty disk takes a life that a range waits for",
+		[]edit{{"internal/node/admin/replace.go", "len(unserved) > 0", "false"}},
+		"./internal/node/server", "TestEmptyDirectoryEndsNoLifeThatARangeWaitsFor",
 	},
 }

@@ -16,11 +16,13 @@ import (
 
 var probeNextLife = probe.New("enrol_granted_next_life")
 
-// Granter answers Join on a node that runs a store, once that node is itself registered.
+// Granter answers Join on a node that runs a store.
 type Granter struct {
 	DB      *kv.DB
 	Members *member.Table
 	Dial    Dial
+	// Registered is closed once the table of nodes has this node, before which nothing is granted.
+	Registered <-chan struct{}
 	// CheckReplaceable fails if ranges cannot do without a store.
 	CheckReplaceable func(context.Context, wire.StoreID) error
 }
@@ -36,6 +38,11 @@ func (g Granter) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRes
 				return nil, cmp.Or(g.checkGone(ctx, &wire.Registration{Store: m.Store}, req.Address), err)
 			}
 		}
+	}
+	select {
+	case <-g.Registered:
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 	var store wire.StoreID
 	_, err := g.DB.Update(ctx, func(tx *kv.Tx) (err error) {

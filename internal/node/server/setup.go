@@ -88,10 +88,7 @@ func (s setup) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRespo
 		return nil, s.n.standing.Load().whyNotServing()
 	}
 	inc.abandonReplaced(ctx, req)
-	select {
-	case <-inc.registered:
-		return enrol.Granter{DB: inc.db, Members: inc.members, Dial: s.n.cfg.dial, CheckReplaceable: inc.admin.CheckReplaceable}.Join(ctx, req)
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	return enrol.Granter{
+		DB: inc.db, Members: inc.members, Dial: s.n.cfg.dial, Registered: inc.registered, CheckReplaceable: inc.admin.CheckReplaceable,
+	}.Join(ctx, req)
 }

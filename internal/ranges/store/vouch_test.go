@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
@@ -17,6 +18,7 @@ func TestUnvouchedReplicaAcknowledgesNothing(t *testing.T) {
 		c.Crash(2)
 		c.Must(Put("k", "v"))
 		c.Transfer("k", 3)
+		route := c.Route("k")
 		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
 			if from == 2 && consensus.PurposeOf(m) != consensus.Ballot {
 				c.T.Errorf("store 2 sent %v", m)
@@ -28,6 +30,10 @@ func TestUnvouchedReplicaAcknowledgesNothing(t *testing.T) {
 		// The lease has lapsed, but its holder has not yet stepped down.
 		time.Sleep(1800 * time.Millisecond)
 		c.Restart(2)
+		time.Sleep(100 * time.Millisecond)
+		c.Store(2).Deliver(3, []*wire.RangeMessage{{
+			Range: route.Range.Id, From: route.Range.ReplicaOn(3).Serial, To: route.Range.ReplicaOn(2).Serial, Type: int32(raftpb.MsgApp), Term: route.Term,
+		}})
 		_, err := c.Do(Put("k", "w"))
 		require.Error(c.T, err)
 	})
