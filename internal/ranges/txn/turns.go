@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
-// This file has the rule of who goes first (X10): nobody takes what an older transaction has locked or waits for.
+// This file has the rule of who goes first (X10, X12): nobody takes what an older transaction has locked or waits for.
 //
 // A transaction is under way while it has a part or a place in a commit queue. Then it waits only for younger parts
 // and for the commits ahead of it, and otherwise gives up all that it has. Its parts count as no younger than those
