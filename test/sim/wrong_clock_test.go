@@ -246,7 +246,7 @@ func TestStatusNamesClocksThatAreTiedAnHourApart(t *testing.T) {
 	})
 }
 
-// A cluster of one node gets a second, which is lost in a power cut while it is a learner.
+// A cluster of one node gets a second, which is lost while it is a learner.
 func TestOnlyVoterServesAfterARestartBesideALostLearner(t *testing.T) {
 	onStage(t, 1, func(s stage) {
 		added := s.addMachine()
@@ -262,7 +262,7 @@ func TestOnlyVoterServesAfterARestartBesideALostLearner(t *testing.T) {
 		}
 		added.crash()
 		time.Sleep(500 * time.Millisecond)
-		s.node(1).crash()
+		s.terminate(s.node(1)) // which leaves the learner in its engine, and not only in its log
 		time.Sleep(time.Minute)
 		s.node(1).start(0)
 		time.Sleep(5 * time.Second)
