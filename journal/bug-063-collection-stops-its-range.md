@@ -6,5 +6,6 @@
 earlier steps are walked. The key's last step is planned from its top again, since only that proves that nothing is left beneath a deletion. The fields are sent from cluster version 4 on.
 
 **Cost.** 36 million versions took 79 s in steps and 57 s at once, on a busy machine. The longest step took 1.1 s with its planning.
+In the review's case, a node with 56 million versions, the slowest write in 200 s of collection took 0.3 s.
 
 **Tests.** `TestLongHistoryIsCollectedInSteps` (replicas, with crashes), `TestLongHistoryIsCollectedInSmallSteps`, `TestCollectionThatResumesTooLowBringsNothingBack`, and the engine's model test.

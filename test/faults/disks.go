@@ -43,7 +43,7 @@ func (s *strike) diskStall() error {
 func (s *strike) diskFull() error {
 	full := s.oneIn(2)
 	s.logf("to the last byte: %t", full)
-	return s.sicken(full, func(c *node.Conditions) { c.NearlyFull, c.Full = true, full })
+	return s.sicken(false, func(c *node.Conditions) { c.NearlyFull, c.Full = true, full })
 }
 
 func (s *strike) diskErrors() error {

@@ -50,8 +50,8 @@ func startRotten(t *testing.T, nodes int) *rotten {
 	return r
 }
 
-// flip damages a row in the tables of a running node, which has not read it since it started.
-func (r *rotten) flip(node, row int) { r.flipIn(node, "engine", ".table", r.values[row][:64]) }
+// flip damages a row in the tables of the first node, which has not read it since it started.
+func (r *rotten) flip(row int) { r.flipIn(0, "engine", ".table", r.values[row][:64]) }
 
 func (r *rotten) flipIn(node int, dir, suffix string, text []byte) {
 	r.alter(node, dir, suffix, func(content []byte) bool {
@@ -103,6 +103,22 @@ func (r *rotten) requireRow(node, row int) {
 	require.True(r.t, bytes.Equal(r.values[row], value))
 }
 
+// meet reads a row until the first node has been the one to try, which its lease alone does not ensure. No read may fail.
+func (r *rotten) meet(row int) {
+	r.t.Helper()
+	for {
+		_ = r.db.TransferLease(r.ctx, rowKey(row), 1) // It is refused once the node knows.
+		value, err := r.db.Get(r.ctx, rowKey(row))
+		require.NoError(r.t, err)
+		require.True(r.t, bytes.Equal(r.values[row], value))
+		nodes, err := r.db.Nodes(r.ctx)
+		require.NoError(r.t, err)
+		if nodes[0].DiskSlow || nodes[0].Life > 0 {
+			return
+		}
+	}
+}
+
 func (r *rotten) requireWhole() {
 	r.t.Helper()
 	for node := range 3 {
@@ -120,8 +136,8 @@ func (r *rotten) collect() {
 
 func TestRowThatIsDamagedAtItsHolderIsServedByAnother(t *testing.T) {
 	r := startRotten(t, 3)
-	r.flip(0, 50)
-	r.requireRow(0, 50)
+	r.flip(50)
+	r.meet(50)
 	r.awaitLife(0, 1)
 	r.requireWhole()
 }
@@ -130,7 +146,7 @@ func TestRowThatIsDamagedAtItsHolderIsServedByAnother(t *testing.T) {
 func TestFollowersThatMeetDamageAtOnceAreRebuiltInTurn(t *testing.T) {
 	r := startRotten(t, 3)
 	r.lend(2)
-	r.flip(0, 50)
+	r.flip(50)
 	r.alter(1, "engine", ".table", func(content []byte) bool {
 		for at := 0; at < len(content); at += 50 {
 			content[at] ^= 1
@@ -148,12 +164,9 @@ func TestFollowersThatMeetDamageAtOnceAreRebuiltInTurn(t *testing.T) {
 
 func TestDamagedStoreStaysWhileItsRangesNeedIt(t *testing.T) {
 	r := startRotten(t, 3)
-	r.lend(0)
 	r.Stop(2)
-	r.flip(0, 50)
-	value, err := r.db.Get(r.ctx, rowKey(50))
-	require.NoError(t, err)
-	require.True(t, bytes.Equal(r.values[50], value))
+	r.flip(50)
+	r.meet(50)
 	r.awaitProblem("Node 1's disk has a fault: a table is damaged")
 	r.collect()
 	for began := time.Now(); time.Since(began) < 4*time.Second; time.Sleep(50 * time.Millisecond) {
@@ -169,10 +182,11 @@ func TestDamagedStoreStaysWhileItsRangesNeedIt(t *testing.T) {
 func TestDamageAtAHolderDoesNotStopALostReplicaBeingRebuilt(t *testing.T) {
 	r := startRotten(t, 3)
 	r.lend(0)
-	r.flip(0, 50)
+	r.flip(50)
 	r.Wipe(2)
 	r.Launch(2)
 	r.awaitLife(2, 1)
+	r.meet(50)
 	r.awaitLife(0, 1)
 	r.requireWhole()
 }
@@ -181,8 +195,8 @@ func TestDamagedLogEntryThatAFollowerNeedsStopsNoNode(t *testing.T) {
 	t.Parallel()
 	r := &rotten{cluster: connect(t, servertest.Start(t, 3, func(cfg *server.Config) { cfg.Limits.LogCacheBytes = 1 }))}
 	r.awaitHealthy()
-	r.lend(0)
 	r.Stop(2)
+	r.lend(0)
 	r.fill(5 << 20) // That is more than a leader sends to a follower that does not answer.
 	const text = "the absent follower needs this entry"
 	r.put(text)
@@ -221,7 +235,7 @@ func TestOnlyOneOfTwoNodesIsClearedToGiveUp(t *testing.T) {
 
 func TestOnlyNodeServesAllButItsDamagedRows(t *testing.T) {
 	r := startRotten(t, 1)
-	r.flip(0, 50)
+	r.flip(50)
 	ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
 	defer cancel()
 	_, err := r.db.Get(ctx, rowKey(50))
