@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
@@ -121,7 +122,11 @@ func TestEveryKindOfBulkWorkWaitsForRoom(t *testing.T) {
 		},
 		"a removal": func(d *failingDisk) func() error {
 			d.Restart(d.Add())
-			return func() error { return d.db.Decommission(d.ctx, 1, nil) }
+			return func() error {
+				d.place(keys.Users.Start, 1, 2, 3)
+				d.place(keys.Users.Start, 2, 3, 4)
+				return nil
+			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
