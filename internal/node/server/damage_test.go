@@ -23,7 +23,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
-const rottenRows = 200
+const rottenRows, badRow = 200, 50
 
 // rotten is a cluster whose rows are in tables, in which bits can flip.
 type rotten struct {
@@ -50,11 +50,11 @@ func startRotten(t *testing.T, nodes int) *rotten {
 	return r
 }
 
-// flip damages a row in the tables of the first node, which has not read it since it started.
-func (r *rotten) flip(row int) { r.flipIn(0, "engine", ".table", r.values[row][:64]) }
+// flip damages badRow in the tables of the first node, which has not read it since it started.
+func (r *rotten) flip() { r.flipIn("engine", ".table", r.values[badRow][:64]) }
 
-func (r *rotten) flipIn(node int, dir, suffix string, text []byte) {
-	r.alter(node, dir, suffix, func(content []byte) bool {
+func (r *rotten) flipIn(dir, suffix string, text []byte) {
+	r.alter(0, dir, suffix, func(content []byte) bool {
 		at := bytes.Index(content, text)
 		if at >= 0 {
 			content[at] ^= 1
@@ -103,14 +103,14 @@ func (r *rotten) requireRow(node, row int) {
 	require.True(r.t, bytes.Equal(r.values[row], value))
 }
 
-// meet reads a row until the first node has been the one to try, which its lease alone does not ensure. No read may fail.
-func (r *rotten) meet(row int) {
+// meet reads badRow until the first node has been the one to try, which its lease alone does not ensure. No read may fail.
+func (r *rotten) meet() {
 	r.t.Helper()
 	for {
-		_ = r.db.TransferLease(r.ctx, rowKey(row), 1) // It is refused once the node knows.
-		value, err := r.db.Get(r.ctx, rowKey(row))
+		_ = r.db.TransferLease(r.ctx, rowKey(badRow), 1) // It is refused once the node knows.
+		value, err := r.db.Get(r.ctx, rowKey(badRow))
 		require.NoError(r.t, err)
-		require.True(r.t, bytes.Equal(r.values[row], value))
+		require.True(r.t, bytes.Equal(r.values[badRow], value))
 		nodes, err := r.db.Nodes(r.ctx)
 		require.NoError(r.t, err)
 		if nodes[0].DiskSlow || nodes[0].Life > 0 {
@@ -122,7 +122,7 @@ func (r *rotten) meet(row int) {
 func (r *rotten) requireWhole() {
 	r.t.Helper()
 	for node := range 3 {
-		for _, row := range []int{50, 100, 150} {
+		for _, row := range []int{badRow, 100, 150} {
 			r.requireRow(node, row)
 		}
 	}
@@ -136,8 +136,8 @@ func (r *rotten) collect() {
 
 func TestRowThatIsDamagedAtItsHolderIsServedByAnother(t *testing.T) {
 	r := startRotten(t, 3)
-	r.flip(50)
-	r.meet(50)
+	r.flip()
+	r.meet()
 	r.awaitLife(0, 1)
 	r.requireWhole()
 }
@@ -146,7 +146,7 @@ func TestRowThatIsDamagedAtItsHolderIsServedByAnother(t *testing.T) {
 func TestFollowersThatMeetDamageAtOnceAreRebuiltInTurn(t *testing.T) {
 	r := startRotten(t, 3)
 	r.lend(2)
-	r.flip(50)
+	r.flip()
 	r.alter(1, "engine", ".table", func(content []byte) bool {
 		for at := 0; at < len(content); at += 50 {
 			content[at] ^= 1
@@ -165,8 +165,8 @@ func TestFollowersThatMeetDamageAtOnceAreRebuiltInTurn(t *testing.T) {
 func TestDamagedStoreStaysWhileItsRangesNeedIt(t *testing.T) {
 	r := startRotten(t, 3)
 	r.Stop(2)
-	r.flip(50)
-	r.meet(50)
+	r.flip()
+	r.meet()
 	r.awaitProblem("Node 1's disk has a fault: a table is damaged")
 	r.collect()
 	for began := time.Now(); time.Since(began) < 4*time.Second; time.Sleep(50 * time.Millisecond) {
@@ -182,11 +182,11 @@ func TestDamagedStoreStaysWhileItsRangesNeedIt(t *testing.T) {
 func TestDamageAtAHolderDoesNotStopALostReplicaBeingRebuilt(t *testing.T) {
 	r := startRotten(t, 3)
 	r.lend(0)
-	r.flip(50)
+	r.flip()
 	r.Wipe(2)
 	r.Launch(2)
 	r.awaitLife(2, 1)
-	r.meet(50)
+	r.meet()
 	r.awaitLife(0, 1)
 	r.requireWhole()
 }
@@ -201,7 +201,7 @@ func TestDamagedLogEntryThatAFollowerNeedsStopsNoNode(t *testing.T) {
 	const text = "the absent follower needs this entry"
 	r.put(text)
 	r.put(text + ", and this")
-	r.flipIn(0, "log", ".seg", []byte(text))
+	r.flipIn("log", ".seg", []byte(text))
 	r.lend(0)
 	r.Restart(2)
 	r.awaitLife(0, 1)
@@ -235,10 +235,10 @@ func TestOnlyOneOfTwoNodesIsClearedToGiveUp(t *testing.T) {
 
 func TestOnlyNodeServesAllButItsDamagedRows(t *testing.T) {
 	r := startRotten(t, 1)
-	r.flip(50)
+	r.flip()
 	ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
 	defer cancel()
-	_, err := r.db.Get(ctx, rowKey(50))
+	_, err := r.db.Get(ctx, rowKey(badRow))
 	require.ErrorIs(t, err, waybill.ErrDamaged)
 	r.awaitProblem("a table is damaged")
 	r.collect()
