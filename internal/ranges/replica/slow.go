@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -40,9 +41,11 @@ func (r *Replica) startSlow() {
 		case len(c.Table) > 0:
 			err = r.env.Engine.IngestTable(c.Table, r.env.Log.Group(r.id).SideFile(e.GetIndex()), c.Ingest.Span.Span(), locals...)
 		default:
-			err = r.applySlow(ctx, c, m.State, locals)
+			if err = r.checkFrozen(c, before.State.Range); err == nil {
+				err = r.applySlow(ctx, c, m.State, locals)
+			}
 		}
-		if damaged = r.env.Engine.MetDamage(err); !damaged {
+		if damaged = errors.Is(err, errNotFrozen) || r.env.Engine.MetDamage(err); !damaged {
 			return err
 		}
 		r.env.Host.Post(r, r.askForCopy)
@@ -57,6 +60,26 @@ func (r *Replica) startSlow() {
 		}
 		r.Applied()
 	})
+}
+
+var (
+	errNotFrozen   = errors.New("the range to be taken over is not frozen for this merge")
+	probeNotFrozen = probe.New("merge_met_forgotten_freeze")
+)
+
+// checkFrozen makes sure that a merge would take over the right rows. Every replica of the right range had durably applied
+// its freeze before the merge was proposed, but that is one disk's word, and an old one has gone back on it (R6).
+func (r *Replica) checkFrozen(c *command.Command, left *wire.Descriptor) error {
+	if c.Absorb == 0 {
+		return nil
+	}
+	stored, err := r.env.Engine.Local(localName(statePrefix, c.Absorb))
+	right := &command.State{}
+	if err == nil && (right.UnmarshalVT(stored) != nil || right.FrozenFor != left.Generation) {
+		probeNotFrozen.Hit()
+		return errNotFrozen
+	}
+	return err
 }
 
 // askForCopy gets a replica past an entry that it cannot apply. It keeps its log and its votes, so the range
@@ -105,7 +128,6 @@ func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *comm
 		if err != nil {
 			return err
 		}
-		// Every replica of the right range had durably applied its freeze before this was proposed.
 		if len(absorbed) != 1 || absorbed[0].id.Range != c.Absorb || absorbed[0].machine.State.FrozenFor == 0 {
 			return fmt.Errorf("range %d, which it takes over, is not here and frozen", c.Absorb)
 		}

@@ -228,3 +228,39 @@ func TestOldEngineBringsBackNoRemovedReplica(t *testing.T) {
 		})
 	}
 }
+
+// R6, L8: a merge rests on each replica's word that it has frozen, which an old disk has forgotten. No peer can tell here.
+func TestOldDiskAbsorbsNoStaleRows(t *testing.T) {
+	for name, frozenBefore := range map[string]bool{"copied before the freeze": false, "copied in an earlier freeze": true} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 3, func(c *Cluster) {
+				c.Split("k")
+				c.Must(Put("k", "old"))
+				left, right := c.Route("a").Range, c.Route("k").Range
+				step := func(step *wire.MergeStep) {
+					step.Right = right
+					c.Must(&wire.Request{Key: right.Start, MergeStep: step})
+				}
+				if frozenBefore {
+					step(&wire.MergeStep{Step: wire.MergeStep_FREEZE, LeftGeneration: left.Generation})
+				}
+				require.NoError(c.T, c.Engine(2).Flush())
+				putBack := c.CopyDisk(2)
+				if frozenBefore {
+					step(&wire.MergeStep{Step: wire.MergeStep_THAW})
+				}
+				c.Must(Put("k", "acknowledged"))
+				c.Must(c.Merge("a"))
+				putBack()
+				c.CrashAndForget(1, 2)
+				c.CrashAndForget(3, 2)
+				for id := range wire.StoreID(3) {
+					c.Restart(id + 1)
+				}
+				requireAcknowledged(c)
+				c.Transfer("k", 2)
+				requireAcknowledged(c)
+			})
+		})
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/statefile"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 // CopyDisk copies what a store has synced, and returns a function that crashes the store and puts the copy back.
@@ -59,3 +60,18 @@ func (c *Cluster) FlipInLog(id wire.StoreID, text string) {
 
 // FoundOld reports whether a store has learnt that its disk is old.
 func (c *Cluster) FoundOld(id wire.StoreID) bool { return c.node(id).retired.Load() }
+
+// CrashAndForget crashes a store, and takes away what it had stored of a peer's positions, of which a crash may cost the last.
+func (c *Cluster) CrashAndForget(id, peer wire.StoreID) {
+	const name = "liveness/promises"
+	c.Crash(id)
+	log, err := raftlog.Open(raftlog.Options{FS: c.node(id).fs, Dir: "log", SegmentBytes: 16 << 10})
+	require.NoError(c.T, err)
+	note := &wire.LivenessNote{}
+	require.NoError(c.T, note.UnmarshalVT(log.Note(name)))
+	note.Peers = slices.DeleteFunc(note.Peers, func(p *wire.PeerPosition) bool { return p.Store == peer })
+	value, err := note.MarshalVT()
+	require.NoError(c.T, err)
+	log.SetNote(name, value, nil)
+	require.NoError(c.T, log.Close())
+}

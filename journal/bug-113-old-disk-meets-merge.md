@@ -1,0 +1,13 @@
+# Bug 113: an old disk met a merge whose freeze it had forgotten
+
+**Seen as** a node that exited at every start with "is not here and frozen". If its copy was from an earlier freeze that was given up, it took over stale rows
+in silence, and served them once it held the lease. Found by an independent tester of the core.
+
+**Cause.** A merge waits until every replica has durably frozen the right range. That is each disk's own word and no majority's, so [R6](vouching.md) did not cover it.
+The check at apply asked only whether the right range was frozen at all.
+
+**Fix.** A replica absorbs only a neighbour that is frozen for this very merge, and otherwise asks its leader for a copy, as it does for damage. It keeps its log and its vote.
+
+**Why the simulator missed it.** Peers nearly always found its old disks out. It now also wipes the positions that a crashed peer had stored.
+
+**Test.** `TestOldDiskAbsorbsNoStaleRows`.
