@@ -166,8 +166,10 @@ func (x *StartBackupRequest) GetChain() uint32 {
 }
 
 type ReleaseBackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// As GetLastLink gave it just before. A hold that a link has renewed since stays, so a late copy of the call ends none.
+	Head          *string `protobuf:"bytes,2,opt,name=head,proto3,oneof" json:"head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,13 @@ func (*ReleaseBackupRequest) Descriptor() ([]byte, []int) {
 func (x *ReleaseBackupRequest) GetUrl() string {
 	if x != nil {
 		return x.Url
+	}
+	return ""
+}
+
+func (x *ReleaseBackupRequest) GetHead() string {
+	if x != nil && x.Head != nil {
+		return *x.Head
 	}
 	return ""
 }
@@ -1322,9 +1331,11 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x04full\x18\x04 \x01(\bR\x04full\x12\x1d\n" +
 	"\n" +
 	"full_every\x18\x05 \x01(\x03R\tfullEvery\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\rR\x05chain\"(\n" +
+	"\x05chain\x18\x06 \x01(\rR\x05chain\"J\n" +
 	"\x14ReleaseBackupRequest\x12\x10\n" +
-	"\x03url\x18\x01 \x01(\tR\x03url\"3\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x17\n" +
+	"\x04head\x18\x02 \x01(\tH\x00R\x04head\x88\x01\x01B\a\n" +
+	"\x05_head\"3\n" +
 	"\x15ReleaseBackupResponse\x12\x1a\n" +
 	"\breleased\x18\x01 \x01(\bR\breleased\"&\n" +
 	"\x12GetLastLinkRequest\x12\x10\n" +
@@ -1503,6 +1514,7 @@ func file_api_backup_proto_init() {
 	}
 	file_api_error_proto_init()
 	file_api_job_proto_init()
+	file_api_backup_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -593,7 +593,11 @@ func (x *Merged) GetSignature() []byte {
 type Expired struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The jobs that wrote its objects.
-	Jobs          []uint64 `protobuf:"fixed64,1,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	Jobs []uint64 `protobuf:"fixed64,1,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	// As in its manifests, if any could be read.
+	Cluster string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The chain was damaged, so jobs may lack those of manifests that are put back.
+	Incomplete    bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +637,20 @@ func (x *Expired) GetJobs() []uint64 {
 		return x.Jobs
 	}
 	return nil
+}
+
+func (x *Expired) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *Expired) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 // Pin keeps a chain that a job is using from expiring.
@@ -1286,9 +1304,13 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x04root\x18\x06 \x03(\v2\x12.waybill.chain.RefR\x04root\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x18\n" +
 	"\awriters\x18\b \x03(\tR\awriters\x12\x1c\n" +
-	"\tsignature\x18\t \x01(\fR\tsignature\"\x1d\n" +
+	"\tsignature\x18\t \x01(\fR\tsignature\"W\n" +
 	"\aExpired\x12\x12\n" +
-	"\x04jobs\x18\x01 \x03(\x06R\x04jobs\"E\n" +
+	"\x04jobs\x18\x01 \x03(\x06R\x04jobs\x12\x18\n" +
+	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x03 \x01(\bR\n" +
+	"incomplete\"E\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x12\n" +
