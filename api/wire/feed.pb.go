@@ -21,13 +21,69 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Outage_State int32
+
+const (
+	Outage_UNSTATED Outage_State = 0
+	// There is no such period at the time in question.
+	Outage_UP   Outage_State = 1
+	Outage_DOWN Outage_State = 2
+	// The store did not exist yet.
+	Outage_NEW Outage_State = 3
+)
+
+// Enum value maps for Outage_State.
+var (
+	Outage_State_name = map[int32]string{
+		0: "UNSTATED",
+		1: "UP",
+		2: "DOWN",
+		3: "NEW",
+	}
+	Outage_State_value = map[string]int32{
+		"UNSTATED": 0,
+		"UP":       1,
+		"DOWN":     2,
+		"NEW":      3,
+	}
+)
+
+func (x Outage_State) Enum() *Outage_State {
+	p := new(Outage_State)
+	*p = x
+	return p
+}
+
+func (x Outage_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Outage_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_wire_feed_proto_enumTypes[0].Descriptor()
+}
+
+func (Outage_State) Type() protoreflect.EnumType {
+	return &file_api_wire_feed_proto_enumTypes[0]
+}
+
+func (x Outage_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Outage_State.Descriptor instead.
+func (Outage_State) EnumDescriptor() ([]byte, []int) {
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // IdleRequest asks about the keys in [key, end) and the times in (since, until].
 type IdleRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Since         uint64                 `protobuf:"fixed64,3,opt,name=since,proto3" json:"since,omitempty"`
-	Until         uint64                 `protobuf:"fixed64,4,opt,name=until,proto3" json:"until,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Since uint64                 `protobuf:"fixed64,3,opt,name=since,proto3" json:"since,omitempty"`
+	Until uint64                 `protobuf:"fixed64,4,opt,name=until,proto3" json:"until,omitempty"`
+	// If not zero, the store says whether it was running at this time.
+	Position      uint64 `protobuf:"fixed64,5,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,10 +146,18 @@ func (x *IdleRequest) GetUntil() uint64 {
 	return 0
 }
 
+func (x *IdleRequest) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // IdleResponse says how the idle keys differ from those of the stream's last response, at first from none.
 type IdleResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Steps         []*IdleResponse_Step   `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	Outage        *Outage                `protobuf:"bytes,2,opt,name=outage,proto3" json:"outage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +199,119 @@ func (x *IdleResponse) GetSteps() []*IdleResponse_Step {
 	return nil
 }
 
+func (x *IdleResponse) GetOutage() *Outage {
+	if x != nil {
+		return x.Outage
+	}
+	return nil
+}
+
+// Outage is a period, without its ends, in which a store was not running.
+type Outage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         Outage_State           `protobuf:"varint,1,opt,name=state,proto3,enum=waybill.wire.Outage_State" json:"state,omitempty"`
+	Start         uint64                 `protobuf:"fixed64,2,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint64                 `protobuf:"fixed64,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outage) Reset() {
+	*x = Outage{}
+	mi := &file_api_wire_feed_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outage) ProtoMessage() {}
+
+func (x *Outage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_feed_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outage.ProtoReflect.Descriptor instead.
+func (*Outage) Descriptor() ([]byte, []int) {
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Outage) GetState() Outage_State {
+	if x != nil {
+		return x.State
+	}
+	return Outage_UNSTATED
+}
+
+func (x *Outage) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Outage) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+// Outages is the file in which a store keeps its latest.
+type Outages struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	List          []*Outage              `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outages) Reset() {
+	*x = Outages{}
+	mi := &file_api_wire_feed_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outages) ProtoMessage() {}
+
+func (x *Outages) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_feed_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outages.ProtoReflect.Descriptor instead.
+func (*Outages) Descriptor() ([]byte, []int) {
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Outages) GetList() []*Outage {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
 // Step adds to a count for all keys from its own on. The count is one for idle keys, and zero for others.
 type IdleResponse_Step struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -146,7 +323,7 @@ type IdleResponse_Step struct {
 
 func (x *IdleResponse_Step) Reset() {
 	*x = IdleResponse_Step{}
-	mi := &file_api_wire_feed_proto_msgTypes[2]
+	mi := &file_api_wire_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +335,7 @@ func (x *IdleResponse_Step) String() string {
 func (*IdleResponse_Step) ProtoMessage() {}
 
 func (x *IdleResponse_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[2]
+	mi := &file_api_wire_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -192,17 +369,30 @@ var File_api_wire_feed_proto protoreflect.FileDescriptor
 
 const file_api_wire_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/wire/feed.proto\x12\fwaybill.wire\"]\n" +
+	"\x13api/wire/feed.proto\x12\fwaybill.wire\"y\n" +
 	"\vIdleRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x06R\x05since\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x06R\x05until\"q\n" +
+	"\x05until\x18\x04 \x01(\x06R\x05until\x12\x1a\n" +
+	"\bposition\x18\x05 \x01(\x06R\bposition\"\x9f\x01\n" +
 	"\fIdleResponse\x125\n" +
-	"\x05steps\x18\x01 \x03(\v2\x1f.waybill.wire.IdleResponse.StepR\x05steps\x1a*\n" +
+	"\x05steps\x18\x01 \x03(\v2\x1f.waybill.wire.IdleResponse.StepR\x05steps\x12,\n" +
+	"\x06outage\x18\x02 \x01(\v2\x14.waybill.wire.OutageR\x06outage\x1a*\n" +
 	"\x04Step\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
-	"\x03add\x18\x02 \x01(\x11R\x03add2I\n" +
+	"\x03add\x18\x02 \x01(\x11R\x03add\"\x94\x01\n" +
+	"\x06Outage\x120\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1a.waybill.wire.Outage.StateR\x05state\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x06R\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x06R\x03end\"0\n" +
+	"\x05State\x12\f\n" +
+	"\bUNSTATED\x10\x00\x12\x06\n" +
+	"\x02UP\x10\x01\x12\b\n" +
+	"\x04DOWN\x10\x02\x12\a\n" +
+	"\x03NEW\x10\x03\"3\n" +
+	"\aOutages\x12(\n" +
+	"\x04list\x18\x01 \x03(\v2\x14.waybill.wire.OutageR\x04list2I\n" +
 	"\x04Feed\x12A\n" +
 	"\x04Idle\x12\x19.waybill.wire.IdleRequest\x1a\x1a.waybill.wire.IdleResponse(\x010\x01B(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
@@ -218,21 +408,28 @@ func file_api_wire_feed_proto_rawDescGZIP() []byte {
 	return file_api_wire_feed_proto_rawDescData
 }
 
-var file_api_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_api_wire_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_api_wire_feed_proto_goTypes = []any{
-	(*IdleRequest)(nil),       // 0: waybill.wire.IdleRequest
-	(*IdleResponse)(nil),      // 1: waybill.wire.IdleResponse
-	(*IdleResponse_Step)(nil), // 2: waybill.wire.IdleResponse.Step
+	(Outage_State)(0),         // 0: waybill.wire.Outage.State
+	(*IdleRequest)(nil),       // 1: waybill.wire.IdleRequest
+	(*IdleResponse)(nil),      // 2: waybill.wire.IdleResponse
+	(*Outage)(nil),            // 3: waybill.wire.Outage
+	(*Outages)(nil),           // 4: waybill.wire.Outages
+	(*IdleResponse_Step)(nil), // 5: waybill.wire.IdleResponse.Step
 }
 var file_api_wire_feed_proto_depIdxs = []int32{
-	2, // 0: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
-	0, // 1: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
-	1, // 2: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 0: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
+	3, // 1: waybill.wire.IdleResponse.outage:type_name -> waybill.wire.Outage
+	0, // 2: waybill.wire.Outage.state:type_name -> waybill.wire.Outage.State
+	3, // 3: waybill.wire.Outages.list:type_name -> waybill.wire.Outage
+	1, // 4: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
+	2, // 5: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
+	5, // [5:6] is the sub-list for method output_type
+	4, // [4:5] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_feed_proto_init() }
@@ -245,13 +442,14 @@ func file_api_wire_feed_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_feed_proto_rawDesc), len(file_api_wire_feed_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   3,
+			NumEnums:      1,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_api_wire_feed_proto_goTypes,
 		DependencyIndexes: file_api_wire_feed_proto_depIdxs,
+		EnumInfos:         file_api_wire_feed_proto_enumTypes,
 		MessageInfos:      file_api_wire_feed_proto_msgTypes,
 	}.Build()
 	File_api_wire_feed_proto = out.File

@@ -36,7 +36,7 @@ func ParseTime(text string, now time.Time) (hlc.Timestamp, error) {
 		return parseCalendarTime(text, m)
 	}
 	if d, err := ParseDuration(text); err == nil && text[0] == '-' {
-		return FromTime(now.Add(d)), nil
+		return FromTime(now.Add(d).Truncate(time.Millisecond)), nil // A feed takes a finer time for one that the cluster gave.
 	}
 	return 0, api.Errorf(api.Code_INVALID,
 		"%.80q is not a time: give a decimal timestamp, RFC 3339 such as 2027-01-05T09:30:00Z, or a negative duration such as -5m or -30d", text)

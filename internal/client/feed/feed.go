@@ -72,14 +72,24 @@ func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {
 		return err
 	}
 	idle := newIdleWatch(ctx, f.router, f.Span)
-	for {
+	for lastDone := (time.Time{}); ; {
 		began := time.Now()
 		for versions, err := range f.export(ctx, idle.changed(f.Since, f.Until)) {
 			if err != nil || !yield(Batch{Versions: versions}) {
 				return err
 			}
 		}
-		if !yield(Batch{Resolved: f.Until}) || !f.Follow {
+		// Disks can have been put back only before the feed began, or while it was held up. An end that the caller chose is no position.
+		if time.Since(lastDone) > shortestOutage {
+			err := f.checkPosition(ctx, f.Since)
+			if err == nil && f.present && time.Since(began) > period {
+				err = f.checkPosition(ctx, f.Until)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if lastDone = time.Now(); !yield(Batch{Resolved: f.Until}) || !f.Follow {
 			return nil
 		}
 		if !pace.Sleep(ctx, period-time.Since(began)) {

@@ -58,6 +58,8 @@ type IdleServer struct {
 	// Find returns the keys of a span that the store serves, that have no version in (since, until], and
 	// that now count as read at until.
 	Find func(ctx context.Context, s span.Span, since, until hlc.Timestamp) span.Set
+	// Outage, if set, says whether the store was running at a time.
+	Outage func(hlc.Timestamp) *wire.Outage
 }
 
 // Idle implements wire.FeedServer.
@@ -75,6 +77,9 @@ func (s IdleServer) Idle(stream grpc.BidiStreamingServer[wire.IdleRequest, wire.
 			now.add(string(idle.End), -1)
 		}
 		resp := &wire.IdleResponse{}
+		if req.Position != 0 && s.Outage != nil {
+			resp.Outage = s.Outage(req.Position)
+		}
 		last.subtract(now)
 		for key, n := range last {
 			resp.Steps = append(resp.Steps, &wire.IdleResponse_Step{Key: []byte(key), Add: -n})

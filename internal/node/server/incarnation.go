@@ -90,7 +90,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 		inc.server.Stop()
 		return nil, errors.Join(err, inc.close())
 	}
-	inc.startServices()
+	inc.startServices(n)
 	gossip := member.NewGossip(member.Config{
 		Table: inc.members, Seeds: n.others(n.cfg.Join), Dial: n.cfg.dial, FS: n.cfg.FS, Path: n.dir.Store().Members, Logger: inc.log,
 	})

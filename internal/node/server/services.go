@@ -21,9 +21,13 @@ import (
 )
 
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
-func (inc *incarnation) startServices() {
+func (inc *incarnation) startServices(n *Node) {
 	gateway.Register(inc.server, inc.db, inc.admission)
-	wire.RegisterFeedServer(inc.server, feed.IdleServer{Find: inc.store.Idle})
+	down, err := noteOutage(inc.cfg.FS, n.dir.Store().Outages, inc.liveness.BoundAtStart(), n.clock.Wall())
+	if err != nil {
+		inc.log.Warn("the record of this store's outages may be incomplete", "error", err)
+	}
+	wire.RegisterFeedServer(inc.server, feed.IdleServer{Find: inc.store.Idle, Outage: down.at})
 	inc.api = gateway.Handler(inc.db, inc.admission)
 
 	jobs := job.New(job.Config{DB: inc.db, Node: wire.NodeOf(inc.identity.Store), Logger: inc.log})

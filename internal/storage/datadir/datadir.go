@@ -41,7 +41,7 @@ type Dir struct {
 }
 
 // Paths names the parts of one store.
-type Paths struct{ Root, Identity, Members, Engine, Log string }
+type Paths struct{ Root, Identity, Members, Outages, Engine, Log string }
 
 // Open creates the directory if need be and locks it against other processes.
 func Open(disk vfs.FS, root string) (*Dir, error) {
@@ -71,7 +71,7 @@ func (d *Dir) Store() Paths { return d.paths("data") }
 func (d *Dir) paths(name string) Paths {
 	root := d.fs.PathJoin(d.root, name)
 	in := func(name string) string { return d.fs.PathJoin(root, name) }
-	return Paths{Root: root, Identity: in("identity"), Members: in("members"), Engine: in("engine"), Log: in("log")}
+	return Paths{Root: root, Identity: in("identity"), Members: in("members"), Outages: in("outages"), Engine: in("engine"), Log: in("log")}
 }
 
 // Exists reports false only if the path is surely absent.

@@ -1,0 +1,62 @@
+package restore_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+)
+
+// F3.
+func TestFeedIsToldThatAllDisksWerePutBack(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3, blobtest.NewMemory().Faulty)
+	resume := func(since waybill.Timestamp) (resolved waybill.Timestamp, _ error) {
+		for event, err := range c.db.Changes(c.patience(), waybill.Span{}, since, 0) {
+			if resolved = event.Resolved; err != nil {
+				return 0, err
+			}
+		}
+		return resolved, nil
+	}
+	ctx, cancel := context.WithCancel(c.patience())
+	defer cancel()
+	seen, ended := make(chan struct{}), make(chan error, 1)
+	kept := c.now("").at
+	go func() {
+		ghost := false
+		for event, err := range c.db.Follow(ctx, waybill.Span{}, kept) {
+			if err != nil {
+				ended <- err
+			} else if ghost && event.Resolved != 0 {
+				close(seen)
+			}
+			ghost = string(event.Key) == "ghost"
+		}
+	}()
+	saved := c.coldCopy()
+	c.write(state{"ghost": "lost"})
+	select {
+	case <-seen:
+	case err := <-ended:
+		require.NoError(t, err, "a restart loses nothing")
+	}
+	lost, err := resume(kept)
+	require.NoError(t, err)
+
+	c.putBack(saved)
+	require.ErrorIs(t, <-ended, waybill.ErrNotCovered)
+	for range 2 {
+		_, err = resume(lost | 1)
+		require.ErrorIs(t, err, waybill.ErrNotCovered)
+		c.coldCopy()
+	}
+	for _, since := range []waybill.Timestamp{kept, lost - lost%waybill.Timestamp(time.Millisecond), c.now("").at} {
+		_, err = resume(since)
+		require.NoError(t, err)
+	}
+}
