@@ -16,3 +16,4 @@ While a node of protocol version 3 remains, a holder proposes no step that such 
 `go test ./internal/storage/mvcc -run Heavy -heavy` has the 36 million versions and the large rows.
 Once, on real processes: three nodes of `6de72b7` died on 1.6 million versions of a deleted key of 1,000 bytes. With this program they were killed twice more
 within the entry, and served 12 s after the third start. No replica had the key or any version of it.
+With that key, a holder of this program and two followers of `6de72b7`, no node died. After the upgrade the steps went on through five kills, and left no version on any replica.
