@@ -97,7 +97,9 @@ func TestNineDaysKeepWhatIsYoungAndDropWhatIsOld(t *testing.T) {
 				require.True(t, covered || len(moments)-i > shiftsADay, "shift %d is collected after shift %d", i, number)
 			}
 		}
-		require.False(t, s.requireMoment(s.db.AsOf(moments[6*shiftsADay].at), "d/", moments[6*shiftsADay]), "nothing collects")
+		// A collector rests for a minute between its cycles, which is about two shifts.
+		time.Sleep(2 * time.Minute)
+		require.False(t, s.requireMoment(s.db.AsOf(moments[7*shiftsADay].at), "d/", moments[7*shiftsADay]), "nothing collects")
 
 		restored := 0
 		for i, old := range moments {
