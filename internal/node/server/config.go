@@ -34,18 +34,25 @@ type Config struct {
 	FS  vfs.FS
 	Dir string
 	// Listener takes clients and other nodes, and HTTP the monitoring pages and the JSON API. The
-	// node closes both, even if it fails to start.
+	// node closes both, even if it fails to start. HTTP is off so that no port is opened unasked; turn it on for the console,
+	// metrics or clients in other languages. What that gains was not measured. See journal/console.md.
 	Listener, HTTP net.Listener
 	// Advertise is where others reach Listener, by default its own address.
 	Advertise string
 	// Join names nodes through which to find the cluster. It may include this one.
 	Join []string
+	// Zone spreads each range's replicas over zones, so that the loss of one costs no majority: in journal/fleet-traffic.md,
+	// ranges served again within 5 s after a zone was cut off. It is unset because a node cannot know its zone. Set it wherever
+	// nodes can fail together.
 	Zone string
-	// Cluster, if not zero, is the only cluster that the node may be part of.
+	// Cluster, if not zero, is the only cluster that the node may be part of, so a wrong address cannot lead it into another.
+	// That gain was not measured. It is unset because the ID exists only after init. Set it from then on. See journal/cluster-identity.md.
 	Cluster uint64
-	// Certs, if set, turns on TLS and roles on both listeners.
+	// Certs, if set, turns on TLS and roles on both listeners, for about 3% of the CPU (docs/security.md). It is off
+	// because certificates must be made first. Turn it on for any node that listens beyond loopback. See journal/frames.md.
 	Certs *auth.Certs
-	// Insecure allows listeners beyond loopback without them.
+	// Insecure allows listeners beyond loopback without them, which saves that CPU and the certificates. It is off because
+	// whoever reaches the node may then do anything. Turn it on only in a network that is closed to others. See journal/command-line.md.
 	Insecure bool
 
 	// Dial, Wall and Blobs default to TCP, the system's clock and S3.

@@ -28,7 +28,8 @@ type Config struct {
 	// Address is where member 0 listens.
 	Address     string
 	Index, Size int
-	// Insecure lets member 0 listen beyond loopback.
+	// Insecure lets member 0 listen beyond loopback, so that clients on several machines share a run. It is off because the
+	// meeting has no authentication. Turn it on in a closed network. It has no measured gain. See journal/fleet.md.
 	Insecure bool
 }
 
