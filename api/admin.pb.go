@@ -198,6 +198,8 @@ type Node struct {
 	UnheardNodes []uint32 `protobuf:"varint,40,rep,packed,name=unheard_nodes,json=unheardNodes,proto3" json:"unheard_nodes,omitempty"`
 	// It has restarted, and some of its replicas have yet to be vouched for.
 	Unvouched bool `protobuf:"varint,41,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	// The node that must check this one's disk before it takes part in any range, if any.
+	Voucher uint32 `protobuf:"varint,44,opt,name=voucher,proto3" json:"voucher,omitempty"`
 	// The nodes whose clocks are surely too far from this one's.
 	DisagreeingNodes []uint32 `protobuf:"varint,42,rep,packed,name=disagreeing_nodes,json=disagreeingNodes,proto3" json:"disagreeing_nodes,omitempty"`
 	// If not zero, the clocks once agreed on this time, which is still to come. Ranges may wait for it.
@@ -392,6 +394,13 @@ func (x *Node) GetUnvouched() bool {
 		return x.Unvouched
 	}
 	return false
+}
+
+func (x *Node) GetVoucher() uint32 {
+	if x != nil {
+		return x.Voucher
+	}
+	return 0
 }
 
 func (x *Node) GetDisagreeingNodes() []uint32 {
@@ -1584,7 +1593,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\xa1\a\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\xbb\a\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1609,7 +1618,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fneeded_nodes\x18\x12 \x03(\rR\vneededNodes\x12\x1b\n" +
 	"\tdisk_slow\x18\x13 \x01(\bR\bdiskSlow\x12#\n" +
 	"\runheard_nodes\x18( \x03(\rR\funheardNodes\x12\x1c\n" +
-	"\tunvouched\x18) \x01(\bR\tunvouched\x12+\n" +
+	"\tunvouched\x18) \x01(\bR\tunvouched\x12\x18\n" +
+	"\avoucher\x18, \x01(\rR\avoucher\x12+\n" +
 	"\x11disagreeing_nodes\x18* \x03(\rR\x10disagreeingNodes\x12$\n" +
 	"\x0ewaits_for_time\x18+ \x01(\x06R\fwaitsForTime\x12\x1d\n" +
 	"\n" +

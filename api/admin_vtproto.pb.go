@@ -98,6 +98,7 @@ func (m *Node) CloneVT() *Node {
 	r.RequestsPerS = m.RequestsPerS
 	r.DiskSlow = m.DiskSlow
 	r.Unvouched = m.Unvouched
+	r.Voucher = m.Voucher
 	r.WaitsForTime = m.WaitsForTime
 	r.DiskFault = m.DiskFault
 	r.GivingUp = m.GivingUp
@@ -777,6 +778,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.Voucher != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Voucher))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.WaitsForTime != 0 {
 		i -= 8
@@ -2156,6 +2164,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.WaitsForTime != 0 {
 		n += 10
+	}
+	if m.Voucher != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Voucher))
 	}
 	l = len(m.DiskFault)
 	if l > 0 {
@@ -3541,6 +3552,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WaitsForTime = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Voucher", wireType)
+			}
+			m.Voucher = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Voucher |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskFault", wireType)
@@ -6778,6 +6808,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WaitsForTime = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Voucher", wireType)
+			}
+			m.Voucher = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Voucher |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskFault", wireType)

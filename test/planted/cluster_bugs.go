@@ -43,8 +43,8 @@ var clusterBugs = []bug{
 	},
 	{
 		"U6", "an empty disk takes a life that a range needs",
-		[]edit{{"internal/node/admin/replace.go", "len(stranded) > 0 {", "len(stranded) > 0 {\n\t\treturn nil\n\t} else if false {"}},
-		"./internal/node/server", "TestEmptyDirectoriesEndNoLifeThatARangeNeeds",
+		[]edit{{"internal/node/admin/replace.go", "len(stranded) > 0", "false"}},
+		"./internal/node/server", "TestEmptyDirectoryEndsNoLifeThatAServedRangeNeeds",
 	},
 	{
 		"U6", "an empty disk takes a life that a range waits for",

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,8 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/crashfs"
 	"github.com/tallowmere/waybill/internal/base/statefile"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 // copyDisk copies the machine's disk as it is at this instant, whether a node runs on it or not.
@@ -116,12 +119,34 @@ func (w *world) takeDown(d dice, m *machine) {
 	m.crash()
 }
 
+// forgetPositions leaves a machine that is down unable to tell an old disk within a run. A crash costs only the last of what it has
+// heard, but R6 must not rest on any.
+func (m *machine) forgetPositions() error {
+	const name = "liveness/promises"
+	log, err := raftlog.Open(raftlog.Options{FS: m.disk, Dir: storeDir + "/data/log", SegmentBytes: m.world.limits.SegmentBytes})
+	if err != nil {
+		return err
+	}
+	note := &wire.LivenessNote{}
+	err = note.UnmarshalVT(log.Note(name))
+	for _, peer := range note.Peers {
+		peer.Position = 0
+	}
+	value, _ := note.MarshalVT() // cannot fail
+	log.SetNote(name, value, nil)
+	return errors.Join(err, log.Close())
+}
+
 // keepAway stops, crashes, pauses or cuts off a machine, after some time and for some more.
 func (w *world) keepAway(d dice, m *machine, after, lasting time.Duration) {
 	time.Sleep(after)
 	defer w.logf("%s is back", m.address)
-	if d.oneIn(2) {
-		w.takeDown(d, m)
+	if !d.oneIn(3) {
+		if w.takeDown(d, m); !d.oneIn(3) {
+			if err := m.forgetPositions(); err != nil {
+				w.fail("editing the log of %s: %v", m.address, err)
+			}
+		}
 		time.Sleep(lasting)
 		m.start(0)
 		return

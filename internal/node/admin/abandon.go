@@ -87,8 +87,14 @@ func awaitedBy(nodes []*api.Node) (awaited []uint32) {
 	return slices.Compact(awaited)
 }
 
-// judgeAwaited names the nodes that keep ranges from being served after a restart (R6).
+// judgeAwaited names the nodes that keep ranges from being served after a restart (R6), or another node from taking part in any.
 func (f findings) judgeAwaited(r report) {
+	for _, n := range f.nodes {
+		if n.Voucher != 0 && !slices.ContainsFunc(f.nodes, func(voucher *api.Node) bool { return voucher.Id == n.Voucher && voucher.Live }) {
+			r.problem("Node %d takes part in no range until node %d has confirmed that its disk is up to date. Start node %[2]d again or, "+
+				"if that cannot be done, go on without it: 'waybill node abandon %[2]d'.", n.Id, n.Voucher)
+		}
+	}
 	if f.rangesErr == nil && !slices.ContainsFunc(f.ranges, func(route *wire.Route) bool { return route.Holder == 0 }) {
 		return
 	}

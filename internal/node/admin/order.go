@@ -172,7 +172,11 @@ func (s *Service) assess(ctx context.Context, p *wire.Policy, node uint32, kind 
 	}
 	all := rosterOf(nodes)
 	return d, s.visitRanges(ctx, keys.All, func(r *wire.Route) error {
-		if slices.Contains(nodesOf(all.current(r)), node) && all.needs(r, node) {
+		// The node's own word is of its whole store, and one range in doubt must not hide the others.
+		counted := func(store wire.StoreID) bool {
+			return wire.NodeOf(store) == node && all[store].GetLive() && holderCounts(r, store)
+		}
+		if slices.ContainsFunc(voters(r.Range), counted) && all.needs(r, node) {
 			d.exposed = append(d.exposed, r.Range)
 		}
 		return d.add(r)

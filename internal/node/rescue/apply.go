@@ -104,7 +104,7 @@ func (s share) replay(ctx context.Context, r *Replica) error {
 	} else if err != nil {
 		return err
 	}
-	err = replica.Replay(s.store.Log.Group(groupOf(s.store, m)), &m, func(c *command.Command) error {
+	err = replica.Replay(s.store.Engine, s.store.Log.Group(groupOf(s.store, m)), &m, func(c *command.Command) error {
 		return replica.WriteStopped(ctx, engine, m, c)
 	})
 	if err != nil {

@@ -127,7 +127,7 @@ func take(disk vfs.FS, store *server.Stopped) (*Survey, error) {
 func (s *Survey) add(store *server.Stopped, m command.Machine, parent uint64) error {
 	r := &Replica{Store: s.Store, Parent: parent, Descriptors: []*wire.Descriptor{m.State.Range}}
 	s.Replicas = append(s.Replicas, r)
-	err := replica.Replay(store.Log.Group(groupOf(store, m)), &m, func(c *command.Command) error {
+	err := replica.Replay(store.Engine, store.Log.Group(groupOf(store, m)), &m, func(c *command.Command) error {
 		if d := m.State.Range; d.Generation != r.Range().Generation {
 			r.Descriptors = append(r.Descriptors, d)
 		}

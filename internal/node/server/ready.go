@@ -32,6 +32,7 @@ func (inc *incarnation) awaitCatchUp(ctx context.Context) {
 
 // describe adds what only this node knows to its description.
 func (inc *incarnation) describe(node *api.Node) {
+	node.Voucher = wire.NodeOf(inc.liveness.Voucher())
 	node.Unvouched, node.WaitsForTime = inc.store.Unvouched(), inc.liveness.FutureBound()
 	for _, store := range inc.liveness.Disagreeing() {
 		node.DisagreeingNodes = append(node.DisagreeingNodes, wire.NodeOf(store))

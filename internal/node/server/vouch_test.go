@@ -112,3 +112,21 @@ func TestNodeThatLostItsDiskInAPowerCutRejoinsOnceAbandoned(t *testing.T) {
 	c.awaitLife(2, 1)
 	c.requireServedBy(2, "v")
 }
+
+// R6: node 1 was stopped while node 2 was away, so it needs node 3, even though node 2 is back.
+func TestStatusNamesAnAbsentVoucher(t *testing.T) {
+	c := start(t, 3)
+	c.put("v")
+	c.Stop(1)
+	c.Stop(0)
+	c.Stop(2)
+	c.Launch(0)
+	c.Launch(1)
+	eventually(t, func(t *assert.CollectT) {
+		status, err := c.db.Status(c.ctx)
+		require.NoError(t, err)
+		require.Contains(t, strings.Join(status.Problems, "\n"), "Node 1 takes part in no range until node 3")
+	})
+	require.NoError(t, c.db.Abandon(c.ctx, 3))
+	c.requireValue("v")
+}

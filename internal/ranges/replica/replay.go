@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"math"
 
 	"github.com/tallowmere/waybill/internal/ranges/command"
@@ -12,8 +13,8 @@ import (
 )
 
 // Replay moves m through the rest of its log, committed or not, and calls visit after each command that
-// applies. The store must be stopped.
-func Replay(log *raftlog.Group, m *command.Machine, visit func(*command.Command) error) error {
+// applies. It ends before a merge whose freeze the disk has forgotten. The store must be stopped.
+func Replay(engine *mvcc.Engine, log *raftlog.Group, m *command.Machine, visit func(*command.Command) error) error {
 	if term, err := log.Term(m.Progress.Index); err != nil || term != m.Progress.Term {
 		return nil //nolint:nilerr // A split or a snapshot has overtaken the log.
 	}
@@ -24,6 +25,15 @@ func Replay(log *raftlog.Group, m *command.Machine, visit func(*command.Command)
 		}
 		for _, e := range entries {
 			c, err := consensus.Decode(e)
+			if err == nil && c.GetAbsorb() != 0 {
+				trial := command.Machine{State: m.State, Progress: m.Progress.CloneVT()}
+				if trial.Apply(e.GetIndex(), e.GetTerm(), c) {
+					err = checkFrozen(engine, c, m.State.Range)
+				}
+			}
+			if errors.Is(err, errNotFrozen) {
+				return nil
+			}
 			if err == nil && m.Apply(e.GetIndex(), e.GetTerm(), c) {
 				err = visit(c)
 			}

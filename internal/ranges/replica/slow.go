@@ -41,7 +41,7 @@ func (r *Replica) startSlow() {
 		case len(c.Table) > 0:
 			err = r.env.Engine.IngestTable(c.Table, r.env.Log.Group(r.id).SideFile(e.GetIndex()), c.Ingest.Span.Span(), locals...)
 		default:
-			if err = r.checkFrozen(c, before.State.Range); err == nil {
+			if err = checkFrozen(r.env.Engine, c, before.State.Range); err == nil {
 				err = r.applySlow(ctx, c, m.State, locals)
 			}
 		}
@@ -69,11 +69,11 @@ var (
 
 // checkFrozen makes sure that a merge would take over the right rows. Every replica of the right range had durably applied
 // its freeze before the merge was proposed, but that is one disk's word, and an old one has gone back on it (R6).
-func (r *Replica) checkFrozen(c *command.Command, left *wire.Descriptor) error {
+func checkFrozen(engine *mvcc.Engine, c *command.Command, left *wire.Descriptor) error {
 	if c.Absorb == 0 {
 		return nil
 	}
-	stored, err := r.env.Engine.Local(localName(statePrefix, c.Absorb))
+	stored, err := engine.Local(localName(statePrefix, c.Absorb))
 	right := &command.State{}
 	if err == nil && (right.UnmarshalVT(stored) != nil || right.FrozenFor != left.Generation) {
 		probeNotFrozen.Hit()

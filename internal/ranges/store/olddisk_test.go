@@ -8,7 +8,10 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/replica"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 // requireWait checks that a key is not served, and that a store waits for store 1.
@@ -263,4 +266,30 @@ func TestOldDiskAbsorbsNoStaleRows(t *testing.T) {
 			})
 		})
 	}
+}
+
+// R6: 'recover' replays a survivor's log, and must not call rows merged that the disk has only from before the freeze.
+func TestReplayStopsAtAMergeWhoseFreezeIsForgotten(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Split("k")
+		left := c.Route("a").Range
+		time.Sleep(time.Second)
+		putBack := c.CopyDisk(2)
+		before, err := replica.Load(c.Engine(2).Local, left.Id)
+		require.NoError(c.T, err)
+		c.Must(c.Merge("a"))
+		c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool { return !isRaft(m, Snapshot) })
+		putBack()
+		c.CrashAndForget(1, 2)
+		c.CrashAndForget(3, 2)
+		for id := range wire.StoreID(3) {
+			c.Restart(id + 1)
+		}
+		c.Must(Put("k", "v"))
+		time.Sleep(time.Second)
+		log := c.Log(2).Group(raftlog.GroupID{Range: left.Id, Serial: left.ReplicaOn(2).Serial})
+		require.NoError(c.T, replica.Replay(c.Engine(2), log, &before, func(*command.Command) error { return nil }))
+		require.NotNil(c.T, before.State.Merge)
+		require.Equal(c.T, left.End, before.State.Range.End)
+	})
 }

@@ -75,3 +75,6 @@ func (c *Cluster) CrashAndForget(id, peer wire.StoreID) {
 	log.SetNote(name, value, nil)
 	require.NoError(c.T, log.Close())
 }
+
+// Log returns a running store's log.
+func (c *Cluster) Log(id wire.StoreID) *raftlog.Log { return c.node(id).running.Load().log }
