@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 )
@@ -49,8 +50,19 @@ func (a *Archive) Imports() ([]ArchivedImport, error) {
 	}
 	byJob := map[JobID][]ArchivedImport{}
 	for _, c := range a.catalog {
-		for _, o := range chain.StatusesOf(c.Links) {
-			byJob[JobID(o.Import)] = withOutcome(byJob[JobID(o.Import)], archivedImport(o), Timestamp(c.Last().End))
+		if len(c.Links) == 0 {
+			continue
+		}
+		statuses, end := chain.StatusesOf(c.Links), Timestamp(c.Last().End)
+		for job, known := range byJob {
+			// A chain lists every import but those that are retired.
+			_, listed := slices.BinarySearchFunc(statuses, uint64(job), func(o *chainpb.Outcome, id uint64) int { return cmp.Compare(o.Import, id) })
+			if last := known[len(known)-1]; !listed && last.showed() && end.Time().Sub(last.Timestamp.Time()) < api.JobsKeptFor {
+				byJob[job] = withOutcome(known, ArchivedImport{Job: job, State: ImportUndecided, Restore: last.Restore}, end)
+			}
+		}
+		for _, o := range statuses {
+			byJob[JobID(o.Import)] = withOutcome(byJob[JobID(o.Import)], archivedImport(o), end)
 		}
 	}
 	var imports []ArchivedImport

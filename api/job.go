@@ -9,6 +9,9 @@ import (
 
 const jobIDRandomBits = 22
 
+// JobsKeptFor is how long a cluster keeps a finished import or restore at least.
+const JobsKeptFor = 400 * 24 * time.Hour
+
 // NewJobID returns an ID for a new job. IDs sort by the time at which they were made.
 func NewJobID() uint64 {
 	return uint64(time.Now().UnixMilli())<<jobIDRandomBits | rand.Uint64N(1<<jobIDRandomBits)

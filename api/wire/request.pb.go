@@ -707,6 +707,9 @@ type Response struct {
 	Origin uint64 `protobuf:"varint,40,opt,name=origin,proto3" json:"origin,omitempty"`
 	// ImportStep INQUIRE.
 	Stage ImportStep_Stage `protobuf:"varint,70,opt,name=stage,proto3,enum=waybill.wire.ImportStep_Stage" json:"stage,omitempty"`
+	// With it: the keys of the range that a shown import covers, if any, and when the range was last recovered.
+	Covered   *Span  `protobuf:"bytes,71,opt,name=covered,proto3" json:"covered,omitempty"`
+	Recovered uint64 `protobuf:"fixed64,72,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// Scan: the end of the range or, for a reverse scan, its start. A timestamp taken at the holder
 	// is at or above every commit acknowledged in the request's span as far as this bound.
 	Bound []byte `protobuf:"bytes,17,opt,name=bound,proto3" json:"bound,omitempty"`
@@ -896,6 +899,20 @@ func (x *Response) GetStage() ImportStep_Stage {
 		return x.Stage
 	}
 	return ImportStep_UNKNOWN
+}
+
+func (x *Response) GetCovered() *Span {
+	if x != nil {
+		return x.Covered
+	}
+	return nil
+}
+
+func (x *Response) GetRecovered() uint64 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
 }
 
 func (x *Response) GetBound() []byte {
@@ -3090,7 +3107,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
 	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\xb6\x06\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\x82\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -3115,7 +3132,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"among_live\x18\x18 \x01(\bR\tamongLive\x12\x16\n" +
 	"\x06origin\x18( \x01(\x04R\x06origin\x124\n" +
-	"\x05stage\x18F \x01(\x0e2\x1e.waybill.wire.ImportStep.StageR\x05stage\x12\x14\n" +
+	"\x05stage\x18F \x01(\x0e2\x1e.waybill.wire.ImportStep.StageR\x05stage\x12,\n" +
+	"\acovered\x18G \x01(\v2\x12.waybill.wire.SpanR\acovered\x12\x1c\n" +
+	"\trecovered\x18H \x01(\x06R\trecovered\x12\x14\n" +
 	"\x05bound\x18\x11 \x01(\fR\x05bound\x12\x1c\n" +
 	"\tcontended\x18\x1f \x01(\bR\tcontended\x12\x14\n" +
 	"\x05early\x18# \x01(\bR\x05early\x12\x17\n" +
@@ -3415,35 +3434,36 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	38, // 23: waybill.wire.Response.routes:type_name -> waybill.wire.Route
 	8,  // 24: waybill.wire.Response.rows:type_name -> waybill.wire.Row
 	2,  // 25: waybill.wire.Response.stage:type_name -> waybill.wire.ImportStep.Stage
-	10, // 26: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
-	10, // 27: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
-	10, // 28: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
-	39, // 29: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
-	18, // 30: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
-	19, // 31: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
-	10, // 32: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
-	0,  // 33: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
-	16, // 34: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
-	17, // 35: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
-	20, // 36: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	8,  // 37: waybill.wire.Commit.results:type_name -> waybill.wire.Row
-	16, // 38: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	20, // 39: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	17, // 40: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	16, // 41: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
-	20, // 42: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
-	16, // 43: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	20, // 44: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	1,  // 45: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	3,  // 46: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	29, // 47: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
-	4,  // 48: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	40, // 49: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	39, // 26: waybill.wire.Response.covered:type_name -> waybill.wire.Span
+	10, // 27: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
+	10, // 28: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
+	10, // 29: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
+	39, // 30: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	18, // 31: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
+	19, // 32: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
+	10, // 33: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
+	0,  // 34: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
+	16, // 35: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
+	17, // 36: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
+	20, // 37: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
+	8,  // 38: waybill.wire.Commit.results:type_name -> waybill.wire.Row
+	16, // 39: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	20, // 40: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	17, // 41: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	16, // 42: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
+	20, // 43: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
+	16, // 44: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	20, // 45: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	1,  // 46: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	3,  // 47: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	29, // 48: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
+	4,  // 49: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	40, // 50: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }

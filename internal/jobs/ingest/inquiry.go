@@ -29,7 +29,7 @@ type findings struct {
 	// shown is its commit timestamp, if any range has that.
 	shown            hlc.Timestamp
 	promised, fenced bool
-	// known reaches over all ranges that know it.
+	// known reaches over all the keys that ranges know it at, and on over recovered ranges that may have missed it.
 	known span.Span
 	// lacking are the keys of the ranges that cannot show it at the timestamp that they were asked about.
 	lacking []span.Span
@@ -40,6 +40,11 @@ func (p *Protocol) inquire(ctx context.Context, id uint64, s span.Span, at hlc.T
 	if s.Empty() || !p.canInquire() {
 		return f, nil
 	}
+	type stranger struct {
+		keys                 span.Span
+		forgotten, recovered hlc.Timestamp
+	}
+	var strangers []stranger
 	step := &wire.ImportStep{Import: id, Step: wire.ImportStep_INQUIRE, Timestamp: at}
 	err = p.router.Each(ctx, s, rangesAtOnce, func(s span.Span) *wire.Request {
 		return &wire.Request{Key: s.Start, End: s.End, ImportStep: step}
@@ -48,7 +53,12 @@ func (p *Protocol) inquire(ctx context.Context, id uint64, s span.Span, at hlc.T
 			f.shown = resp.Timestamp
 		}
 		f.promised, f.fenced = f.promised || resp.Stage == wire.ImportStep_PROMISED, f.fenced || resp.Stage == wire.ImportStep_FENCED
-		if resp.Stage != wire.ImportStep_UNKNOWN {
+		switch {
+		case resp.Stage == wire.ImportStep_UNKNOWN:
+			strangers = append(strangers, stranger{piece, resp.Timestamp, resp.Recovered})
+		case resp.Covered != nil:
+			f.known = hull(f.known, resp.Covered.Span())
+		default:
 			f.known = hull(f.known, piece)
 		}
 		if at != 0 && lacks(resp.Stage, resp.Timestamp, at) {
@@ -56,6 +66,20 @@ func (p *Protocol) inquire(ctx context.Context, id uint64, s span.Span, at hlc.T
 		}
 		return nil
 	})
+	if f.shown == 0 {
+		return f, err
+	}
+	missed := []span.Span{f.known}
+	for _, r := range strangers {
+		if r.forgotten < f.shown && f.shown < r.recovered {
+			missed = append(missed, r.keys)
+		}
+	}
+	for _, joined := range span.NewSet(missed...) {
+		if joined.Covers(f.known) {
+			f.known = joined
+		}
+	}
 	return f, err
 }
 

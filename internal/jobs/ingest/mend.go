@@ -35,11 +35,14 @@ type Mender struct {
 
 	// audited has, by range, the recovery after which its imports were all checked.
 	audited map[uint64]hlc.Timestamp
+	// recorded has the held ranges' committed imports that the status table is known to have too.
+	// Those that it lacked are pending until a round has ended well.
+	recorded, pending map[uint64]bool
 }
 
-// Run mends until ctx ends. It reads nothing while no range has an undecided import or was recovered.
+// Run mends until ctx ends. Unless a range has an undecided import or was recovered, it reads only each new commit's entry.
 func (m *Mender) Run(ctx context.Context) {
-	m.audited = map[uint64]hlc.Timestamp{}
+	m.audited, m.pending = map[uint64]hlc.Timestamp{}, map[uint64]bool{}
 	pace.Every(ctx, m.Protocol.limits.MendEvery, func() {
 		ctx, cancel := context.WithTimeout(ctx, mendWithin)
 		defer cancel()
@@ -56,8 +59,12 @@ func (m *Mender) round(ctx context.Context) error {
 	// suspects says of each import whether it is in doubt even if its job is held.
 	suspects := map[uint64]bool{}
 	var recovered []*command.State
+	shown := map[uint64]bool{}
 	for _, state := range m.Held() {
 		for _, imp := range state.Imports {
+			if state.Committed(imp.Id) > state.Oldest {
+				shown[imp.Id] = m.recorded[imp.Id]
+			}
 			if imp.Undecided() {
 				suspects[imp.Id] = suspects[imp.Id] || imp.Promised()
 			}
@@ -68,7 +75,7 @@ func (m *Mender) round(ctx context.Context) error {
 		}
 	}
 	found, err := m.audit(ctx, recovered)
-	for _, id := range found {
+	for _, id := range append(found, m.unrecorded(ctx, shown)...) {
 		suspects[id] = true
 	}
 	var group errgroup.Group
@@ -79,10 +86,36 @@ func (m *Mender) round(ctx context.Context) error {
 	if err := errors.Join(err, group.Wait()); err != nil {
 		return err
 	}
+	clear(m.pending)
 	for _, state := range recovered {
 		m.audited[state.Range.Id] = state.KnownFrom
 	}
 	return nil
+}
+
+// unrecorded returns the imports that ranges show, and whose commit the status table has lost. It leaves those that it
+// cannot look up for the next round.
+func (m *Mender) unrecorded(ctx context.Context, shown map[uint64]bool) (ids []uint64) {
+	m.recorded = shown
+	for id, recorded := range shown {
+		if recorded {
+			continue
+		}
+		var entry *wire.ImportEntry
+		_, err := m.Protocol.statuses.db.View(ctx, func(tx *kv.Tx) (err error) {
+			if entry, err = decodeEntry(tx.Get(entryKey(id))); entry == nil && err == nil {
+				return job.CheckKnown(tx, id)
+			}
+			return err
+		})
+		switch {
+		case entry.GetOutcome() == wire.ImportEntry_COMMITTED && !m.pending[id], api.HasCode(err, api.Code_ID_REUSED):
+			shown[id] = true
+		case err == nil:
+			ids, m.pending[id] = append(ids, id), true
+		}
+	}
+	return ids
 }
 
 // audit returns the imports that recovered ranges may have lost some of, or whose decision was lost with the status table.
@@ -141,7 +174,7 @@ func (m *Mender) mend(ctx context.Context, id uint64, doubted bool) error {
 	}
 	if partial := errPartial(entry); partial != nil {
 		m.Logger.Warn("an import is neither whole nor absent", "error", partial)
-		return m.Jobs.Overrule(ctx, id, partial)
+		return m.Jobs.Overrule(ctx, job.Request{ID: id, Kind: api.KindImport, Description: "an import or restore whose record was lost"}, partial)
 	}
 	return nil
 }

@@ -111,16 +111,17 @@ func (m *Manager) Cancel(ctx context.Context, id uint64) (*api.Job, error) {
 	return m.claim(ctx, id, existing(id, (*state).cancel))
 }
 
-// Overrule makes a [Partial] the end of a job that has finished, if the cluster still has its record.
-func (m *Manager) Overrule(ctx context.Context, id uint64, partial error) error {
-	_, err := m.claim(ctx, id, existing(id, func(s *state, _ owner) {
-		if s.claim == nil {
+// Overrule makes a [Partial] the end of a job that has finished. If the cluster has lost its record, the request stands in for that.
+func (m *Manager) Overrule(ctx context.Context, req Request, partial error) error {
+	_, err := m.claim(ctx, req.ID, func(_ *kv.Tx, s *state, by owner) (err error) {
+		if s.record == nil {
+			err = s.submit(req, by)
+			s.endInPart(partial)
+		} else if s.claim == nil {
 			s.record.Job.State, s.record.Job.Result, s.record.Job.Error = api.Job_FAILED, nil, api.AsError(partial)
 		}
-	}))
-	if api.HasCode(err, api.Code_NOT_FOUND) {
-		return nil
-	}
+		return err
+	})
 	return err
 }
 

@@ -29,7 +29,7 @@ type Retention struct {
 }
 
 // DefaultRetention is the cluster's own.
-var DefaultRetention = Retention{Newest: 10_000, Time: 400 * 24 * time.Hour}
+var DefaultRetention = Retention{Newest: 10_000, Time: api.JobsKeptFor}
 
 // Retirer is a Runner whose finished jobs need not be kept for ever.
 type Retirer interface {

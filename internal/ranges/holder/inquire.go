@@ -11,6 +11,10 @@ func (h *importer) inquire(c *Call, _ hlc.Timestamp) verdict {
 	step := c.Request.ImportStep
 	response := &wire.Response{Resume: resume(c.Request, h.state.Range.Span(), nil)}
 	response.Stage, response.Timestamp = h.state.Stage(step.Import)
+	if covered := h.state.Import(step.Import).Covered(); response.Stage == wire.ImportStep_SHOWN && len(covered) > 0 {
+		response.Covered = &wire.Span{Start: covered[0].Start, End: covered[len(covered)-1].End}
+	}
+	response.Recovered = h.state.Recovered()
 	if step.Timestamp != 0 && response.Stage != wire.ImportStep_SHOWN {
 		return h.confirm(c, response) // The caller may give the range's rows up on this word.
 	}

@@ -1,0 +1,84 @@
+package restore_test
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+	"github.com/tallowmere/waybill/internal/ranges/replica"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
+)
+
+// keepOnly takes all replicas off a stopped node but that of one key, as if they had moved away.
+func (c *cluster) keepOnly(i int, key string) {
+	store, err := server.OpenStopped(c.Disk(i), servertest.Dir)
+	require.NoError(c.t, err)
+	ids, err := replica.Stored(store.Engine)
+	require.NoError(c.t, err)
+	for _, id := range ids {
+		m, err := replica.Load(store.Engine.Local, id)
+		require.NoError(c.t, err)
+		if d := m.State.Range; !d.Span().Contains(keys.User([]byte(key))) {
+			require.NoError(c.t, replica.RemoveStopped(store.Engine, raftlog.GroupID{Range: id, Serial: d.ReplicaOn(store.Identity.Store).Serial}, m))
+		}
+	}
+	require.NoError(c.t, store.Close())
+}
+
+// I8. Node 3 misses all of an import, and is the only survivor of the cluster's own tables. Node 1 has the import's first range.
+func TestImportThatTheClustersOwnTablesLostIsReportedIfItMayBeInPart(t *testing.T) {
+	for name, test := range map[string]struct {
+		more state
+		want waybill.ImportState
+	}{"its end is lost": {state{"z/1": "imported"}, waybill.ImportPartial}, "it is whole": {nil, waybill.ImportCommitted}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, 3, blobtest.NewMemory().Faulty, withServer).served()
+			c.split("k", "z")
+			c.lag(2)
+			kept := numbered("m/", 20, 1, "imported")
+			rows := maps.Clone(kept)
+			maps.Copy(rows, test.more)
+			id := c.hold(rows)
+			_, err := c.db.CommitImport(t.Context(), id)
+			require.NoError(t, err)
+			c.Stop(0)
+			c.Stop(1)
+			c.keepOnly(0, "m")
+			c.recoverWithout(1)
+
+			if test.want == waybill.ImportPartial {
+				require.ErrorIs(t, c.awaitState(id, waybill.JobFailed).Err, waybill.ErrOutcomeUnknown)
+			}
+			c.eventually("the status table's entry", func() bool {
+				for _, err := range c.KV(0).Scan(c.patience(), keys.Table("import"), kv.ScanOptions{}) {
+					return err == nil
+				}
+				return false
+			})
+			require.Equal(t, kept, c.scan(""))
+			c.link(waybill.BackupOptions{})
+			require.Equal(t, []waybill.ImportState{test.want}, c.states(id))
+		})
+	}
+}
+
+func TestImportThatEveryRangeLostIsListedAsLost(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3, blobtest.NewMemory().Faulty, withServer).served()
+	lose := c.lag(2)
+	id := c.hold(state{"m": "imported"})
+	_, err := c.db.CommitImport(t.Context(), id)
+	require.NoError(t, err)
+	c.link(waybill.BackupOptions{})
+	lose()
+	c.link(waybill.BackupOptions{})
+	require.Equal(t, []waybill.ImportState{waybill.ImportCommitted, waybill.ImportLost}, c.states(id))
+}
