@@ -8,3 +8,6 @@
 It still gets the lock if nobody else can use it. A caller that will cancel cannot be told from a patient one, so this needs a deadline.
 
 **Test.** `TestMoreCallersWithDeadlinesKeepAKeysThroughput`.
+
+**A sibling.** A coordinator went on waiting for a commit's turn for seconds after its caller had left, and so took the turns of those who had not. It now
+stops at the caller's deadline, or at the word that a cancelled one sends. `TestCommitsOfCallersThatLeftTakeNoTurns`.

@@ -38,3 +38,6 @@ func (t *Txn) Early() *Condition {
 
 // MayConflict reports whether the transaction has read anything before its commit.
 func (t *Txn) MayConflict() bool { return len(t.Reads) > 0 || t.Early() != nil }
+
+// Ticket names the call of a commit, for an Unlock that says that its caller has gone.
+func (c *Commit) Ticket() uint64 { return c.Id.Nonce ^ c.Began }

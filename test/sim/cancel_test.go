@@ -2,11 +2,13 @@ package sim
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
@@ -92,5 +94,41 @@ func TestCommitQueueRecoversFromCallersThatCancel(t *testing.T) {
 			s.node(2).crash()
 			time.Sleep(3 * time.Second)
 		})
+	})
+}
+
+// P10: more commits across ranges come than their keys can take. Those whose callers have left get no more turns.
+func TestCommitsOfCallersThatLeftTakeNoTurns(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		keys := numbered(3)
+		s.spread(keys...)
+		for name, limit := range map[string]func(context.Context, time.Duration) (context.Context, context.CancelFunc){
+			"deadline": context.WithTimeout,
+			"cancel": func(ctx context.Context, after time.Duration) (context.Context, context.CancelFunc) {
+				ctx, cancel := context.WithCancel(ctx)
+				time.AfterFunc(after, cancel)
+				return ctx, cancel
+			},
+		} {
+			callers := s.crowd(30, func(ctx context.Context, _ int) error {
+				ctx, cancel := limit(ctx, 100*time.Millisecond+rand.N(200*time.Millisecond))
+				defer cancel()
+				txn := waybill.NewTxn().WithID(string(number()))
+				for _, key := range keys {
+					txn.Add([]byte(key), 1)
+				}
+				_, err := s.db.Exec(ctx, txn)
+				return err
+			})
+			time.Sleep(2 * time.Second)
+			done := callers.during(2 * time.Second)
+			callers.disperse()
+			began := time.Now()
+			_, err := s.db.Exec(s.within(patience), waybill.NewTxn().Add([]byte(keys[1]), 1).Add([]byte(keys[2]), 1))
+			require.NoError(s.t, err)
+			s.t.Log(name, done, time.Since(began))
+			assert.Positive(s.t, done, name)
+			assert.Less(s.t, time.Since(began), 500*time.Millisecond, name)
+		}
 	})
 }

@@ -33,6 +33,8 @@ func (s stage) crowd(callers int, call func(ctx context.Context, caller int) err
 				began := time.Now()
 				if call(ctx, caller) == nil {
 					c.succeeded.Add(1)
+				} else {
+					time.Sleep(time.Millisecond) // A call that is shed takes no time, which would stop the clock.
 				}
 				cancel()
 				for took, most := int64(time.Since(began)), c.longest.Load(); took > most && !c.longest.CompareAndSwap(most, took); {

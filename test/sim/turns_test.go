@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/base/probe"
 )
 
 func numbered(n int) (keys []string) {
@@ -109,7 +110,9 @@ func TestWideTransactionsAtOnceTakeTurns(t *testing.T) {
 			})
 		}
 		running.Wait()
-		s.t.Log(time.Since(began))
+		// Here the cores are free, so only the count shows what the attempts cost.
+		s.t.Log(probe.Counts()["attempt_yielded"])
+		require.Less(s.t, probe.Counts()["attempt_yielded"], uint64(6*callers*len(keys)))
 		require.Less(s.t, time.Since(began), callers*100*time.Millisecond)
 	})
 }

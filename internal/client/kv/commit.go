@@ -1,8 +1,10 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tallowmere/waybill/api"
@@ -45,6 +47,10 @@ func (db *DB) commit(ctx context.Context, ownID string, c *wire.Commit, urgent b
 		db.hot.add(key)
 	}
 	if api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
+		if errors.Is(ctx.Err(), context.Canceled) && (c.Txn.Rows() > 1 || ownID != "") { // It may be waiting in another range.
+			gone := &wire.Unlock{LockOwner: c.Ticket(), Gone: true}
+			go db.unlock(context.WithoutCancel(ctx), [][]byte{bytes.Clone(c.Id.Anchor)}, gone, false) //nolint:errcheck // The wait also ends by itself.
+		}
 		return nil, &UnknownOutcome{id: db.shownID(ownID, c.Id), cause: err}
 	}
 	return resp, err

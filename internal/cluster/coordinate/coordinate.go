@@ -59,33 +59,39 @@ type Store interface {
 
 // Coordinator runs a node's transactions across ranges. It is safe for concurrent use.
 type Coordinator struct {
-	self   wire.StoreID
-	router Router
-	store  Store
-	tasks  *route.Tasks
+	self    wire.StoreID
+	router  Router
+	store   Store
+	tasks   *route.Tasks
+	callers callers
 }
 
 // New returns a coordinator.
 func New(router Router, store Store) *Coordinator {
-	return &Coordinator{self: router.Node().Self, router: router, store: store, tasks: route.NewTasks()}
+	return &Coordinator{self: router.Node().Self, router: router, store: store, tasks: route.NewTasks(),
+		callers: callers{born: time.Now(), waiting: map[uint64]context.CancelFunc{}}}
 }
 
 // Close ends the transactions in progress, and leaves their parts for others to settle.
 func (c *Coordinator) Close() { c.tasks.Close() }
 
-// Commit starts a transaction, and calls done once, with the response for its client. It is urgent
-// if others queue for its locks. If it has commits ahead of it at its anchor, eldest is before any of them began.
+// Commit starts the transaction of a request that has waited here for some time, and calls done once, with the response
+// for its client. If it has commits ahead of it at its anchor, eldest is before any of them began.
 // Commit never blocks, and nor may done.
-func (c *Coordinator) Commit(commit *wire.Commit, urgent bool, eldest hlc.Timestamp, done func(*wire.Response)) {
+func (c *Coordinator) Commit(req *wire.Request, waited time.Duration, eldest hlc.Timestamp, done func(*wire.Response)) {
+	commit := req.Commit
 	// A transaction that is sent again, or runs again, keeps its place in line.
 	now := c.router.Time()
 	sent := min(cmp.Or(commit.Id.Born, commit.Began, now), now)
 	t := &transaction{Coordinator: c, done: done, since: min(cmp.Or(commit.Txn.Claim.GetSince(), sent), now), eldest: eldest, small: commit.Txn.Small()}
-	t.commit, t.urgent, t.early = commit, urgent, commit.Txn.Early() != nil
+	t.commit, t.urgent, t.early = commit, req.Urgent, commit.Txn.Early() != nil
 	age := min(time.Duration(now-sent), maxExtra)
 	t.young, t.deadline = age < patience, time.Now().Add(patience+age)
 	if !t.small {
 		t.deadline = t.deadline.Add(patiencePerMiB * time.Duration(commit.SizeVT()>>20))
+	}
+	if t.wanted = t.deadline; req.TimeoutMs != 0 {
+		t.wanted = time.Now().Add(time.Duration(req.TimeoutMs)*time.Millisecond - waited)
 	}
 	t.start()
 }

@@ -156,7 +156,7 @@ func TestPartsFollowTheAnchorsDecision(t *testing.T) {
 				c := New(router, store)
 				defer c.Close()
 				answers := make(chan *wire.Response, 1)
-				c.Commit(commit, false, 0, func(resp *wire.Response) { answers <- resp })
+				c.Commit(&wire.Request{Commit: commit}, 0, 0, func(resp *wire.Response) { answers <- resp })
 				got := <-answers
 				synctest.Wait()
 				require.Empty(t, router.steps)
@@ -220,7 +220,7 @@ func (n *slowNode) start(t *testing.T) (send func() error) {
 	commit := &wire.Commit{Id: &wire.TxnID{Anchor: []byte("a")}, Began: n.Time(), Txn: &wire.Txn{Writes: []*wire.Write{{Key: []byte("b")}}}}
 	return func() error {
 		answers := make(chan *wire.Response, 1)
-		c.Commit(commit, false, 0, func(resp *wire.Response) { answers <- resp })
+		c.Commit(&wire.Request{Commit: commit}, 0, 0, func(resp *wire.Response) { answers <- resp })
 		return (<-answers).Err()
 	}
 }

@@ -90,7 +90,7 @@ func TestSmallTransactionNeedsAGoroutineOnlyWhenSomethingGoesWrong(t *testing.T)
 				defer c.Close()
 				answers := make(chan *wire.Response, 2)
 				writes := []*wire.Write{{Key: []byte("a")}, {Key: []byte("b")}, {Key: []byte("c")}}
-				c.Commit(&wire.Commit{Id: &wire.TxnID{Anchor: []byte("a"), Born: 50}, Txn: &wire.Txn{Writes: writes}}, false, 0, func(resp *wire.Response) { answers <- resp })
+				c.Commit(&wire.Request{Commit: &wire.Commit{Id: &wire.TxnID{Anchor: []byte("a"), Born: 50}, Txn: &wire.Txn{Writes: writes}}}, 0, 0, func(resp *wire.Response) { answers <- resp })
 				if len(test.routed) > 0 {
 					synctest.Wait()
 				}

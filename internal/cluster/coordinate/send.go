@@ -23,7 +23,7 @@ func (t *transaction) send(all []*exchange) {
 	var rest []*exchange
 	for _, x := range all {
 		x.req.Urgent = t.urgent && (x.req.Prepare != nil || !t.early)
-		if len(all) > fewRequests || !t.try(x) {
+		if len(all) > fewRequests || x.req.Prepare.GetAlone() || !t.try(x) {
 			rest = append(rest, x)
 		}
 	}
@@ -71,7 +71,12 @@ func (t *transaction) tried(x *exchange, served *wire.Response, doubt bool) {
 func (t *transaction) persist(all []*exchange) {
 	started := t.tasks.Go(func(ctx context.Context) {
 		ctx, cancel := t.context(ctx)
+		release := func() {}
+		if all[0].req.Prepare.GetAlone() {
+			ctx, release = t.whileWanted(ctx)
+		}
 		t.sendAll(ctx, all)
+		release()
 		cancel()
 		t.ended(len(all))
 	})

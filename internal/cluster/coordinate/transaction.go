@@ -40,6 +40,8 @@ type transaction struct {
 	small, young bool
 	// deadline is when it is handed back, unless it is stranded before.
 	deadline time.Time
+	// wanted is until when its caller waits.
+	wanted   time.Time
 	stranded atomic.Bool
 	failures int
 
@@ -100,11 +102,16 @@ func (t *transaction) startAside() {
 // awaitTurn reports whether the next attempt may begin, and otherwise answers the client. If the last one gave way at
 // the anchor, the commit lines up there again, as when it first came.
 func (t *transaction) awaitTurn(ctx context.Context) bool {
+	if t.failures == 0 {
+		return true
+	}
+	ctx, cancel := t.whileWanted(ctx)
+	defer cancel()
 	pauses := t.failures
 	if t.gaveWay != nil && !t.refusedAlone {
 		pauses = 1 // It waits where it gave way.
 	}
-	if t.failures > 0 && !route.Soon.Wait(ctx, pauses) {
+	if !route.Soon.Wait(ctx, pauses) || ctx.Err() != nil {
 		t.answer(wire.Failure(errContended))
 		return false
 	}

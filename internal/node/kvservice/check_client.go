@@ -59,7 +59,11 @@ func checkForReader(req *wire.Request) error {
 func allowedForClients(req *wire.Request) bool {
 	anchors := span.Span{Start: keys.Txns.Start, End: keys.Users.End}
 	switch {
-	case req.Get != nil, req.Scan != nil, req.Refresh != nil, req.Unlock != nil, req.History != nil:
+	case req.Get != nil, req.Scan != nil, req.Refresh != nil, req.History != nil:
+		return within(keys.Users, req.Key, req.End)
+	case req.Unlock.GetGone():
+		return within(anchors, req.Key, req.End)
+	case req.Unlock != nil:
 		return within(keys.Users, req.Key, req.End)
 	case req.Export != nil:
 		e := req.Export

@@ -183,13 +183,16 @@ func (s *Server) submit(req *wire.Request, waited time.Duration, to submitter, d
 		probeAbandoned.Hit()
 		done(&wire.Response{Error: errExpired})
 	case req.Commit != nil && req.Commit.Attempt == nil:
-		s.commit(req, to, done)
+		s.commit(req, waited, to, done)
+	case req.Unlock.GetGone():
+		s.coordinator.Abandon(req.Unlock.LockOwner)
+		to(req, done)
 	default:
 		to(req, done)
 	}
 }
 
-func (s *Server) commit(req *wire.Request, to submitter, done func(*wire.Response)) {
+func (s *Server) commit(req *wire.Request, waited time.Duration, to submitter, done func(*wire.Response)) {
 	began := s.mono()
 	entry := s.admission.Enter(admission.Commits)
 	finish := func(resp *wire.Response) {
@@ -202,7 +205,7 @@ func (s *Server) commit(req *wire.Request, to submitter, done func(*wire.Respons
 			return
 		}
 		s.router.Learn(resp.Routes...)
-		s.coordinator.Commit(req.Commit, req.Urgent, resp.Timestamp, finish)
+		s.coordinator.Commit(req, waited+s.mono()-began, resp.Timestamp, finish)
 	})
 }
 
