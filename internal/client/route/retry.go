@@ -1,10 +1,13 @@
 package route
 
 import (
+	"bytes"
 	"context"
 	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/retry"
 )
 
@@ -21,20 +24,24 @@ const (
 
 // retries paces the calls that a pass has left unserved.
 type retries struct {
-	// unserved is for calls that found no holder, and refused for those that it had no room for. They have a budget
-	// each, so that a hot key cannot delay a failover.
-	unserved, refused retry.Policy
-	refusedCalls      atomic.Int64
+	// unserved is for calls that found no holder, and refused for those that it had no room for. lost is for ranges
+	// that have stayed away for longer than a failover takes. They have a budget each, so that neither a hot key nor
+	// a lost range can delay a failover.
+	unserved, refused, lost retry.Policy
+	refusedCalls            atomic.Int64
 }
 
 func (r *retries) init() {
 	r.unserved, r.refused = Soon, retry.Policy{First: 100 * time.Millisecond, Max: 3 * time.Second}
 	r.unserved.Budget, r.refused.Budget = retry.NewBudget(retryBurst, retriesPerSecond), retry.NewBudget(maxRefused, retriesPerSecond)
+	r.lost = Soon
+	r.lost.Budget = retry.NewBudget(retryBurst, retriesPerSecond)
 }
 
 func (r *retries) succeeded(retried bool) {
 	r.unserved.Budget.Succeeded(retried)
 	r.refused.Budget.Succeeded(retried)
+	r.lost.Budget.Succeeded(retried)
 }
 
 // pause waits between passes, and returns false if the call is to fail.
@@ -65,12 +72,42 @@ func (c *call) pause(ctx context.Context) bool {
 	case held:
 		return Soon.Wait(ctx, 1) // the holder has kept it for a long time, so this is no retry to be paid for
 	case c.searcher != nil:
-		return r.retries.unserved.Wait(ctx, int(c.searcher.passes.Add(1)))
+		policy := r.retries.unserved
+		if time.Since(c.searcher.began) > failoverTime {
+			policy = r.retries.lost
+		}
+		return c.awaitRetry(ctx, policy, int(c.searcher.passes.Add(1)))
 	case c.refused:
 		defer r.retries.refusedCalls.Add(-1)
 		return r.retries.refusedCalls.Add(1) <= maxRefused && r.retries.refused.Wait(ctx, c.pass)
 	}
-	return r.retries.unserved.Wait(ctx, c.pass)
+	return c.awaitRetry(ctx, r.retries.unserved, c.pass)
+}
+
+// awaitRetry waits for a policy's pause and budget, or until the router has heard of a new holder.
+func (c *call) awaitRetry(ctx context.Context, policy retry.Policy, failures int) bool {
+	if !pace.Sleep(ctx, policy.Delay(failures)) {
+		return false
+	}
+	if policy.Budget.TrySpend() {
+		return true
+	}
+	turn, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go c.router.watchHolder(turn, c.route, bytes.Clone(c.key()), c.req.Reverse(), cancel)
+	policy.Budget.Spend(turn)
+	return ctx.Err() == nil
+}
+
+// watchHolder calls found once the table has a holder for key that is within reach, and newer than the route's.
+func (r *Router) watchHolder(ctx context.Context, missed *wire.Route, key []byte, reverse bool, found func()) {
+	for pace.Sleep(ctx, searchTime/2) {
+		known := r.table.Find(key, reverse)
+		if known.GetHolder() != 0 && (known.Holder != missed.Holder || known.Term > missed.Term) && r.reachable(known.Holder) {
+			found()
+			return
+		}
+	}
 }
 
 // stopSearching lets another call search or, with news, lets all go on.

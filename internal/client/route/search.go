@@ -12,6 +12,9 @@ import (
 // searchTime is how long one call searches before another takes over, since its own request may be what fails.
 const searchTime = 500 * time.Millisecond
 
+// failoverTime is how long a range with a majority may be without a holder.
+const failoverTime = 3 * time.Second
+
 // holderSearches lets one call at a time look for a range's next holder while the others wait. Without that, the calls
 // that pile up during a failover would each poll the nodes that are left.
 type holderSearches struct {
@@ -23,6 +26,7 @@ type holderSearches struct {
 // search is the calls that wait for one range to have a holder.
 type search struct {
 	rangeID uint64
+	began   time.Time
 	missed  wire.StoreID  // the holder that the range last had
 	token   chan struct{} // whoever takes it is the searcher
 	ended   chan struct{}
@@ -54,7 +58,7 @@ func (s *holderSearches) join(ctx context.Context, route *wire.Route) *searcher 
 	s.mu.Lock()
 	found := s.searches[route.Range.Id]
 	if found == nil {
-		found = &search{rangeID: route.Range.Id, missed: route.Holder, token: make(chan struct{}, 1), ended: make(chan struct{})}
+		found = &search{rangeID: route.Range.Id, began: time.Now(), missed: route.Holder, token: make(chan struct{}, 1), ended: make(chan struct{})}
 		found.token <- struct{}{}
 		s.searches[found.rangeID] = found
 		s.active.Add(1)
