@@ -135,7 +135,9 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 		h.txns.Queue.Overtake(plan.Writes)
 		cmd := &command.Command{Timestamp: part.Vote, Fresh: true, Records: []*command.Record{record}}
 		p := &proposal{intent: h.addPart(part), stays: true}
-		if req.MayVoteEarly && len(plan.Writes) == 0 && len(e.unapplied) == 0 {
+		// If the part were lost, a later call under a caller's own ID could conflict while this one can still commit (X4).
+		mayBeLost := req.MayVoteEarly && (req.Id.Born != 0 || len(plan.Txn.Reads) == 0)
+		if mayBeLost && len(plan.Writes) == 0 && len(e.unapplied) == 0 {
 			votedEarly.Hit()
 			p.idle = true
 			h.proposeAs(p, cmd)

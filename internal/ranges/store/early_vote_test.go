@@ -90,3 +90,14 @@ func TestEarlyVoteOfASleepingRangeIsResolved(t *testing.T) {
 		}
 	})
 }
+
+// X4, X11: a conflict tells the caller that no copy under its own ID can commit. One could, on the vote of a part that was lost.
+func TestReadsUnderAnOwnIDGetNoEarlyVote(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Split("k")
+		require.NotZero(t, c.Must(partThatReads(c)).VoteUntil)
+		own := partThatReads(c)
+		own.Prepare.Id.Born, own.Prepare.Id.Nonce = 0, 0
+		require.Zero(t, c.Must(own).VoteUntil)
+	})
+}
