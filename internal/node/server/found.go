@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -108,6 +109,10 @@ func (n *Node) mayFound(call initRequest) (listed int, err error) {
 		if own.Objection != "" {
 			return 0, api.Errorf(api.Code_REFUSED, "this node %s", own.Objection)
 		}
+		if len(n.cfg.Join) == 0 && !call.assumeNew && !onLoopback(n.cfg.Advertise) {
+			return 0, api.Errorf(api.Code_REFUSED, "this node has no --join list, so it cannot ask whether it belongs to a cluster whose other "+
+				"nodes are off: start it with one, or pass --assume-new if it has never had a cluster")
+		}
 		nonces, listening := map[uint64]bool{own.Nonce: true}, false
 		var silent []string
 		for _, s := range sightings {
@@ -131,6 +136,12 @@ func (n *Node) mayFound(call initRequest) (listed int, err error) {
 		}
 		listed = 0
 	}
+}
+
+// onLoopback reports whether no other machine can have known a node by an address.
+func onLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address) // A malformed one has no host.
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 // identifyListed asks the nodes of the join list, and those of their lists in turn.
