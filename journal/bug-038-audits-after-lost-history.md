@@ -18,3 +18,4 @@ A time that somebody chose may lie in an honest outage, so only one with digits 
 own outages would see the first, but a follower's position often lies in one range's failover, so it was not built.
 
 **Tests.** `TestAuditsAndFeedsDoNotPassOverARecovery`, `TestFeedIsToldThatAllDisksWerePutBack`.
+`TestLossOfSomeRangesDisksIsTold` shows the first limit, and that of bug 31, and is expected to fail.

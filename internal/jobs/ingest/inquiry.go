@@ -17,7 +17,7 @@ import (
 )
 
 // A recovery, or disks that are put back, can leave the status table and each range at a different point of an import.
-// The steps here find that out, and change nothing in a cluster that has lost no history.
+// The steps here find that out, and change nothing in a cluster that has lost no history (I8).
 
 // canInquire reports whether all holders answer the steps that find lost history.
 func (p *Protocol) canInquire() bool {

@@ -25,7 +25,7 @@ const (
 	mendAtOnce = 16
 )
 
-// Mender ends the imports that lost history has left unfinished in a store's ranges, and that no job drives.
+// Mender ends the imports that lost history has left unfinished in a store's ranges, and that no job drives (I8).
 type Mender struct {
 	Protocol *Protocol
 	Jobs     *job.Manager

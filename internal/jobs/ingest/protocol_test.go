@@ -263,6 +263,7 @@ func slowPromise(s *scene) {
 	s.requireAborted()
 }
 
+// I8.
 func missingRow(s *scene) {
 	s.load(wire.ImportStep_FAIL)
 	require.NoError(s, s.first.Staged(s.ctx, s.id, rowCount+1))
@@ -272,7 +273,7 @@ func missingRow(s *scene) {
 	s.requireAborted()
 }
 
-// One range has had the commit, the other only waits for it, and the status table knows nothing of it.
+// I8: one range has had the commit, the other only waits for it, and the status table knows nothing of it.
 func lostDecision(s *scene) {
 	s.load(wire.ImportStep_FAIL)
 	s.step(s.span, wire.ImportStep_RECONCILE, 0)

@@ -7,7 +7,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
-// recount sums up a restore that has committed, though its checkpoint has been put back to before that.
+// recount sums up a restore that has committed, though its checkpoint has been put back to before that (I8).
 func (r *run) recount(ctx context.Context) error {
 	var sum fingerprint.Sum
 	for row, err := range r.Protocol.Shown(ctx, r.handle.ID()) {

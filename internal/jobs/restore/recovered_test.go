@@ -119,6 +119,7 @@ func (s served) states(id waybill.JobID) (states []waybill.ImportState) {
 	return states
 }
 
+// I8, here and below.
 func TestRecoveredRangeIsNotReservedForEverByAFinishedRestore(t *testing.T) {
 	c := apart(t)
 	c.write(numbered("k/", 50, 1, "a value of some length"))

@@ -77,7 +77,7 @@ func (h *reader) export(c *Call) Wait {
 	}, err)
 }
 
-// errRecovered refuses a feed that may have given versions which the range has lost, or would leave them out.
+// errRecovered refuses a feed that may have given versions which the range has lost, or would leave them out (F2).
 func errRecovered(at, now hlc.Timestamp) error {
 	err := api.Errorf(api.Code_NOT_COVERED, "some of these keys were recovered at %s, and may have lost writes from before then: "+
 		"build the consumer again from a scan, and follow from its time", showTime(at))

@@ -6,7 +6,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
-// inquire says how far an import has come in the range.
+// inquire says how far an import has come in the range (I8).
 func (h *importer) inquire(c *Call, _ hlc.Timestamp) verdict {
 	step := c.Request.ImportStep
 	response := &wire.Response{Resume: resume(c.Request, h.state.Range.Span(), nil)}

@@ -71,7 +71,7 @@ func (h *importer) readyToReconcile(c *Call, now hlc.Timestamp) verdict {
 	imp := h.state.Import(step.Import)
 	switch {
 	case imp == nil:
-		return outOfStep(step, imp) // Every range of the span has begun, so this one has lost the import and its rows.
+		return outOfStep(step, imp) // Every range of the span has begun, so this one has lost the import and its rows (I8).
 	case imp.Phase == command.Import_COMMITTED:
 		return h.stepDone(c, imp.Timestamp)
 	case imp.Phase == from && h.rivalPromised(imp):

@@ -11,7 +11,7 @@ import (
 )
 
 // sweep counts, or physically removes, one page of a decided import's rows that will never show (I1). It also
-// counts those of an undecided one.
+// counts those of an undecided one (I8).
 func (h *importer) sweep(c *Call) Wait {
 	req, step := c.Request, c.Request.ImportStep
 	var r reading
