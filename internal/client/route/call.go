@@ -176,6 +176,9 @@ func (c *call) nextHop() (hop, bool) {
 // take makes one hop, and returns nil if that brought no answer.
 func (c *call) take(ctx context.Context, h hop) *wire.Response {
 	r := c.router
+	if h.store != c.route.Holder {
+		c.noteFailover() // The hop may wait for credit for a long time.
+	}
 	if h.forward {
 		if c.relay {
 			return nil

@@ -57,9 +57,7 @@ func (c *call) pause(ctx context.Context) bool {
 	}
 	held := c.queued
 	if c.searcher == nil && !c.hasHolder(r.reachable) {
-		if c.route.Holder != 0 && !r.reachable(c.route.Holder) {
-			r.backlog.failover.Store(true)
-		}
+		c.noteFailover()
 		if c.searcher = r.searches.join(ctx, c.route); c.searcher == nil {
 			c.endPass()
 			return ctx.Err() == nil
@@ -82,6 +80,13 @@ func (c *call) pause(ctx context.Context) bool {
 		return r.retries.refusedCalls.Add(1) <= maxRefused && r.retries.refused.Wait(ctx, c.pass)
 	}
 	return c.awaitRetry(ctx, r.retries.unserved, c.pass)
+}
+
+// noteFailover excuses the router's backlog if the holder is out of reach.
+func (c *call) noteFailover() {
+	if r := c.router; c.route.Holder != 0 && !r.backlog.failover.Load() && !r.reachable(c.route.Holder) {
+		r.backlog.failover.Store(true)
+	}
 }
 
 // awaitRetry waits for a policy's pause and budget, or until the router has heard of a new holder.

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -259,10 +260,10 @@ func (r *Replica) openRight(c *command.Command, own bool) *Replica {
 	switch {
 	case removed:
 		right.Remove()
-	case own && right.mayVote():
+	case (own || r.lead != nil) && right.mayVote(): // A leader that applies an earlier holder's split must not wait for that one.
 		right.campaign(now)
 	default:
-		right.election.due = now + 3*campaignGap
+		right.election.due = now + time.Duration(3+right.rank())*campaignGap
 		right.setHint(lease.ID{Holder: r.hint.Holder})
 	}
 	return right
