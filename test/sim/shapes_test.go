@@ -100,6 +100,29 @@ func (h habit) exec(ctx context.Context, db *waybill.DB, keys [][]byte) error {
 	return err
 }
 
+// chores may split at the keys, and import them.
+func (s stage) chores(r *rand.Rand, keys [][]byte) *crowd {
+	r = rand.New(rand.NewPCG(r.Uint64(), 0))
+	return s.crowd(r.IntN(2), func(ctx context.Context, _ int) (err error) {
+		time.Sleep(time.Duration(r.Int64N(int64(time.Second))))
+		began, key := time.Now(), keys[r.IntN(len(keys))]
+		if r.IntN(2) == 0 {
+			err = s.db.Split(ctx, key)
+		} else {
+			_, err = s.db.ImportRows(ctx, func(yield func(waybill.Row, error) bool) {
+				for _, key := range keys {
+					if !yield(waybill.Row{Key: key, Value: number()}, nil) {
+						return
+					}
+				}
+			}, waybill.ImportOptions{OnExisting: waybill.ReplaceExisting})
+		}
+		assert.NoError(s.t, err)
+		assert.Less(s.t, time.Since(began), 10*time.Second, "a split or an import")
+		return err
+	})
+}
+
 // P10, X10: in a healthy cluster, whatever the traffic, a call waits for no more than a turn of each other caller.
 func TestEveryShapeOfTrafficGetsThrough(t *testing.T) {
 	const turn, slack = 100 * time.Millisecond, time.Second
@@ -139,7 +162,9 @@ func TestEveryShapeOfTrafficGetsThrough(t *testing.T) {
 				time.Sleep(time.Duration(r.Int64N(int64(turn / 10))))
 				return err
 			})
+			chores := s.chores(r, keys)
 			done := callers.during(bound + slack)
+			chores.disperse()
 			callers.disperse()
 			longest := time.Duration(callers.longest.Load())
 			s.t.Logf("%d calls, the longest %v of %v, in %s", done, longest.Round(time.Millisecond), bound, name)

@@ -156,15 +156,16 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 // takeTurn begins a prepare's evaluation, unless an older transaction goes first (X10).
 func (h *committer) takeTurn(c *Call, plan *txn.Plan, now hlc.Timestamp) (evaluation, verdict) {
 	req, mono := c.Request.Prepare, h.env.Mono()
-	if h.txns.Departed.Has(req.Attempt.Nonce, mono) {
-		return evaluation{}, yield()
-	}
 	underWay := req.Attempt
 	if req.Since != 0 {
 		underWay = &wire.Attempt{Nonce: underWay.Nonce, Priority: req.Since}
 	}
 	if h.identifyCommit(c, req.Id, plan.Txn, underWay.Priority); req.Alone {
 		underWay = nil
+	}
+	if h.txns.Departed.Has(req.Attempt.Nonce, mono) {
+		h.txns.Release(&c.party, plan, mono) // A lock may have come to it while it waited.
+		return evaluation{}, yield()
 	}
 	contested := h.contested(c, req.Id, plan)
 	if contested == nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
@@ -15,6 +16,9 @@ var (
 	queuedBehind = probe.New("commit_waited_behind_another")
 	chainBroken  = probe.New("queued_commit_failed")
 )
+
+// errAbandoned says nothing of the transaction's other copies.
+var errAbandoned = api.Errorf(api.Code_UNAVAILABLE, "the transaction's caller has gone away")
 
 // identifyCommit gives a transaction that came without a claim a standing in the queues, by when it began.
 func (h *committer) identifyCommit(c *Call, id *wire.TxnID, t *wire.Txn, since hlc.Timestamp) {
@@ -36,6 +40,10 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 		return e, h.crossesRanges()
 	}
 	queued := h.txns.Queue.Find(req.Id)
+	if crosses && queued == nil && !c.party.Claim.GetKeep() && h.txns.Departed.Has(req.Ticket(), mono) {
+		h.txns.Release(&c.party, whole, mono)
+		return e, refuse(errAbandoned)
+	}
 	if queued != nil {
 		if v = h.awaitPlace(c, queued, mono); v.stops() {
 			return e, v
