@@ -13,4 +13,3 @@ Limiting the number of gets in flight would have needed no second try, but calls
 missed with 3 GB to send. It now requires all to succeed, within five minutes.
 
 **Cost.** Over HTTP and gRPC, a value of over 16 KiB is read twice, and a get as of a time takes the slower path of other requests. So are large results of a transaction, from any client.
-A gRPC caller that stays connected and never reads its answers can keep other large answers waiting until their deadlines.

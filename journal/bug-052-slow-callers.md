@@ -9,4 +9,4 @@ Charging bodies piece by piece was rejected, since half-read requests could then
 
 **Test.** `slow_test.go` in `test/guards`, and `TestUnreadFeedsHoldUpNoScan`.
 
-**Cost.** Each slow caller in the queue can still cost others 2 s. While memory is short, a large request over a slow link fails with `overloaded`.
+**Cost.** Each slow caller in the queue can still cost others 2 to 4 s. While memory is short, a large request over a slow link fails with `overloaded`.

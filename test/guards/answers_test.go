@@ -24,8 +24,8 @@ import (
 	"github.com/tallowmere/waybill/api"
 )
 
-func (c *cluster) dial(node int) *grpc.ClientConn {
-	conn, err := grpc.NewClient(c.Nodes[node].Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+func (c *cluster) dial(node int, options ...grpc.DialOption) *grpc.ClientConn {
+	conn, err := grpc.NewClient(c.Nodes[node].Address, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))...)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = conn.Close() })
 	return conn
@@ -122,4 +122,25 @@ func TestLargeResultsAreGivenWhole(t *testing.T) {
 	count, err := db.Get(t.Context(), []byte("count"))
 	require.NoError(t, err)
 	require.Equal(t, fmt.Sprint(commits), string(count))
+}
+
+// Such a caller takes nothing of its answers, which gRPC keeps long after their handlers have returned.
+func TestUnreadGRPCAnswersGiveTheirRoomBack(t *testing.T) {
+	request, err := proto.Marshal(&api.GetRequest{Key: []byte("k")})
+	require.NoError(t, err)
+	for _, exits := range []bool{true, false} {
+		c := startCluster(t, 1)
+		c.putLarge("k")
+		conn, ctx := c.dial(0, grpc.WithStaticStreamWindowSize(64<<10)), within(t, time.Minute)
+		for range 30 {
+			call, err := conn.NewStream(ctx, &grpc.StreamDesc{}, api.KV_Get_FullMethodName, grpc.ForceCodecV2(encoded{}))
+			require.NoError(t, err)
+			require.NoError(t, call.SendMsg(request))
+		}
+		if time.Sleep(time.Second); exits {
+			require.NoError(t, conn.Close())
+		}
+		_, err = api.NewKVClient(c.dial(0)).Get(within(t, 20*time.Second), &api.GetRequest{Key: []byte("k")})
+		require.NoError(t, err, "the caller exits: %v", exits)
+	}
 }

@@ -20,6 +20,8 @@ type Transfer struct {
 	left, moved int
 	timer       *time.Timer // nil once it has ended
 	gaveWay     bool
+	// lately, unless nil, returns what has crossed since it was last called.
+	lately func() int
 }
 
 // Receiving watches a request of some size. giveWay must end its transfer without waiting.
@@ -45,6 +47,9 @@ func watch(size int, othersWait func() bool, giveWay func()) *Transfer {
 	t.timer = time.AfterFunc(paceTime, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
+		if t.lately != nil {
+			t.moved = t.lately()
+		}
 		switch slow := t.moved*int(transferTime/paceTime) < max(t.left, 1); {
 		case t.timer == nil:
 		case slow && othersWait():
@@ -66,6 +71,18 @@ func (t *Transfer) Moved(bytes int) error {
 		return ErrTooSlow
 	}
 	return nil
+}
+
+// Follow has the transfer judged by a count of all the bytes that its connection has carried, in place of Moved.
+func (t *Transfer) Follow(count func() int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	last := count()
+	t.lately = func() int {
+		before := last
+		last = count()
+		return int(last - before)
+	}
 }
 
 // End stops the watch. giveWay is not called after it.

@@ -2,8 +2,6 @@ package rpc
 
 import (
 	"fmt"
-	"runtime"
-	"sync"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
@@ -12,6 +10,7 @@ import (
 // Watched is a large answer whose server must know when gRPC has let go of it, which can be long after its handler has returned.
 type Watched struct {
 	Message proto.Message
+	Conn    *CallerConn
 	Freed   func()
 }
 
@@ -27,9 +26,13 @@ func (w Watched) marshal() (mem.BufferSlice, error) {
 		w.Freed()
 		return mem.BufferSlice{mem.SliceBuffer(data)}, err
 	}
-	// A connection that breaks may leave its buffers to the collector.
-	freed := sync.OnceFunc(w.Freed)
-	runtime.AddCleanup(&data[0], func(freed func()) { freed() }, freed)
+	// A connection that ends does not free the buffers that it had yet to write.
+	stop := w.Conn.AfterClose(w.Freed)
+	freed := func() {
+		if stop() {
+			w.Freed()
+		}
+	}
 	return mem.BufferSlice{mem.NewBuffer(&data, onFree(freed))}, nil
 }
 

@@ -123,7 +123,7 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 	}
 	rest, isStream := bytes.CutPrefix(preface, []byte(streamMagic))
 	if !isStream {
-		return &rewound{Conn: conn, unread: preface, closed: leave}, info, nil
+		return newCallerConn(conn, raw, preface, leave), info, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -163,27 +163,6 @@ func (c *keptOpen) Close() error {
 		return nil
 	}
 	return c.Conn.Close()
-}
-
-// rewound is a connection whose first bytes are read a second time.
-type rewound struct {
-	net.Conn
-	unread []byte
-	closed func()
-}
-
-func (c *rewound) Close() error {
-	c.closed()
-	return c.Conn.Close()
-}
-
-func (c *rewound) Read(p []byte) (int, error) {
-	if len(c.unread) == 0 {
-		return c.Conn.Read(p)
-	}
-	n := copy(p, c.unread)
-	c.unread = c.unread[n:]
-	return n, nil
 }
 
 func (s *Server) serveStream(stream *Stream, newest byte, kind Kind) {

@@ -107,7 +107,7 @@ func (s *service) admitting(desc grpc.ServiceDesc) *grpc.ServiceDesc {
 			defer h.release()
 			answer, err := method.Handler(server, context.WithValue(ctx, holdingKey{}, &h), func(into any) error { return h.receive(ctx, into.(proto.Message)) }, next)
 			if h.answered != nil {
-				answer = rpc.Watched{Message: answer.(proto.Message), Freed: h.answered}
+				answer = s.watched(rpc.ConnOf(ctx), answer.(proto.Message), h.answered)
 			}
 			return answer, err
 		}
@@ -116,6 +116,16 @@ func (s *service) admitting(desc grpc.ServiceDesc) *grpc.ServiceDesc {
 		desc.Streams[i].Handler = func(server any, in grpc.ServerStream) error { return stream.Handler(server, admittingStream{in, s}) }
 	}
 	return &desc
+}
+
+// watched has an answer keep its room until it has been written. By then its call is over, so only its whole connection can give way.
+func (s *service) watched(conn *rpc.CallerConn, answer proto.Message, release func()) rpc.Watched {
+	transfer := s.budget.Answering(proto.Size(answer), conn.HangUp)
+	transfer.Follow(conn.Written)
+	return rpc.Watched{Message: answer, Conn: conn, Freed: func() {
+		transfer.End()
+		release()
+	}}
 }
 
 type admittingStream struct {
