@@ -21,7 +21,11 @@ func callBackups[Req, Resp any](ctx context.Context, db *DB, method func(api.Bac
 // ReleaseBackup ends the hold that the chain at a URL has on the cluster's history, and reports whether
 // it had one. The backup itself stays. Its next link, if that succeeds, renews the hold.
 func (db *DB) ReleaseBackup(ctx context.Context, url string) (released bool, err error) {
-	resp, err := callBackups(ctx, db, api.BackupsClient.ReleaseBackup, &api.ReleaseBackupRequest{Url: url})
+	head, err := db.BackupHead(ctx, url)
+	if err != nil {
+		return false, err
+	}
+	resp, err := callBackups(ctx, db, api.BackupsClient.ReleaseBackup, &api.ReleaseBackupRequest{Url: url, Head: &head})
 	return resp.GetReleased(), err
 }
 

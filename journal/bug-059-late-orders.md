@@ -9,7 +9,8 @@ committed it on its return. Found by the review of `members` before this round, 
 The client starts over only if it sent a single copy; otherwise it cannot know whether its own change was overruled, and says so. An order that stands already is stored
 again, or an `undrain` would not bar a drain that is still on its way. For an older client, the node takes the revision that it knew when the call arrived.
 
-Schedules take their turn in the same revisions. `backup release` does not: a late copy only ends a hold that the next link renews.
+Schedules take their turn in the same revisions. `backup release` names the last link instead, and leaves a hold that a later link has renewed
+(`TestRepeatedReleaseEndsNoLaterHold`).
 
 **Cost.** One more round trip for each setting, order or schedule.
 

@@ -88,7 +88,16 @@ func (s *Service) ReleaseBackup(ctx context.Context, req *api.ReleaseBackupReque
 	if err != nil {
 		return nil, err
 	}
-	released, err := deleteRow(ctx, s.cfg.DB, protectionTable, location)
+	var released bool
+	_, err = s.cfg.DB.Update(ctx, func(tx *kv.Tx) error {
+		key, row, err := findRow(tx, protectionTable, location, true)
+		p, err := systable.Decode[wire.Protection](row, err, protectionVersion)
+		// A link that has come since has renewed the hold, as it would have after the release.
+		if released = p != nil; p == nil || req.Head != nil && *req.Head != chain.FormatHead(p.Head, p.Key) {
+			return err
+		}
+		return tx.Delete(key)
+	})
 	return &api.ReleaseBackupResponse{Released: released}, err
 }
 
