@@ -119,6 +119,9 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 			return nil, err
 		}
 	}
+	if len(s.strays) > 0 {
+		return nil, s.strays[0]
+	}
 	s.catalog = s.catalog.Expect(x.Known...)
 	givenUp, spared, err := x.giveUp(ctx, store, s.catalog, inUse)
 	if err != nil {
@@ -180,7 +183,7 @@ func (x Expiry) giveUp(ctx context.Context, store blob.Store, catalog chain.Cata
 // writeExpiredMarker goes without the marker on storage that is full, which servers say in several ways. The chain's
 // objects then go first, and make room. Until it is marked, its readers meet damage.
 func writeExpiredMarker(ctx context.Context, store blob.Store, c chain.Chain) error {
-	_, err := create(ctx, store, chain.ExpiredName(c.Number), chain.Seal(&chainpb.Expired{Jobs: c.Jobs}))
+	_, err := create(ctx, store, chain.ExpiredName(c.Number), chain.Seal(markerOf(c)))
 	if api.HasCode(err, api.Code_DISK_FULL) || api.HasCode(err, api.Code_REFUSED) || api.HasCode(err, api.Code_PERMISSION_DENIED) {
 		return nil
 	}

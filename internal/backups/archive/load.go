@@ -47,6 +47,8 @@ type inventory struct {
 	expired []uint32
 	// unusable says what is wrong with the merged links that are left out.
 	unusable []error
+	// strays is the same for markers.
+	strays []error
 }
 
 func readInventory(ctx context.Context, store blob.Store, all bool) (inventory, error) {
@@ -62,6 +64,9 @@ func readChains(ctx context.Context, store blob.Store, first uint32, all bool, i
 			return inventory{}, err
 		}
 		s.listed = slices.DeleteFunc(s.listed, func(f chain.File) bool { return f.Chain < first || ignore(f) })
+		if s.listed, s.strays, err = withoutStrays(ctx, store, s.listed); err != nil {
+			return inventory{}, err
+		}
 		layout := chain.NewLayout(s.listed).From(first)
 		wanted := slices.DeleteFunc(slices.Clone(s.listed), func(f chain.File) bool {
 			return !layout.Needs(f) && (!all || f.Prefix == chain.HeadsPrefix || layout.Expired(f.Chain))

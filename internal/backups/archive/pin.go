@@ -69,10 +69,13 @@ func checkKept(ctx context.Context, store blob.Store, from chain.ID) error {
 		}
 	}
 	marker, err := get(ctx, store, chain.ExpiredName(from.Chain))
-	if marker != nil {
-		err = api.Errorf(api.Code_NOT_COVERED, "chain %d of this backup has expired, as the file %s says", from.Chain, chain.ExpiredName(from.Chain))
+	if marker == nil {
+		return err
 	}
-	return err
+	if s, err := readChains(ctx, store, from.Chain, false, func(f chain.File) bool { return f.Chain != from.Chain }); err != nil || len(s.strays) > 0 {
+		return err
+	}
+	return api.Errorf(api.Code_NOT_COVERED, "chain %d of this backup has expired, as the file %s says", from.Chain, chain.ExpiredName(from.Chain))
 }
 
 // Unpin removes a job's pin, if the server allows. Otherwise the pin lapses.

@@ -77,7 +77,7 @@ func (v *verification) run(ctx context.Context, store blob.Store, s inventory, e
 	}
 	var report Report
 	var trees []tree
-	failures := slices.Concat(s.catalog.Damage(), s.unusable, []error{verifyMarker(chain.OwnerName, owner, &chainpb.Owner{})})
+	failures := slices.Concat(s.catalog.Damage(), s.unusable, s.strays, []error{verifyMarker(chain.OwnerName, owner, &chainpb.Owner{})})
 	for _, head := range expected {
 		unproven, err := s.catalog.Vouch(head)
 		report.Unproven, failures = append(report.Unproven, unproven...), append(failures, err)

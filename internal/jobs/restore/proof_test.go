@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/node/server"
@@ -124,4 +125,31 @@ func TestBaseNeverCutsThroughAJoinedLinkWhoseOriginalsAreGoing(t *testing.T) {
 	require.Equal(t, 64, compacted.Joined)
 	require.Empty(t, c.catalog().Damage())
 	c.requireLatest()
+}
+
+// Another backup's files are copied into the folder.
+func TestAnotherBackupsMarkerHidesNoChain(t *testing.T) {
+	c := seeded(t, 1)
+	const other = "s3://test/other"
+	for range 2 {
+		_, err := c.db.Backup(t.Context(), other, waybill.BackupOptions{Full: true})
+		require.NoError(t, err)
+	}
+	_, err := c.db.ExpireBackup(t.Context(), other, waybill.ExpireOptions{Before: c.now("").at, Apply: true})
+	require.NoError(t, err)
+	moments, name := c.extend(2), chain.ExpiredName(1)
+	c.backUpInFull()
+	foreign, err := c.store(other).Get(t.Context(), name)
+	require.NoError(t, err)
+
+	for _, marker := range [][]byte{foreign, []byte("no marker")} {
+		require.NoError(t, c.store(chainURL).Put(t.Context(), name, marker))
+		_, err = archive.Verify(t.Context(), c.store(chainURL))
+		require.ErrorContains(t, err, name)
+		_, err = c.db.ExpireBackup(t.Context(), chainURL, waybill.ExpireOptions{Before: 1, Apply: true})
+		require.ErrorIs(t, err, waybill.ErrDamaged)
+		c.requireRestores(moments[0])
+	}
+	c.remove(name)
+	require.Equal(t, []uint32{1}, c.expire(c.now("").at, true).Chains)
 }

@@ -1,0 +1,71 @@
+package archive
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+)
+
+func markerOf(c chain.Chain) *chainpb.Expired {
+	marker := &chainpb.Expired{Jobs: c.Jobs, Incomplete: c.Damage != nil}
+	if len(c.Links) > 0 {
+		marker.Cluster = c.Last().Cluster
+	}
+	return marker
+}
+
+// withoutStrays leaves out the markers that lie beside a chain which they were not written for, as when another
+// backup's files are copied into the folder. It says what is wrong with each.
+func withoutStrays(ctx context.Context, store blob.Store, listed []chain.File) (kept []chain.File, strays []error, err error) {
+	for _, f := range listed {
+		var stray bool
+		if f.Prefix == chain.ExpiredPrefix {
+			if stray, err = isStray(ctx, store, f, listed); err != nil {
+				return nil, nil, err
+			}
+		}
+		if stray {
+			strays = append(strays, api.Errorf(api.Code_DAMAGED, "the file %s was not written for this backup's chain %d: delete it", f.Name(), f.Chain))
+		} else {
+			kept = append(kept, f)
+		}
+	}
+	return kept, strays, nil
+}
+
+// isStray reads nothing once a chain's head markers are gone. They go before its manifests, of which the last few
+// may be ones that arrived after the marker.
+func isStray(ctx context.Context, store blob.Store, marked chain.File, listed []chain.File) (stray bool, err error) {
+	head := slices.IndexFunc(listed, func(f chain.File) bool { return f.Chain == marked.Chain && f.Prefix == chain.HeadsPrefix })
+	if head < 0 {
+		return false, nil
+	}
+	file, err := get(ctx, store, marked.Name())
+	if file == nil {
+		return false, err
+	}
+	var marker chainpb.Expired
+	sound := chain.Unseal(file, &marker) == nil
+	for _, f := range listed {
+		if f.Chain != marked.Chain || !slices.Contains([]string{chain.LinksPrefix, chain.JoinedPrefix, chain.BasesPrefix}, f.Prefix) {
+			continue
+		}
+		if file, err = get(ctx, store, f.Name()); err != nil {
+			return false, err
+		}
+		var m chainpb.Manifest
+		if chain.Unseal(file, &m) != nil {
+			continue
+		}
+		mayBeLost := len(marker.Jobs) == 0 || marker.Incomplete && (marker.Cluster == "" || marker.Cluster == m.Cluster)
+		if stray = !sound || !mayBeLost && !slices.Contains(marker.Jobs, m.Job); !stray {
+			return false, nil
+		}
+	}
+	file, err = get(ctx, store, listed[head].Name())
+	return stray && file != nil, err
+}
