@@ -11,3 +11,7 @@ went on over the same times with the other history, and readers preferred it.
 both. Each backup now reads the manifests of the chain before too, and the first after a full backup may take a second round to the ranges.
 
 **Test.** `TestDisksPutBackToDuringAFullBackupLeaveTheOldChainItsTimes`.
+
+**A sibling** was suspected from the code: a full backup after disks were put back, while a manifest of the lost history was away, covered that link's times anew.
+It now asks for the record of the last link that is known, trusted or not. If nobody knows where a lost link ends, the new chain starts at its own end. That leaves a gap also where
+nothing was lost, as when the URL had been released. `TestFullBackupAfterDisksArePutBackLeavesLinksThatAreAwayTheirTimes`.

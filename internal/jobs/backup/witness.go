@@ -63,6 +63,12 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Catalog, draft *cha
 		// Each time has one state, and nobody may take the new chain's history for the sequel of the old one's.
 		draft.Start, draft.Reason = max(draft.Start, parentEnd+1), reasonDiverged
 	}
+	// The cluster would know of a link that it had made, unless it has lost that history. The link may be put back.
+	if draft.Link == 0 && slices.ContainsFunc(catalog.Endless(), mayBeWitnessed) {
+		if draft.Start = end; !diverged {
+			draft.Reason = reasonUnknown
+		}
+	}
 	draft.End = end
 	return nil
 }
@@ -111,8 +117,15 @@ func (r *run) lastWitnessed(catalog chain.Catalog) (end hlc.Timestamp, scope spa
 			end, scope = l.End, chainpb.Set(l.Scope)
 		}
 	}
+	for _, c := range catalog {
+		if c.ReachEnd > end && mayBeWitnessed(c) {
+			end, scope = c.ReachEnd, c.Scope
+		}
+	}
 	return end, scope
 }
+
+func mayBeWitnessed(c chain.Chain) bool { return len(c.Links) == 0 || c.Last().Witnessed }
 
 // whyDiverged returns errDiverged unless a rival has made the ranges drop the parent's record.
 func (r *run) whyDiverged(ctx context.Context, catalog chain.Catalog) error {
