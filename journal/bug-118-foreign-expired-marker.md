@@ -6,8 +6,10 @@ Found by an independent tester of the backups.
 
 **Cause.** A marker counted by its name alone.
 
-**Fix.** While a marked chain still has files, its marker must name one of their jobs. Otherwise readers and restores pass over it, and `verify` and expiries fail and name it.
-That holds for the markers of both releases. One for a damaged chain says so, and is compared by its cluster, since its lost manifests may be put back.
+**Fix.** A marker names its chain's cluster and the end of its full backup. While the chain's first manifest is there, the two must agree. Otherwise readers and restores pass
+over the marker, and `verify` and expiries fail and name it. Markers of the two releases are compared by their jobs.
+
+**On the way.** Comparing all markers by their jobs blamed a true one, when links that had been away during the expiry were put back. The model test of chains found that.
 
 **Left.** Markers are not signed. Someone who can write to the storage can still make an older chain pass for expired. That costs its times, and changes no answer.
 

@@ -594,9 +594,10 @@ type Expired struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The jobs that wrote its objects.
 	Jobs []uint64 `protobuf:"fixed64,1,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
-	// As in its manifests, if any could be read.
+	// Its cluster, and the end of its full backup.
 	Cluster string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// The chain was damaged, so jobs may lack those of manifests that are put back.
+	FullEnd uint64 `protobuf:"fixed64,4,opt,name=full_end,json=fullEnd,proto3" json:"full_end,omitempty"`
+	// Those two are unknown, because it had lost its first manifest.
 	Incomplete    bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -644,6 +645,13 @@ func (x *Expired) GetCluster() string {
 		return x.Cluster
 	}
 	return ""
+}
+
+func (x *Expired) GetFullEnd() uint64 {
+	if x != nil {
+		return x.FullEnd
+	}
+	return 0
 }
 
 func (x *Expired) GetIncomplete() bool {
@@ -1304,10 +1312,11 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x04root\x18\x06 \x03(\v2\x12.waybill.chain.RefR\x04root\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x18\n" +
 	"\awriters\x18\b \x03(\tR\awriters\x12\x1c\n" +
-	"\tsignature\x18\t \x01(\fR\tsignature\"W\n" +
+	"\tsignature\x18\t \x01(\fR\tsignature\"r\n" +
 	"\aExpired\x12\x12\n" +
 	"\x04jobs\x18\x01 \x03(\x06R\x04jobs\x12\x18\n" +
-	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1e\n" +
+	"\acluster\x18\x02 \x01(\tR\acluster\x12\x19\n" +
+	"\bfull_end\x18\x04 \x01(\x06R\afullEnd\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x01(\bR\n" +
 	"incomplete\"E\n" +

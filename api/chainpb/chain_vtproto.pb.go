@@ -224,6 +224,7 @@ func (m *Expired) CloneVT() *Expired {
 	}
 	r := new(Expired)
 	r.Cluster = m.Cluster
+	r.FullEnd = m.FullEnd
 	r.Incomplete = m.Incomplete
 	if rhs := m.Jobs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -969,6 +970,12 @@ func (m *Expired) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FullEnd != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FullEnd))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.Incomplete {
 		i--
@@ -1754,6 +1761,9 @@ func (m *Expired) SizeVT() (n int) {
 	}
 	if m.Incomplete {
 		n += 2
+	}
+	if m.FullEnd != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3355,6 +3365,16 @@ func (m *Expired) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Incomplete = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FullEnd", wireType)
+			}
+			m.FullEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FullEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5997,6 +6017,16 @@ func (m *Expired) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Incomplete = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FullEnd", wireType)
+			}
+			m.FullEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FullEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

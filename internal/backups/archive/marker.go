@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -11,9 +12,9 @@ import (
 )
 
 func markerOf(c chain.Chain) *chainpb.Expired {
-	marker := &chainpb.Expired{Jobs: c.Jobs, Incomplete: c.Damage != nil}
+	marker := &chainpb.Expired{Jobs: c.Jobs, Incomplete: len(c.Links) == 0}
 	if len(c.Links) > 0 {
-		marker.Cluster = c.Last().Cluster
+		marker.Cluster, marker.FullEnd = c.Last().Cluster, c.FullEnd()
 	}
 	return marker
 }
@@ -51,7 +52,7 @@ func isStray(ctx context.Context, store blob.Store, marked chain.File, listed []
 	var marker chainpb.Expired
 	sound := chain.Unseal(file, &marker) == nil
 	for _, f := range listed {
-		if f.Chain != marked.Chain || !slices.Contains([]string{chain.LinksPrefix, chain.JoinedPrefix, chain.BasesPrefix}, f.Prefix) {
+		if f.Chain != marked.Chain || f.Prefix != chain.BasesPrefix && f.Name() != (chain.ID{Chain: f.Chain}).ManifestName() {
 			continue
 		}
 		if file, err = get(ctx, store, f.Name()); err != nil {
@@ -61,11 +62,18 @@ func isStray(ctx context.Context, store blob.Store, marked chain.File, listed []
 		if chain.Unseal(file, &m) != nil {
 			continue
 		}
-		mayBeLost := len(marker.Jobs) == 0 || marker.Incomplete && (marker.Cluster == "" || marker.Cluster == m.Cluster)
-		if stray = !sound || !mayBeLost && !slices.Contains(marker.Jobs, m.Job); !stray {
+		if stray = !sound || !fits(&marker, &m); !stray {
 			return false, nil
 		}
 	}
 	file, err = get(ctx, store, listed[head].Name())
 	return stray && file != nil, err
+}
+
+// fits reports whether a marker may be that of the chain which starts with a manifest. Earlier releases wrote only jobs.
+func fits(marker *chainpb.Expired, first *chainpb.Manifest) bool {
+	if marker.Cluster != "" {
+		return marker.Cluster == first.Cluster && marker.FullEnd == cmp.Or(first.FullEnd, first.End)
+	}
+	return marker.Incomplete || len(marker.Jobs) == 0 || slices.Contains(marker.Jobs, first.Job)
 }

@@ -55,7 +55,7 @@ func (c Config) removeAliases(ctx context.Context, location blob.Location) ([]bl
 		return nil, err
 	}
 	for _, other := range aliases {
-		if _, err := deleteRow(ctx, c.DB, scheduleTable, other); err != nil {
+		if err := deleteRow(ctx, c.DB, scheduleTable, other); err != nil {
 			return nil, err
 		}
 	}
@@ -111,7 +111,7 @@ func (c Config) moveProtection(ctx context.Context, from, to blob.Location) erro
 		return moved
 	})
 	if err == nil {
-		_, err = deleteRow(ctx, c.DB, protectionTable, from)
+		err = deleteRow(ctx, c.DB, protectionTable, from)
 	}
 	return err
 }

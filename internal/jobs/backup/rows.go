@@ -75,13 +75,13 @@ func editRowIn[T any, M storedRow[T]](tx *kv.Tx, table string, version uint32, l
 	return systable.Put(tx, key, M(edited))
 }
 
-// deleteRow removes a URL's row from a system table, and reports whether it was there.
-func deleteRow(ctx context.Context, db *kv.DB, table string, location blob.Location) (found bool, err error) {
-	_, err = db.Update(ctx, func(tx *kv.Tx) (err error) {
-		found, err = deleteRowIn(tx, table, location)
+// deleteRow removes a URL's row from a system table.
+func deleteRow(ctx context.Context, db *kv.DB, table string, location blob.Location) error {
+	_, err := db.Update(ctx, func(tx *kv.Tx) error {
+		_, err := deleteRowIn(tx, table, location)
 		return err
 	})
-	return found, err
+	return err
 }
 
 func deleteRowIn(tx *kv.Tx, table string, location blob.Location) (found bool, err error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/chain"
@@ -142,7 +143,7 @@ func TestAnotherBackupsMarkerHidesNoChain(t *testing.T) {
 	foreign, err := c.store(other).Get(t.Context(), name)
 	require.NoError(t, err)
 
-	for _, marker := range [][]byte{foreign, []byte("no marker")} {
+	for _, marker := range [][]byte{foreign, chain.Seal(&chainpb.Expired{Jobs: []uint64{1}}), []byte("no marker")} {
 		require.NoError(t, c.store(chainURL).Put(t.Context(), name, marker))
 		_, err = archive.Verify(t.Context(), c.store(chainURL))
 		require.ErrorContains(t, err, name)
