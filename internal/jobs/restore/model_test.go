@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,7 +67,9 @@ type paused struct {
 	isLink bool
 	// merges says that it may hold one of the node's two slots for merges.
 	merges bool
-	finish func()
+	// release lets the call go, and finish then waits for the job and checks its end.
+	release, finish func()
+	finished        chan struct{}
 }
 
 // chains runs random backups, upkeep and restores on a real cluster. Two URLs share a server and a path.
@@ -151,10 +154,10 @@ func spanOf(wide bool) waybill.Span {
 // while later steps run.
 func (w *chains) launch(p paused, stopAt func(blobtest.Call) bool, begin func() (waybill.JobID, error), end func(waybill.JobID)) {
 	reached, over := make(chan struct{}), make(chan struct{})
-	var left atomic.Int32
+	var left, seen atomic.Int32
 	if left.Store(1 + w.random.Int32N(pick(w.random, []int32{1, 3, 30}))); stopAt != nil {
 		w.blobs.SetFault(func(ctx context.Context, call blobtest.Call) error {
-			if stopAt(call) && left.Add(-1) == 0 {
+			if seen.Add(1); stopAt(call) && left.Add(-1) == 0 {
 				p.merges = strings.HasSuffix(call.Name, ".pack")
 				close(reached)
 				select {
@@ -173,18 +176,41 @@ func (w *chains) launch(p paused, stopAt func(blobtest.Call) bool, begin func() 
 		defer close(finished)
 		_, _ = w.db.WaitJob(w.t.Context(), id, nil)
 	}()
+	p.finished, p.release = finished, sync.OnceFunc(func() { close(over) })
 	p.finish = func() {
-		close(over)
-		<-finished
+		p.release()
+		w.await(finished)
 		end(id)
 	}
 	select {
 	case <-reached:
+		for before := int32(0); before != seen.Load(); time.Sleep(10 * time.Millisecond) {
+			before = seen.Load() // The job's other calls go on for a moment.
+		}
 		w.t.Logf("  job %d waits", id)
 		w.paused = append(w.paused, p)
 	case <-finished:
 		p.finish()
 	}
+}
+
+// await lets all jobs go if one takes long. Calls do not say whose they are, so it may wait in another's place.
+func (w *chains) await(finished chan struct{}) {
+	select {
+	case <-finished:
+		return
+	case <-time.After(5 * time.Second):
+	}
+	for _, p := range w.paused {
+		w.putBack(p.site)
+	}
+	for _, p := range w.paused {
+		p.release()
+	}
+	for _, p := range w.paused {
+		<-p.finished
+	}
+	<-finished
 }
 
 func (w *chains) drawStop() func(blobtest.Call) bool {
