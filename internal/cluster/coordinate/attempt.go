@@ -3,6 +3,7 @@ package coordinate
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/tallowmere/waybill/api"
@@ -113,8 +114,7 @@ func (a *attempt) voted() orders {
 		if a.noteHot(p.resp); p.resp.GetYielded() && (a.gaveWay == nil || bytes.Compare(p.key, a.gaveWay.key) < 0) {
 			a.gaveWay = p
 		}
-		// A failed condition can become a lasting outcome, so any other failure comes first.
-		if p.err != nil && !p.wantsRoom() && (failure == nil || api.HasCode(failure, api.Code_CONDITION_FAILED)) {
+		if p.err != nil && !p.wantsRoom() && precedence(p.err) > precedence(failure) {
 			failure = p.err
 		}
 	}
@@ -128,6 +128,20 @@ func (a *attempt) voted() orders {
 	default:
 		return a.report(failure)
 	}
+}
+
+// precedence says which of an attempt's failures is reported. A failed condition can become a lasting outcome, so any
+// other comes first. Room is worth waiting for only if nothing else is wrong.
+func precedence(failure error) int {
+	switch {
+	case failure == nil:
+		return 0
+	case api.HasCode(failure, api.Code_CONDITION_FAILED):
+		return 1
+	case errors.As(failure, new(wire.WantsRoom)):
+		return 2
+	}
+	return 3
 }
 
 // decide commits the anchor's part.
