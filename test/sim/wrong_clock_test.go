@@ -192,14 +192,38 @@ func TestOneClockAheadWhileCutOffExpiresNoOutcome(t *testing.T) {
 	})
 }
 
+func (s stage) cutOffTogether(pair []int) (open func()) {
+	within := []path{{s.node(pair[0]).address, s.node(pair[1]).address}, {s.node(pair[1]).address, s.node(pair[0]).address}}
+	return s.network.block(slices.DeleteFunc(append(s.pathsOf(s.node(pair[0])), s.pathsOf(s.node(pair[1]))...), func(p path) bool {
+		return slices.Contains(within, p)
+	}))
+}
+
+// Both have heard a right majority since they started, as machines whose hardware clocks are in local time.
+func TestTwoClocksAheadSinceTheirStartsLeaveNothingBehind(t *testing.T) {
+	onStage(t, 5, func(s stage) {
+		pair := s.rangeOf("z").Replicas[:2]
+		for _, n := range pair {
+			s.terminate(s.node(n))
+			s.node(n).skew.Store(int64(time.Hour))
+			s.node(n).start(0)
+			time.Sleep(10 * time.Second)
+		}
+		open := s.cutOffTogether(pair)
+		time.Sleep(5 * time.Second)
+		open()
+		s.jump(0, 0, pair...)
+		s.requireServed("z")
+		s.powerCut()
+		s.requireServed("z")
+	})
+}
+
 // Each hears only the other, and both are the majority of some ranges.
 func TestTwoClocksAheadWhileCutOffTogetherLeaveNothingBehind(t *testing.T) {
 	onStage(t, 5, func(s stage) {
 		pair := s.rangeOf("z").Replicas[:2]
-		within := []path{{s.node(pair[0]).address, s.node(pair[1]).address}, {s.node(pair[1]).address, s.node(pair[0]).address}}
-		open := s.network.block(slices.DeleteFunc(append(s.pathsOf(s.node(pair[0])), s.pathsOf(s.node(pair[1]))...), func(p path) bool {
-			return slices.Contains(within, p)
-		}))
+		open := s.cutOffTogether(pair)
 		time.Sleep(5 * time.Second)
 		s.jump(year, 30*time.Second, pair...)
 		open()

@@ -28,8 +28,8 @@ type bound struct {
 	// agreed is the ceiling that the clocks allowed at agreedAt. It moves on with the monotonic clock.
 	agreed   hlc.Timestamp
 	agreedAt time.Duration
-	// informed says that other clocks have had their say since the start, and bridged that this store's has been among
-	// them, so that agreed has been carried over the time for which the store was down.
+	// informed says that other clocks have had their say since the start, and bridged that they were a majority of all, or
+	// agreed with this store's, so that agreed has been carried over the time for which the store was down.
 	informed, bridged bool
 	// peak is a ceiling in the future that half of the peers which are heard have granted, or zero.
 	peak hlc.Timestamp
@@ -100,7 +100,7 @@ func (m *machine) agreedCeiling(now instant) hlc.Timestamp {
 	}
 	b.agreed, b.agreedAt, b.peak = agreed, now.mono, m.grantedAbove(hlc.Add(own, slack+hlc.MaxOffset))
 	b.informed = b.informed || max(ofAll, ofHeard) != 0
-	b.bridged = b.bridged || max(ofAll, ofHeard) != 0 && own < hlc.Add(agreed, Period)
+	b.bridged = b.bridged || ofAll != 0 || ofHeard != 0 && own < hlc.Add(agreed, Period)
 	return min(own, agreed)
 }
 
