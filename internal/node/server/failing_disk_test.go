@@ -147,6 +147,36 @@ func TestEveryKindOfBulkWorkWaitsForRoom(t *testing.T) {
 	}
 }
 
+// All later entries wait for the one that waits for the disk, a transfer of the lease too.
+func TestHolderThatWaitsForItsDiskInBulkWorkLeavesItsRange(t *testing.T) {
+	rows := func(yield func(waybill.Row, error) bool) {
+		for i := 0; i < 5000 && yield(waybill.Row{Key: fmt.Appendf(nil, "z%06d", i), Value: make([]byte, 100)}, nil); {
+			i++
+		}
+	}
+	for _, abort := range []bool{false, true} {
+		t.Run(fmt.Sprint("abort ", abort), func(t *testing.T) {
+			d := startFailing(t, 3, syscall.EIO, func(op errorfs.Op) bool {
+				return op.Kind == errorfs.OpLink || tableSyncs(op)
+			})
+			d.put("before")
+			d.requireServedBy(0, "before")
+			d.on.Store(!abort)
+			ctx, cancel := context.WithTimeout(d.ctx, 40*time.Second)
+			defer cancel()
+			held, err := d.db.ImportRows(ctx, rows, waybill.ImportOptions{Hold: true})
+			require.NoError(t, err)
+			if d.on.Store(true); abort {
+				require.NoError(t, d.db.AbortImport(ctx, held.Job))
+			}
+			d.put("during")
+			d.awaitProblem("Node 1's disk has a fault")
+			d.on.Store(false)
+			d.awaitHealthy()
+		})
+	}
+}
+
 func TestNodeOutOfDescriptorsWaitsForOne(t *testing.T) {
 	d := startFailing(t, 1, syscall.EMFILE, func(op errorfs.Op) bool {
 		return op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpOpen || op.Kind == errorfs.OpOpenDir

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -35,6 +36,7 @@ func (r *Replica) startSlow() {
 	staged := r.advance(e.GetIndex(), e.GetTerm(), c)
 	m, locals, damaged := r.machine, Locals(r.machine), false
 	r.offload(func(ctx context.Context) (err error) {
+		defer r.yieldWhileDiskFails(ctx)()
 		switch {
 		case !staged.accepted:
 			return CommitLocals(r.env.Engine, locals)
@@ -60,6 +62,24 @@ func (r *Replica) startSlow() {
 		}
 		r.Applied()
 	})
+}
+
+// yieldWhileDiskFails watches a slow entry until stop is called. If that waits for the disk, so does every later
+// one, a transfer of the lease too. Only stepping down then hands the range on.
+func (r *Replica) yieldWhileDiskFails(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for pace.Sleep(ctx, damagePause) {
+			if r.env.Engine.FlushTrouble() != nil {
+				r.env.Host.Post(r, r.Yield)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		watcher.Wait()
+	}
 }
 
 var (
@@ -92,7 +112,7 @@ func (r *Replica) askForCopy() {
 	}
 }
 
-// Yield leaves the range to its other voters, if it has any, because this replica cannot be read.
+// Yield leaves the range to its other voters, if it has any, because this replica cannot be read or written.
 func (r *Replica) Yield() {
 	if r.lead != nil && r.Shared() {
 		r.stepDown()

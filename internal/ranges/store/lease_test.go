@@ -74,8 +74,10 @@ func TestBackerWithholdsItsVote(t *testing.T) {
 		c.Must(Put("k", "first"))
 		time.Sleep(time.Second)
 		c.SetFilter(func(from, to wire.StoreID, _ *wire.RangeMessage) bool { return from+to != 1+3 })
-		c.Crash(3)
-		c.Restart(3)
+		// That ends its backing. So would a restart, but its own vote would then be in doubt.
+		c.Cut(3, true)
+		time.Sleep(5 * time.Second)
+		c.Cut(3, false)
 		time.Sleep(10 * time.Second)
 		c.Must(Put("k", "v"))
 		after := c.Route("k")

@@ -23,6 +23,9 @@ type trouble struct {
 	// waiting counts the writers that wait for a flush.
 	waiting  atomic.Int32
 	patience atomic.Pointer[context.Context]
+	// repeating counts the other writes that have failed and are being repeated, and repeated is the last such error.
+	repeating atomic.Int32
+	repeated  atomic.Pointer[error]
 }
 
 func (t *trouble) progress() { t.moved.Store(new(time.Now())) }
@@ -55,6 +58,9 @@ func (db *DB) FlushTrouble() error {
 	if failure := db.trouble.failure.Load(); failure != nil {
 		return *failure
 	}
+	if db.trouble.repeating.Load() > 0 {
+		return *db.trouble.repeated.Load()
+	}
 	if moved := db.trouble.moved.Load(); moved != nil && time.Since(*moved) > hungTime {
 		return errHung
 	}
@@ -73,10 +79,15 @@ func (db *DB) Persevere(ctx context.Context) {
 
 // Patiently repeats a write until it succeeds, if the tree perseveres.
 func (db *DB) Patiently(write func() error) error {
-	for failures := 1; ; failures++ {
-		err, ctx := write(), db.trouble.patience.Load()
-		if err == nil || ctx == nil || !afterFailure.Wait(*ctx, failures) {
-			return err
-		}
+	err, ctx := write(), db.trouble.patience.Load()
+	if err == nil || ctx == nil {
+		return err
 	}
+	db.trouble.repeated.Store(new(err))
+	db.trouble.repeating.Add(1)
+	defer db.trouble.repeating.Add(-1)
+	for failures := 1; err != nil && afterFailure.Wait(*ctx, failures); failures++ {
+		err = write()
+	}
+	return err
 }
