@@ -33,8 +33,8 @@ type rotten struct {
 
 func rowKey(i int) []byte { return fmt.Appendf(nil, "row/%04d", i) }
 
-func startRotten(t *testing.T, nodes int) *rotten {
-	r := &rotten{cluster: start(t, nodes)}
+func startRotten(t *testing.T, nodes int, configure ...func(*server.Config)) *rotten {
+	r := &rotten{cluster: start(t, nodes, configure...)}
 	for i := range r.values {
 		r.values[i] = make([]byte, 2000)
 		_, _ = rand.Read(r.values[i])

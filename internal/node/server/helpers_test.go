@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
@@ -24,9 +25,9 @@ type cluster struct {
 	db  *waybill.DB
 }
 
-func start(t *testing.T, n int) cluster {
+func start(t *testing.T, n int, configure ...func(*server.Config)) cluster {
 	t.Parallel()
-	return connect(t, servertest.Start(t, n))
+	return connect(t, servertest.Start(t, n, configure...))
 }
 
 func connect(t *testing.T, c *servertest.Cluster) cluster {
