@@ -66,27 +66,27 @@ func (b *steadyBody) end() {
 }
 
 // answer replies with what holds room until it has been written, unless release is nil.
-func (s *service) answer(w http.ResponseWriter, status int, body apijson.Object, size int, release func()) {
-	if release == nil {
-		reply(w, status, body)
-		return
+func (s *service) answer(w http.ResponseWriter, status int, body apijson.Object, release func()) {
+	if release != nil {
+		defer release()
+		w = watchedWriter{w, s.budget}
 	}
-	defer release()
-	transfer := s.budget.Answering(size, func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })
-	defer transfer.End()
-	reply(watchedWriter{w, transfer}, status, body)
+	reply(w, status, body)
 }
 
+// watchedWriter judges a caller's pace only once the answer has been encoded.
 type watchedWriter struct {
 	http.ResponseWriter
-	transfer *admission.Transfer
+	budget *admission.Controller
 }
 
 func (w watchedWriter) Write(p []byte) (written int, err error) {
+	transfer := w.budget.Answering(len(p), func() { _ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now()) })
+	defer transfer.End()
 	for written < len(p) && err == nil {
 		var n int
 		n, err = w.ResponseWriter.Write(p[written:min(written+messageBytes, len(p))])
-		written, err = written+n, cmp.Or(err, w.transfer.Moved(n))
+		written, err = written+n, cmp.Or(err, transfer.Moved(n))
 	}
 	return written, err
 }

@@ -121,7 +121,7 @@ func (s *service) httpGet(w http.ResponseWriter, r *http.Request) error {
 	if resp.Row.Absent {
 		status, body = http.StatusNotFound, apijson.Error(kv.NotFound(keys.User(req.Key)))
 	}
-	s.answer(w, status, body.Time("read_timestamp", resp.ReadTimestamp), resp.SizeVT(), release)
+	s.answer(w, status, body.Time("read_timestamp", resp.ReadTimestamp), release)
 	return nil
 }
 
@@ -175,7 +175,7 @@ func (s *service) httpTxn(w http.ResponseWriter, r *http.Request) error {
 	}
 	resp, release, err := s.txn(r.Context(), req)
 	if err == nil {
-		s.answer(w, http.StatusOK, apijson.TxnResult(resp), resp.SizeVT(), release)
+		s.answer(w, http.StatusOK, apijson.TxnResult(resp), release)
 	}
 	return err
 }

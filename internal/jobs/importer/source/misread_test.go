@@ -81,6 +81,7 @@ func TestCompressedFileOfNoBytesIsCutOff(t *testing.T) {
 	for _, name := range []string{"rows.jsonl.gz", "s3://b/rows.JSON.zst?endpoint=x", "rows.ndjson.bz2"} {
 		require.ErrorContains(t, format.Read(Input{Name: name}, strings.NewReader("")), "is cut off")
 	}
+	require.ErrorContains(t, format.Read(Input{Name: "rows.jsonl.zst"}, strings.NewReader("\x50\x2a\x4d\x18\x04\x00\x00\x00skip")), "is cut off")
 	require.NoError(t, format.Read(Input{Name: "rows.jsonl.gz"}, strings.NewReader(gzipped(""))))
 }
 

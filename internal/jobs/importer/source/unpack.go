@@ -27,10 +27,13 @@ func peek(r *bufio.Reader, n int) ([]byte, error) {
 	return start, err
 }
 
-// isSkippableFrame recognises what pzstd puts before each frame of data.
-func isSkippableFrame(magic []byte) bool {
+// skippableBytes returns the size of what pzstd puts before each frame of data, or zero if a file starts otherwise.
+func skippableBytes(magic []byte) int {
 	var frame zstd.Header
-	return frame.Decode(magic) == nil && frame.Skippable
+	if frame.Decode(magic) != nil || !frame.Skippable {
+		return 0
+	}
+	return frame.HeaderSize + int(frame.SkippableSize)
 }
 
 // decompress goes by the file's content. Its name only tells that a file of no bytes is cut off.
@@ -50,7 +53,11 @@ func decompress(name string, file io.Reader) (io.ReadCloser, error) {
 		return paddedGzip{member, buffered}, nil
 	case bzip2Start.Match(magic):
 		return io.NopCloser(bzip2.NewReader(buffered)), nil
-	case bytes.HasPrefix(magic, []byte("\x28\xb5\x2f\xfd")), isSkippableFrame(magic):
+	case bytes.HasPrefix(magic, []byte("\x28\xb5\x2f\xfd")), skippableBytes(magic) > 0:
+		// A frame of data must follow.
+		if _, err := buffered.Peek(skippableBytes(magic) + 1); errors.Is(err, io.EOF) {
+			return nil, io.ErrUnexpectedEOF
+		}
 		decoder, err := zstd.NewReader(buffered, zstd.WithDecoderMaxWindow(maxZstdWindow))
 		if err != nil {
 			return nil, err
