@@ -21,7 +21,13 @@ alone, where it may wait since it holds nothing, or lines up at its anchor again
 that page's lock. And a committed part waits for undecided ones that share its key, so an attempt could wait for an older one by way of it.
 Letting older attempts abort younger ones was considered, and dropped: each abort would cost a replicated bar.
 
-**Cost.** A second attempt takes one more round of replication. A younger part now yields to a first run's lock too. A function that hangs in its fourth
+Once it also split and imported, it found that a prepare whose caller had gone kept a lock that came to it meanwhile.
+
+**Result.** The 128 callers of bug 70 now take a median of 1.1 s and at most 1.4 s, on real processes. They make 120 calls a second and 4 callers make 204, so more
+callers do still lower the throughput of such transactions: each needs 3.7 runs, against 1.8.
+
+**Cost.** `bench hot` on three shared cores, three alternate runs: 3,340 to 3,780 interactive commits a second, against 3,180 to 3,750 before. At 3,000 a second their
+p99 was 33 to 45 ms, against 27 to 36; at 1,000 it was 14 to 15, against 33 to 53. A second attempt takes one more round of replication. A younger part now yields to a first run's lock too. A function that hangs in its fourth
 run can keep its locks for twice its longest run. Nodes of the last release ignore the new fields, and so may still wait for the timer during an upgrade.
 
 **Tests.** `test/sim/turns_test.go`, `store/turns_test.go`, `TestEveryShapeOfTrafficGetsThrough`.
