@@ -8,4 +8,4 @@ Found by the review of `replication` before this round, from the limits of P9.
 | All disks put back | A backup chain notices, and starts a new one (B10) | The cluster is, in every bit, one that was switched off at that moment. Only a witness outside can tell |
 | Resumed with its memory | Every heartbeat echoes the position that its sender has heard, and a store that is behind that sets itself aside | Until then it is a node that was paused, to itself and to a peer that heard no more of it. Doubting every pause would make a stall beside a dead node need an operator, and a restored clock shows no pause at all. A peer that is out of reach until the store's position has caught up cannot tell either |
 
-**Tests.** `TestTwoOldDisksLoseNothingThatTheThirdHas`, `TestStoreThatWentBackWithItsMemoryStops`, `TestBackupStartsAfreshOnceAllDisksArePutBack`.
+**Tests.** `TestTwoOldDisksAreNoticed`, which is expected to fail. Also `TestTwoOldDisksLoseNothingThatTheThirdHas`, `TestStoreThatWentBackWithItsMemoryStops`, `TestBackupStartsAfreshOnceAllDisksArePutBack`.

@@ -8,6 +8,7 @@ The check at apply asked only whether the right range was frozen at all.
 
 **Fix.** A replica absorbs only a neighbour that is frozen for this very merge, and otherwise asks its leader for a copy, as it does for damage. It keeps its log and its vote.
 
-**Why the simulator missed it.** Peers nearly always found its old disks out. It now also wipes the positions that a crashed peer had stored.
+**Why the simulator missed it.** Peers nearly always found its old disks out. It now also wipes the positions that a crashed peer had stored, but 1,800 seeds with that still did not
+reach this case.
 
 **Test.** `TestOldDiskAbsorbsNoStaleRows`.

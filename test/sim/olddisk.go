@@ -64,6 +64,32 @@ func (f fault) loseRecentWrites() {
 	})
 }
 
+// startOldDiskUnseen is the scene of hideOldDisk that surely puts writes at stake: two nodes go on alone, and then the others
+// start with an old disk of one of them, for long enough to elect.
+func (w *world) startOldDiskUnseen(d dice) {
+	if err := w.awaitHealth(); err != nil {
+		w.fail("no progress after the faults: %v", err)
+		return
+	}
+	machines := slices.Clone(w.machines)
+	d.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
+	knows, old := machines[0], machines[1]
+	w.logf("%s gets an old disk, and only %s can tell", old.address, knows.address)
+	for _, m := range machines[2:] {
+		m.crash()
+	}
+	copied := old.copyDisk(d)
+	time.Sleep(between(d, 3*time.Second, 7*time.Second))
+	knows.crash()
+	old.crash()
+	old.disk, old.mayRejoin = copied, true
+	for _, m := range machines[1:] {
+		m.start(0)
+	}
+	time.Sleep(between(d, 3*time.Second, 7*time.Second))
+	knows.start(0)
+}
+
 // hideOldDisk puts back a disk while few nodes or none can tell (R6). Around the moment of the copy, most others drop out,
 // so that writes rest on this disk and one more. Around the moment that it goes back, they trade places with those that
 // stayed. It runs alone in a healthy cluster, since another lost disk would take the last copy of some writes.

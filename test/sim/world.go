@@ -78,7 +78,9 @@ func Run(seed uint64, r Reporter, logLevel slog.Level) {
 	var running sync.WaitGroup
 	running.Go(func() { w.load.Run(ctx) })
 	w.injectFaults(d.fork())
-	if last := d.fork(); last.oneIn(2) {
+	if last := d.fork(); last.oneIn(3) {
+		w.startOldDiskUnseen(last)
+	} else if last.oneIn(2) {
 		w.hideOldDisk(last)
 	}
 	w.logf("all faults have ended")

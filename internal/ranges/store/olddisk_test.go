@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // requireWait checks that a key is not served, and that a store waits for store 1.
@@ -125,6 +126,27 @@ func TestTwoOldDisksLoseNothingThatTheThirdHas(t *testing.T) {
 		requireWait(c, 2)
 		c.Restart(1)
 		requireAcknowledged(c)
+	})
+}
+
+// P9: the write was on stores 1 and 2 alone.
+func TestTwoOldDisksAreNoticed(t *testing.T) {
+	if known.Issue(t, "Two old disks of one range can lose writes unnoticed") {
+		return
+	}
+	Run(t, 3, func(c *Cluster) {
+		c.Must(Put("k", "old"))
+		c.Crash(3)
+		first, second := c.CopyDisk(1), c.CopyDisk(2)
+		c.Must(Put("k", "acknowledged"))
+		first()
+		second()
+		for id := range wire.StoreID(3) {
+			c.Restart(id + 1)
+		}
+		if r, err := c.Do(Get("k", 0)); err == nil {
+			require.Equal(c.T, "acknowledged", Value(r))
+		}
 	})
 }
 
