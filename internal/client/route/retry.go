@@ -82,9 +82,10 @@ func (c *call) pause(ctx context.Context) bool {
 	return c.awaitRetry(ctx, r.retries.unserved, c.pass)
 }
 
-// noteFailover excuses the router's backlog if the holder is out of reach.
+// noteFailover excuses the router's backlog if the holder is out of reach. It opens no link to find out, since in a
+// large cluster a node keeps to its grid.
 func (c *call) noteFailover() {
-	if r := c.router; c.route.Holder != 0 && !r.backlog.failover.Load() && !r.reachable(c.route.Holder) {
+	if r := c.router; !r.backlog.failover.Load() && (*r.links.Load())[c.route.Holder] != nil && !r.reachable(c.route.Holder) {
 		r.backlog.failover.Store(true)
 	}
 }
