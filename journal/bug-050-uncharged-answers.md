@@ -9,7 +9,7 @@ the answer has been written; over gRPC, until its buffer is freed. A feed keeps 
 
 Limiting the number of gets in flight would have needed no second try, but calls to a range that is away would then have held up all others.
 
-**Test.** `answers_test.go`, `feeds_test.go` and `writer_test.go` in `test/guards`. The review's test of 200 transactions allowed `overloaded` within 30 s, which a busy machine
-missed with 3 GB to send. It now requires all to succeed, within five minutes.
+**Test.** `answers_test.go`, `feeds_test.go` and `writer_test.go` in `test/guards`. The test of 200 transactions first missed its 30 s on a busy machine: each was refused
+while the last one's answer was being written, and backed off. An answer now keeps its room until then, for a second at most.
 
 **Cost.** Over HTTP and gRPC, a value of over 16 KiB is read twice, and a get as of a time takes the slower path of other requests. So are large results of a transaction, from any client.

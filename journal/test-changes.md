@@ -148,3 +148,53 @@ This goes on from fb5fb21 in the same way, and covers the ledger workload's own 
 
 This review also added calls to the shared workload, so each seed now does other things than before. `--keep` excuses `damaged`, and only runs with that flag are affected.
 Those additions and the restored bound have had no second reader.
+
+## Since the second release
+
+This covers every line that an existing test lost or changed from 6de72b7 to 3712dbc, read from the diff, and the earlier changes that had
+no second reader. The reviews' failing tests were compared with the ones that were brought over, wherever a name or a body could be matched. About 55 could not, and were not judged.
+
+| Change | Verdict |
+|---|---|
+| The simulator hides an old disk at random instants, in place of one fixed scene (edf4d31, b51d0f7) | **Much looser, and restored** (3712dbc). With R6 taken out, 28 of seeds 1 to 100 failed before, and 2 after edf4d31. With the planted bug "a vote in doubt counts as any other", none of 80 failed, and 3 once peers also forget positions. The fixed scene is back in one run of three, and 24 of 80 now fail. Seven of those were cut off after 20 s of real time, and not looked into |
+| The simulator's operator abandons a node (edf4d31) | Right, by D2: only a node whose disk was emptied, that has no store yet, and that `status` names. Restarts, crashes and old disks get no help. It cannot tell whether `status` asked without need; `TestEmptyDiskRejoins` and the fault `disk-empty` have no operator, and do |
+| `disk-old-unseen` copies a paused or cleanly stopped disk, not a crashed one (edf4d31) | Right, since a crash beside a dead node now waits, and as strict: no operator helps, and the marker and the new life are still required. Read, not run |
+| `disk-lost-in-outage` is new (edf4d31) | It alone in the suite abandons, and only when asked. It also accepts a new life with no operator, without checking that the node had no replica. So only the server's test requires the wait |
+| `disk-full` lets no node exit (fdb2a69); four more faults of disks, and one more in the simulator | Stricter. Each seed now does other things |
+| Three planted bugs of the witness gave way to three of R6's new rule; three tests went with the witness, and `TestWhoVouchesForARestart` is rewritten (edf4d31) | Right: they demanded the rule that D2 rejects. All four planted bugs of R6 are caught |
+| Restarts beside a dead store are clean stops; three tests of the server and the runbook's drill abandon a node; a test of the commands starts both stopped nodes (edf4d31) | Right, by D2. The tests of the server and the drill first require that `status` asks. Rolling crashes, two crashes and a power cut must still need no operator |
+| The two tests of early claims abandon the dead store; the replica that skips a split is cut off, not crashed (edf4d31) | As strict. Their faults were planted before and after: 20 runs of 20 and 10 of 10 fail in both. In both, only the second test of claims catches its fault |
+| `TestUnvouchedReplicaAcknowledgesNothing` allows ballots, and sends an append itself (edf4d31) | Right: votes in doubt are part of the rule, and have their own planted bug. Its own is caught |
+| In `TestBackerWithholdsItsVote` the follower is cut off, not restarted (43d3cd4) | Right, and stricter than it had become: a restarted follower's vote is now in doubt, so it could not win even without the guard. No assertion changed, and the planted bug is caught |
+| The lineage is bounded only once checked (edf4d31) | Right: the old test demanded bug 9. An intact disk must still pass |
+| The server's old disk is copied while it runs, and its peer gets three ticks to store the position; the tests of floors flush before a crash; a refused `init` may give either message (edf4d31) | No assertion on data changed. The old disk that no peer can tell has its own test in the store |
+| The planted bug for U6 removed two guards (3c46678) | **Looser, and restored** (b51d0f7). With only the guard of the majority gone, the tests of empty directories passed. It now has its own test, which catches that |
+| The other planted bugs' edits fit the source again | Each is the same fault, by reading. None was removed |
+| `bubble.Test` replaces `synctest.Test` (4575141) | As strict without the race detector. With it, such tests run on one thread: it still sees unsynchronised access, but fewer interleavings |
+| `test/bulk` runs under the race detector again (2f459ca) | Stricter. The new `test/guards` does not |
+| The store's tests begin 15 simulated seconds later (080ef4e); those of ageing take a second for steady (c0cfbac) | Right: without the first they would force no snapshot, and D9 outdates the second. No assertion changed |
+| The tests of the import protocol keep the mender away (397c0fd) | Right: they have no job, so it would abort their imports. The model now also counts the staged rows |
+| An expiry's object is altered, not lost; its failure after marking a chain is `outcome_unknown` (0050772, 8560675) | As strict: the listing would find a lost object before the reading back that is under test. The cause must still be named |
+| Survivors that are out of step are cut, not refused (49b9aea) | Right: the old cases demanded bug 41. The exact plans are required, and the refusal without the cluster's own tables has its own test |
+| Compaction is held up by `ENOMEM`, not `EIO` (ee4625f); the test of a page's end became that of a collection's step (d5554a5) | As strict: `EIO` now means damage, which has its own test, and the page's end went with its code |
+| Two assertions on a waiting part moved to `TestOnlyYoungerPartsGiveWayToOneThatWaits` (694c7fc) | As strict: both are there, with more cases |
+| The console's timeline takes imports from the chain (4553681) | Right: the old source was part of bug 91. All three kinds of bar are still compared exactly |
+| Any one node of a fixture may be in its second life, not the third (cf53ac7) | Slightly looser for the first release's fixture. Its chains are now also expired and compacted, which is stricter |
+| The journal's index need not list the bugs' files (021e0ed; unlisted) | **Narrower**, and harmless: the index describes them in one line |
+| A forged refusal carries a node's headers; the blob mock sends an ETag; an empty `--certs-dir` is left out; new signatures | As strict: no assertion was lost |
+| The test of nine days waits two more minutes, and asks for a moment that is a day younger (fa4e79d) | **Looser** in time, in a test that is itself new: by its sleeps the collector has about 175 s, where it had about 100. No promise bounds that, and nothing may go early, as before. It fails if nothing collects. The one failure was not reproduced, so its cause rests on its author's reading |
+| The model of chains lets all paused jobs go after 5 s (0da45ea); a test of lost settings first has each node list them (f148d80) | Both tests are new, and no assertion changed. The first avoids its own deadlock. The second is **narrower**: it no longer covers a change that gossip has yet to spread |
+| Brought over: the tests of starvation run on simulated time, and the wide one has 60 callers on 30 ranges, not 200 on 100 | Smaller, but sufficient: the originals pass unchanged on three cores, the wide one in 12 s. Without its fix the new one failed, narrowly; it now counts attempts too |
+| Brought over: many large results may take 5 minutes, not 30 s, and none may be refused | Stricter for answers, **looser** in time. It passed in 7 s under the old limit. Since restored |
+| Brought over: large transactions have 90 s, not 40 s, and one must commit; unread answers are watched for 3 and 5 s, not 5 and 10, and a call must then succeed | They judge the nodes' memory, so the first is a longer load and the second a **shorter** one. Both gained an assertion |
+| Brought over: a head vouches for what is read only in a signed chain | **Narrower.** For chains of the two releases, `verify --expect` still passes beside added files, and only lists them as unproven. The manual says so |
+| Brought over: the tests of old engines, of many starts and of lost settings check the mechanism, not the whole scene; the lost learner's test abandons without asking `status` | **Narrower.** They require the refusal or the discovery that prevents the loss. The last no longer shows that `status` names the learner |
+| Brought over: the other tests of backups, `recover` and descriptors | As strict or stricter: most now require one outcome, where they allowed several |
+| The tests for bugs 6, 13 and 61 had not been seen to fail | Each fails with a key line taken out: three for 6, one for 13, two for 61. One gap: a node that never says that it is unvouched passes the tests of health, since only the judging of that word is tested |
+| The four restorations (219dec6) | Right. The 900 steps are now one draw in seven. The follower's limit is half again, on a link of half the rate, so the small run is easier than at first. A fresh cluster's capacity cannot excuse lasting harm |
+| The bounds on overload's memory (ad51386, 9630ff7); `--page-bytes` (15d02be) | Stricter; and the flag's default is the old size |
+| New calls in the shared workload, and `--keep` (458e1cf) | Stricter without the flag. With it, times are excused only beyond the retention, and something must have expired. But once a run is older than the retention, every call counts as one that may have met an expiry, so such a run says little about `damaged` |
+| The test of an earlier term's answer (6de72b7) | Stricter, by reading: it looks at Raft's own state |
+| The manual: a disk copied when its range had one replica is trusted | **Weaker than D2**, and not fixed. Such a copy, put back in a cluster that had grown to three and cut off from the others, gave an old value and acknowledged a write that was then lost. A test that is expected to fail now shows it |
+| The manual: other limits that stand in place of a fix | D2 holds only once a range's last node is upgraded. Two old disks, and putting back only some disks, may go unnoticed. A transaction may show in part after `recover`. Old chains stay unsigned. D9's hour is shorter where the history is, and most clocks ahead for 10 s are believed |
+| The manual: terms that became narrower | The oldest transaction is passed over when its deadline is near. `now` may wait after all clocks are set back. A job fails after five owners in a row end, for whatever reason. A feed's chosen start must be a whole millisecond. A proxy for the TypeScript client must pass on a header |

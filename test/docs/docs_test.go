@@ -26,19 +26,26 @@ func read(t *testing.T, name string) string {
 	return string(data)
 }
 
-func TestEveryTestThatAPageNamesExists(t *testing.T) {
-	exists := map[string]bool{}
+func testSources(t *testing.T) (sources []string) {
 	require.NoError(t, fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
 		if path == ".git" && entry.IsDir() {
 			return fs.SkipDir
 		}
 		if strings.HasSuffix(path, "_test.go") {
-			for _, match := range testFunc.FindAllStringSubmatch(read(t, path), -1) {
-				exists[match[1]] = true
-			}
+			sources = append(sources, read(t, path))
 		}
 		return err
 	}))
+	return sources
+}
+
+func TestEveryTestThatAPageNamesExists(t *testing.T) {
+	exists := map[string]bool{}
+	for _, source := range testSources(t) {
+		for _, match := range testFunc.FindAllStringSubmatch(source, -1) {
+			exists[match[1]] = true
+		}
+	}
 	pages, err := fs.Glob(root, "docs/*.md")
 	require.NoError(t, err)
 	for _, page := range pages {

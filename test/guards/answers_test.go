@@ -84,7 +84,7 @@ func TestManyTransactionsWithLargeResultsStayWithinTheCap(t *testing.T) {
 		c.putLarge(fmt.Sprint("k", i))
 		txn.Get(fmt.Append(nil, "k", i))
 	}
-	ctx := within(t, 5*time.Minute)
+	ctx := within(t, 30*time.Second)
 	var calls errgroup.Group
 	for range 200 {
 		calls.Go(func() error {
