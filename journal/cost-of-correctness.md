@@ -1,0 +1,28 @@
+# What the fixes since the second release cost
+
+`6de72b7` and `b6ffa1c` ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine. The commands are those of
+[machine size](../docs/performance.md#machine-size) and of [the hot key](../docs/performance.md), without its peers. Each cell has the runs in order.
+A few small fixes came after `b6ffa1c`, and were not timed. No run had a wrong answer or a failed request.
+
+| Machine size, 240,000 requests a second | `6de72b7` | `b6ffa1c` |
+|---|---|---|
+| Row operations per core-second | 38,135; 38,477; 39,800 | 40,454; 38,647; 39,610 |
+| Read p99 outside the faults, ms | 14.0; 10.3; 7.7 | 7.2; 8.6; 7.9 |
+| Transaction p99 outside the faults, ms | 75; 59; 42 | 38; 46; 44 |
+| Within the limits | No; no; yes | Yes; yes; yes |
+| Longest wait, s | 3.4; 4.0; 4.0 | 3.7; 3.7; 3.4 |
+| Seconds that count as faults | 17; 17; 17 | 27; 27; 24 |
+| The machine's wait for its host's cores, s | 35; 46; 7 | 8; 31; 13 |
+
+| One hot key | `6de72b7` | `b6ffa1c` |
+|---|---|---|
+| Interactive commits a second | 5,536; 5,024; 5,464 | 5,094; 5,145; 5,157 |
+| One-shot commits a second | 45,275; 40,386; 44,986 | 41,341; 62,374; 44,085 |
+| Commit p99 at 3,000 a second, ms | 7.9; 9.3; 9.2 | 9.4; 8.9; 9.7 |
+| Commit p99 at 6,000 a second, ms | 14.3; 16.2; 14.4 | 15.6; 15.7; 16.0 |
+
+No cost for a row operation shows, and no gain. The old program's two misses came with the most waiting for the host, and the p99s cover different seconds.
+The faults count for 10 s longer, probably because `/ready` now waits until a restarted node has caught up; that was not isolated.
+
+The main cost is availability: [ranges wait in more cases](../CHANGELOG.md#changed). Each bug's file has its own. On shared cores, the commit of an import
+of 3 M rows took 250 to 315 ms, against 43 to 50, since it now counts its rows.
