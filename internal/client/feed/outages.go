@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -28,7 +27,7 @@ func (f *reader) checkPosition(ctx context.Context, at hlc.Timestamp) error {
 	if !isPosition(at) || !keys.Users.Covers(f.Span) {
 		return nil
 	}
-	for try := 1; try <= outageTries; try++ {
+	for try := 1; ; try++ {
 		stores := f.router.Stores()
 		if len(stores) > 0 && f.askOutage(ctx, stores[int(at%hlc.Timestamp(len(stores)))], at).GetState() == wire.Outage_UP {
 			return nil
@@ -39,37 +38,55 @@ func (f *reader) checkPosition(ctx context.Context, at hlc.Timestamp) error {
 			asking.Go(func() { answers[i] = f.askOutage(ctx, id, at) })
 		}
 		asking.Wait()
-		if settled, err := judgeOutage(at, answers); settled {
+		// A follower waits out a doubt, as it does any outage.
+		if settled, err := judgeOutage(at, stores, answers); settled || try >= outageTries && (err == nil || !f.Follow) {
 			return err
 		}
 		if !backoff.Wait(ctx, try) {
 			return api.AsError(ctx.Err())
 		}
 	}
-	return nil
 }
 
-// judgeOutage takes each store's answer, or nil. It takes two stores to serve, so one may be silent or new, and more in a large cluster.
-func judgeOutage(at hlc.Timestamp, answers []*wire.Outage) (settled bool, _ error) {
-	var down int
+// judgeOutage takes each store's answer, or nil. Unless it is settled, the error is the one to give if no more stores answer.
+func judgeOutage(at hlc.Timestamp, stores []wire.StoreID, answers []*wire.Outage) (settled bool, _ error) {
+	var down, added int
+	var silent []uint32
+	var lastNode uint32
 	var end hlc.Timestamp
-	for _, answer := range answers {
+	for i, answer := range answers {
+		lastNode = max(lastNode, wire.NodeOf(stores[i]))
 		switch answer.GetState() {
 		case wire.Outage_UP:
 			return true, nil
 		case wire.Outage_DOWN:
 			down, end = down+1, max(end, answer.End)
+		case wire.Outage_NEW:
+			if wire.LifeOf(stores[i]) == 0 { // A later life stands for a store that may have served.
+				added++
+			}
 		default:
+			silent = append(silent, wire.NodeOf(stores[i]))
 		}
 	}
-	if n := len(answers); 2*down <= n || n-down > max(1, n/10) {
-		return !slices.Contains(answers, nil), nil
+	// Nodes that were added since did not serve, but they may have replaced some that did. Those have left gaps in the numbers.
+	lost := func(down int) bool { return noneServed(down, len(stores)) || noneServed(down, int(lastNode)-added) }
+	switch {
+	case lost(down):
+	case down > 0 && lost(down+len(silent)):
+		return false, api.Errorf(api.Code_UNAVAILABLE, "only the nodes %v can tell whether %s is from a history that the cluster has lost, and they do not "+
+			"answer: start or replace them. To go on unchecked, round it down to a millisecond", silent, hlc.Format(at))
+	default:
+		return len(silent) == 0, nil
 	}
 	err := api.Errorf(api.Code_NOT_COVERED, "no node was running at %s, as far as the disks know. If the cluster gave that timestamp, they have been "+
 		"put back, and writes are lost: build the consumer again from a scan. If you chose it, round it to a millisecond", hlc.Format(at))
 	err.Windows = []*api.Window{{Start: end, End: end}}
 	return true, err
 }
+
+// noneServed takes how many of n stores were down. It takes two to serve, so one may be unknown, and more in a large cluster.
+func noneServed(down, n int) bool { return 2*down > n && n-down <= max(1, n/10) }
 
 func (f *reader) askOutage(ctx context.Context, id wire.StoreID, at hlc.Timestamp) *wire.Outage {
 	ctx, cancel := context.WithCancel(ctx)
