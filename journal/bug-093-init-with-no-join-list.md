@@ -11,4 +11,4 @@ Admitted in [cluster identity](cluster-identity.md) before this round.
 **Limit.** A loopback address is exempt, since the shipped unit file and its documented `init` use one, and no other machine can have been its peer. Several nodes
 on one machine still need join lists for this protection.
 
-**Test.** `TestNodeWithNoJoinListFoundsNoClusterUnasked`.
+**Test.** `TestNodeWithNoJoinListFoundsNoClusterUnasked`. `TestLoopbackNodeWithNoJoinListFoundsNoSecondCluster` shows the limit, and is expected to fail.

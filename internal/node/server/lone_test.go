@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // U5: the rest of its cluster may be off, on other machines, and it has nobody to ask.
@@ -22,4 +23,24 @@ func TestNodeWithNoJoinListFoundsNoClusterUnasked(t *testing.T) {
 	c.Launch(0)
 	require.ErrorContains(t, c.Init(0), "--assume-new")
 	require.Zero(t, c.Node(0).Store())
+}
+
+func TestLoopbackNodeWithNoJoinListFoundsNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	if known.Issue(t, "On loopback, init can found a second cluster") {
+		return
+	}
+	alone := false
+	c := servertest.Start(t, 3, func(cfg *server.Config) {
+		if alone {
+			cfg.Join = nil
+		}
+	})
+	for i := range 3 {
+		c.Stop(i)
+	}
+	alone = true
+	c.Wipe(0)
+	c.Launch(0)
+	require.Error(t, c.Init(0), "the rest of its cluster is only off")
 }
