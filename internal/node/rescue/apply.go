@@ -47,6 +47,9 @@ func (p *Plan) Apply(ctx context.Context, disk vfs.FS, dir string) (err error) {
 		return err
 	}
 	s := share{Plan: p, store: store, now: hlc.Timestamp(time.Now().Add(hlc.MaxOffset).UnixNano())}
+	if err := p.saveLoss(disk, store.Loss); err != nil {
+		return err
+	}
 	if err := s.shutOutLost(disk); err != nil {
 		return err
 	}

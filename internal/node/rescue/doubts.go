@@ -12,14 +12,15 @@ import (
 // findDoubts says how far the loss reaches. Whatever a replica lacks lies above its floor (L6), unless it comes from one of
 // its parts. A part elsewhere is dropped if its anchor has lost the decision, which lay at or above its vote (X2).
 func (p *Plan) findDoubts(pieces []Change) {
-	lower := func(to hlc.Timestamp) { p.Whole = min(cmp.Or(p.Whole, to), to) }
+	p.inherit()
+	admitted := p.Admitted()
 	for _, c := range p.Changes {
 		if c.From != nil && keys.Users.Covers(c.Span) {
-			lower(max(c.From.Floor, 1))
+			p.lowerWhole(max(c.From.Floor, 1))
 		}
 	}
 	changed := func(key []byte) bool {
-		return slices.ContainsFunc(p.Changes, func(c Change) bool { return c.Span.Contains(key) })
+		return slices.ContainsFunc(admitted, func(c Change) bool { return c.Span.Contains(key) })
 	}
 	for _, piece := range pieces {
 		for _, part := range p.surveys[piece.Store].Parts {
@@ -28,7 +29,7 @@ func (p *Plan) findDoubts(pieces []Change) {
 			}
 			here := changed(piece.Span.Start)
 			if here || changed(part.Anchor) {
-				lower(part.Vote - 1)
+				p.lowerWhole(part.Vote - 1)
 			}
 			if !here && changed(part.Anchor) {
 				p.Doubts = append(p.Doubts, part)
@@ -43,5 +44,11 @@ func (p *Plan) findDoubts(pieces []Change) {
 		}
 	}
 	p.Imports = slices.Compact(slices.Sorted(slices.Values(p.Imports)))
-	slices.SortFunc(p.Doubts, func(a, b Part) int { return bytes.Compare(a.Writes[0], b.Writes[0]) })
+	order := func(a, b Part) int {
+		return cmp.Or(bytes.Compare(a.Writes[0], b.Writes[0]), cmp.Compare(a.Vote, b.Vote))
+	}
+	slices.SortFunc(p.Doubts, order)
+	p.Doubts = slices.CompactFunc(p.Doubts, func(a, b Part) bool { return order(a, b) == 0 })
 }
+
+func (p *Plan) lowerWhole(to hlc.Timestamp) { p.Whole = min(cmp.Or(p.Whole, to), to) }

@@ -42,6 +42,8 @@ type Plan struct {
 	best map[uint64]*Replica
 	// spent are the replicas that a change goes on from, or that are removed.
 	spent []*Replica
+	// earlier has the changes, stores and generations of the plans that this one completes.
+	earlier Loss
 }
 
 // Change makes one store the only holder of a range.

@@ -39,6 +39,8 @@ type Survey struct {
 	Parts []Part
 	// Commits has the timestamps of the imports that its replicas know to have committed.
 	Commits map[uint64]hlc.Timestamp
+	// Loss is that of the last plan that was applied to the store, in whole or in part.
+	Loss Loss `json:",omitzero"`
 
 	parts map[string]Part
 }
@@ -85,6 +87,9 @@ func take(disk vfs.FS, store *server.Stopped) (*Survey, error) {
 	s := &Survey{Version: surveyVersion, Cluster: store.Identity.Cluster, Store: store.Identity.Store, Commits: map[uint64]hlc.Timestamp{}, parts: map[string]Part{}}
 	known, err := member.Load(disk, store.Members)
 	if err != nil {
+		return nil, err
+	}
+	if s.Loss, err = loadLoss(disk, store.Loss); err != nil {
 		return nil, err
 	}
 	for _, m := range known.Members {

@@ -19,8 +19,8 @@ type Stopped struct {
 	Identity *wire.Identity
 	Engine   *mvcc.Engine
 	Log      *raftlog.Log
-	// Members is the path of the member table.
-	Members string
+	// Members is the path of the member table, and Loss that of the record of what a recovery gave up.
+	Members, Loss string
 
 	dir *datadir.Dir
 }
@@ -48,7 +48,7 @@ func OpenStopped(disk vfs.FS, dir string) (_ *Stopped, err error) {
 	if err != nil {
 		return nil, errors.Join(err, n.dir.Close())
 	}
-	stopped := &Stopped{Identity: identity, Engine: s.engine, Log: s.raft, Members: n.dir.Store().Members, dir: n.dir}
+	stopped := &Stopped{Identity: identity, Engine: s.engine, Log: s.raft, Members: n.dir.Store().Members, Loss: n.dir.Store().Loss, dir: n.dir}
 	if err := store.CheckFormat(s.engine); err != nil {
 		return nil, errors.Join(err, stopped.Close())
 	}

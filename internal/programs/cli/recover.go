@@ -114,7 +114,7 @@ func readPlan(files []string, lost []uint) (*rescue.Plan, error) {
 
 func (a *app) printPlan(plan *rescue.Plan) error {
 	t := a.table("RANGE", "FROM", "TO", "NODE", "KEEPS")
-	for _, c := range plan.Changes {
+	for _, c := range plan.Admitted() {
 		object, from, to := apijson.Object{}.With("id", c.ID), "(system)", ""
 		if keys.Users.Covers(c.Span) {
 			start, end := keys.Bare(c.Span.Start), keys.Bare(c.Span.End)

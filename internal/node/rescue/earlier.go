@@ -1,0 +1,114 @@
+package rescue
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/statefile"
+)
+
+const lossVersion = 1
+
+// Loss is what a plan admits to. A store keeps it from before its first change, since a range that has been rescued looks sound.
+type Loss struct {
+	Changes []Change
+	Whole   hlc.Timestamp `json:",string"`
+	Doubts  []Part
+	Imports []uint64
+	// Stores are the lost ones, and Generations those that the rescued ranges start with.
+	Stores      []wire.StoreID
+	Generations []uint64
+}
+
+func loadLoss(disk vfs.FS, path string) (loss Loss, _ error) {
+	content, err := statefile.Read(disk, path, lossVersion)
+	if errors.Is(err, fs.ErrNotExist) {
+		return loss, nil
+	} else if err != nil {
+		return loss, err
+	}
+	err = json.Unmarshal(content, &loss)
+	return loss, err
+}
+
+func (p *Plan) saveLoss(disk vfs.FS, path string) error {
+	loss := Loss{
+		Changes: p.Admitted(), Whole: p.Whole, Doubts: p.Doubts, Imports: p.Imports,
+		Stores: slices.Clone(p.earlier.Stores), Generations: append(slices.Clone(p.earlier.Generations), p.generation),
+	}
+	for d := range p.descriptors {
+		for _, peer := range d.Replicas {
+			if slices.Contains(p.lost, wire.NodeOf(peer.Store)) {
+				loss.Stores = append(loss.Stores, peer.Store)
+			}
+		}
+	}
+	loss.Stores = slices.Compact(slices.Sorted(slices.Values(loss.Stores)))
+	loss.Generations = slices.Compact(slices.Sorted(slices.Values(loss.Generations)))
+	content, _ := json.Marshal(loss) // It always has a JSON form.
+	return statefile.Write(disk, path, lossVersion, content)
+}
+
+// descriptors yields the last descriptor of every surveyed replica.
+func (p *Plan) descriptors(yield func(*wire.Descriptor) bool) {
+	for _, s := range p.surveys {
+		for _, r := range s.Replicas {
+			if !yield(r.Range()) {
+				return
+			}
+		}
+	}
+}
+
+// isOver reports whether no range still counts on a store of that loss, or is as its rescue left it.
+func (p *Plan) isOver(loss Loss) bool {
+	for d := range p.descriptors {
+		if slices.Contains(loss.Generations, d.Generation) ||
+			slices.ContainsFunc(loss.Stores, func(store wire.StoreID) bool { return d.ReplicaOn(store) != nil }) {
+			return false
+		}
+	}
+	return true
+}
+
+// inherit takes on the losses that earlier plans admitted, and that the cluster is not yet over.
+func (p *Plan) inherit() {
+	for _, store := range p.stores() {
+		if loss := p.surveys[store].Loss; !p.isOver(loss) {
+			if loss.Whole != 0 {
+				p.lowerWhole(loss.Whole)
+			}
+			p.Doubts, p.Imports = append(p.Doubts, loss.Doubts...), append(p.Imports, loss.Imports...)
+			p.earlier.Changes = append(p.earlier.Changes, loss.Changes...)
+			p.earlier.Stores = append(p.earlier.Stores, loss.Stores...)
+			p.earlier.Generations = append(p.earlier.Generations, loss.Generations...)
+		}
+	}
+}
+
+// Admitted returns, in key order, the changes of this plan and of the earlier ones that it completes.
+func (p *Plan) Admitted() []Change {
+	all := slices.Clone(p.Changes)
+	for _, c := range p.earlier.Changes {
+		if !slices.ContainsFunc(all, c.keepsAs) {
+			all = append(all, c)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Change) int { return bytes.Compare(a.Span.Start, b.Span.Start) })
+	return all
+}
+
+// keepsAs reports whether two changes keep the same writes of the same keys.
+func (c Change) keepsAs(other Change) bool {
+	if c.From == nil || other.From == nil {
+		return c.Span.Equal(other.Span) && c.From == other.From
+	}
+	return c.Span.Equal(other.Span) && c.From.Written == other.From.Written
+}

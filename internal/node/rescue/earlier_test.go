@@ -1,0 +1,44 @@
+package rescue_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/node/rescue"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+)
+
+func TestALaterPlanAdmitsTheSameLossUntilTheClusterIsOverIt(t *testing.T) {
+	c := start(t, 3)
+	c.put(key(1), "kept")
+	plan := func() *rescue.Plan {
+		return must(rescue.NewPlan([]*rescue.Survey{must(rescue.Take(c.Disk(0), servertest.Dir))}, []uint32{2, 3}))
+	}
+	for i := range 3 {
+		c.Stop(i)
+	}
+	first := plan()
+	require.NotZero(t, first.Whole)
+	require.NoError(t, first.Apply(c.ctx, c.Disk(0), servertest.Dir))
+	for range 2 {
+		c.Crash(0)
+		again := plan()
+		require.Equal(t, first.Whole, again.Whole)
+		require.Empty(t, again.Changes)
+		require.Len(t, again.Admitted(), len(first.Changes))
+		require.NoError(t, again.Apply(c.ctx, c.Disk(0), servertest.Dir))
+	}
+
+	c.Wipe(1)
+	c.Wipe(2)
+	for i := range 3 {
+		c.Restart(i)
+	}
+	c.awaitHealth()
+	c.put(key(1), "later")
+	for i := range 3 {
+		c.Stop(i)
+	}
+	require.Greater(t, plan().Whole, first.Whole)
+}
