@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -24,6 +25,8 @@ const (
 	slackShare = 4
 	// With less than this free, a flush would only fill the disk.
 	flushBytes = 4 << 20
+	// A segment is ended early only once no side file has come for so long, which lets followers fetch the last ones.
+	sideFileRest = 3 * time.Second
 )
 
 // NeedsCut reports whether Cut would drop enough segments, or else the disk is so short of space that the engine should
@@ -34,10 +37,12 @@ func (l *Log) NeedsCut() bool {
 	usage, err := l.opts.FS.GetDiskUsage(l.opts.Dir)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.mayEndSegment = false
 	switch l.keepBytes, l.mostBytes = uint64(l.opts.KeepBytes), mostGrowth*uint64(l.opts.KeepBytes); {
 	case err != nil || usage.UsedBytes == 0:
 	case usage.AvailBytes < shortBytes:
 		l.keepBytes, l.mostBytes = 0, 0
+		l.mayEndSegment = usage.AvailBytes > 2*uint64(l.opts.SegmentBytes)
 		return usage.AvailBytes > flushBytes || l.surplus(0) > 0
 	default:
 		l.keepBytes, l.mostBytes = min(l.keepBytes, usage.AvailBytes/freeShare), min(l.mostBytes, usage.AvailBytes/freeShare)
@@ -68,6 +73,11 @@ func (l *Log) Cut(flushed map[GroupID]uint64) error {
 	l.cutting <- struct{}{}
 	defer func() { <-l.cutting }()
 
+	select {
+	case <-l.endSegmentIfDue():
+	case <-l.stopped:
+		return errStopped()
+	}
 	l.mu.Lock()
 	n, wanted := l.planCut()
 	segments := slices.Clone(l.segments)
@@ -91,6 +101,24 @@ func (l *Log) Cut(flushed map[GroupID]uint64) error {
 		return errStopped()
 	}
 	return errors.Join(l.disk.removeSegments(segments[:n]), l.removeSideFiles(segments[n].address))
+}
+
+// endSegmentIfDue begins a new segment if a disk that is short of space has side files in the log's only one. They go
+// only with their segment, and the writes that would fill it may be refused for the very room that they take.
+// The channel closes when the log is ready to be cut.
+func (l *Log) endSegmentIfDue() <-chan struct{} {
+	done := make(chan struct{})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed || !l.mayEndSegment || len(l.segments) > 1 || len(l.contents.sideFiles) == 0 || time.Since(l.lastSideFile) < sideFileRest {
+		close(done)
+		return done
+	}
+	l.tail.current = nil
+	f := l.tail.open(l.opts.SegmentBytes)
+	f.beginsSegment, l.tail.forced = true, f.position
+	l.await(func() { close(done) })
+	return done
 }
 
 // A carrying says what a group needs so that the log below some address can go.

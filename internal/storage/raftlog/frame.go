@@ -19,6 +19,9 @@ const (
 // A frame is the records of one sync, behind a header. No frame is written until the one before it
 // is synced, so a frame on disk proves that all earlier ones were durable.
 type frame struct {
+	// beginsSegment puts it in a new segment, even if the last has room.
+	beginsSegment bool
+
 	position uint64
 	// address is the frame's offset in the concatenation of all frames since Open's first segment.
 	address uint64

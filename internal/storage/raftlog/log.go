@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -99,6 +100,9 @@ type Log struct {
 	// keepBytes is KeepBytes, and mostBytes how far the log may grow for wants. Both are less while the disk is short of space.
 	keepBytes, mostBytes uint64
 	wants                []Want
+	// mayEndSegment is whether the disk is short of space, yet has enough to begin a segment early.
+	mayEndSegment bool
+	lastSideFile  time.Time // when the newest was begun
 }
 
 // A waiter is a callback due once the log is synced up to a position.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -74,6 +75,7 @@ func (l *Log) detach(f *frame, entries []*raftpb.Entry) []*raftpb.Entry {
 		written := a.written
 		l.sideWriters.Go(func() { written <- l.disk.writeSideFile(a.name, content) })
 		f.sideFiles, l.contents.fresh[a.name] = append(f.sideFiles, a), a
+		l.lastSideFile = time.Now()
 		entries = slices.Clone(entries)
 		entries[i] = a.stub(e)
 	}

@@ -5,10 +5,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 // withSideFiles puts all that follows the first head bytes of an entry in a side file.
@@ -56,4 +59,47 @@ func TestSideFilesCountTowardWhatIsKeptAndRead(t *testing.T) {
 
 	require.NoError(t, l.Cut(map[GroupID]uint64{one: math.MaxUint64}))
 	require.Len(t, sideFilesIn(t, fs), 1)
+}
+
+// withFree is a disk that always has so many bytes free.
+type withFree struct {
+	vfs.FS
+	bytes uint64
+}
+
+func (fs withFree) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: fs.bytes, UsedBytes: 1 << 30}, nil
+}
+
+func TestShortDiskGetsBackTheLastSegmentsSideFiles(t *testing.T) {
+	for free, left := range map[uint64]int{shortBytes - 1: 1, shortBytes: 3} {
+		bubble.Test(t, func(t *testing.T) {
+			fs := vfs.NewCrashableMem()
+			l := open(t, withSideFiles(tiny(withFree{fs, free}), 1))
+			cut := func(flushed uint64) {
+				if l.NeedsCut() {
+					require.NoError(t, l.Cut(map[GroupID]uint64{one: flushed}))
+				}
+			}
+			last := entry(3, 1, 100)
+			commit(l, Write{Group: l.Group(one), Entries: []*raftpb.Entry{entry(1, 1, 100), entry(2, 1, 100), last}})
+			cut(2)
+			require.Len(t, sideFilesIn(t, fs), 3, "followers may still be fetching them")
+
+			time.Sleep(time.Minute)
+			cut(2)
+			require.Len(t, sideFilesIn(t, fs), left)
+			require.Len(t, segmentFiles(t, fs), 1)
+			recovered := all(t, open(t, tiny(crash(fs))).Group(one))
+			require.Len(t, recovered, left)
+			require.Equal(t, last.Data, recovered[left-1].Data)
+
+			time.Sleep(time.Minute)
+			cut(3)
+			position := l.Position()
+			time.Sleep(time.Minute)
+			cut(3)
+			require.Equal(t, position, l.Position(), "a log with nothing to give back is left alone")
+		})
+	}
 }

@@ -77,7 +77,7 @@ func (l *Log) drain(due *[]waiter) error {
 
 // commit makes one frame durable.
 func (l *Log) commit(f *frame) error {
-	if s := l.active(); f.address-s.address+s.sideFileBytes >= uint64(l.opts.SegmentBytes) {
+	if s := l.active(); f.beginsSegment || f.address-s.address+s.sideFileBytes >= uint64(l.opts.SegmentBytes) {
 		if err := l.roll(f.position, f.address); err != nil {
 			return err
 		}
