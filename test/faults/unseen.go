@@ -87,6 +87,7 @@ func (s *strike) copyInUse(m *member) error {
 // diskLostInOutage brings a node back from a power cut with no disk. Its ranges must wait until the operator gives that up.
 func (s *strike) diskLostInOutage() error {
 	return s.loseDisk(func(m *member, reborn func(context.Context) error) error {
+		voted := slices.ContainsFunc(s.ranges(), func(r waybill.Range) bool { return slices.Contains(r.Replicas, m.id) })
 		others := slices.DeleteFunc(slices.Clone(s.members), func(other *member) bool { return other == m })
 		if err := errors.Join(killTogether(others...), os.RemoveAll(m.store), startAll(s.members...)); err != nil {
 			return err
@@ -97,7 +98,10 @@ func (s *strike) diskLostInOutage() error {
 				s.logf("abandoning %v", m)
 				return s.operator.Abandon(ctx, m.id)
 			}
-			return reborn(ctx) // It may have had no replica.
+			if voted {
+				return fmt.Errorf("U6: %v had replicas, and no operator is asked for: %q", m, status.Problems)
+			}
+			return reborn(ctx)
 		})
 	})
 }

@@ -41,3 +41,21 @@ func TestCopyFromBeforeTheClusterGrewServesNothingOld(t *testing.T) {
 		require.Error(t, err, "it read %q", row.Value)
 	})
 }
+
+// The copy cannot ask its original, and the peers go over to it.
+func TestOriginalStopsOnceItsCopyHasTakenOver(t *testing.T) {
+	if known.Issue(t, "A node whose copy took over while it was cut off keeps running") {
+		return
+	}
+	onStage(t, 3, func(s stage) {
+		original, twin := s.node(3), s.addMachine()
+		open := s.network.block(s.pathsOf(original))
+		time.Sleep(5 * time.Second)
+		twin.disk = original.copyDisk(s.dice)
+		twin.start(0)
+		require.NoError(t, await(twin.process.node.Ready))
+		open()
+		time.Sleep(30 * time.Second)
+		require.Zero(t, original.process.node.Store(), "both run as node 3")
+	})
+}

@@ -133,6 +133,14 @@ func nextLife(known *wire.Registration, req *wire.JoinRequest) (wire.StoreID, er
 	return wire.NewStoreID(number, life+1), nil
 }
 
+// UnacceptedError says that a store may not record its address yet.
+type UnacceptedError struct {
+	// Registered is the address that stands.
+	Registered string
+}
+
+func (*UnacceptedError) Error() string { return "no other node has checked this one's disk yet" }
+
 // Register records where a running store listens, so that an empty disk there is recognised. It changes nothing
 // unless a peer has accepted the store, which may otherwise be a copy at another node's address.
 func Register(ctx context.Context, db *kv.DB, store wire.StoreID, address string, accepted func() bool) error {
@@ -151,7 +159,7 @@ func Register(ctx context.Context, db *kv.DB, store wire.StoreID, address string
 			next.Nonce = old.Nonce
 		}
 		if old != nil && !accepted() {
-			return api.Errorf(api.Code_UNAVAILABLE, "no other node has checked this one's disk yet")
+			return &UnacceptedError{old.Address}
 		}
 		return r.write(old, next)
 	})

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"slices"
 
 	"github.com/tallowmere/waybill/api"
@@ -17,11 +18,18 @@ func (n *Node) checkNoTwin(identity *wire.Identity) error {
 	if i < 0 {
 		return nil
 	}
-	for _, s := range enrol.Dial(n.cfg.dial).Identify(n.ctx, n.others([]string{saved.Members[i].Address})) {
-		if s.GetCluster() == identity.Cluster && s.GetStore() == identity.Store {
-			return api.Errorf(api.Code_REFUSED, "the store in %s is a copy of node %d's, which is running at %s: use an empty store directory, "+
-				"which fills up from the other nodes", n.cfg.Dir, wire.NodeOf(identity.Store), s.Address)
-		}
+	return n.cfg.checkNotRunningAt(n.ctx, identity, saved.Members[i].Address, n.standing.Load().nonce)
+}
+
+func (cfg *Config) checkNotRunningAt(ctx context.Context, identity *wire.Identity, address string, ownNonce uint64) error {
+	if address == cfg.Advertise {
+		return nil
+	}
+	// With another spelling of its own address, a running store would find itself.
+	s := enrol.Dial(cfg.dial).Identify(ctx, []string{address})[0]
+	if s.GetCluster() == identity.Cluster && s.GetStore() == identity.Store && s.GetNonce() != ownNonce {
+		return api.Errorf(api.Code_REFUSED, "the store in %s is a copy of node %d's, which is running at %s: use an empty store directory, "+
+			"which fills up from the other nodes", cfg.Dir, wire.NodeOf(identity.Store), s.Address)
 	}
 	return nil
 }

@@ -2,7 +2,9 @@ package server_test
 
 import (
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -57,4 +59,25 @@ func TestEmptyDiskIsRecognisedAtAnAddressThatWasBorrowed(t *testing.T) {
 	c.Wipe(2)
 	c.Restart(2)
 	require.Equal(t, wire.NewStoreID(3, 1), c.Node(2).Store())
+}
+
+// A node has moved with a copy of its directory, and the machine that it left boots again.
+func TestStoreThatWasLeftBehindByAMoveExits(t *testing.T) {
+	c := start(t, 3)
+	c.put("v")
+	moved := c.Add()
+	c.Stop(2)
+	c.SetDisk(moved, c.CopyDisk(2))
+	c.Restart(moved)
+	c.awaitHealthy()
+	c.Launch(2)
+	eventually(t, func(t *assert.CollectT) { require.Zero(t, c.Node(2).Store()) })
+	select {
+	case <-c.Node(2).Done():
+		require.ErrorContains(t, c.AwaitExit(2), "which is running at "+c.Endpoints()[moved])
+	case <-time.After(time.Second):
+		require.Error(t, c.Node(2).Ready(), "a heartbeat has reached it first, and it has retired")
+	}
+	c.awaitHealthy()
+	c.requireServedBy(2, "v")
 }

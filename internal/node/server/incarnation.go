@@ -56,6 +56,9 @@ type incarnation struct {
 	stale     chan struct{}
 	markStale func()
 	faults    faults
+	// twin gets the reason to exit if another process runs the same store, and nonce tells this one from that.
+	twin  chan error
+	nonce uint64
 	// registered is closed once the cluster's table of nodes has this one's address.
 	registered chan struct{}
 	// fullStores lists the live stores whose disks are nearly full.
@@ -67,6 +70,7 @@ type incarnation struct {
 func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	inc := &incarnation{
 		cfg: &n.cfg, identity: identity, log: n.cfg.Logger.With("node", wire.NodeOf(identity.Store)),
+		twin: make(chan error, 1), nonce: n.standing.Load().nonce,
 		stale: make(chan struct{}), registered: make(chan struct{}), admission: admission.NewController(n.cfg.Limits.Admission),
 	}
 	inc.markStale, inc.faults.stopped = sync.OnceFunc(func() { close(inc.stale) }), make(chan error, 1)
@@ -183,6 +187,13 @@ func (inc *incarnation) register(ctx context.Context) {
 		if err == nil {
 			close(inc.registered)
 			return
+		}
+		// The peers' verdict goes to the address that they know, so a store that a move has left behind must look there.
+		if unaccepted, ok := errors.AsType[*enrol.UnacceptedError](err); ok {
+			if twin := inc.cfg.checkNotRunningAt(ctx, inc.identity, unaccepted.Registered, inc.nonce); twin != nil {
+				inc.twin <- twin
+				return
+			}
 		}
 		if ctx.Err() == nil {
 			inc.log.Warn("cannot record this node's address", "error", err)

@@ -187,6 +187,8 @@ func (n *Node) serve(inc *incarnation) error {
 			req.reply <- initReply{err: hasCluster("this node", inc.identity.Cluster)}
 		case err := <-inc.faults.stopped:
 			return n.reopen(inc, err)
+		case err := <-inc.twin:
+			return err
 		case <-inc.stale:
 			return n.retire(inc)
 		case <-inc.members.Retired():
