@@ -198,3 +198,6 @@ no second reader. The reviews' failing tests were compared with the ones that we
 | The manual: a disk copied when its range had one replica is trusted | **Weaker than D2**, and not fixed. Such a copy, put back in a cluster that had grown to three and cut off from the others, gave an old value and acknowledged a write that was then lost. A test that is expected to fail now shows it |
 | The manual: other limits that stand in place of a fix | D2 holds only once a range's last node is upgraded. Two old disks, and putting back only some disks, may go unnoticed. A transaction may show in part after `recover`. Old chains stay unsigned. D9's hour is shorter where the history is, and most clocks ahead for 10 s are believed |
 | The manual: terms that became narrower | The oldest transaction is passed over when its deadline is near. `now` may wait after all clocks are set back. A job fails after five owners in a row end, for whatever reason. A feed's chosen start must be a whole millisecond. A proxy for the TypeScript client must pass on a header |
+
+After that review, two more tests that forge an import's vote with no job behind it were given a mender that stays away, as those of the protocol were. One had
+failed once on a busy machine, and hangs if the mender runs every 20 ms. No assertion changed. That, and the pause after a failed call in the simulator's crowds, have had no second reader.

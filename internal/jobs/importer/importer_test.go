@@ -262,7 +262,8 @@ func TestHeldImportTakesOneDecision(t *testing.T) {
 
 // I4: the first import is stopped just short of its commit, so the second ingests before the key exists.
 func TestKeyThatAppearsBeforeTheCommitFailsTheImportAtItsLine(t *testing.T) {
-	e := start(t, 1)
+	// No job drives these steps, so the mender would take them back.
+	e := start(t, 1, func(cfg *server.Config) { cfg.Limits.Ingest.MendEvery = time.Hour })
 	first, err := e.db.ImportFiles(e.ctx, []string{e.file("first.csv", "key,value\nb,first")}, waybill.ImportOptions{Hold: true})
 	require.NoError(t, err)
 	step := func(step wire.ImportStep_Step, at uint64) uint64 {

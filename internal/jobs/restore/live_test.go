@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob/s3test"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/node/server"
 )
 
 // requireChainMatchesCluster compares what the chain and the cluster itself say of each time.
@@ -42,7 +44,8 @@ func (c *cluster) requireChainMatchesCluster(times ...waybill.Timestamp) {
 // B1: the ranges have voted before the backup picks its end, and the status table is set only after that.
 func TestCommitRecordedAfterTheLinksEndStillCounts(t *testing.T) {
 	t.Parallel()
-	c := start(t, 1, s3test.Start(t))
+	// No job drives these votes, so the mender would take them back.
+	c := start(t, 1, s3test.Start(t), func(cfg *server.Config) { cfg.Limits.Ingest.MendEvery = time.Hour })
 	c.split("m/")
 	c.backUp()
 	c.write(numbered("a/", 50, 1, "exported while the import's range waits"))
