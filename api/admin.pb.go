@@ -207,9 +207,13 @@ type Node struct {
 	// What is wrong with the node's disk, if it is damaged or cannot be written. disk_slow is then set too.
 	DiskFault string `protobuf:"bytes,50,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
 	// Its store is damaged, and it may be about to give that up. No other node does so meanwhile.
-	GivingUp      bool `protobuf:"varint,51,opt,name=giving_up,json=givingUp,proto3" json:"giving_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GivingUp bool `protobuf:"varint,51,opt,name=giving_up,json=givingUp,proto3" json:"giving_up,omitempty"`
+	// The addresses of its join list that must answer before it serves the ranges that only it has, after a restart.
+	AwaitedAddresses []string `protobuf:"bytes,60,rep,name=awaited_addresses,json=awaitedAddresses,proto3" json:"awaited_addresses,omitempty"`
+	// The earlier stores that it has set aside, if they take more of its disk than is left.
+	AsidesInTheWay []string `protobuf:"bytes,61,rep,name=asides_in_the_way,json=asidesInTheWay,proto3" json:"asides_in_the_way,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -429,6 +433,20 @@ func (x *Node) GetGivingUp() bool {
 		return x.GivingUp
 	}
 	return false
+}
+
+func (x *Node) GetAwaitedAddresses() []string {
+	if x != nil {
+		return x.AwaitedAddresses
+	}
+	return nil
+}
+
+func (x *Node) GetAsidesInTheWay() []string {
+	if x != nil {
+		return x.AsidesInTheWay
+	}
+	return nil
 }
 
 type ListNodesRequest struct {
@@ -1593,7 +1611,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\xbb\a\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\x93\b\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1624,7 +1642,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0ewaits_for_time\x18+ \x01(\x06R\fwaitsForTime\x12\x1d\n" +
 	"\n" +
 	"disk_fault\x182 \x01(\tR\tdiskFault\x12\x1b\n" +
-	"\tgiving_up\x183 \x01(\bR\bgivingUp\x1aW\n" +
+	"\tgiving_up\x183 \x01(\bR\bgivingUp\x12+\n" +
+	"\x11awaited_addresses\x18< \x03(\tR\x10awaitedAddresses\x12)\n" +
+	"\x11asides_in_the_way\x18= \x03(\tR\x0easidesInTheWay\x1aW\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x06R\aexpires\x12\x16\n" +

@@ -859,7 +859,9 @@ type JoinResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	// The whole member table.
-	Table         *Gossip `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	Table *Gossip `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	// The previous store was never abandoned, and each of its ranges was served without it. So the others have all that it committed.
+	PreviousSpare bool `protobuf:"varint,3,opt,name=previous_spare,json=previousSpare,proto3" json:"previous_spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +908,13 @@ func (x *JoinResponse) GetTable() *Gossip {
 		return x.Table
 	}
 	return nil
+}
+
+func (x *JoinResponse) GetPreviousSpare() bool {
+	if x != nil {
+		return x.PreviousSpare
+	}
+	return false
 }
 
 // Registration is a node's row in the cluster's own table of nodes.
@@ -985,6 +994,10 @@ type Identity struct {
 	Store   uint32                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
 	// The store was found to be out of date or superseded, and must never run again.
 	Retired bool `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
+	// With retired: another copy of the store was found running as this node, so this one never asks for its next life.
+	Displaced bool `protobuf:"varint,4,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	// If not zero, aside-N holds this node's last life, which had no write that the other nodes lacked.
+	SpareAside uint32 `protobuf:"varint,5,opt,name=spare_aside,json=spareAside,proto3" json:"spare_aside,omitempty"`
 	// While the store is being migrated, the format that it has reached.
 	MigratingFrom uint32 `protobuf:"varint,10,opt,name=migrating_from,json=migratingFrom,proto3" json:"migrating_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1040,6 +1053,20 @@ func (x *Identity) GetRetired() bool {
 		return x.Retired
 	}
 	return false
+}
+
+func (x *Identity) GetDisplaced() bool {
+	if x != nil {
+		return x.Displaced
+	}
+	return false
+}
+
+func (x *Identity) GetSpareAside() uint32 {
+	if x != nil {
+		return x.SpareAside
+	}
+	return 0
 }
 
 func (x *Identity) GetMigratingFrom() uint32 {
@@ -1124,19 +1151,23 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x1a\n" +
 	"\bprevious\x18\x03 \x01(\rR\bprevious\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\x06R\x05nonceJ\x04\b\x01\x10\x02\"P\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonceJ\x04\b\x01\x10\x02\"w\n" +
 	"\fJoinResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12*\n" +
-	"\x05table\x18\x02 \x01(\v2\x14.waybill.wire.GossipR\x05table\"n\n" +
+	"\x05table\x18\x02 \x01(\v2\x14.waybill.wire.GossipR\x05table\x12%\n" +
+	"\x0eprevious_spare\x18\x03 \x01(\bR\rpreviousSpare\"n\n" +
 	"\fRegistration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"{\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"\xba\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x18\n" +
-	"\aretired\x18\x03 \x01(\bR\aretired\x12%\n" +
+	"\aretired\x18\x03 \x01(\bR\aretired\x12\x1c\n" +
+	"\tdisplaced\x18\x04 \x01(\bR\tdisplaced\x12\x1f\n" +
+	"\vspare_aside\x18\x05 \x01(\rR\n" +
+	"spareAside\x12%\n" +
 	"\x0emigrating_from\x18\n" +
 	" \x01(\rR\rmigratingFrom2A\n" +
 	"\aMembers\x126\n" +

@@ -208,7 +208,9 @@ type Ack struct {
 	// The sender's node has taken a later life, so the sender must stop for good.
 	Superseded bool `protobuf:"varint,1,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// The receiver has room for a snapshot, or has taken in more of it. Further Acks follow.
-	Proceed       bool `protobuf:"varint,2,opt,name=proceed,proto3" json:"proceed,omitempty"`
+	Proceed bool `protobuf:"varint,2,opt,name=proceed,proto3" json:"proceed,omitempty"`
+	// As in a Heartbeat. This one reaches the process that opened the stream, whoever has its address.
+	Echo          *LogPosition `protobuf:"bytes,3,opt,name=echo,proto3" json:"echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *Ack) GetProceed() bool {
 	return false
 }
 
+func (x *Ack) GetEcho() *LogPosition {
+	if x != nil {
+		return x.Echo
+	}
+	return nil
+}
+
 var File_api_wire_peer_proto protoreflect.FileDescriptor
 
 const file_api_wire_peer_proto_rawDesc = "" +
@@ -279,12 +288,13 @@ const file_api_wire_peer_proto_rawDesc = "" +
 	"\x06header\x18\b \x01(\v2\x1c.waybill.wire.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05chunk\x18\t \x01(\fR\x05chunk\x12\x10\n" +
 	"\x03end\x18\n" +
-	" \x01(\bR\x03end\"?\n" +
+	" \x01(\bR\x03end\"n\n" +
 	"\x03Ack\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x01 \x01(\bR\n" +
 	"superseded\x12\x18\n" +
-	"\aproceed\x18\x02 \x01(\bR\aproceedB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\aproceed\x18\x02 \x01(\bR\aproceed\x12-\n" +
+	"\x04echo\x18\x03 \x01(\v2\x19.waybill.wire.LogPositionR\x04echoB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_peer_proto_rawDescOnce sync.Once
@@ -306,17 +316,19 @@ var file_api_wire_peer_proto_goTypes = []any{
 	(*RangeMessage)(nil),   // 3: waybill.wire.RangeMessage
 	(*Heartbeat)(nil),      // 4: waybill.wire.Heartbeat
 	(*SnapshotHeader)(nil), // 5: waybill.wire.SnapshotHeader
+	(*LogPosition)(nil),    // 6: waybill.wire.LogPosition
 }
 var file_api_wire_peer_proto_depIdxs = []int32{
 	0, // 0: waybill.wire.PeerBatch.hello:type_name -> waybill.wire.Hello
 	3, // 1: waybill.wire.PeerBatch.messages:type_name -> waybill.wire.RangeMessage
 	4, // 2: waybill.wire.PeerBatch.heartbeats:type_name -> waybill.wire.Heartbeat
 	5, // 3: waybill.wire.PeerBatch.header:type_name -> waybill.wire.SnapshotHeader
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: waybill.wire.Ack.echo:type_name -> waybill.wire.LogPosition
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_peer_proto_init() }
