@@ -1,11 +1,15 @@
 package rpc
 
 import (
+	"context"
+	"io"
 	"net"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/test/bubble"
@@ -23,4 +27,23 @@ func TestAnswerIsFreedOnceWhenItsConnectionEnds(t *testing.T) {
 		buffers.Free()
 		require.Equal(t, 1, freed)
 	})
+}
+
+type failingReader struct {
+	messageReader
+	err error
+}
+
+func (r failingReader) Read(int) (mem.BufferSlice, error) { return nil, r.err }
+
+func TestOnlyARequestThatEndsEarlyIsInvalid(t *testing.T) {
+	for cause, code := range map[error]api.Code{
+		status.FromContextError(context.DeadlineExceeded).Err(): api.Code_UNAVAILABLE,
+		status.FromContextError(context.Canceled).Err():         api.Code_UNAVAILABLE,
+		io.ErrUnexpectedEOF: api.Code_INVALID,
+		io.EOF:              api.Code_INVALID,
+	} {
+		_, err := Unread{Size: 1, stream: failingReader{err: cause}}.ReadSmall()
+		require.True(t, api.HasCode(err, code), "%v gave %v", cause, err)
+	}
 }

@@ -88,7 +88,11 @@ func (u Unread) fill(piece []byte) error {
 	return nil
 }
 
+// unreadable blames the request only if it ends early. Any other failure is its call's or its connection's.
 func unreadable(err error) error {
+	if !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return api.Errorf(api.Code_UNAVAILABLE, "reading the request: %v", err)
+	}
 	return api.Errorf(api.Code_INVALID, "reading the request: %v", err)
 }
 
