@@ -10,6 +10,9 @@ import (
 // A transfer is judged by its pace in each paceTime. It is too slow if it would not end within transferTime.
 const paceTime, transferTime = 2 * time.Second, 10 * time.Second
 
+// A whole connection gives way only if it is too slow so many times running, since either end may merely have stalled.
+const connectionLapses = 3
+
 // ErrTooSlow is the error of a transfer that has had to give way.
 var ErrTooSlow = api.Errorf(api.Code_OVERLOADED, "the caller is too slow, and others wait for the memory that it holds; try again")
 
@@ -20,6 +23,8 @@ type Transfer struct {
 	left, moved int
 	timer       *time.Timer // nil once it has ended
 	gaveWay     bool
+	// lapses counts the times running that it was too slow, of which it is forgiven some.
+	lapses, forgiven int
 	// lately, unless nil, returns what has crossed since it was last called.
 	lately func() int
 }
@@ -50,9 +55,12 @@ func watch(size int, othersWait func() bool, giveWay func()) *Transfer {
 		if t.lately != nil {
 			t.moved = t.lately()
 		}
-		switch slow := t.moved*int(transferTime/paceTime) < max(t.left, 1); {
+		if t.lapses++; t.moved*int(transferTime/paceTime) >= max(t.left, 1) {
+			t.lapses = 0
+		}
+		switch {
 		case t.timer == nil:
-		case slow && othersWait():
+		case t.lapses > t.forgiven && othersWait():
 			t.gaveWay = true
 			giveWay()
 		default:
@@ -78,6 +86,7 @@ func (t *Transfer) Follow(count func() int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	last := count()
+	t.forgiven = connectionLapses - 1
 	t.lately = func() int {
 		before := last
 		last = count()
