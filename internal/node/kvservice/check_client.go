@@ -1,6 +1,8 @@
 package kvservice
 
 import (
+	"cmp"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -12,6 +14,10 @@ var errNodesOnly = api.Errorf(api.Code_PERMISSION_DENIED, "clients may only read
 
 // check refuses what the stream's router may not ask for.
 func (st *stream) check(req *wire.Request) error {
+	return cmp.Or(st.checkRole(req), st.checkSize(req))
+}
+
+func (st *stream) checkRole(req *wire.Request) error {
 	switch role := st.conn.Role(); {
 	case role < auth.Write:
 		return checkForReader(req)

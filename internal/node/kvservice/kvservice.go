@@ -178,7 +178,13 @@ func (s *Server) submit(req *wire.Request, waited time.Duration, to submitter, d
 	if s.meter != nil {
 		done = s.meter.Watch(req, waited, done)
 	}
-	switch done = heldToRoom(req, done); {
+	if done = heldToRoom(req, done); !s.setAsideForResults(req, waited, done) {
+		s.dispatch(req, waited, to, done)
+	}
+}
+
+func (s *Server) dispatch(req *wire.Request, waited time.Duration, to submitter, done func(*wire.Response)) {
+	switch {
 	case req.Expired(waited):
 		probeAbandoned.Hit()
 		done(&wire.Response{Error: errExpired})

@@ -1,7 +1,6 @@
 package kvservice
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -187,7 +186,7 @@ func (st *stream) serve(req *wire.Request, waited time.Duration, to submitter) {
 		resp.Contended = resp.Contended || req.Urgent && req.Prepare != nil
 		st.respond(id, read, held, resp)
 	}
-	if err := cmp.Or(st.check(req), st.checkSize(req)); err != nil {
+	if err := st.check(req); err != nil {
 		done(wire.Failure(err))
 		return
 	}

@@ -3,6 +3,7 @@ package kvservice
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -20,6 +21,10 @@ const (
 	waitingShare = 4
 	// bytesPerRow weighs a transaction of few, large rows.
 	bytesPerRow = 128
+	// The results of each stage's transactions may have this part of the budget's bytes, before they are copied.
+	resultsShare = 8
+	// Only a caller that is still there sends its transaction again after this wait, so the queue holds few that nobody wants.
+	resultsPatience = 2 * time.Second
 )
 
 var errNoTurn = api.Errorf(api.Code_OVERLOADED, "the node has no room for another large transaction now")
@@ -27,12 +32,14 @@ var errNoTurn = api.Errorf(api.Code_OVERLOADED, "the node has no room for anothe
 type turns struct {
 	waiting *semaphore.Weighted
 	stages  [wire.Stages]*semaphore.Weighted
+	results [wire.Stages]*semaphore.Weighted
 }
 
 func (t *turns) init(budget *admission.Controller) {
 	t.waiting = semaphore.NewWeighted(budget.Limit().Bytes / waitingShare)
 	for stage := range t.stages {
 		t.stages[stage] = semaphore.NewWeighted(budget.Limit().Rows)
+		t.results[stage] = semaphore.NewWeighted(budget.Limit().Bytes / resultsShare)
 	}
 }
 
@@ -75,9 +82,6 @@ func (st *stream) serveInTurn(encoded []byte, txn wire.PeekedTxn, waiting share)
 	if err = req.UnmarshalVT(encoded); err == nil {
 		err = st.check(req)
 	}
-	if err == nil && txn.Stage != wire.Forwarded {
-		err = st.checkSize(req)
-	}
 	held := st.shareOf(req)
 	s.admission.Charge(admission.Finishing, held.finishingCost())
 	waiting.release(s.admission)
@@ -93,4 +97,32 @@ func (st *stream) serveInTurn(encoded []byte, txn wire.PeekedTxn, waiting share)
 	default:
 		s.Submit(req, done)
 	}
+}
+
+// setAsideForResults has a transaction wait for a turn if its results may be large, however small it is itself. The
+// node that it came through has room for its answer, but many nodes may send one, and each forgets a caller that leaves.
+func (s *Server) setAsideForResults(req *wire.Request, waited time.Duration, done func(*wire.Response)) bool {
+	txn, stage := req.Commit.GetTxn(), wire.Whole
+	if txn == nil || req.Commit.Attempt != nil {
+		txn, stage = req.Prepare.GetTxn(), wire.Part
+	}
+	if txn.GetRoom() <= admission.SmallAnswer {
+		return false
+	}
+	turns, weight, arrived := s.turns.results[stage], min(int64(txn.Room), s.admission.Limit().Bytes/resultsShare), s.mono()
+	if !s.tasks.Go(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, resultsPatience)
+		defer cancel()
+		if turns.Acquire(ctx, weight) != nil {
+			done(wire.Failure(errNoTurn))
+			return
+		}
+		s.dispatch(req, waited+s.mono()-arrived, s.store.Submit, func(resp *wire.Response) {
+			turns.Release(weight)
+			done(resp)
+		})
+	}) {
+		done(wire.Failure(errNotServing))
+	}
+	return true
 }

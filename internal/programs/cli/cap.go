@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"math"
+	"runtime"
 	"runtime/debug"
 	"syscall"
 
@@ -33,9 +35,19 @@ func memoryCap() int64 {
 
 // fromDataLimit reads `ulimit -d`. That also counts memory which was never touched or has been given back.
 func fromDataLimit() (uint64, error) {
-	var limit syscall.Rlimit
-	err := syscall.Getrlimit(syscall.RLIMIT_DATA, &limit)
-	return limit.Cur / 4 * 3, err
+	var data, stack syscall.Rlimit
+	err := errors.Join(syscall.Getrlimit(syscall.RLIMIT_DATA, &data), syscall.Getrlimit(syscall.RLIMIT_STACK, &stack))
+	return capWithin(data.Cur, stack.Cur, runtime.NumCPU()), err
+}
+
+// capWithin returns the part of a limit on data that a node can use. The C library maps each thread a whole stack.
+func capWithin(data, stack uint64, cores int) uint64 {
+	const spareThreads, unlimitedStack = 8, 2 << 20
+	if stack >= math.MaxInt64 {
+		stack = unlimitedStack
+	}
+	stacks := min(uint64(cores+spareThreads)*stack, data/2)
+	return min(data/4*3, data/8*7-stacks)
 }
 
 func defaultCacheBytes() uint64 { return uint64(min(server.DefaultCacheBytes, memoryCap()/cacheShare)) }
