@@ -363,7 +363,7 @@ func (x *Order) GetLastNode() uint32 {
 	return 0
 }
 
-// Member is what a node says of itself. Only that node changes it.
+// Member is what a node says of itself. Only that node changes it, but for went_back.
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -394,7 +394,12 @@ type Member struct {
 	// What is wrong with the node's disk, if it is damaged or cannot be written. disk_slow is then set too.
 	DiskFault string `protobuf:"bytes,40,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
 	// The newest protocol version that the node's program speaks.
-	Protocol      uint32 `protobuf:"varint,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	Protocol uint32 `protobuf:"varint,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// Where the store's log ended in its last few incarnations and, last, where it was in the present one at runs_at.
+	Runs   []*LogPosition `protobuf:"bytes,50,rep,name=runs,proto3" json:"runs,omitempty"`
+	RunsAt uint64         `protobuf:"fixed64,51,opt,name=runs_at,json=runsAt,proto3" json:"runs_at,omitempty"`
+	// If not zero, the store's disk was found to have been put back before this time. Any node may raise it.
+	WentBack      uint64 `protobuf:"fixed64,52,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +563,27 @@ func (x *Member) GetDiskFault() string {
 func (x *Member) GetProtocol() uint32 {
 	if x != nil {
 		return x.Protocol
+	}
+	return 0
+}
+
+func (x *Member) GetRuns() []*LogPosition {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *Member) GetRunsAt() uint64 {
+	if x != nil {
+		return x.RunsAt
+	}
+	return 0
+}
+
+func (x *Member) GetWentBack() uint64 {
+	if x != nil {
+		return x.WentBack
 	}
 	return 0
 }
@@ -1080,7 +1106,7 @@ var File_api_wire_member_proto protoreflect.FileDescriptor
 
 const file_api_wire_member_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/wire/member.proto\x12\fwaybill.wire\"$\n" +
+	"\x15api/wire/member.proto\x12\fwaybill.wire\x1a\x17api/wire/liveness.proto\"$\n" +
 	"\fGaugeRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\";\n" +
 	"\rGaugeResponse\x12\x14\n" +
@@ -1103,7 +1129,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\x10\n" +
 	"\fDECOMMISSION\x10\x02\x12\v\n" +
-	"\aREMOVED\x10\x03\"\xf0\x04\n" +
+	"\aREMOVED\x10\x03\"\xd5\x05\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x15\n" +
@@ -1126,7 +1152,10 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\tdisk_slow\x18\x11 \x01(\bR\bdiskSlow\x12\x1d\n" +
 	"\n" +
 	"disk_fault\x18( \x01(\tR\tdiskFault\x12\x1a\n" +
-	"\bprotocol\x18\x1e \x01(\rR\bprotocol\"!\n" +
+	"\bprotocol\x18\x1e \x01(\rR\bprotocol\x12-\n" +
+	"\x04runs\x182 \x03(\v2\x19.waybill.wire.LogPositionR\x04runs\x12\x17\n" +
+	"\aruns_at\x183 \x01(\x06R\x06runsAt\x12\x1b\n" +
+	"\twent_back\x184 \x01(\x06R\bwentBack\"!\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
@@ -1208,28 +1237,30 @@ var file_api_wire_member_proto_goTypes = []any{
 	(*Registration)(nil),     // 12: waybill.wire.Registration
 	(*Identity)(nil),         // 13: waybill.wire.Identity
 	nil,                      // 14: waybill.wire.Policy.SettingsEntry
+	(*LogPosition)(nil),      // 15: waybill.wire.LogPosition
 }
 var file_api_wire_member_proto_depIdxs = []int32{
 	14, // 0: waybill.wire.Policy.settings:type_name -> waybill.wire.Policy.SettingsEntry
 	5,  // 1: waybill.wire.Policy.orders:type_name -> waybill.wire.Order
 	0,  // 2: waybill.wire.Order.kind:type_name -> waybill.wire.Order.Kind
 	1,  // 3: waybill.wire.Member.state:type_name -> waybill.wire.Member.State
-	6,  // 4: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
-	4,  // 5: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
-	7,  // 6: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
-	7,  // 7: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
-	8,  // 8: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
-	10, // 9: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
-	2,  // 10: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
-	7,  // 11: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
-	9,  // 12: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
-	11, // 13: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
-	3,  // 14: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	15, // 4: waybill.wire.Member.runs:type_name -> waybill.wire.LogPosition
+	6,  // 5: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
+	4,  // 6: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
+	7,  // 7: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
+	7,  // 8: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
+	8,  // 9: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
+	10, // 10: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
+	2,  // 11: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
+	7,  // 12: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
+	9,  // 13: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
+	11, // 14: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
+	3,  // 15: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_member_proto_init() }
@@ -1237,6 +1268,7 @@ func file_api_wire_member_proto_init() {
 	if File_api_wire_member_proto != nil {
 		return
 	}
+	file_api_wire_liveness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
