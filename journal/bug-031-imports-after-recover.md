@@ -21,6 +21,6 @@ for existing keys was never applied.
 **Cost.** Each commit scans its staged rows once, and asks each range twice more. On one node and four shared cores, the commit of 3 M held rows
 took 250 to 315 ms in three runs, against 43 to 50 ms with `6de72b7`. Staging them took about 3 s. A job that changed owner and fails before it has begun to ingest waits for all ranges.
 
-**Limit.** A range whose disks were all put back does not know it. Nothing hangs there, but if it missed the whole of an import whose job has ended, nothing asks.
+A range whose disks were put back while other nodes went on counts as recovered too: see [bug 38](bug-038-audits-after-lost-history.md), also for the limit.
 
 **Tests.** `recovered_test.go` in `internal/jobs/restore`; `missingRow` and `lostDecision` in `TestProtocol`.

@@ -29,6 +29,11 @@ var outcomeBugs = []bug{
 		storeTests, "TestKeysWithAPreparedWriteAreNotIdle",
 	},
 	{
+		"F4", "a range whose disks were put back does not count as recovered",
+		[]edit{{"internal/ranges/holder/events.go", "unrecorded := c.recordLoss()", "unrecorded := false"}},
+		"./internal/jobs/restore", "TestLossOfSomeRangesDisksIsTold",
+	},
+	{
 		"I5", "nothing stands in for a forgotten fence",
 		[]edit{{"internal/ranges/command/imports.go", "s.ImportsForgotten = max(s.ImportsForgotten, imp.Decided, imp.Timestamp)", ""}},
 		"./internal/jobs/ingest", "TestBeginIsRefusedAfterItsFenceIsForgotten",

@@ -28,6 +28,8 @@ const (
 	tenure          = time.Minute
 	exchangeTimeout = 2 * time.Second
 	savePause       = 250 * time.Millisecond
+	// saveEvery is how much a crash can make a node forget of how far the others had come (F4).
+	saveEvery = 5 * time.Second
 )
 
 // Config is what gossip needs.
@@ -207,7 +209,7 @@ func (g *Gossip) keepSaved(ctx context.Context) {
 			g.cfg.Logger.Warn("cannot save the member table", "error", err)
 		}
 		wait(ctx, savePause, nil)
-		wait(ctx, tenure, changed)
+		wait(ctx, saveEvery, changed)
 	}
 }
 

@@ -1,5 +1,5 @@
 // Package member keeps each node's view of who is in the cluster, and of its policy.
-// Everything in it is a hint that arrives by gossip: no safety rule rests on it.
+// Everything in it is a hint that arrives by gossip: no safety rule rests on it, though it is a witness to disks that were put back.
 //
 // A node alone writes its own record, and raises its version as a sign of life. Of two records of
 // one node, that of the later life wins, and then the higher version. Table holds the records and
@@ -14,9 +14,11 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
 
@@ -28,10 +30,15 @@ const never = math.MaxUint32 * time.Millisecond
 // Table is one node's view of the members. It is safe for concurrent use. The messages that it
 // returns are shared and must not be changed.
 type Table struct {
+	// Now reads the node's clock. It may be replaced before the table is used.
+	Now func() hlc.Timestamp
+
 	cluster    uint64
 	self       wire.StoreID
 	session    uint64
 	superseded chan struct{}
+	// putBacks counts the times that a record's WentBack has risen.
+	putBacks atomic.Uint64
 
 	mu             sync.RWMutex
 	nodes          map[uint32]*entry
@@ -51,6 +58,7 @@ type entry struct {
 // NewTable returns a table that holds only this node's own record.
 func NewTable(cluster uint64, self *wire.Member) *Table {
 	t := &Table{
+		Now:        hlc.NewClock(time.Now).Now,
 		cluster:    cluster,
 		self:       self.Store,
 		session:    rand.Uint64() | 1,
@@ -183,7 +191,7 @@ func (t *Table) announce() {
 // differs reports whether two records of a node differ in more than their load.
 func differs(a, b *wire.Member) bool {
 	return a.Store != b.Store || a.Address != b.Address || a.Zone != b.Zone || a.State != b.State || a.DiskFull != b.DiskFull ||
-		a.DiskSlow != b.DiskSlow || a.Protocol != b.Protocol
+		a.DiskSlow != b.DiskSlow || a.Protocol != b.Protocol || a.WentBack != b.WentBack || incarnation(a) != incarnation(b)
 }
 
 func (t *Table) put(m *wire.Member, age time.Duration) {
@@ -197,6 +205,9 @@ func (t *Table) put(m *wire.Member, age time.Duration) {
 	}
 	old := *e
 	*e = entry{m, time.Now().Add(-age), t.sequence}
+	if m.WentBack > old.record.GetWentBack() {
+		t.putBacks.Add(1)
+	}
 	if old.record == nil || differs(old.record, m) || (!t.live(&old) && t.live(e)) {
 		t.announce()
 	}
@@ -224,6 +235,9 @@ func (t *Table) Merge(news *wire.Gossip) {
 	t.setPolicy(news.Policy)
 	for _, m := range news.Members {
 		known := t.nodes[wire.NodeOf(m.Store)]
+		if known != nil && known.record.Store == m.Store {
+			m = t.compareRuns(known, m)
+		}
 		switch {
 		case known != nil && !newer(m, known.record):
 		case m.Store == t.self:

@@ -15,14 +15,6 @@ import (
 func TestFeedIsToldThatAllDisksWerePutBack(t *testing.T) {
 	t.Parallel()
 	c := start(t, 3, blobtest.NewMemory().Faulty)
-	resume := func(since waybill.Timestamp) (resolved waybill.Timestamp, _ error) {
-		for event, err := range c.db.Changes(c.patience(), waybill.Span{}, since, 0) {
-			if resolved = event.Resolved; err != nil {
-				return 0, err
-			}
-		}
-		return resolved, nil
-	}
 	ctx, cancel := context.WithCancel(c.patience())
 	defer cancel()
 	seen, ended := make(chan struct{}), make(chan error, 1)
@@ -45,18 +37,18 @@ func TestFeedIsToldThatAllDisksWerePutBack(t *testing.T) {
 	case err := <-ended:
 		require.NoError(t, err, "a restart loses nothing")
 	}
-	lost, err := resume(kept)
+	lost, err := c.resume(kept)
 	require.NoError(t, err)
 
 	c.putBack(saved)
 	require.ErrorIs(t, <-ended, waybill.ErrNotCovered)
 	for range 2 {
-		_, err = resume(lost | 1)
+		_, err = c.resume(lost | 1)
 		require.ErrorIs(t, err, waybill.ErrNotCovered)
 		c.coldCopy()
 	}
 	for _, since := range []waybill.Timestamp{kept, lost - lost%waybill.Timestamp(time.Millisecond), c.now("").at} {
-		_, err = resume(since)
+		_, err = c.resume(since)
 		require.NoError(t, err)
 	}
 }

@@ -2,43 +2,106 @@ package restore_test
 
 import (
 	"maps"
+	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/base/crashfs"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
 	"github.com/tallowmere/waybill/test/known"
 )
 
-// putBackUsers loses an import with the disks of users' ranges, while the cluster's own tables go on. It returns the
-// import's commit timestamp.
-func putBackUsers(t *testing.T) (*cluster, waybill.JobID, waybill.Timestamp) {
-	c := apart(t)
-	saved := c.coldCopy()
-	maps.DeleteFunc(saved.disks, func(i int, _ *crashfs.FS) bool { return i < 3 })
-	id := c.hold(state{"m": "lost"})
-	at, err := c.db.CommitImport(t.Context(), id)
-	require.NoError(t, err)
-	c.putBack(saved)
-	require.Empty(t, c.scan(""))
-	return c, id, at
+// resume reads a feed up to the present, and returns its new position.
+func (c *cluster) resume(since waybill.Timestamp) (resolved waybill.Timestamp, _ error) {
+	for event, err := range c.db.Changes(c.patience(), waybill.Span{}, since, 0) {
+		if resolved = event.Resolved; err != nil {
+			return 0, err
+		}
+	}
+	return resolved, nil
 }
 
+// ofUsers keeps the copies of the nodes that have users' ranges.
+func ofUsers(saved copies) copies {
+	maps.DeleteFunc(saved.disks, func(i int, _ *crashfs.FS) bool { return i < 3 })
+	return saved
+}
+
+// F4, here and below.
 func TestLossOfSomeRangesDisksIsTold(t *testing.T) {
-	if known.Issue(t, "Putting back only some nodes' disks goes unnoticed by feeds and imports") {
+	c := apart(t)
+	kept := c.now("").at
+	saved := ofUsers(c.coldCopy())
+	id := c.hold(state{"m": "lost"})
+	_, err := c.db.CommitImport(t.Context(), id)
+	require.NoError(t, err)
+	lost, err := c.resume(kept)
+	require.NoError(t, err, "a restart loses nothing")
+
+	c.putBack(saved)
+	require.Empty(t, c.scan(""))
+	_, err = c.resume(lost)
+	require.ErrorIs(t, err, waybill.ErrNotCovered)
+	require.ErrorIs(t, c.awaitState(id, waybill.JobFailed).Err, waybill.ErrOutcomeUnknown)
+
+	rebuilt := c.now("").at
+	c.coldCopy()
+	_, err = c.resume(lost)
+	require.ErrorIs(t, err, waybill.ErrNotCovered)
+	_, err = c.resume(rebuilt)
+	require.NoError(t, err)
+}
+
+// The test plays a node that went on, and that comes back only after a follower has resumed.
+func TestFollowerIsToldOnceANodeThatRemembersIsBack(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3, blobtest.NewMemory().Faulty)
+	saved := c.coldCopy()
+	remembered, err := member.Load(c.Disk(0), servertest.Dir+"/data/members")
+	require.NoError(t, err)
+	c.putBack(saved)
+
+	witness := sync.OnceFunc(func() {
+		conn, err := rpc.Dial(c.Endpoints()[0], rpc.Options{})
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = wire.NewMembersClient(conn).Exchange(t.Context(), remembered)
+		require.NoError(t, err)
+	})
+	resumed := false
+	for _, err = range c.db.Follow(c.patience(), waybill.Span{}, 0) {
+		resumed = resumed || err == nil
+		witness()
+	}
+	require.True(t, resumed)
+	require.ErrorIs(t, err, waybill.ErrNotCovered)
+}
+
+func TestFeedIsToldOfAWriteThatWasLostMomentsAfterTheCopy(t *testing.T) {
+	if known.Issue(t, "Writes that are lost within seconds of a copy of running disks go unnoticed") {
 		return
 	}
-	c, id, at := putBackUsers(t)
-	var refusal error
-	for _, err := range c.db.Changes(c.patience(), waybill.Span{}, at|1, 0) {
-		refusal = err
+	t.Parallel()
+	c := start(t, 1, blobtest.NewMemory().Faulty)
+	var saved copies
+	var lost waybill.Timestamp
+	for quick := false; !quick; {
+		kept, began := c.now("").at, time.Now()
+		saved = c.copyDisks(0)
+		c.write(state{"m": began.String()})
+		var err error
+		lost, err = c.resume(kept)
+		require.NoError(t, err)
+		quick = time.Since(began) < time.Second
 	}
-	assert.ErrorIs(t, refusal, waybill.ErrNotCovered)
-	require.Eventually(t, func() bool {
-		job, err := c.db.Job(c.patience(), id)
-		return err == nil && job.State == waybill.JobFailed
-	}, 5*time.Second, 100*time.Millisecond)
+	c.putBack(saved)
+	_, err := c.resume(lost)
+	require.ErrorIs(t, err, waybill.ErrNotCovered)
 }

@@ -80,6 +80,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 		return nil, err
 	}
 	inc.members = member.NewTable(identity.Cluster, &wire.Member{Store: identity.Store, Address: n.cfg.Advertise, Zone: n.cfg.Zone, Protocol: n.cfg.Protocol.Newest})
+	inc.members.Now = n.clock.Trusted
 	if inc.members.Merge(saved); inc.members.Removed(identity.Store) {
 		return nil, enrol.Decommissioned(wire.NodeOf(identity.Store))
 	}
@@ -130,6 +131,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		ID: self, Engine: inc.storage.engine, Log: inc.storage.raft, Clock: n.clock, Liveness: inc.liveness,
 		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal,
 		DiskFull:  func(store wire.StoreID) bool { return inc.diskFull(store) || network.DiskFull(store) },
+		LostUntil: inc.members.LostUntil,
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned,
 	})
 	if err != nil {

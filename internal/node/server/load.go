@@ -60,7 +60,9 @@ func (inc *incarnation) publish() {
 	if inc.diskFull(inc.identity.Store) != now.DiskFull {
 		inc.log.Warn("the disk crossed its limit", "full", now.DiskFull, "used", now.DiskUsedBytes, "total", now.DiskTotalBytes)
 	}
+	runs := inc.liveness.Runs()
 	inc.members.Update(func(m *wire.Member) {
+		m.Runs, m.RunsAt = runs, inc.members.Now()
 		m.ClockBad, m.DiskSlow, m.DiskFault = now.ClockBad, now.DiskSlow, now.DiskFault
 		m.DiskUsedBytes, m.DiskTotalBytes, m.DiskFull = now.DiskUsedBytes, now.DiskTotalBytes, now.DiskFull
 	})
@@ -86,7 +88,13 @@ func (inc *incarnation) diskFull(store wire.StoreID) bool {
 func (inc *incarnation) keepPublishing(ctx context.Context) {
 	look := time.NewTimer(inc.untilNextLook())
 	defer look.Stop()
+	var putBacks uint64
 	for changed := inc.members.Changed(); ; {
+		if n := inc.members.PutBacks(); n != putBacks {
+			putBacks = n
+			inc.log.Warn("some nodes' disks have been put back to older copies", "nodes", inc.members.WentBack())
+			inc.store.WakeAll()
+		}
 		select {
 		case <-look.C:
 			inc.publish()

@@ -35,6 +35,7 @@ func (h *Holder) Tick(followers Followers) (tasks []Task, due time.Duration) {
 	if c.stopped {
 		return nil, mono
 	}
+	unrecorded := c.recordLoss()
 	if c.pause == nil && now >= c.start && !c.state.Range.Settled() && c.covered(mono, c.highWater.Next(now)) {
 		h.reshaper.finishReplicaChange(mono)
 	}
@@ -43,7 +44,7 @@ func (h *Holder) Tick(followers Followers) (tasks []Task, due time.Duration) {
 	}
 	c.txns.Queue.Sweep(mono)
 	switch due = c.log.nextTick(mono); {
-	case !c.txns.Room.Empty() || !c.state.Range.Settled() || c.state.Merge != nil || c.frozen:
+	case unrecorded || !c.txns.Room.Empty() || !c.state.Range.Settled() || c.state.Merge != nil || c.frozen:
 		due = mono
 	case due == 0 && (!c.txns.Queue.Empty() || !c.txns.Intents.Empty()):
 		due = mono + upkeepTime

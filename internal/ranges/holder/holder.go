@@ -39,6 +39,8 @@ type Env struct {
 	// Heard reports whether another store has answered a heartbeat lately.
 	Heard    func(wire.StoreID) bool
 	DiskFull func(wire.StoreID) bool
+	// LostUntil, if set, returns the time before which a range may have lost history with its replicas' disks, or zero.
+	LostUntil func(*wire.Descriptor) hlc.Timestamp
 	// Horizon says before when transactions must have been born for their outcomes to be gone.
 	Horizon *atomic.Uint64
 	// PageBytes and PageScanned bound the work of one scan, export or clear.

@@ -31,14 +31,15 @@ func (s *Store) maintain() {
 	for {
 		select {
 		case <-s.cfg.Liveness.Changed():
-			s.wakeAll()
+			s.WakeAll()
 		case <-s.ctx.Done():
 			return
 		}
 	}
 }
 
-func (s *Store) wakeAll() {
+// WakeAll has every replica look again at what it knows of other stores.
+func (s *Store) WakeAll() {
 	for _, l := range s.loops {
 		if !l.waking.Swap(true) {
 			l.post(event{run: l.wakeAll})

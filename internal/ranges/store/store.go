@@ -51,7 +51,9 @@ type Config struct {
 	Cluster  Cluster
 	// DiskFull reports whether a store, this one or another, has no room for more rows.
 	DiskFull func(wire.StoreID) bool
-	Logger   *slog.Logger
+	// LostUntil, if set, returns the time before which a range may have lost history with its replicas' disks, or zero.
+	LostUntil func(*wire.Descriptor) hlc.Timestamp
+	Logger    *slog.Logger
 	// Fatal is told of a failure that leaves the store's state in doubt, after which the store does
 	// nothing more. It must not block. The default is to panic.
 	Fatal func(error)
@@ -107,7 +109,7 @@ func Open(cfg Config) (*Store, error) {
 	s.index.init(cfg.ID, cfg.Liveness.Want)
 	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, LonelyAudits: rate.NewLimiter(1, 8), CatchUps: replica.NewCatchUps(), Env: holder.Env{
 		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.Heard, DiskFull: cfg.DiskFull, Horizon: &s.horizon.at,
-		PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
+		LostUntil: cfg.LostUntil, PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
 	for range min(max(cores.Available()/4, 1), maxLoops) {
 		s.loops = append(s.loops, newLoop(s))

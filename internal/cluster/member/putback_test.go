@@ -1,0 +1,86 @@
+package member
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+// runs takes a count of starts, the incarnation's random part and a position for each run.
+func runs(each ...[3]uint64) (list []*wire.LogPosition) {
+	for _, run := range each {
+		list = append(list, &wire.LogPosition{Incarnation: run[0]<<32 | run[1], Position: run[2]})
+	}
+	return list
+}
+
+func tableAt(now *hlc.Timestamp) *Table {
+	table := NewTable(1, &wire.Member{Store: 9})
+	table.Now = func() hlc.Timestamp { return *now }
+	return table
+}
+
+// F4, here and below.
+func TestTwoRecordsShowADiskThatWasPutBackWhicheverComesFirst(t *testing.T) {
+	type run = [3]uint64
+	before := runs(run{1, 7, 10}, run{2, 7, 50})
+	for name, test := range map[string]struct {
+		after   []*wire.LogPosition
+		putBack bool
+	}{
+		"went on":                     {runs(run{1, 7, 10}, run{2, 7, 60}), false},
+		"restarted":                   {runs(run{1, 7, 10}, run{2, 7, 50}, run{3, 8, 51}), false},
+		"restarted too often to tell": {runs(run{5, 7, 70}, run{6, 8, 71}), false},
+		"runs an older release":       {nil, false},
+		"from a running copy":         {runs(run{1, 7, 10}, run{2, 7, 49}, run{3, 8, 90}), true},
+		"from a cold copy":            {runs(run{1, 7, 10}, run{2, 8, 90}), true},
+		"from an older one":           {runs(run{1, 8, 90}), true},
+		"and restarted since":         {runs(run{2, 8, 90}, run{3, 8, 91}, run{4, 8, 92}), true},
+	} {
+		for _, versions := range [][2]uint64{{1, 2}, {2, 1}} {
+			for first := range 2 {
+				now := hlc.Timestamp(time.Hour)
+				table := tableAt(&now)
+				records := []*wire.Member{{Store: 1, Version: versions[0], Runs: before, RunsAt: 1}, {Store: 1, Version: versions[1], Runs: test.after, RunsAt: 2}}
+				table.Merge(&wire.Gossip{Members: []*wire.Member{records[first], records[1-first]}})
+				found := table.Node(1).WentBack
+				require.Equal(t, test.putBack, found != 0, name)
+
+				now *= 2
+				table.Merge(&wire.Gossip{Members: append(records, &wire.Member{Store: 1, Version: 3})})
+				require.Equal(t, found, table.Node(1).WentBack, "%s: a finding is neither repeated nor forgotten", name)
+			}
+		}
+	}
+}
+
+func TestRangeHasLostHistoryOnlyIfNoVoterWentOn(t *testing.T) {
+	const hour = hlc.Timestamp(time.Hour)
+	const wiped = 1
+	for _, test := range []struct {
+		wentBack [3]hlc.Timestamp
+		want     hlc.Timestamp
+	}{
+		{[3]hlc.Timestamp{10, 30, 20}, 20},
+		{[3]hlc.Timestamp{10, 30, 0}, 0},
+		{[3]hlc.Timestamp{10, 30, wiped}, 10},
+		{[3]hlc.Timestamp{10, wiped, wiped}, 0},
+		{[3]hlc.Timestamp{10, 30, 2 * hour}, 30},
+		{[3]hlc.Timestamp{10, 2 * hour, 2 * hour}, 0},
+	} {
+		now := hour
+		table, d := tableAt(&now), &wire.Descriptor{Replicas: []*wire.Replica{{Store: 9, Role: wire.Replica_LEARNER}}}
+		for i, at := range test.wentBack {
+			m := &wire.Member{Store: wire.NewStoreID(uint32(i+1), 0), WentBack: at}
+			if d.Replicas = append(d.Replicas, &wire.Replica{Store: m.Store}); at == wiped {
+				m = &wire.Member{Store: wire.NewStoreID(uint32(i+1), 1)}
+			}
+			table.Merge(&wire.Gossip{Members: []*wire.Member{m}})
+		}
+		require.Equal(t, test.want, table.LostUntil(d), test.wentBack)
+	}
+}
