@@ -18,6 +18,6 @@ both followers meet damage in one collection: replacing the first needs the seco
 one, which `6de72b7` answers too.
 
 **Limits.** One bit costs the node's whole store, and `aside-N` keeps its space until it is removed. If every replica of a range is damaged, all stay and serve what they can read;
-rows are not pieced together from several. A restart forgets the damage until it is met again. A damaged log entry that is still to apply ends the process, whose next start finds it.
+rows are not pieced together from several. A restart forgets the damage until it is met again.
 
 **Tests.** `damage_test.go` in `server`; `TestDamageInCompactionsWayIsReportedAndSlowsNoWriter`, `TestBadSectorIsDamage`, `TestSnapshotReplacesWhatCannotBeRead`; the faults `disk-rot` and `disk-rot-two`. The review's three cases on real processes passed.

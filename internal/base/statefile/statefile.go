@@ -5,9 +5,11 @@ package statefile
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,9 +41,22 @@ func ReadBetween(fs vfs.FS, path string, oldest, newest byte) (content []byte, v
 	defer f.Close()
 	data, err := io.ReadAll(f)
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, ReadError(path, err)
 	}
 	return decode(path, oldest, newest, data)
+}
+
+// Unreadable reports whether a read has met a bad sector, or the file system has found its own checksum wrong.
+func Unreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENODATA)
+}
+
+// ReadError describes a failed read of a file. Its code is DAMAGED if the file is Unreadable.
+func ReadError(path string, err error) error {
+	if Unreadable(err) {
+		return api.Errorf(api.Code_DAMAGED, "reading %s: %v", path, err)
+	}
+	return fmt.Errorf("reading %s: %w", path, err)
 }
 
 func decode(path string, oldest, newest byte, data []byte) (content []byte, version byte, err error) {

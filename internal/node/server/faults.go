@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/retry"
@@ -71,7 +72,7 @@ func (inc *incarnation) fatal(err error) {
 	switch {
 	case inc.faults.patience.Err() != nil:
 		inc.log.Warn("a write was cut short as the store closed", "error", err)
-	case inc.storage.engine.MetDamage(err):
+	case inc.storage.damage() != nil && api.HasCode(err, api.Code_DAMAGED):
 		select {
 		case inc.faults.stopped <- err:
 		default:

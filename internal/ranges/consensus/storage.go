@@ -26,13 +26,17 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 func (s storage) FirstIndex() (uint64, error) { return s.Base().Index + 1, nil }
 func (s storage) LastIndex() (uint64, error)  { return s.Group.LastIndex(), nil }
 
-// Entries has Raft send a snapshot in place of applied entries that are damaged, where it would panic.
+// Entries has Raft send a snapshot in place of applied entries that are damaged, where it would panic. It has no way
+// around those that are still to apply, so that error becomes a panic, at which the store stops.
 func (s storage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	entries, err := s.Group.Entries(lo, hi, maxBytes)
-	if api.HasCode(err, api.Code_DAMAGED) && lo <= s.machine.Progress.Index {
-		return nil, raft.ErrCompacted
+	if !api.HasCode(err, api.Code_DAMAGED) {
+		return entries, err
 	}
-	return entries, err
+	if lo > s.machine.Progress.Index {
+		panic(err)
+	}
+	return nil, raft.ErrCompacted
 }
 
 // Snapshot only names a position. The copy that is really sent is at or after it.

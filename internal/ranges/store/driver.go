@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
@@ -60,6 +61,7 @@ func (d *driver) drive(loops ...*loop) {
 // step handles a loop's urgent events and up to limit others, and brings their replicas to rest. It reports
 // whether the loop has more. The iteration's last step need not keep anything back.
 func (d *driver) step(l *loop, limit int, last bool) (more bool) {
+	defer d.stopAtDamage(l)
 	var urgent bool
 	d.events, urgent, more = l.inbox.take(d.events, limit)
 	l.handle(d.events)
@@ -77,6 +79,20 @@ func (d *driver) step(l *loop, limit int, last bool) (more bool) {
 		clear(d.polled)
 	}
 	return more
+}
+
+// stopAtDamage stops the store if its log cannot give Raft an entry, which Raft can say only by a panic. Any other panic goes on.
+func (d *driver) stopAtDamage(l *loop) {
+	if d.store.cfg.Log.Damage() == nil {
+		return
+	}
+	cause := recover()
+	if err, ok := cause.(error); ok && api.HasCode(err, api.Code_DAMAGED) {
+		l.failed = true
+		d.store.fatal(err)
+	} else if cause != nil {
+		panic(cause)
+	}
 }
 
 // poll adds the replicas' messages to the outgoing ones.

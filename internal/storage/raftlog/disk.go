@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/statefile"
 )
 
 const (
@@ -50,7 +51,7 @@ func (s *segment) read(r ref) ([]byte, error) {
 	payload := make([]byte, r.size)
 	offset := int64(r.address - s.address)
 	if n, err := s.file.ReadAt(payload, offset); n < len(payload) {
-		return nil, fmt.Errorf("reading %s: %w", s.path, err)
+		return nil, statefile.ReadError(s.path, err)
 	}
 	if checksum(payload) != r.sum {
 		return nil, api.Errorf(api.Code_DAMAGED, "the entry at byte %d of %s has changed since it was written", offset, s.path)

@@ -2,11 +2,9 @@ package raftlog
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"sort"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
@@ -14,6 +12,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/statefile"
 )
 
 var probeDiskRead = probe.New("log_entry_read_from_disk")
@@ -137,7 +136,7 @@ func (g *Group) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 		f.index, entries[i] = lo+uint64(i), &f.entry
 		err = cmp.Or(err, f.load())
 	}
-	if api.HasCode(err, api.Code_DAMAGED) || errors.Is(err, syscall.EIO) {
+	if api.HasCode(err, api.Code_DAMAGED) || statefile.Unreadable(err) {
 		err = api.Errorf(api.Code_DAMAGED, "the log is damaged: %v", err)
 		g.log.damage.CompareAndSwap(nil, new(err))
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/statefile"
 )
 
 const (
@@ -61,7 +62,7 @@ func (d *disk) readManifest() (manifest, error) {
 	defer f.Close()
 	b, err := io.ReadAll(f)
 	if err != nil {
-		return manifest{}, err
+		return manifest{}, statefile.ReadError(manifestName, err)
 	}
 	return decodeManifest(b)
 }

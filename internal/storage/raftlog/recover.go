@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/statefile"
 )
 
 var probeTornTail = probe.New("log_dropped_torn_tail")
@@ -167,7 +168,7 @@ func (s *segment) readAll(buf []byte) ([]byte, error) {
 	s.size = info.Size()
 	buf = slices.Grow(buf[:0], int(s.size))[:s.size]
 	if n, err := s.file.ReadAt(buf, 0); n < len(buf) {
-		return nil, fmt.Errorf("reading %s: %w", s.path, err)
+		return nil, statefile.ReadError(s.path, err)
 	}
 	return buf, nil
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/statefile"
 )
 
 const (
@@ -159,7 +160,7 @@ func (a *sideFile) read(file vfs.File) ([]byte, error) {
 	data := append(make([]byte, 0, len(a.head)+int(a.size)), a.head...)
 	content := data[len(data):cap(data)]
 	if n, err := file.ReadAt(content, 0); n < len(content) && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("reading %s: %w", a.name, err)
+		return nil, statefile.ReadError(a.name, err)
 	} else if n < len(content) || checksum(content) != a.sum {
 		return nil, api.Errorf(api.Code_DAMAGED, "%s has changed since it was written", a.name)
 	}

@@ -6,10 +6,11 @@ import (
 	"io"
 	"io/fs"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/waybill/internal/base/statefile"
 )
 
 // ErrWouldWait ends a brief read that needs the disk, or a large block.
@@ -84,15 +85,10 @@ func (t *Table) readAt(into []byte, offset int64, brief bool) (err error) {
 	if !wasOpen {
 		err = t.openAndRead(into, offset)
 	}
-	if err != nil && (errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || unreadable(err)) {
+	if err != nil && (errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || statefile.Unreadable(err)) {
 		return t.damaged(offset)
 	}
 	return err
-}
-
-// unreadable reports whether the disk has a bad sector, or the file system has found its own checksum wrong.
-func unreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENODATA)
 }
 
 func (t *Table) openAndRead(into []byte, offset int64) error {

@@ -1,0 +1,78 @@
+package server_test
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+)
+
+// sectors is a cluster whose first node fails the reads that bad picks, until it makes a new store.
+type sectors struct {
+	cluster
+	bad atomic.Pointer[func(errorfs.Op) bool]
+}
+
+func startSectors(t *testing.T) *sectors {
+	s := &sectors{}
+	inject := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch bad := s.bad.Load(); {
+		case op.Kind == errorfs.OpMkdirAll && strings.HasSuffix(op.Path, "data.new"):
+			s.bad.Store(nil)
+		case bad != nil && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && (*bad)(op):
+			return syscall.EIO
+		}
+		return nil
+	})
+	var once sync.Once
+	var first string
+	s.cluster = connect(t, servertest.Start(t, 3, func(cfg *server.Config) {
+		if once.Do(func() { first = cfg.Listener.Addr().String() }); first == cfg.Listener.Addr().String() {
+			cfg.FS = errorfs.Wrap(cfg.FS, inject)
+		}
+	}))
+	s.awaitHealthy()
+	s.put("v")
+	s.requireServedBy(0, "v")
+	return s
+}
+
+func (s *sectors) requireRebirth(bad func(errorfs.Op) bool) {
+	s.bad.Store(&bad)
+	s.Launch(0)
+	s.awaitLife(0, 1)
+	s.requireServedBy(0, "v")
+}
+
+func TestStoreWithABadSectorInAnyFileRejoins(t *testing.T) {
+	t.Parallel()
+	for _, suffix := range []string{".seg", "log/MANIFEST", "engine/MANIFEST", "data/identity"} {
+		t.Run(suffix, func(t *testing.T) {
+			t.Parallel()
+			s := startSectors(t)
+			s.Stop(0)
+			s.requireRebirth(func(op errorfs.Op) bool { return strings.HasSuffix(op.Path, suffix) })
+		})
+	}
+}
+
+// The engine has lost what it had not flushed, and the sector goes bad once the start has read the log through.
+func TestDamagedLogEntryThatIsStillToApplyStopsNoNode(t *testing.T) {
+	t.Parallel()
+	s := startSectors(t)
+	s.SetDisk(0, s.CopyDisk(0))
+	var gone atomic.Bool
+	s.requireRebirth(func(op errorfs.Op) bool {
+		if !strings.HasSuffix(op.Path, ".seg") {
+			return false
+		}
+		gone.CompareAndSwap(false, op.Offset > 0)
+		return gone.Load()
+	})
+}
