@@ -78,6 +78,7 @@ func Check(record *Record) Report {
 	c.checkIDs()
 	c.checkLists()
 	c.checkRegisters()
+	c.checkHangs()
 	return c.report
 }
 

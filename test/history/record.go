@@ -17,6 +17,9 @@ type Record struct {
 	Ops []*Op
 	// BadClocks is when the nodes' wall clocks may have been further apart than the documented bound.
 	BadClocks []Period
+	// Calms is when no call may hang, and Waits has the calls that took long enough to matter.
+	Calms []Calm
+	Waits []Wait
 	// Start is the timestamp that a true clock gave at the record's time zero.
 	Start uint64
 	// History is the cluster's setting, or zero if that is longer than the record.
@@ -27,6 +30,11 @@ type Record struct {
 
 // Period is a stretch of the record's time, both ends included.
 type Period struct{ From, To time.Duration }
+
+// Overlap returns how much time two periods share.
+func (p Period) Overlap(other Period) time.Duration {
+	return max(min(p.To, other.To)-max(p.From, other.From), 0)
+}
 
 // Kind says which rules apply to an Op.
 type Kind string

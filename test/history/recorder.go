@@ -15,12 +15,17 @@ type Recorder struct {
 	last   time.Duration
 	// badClocks is kept apart from the record, since a period may end while that is being checked.
 	badClocks []Period
+	// waiting has the start of each Wait that has not ended.
+	waiting map[time.Duration]bool
 }
+
+// briefWait is less than any Calm's bound.
+const briefWait = 100 * time.Millisecond
 
 // NewRecorder returns a Recorder whose time starts now.
 func NewRecorder() *Recorder {
 	start := time.Now()
-	return &Recorder{start: start, record: Record{Start: uint64(start.UnixNano())}}
+	return &Recorder{start: start, waiting: map[time.Duration]bool{}, record: Record{Start: uint64(start.UnixNano())}}
 }
 
 // Time returns the record's time. No two calls return the same, so that order shows even on a
@@ -61,6 +66,46 @@ func (r *Recorder) BadClocks() (over func()) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.badClocks[i].To = to
+	}
+}
+
+// Wait notes that a caller begins to wait. Call the result once it has its answer, or has given up.
+func (r *Recorder) Wait(name string) (over func()) {
+	from := r.Time()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.waiting[from] = true
+	return func() {
+		to := r.Time()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.waiting[from] && to-from > briefWait {
+			r.record.Waits = append(r.record.Waits, Wait{name, Period{from, to}})
+		}
+		delete(r.waiting, from)
+	}
+}
+
+// WaitsSince reports whether a caller has been waiting since t or before.
+func (r *Recorder) WaitsSince(t time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for from := range r.waiting {
+		if from <= t {
+			return true
+		}
+	}
+	return false
+}
+
+// Calm notes that no call may take longer than bound, until the result is called.
+func (r *Recorder) Calm(bound time.Duration) (over func()) {
+	from := r.Time()
+	return func() {
+		to := r.Time()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.record.Calms = append(r.record.Calms, Calm{Period{from, to}, bound})
 	}
 }
 

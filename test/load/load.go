@@ -91,6 +91,8 @@ type Load struct {
 	recorder *history.Recorder
 	// appends moves the window of lists on, and newest is the highest commit timestamp seen.
 	appends, newest atomic.Uint64
+	// patience replaces Timeout during a Calm.
+	patience atomic.Int64
 	// shelved counts the imports of files.
 	shelved atomic.Uint64
 	// joined is set once a joined link has been seen.
@@ -220,12 +222,18 @@ func (c *client) oneIn(n int) bool { return c.IntN(n) == 0 }
 
 func (c *client) upTo(d time.Duration) time.Duration { return time.Duration(1 + c.Int64N(int64(d))) }
 
-// call bounds one call. One in forty is cut short, at any point on its way.
+// call bounds one call, and times it until it is cancelled. One in forty is cut short, at any point on its way.
 func (c *client) call(ctx context.Context) (context.Context, context.CancelFunc) {
+	timeout := max(c.Timeout, time.Duration(c.patience.Load()))
 	if c.oneIn(40) {
-		return context.WithTimeout(ctx, c.upTo(c.Timeout>>c.IntN(14)))
+		timeout = c.upTo(c.Timeout >> c.IntN(14))
 	}
-	return context.WithTimeout(ctx, c.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	over := c.recorder.Wait(callerName())
+	return ctx, func() {
+		cancel()
+		over()
+	}
 }
 
 func (c *client) job(ctx context.Context) (context.Context, context.CancelFunc) {

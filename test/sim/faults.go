@@ -36,6 +36,12 @@ func (w *world) injectFaults(d dice) {
 	}
 	d.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	kinds := all[:between(d, 2, len(all))]
+	if w.harsh {
+		failing := failingDisks()
+		for range between(d, 2, 2*len(kinds)) {
+			kinds = append(kinds, oneOf(d, failing...))
+		}
+	}
 	oldDisks := w.copyDisks()
 	ctx, cancel := context.WithTimeout(context.Background(), faultTime)
 	defer cancel()

@@ -29,6 +29,9 @@ type machine struct {
 	skew, syncTime atomic.Int64
 	// full counts the faults that keep the log from growing.
 	full atomic.Int32
+	ails ailments
+	// damaged says that the disk was given rot or a bad read.
+	damaged atomic.Bool
 	// busy is set while a fault has the machine down or is about to.
 	busy atomic.Bool
 
@@ -53,8 +56,10 @@ type process struct {
 	socket *socket
 	node   *server.Node
 	// fuse counts down the changes to files that are left before a crash.
-	fuse               atomic.Int64
-	stopping, crashing atomic.Bool
+	fuse                        atomic.Int64
+	started, stopping, crashing atomic.Bool
+	// refused says that an ailment has failed one of its writes.
+	refused atomic.Bool
 
 	once sync.Once
 	// dead is closed once remains is set.
@@ -81,7 +86,7 @@ func (m *machine) start(fuse int64) {
 	m.latest.Store(p)
 	var err error
 	p.node, err = server.Start(server.Config{
-		FS: errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.beforeDisk)), Dir: storeDir,
+		FS: ailingFS{errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.beforeDisk)), p}, Dir: storeDir,
 		Listener: p.socket.listener, Join: w.endpoints(), Dial: p.socket.dial, Wall: p.wall, Blobs: p.openBlobs,
 		Fatal: p.failed, Limits: w.limits,
 		Logger: slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{Level: w.logLevel, ReplaceAttr: dropTime})),
@@ -91,6 +96,7 @@ func (m *machine) start(fuse int64) {
 		return
 	}
 	m.node.Store(p.node)
+	p.started.Store(true)
 	w.tasks.Go(func() {
 		select {
 		case <-p.dead:
@@ -113,10 +119,25 @@ func (p *process) stop() {
 }
 
 func (p *process) failed(err error) {
-	if p.alive() {
+	switch {
+	case !p.alive():
+	case p.mayExit(err):
+		p.world.logf("%s exits: %v", p.address, err)
+		p.crash()
+	default:
 		p.world.fail("%s stopped by itself: %v", p.address, err)
 	}
 }
+
+// mayExit allows for a store that cannot be written while it starts or stops, and for an I/O error as the log is written.
+func (p *process) mayExit(err error) bool {
+	says := func(text string) bool { return strings.Contains(err.Error(), text) }
+	starting := !p.started.Load() || says("creating a store") || says("opening the store") || says("opening the log")
+	return p.refused.Load() && (starting || p.stopping.Load() || says("writing the log") && errors.Is(err, syscall.EIO))
+}
+
+// serves reports whether the process has a running store.
+func (p *process) serves() bool { return p.started.Load() && p.alive() && p.node.Store() != 0 }
 
 // crash cuts the process off, and only then copies its disk, so that nothing it has said can be
 // missing from what it had synced.

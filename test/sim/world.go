@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/base/crashfs"
+	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/test/load"
 )
@@ -27,6 +28,10 @@ const (
 	calmTime  = time.Second
 	// patience bounds each wait for a cluster that has no fault left.
 	patience = time.Minute
+	// hangBound is the most that a call may take in such a cluster.
+	hangBound = 5 * time.Second
+	// Seeds from firstHarshSeed on add failing disks, a client that uses relays, and the bound on calls.
+	firstHarshSeed = 1_000_001
 )
 
 // Reporter takes a run's diary and its failures. It is called from many goroutines.
@@ -54,6 +59,7 @@ type world struct {
 	addresses []address
 	// wildClocks allows clocks beyond the bound that reads across ranges rely on.
 	wildClocks bool
+	harsh      bool
 
 	load    *load.Load
 	moments map[load.Step]chan load.Moment
@@ -69,6 +75,7 @@ type world struct {
 func Run(seed uint64, r Reporter, logLevel slog.Level) {
 	d := newDice(seed)
 	w := newWorld(d.fork(), r, logLevel)
+	w.harsh = seed >= firstHarshSeed
 	defer w.close()
 	if err := w.found(d.fork()); err != nil {
 		w.fail("founding the cluster: %v", err)
@@ -77,14 +84,20 @@ func Run(seed uint64, r Reporter, logLevel slog.Level) {
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { w.load.Run(ctx) })
-	w.injectFaults(d.fork())
+	if w.harsh {
+		w.failDisks(d.fork())
+	} else {
+		w.injectFaults(d.fork())
+	}
 	if last := d.fork(); last.oneIn(3) {
 		w.startOldDiskUnseen(last)
 	} else if last.oneIn(2) {
 		w.hideOldDisk(last)
 	}
 	w.logf("all faults have ended")
-	time.Sleep(calmTime)
+	if time.Sleep(calmTime); w.harsh && w.awaitHealth() == nil {
+		w.load.Calm(ctx, calmTime, hangBound)
+	}
 	stop()
 	running.Wait()
 	if err := w.awaitHealth(); err != nil {
@@ -164,7 +177,11 @@ func (w *world) found(d dice) error {
 		return err
 	}
 	w.open = func(ctx context.Context) (*waybill.DB, error) { return waybill.Open(ctx, w.endpoints(), dialers[1]) }
-	for _, dialer := range dialers {
+	for i, dialer := range dialers {
+		ctx := ctx
+		if w.harsh && i == 1 {
+			ctx = route.AlwaysRelay(ctx)
+		}
 		db, err := waybill.Open(ctx, w.endpoints(), dialer)
 		if err != nil {
 			return err
@@ -205,8 +222,8 @@ func (w *world) awaitHealth() error {
 			w.abandonIfAsked(ctx, status.Problems)
 		}
 		for _, m := range w.machines {
-			if err == nil && m.process.node != nil {
-				err = m.process.node.Ready()
+			if p := m.latest.Load(); err == nil && p.started.Load() {
+				err = p.node.Ready()
 			}
 		}
 		return err

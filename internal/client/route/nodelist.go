@@ -3,6 +3,7 @@ package route
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,6 +49,9 @@ func Open(ctx context.Context, endpoints []string, options rpc.Options) (*Router
 	r.clockOffset.Store(r.offsetOf(lists[0].Clock + uint64(time.Since(lists[0].received))))
 	for _, list := range slices.Backward(lists) {
 		r.nodeList.note(list.NodesResponse, list.endpoint)
+	}
+	if ctx.Value(alwaysRelayKey{}) != nil {
+		r.relays.until.Store(math.MaxInt64)
 	}
 	// Calls cope if the node has gone again, but not with a refusal.
 	first := r.link(lists[0].Store)

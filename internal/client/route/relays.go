@@ -2,6 +2,7 @@ package route
 
 import (
 	"cmp"
+	"context"
 	"hash/maphash"
 	"math/rand/v2"
 	"slices"
@@ -23,7 +24,18 @@ const (
 	relayTerm = time.Minute
 )
 
-var probeRelayed = probe.New("get_passed_on_by_relay")
+var (
+	probeToRelay = probe.New("relay_chosen_for_a_call")
+	probeRelayed = probe.New("get_passed_on_by_relay")
+)
+
+type alwaysRelayKey struct{}
+
+// AlwaysRelay returns a context with which Open makes a router that uses relays from the start. It is for tests
+// of whole clusters, which are too small and too quiet to call for them.
+func AlwaysRelay(ctx context.Context) context.Context {
+	return context.WithValue(ctx, alwaysRelayKey{}, true)
+}
 
 // relays bounds a busy client's packets in a large cluster, where each of its rounds would otherwise go to every node.
 // It sends all its calls for a cell to one node there, which passes them on together with other clients'. Leases
@@ -105,6 +117,7 @@ func (r *Router) relayFor(holder wire.StoreID) *session {
 	}
 	for _, store := range r.relays.chosen.Load().byStore[holder] {
 		if r.reachable(store) {
+			probeToRelay.Hit()
 			return r.link(store).up()
 		}
 	}
