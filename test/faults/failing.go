@@ -28,6 +28,27 @@ func (s *strike) diskNoFiles() error {
 	return s.sicken(false, func(c *node.Conditions) { c.NoFiles = true })
 }
 
+// diskWriteErrors is the exception: a node exits once it cannot write its log.
+func (s *strike) diskWriteErrors() error {
+	return s.sicken(true, func(c *node.Conditions) { c.WritesBroken = true })
+}
+
+// diskBadSector fails the reads of a running node's tables, or of files that it needs in order to start.
+func (s *strike) diskBadSector() (err error) {
+	suffix := [...]string{".table", ".table", ".seg", "MANIFEST"}[s.IntN(4)]
+	s.logf("in %s", suffix)
+	harm := func(m *member) error { return m.change(func(c *node.Conditions) { c.BadSectors = suffix }) }
+	if suffix == ".table" {
+		err = s.damage(func() []*member { return []*member{s.aim()} }, harm)
+	} else {
+		err = s.loseDisk(func(m *member, _ func(context.Context) error) error { return errors.Join(harm(m), m.Start()) })
+	}
+	for _, m := range s.members {
+		err = errors.Join(err, m.change(func(c *node.Conditions) { c.BadSectors = "" }))
+	}
+	return err
+}
+
 // damage has harm repeat until each victim has found it, and waits for them all to be rebuilt.
 func (s *strike) damage(victims func() []*member, harm func(*member) error) error {
 	if err := s.awaitHealth(s.ctx); err != nil {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/base/probe"
 )
 
 func TestMain(m *testing.M) {
@@ -29,6 +31,18 @@ func TestSlice(t *testing.T) {
 	for _, call := range []string{"put ok", "append ok", "scan ok", "backup ok", "restore ok", "versions ok"} {
 		require.Positive(t, totals.calls[call], call)
 	}
+}
+
+func TestHarshSlice(t *testing.T) {
+	relayed := func() uint64 { return probe.Counts()["relay_chosen_for_a_call"] }
+	before := relayed()
+	totals, err := run(t.Context(), options{
+		seed: 1, duration: 15 * time.Second, round: 15 * time.Second, nodes: 4, clients: 8, pause: 10 * time.Millisecond,
+		harsh: true, only: "disk-bad-sector,disk-write-errors,disk-old-recent,lost-replies", dir: filepath.Join(t.TempDir(), "run"),
+	}, t.Output())
+	require.NoError(t, err)
+	require.NotEmpty(t, totals.faults)
+	require.Greater(t, relayed(), before)
 }
 
 func TestASeedFixesTheOrderOfFaults(t *testing.T) {

@@ -37,7 +37,7 @@ type options struct {
 	endpoints, http, backupURL string
 	badClocks                  bool
 	// These add to the load.
-	wide                  bool
+	wide, harsh           bool
 	flood, moves, handles int
 	continuous            bool
 	keep                  time.Duration
@@ -63,6 +63,7 @@ func main() {
 	flag.StringVar(&o.http, "http", "", "with --endpoints and --wide, some nodes' HTTP addresses, as `A,B`")
 	flag.BoolVar(&o.badClocks, "bad-clocks", false, "with --endpoints, excuse what is promised only for good clocks")
 	flag.BoolVar(&o.wide, "wide", false, "add the rest of the public interface to the load")
+	flag.BoolVar(&o.harsh, "harsh", false, "add more faults of disks, and send the calls of every second handle through a relay")
 	flag.IntVar(&o.flood, "flood", 0, "with --wide, have this many callers come at once about every minute")
 	flag.IntVar(&o.moves, "moves", 0, "ask for this many more lease moves a second")
 	flag.IntVar(&o.handles, "handles", 4, "how many connections to the cluster the clients share, from 4 up")

@@ -35,6 +35,8 @@ const (
 	testNode
 	// ownRounds is for a fault that no record can span. The suite causes it between the other rounds.
 	ownRounds
+	// harsh faults are dealt only with --harsh, or if they are named.
+	harsh
 )
 
 func allFaults() []fault {
@@ -76,6 +78,10 @@ func allFaults() []fault {
 		{rewindName, nil, ownRounds},
 		{"disk-empty", (*strike).diskEmpty, 0},
 		{"disk-lost-in-outage", (*strike).diskLostInOutage, alone},
+		{"disk-bad-sector", (*strike).diskBadSector, harsh | testNode},
+		{"disk-write-errors", (*strike).diskWriteErrors, harsh | testNode},
+		{"disk-old-recent", (*strike).diskOldRecent, harsh},
+		{"calm", (*strike).calm, harsh | alone},
 		{"manifest", (*strike).manifest, alone},
 		{"lost-replies", (*strike).lostReplies, beside},
 		{"slow-network", (*strike).slowNetwork, beside},
@@ -133,6 +139,8 @@ func newNemesis(s *suite, c *cluster) (*nemesis, error) {
 			chosen = append(chosen, faults[i])
 		}
 		faults = chosen
+	} else if !s.harsh {
+		faults = slices.DeleteFunc(faults, func(f fault) bool { return f.traits&harsh != 0 })
 	}
 	for _, f := range faults {
 		if f.traits&ownRounds != 0 {
@@ -177,7 +185,11 @@ func (n *nemesis) run(ctx context.Context, l *load.Load, length time.Duration) e
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return n.awaitRecovery(ctx, "the round's last faults", false)
+	if err := n.awaitRecovery(ctx, "the round's last faults", false); err != nil {
+		return err
+	}
+	n.forbidHangs(ctx, l, 3*time.Second)
+	return nil
 }
 
 // strike is one use of a fault.

@@ -28,6 +28,8 @@ const (
 	// It must be so within recoveryLimit if the run has time limits, and within patience in any case.
 	recoveryLimit = 5 * time.Second
 	memoryLimit   = 2 << 30
+	// hangBound is the most that one call may take in a healthy cluster. It is ten times what a failover may.
+	hangBound = 30 * time.Second
 )
 
 // steady is calls that keep coming whether or not earlier ones are answered, as the load's own clients do not.
@@ -136,6 +138,22 @@ func (n *nemesis) awaitOwnRecovery(ctx context.Context, name string) error {
 	n.suite.log.Printf("  %s: the old rate was back after %v", name, took.Round(time.Millisecond))
 	n.suite.totals.addRecovery(name, took.Round(time.Millisecond))
 	return errors.Join(<-healthy, n.checkMemory())
+}
+
+// forbidHangs holds the calls of the next stretch of time to hangBound. The cluster must be healthy, and no fault may run.
+func (n *nemesis) forbidHangs(ctx context.Context, l *load.Load, stretch time.Duration) {
+	if n.suite.flood == 0 {
+		l.Calm(ctx, stretch, hangBound)
+	}
+}
+
+// calm looks for calls that the faults so far have left to hang, before the next one can mend that.
+func (s *strike) calm() error {
+	if err := s.awaitHealth(s.ctx); err != nil {
+		return err
+	}
+	s.forbidHangs(s.ctx, s.load, 5*time.Second)
+	return nil
 }
 
 func (n *nemesis) checkMemory() error {

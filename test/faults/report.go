@@ -25,6 +25,8 @@ type totals struct {
 	// recoveries has how long the old rate took to come back, each time that was checked, and slowest after which fault.
 	recoveries []time.Duration
 	slowest    string
+	// longest is the most that a call took in a healthy cluster.
+	longest time.Duration
 	// messages has an example of each error code.
 	messages map[string]string
 }
@@ -36,6 +38,11 @@ func newTotals() *totals {
 func (t *totals) addRound(record *history.Record, report history.Report) {
 	for name, n := range report.Counts {
 		t.calls[name] += n
+	}
+	for _, calm := range record.Calms {
+		for _, w := range record.Waits {
+			t.longest = max(t.longest, calm.Overlap(w.Period))
+		}
 	}
 	for _, op := range record.Ops {
 		if op.Message != "" {
@@ -81,6 +88,9 @@ func (t *totals) print(out io.Writer) {
 	if len(t.recoveries) > 0 {
 		fmt.Fprintf(out, "The old rate was back within %v in all of %d checks; the slowest was after %s\n",
 			slices.Max(t.recoveries), len(t.recoveries), t.slowest)
+	}
+	if t.longest > 0 {
+		fmt.Fprintf(out, "The longest call in a healthy cluster took %v\n", t.longest.Round(time.Millisecond))
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.failovers)) {
 		times := slices.Sorted(slices.Values(t.failovers[name]))

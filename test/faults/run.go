@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/test/faults/proxy"
 	"github.com/tallowmere/waybill/test/history"
 	"github.com/tallowmere/waybill/test/load"
@@ -83,7 +84,11 @@ func (s *suite) rounds(ctx context.Context, endpoints []string, opts ...waybill.
 	opening, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	s.open = func(ctx context.Context) (*waybill.DB, error) { return waybill.Open(ctx, endpoints, opts...) }
-	for range 1 + max(s.handles, 4) {
+	for i := range 1 + max(s.handles, 4) {
+		opening := opening
+		if s.harsh && i > 0 && i%2 == 0 {
+			opening = route.AlwaysRelay(opening)
+		}
 		db, err := s.open(opening)
 		if err != nil {
 			return err
@@ -216,7 +221,11 @@ func underLoad(ctx context.Context, l *load.Load, meanwhile harm) error {
 	}()
 	err := meanwhile(ctx, l)
 	stop()
-	<-stopped
+	select {
+	case <-stopped:
+	case <-time.After(patience):
+		err = errors.Join(err, fmt.Errorf("P10: a call has outlasted its deadline, and still hangs %v after the load's end", patience))
+	}
 	return cmp.Or(ctx.Err(), err)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -79,9 +80,33 @@ func (s *strike) copyInUse(m *member) error {
 		m.Stop(patience)
 		return errors.Join(m.copyDisk(), m.Start())
 	}
+	return m.copyRunning()
+}
+
+func (m *member) copyRunning() error {
 	err := m.Pause()
 	time.Sleep(100 * time.Millisecond) // for its calls to the disk to return
 	return errors.Join(err, m.copyDisk(), m.Resume())
+}
+
+// diskOldRecent soon puts back a copy of a running node's store, or of half of it. That may lack too little for any peer to
+// tell, or nothing that its log cannot make good, so the node need not take a new life.
+func (s *strike) diskOldRecent() error {
+	if err := s.awaitHealth(s.ctx); err != nil {
+		return err
+	}
+	part, m := [...]string{"", "", "data/engine", "data/log"}[s.IntN(4)], s.aim()
+	if err := m.copyRunning(); err != nil {
+		return err
+	}
+	time.Sleep(s.between(0, 4*time.Second>>s.IntN(8)))
+	s.logf("only this part goes back: %q", part)
+	m.Kill()
+	now, old := filepath.Join(m.store, part), filepath.Join(m.store+".old", part)
+	if err := errors.Join(os.RemoveAll(now), os.Rename(old, now), os.RemoveAll(m.store+".old"), m.Start()); err != nil {
+		return err
+	}
+	return s.awaitHealth(s.ctx)
 }
 
 // diskLostInOutage brings a node back from a power cut with no disk. Its ranges must wait until the operator gives that up.

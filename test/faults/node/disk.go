@@ -26,6 +26,29 @@ func (m *machine) use(name string) error {
 	return nil
 }
 
+// write is use for a call that writes data.
+func (m *machine) write(name string) error {
+	if m.Load().WritesBroken {
+		return &fs.PathError{Op: "write", Path: name, Err: syscall.EIO}
+	}
+	return m.use(name)
+}
+
+// read fails at a bad sector.
+func (m *machine) read(name string) error {
+	if bad := m.Load().BadSectors; bad != "" && strings.HasSuffix(name, bad) && !m.mended.Load() {
+		return &fs.PathError{Op: "read", Path: name, Err: syscall.EIO}
+	}
+	return nil
+}
+
+func (d disk) Rename(from, to string) error {
+	if d.PathBase(from) == "data" {
+		d.mended.Store(true)
+	}
+	return d.FS.Rename(from, to)
+}
+
 func (d disk) open(name string, open func() (vfs.File, error)) (vfs.File, error) {
 	if err := d.use(name); err != nil {
 		return nil, err
@@ -82,6 +105,9 @@ func (f file) isTable() bool { return strings.HasSuffix(f.name, ".table") }
 
 // ReadAt sees the first read of each table, though not those that the operating system's cache can answer.
 func (f file) ReadAt(p []byte, offset int64) (int, error) {
+	if err := f.read(f.name); err != nil {
+		return 0, err
+	}
 	n, err := f.File.ReadAt(p, offset)
 	if bad := f.Load().BadRead; bad != 0 && n > 0 && f.isTable() && f.spoilt.Swap(bad) != bad {
 		p[0] ^= 1
@@ -89,15 +115,22 @@ func (f file) ReadAt(p []byte, offset int64) (int, error) {
 	return n, err
 }
 
+func (f file) Read(p []byte) (int, error) {
+	if err := f.read(f.name); err != nil {
+		return 0, err
+	}
+	return f.File.Read(p)
+}
+
 func (f file) Write(p []byte) (int, error) {
-	if err := f.use(f.name); err != nil {
+	if err := f.write(f.name); err != nil {
 		return 0, err
 	}
 	return f.File.Write(p)
 }
 
 func (f file) WriteAt(p []byte, offset int64) (int, error) {
-	if err := f.use(f.name); err != nil {
+	if err := f.write(f.name); err != nil {
 		return 0, err
 	}
 	return f.File.WriteAt(p, offset)

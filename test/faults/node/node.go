@@ -40,6 +40,10 @@ type Conditions struct {
 	NoFiles bool
 	// BadRead flips a bit in the next read of a table whenever it changes, unless to zero.
 	BadRead uint64
+	// BadSectors fails the reads of the files whose names end so, until the store is set aside.
+	BadSectors string
+	// WritesBroken fails every write.
+	WritesBroken bool
 }
 
 // Save replaces the file of conditions. A running node follows within milliseconds.
@@ -61,6 +65,8 @@ type machine struct {
 	path string
 	// spoilt is the last BadRead that has happened.
 	spoilt atomic.Uint64
+	// mended says that the store which had the present BadSectors was set aside.
+	mended atomic.Bool
 }
 
 func (m *machine) reload() error {
@@ -72,7 +78,9 @@ func (m *machine) reload() error {
 	if err := json.Unmarshal(text, c); err != nil {
 		return err
 	}
-	m.Store(c)
+	if m.Store(c); c.BadSectors == "" {
+		m.mended.Store(false)
+	}
 	return nil
 }
 
