@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/node/server"
 )
 
 // F3.
@@ -50,5 +52,32 @@ func TestFeedIsToldThatAllDisksWerePutBack(t *testing.T) {
 	for _, since := range []waybill.Timestamp{kept, lost - lost%waybill.Timestamp(time.Millisecond), c.now("").at} {
 		_, err = c.resume(since)
 		require.NoError(t, err)
+	}
+}
+
+// F3 and T3.
+func TestClockThatIsAheadAtAStartRefusesNoFeed(t *testing.T) {
+	t.Parallel()
+	var ahead *atomic.Int64
+	c := start(t, 3, blobtest.NewMemory().Faulty, func(cfg *server.Config) {
+		if by := ahead; by != nil {
+			cfg.Wall = func() time.Time { return time.Now().Add(time.Duration(by.Load())) }
+		}
+	})
+	for i := range c.Endpoints() {
+		c.Stop(i)
+		ahead = new(atomic.Int64)
+		ahead.Store(int64(2 * time.Hour))
+		c.Launch(i)
+		c.eventually("a store that runs", func() bool { return c.KV(i) != nil })
+		ahead.Store(0)
+		c.AwaitReady(i)
+	}
+	time.Sleep(3 * time.Second) // An outage begins at the bound, which lies ahead of the stop.
+	position := c.now("").at | 1
+	for range 2 {
+		_, err := c.resume(position)
+		require.NoError(t, err)
+		c.coldCopy()
 	}
 }

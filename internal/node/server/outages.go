@@ -1,55 +1,108 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/statefile"
 )
 
 const outagesVersion, outagesKept = 1, 256
 
-// outages are the periods in which a store let no timestamp be served, oldest first (F3).
-type outages []*wire.Outage
+// outages are the periods in which a store let no timestamp be served (F3). A failure of their file costs only what a later start would know.
+type outages struct {
+	disk  vfs.FS
+	path  string
+	log   *slog.Logger
+	now   func() hlc.Timestamp
+	began time.Time
 
-// noteOutage adds the one that ends with a start. It began at the store's durable bound, which is zero for a new store.
-// The list is good even with an error, which costs only what a later start would know.
-func noteOutage(disk vfs.FS, path string, bound, now hlc.Timestamp) (outages, error) {
+	mu sync.Mutex
+	// list is oldest first.
+	list    []*wire.Outage
+	unsaved bool
+}
+
+// openOutages adds the one that ends with a start. It began at the store's durable bound, which is zero for a new store.
+func openOutages(disk vfs.FS, path string, bound hlc.Timestamp, now func() hlc.Timestamp, log *slog.Logger) *outages {
+	o := &outages{disk: disk, path: path, log: log, now: now}
 	stored := &wire.Outages{}
 	content, err := statefile.Read(disk, path, outagesVersion)
 	if err == nil {
 		err = stored.UnmarshalVT(content)
 	}
-	if err != nil {
-		stored.List = nil
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	if bound >= now {
-		return stored.List, err
-	}
-	outage := &wire.Outage{State: wire.Outage_DOWN, Start: bound, End: now}
-	if bound == 0 {
-		outage.State = wire.Outage_NEW
+	if err == nil {
+		o.list = stored.List
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		log.Warn("the record of this store's outages cannot be read", "error", err)
 	}
 	// Whatever lies above the bound came from a wrong clock, or has now gone on.
-	for _, earlier := range stored.List {
-		earlier.End = min(earlier.End, bound)
+	o.endBy(bound)
+	o.began = time.Now()
+	if outage := (&wire.Outage{State: wire.Outage_DOWN, Start: bound, End: now()}); outage.Start < outage.End {
+		if bound == 0 {
+			outage.State = wire.Outage_NEW
+		}
+		o.list, o.unsaved = append(o.list[max(len(o.list)+1-outagesKept, 0):], outage), true
 	}
-	stored.List = append(stored.List[max(len(stored.List)+1-outagesKept, 0):], outage)
-	content, _ = stored.MarshalVT() // The generated encoder has no way to fail.
-	return stored.List, errors.Join(err, statefile.Write(disk, path, outagesVersion, content))
+	o.save()
+	return o
 }
 
-func (o outages) at(t hlc.Timestamp) *wire.Outage {
-	if i := slices.IndexFunc(o, func(outage *wire.Outage) bool { return outage.Start < t && t < outage.End }); i >= 0 {
-		return o[i]
+func (o *outages) endBy(t hlc.Timestamp) {
+	for _, outage := range o.list {
+		if outage.End > t {
+			outage.End, o.unsaved = t, true
+		}
+	}
+}
+
+// correct keeps the present run out of every outage, though the clock was ahead when it began.
+func (o *outages) correct() {
+	running := time.Since(o.began)
+	if began := hlc.Add(o.now(), -running); len(o.list) > 0 && o.list[len(o.list)-1].End > hlc.Add(began, hlc.MaxOffset) {
+		o.endBy(began)
+	}
+}
+
+// keep stores corrections until ctx ends.
+func (o *outages) keep(ctx context.Context) {
+	pace.Every(ctx, time.Second, o.save)
+	o.save()
+}
+
+func (o *outages) save() {
+	var content []byte
+	o.mu.Lock()
+	if o.correct(); o.unsaved {
+		content, _ = (&wire.Outages{List: o.list}).MarshalVT() // The generated encoder has no way to fail.
+	}
+	o.unsaved = false
+	o.mu.Unlock()
+	if content == nil {
+		return
+	}
+	if err := statefile.Write(o.disk, o.path, outagesVersion, content); err != nil {
+		o.log.Warn("the record of this store's outages cannot be saved", "error", err)
+	}
+}
+
+func (o *outages) at(t hlc.Timestamp) *wire.Outage {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.correct()
+	if i := slices.IndexFunc(o.list, func(outage *wire.Outage) bool { return outage.Start < t && t < outage.End }); i >= 0 {
+		return o.list[i].CloneVT()
 	}
 	return &wire.Outage{State: wire.Outage_UP}
 }

@@ -23,10 +23,8 @@ import (
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
 func (inc *incarnation) startServices(n *Node) {
 	gateway.Register(inc.server, inc.db, inc.admission)
-	down, err := noteOutage(inc.cfg.FS, n.dir.Store().Outages, inc.liveness.BoundAtStart(), n.clock.Wall())
-	if err != nil {
-		inc.log.Warn("the record of this store's outages may be incomplete", "error", err)
-	}
+	down := openOutages(inc.cfg.FS, n.dir.Store().Outages, inc.liveness.BoundAtStart(), n.clock.Trusted, inc.log)
+	inc.background(down.keep)
 	wire.RegisterFeedServer(inc.server, feed.IdleServer{Find: inc.store.Idle, Outage: down.at})
 	inc.api = gateway.Handler(inc.db, inc.admission)
 
