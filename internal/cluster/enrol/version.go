@@ -21,18 +21,37 @@ func CheckVersion(p *wire.Policy, newest uint32) error {
 }
 
 // CommonVersion returns the newest protocol version that all members speak, live or not, or zero if a node with a
-// number up to last has not been heard of.
+// number up to last has not been heard of. It leaves out the nodes that were given up.
 func CommonVersion(members *member.Table, last uint32) uint32 {
 	common, p := uint32(math.MaxUint32), members.Policy()
 	for _, m := range members.Members() {
 		last = max(last, wire.NodeOf(m.Store))
 	}
 	for number := wire.NodeOf(Founder); number <= last; number++ {
-		if p.OrderFor(number).GetKind() != wire.Order_REMOVED {
-			common = min(common, members.Node(number).GetProtocol())
+		if m := members.Node(number); !givenUp(m) && p.OrderFor(number).GetKind() != wire.Order_REMOVED {
+			common = min(common, m.GetProtocol())
 		}
 	}
 	return common
+}
+
+// givenUp reports whether a record only ends its node's last life, as those do that a recovery or an abandonment leaves.
+// The node comes back only by joining.
+func givenUp(m *wire.Member) bool {
+	return wire.LifeOf(m.GetStore()) > 0 && m.Version == 0 && m.Protocol == 0
+}
+
+// rejoining reports whether a node that was given up has been granted its next life, and has yet to say what it speaks.
+func (r registry) rejoining(members []*wire.Member) (bool, error) {
+	for _, m := range members {
+		if !givenUp(m) {
+			continue
+		}
+		if known, err := r.read(wire.NodeOf(m.Store)); err != nil || wire.LifeOf(known.GetStore()) >= wire.LifeOf(m.Store) {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // RaiseVersion raises the cluster version to the newest that all members speak. A node that joins meanwhile
@@ -44,8 +63,13 @@ func RaiseVersion(ctx context.Context, db *kv.DB, members *member.Table) error {
 		if err != nil {
 			return err
 		}
+		// The table may change while it is counted.
+		before := members.Members()
 		common := CommonVersion(members, last)
 		if raised, err = policy.ReadIn(tx, members); err != nil || common <= member.ClusterVersion(raised) {
+			return err
+		}
+		if rejoining, err := (registry{tx}).rejoining(append(before, members.Members()...)); rejoining {
 			return err
 		}
 		raised, err = policy.UpdateIn(tx, members, func(p *wire.Policy) error {

@@ -1,6 +1,8 @@
 package member
 
 import (
+	"cmp"
+
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 )
@@ -20,12 +22,31 @@ func (t *Table) SetPolicy(p *wire.Policy) {
 }
 
 func (t *Table) setPolicy(p *wire.Policy) {
-	if p.GetRevision() <= t.policy.GetRevision() {
+	if p = Newer(t.policy, p); p == t.policy {
 		return
 	}
 	t.sequence++
 	t.policy, t.policySequence = p, t.sequence
 	t.announce()
+}
+
+// Newer returns the later of two policies, or a if neither is. Either may be nil. The result has the higher of their
+// cluster versions, since a recovery raises that with no revision of its own (U3).
+func Newer(a, b *wire.Policy) *wire.Policy {
+	if cmp.Or(cmp.Compare(b.GetRevision(), a.GetRevision()), cmp.Compare(b.GetVersion(), a.GetVersion())) > 0 {
+		a, b = b, a
+	}
+	if a != nil && a.ClusterVersion < b.GetClusterVersion() {
+		a = a.CloneVT()
+		a.ClusterVersion = b.ClusterVersion
+	}
+	return a
+}
+
+// WithVersion returns a policy that has at least a cluster version, for a store that is stopped. A program of protocol 3
+// heeds only a policy with a revision, so none becomes the first. That has no format, and so yields to a stored first one.
+func WithVersion(p *wire.Policy, version uint32) *wire.Policy {
+	return Newer(p, &wire.Policy{Revision: 1, ClusterVersion: version})
 }
 
 // Active reports whether a store is live and not draining.

@@ -6,12 +6,14 @@
 package policy
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/cluster/member"
 )
 
 const version = 1
@@ -37,13 +39,10 @@ func ReadIn(tx *kv.Tx, heard Gossip) (*wire.Policy, error) {
 
 func decode(row *wire.Row, err error, heard Gossip) (*wire.Policy, error) {
 	p, err := systable.Decode[wire.Policy](row, err, version)
-	if newer := heard.Policy(); err == nil && newer.GetRevision() > p.GetRevision() {
-		return newer.CloneVT(), nil
+	if err != nil {
+		return nil, err
 	}
-	if p == nil && err == nil {
-		p = &wire.Policy{Version: version}
-	}
-	return p, err
+	return member.Newer(cmp.Or(p, &wire.Policy{}), heard.Policy()).CloneVT(), nil
 }
 
 // Update edits the stored policy, and returns the result. edit may run more than once.
@@ -64,6 +63,6 @@ func UpdateIn(tx *kv.Tx, heard Gossip, edit func(*wire.Policy) error) (*wire.Pol
 	if err := edit(p); err != nil {
 		return nil, err
 	}
-	p.Revision++
+	p.Version, p.Revision = version, p.Revision+1
 	return p, systable.Put(tx, Key(), p)
 }

@@ -129,10 +129,14 @@ func (p *Protocol) recall(ctx context.Context, id uint64, hurry bool) (findings,
 // checkRows fails unless the ranges have all the rows that were staged. They take no more by now, and one that
 // loses any from here on also loses the phase in which it could promise.
 func (p *Protocol) checkRows(ctx context.Context, entry *wire.ImportEntry) error {
-	if entry.Rows == nil || !p.canInquire() {
+	if entry.Rows == nil {
 		return nil
 	}
+	mixed := !p.canInquire()
 	sum, err := p.gradually(ctx, spanOf(entry).Intersect(keys.Users), &wire.ImportStep{Import: entry.Id, Step: wire.ImportStep_COUNT})
+	if mixed && api.HasCode(err, api.Code_REFUSED) {
+		return nil // A holder of protocol 3 counts only a decided import's rows.
+	}
 	if err == nil && sum.skipped < *entry.Rows {
 		return api.Errorf(api.Code_ABORTED, "job %d staged %d rows, and the ranges have only %d of them, as after a recovery: run it again",
 			entry.Id, *entry.Rows, sum.skipped)

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/server"
@@ -63,6 +64,11 @@ func (p *Plan) Apply(ctx context.Context, disk vfs.FS, dir string) (err error) {
 	return s.createEmpty()
 }
 
+// Upgrades reports whether the plan shuts an older program out.
+func (p *Plan) Upgrades() bool {
+	return slices.ContainsFunc(p.stores(), func(store wire.StoreID) bool { return p.surveys[store].ClusterVersion < protocol.Newest })
+}
+
 func same(a, b *Survey) bool {
 	first, _ := json.Marshal(a) // A survey always has a JSON form.
 	second, _ := json.Marshal(b)
@@ -77,7 +83,8 @@ type share struct {
 }
 
 // shutOutLost ends the lost nodes' lives, as a grant of their next ones would. One that comes back after
-// all then sets its data aside (R4).
+// all then sets its data aside (R4). This program is at hand on all the others, so it also raises the cluster
+// version (U3): only with that are imports checked from the survivors' start on (I8).
 func (s share) shutOutLost(disk vfs.FS) error {
 	known, err := member.Load(disk, s.store.Members)
 	if err != nil {
@@ -91,6 +98,7 @@ func (s share) shutOutLost(disk vfs.FS) error {
 			known.Members = append(known.Members, &wire.Member{Store: next})
 		}
 	}
+	known.Policy = member.WithVersion(known.Policy, protocol.Newest)
 	return member.Save(disk, s.store.Members, known)
 }
 

@@ -30,6 +30,8 @@ type Survey struct {
 	Version int
 	Cluster uint64 `json:",string"`
 	Store   wire.StoreID
+	// ClusterVersion is the highest that it has heard of.
+	ClusterVersion uint32
 	// Members are all the stores that it knows of, and Removed those of decommissioned nodes.
 	Members, Removed []wire.StoreID
 	// Addresses are where it last knew the members to be.
@@ -89,6 +91,7 @@ func take(disk vfs.FS, store *server.Stopped) (*Survey, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.ClusterVersion = member.ClusterVersion(known.Policy)
 	if s.Loss, err = loadLoss(disk, store.Loss); err != nil {
 		return nil, err
 	}

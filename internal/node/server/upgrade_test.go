@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/cluster/policy"
 	"github.com/tallowmere/waybill/internal/node/server"
@@ -88,4 +90,42 @@ func TestProgramsWithNoVersionInCommonRefuseEachOther(t *testing.T) {
 	requireBoth(t, err)
 	require.Never(t, func() bool { return c.Node(2).Ready() == nil }, 2*time.Second, 100*time.Millisecond)
 	c.requireValue("kept")
+}
+
+// U3
+func TestAbandonedNodeDoesNotHoldTheClusterVersionDown(t *testing.T) {
+	versions := map[int]protocol.Versions{}
+	c := releases(t, 3, versions)
+	c.put("kept")
+	for i := range 3 {
+		c.Crash(i)
+	}
+	versions[1], versions[2] = nextRelease, nextRelease
+	c.Launch(1)
+	c.Launch(2)
+	c.requireWaitFor(1)
+	require.NoError(t, c.db.Abandon(c.ctx, 1))
+	eventually(t, func(t *assert.CollectT) {
+		p, err := policy.Read(c.ctx, c.KV(1), &member.Table{})
+		require.NoError(t, err)
+		require.Equal(t, nextRelease.Newest, member.ClusterVersion(p))
+	})
+	c.Launch(0)
+	require.ErrorContains(t, c.AwaitExit(0), "run a newer release")
+}
+
+// U3: gossip has only the end of node 3's last life, while an older program has been granted the next.
+func TestLifeThatWasGrantedAndHasNotSpokenHoldsTheClusterVersionDown(t *testing.T) {
+	c := start(t, 3)
+	c.Wipe(2)
+	c.Restart(2)
+	c.awaitLife(2, 1)
+	raised := func(life uint32) bool {
+		members := member.NewTable(1, &wire.Member{Store: 1, Protocol: nextRelease.Newest})
+		members.Merge(&wire.Gossip{Members: []*wire.Member{{Store: 2, Protocol: nextRelease.Newest}, {Store: wire.NewStoreID(3, life)}}})
+		require.NoError(t, enrol.RaiseVersion(c.ctx, c.KV(0), members))
+		return members.ClusterVersion() == nextRelease.Newest
+	}
+	require.False(t, raised(1))
+	require.True(t, raised(2))
 }

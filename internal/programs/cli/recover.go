@@ -144,6 +144,9 @@ func (a *app) printPlan(plan *rescue.Plan) error {
 	if len(plan.Imports) > 0 {
 		a.logf("the imports %v may show in part: once the nodes have started, check with 'waybill job show' that each has succeeded", plan.Imports)
 	}
+	if plan.Upgrades() {
+		a.logf("this also ends the upgrade: start every node with this program, since an older one is refused")
+	}
 	if plan.Whole != 0 {
 		a.logf("later transactions may show in part, in any range, but all are whole as of %s: 'waybill revert --to %d' can go back to then",
 			showTime(waybill.Timestamp(plan.Whole)), plan.Whole)

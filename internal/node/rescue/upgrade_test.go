@@ -1,0 +1,43 @@
+package rescue_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/node/rescue"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+)
+
+// U3: the older program would commit an import without counting its rows.
+func TestOlderProgramDoesNotStartOnARecoveredStore(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 3, func(cfg *server.Config) {
+		cfg.Protocol = protocol.Versions{Oldest: protocol.First, Newest: protocol.First}
+	})
+	for i := range 3 {
+		c.Stop(i)
+	}
+	plan := must(rescue.NewPlan([]*rescue.Survey{must(rescue.Take(c.Disk(0), servertest.Dir))}, []uint32{2, 3}))
+	require.True(t, plan.Upgrades())
+	require.NoError(t, plan.Apply(t.Context(), c.Disk(0), servertest.Dir))
+	_, err := server.Start(c.Config(0))
+	require.ErrorContains(t, err, "run a newer release")
+
+	store := must(server.OpenStopped(c.Disk(0), servertest.Dir))
+	defer store.Close()
+	saved := must(member.Load(c.Disk(0), store.Members)).Policy
+	require.NotZero(t, saved.Revision, "a program of protocol 3 passes over a policy that has none")
+	members := member.NewTable(1, &wire.Member{Store: 1})
+	members.SetPolicy(saved)
+	for revision := range uint64(2) {
+		missed := &wire.Policy{Version: 1, Revision: revision + 1, Settings: map[string]string{"history": "1h"}}
+		members.SetPolicy(missed)
+		require.Equal(t, missed.Settings, members.Policy().Settings)
+		require.EqualValues(t, protocol.Newest, members.ClusterVersion())
+	}
+}
