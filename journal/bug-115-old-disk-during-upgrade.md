@@ -7,3 +7,6 @@ Found by an independent tester of the core.
 
 **No fix is possible in the new program,** which is not running when they overwrite the entry. With two of the three upgraded, the case passed in each arrangement.
 P9's limits now say that a range has the old release's holes until its last node is upgraded.
+
+**Test.** `TestOldDiskBesideTwoReleasedNodesLosesNoWrite`, which is expected to fail. It builds `6de72b7`, so it needs `-tags released`, and takes about 35 s.
+Having the upgraded node report the loss on its return was not built.

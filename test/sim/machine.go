@@ -44,6 +44,8 @@ type machine struct {
 	process *process
 	// mayRejoin says that the disk was lost, and mustRejoin that the cluster has to notice.
 	mayRejoin, mustRejoin bool
+	// unlisted starts the node with no join list.
+	unlisted bool
 	// emptied says that the operator knows of the loss.
 	emptied bool
 }
@@ -60,6 +62,8 @@ type process struct {
 	started, stopping, crashing atomic.Bool
 	// refused says that an ailment has failed one of its writes.
 	refused atomic.Bool
+	// outdone says that the test has started a copy of its store, so that it may exit.
+	outdone atomic.Bool
 
 	once sync.Once
 	// dead is closed once remains is set.
@@ -84,10 +88,14 @@ func (m *machine) start(fuse int64) {
 	p.fuse.Store(fuse)
 	m.process = p
 	m.latest.Store(p)
+	var join []string
+	if !m.unlisted {
+		join = w.endpoints()
+	}
 	var err error
 	p.node, err = server.Start(server.Config{
 		FS: ailingFS{errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.beforeDisk)), p}, Dir: storeDir,
-		Listener: p.socket.listener, Join: w.endpoints(), Dial: p.socket.dial, Wall: p.wall, Blobs: p.openBlobs,
+		Listener: p.socket.listener, Join: join, Dial: p.socket.dial, Wall: p.wall, Blobs: p.openBlobs,
 		Fatal: p.failed, Limits: w.limits,
 		Logger: slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{Level: w.logLevel, ReplaceAttr: dropTime})),
 	})
@@ -121,7 +129,7 @@ func (p *process) stop() {
 func (p *process) failed(err error) {
 	switch {
 	case !p.alive():
-	case p.mayExit(err):
+	case p.mayExit(err) || p.outdone.Load():
 		p.world.logf("%s exits: %v", p.address, err)
 		p.crash()
 	default:

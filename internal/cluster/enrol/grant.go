@@ -32,11 +32,13 @@ func (g Granter) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRes
 	if err := g.check(ctx, req); err != nil {
 		return nil, err
 	}
+	spare := false
 	for _, m := range g.Members.Members() {
 		if m.Store == req.Previous || m.Address == req.Address && req.Previous == 0 {
 			if err := g.CheckReplaceable(ctx, m.Store); err != nil {
 				return nil, cmp.Or(g.checkGone(ctx, &wire.Registration{Store: m.Store}, req.Address), err)
 			}
+			spare = m.Store == req.Previous
 		}
 	}
 	select {
@@ -52,9 +54,11 @@ func (g Granter) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRes
 	if err != nil {
 		return nil, err
 	}
+	// Ranges that went on because the store was abandoned may lack writes that it has.
+	spare = spare && !g.Members.Superseded(req.Previous)
 	// The record ends the previous life everywhere. It stays silent until the node speaks for itself.
 	g.Members.Merge(&wire.Gossip{Members: []*wire.Member{{Store: store, Address: req.Address, Protocol: req.Protocol, AgeMs: math.MaxUint32}}})
-	return &wire.JoinResponse{Store: store, Table: g.Members.Since(0)}, nil
+	return &wire.JoinResponse{Store: store, Table: g.Members.Since(0), PreviousSpare: spare}, nil
 }
 
 func (g Granter) check(ctx context.Context, req *wire.JoinRequest) error {
@@ -102,13 +106,13 @@ func (g Granter) grant(ctx context.Context, r registry, req *wire.JoinRequest) (
 	return store, r.write(known, &wire.Registration{Store: store, Address: req.Address, Nonce: req.Nonce})
 }
 
-// checkGone refuses to end a life that is running elsewhere, because it moved or its disk was copied.
+// checkGone refuses, with ALREADY_EXISTS, to end a life that is running elsewhere, because it moved or its disk was copied.
 func (g Granter) checkGone(ctx context.Context, known *wire.Registration, asker string) error {
 	gossiped, _ := g.Members.Address(known.Store)
 	elsewhere := slices.DeleteFunc([]string{known.Address, gossiped}, func(a string) bool { return a == "" || a == asker })
 	for _, s := range g.Dial.Identify(ctx, elsewhere) {
 		if s.GetCluster() == g.Members.Cluster() && s.GetStore() == known.Store {
-			return api.Errorf(api.Code_REFUSED, "node %d is still running at %s", wire.NodeOf(known.Store), s.Address)
+			return api.Errorf(api.Code_ALREADY_EXISTS, "node %d is still running at %s", wire.NodeOf(known.Store), s.Address)
 		}
 	}
 	return nil

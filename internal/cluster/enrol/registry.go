@@ -8,6 +8,7 @@ package enrol
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"math"
 	"strconv"
 
@@ -133,13 +134,7 @@ func nextLife(known *wire.Registration, req *wire.JoinRequest) (wire.StoreID, er
 	return wire.NewStoreID(number, life+1), nil
 }
 
-// UnacceptedError says that a store may not record its address yet.
-type UnacceptedError struct {
-	// Registered is the address that stands.
-	Registered string
-}
-
-func (*UnacceptedError) Error() string { return "no other node has checked this one's disk yet" }
+var errUnaccepted = errors.New("no other node has checked this one's disk yet")
 
 // Register records where a running store listens, so that an empty disk there is recognised. It changes nothing
 // unless a peer has accepted the store, which may otherwise be a copy at another node's address.
@@ -159,7 +154,7 @@ func Register(ctx context.Context, db *kv.DB, store wire.StoreID, address string
 			next.Nonce = old.Nonce
 		}
 		if old != nil && !accepted() {
-			return &UnacceptedError{old.Address}
+			return errUnaccepted
 		}
 		return r.write(old, next)
 	})

@@ -63,6 +63,7 @@ type end struct {
 	stop func()
 
 	position, admittedPosition atomic.Uint64
+	echoed                     atomic.Uint64
 	supersedes                 atomic.Uint32
 	busy                       atomic.Bool
 	unchecked, toldSuperseded  atomic.Bool
@@ -81,6 +82,12 @@ func (e *end) Address(store wire.StoreID) (string, bool) { return addressOf(stor
 func (e *end) Superseded(store wire.StoreID) bool        { return e.supersedes.Load() == store }
 func (e *end) Incarnation() uint64                       { return 7 }
 func (e *end) Receive(wire.StoreID, *wire.Heartbeat)     { e.heartbeats.Add(1) }
+
+func (e *end) Echo(wire.StoreID) *wire.LogPosition {
+	return &wire.LogPosition{Incarnation: 7, Position: e.admittedPosition.Load()}
+}
+
+func (e *end) HeedEcho(_ wire.StoreID, echo *wire.LogPosition) { e.echoed.Store(echo.Position) }
 
 func (e *end) Admit(_ wire.StoreID, incarnation, position uint64) bool {
 	e.admittedPosition.Store(position)

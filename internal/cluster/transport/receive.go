@@ -45,7 +45,7 @@ func (t *Transport) accept(stream *rpc.Stream) (*sender, error) {
 // acknowledge answers a hello or a ping, and fails if the sender must stop.
 func (s *sender) acknowledge() error {
 	superseded := s.t.cfg.Members.Superseded(s.id)
-	if err := s.stream.Send(&wire.Ack{Superseded: superseded}); err != nil || !superseded {
+	if err := s.stream.Send(&wire.Ack{Superseded: superseded, Echo: s.t.liveness.Echo(s.id)}); err != nil || !superseded {
 		return err
 	}
 	probeSuperseded.Hit()

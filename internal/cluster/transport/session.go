@@ -25,6 +25,7 @@ const (
 type session struct {
 	*rpc.Stream
 	t      *Transport
+	to     wire.StoreID
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 }
@@ -37,6 +38,18 @@ func (s *session) awaitAck() error {
 	if ack.Superseded {
 		s.t.cfg.Superseded()
 		return api.Errorf(api.Code_REFUSED, "this store has been superseded")
+	}
+	if ack.Echo != nil {
+		s.t.liveness.HeedEcho(s.to, ack.Echo)
+	}
+	return err
+}
+
+// Greet opens a stream to a store only for the answer to its hello, which liveness has heeded when it returns nil.
+func (t *Transport) Greet(ctx context.Context, to wire.StoreID) error {
+	s, err := t.attempt(ctx, ctx, to, rpc.PeerMessages)
+	if err == nil {
+		s.close()
 	}
 	return err
 }
@@ -91,12 +104,12 @@ func (t *Transport) attempt(ctx, racing context.Context, to wire.StoreID, kind r
 	if !ok {
 		return nil, api.Errorf(api.Code_UNAVAILABLE, "life %d of node %d has no known address", wire.LifeOf(to), wire.NodeOf(to))
 	}
-	s := &session{t: t}
+	s := &session{t: t, to: to}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	racing, release := context.WithTimeout(racing, attemptTimeout)
 	defer release()
 	stop := context.AfterFunc(racing, func() { s.cancel(errSilent) })
-	err := s.greet(address, to, kind)
+	err := s.greet(address, kind)
 	if !stop() {
 		err = api.Errorf(api.Code_UNAVAILABLE, "node %d at %s does not answer", wire.NodeOf(to), address)
 	}
@@ -107,11 +120,11 @@ func (t *Transport) attempt(ctx, racing context.Context, to wire.StoreID, kind r
 	return s, nil
 }
 
-func (s *session) greet(address string, to wire.StoreID, kind rpc.Kind) (err error) {
+func (s *session) greet(address string, kind rpc.Kind) (err error) {
 	if s.Stream, err = rpc.OpenStream(s.ctx, address, kind, s.t.cfg.RPC); err != nil {
 		return err
 	}
-	hello := &wire.Hello{Cluster: s.t.cfg.Cluster, From: s.t.cfg.Self, To: to}
+	hello := &wire.Hello{Cluster: s.t.cfg.Cluster, From: s.t.cfg.Self, To: s.to}
 	if err := s.Send(&wire.PeerBatch{Hello: hello}); err != nil {
 		return err
 	}

@@ -8,7 +8,8 @@
 // Nothing large goes by a lane, or goes unasked. Its receiver is told of it, makes room, and then fetches
 // it on another connection. So a slow node gets what it can take, once, and its senders keep nothing for it.
 //
-// A stream is addressed to one life of one node in one cluster, and any other listener refuses it.
+// A stream is addressed to one life of one node in one cluster, and any other listener refuses it. Whether the
+// sender may go on is said on that same stream, since two processes may run one store, and its address leads to only one.
 package transport
 
 import (
@@ -41,6 +42,9 @@ type Liveness interface {
 	Incarnation() uint64
 	Admit(from wire.StoreID, incarnation, position uint64) bool
 	Receive(from wire.StoreID, h *wire.Heartbeat)
+	// Echo returns how far a peer's log is known to have reached, and HeedEcho takes what a peer knows of this store's (R4).
+	Echo(of wire.StoreID) *wire.LogPosition
+	HeedEcho(from wire.StoreID, echo *wire.LogPosition)
 }
 
 // Store takes range messages and snapshots.

@@ -187,3 +187,17 @@ func TestSupersededSenderIsToldAndCutOff(t *testing.T) {
 		require.Zero(t, b.drain())
 	})
 }
+
+// R4: the receiver never calls the sender, as if that address led to another process.
+func TestSenderHearsWhatIsRememberedOfItOnItsOwnStream(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		a, b := w.start(1), w.start(2)
+		b.admittedPosition.Store(5)
+		require.NoError(t, a.Greet(t.Context(), 2))
+		require.EqualValues(t, 5, a.echoed.Load())
+		a.chatter(2, time.Second)
+		a.position.Store(9)
+		a.chatter(2, 2*time.Second)
+		require.EqualValues(t, 9, a.echoed.Load())
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -90,6 +91,10 @@ func awaitedBy(nodes []*api.Node) (awaited []uint32) {
 // judgeAwaited names the nodes that keep ranges from being served after a restart (R6), or another node from taking part in any.
 func (f findings) judgeAwaited(r report) {
 	for _, n := range f.nodes {
+		if len(n.AwaitedAddresses) > 0 {
+			r.problem("Node %d has restarted, and its disk may date from before the cluster grew. It waits to hear from %s of its --join list. "+
+				"Start those nodes or, if they never were members, start node %[1]d again without them in the list.", n.Id, strings.Join(n.AwaitedAddresses, ", "))
+		}
 		if n.Voucher != 0 && !slices.ContainsFunc(f.nodes, func(voucher *api.Node) bool { return voucher.Id == n.Voucher && voucher.Live }) {
 			r.problem("Node %d takes part in no range until node %d has confirmed that its disk is up to date. Start node %[2]d again or, "+
 				"if that cannot be done, go on without it: 'waybill node abandon %[2]d'.", n.Id, n.Voucher)

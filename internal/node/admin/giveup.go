@@ -46,3 +46,15 @@ func (all roster) keeps(r *wire.Route, damaged wire.StoreID) string {
 	}
 	return ""
 }
+
+// CheckTwoSoundReplicas returns nil if every range is served, and has two current replicas on nodes that know of no damage (R13).
+func (s *Service) CheckTwoSoundReplicas(ctx context.Context) error {
+	all := rosterOf(s.nodes(ctx))
+	return s.visitRanges(ctx, keys.All, func(r *wire.Route) error {
+		sound := slices.DeleteFunc(all.current(r), func(store wire.StoreID) bool { return all[store].DiskFault != "" })
+		if r.Holder == 0 || len(sound) < 2 {
+			return api.Errorf(api.Code_UNAVAILABLE, "range %d is not served from two sound replicas", r.Range.Id)
+		}
+		return nil
+	})
+}

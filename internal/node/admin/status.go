@@ -112,6 +112,11 @@ func (f findings) judgeNodes(r report) {
 		} else if n.DiskSlow {
 			r.note("Node %d's disk is much slower than the others', so it gives its leases away until that has passed.", n.Id)
 		}
+		if len(n.AsidesInTheWay) > 0 {
+			r.note("Node %d has less room left than its earlier stores take, and may be unable to fill up again: %s. Move them to "+
+				"another disk, or remove them. After 'node abandon' or 'recover' they may hold writes that no node has.",
+				n.Id, strings.Join(n.AsidesInTheWay, ", "))
+		}
 		if n.ClockBad {
 			r.problem("Node %d's clock is too far from the others', so it does not serve. Bring it within %v.", n.Id, hlc.MaxOffset)
 		}

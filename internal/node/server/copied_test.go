@@ -2,7 +2,6 @@ package server_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -12,11 +11,13 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server"
 )
 
-// savedCopy copies a node's disk once that has the node's own address.
-func (c cluster) savedCopy(from, to int) {
+// savedCopy gives a new node a copy of another's disk, once that has the other's own address.
+func (c cluster) savedCopy(from int) (to int) {
 	c.Restart(from)
 	c.awaitHealthy()
+	to = c.Add()
 	c.SetDisk(to, c.CopyDisk(from))
+	return to
 }
 
 func TestCopyOfARunningStoreDoesNotStart(t *testing.T) {
@@ -24,8 +25,7 @@ func TestCopyOfARunningStoreDoesNotStart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, nodes)
 			c.put("v")
-			spare := c.Add()
-			c.savedCopy(0, spare)
+			spare := c.savedCopy(0)
 			_, err := server.Start(c.Config(spare))
 			require.ErrorContains(t, err, "is a copy of node 1's, which is running at "+c.Endpoints()[0])
 			c.requireValue("v")
@@ -71,13 +71,25 @@ func TestStoreThatWasLeftBehindByAMoveExits(t *testing.T) {
 	c.Restart(moved)
 	c.awaitHealthy()
 	c.Launch(2)
-	eventually(t, func(t *assert.CollectT) { require.Zero(t, c.Node(2).Store()) })
-	select {
-	case <-c.Node(2).Done():
-		require.ErrorContains(t, c.AwaitExit(2), "which is running at "+c.Endpoints()[moved])
-	case <-time.After(time.Second):
-		require.Error(t, c.Node(2).Ready(), "a heartbeat has reached it first, and it has retired")
-	}
+	require.ErrorContains(t, c.AwaitExit(2), "node 3 is still running at "+c.Endpoints()[moved])
 	c.awaitHealthy()
 	c.requireServedBy(2, "v")
+
+	// It does not take the node's place while that restarts, either.
+	c.Stop(moved)
+	_, err := server.Start(c.Config(2))
+	require.ErrorContains(t, err, "is an outdated copy of node 3's")
+}
+
+// The peers' heartbeats all go to the original.
+func TestCopyWithTheSameAdvertisedAddressStops(t *testing.T) {
+	advertise := ""
+	c := start(t, 3, func(cfg *server.Config) { cfg.Advertise = advertise })
+	twin := c.savedCopy(2)
+	c.put("v")
+	c.requireServedBy(2, "v")
+	advertise = c.Endpoints()[2]
+	c.Launch(twin)
+	eventually(t, func(t *assert.CollectT) { require.ErrorContains(t, c.Node(twin).Ready(), "waiting to rejoin") })
+	c.awaitLife(2, 0)
 }

@@ -113,6 +113,11 @@ func (n *Node) mayFound(call initRequest) (listed int, err error) {
 			return 0, api.Errorf(api.Code_REFUSED, "this node has no --join list, so it cannot ask whether it belongs to a cluster whose other "+
 				"nodes are off: start it with one, or pass --assume-new if it has never had a cluster")
 		}
+		if len(sightings) == 0 && !call.assumeNew {
+			if err := n.checkNeighbours(); err != nil {
+				return 0, err
+			}
+		}
 		nonces, listening := map[uint64]bool{own.Nonce: true}, false
 		var silent []string
 		for _, s := range sightings {

@@ -56,6 +56,8 @@ type incarnation struct {
 	stale     chan struct{}
 	markStale func()
 	faults    faults
+	inquiry   inquiry
+	asides    asides
 	// twin gets the reason to exit if another process runs the same store, and nonce tells this one from that.
 	twin  chan error
 	nonce uint64
@@ -74,6 +76,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 		stale: make(chan struct{}), registered: make(chan struct{}), admission: admission.NewController(n.cfg.Limits.Admission),
 	}
 	inc.markStale, inc.faults.stopped = sync.OnceFunc(func() { close(inc.stale) }), make(chan error, 1)
+	inc.inquiry.inc, inc.asides.inc, inc.asides.dir = inc, inc, n.dir
 	inc.faults.patience, inc.faults.endPatience = context.WithCancel(n.ctx)
 	saved, err := member.Load(n.cfg.FS, n.dir.Store().Members)
 	if err != nil {
@@ -102,6 +105,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	wire.RegisterMembersServer(inc.server, gossip)
 	inc.publish()
 	inc.background(gossip.Run, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange, inc.healDamage)
+	inc.background(inc.settleContests, inc.inquiry.run, inc.asides.watch)
 	return inc, nil
 }
 
@@ -118,6 +122,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	inc.onClose(network.Close)
 	inc.liveness, err = liveness.Start(liveness.Config{
 		Self: self, Clock: n.clock, Disk: notes{inc.storage.raft, inc}, Send: network.SendHeartbeat, Stale: markStale, Logger: inc.log,
+		Inquiring: !n.diskCurrent,
 	})
 	if err != nil {
 		return err
@@ -189,13 +194,6 @@ func (inc *incarnation) register(ctx context.Context) {
 		if err == nil {
 			close(inc.registered)
 			return
-		}
-		// The peers' verdict goes to the address that they know, so a store that a move has left behind must look there.
-		if unaccepted, ok := errors.AsType[*enrol.UnacceptedError](err); ok {
-			if twin := inc.cfg.checkNotRunningAt(ctx, inc.identity, unaccepted.Registered, inc.nonce); twin != nil {
-				inc.twin <- twin
-				return
-			}
 		}
 		if ctx.Err() == nil {
 			inc.log.Warn("cannot record this node's address", "error", err)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -48,9 +49,18 @@ func (n *Node) joinOrFound() error {
 		granted, err := enrol.Dial(n.cfg.dial).Join(n.ctx, addresses, n.cfg.rpcOptions().Aliases, req)
 		switch {
 		case err == nil:
-			return n.adopt(&wire.Identity{Cluster: granted.Table.GetCluster(), Store: granted.Store}, granted.Table)
+			identity := &wire.Identity{Cluster: granted.Table.GetCluster(), Store: granted.Store}
+			if _, foreign := errors.AsType[foreignError](s.unusable); granted.PreviousSpare && !foreign {
+				if identity.SpareAside, err = n.dir.NextAside(); err != nil {
+					return err
+				}
+			}
+			return n.adopt(identity, granted.Table)
 		case api.HasCode(err, api.Code_ABORTED):
 			return err
+		case api.HasCode(err, api.Code_ALREADY_EXISTS) && s.identity != nil:
+			// Were it to go on asking, it would end that node's life at its next restart.
+			return errors.Join(n.cfg.displaced(s.identity, err.Error()), n.dir.Displace(s.identity))
 		case api.HasCode(err, api.Code_NOT_FOUND):
 			err = nil
 		case time.Since(complained) > complainEvery:
@@ -95,5 +105,6 @@ func (n *Node) adopt(identity *wire.Identity, table *wire.Gossip) error {
 	if aside != "" {
 		n.cfg.Logger.Warn("set the old store aside; remove it once 'waybill status' is healthy", "path", aside)
 	}
+	n.diskCurrent = true
 	return n.beginIncarnation(identity)
 }

@@ -54,6 +54,8 @@ type Node struct {
 
 	standing atomic.Pointer[standing]
 	inits    chan initRequest
+	// diskCurrent says that this process made the store or has finished an inquiry for it. Only the node's own loop uses it.
+	diskCurrent bool
 	// lastCall is the latest call, while joining, from a node that took this one for a member of its cluster.
 	lastCall atomic.Pointer[memberCall]
 }
@@ -107,6 +109,8 @@ func (n *Node) begin() (err error) {
 	case n.cfg.Cluster != 0 && identity.Cluster != n.cfg.Cluster:
 		err = api.Errorf(api.Code_REFUSED, "the store in %s belongs to cluster %s, not %s: check --store and --cluster",
 			n.cfg.Dir, clusterid.Name(identity.Cluster), clusterid.Name(n.cfg.Cluster))
+	case identity.Displaced:
+		err = n.cfg.displaced(identity, "another has taken over")
 	case identity.Retired:
 		err = errRetired
 	default:
@@ -211,6 +215,7 @@ func (n *Node) retire(inc *incarnation) error {
 // reopen starts a store again that damage has stopped. If that meets the damage too, the store is unusable.
 func (n *Node) reopen(inc *incarnation, cause error) error {
 	n.beginJoining(inc.identity, nil)
+	n.diskCurrent = !inc.liveness.Inquiring()
 	inc.log.Error("damage has stopped the store, which starts again", "error", errors.Join(cause, inc.close()))
 	if !pace.Sleep(n.ctx, time.Second) {
 		return nil
@@ -264,7 +269,7 @@ func (n *Node) Ready() error {
 	if s.incarnation == nil {
 		return s.whyNotServing()
 	}
-	return cmp.Or(s.incarnation.ready(), s.incarnation.working())
+	return cmp.Or(s.incarnation.inquiry.awaited().explain(), s.incarnation.ready(), s.incarnation.working())
 }
 
 // Drain hands the node's leases to other nodes, for as long as ctx allows. Close should follow.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -33,6 +34,13 @@ func (inc *incarnation) awaitCatchUp(ctx context.Context) {
 // describe adds what only this node knows to its description.
 func (inc *incarnation) describe(node *api.Node) {
 	node.Voucher = wire.NodeOf(inc.liveness.Voucher())
+	awaited := inc.inquiry.awaited()
+	node.AsidesInTheWay, node.AwaitedAddresses = inc.asides.paths(), awaited.listed
+	for _, store := range awaited.members {
+		if !slices.Contains(node.AwaitedNodes, wire.NodeOf(store)) {
+			node.AwaitedNodes = append(node.AwaitedNodes, wire.NodeOf(store))
+		}
+	}
 	node.Unvouched, node.WaitsForTime = inc.store.Unvouched(), inc.liveness.FutureBound()
 	for _, store := range inc.liveness.Disagreeing() {
 		node.DisagreeingNodes = append(node.DisagreeingNodes, wire.NodeOf(store))

@@ -26,6 +26,11 @@ const ownerName = "~owner"
 
 func ownerLabel(id *wire.Identity) []byte { return fmt.Appendf(nil, "%016x/%d", id.Cluster, id.Store) }
 
+// foreignError says that a half lacks the label, so that nobody knows what it holds.
+type foreignError struct{ error }
+
+func (e foreignError) Unwrap() error { return e.error }
+
 // storage is the two halves of a store.
 type storage struct {
 	engine *mvcc.Engine
@@ -68,7 +73,7 @@ func (n *Node) openStorage(id *wire.Identity, log *slog.Logger) (storage, error)
 	}
 	label, err := s.engine.Local([]byte(ownerName))
 	if want := ownerLabel(id); err == nil && (!bytes.Equal(label, want) || !bytes.Equal(s.raft.Note(ownerName), want)) {
-		err = api.Errorf(api.Code_DAMAGED, "the engine or the log in %s is empty, or another store's", paths.Root)
+		err = foreignError{api.Errorf(api.Code_DAMAGED, "the engine or the log in %s is empty, or another store's", paths.Root)}
 	}
 	if err != nil {
 		return storage{}, errors.Join(err, s.close())

@@ -28,7 +28,7 @@ func initCommand(a *app) *cobra.Command {
 Returns once every range has three replicas, or one for each node in that node's join list.
 It first waits for every node of that list, since one that is off may hold a cluster whose other disks were lost.
 Refused if any of them or of the endpoints has a cluster, or is still counted as a member by one.
-A node with no join list needs --assume-new, unless its address is on loopback.`,
+A node with no join list needs --assume-new, unless its address is on loopback and no store beside its own knows that address.`,
 		Example: "  waybill init --endpoints 127.0.0.1:7400",
 		Args:    cobra.NoArgs,
 		RunE: a.local(func(ctx context.Context, _ []string) error {

@@ -56,6 +56,12 @@ func (k *seenPosition) echo() *wire.LogPosition {
 	return &wire.LogPosition{Incarnation: k.incarnation, Position: k.position.Load()}
 }
 
+func (m *machine) heedEcho(now instant, from *peer, echo *wire.LogPosition) {
+	if !m.stale && m.outrun(now, echo) {
+		m.becomeStale(from)
+	}
+}
+
 // outrun reports whether a peer knows more of this store than it does itself. It may have been resumed from an image with its
 // memory, or a copy of it may have started elsewhere, and then the answers to its own requests tell it nothing or go astray.
 func (m *machine) outrun(now instant, echo *wire.LogPosition) bool {

@@ -212,8 +212,7 @@ func (m *machine) receive(now instant, from wire.StoreID, h *wire.Heartbeat) {
 	if m.stale || p == m.self || h.Incarnation == 0 {
 		return
 	}
-	if m.outrun(now, h.Echo) {
-		m.becomeStale(p)
+	if m.heedEcho(now, p, h.Echo); m.stale {
 		return
 	}
 	p.unanswered = 0

@@ -45,8 +45,10 @@ type Config struct {
 	Send func(to wire.StoreID, h *wire.Heartbeat)
 	// Stale is called once, on a goroutine of its own, if a peer proves that this disk has lost data.
 	// By then the table grants and admits nothing.
-	Stale  func()
-	Logger *slog.Logger
+	Stale func()
+	// Inquiring keeps the ranges that have no other voter from being served until EndInquiry.
+	Inquiring bool
+	Logger    *slog.Logger
 }
 
 // Table is one store's view of support, in both directions.
@@ -63,6 +65,7 @@ type Table struct {
 	settled, clockOK atomic.Bool
 	voucher          atomic.Uint32
 	resumed          atomic.Bool
+	inquiring        atomic.Bool
 	diskSlow         atomic.Bool
 	diskChanged      chan struct{}
 
@@ -93,6 +96,10 @@ func Start(cfg Config) (*Table, error) {
 	t.stop = sync.OnceFunc(func() { close(t.closing) })
 	t.peers.Store(&map[wire.StoreID]*Peer{})
 	t.clockOK.Store(true)
+	t.inquiring.Store(cfg.Inquiring)
+	for _, p := range m.peers {
+		t.Peer(p.id) // Echo must know those that the disk remembers.
+	}
 	t.step(m.advance)
 	select {
 	case <-t.synced:
@@ -229,6 +236,19 @@ func (t *Table) Receive(from wire.StoreID, h *wire.Heartbeat) {
 	t.step(func(now instant) { t.machine.receive(now, from, h) })
 }
 
+// Echo returns the furthest that a peer's log is known to have reached, or nil. It takes no lock.
+func (t *Table) Echo(of wire.StoreID) *wire.LogPosition {
+	if p := (*t.peers.Load())[of]; p != nil {
+		return p.view.Load().seen.echo()
+	}
+	return nil
+}
+
+// HeedEcho takes a peer's Echo of this store.
+func (t *Table) HeedEcho(from wire.StoreID, echo *wire.LogPosition) {
+	t.step(func(now instant) { t.machine.heedEcho(now, t.machine.peer(from), echo) })
+}
+
 // Want names the stores that share ranges with this one, replacing the last list. solo says that this store is the
 // only voter of some range.
 func (t *Table) Want(peers []wire.StoreID, solo bool) {
@@ -311,5 +331,5 @@ func (t *Table) FutureBound() hlc.Timestamp {
 }
 
 // Changed is signalled when an epoch starts or ends in either direction, when a grant runs out or
-// resumes, and when Checked, Lost, Voucher, Settled or ClockOK changes. It is meant for one receiver.
+// resumes, and when Checked, Lost, Voucher, Inquiring, Settled or ClockOK changes. It is meant for one receiver.
 func (t *Table) Changed() <-chan struct{} { return t.changed }

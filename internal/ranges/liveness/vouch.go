@@ -140,6 +140,19 @@ func (t *Table) Voucher() wire.StoreID { return t.voucher.Load() }
 // Resumed reports whether the disk is known to be just as the last run left it, with all its replicas vouched for.
 func (t *Table) Resumed() bool { return t.resumed.Load() }
 
+// Inquiring reports whether the node has yet to ask all those that could know of more voters than its disk does.
+func (t *Table) Inquiring() bool { return t.inquiring.Load() }
+
+// EndInquiry says that all have been asked. It does nothing if one of them has shown that the disk is old.
+func (t *Table) EndInquiry() {
+	t.step(func(instant) {
+		if !t.machine.stale {
+			t.inquiring.Store(false)
+			t.machine.out.changed = true
+		}
+	})
+}
+
 // Excuse keeps replicas from waiting for stores that can never return, now or later. fate must not call the table.
 func (t *Table) Excuse(fate func(wire.StoreID) Fate) {
 	t.step(func(instant) { t.machine.vouching.fate = fate })

@@ -74,8 +74,8 @@ func (r *Replica) countVote(store wire.StoreID, m *wire.RangeMessage) {
 // couldWin reports whether the votes of the stores that are in touch might be decisive.
 func (r *Replica) couldWin() bool {
 	d, doubtful := r.desc(), !r.sure()
-	// An only voter asks nobody, but its disk may date from just before a learner became the second.
-	if doubtful && onlyVoter(d) && slices.ContainsFunc(d.Replicas, r.unchecked) {
+	// An only voter asks nobody for a vote, but its disk may date from before a learner, or any other node, became the second.
+	if doubtful && onlyVoter(d) && (slices.ContainsFunc(d.Replicas, r.unchecked) || r.Unvouched() && r.env.Liveness.Inquiring()) {
 		return false
 	}
 	return lease.Decisive(d, func(store wire.StoreID) lease.Weight {

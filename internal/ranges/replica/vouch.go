@@ -49,6 +49,9 @@ func (r *Replica) Vouched() bool { return r.trust.vouched.Load() }
 // Unvouched reports whether the replica has been in doubt since its store started. It may be called on any goroutine.
 func (r *Replica) Unvouched() bool { return r.trust.inherited && !r.Vouched() }
 
+// AloneInDoubt reports whether the replica is Unvouched, and its range's only voter. It may be called on any goroutine.
+func (r *Replica) AloneInDoubt() bool { return r.Unvouched() && onlyVoter(r.Route().Range) }
+
 // Current reports whether the replica is vouched for, and no earlier run can have known a range that has yet to split off it.
 func (r *Replica) Current() bool { return r.Vouched() && r.machine.Progress.Index >= r.trust.since }
 

@@ -23,6 +23,11 @@ func (s *Store) Unvouched() bool {
 	return slices.ContainsFunc(s.index.all(), (*replica.Replica).Unvouched)
 }
 
+// AloneInDoubt reports whether such a replica is its range's only voter, and so waits while liveness is Inquiring.
+func (s *Store) AloneInDoubt() bool {
+	return slices.ContainsFunc(s.index.all(), (*replica.Replica).AloneInDoubt)
+}
+
 // Absent returns, in order, the stores that replicas here are missing. Some replica stays in doubt until each
 // awaited one is back (R6), and some range has no majority without a needed one.
 func (s *Store) Absent() (awaited, needed []wire.StoreID) {

@@ -7,14 +7,14 @@
 //	data/engine/     versioned data
 //	data/log/        the Raft log
 //	data.new/        a store being made, which has never run
-//	aside-N/         an earlier data/, kept until an operator removes it
+//	aside-N/         an earlier data/
+//	aside.spent/     one that is being deleted
 //
-// Nothing that a store has run on is ever deleted here.
+// Nothing that a store has run on is deleted here, but by DeleteSpare.
 package datadir
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 
@@ -83,8 +83,9 @@ func (d *Dir) Exists(path string) bool {
 
 // Identity says whose the current store is. It gives nil if there is no store, and DAMAGED if there
 // is one that does not say. A store of an older format has MigratingFrom set, and needs Migrate.
-func (d *Dir) Identity() (*wire.Identity, error) {
-	store := d.Store()
+func (d *Dir) Identity() (*wire.Identity, error) { return d.identity(d.Store()) }
+
+func (d *Dir) identity(store Paths) (*wire.Identity, error) {
 	if !d.Exists(store.Root) {
 		return nil, nil
 	}
@@ -102,6 +103,13 @@ func (d *Dir) Identity() (*wire.Identity, error) {
 		id.MigratingFrom = uint32(format)
 	}
 	return id, nil
+}
+
+// Peek returns the identity and paths of the store in a directory that may be in use. The identity is nil if none can be read.
+func Peek(disk vfs.FS, root string) (*wire.Identity, Paths) {
+	d := &Dir{fs: disk, root: root}
+	id, _ := d.Identity()
+	return id, d.Store()
 }
 
 // Migrate brings the current store to Format, by calling step for each later format in turn. From before the
@@ -135,6 +143,11 @@ func (d *Dir) Retire(id *wire.Identity) error {
 	return d.writeIdentity(d.Store(), &wire.Identity{Cluster: id.Cluster, Store: id.Store, Retired: true})
 }
 
+// Displace is Retire for a store of which another copy runs as its node.
+func (d *Dir) Displace(id *wire.Identity) error {
+	return d.writeIdentity(d.Store(), &wire.Identity{Cluster: id.Cluster, Store: id.Store, Retired: true, Displaced: true})
+}
+
 // Replace makes a new store, which fill must write durably and close, and puts it in place of the
 // current one. It returns where that one went, if there was one. A crash leaves one or the other.
 func (d *Dir) Replace(id *wire.Identity, fill func(Paths) error) (aside string, err error) {
@@ -152,24 +165,14 @@ func (d *Dir) Replace(id *wire.Identity, fill func(Paths) error) (aside string, 
 		return "", err
 	}
 	if d.Exists(current) {
-		if aside, err = d.unusedName(); err != nil {
+		number, err := d.NextAside()
+		if err != nil {
 			return "", err
 		}
+		aside = d.aside(number).Root
 		if err := statefile.Rename(d.fs, current, aside); err != nil {
 			return "", err
 		}
 	}
 	return aside, statefile.Rename(d.fs, made.Root, current)
-}
-
-func (d *Dir) unusedName() (string, error) {
-	names, err := d.fs.List(d.root)
-	last := 0
-	for _, name := range names {
-		var n int
-		if _, err := fmt.Sscanf(name, "aside-%d", &n); err == nil {
-			last = max(last, n)
-		}
-	}
-	return d.fs.PathJoin(d.root, fmt.Sprintf("aside-%d", last+1)), err
 }

@@ -87,6 +87,9 @@ func (d *Disk) release(bytes uint64) {
 // Full reports whether the disk has reached the limit for new data.
 func (d *Disk) Full() bool { return d != nil && d.room(NewData) == 0 }
 
+// Fits reports whether the disk has room for that much new data.
+func (d *Disk) Fits(bytes uint64) bool { return d == nil || d.room(NewData) > bytes }
+
 // room is unbounded if the file system cannot say. Blocks that are kept for root do not count.
 func (d *Disk) room(limit Limit) uint64 {
 	usage, err := d.fs.GetDiskUsage(d.dir)

@@ -1,0 +1,174 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/cluster/enrol"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
+)
+
+const (
+	inquireAtOnce = 32
+	tableTimeout  = 2 * time.Second
+)
+
+// A range's only voter has nobody to vouch for it after a restart, and its disk may date from before the range had others (R6).
+// So it waits for an inquiry: every address of the join list must answer, and every member that this disk or an answer
+// names must check the disk (R4). The inquiry lasts for listenTime at least, in which members that nothing names may call.
+type inquiry struct {
+	inc *incarnation
+	// open is what the last round of questions left.
+	open atomic.Pointer[unanswered]
+
+	mu       sync.Mutex
+	answered map[string]bool
+	checked  map[wire.StoreID]bool
+}
+
+type unanswered struct {
+	members []wire.StoreID
+	// listed are the addresses of the join list that no member has.
+	listed []string
+}
+
+// run asks until no replica has need of it.
+func (q *inquiry) run(ctx context.Context) {
+	inc := q.inc
+	q.answered, q.checked = map[string]bool{}, map[wire.StoreID]bool{}
+	defer q.open.Store(nil)
+	var complained time.Time
+	for began := time.Now(); inc.liveness.Inquiring() && inc.store.Unvouched(); {
+		if inc.store.AloneInDoubt() {
+			if err := q.askAll(ctx); err != nil {
+				inc.twin <- err
+				return
+			}
+			open := q.unanswered(ctx)
+			q.open.Store(open)
+			switch {
+			case time.Since(began) < listenTime:
+			case len(open.members)+len(open.listed) == 0:
+				inc.liveness.EndInquiry()
+				return
+			case time.Since(complained) > complainEvery:
+				inc.log.Warn(open.explain().Error())
+				complained = time.Now()
+			}
+		}
+		if !pace.Sleep(ctx, liveness.Tick) {
+			return
+		}
+	}
+	inc.liveness.EndInquiry()
+}
+
+// askAll fails only if another process runs this store.
+func (q *inquiry) askAll(ctx context.Context) error {
+	// A copy may have been started with all its original's flags.
+	addresses := slices.Clone(q.inc.cfg.Join)
+	if cfg := q.inc.cfg; cfg.Advertise != cfg.Listener.Addr().String() {
+		addresses = append(addresses, cfg.Advertise)
+	}
+	addresses = slices.DeleteFunc(addresses, func(a string) bool { return q.answered[a] })
+	for _, m := range q.inc.members.Members() {
+		if m.Store != q.inc.identity.Store && !q.checked[m.Store] {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	var asking errgroup.Group
+	asking.SetLimit(inquireAtOnce)
+	for _, s := range enrol.Dial(q.inc.cfg.dial).Identify(ctx, slices.Compact(slices.Sorted(slices.Values(addresses)))) {
+		asking.Go(func() error { return q.heed(ctx, s) })
+	}
+	return asking.Wait()
+}
+
+func (q *inquiry) heed(ctx context.Context, s enrol.Sighting) error {
+	inc := q.inc
+	if err := inc.cfg.checkNotTwin(s, inc.identity, inc.nonce); err != nil {
+		return err
+	}
+	answered, checked := s.Err == nil, false
+	switch {
+	case !answered || s.Cluster != inc.identity.Cluster || s.Nonce == inc.nonce:
+	case s.Store == 0:
+		// Either its store is unusable, or it is about to start.
+		answered = s.Objection != ""
+	case inc.gone(s.Store) == liveness.Member:
+		checked = q.learnMembers(ctx, s.Address) == nil && inc.network.Greet(ctx, s.Store) == nil
+		answered = checked
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.answered[s.Address] = answered; checked {
+		q.checked[s.Store] = true
+	}
+	return nil
+}
+
+// learnMembers does now what gossip would do soon.
+func (q *inquiry) learnMembers(ctx context.Context, address string) error {
+	conn, err := q.inc.cfg.dial(address)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
+	defer cancel()
+	table, err := wire.NewMembersClient(conn).Exchange(ctx, &wire.Gossip{Cluster: q.inc.identity.Cluster})
+	if err == nil {
+		q.inc.members.Merge(table)
+	}
+	return err
+}
+
+func (q *inquiry) unanswered(ctx context.Context) *unanswered {
+	inc, open, known := q.inc, &unanswered{}, map[string]bool{}
+	for _, m := range inc.members.Everyone() {
+		known[m.Address] = true
+		// A record that its node never wrote is left by an abandonment or a recovery, or by a grant that may not have arrived.
+		unborn := m.Version == 0 && (wire.LifeOf(m.Store) > 0 || q.answered[m.Address])
+		if m.Store != inc.identity.Store && !q.checked[m.Store] && !unborn && !inc.members.Removed(m.Store) {
+			open.members = append(open.members, m.Store)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
+	defer cancel()
+	for _, address := range inc.cfg.Join {
+		if !q.answered[address] && !known[address] &&
+			!slices.ContainsFunc(inc.cfg.rpcOptions().Aliases(ctx, address), func(alias string) bool { return known[alias] }) {
+			open.listed = append(open.listed, address)
+		}
+	}
+	return open
+}
+
+// awaited returns those that ranges wait for because of the inquiry.
+func (q *inquiry) awaited() unanswered {
+	if open := q.open.Load(); open != nil {
+		return *open
+	}
+	return unanswered{}
+}
+
+// explain returns nil if nobody is awaited.
+func (u unanswered) explain() error {
+	switch {
+	case len(u.listed) > 0:
+		return api.Errorf(api.Code_UNAVAILABLE, "the node cannot tell whether the cluster has outgrown its disk until %s of its --join list "+
+			"answers: start that node or, if it never was a member, start this one without it in the list", u.listed[0])
+	case len(u.members) > 0:
+		return api.Errorf(api.Code_UNAVAILABLE, "the node cannot tell whether the cluster has outgrown its disk until node %d answers: "+
+			"see 'waybill status'", wire.NodeOf(u.members[0]))
+	}
+	return nil
+}
