@@ -30,6 +30,8 @@ type Expiry struct {
 	// Settled reports whether all that a job will ever refer to shows in kept, the chains that stay.
 	// gone is the numbers of the others.
 	Settled func(job uint64, kept chain.Catalog, gone []uint32) (bool, error)
+	// Sealed, unless nil, returns the chains that can get no base.
+	Sealed func(chain.Catalog) ([]uint32, error)
 	// Check reads back all that a chain's links hold. Nothing is given up unless what takes its place passes.
 	Check func(chain.Chain) error
 	// Rebase stores a base at one of a chain's links, and publishes it if check passes. It fails with ALREADY_EXISTS
@@ -127,8 +129,14 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 	if err != nil {
 		return nil, err
 	}
+	var sealed []uint32
+	if x.Sealed != nil {
+		if sealed, err = x.Sealed(s.catalog); err != nil {
+			return nil, err
+		}
+	}
 	var place *chain.ID
-	if id, ok := s.catalog.Without(slices.Concat(givenUp, spared)).Trimmable(x.Before, x.BaseBefore); ok && inUse.holds(id.Chain, id.Link) {
+	if id, ok := s.catalog.Without(slices.Concat(givenUp, spared, sealed)).Trimmable(x.Before, x.BaseBefore); ok && inUse.holds(id.Chain, id.Link) {
 		spared = append(spared, id.Chain)
 	} else if ok {
 		place = &id

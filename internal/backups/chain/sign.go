@@ -41,6 +41,11 @@ func (s Signer) Key() []byte {
 	return ed25519.PrivateKey(s).Public().(ed25519.PublicKey)
 }
 
+// Lacks reports whether a manifest's chain is signed with another key.
+func (s Signer) Lacks(m *chainpb.Manifest) bool {
+	return len(m.Key) > 0 && !bytes.Equal(m.Key, s.Key())
+}
+
 // Begin makes a full link the first of a signed chain.
 func (s Signer) Begin(m *chainpb.Manifest, before Catalog) {
 	if s == nil {

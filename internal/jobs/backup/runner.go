@@ -197,6 +197,9 @@ func (r *run) addLink(ctx context.Context, catalog chain.Catalog, claimed <-chan
 	if err != nil {
 		return chain.Link{}, err
 	}
+	if signer.Lacks(manifest) {
+		return chain.Link{}, errLostKey(manifest.Chain)
+	}
 	signer.Sign(manifest)
 	r.saved.Publishing = true
 	if err := r.save(ctx); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -57,11 +58,45 @@ func (r *run) beginSigned(ctx context.Context, draft *chainpb.Manifest, catalog 
 	return err
 }
 
+// hasLostKey reports whether this cluster signed a chain with a key that it has lost, with the history of its own tables. Whatever
+// it made from that chain would pass for a stranger's with those who have kept a head.
+func (c Config) hasLostKey(signer chain.Signer, of chain.Chain) bool {
+	return slices.ContainsFunc(of.Links, func(l chain.Link) bool { return l.Cluster == c.Cluster && signer.Lacks(l.Manifest) })
+}
+
+// sealedChains returns the chains whose key the cluster has lost. They stay as they are, until they expire whole.
+func (c Config) sealedChains(ctx context.Context, catalog chain.Catalog) (numbers []uint32, _ error) {
+	signer, err := c.signer(ctx)
+	for _, each := range catalog {
+		if c.hasLostKey(signer, each) {
+			numbers = append(numbers, each.Number)
+		}
+	}
+	return numbers, err
+}
+
+// tooLong returns the newest chain whose links should be joined, or zero.
+func (c Config) tooLong(ctx context.Context, catalog chain.Catalog) (uint32, error) {
+	if _, ok := catalog.TooLong(c.Limits.maxLinks()); !ok {
+		return 0, nil
+	}
+	sealed, err := c.sealedChains(ctx, catalog)
+	number, _ := catalog.Without(sealed).TooLong(c.Limits.maxLinks())
+	return number, err
+}
+
+func errLostKey(number uint32) error {
+	return api.Errorf(api.Code_REFUSED, "the cluster has lost the key of chain %d, as when its disks are put back or recovered: the next backup starts a new chain", number)
+}
+
 // signerFor returns the signer of what is made from a chain's links. Nothing is made from any that it has not signed.
 func (m *merger) signerFor(ctx context.Context, c chain.Chain) (chain.Signer, error) {
 	signer, err := m.signer(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if m.hasLostKey(signer, c) {
+		return nil, errLostKey(c.Number)
 	}
 	return signer.For(c)
 }

@@ -36,11 +36,14 @@ func (r *run) planUpkeep(ctx context.Context, catalog chain.Catalog) error {
 	if err != nil || now < hlc.Add(seen.Upkeep.GetFinished(), min(upkeepGap*time.Duration(seen.Schedule.Every), retryAfter)) {
 		return err
 	}
-	_, compact := catalog.TooLong(r.Limits.maxLinks())
+	long, err := r.tooLong(ctx, catalog)
+	if err != nil {
+		return err
+	}
 	last, failed := seen.Upkeep.GetKind(), seen.Upkeep.GetState() == api.Job_FAILED
 	// A job that has failed may have left work that the chains do not show.
 	expiry := r.scheduledExpiry(seen.Schedule, now)
-	compact, expire := compact || failed && last == compactionKind, expiry != nil && failed && last == expiryKind
+	compact, expire := long != 0 || failed && last == compactionKind, expiry != nil && failed && last == expiryKind
 	looked := !expire && expiry != nil && now >= hlc.Add(seen.NothingToExpire, time.Duration(seen.Schedule.Keep)/looksPerKeep)
 	if looked {
 		if expire, err = r.canExpire(ctx, expiry); err != nil {
@@ -69,7 +72,11 @@ func (r *run) planUpkeep(ctx context.Context, catalog chain.Catalog) error {
 
 func (r *run) canExpire(ctx context.Context, req *api.StartExpiryRequest) (bool, error) {
 	catalog, err := archive.Load(ctx, r.store)
-	_, trimmable := catalog.Trimmable(req.Before, req.BaseBefore)
+	if err != nil {
+		return false, err
+	}
+	sealed, err := r.sealedChains(ctx, catalog)
+	_, trimmable := catalog.Without(sealed).Trimmable(req.Before, req.BaseBefore)
 	return trimmable || len(catalog.Expirable(req.Before)) > 0, err
 }
 

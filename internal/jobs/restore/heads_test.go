@@ -59,3 +59,26 @@ func TestNothingIsMadeFromAManifestThatTheClusterHasNotSigned(t *testing.T) {
 	c.remove(chain.MergedName(merged))
 	c.requireRestores(moments[5])
 }
+
+// B13.
+func TestKeptHeadStillVouchesOnceTheClusterHasLostItsKey(t *testing.T) {
+	c := seeded(t, 1, func(cfg *server.Config) { cfg.Limits.Backup.MaxLinks = 10 })
+	saved := c.coldCopy()
+	var links []waybill.Link
+	for range 70 {
+		links = append(links, c.backUp())
+	}
+	head := links[69].Head
+	c.putBack(saved)
+
+	_, err := c.db.CompactBackup(t.Context(), chainURL)
+	c.requireVouches(head)
+	require.ErrorIs(t, err, waybill.ErrRefused)
+
+	renewed := c.backUp()
+	require.NotEqual(t, head[64:], renewed.Head[64:])
+	require.Nil(t, c.expire(links[30].End, true).Base)
+	c.requireVouches(head)
+	c.requireVouches(renewed.Head)
+	require.Equal(t, []uint32{1}, c.expire(renewed.End, true).Chains)
+}
