@@ -174,10 +174,12 @@ func (c Config) lookUp(ctx context.Context, j **api.Job) error {
 
 // failureAfter returns what is failing, given the latest job and what failed before it.
 func failureAfter(latest *api.Job, before *api.Error) *api.Error {
-	switch latest.GetState() {
-	case api.Job_SUCCEEDED:
+	switch {
+	case latest.GetParked():
+		return api.AsError(api.Errorf(api.Code_INTERNAL, "job %d is parked, because it kept crashing", latest.Id))
+	case latest.GetState() == api.Job_SUCCEEDED:
 		return nil
-	case api.Job_FAILED:
+	case latest.GetState() == api.Job_FAILED:
 		return latest.Error
 	default:
 		return before

@@ -87,7 +87,8 @@ func (s *Service) advance(ctx context.Context, seen *wire.ScheduleRow, now hlc.T
 
 func unsubmitted(j *api.Job) bool { return j != nil && j.Created == 0 }
 
-func busy(j *api.Job) bool { return j != nil && !j.State.Finished() }
+// busy is false for a parked job, which nothing runs until an operator sees to it.
+func busy(j *api.Job) bool { return j != nil && !j.State.Finished() && !j.Parked }
 
 // nextBackup returns the edit that decides on a backup that is due, or nil if that must wait.
 //

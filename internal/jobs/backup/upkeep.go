@@ -33,14 +33,14 @@ func (r *run) planUpkeep(ctx context.Context, catalog chain.Catalog) error {
 		return err
 	}
 	now, err := systable.Now(ctx, r.DB)
-	if err != nil || now < hlc.Add(seen.Upkeep.GetFinished(), min(upkeepGap*time.Duration(seen.Schedule.Every), retryAfter)) {
+	if err != nil || now < hlc.Add(max(seen.Upkeep.GetFinished(), seen.Upkeep.GetCreated()), min(upkeepGap*time.Duration(seen.Schedule.Every), retryAfter)) {
 		return err
 	}
 	long, err := r.tooLong(ctx, catalog)
 	if err != nil {
 		return err
 	}
-	last, failed := seen.Upkeep.GetKind(), seen.Upkeep.GetState() == api.Job_FAILED
+	last, failed := seen.Upkeep.GetKind(), failureAfter(seen.Upkeep, nil) != nil
 	// A job that has failed may have left work that the chains do not show.
 	expiry := r.scheduledExpiry(seen.Schedule, now)
 	compact, expire := long != 0 || failed && last == compactionKind, expiry != nil && failed && last == expiryKind
