@@ -40,7 +40,7 @@ type ArchivedImport struct {
 }
 
 // Imports returns the imports that the backup knows, in order of their decisions, and then the others. One is listed
-// more than once if the cluster lost its commit.
+// more than once if the cluster lost its commit or its abort.
 func (a *Archive) Imports() ([]ArchivedImport, error) {
 	if len(a.catalog) == 0 {
 		return nil, chain.NoBackup()
@@ -83,15 +83,20 @@ func (imp ArchivedImport) showed() bool {
 	return imp.State == ImportCommitted || imp.State == ImportPartial
 }
 
-// withOutcome adds what a chain with some end says of an import to what older chains say. No commit is ever dropped.
+// withOutcome adds what a chain with some end says of an import to what older chains say. No commit is ever dropped,
+// and an abort only for another.
 func withOutcome(known []ArchivedImport, next ArchivedImport, end Timestamp) []ArchivedImport {
+	showed := slices.ContainsFunc(known, ArchivedImport.showed)
 	known = slices.DeleteFunc(known, func(imp ArchivedImport) bool {
+		if imp.State == ImportAborted {
+			return next.State == ImportAborted && !showed
+		}
 		return !imp.showed() || imp.State == next.State && imp.Timestamp == next.Timestamp
 	})
-	if len(known) > 0 && !next.showed() {
-		if next.State != ImportAborted && known[len(known)-1].Timestamp > end {
-			return known // The older chain went on while this one's full backup was made.
-		}
+	if len(known) > 0 && !next.showed() && next.State != ImportAborted && known[len(known)-1].Timestamp > end {
+		return known // The older chain went on while this one's full backup was made.
+	}
+	if showed && !next.showed() {
 		next.State = ImportLost
 	}
 	return append(known, next)

@@ -57,6 +57,9 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 		return nil, err
 	}
 	defer t.leaveRanges()
+	if err := r.cfg.Protocol.Resume(ctx, h); err != nil {
+		return nil, err
+	}
 	result := t.saved.Ingested
 	if result == nil && h.Irrevocable() {
 		return t.recount(ctx)

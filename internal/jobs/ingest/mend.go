@@ -160,11 +160,14 @@ func (m *Mender) mend(ctx context.Context, id uint64, doubted bool) error {
 	switch {
 	case err != nil || entry == nil:
 		return err
-	case held && (entry.Outcome == wire.ImportEntry_COMMITTED || f.promised && !f.fenced):
+	case held && entry.Outcome == wire.ImportEntry_COMMITTED:
 		_, err = m.Jobs.Release(ctx, id) // The order was given, and lost.
 		return err
-	case held && f.fenced:
-		_, err = m.Jobs.Cancel(ctx, id)
+	case held && (f.fenced || f.promised):
+		// The order to commit was lost, and so may a later one to abort be (I9). Or else it has only just come.
+		if record, err = job.Record(ctx, p.statuses.db, id); err == nil && record.Job.State == api.Job_HELD {
+			_, err = m.Jobs.Cancel(ctx, id)
+		}
 		return err
 	case held:
 		return nil

@@ -65,6 +65,8 @@ type Protocol struct {
 	Throttle *pace.Throttle
 	// ClusterVersion, if it is set before use, keeps the steps to those that all nodes know.
 	ClusterVersion func() uint32
+	// AbortedInBackups, if it is set before use, reports whether the cluster's backups list an import as aborted.
+	AbortedInBackups func(ctx context.Context, id uint64) bool
 
 	statuses         statusTable
 	router           *route.Router
@@ -247,6 +249,10 @@ func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Ti
 			return 0, err
 		}
 		if err := p.checkRows(ctx, entry); err != nil {
+			return 0, err
+		}
+		// The loss of disks that were put back may be noticed only after the job has resumed.
+		if err := p.checkOrder(ctx, id); err != nil {
 			return 0, err
 		}
 		// If it was aborted meanwhile, the caller's decision finds that out.

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -159,7 +161,13 @@ func TestRecoveredRangeLearnsWhatBecameOfAnImport(t *testing.T) {
 		"aborted":       {true, false, false, waybill.JobCancelled, waybill.ImportAborted},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := apart(t, withServer).served()
+			// A mender would take the promise that is made here for lost history.
+			var mending atomic.Bool
+			c := apart(t, withServer, func(cfg *server.Config) {
+				if !mending.Load() {
+					cfg.Limits.Ingest.MendEvery = time.Hour
+				}
+			}).served()
 			var id waybill.JobID
 			if test.staged {
 				id = c.hold(rows)
@@ -178,6 +186,7 @@ func TestRecoveredRangeLearnsWhatBecameOfAnImport(t *testing.T) {
 				require.NoError(t, c.db.AbortImport(t.Context(), id))
 			}
 
+			mending.Store(true)
 			lose()
 			c.awaitState(id, test.want)
 			if test.promised {

@@ -34,6 +34,9 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err := run.saved.UnmarshalVT(h.Checkpoint()); err != nil {
 		return nil, err
 	}
+	if err := r.Protocol.Resume(ctx, h); err != nil {
+		return nil, err
+	}
 	if !run.ingested() {
 		ingest := run.ingest
 		if h.Irrevocable() {

@@ -1,0 +1,27 @@
+package job
+
+import (
+	"context"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/systable"
+)
+
+// RecordKey returns where a job's record lies.
+func RecordKey(id uint64) []byte { return recordKey(id) }
+
+// RanAt reports whether a job was running at a time, which may be still to come.
+func RanAt(ctx context.Context, db *kv.DB, id uint64, at hlc.Timestamp) (bool, error) {
+	row, err := db.Get(ctx, recordKey(id), 0)
+	if row.GetTimestamp() > at {
+		row, err = db.Get(ctx, recordKey(id), at)
+	}
+	record, err := systable.Decode[wire.JobRecord](row, err, formatVersion)
+	return record != nil && record.Job.State == api.Job_RUNNING, err
+}
+
+// Adopted reports whether this owner took the job over from one that had gone, and not on anybody's order.
+func (h *Handle) Adopted() bool { return h.record.Load().OwnersLost > 0 }
