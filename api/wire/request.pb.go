@@ -688,6 +688,8 @@ type Response struct {
 	CrossesRanges bool `protobuf:"varint,10,opt,name=crosses_ranges,json=crossesRanges,proto3" json:"crosses_ranges,omitempty"`
 	// The attempt gave way to an older one, and did nothing. It should be abandoned and made again.
 	Yielded bool `protobuf:"varint,11,opt,name=yielded,proto3" json:"yielded,omitempty"`
+	// With yielded, or with an error: it was passed over, because its time is nearly up and others wait. It is not sent again.
+	TooLate bool `protobuf:"varint,39,opt,name=too_late,json=tooLate,proto3" json:"too_late,omitempty"`
 	// Observe, Export, and a Get that finds no version: the earliest timestamp at which the range can still be read.
 	Oldest uint64 `protobuf:"fixed64,12,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	// History and Export: with resume, go on with that key's versions below this timestamp.
@@ -834,6 +836,13 @@ func (x *Response) GetCrossesRanges() bool {
 func (x *Response) GetYielded() bool {
 	if x != nil {
 		return x.Yielded
+	}
+	return false
+}
+
+func (x *Response) GetTooLate() bool {
+	if x != nil {
+		return x.TooLate
 	}
 	return false
 }
@@ -3107,7 +3116,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
 	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\x82\a\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\x9d\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -3120,7 +3129,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\brepeated\x18\t \x01(\bR\brepeated\x12%\n" +
 	"\x0ecrosses_ranges\x18\n" +
 	" \x01(\bR\rcrossesRanges\x12\x18\n" +
-	"\ayielded\x18\v \x01(\bR\ayielded\x12\x16\n" +
+	"\ayielded\x18\v \x01(\bR\ayielded\x12\x19\n" +
+	"\btoo_late\x18' \x01(\bR\atooLate\x12\x16\n" +
 	"\x06oldest\x18\f \x01(\x06R\x06oldest\x12!\n" +
 	"\fresume_below\x18\r \x01(\x06R\vresumeBelow\x12\x14\n" +
 	"\x05block\x18\x0e \x01(\fR\x05block\x12\x1e\n" +
