@@ -1,10 +1,8 @@
 package sim
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -50,30 +48,4 @@ func (s stage) waitAfterLossInCommit(key []byte) time.Duration {
 	s.node(job.Node).start(0)
 	require.NoError(s.t, s.awaitHealth())
 	return waited
-}
-
-// P10: the queue is longer than the deadline, so the oldest commit applies just after its caller has left.
-func TestMoreCallersWithDeadlinesKeepTheThroughputAcrossRanges(t *testing.T) {
-	if known.Issue(t, "Too many callers with deadlines stall commits across ranges") {
-		return
-	}
-	onStage(t, 3, func(s stage) {
-		s.spread("a", "z")
-		handles := s.handles(200)
-		successes := func(n int) int64 {
-			callers := s.crowd(n, func(ctx context.Context, caller int) error {
-				time.Sleep(rand.N(100 * time.Millisecond))
-				ctx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
-				defer cancel()
-				_, err := handles[caller].Exec(ctx, waybill.NewTxn().Add([]byte("a"), 1).Add([]byte("z"), 1))
-				return err
-			})
-			defer callers.disperse()
-			time.Sleep(time.Second)
-			return callers.during(time.Second)
-		}
-		few := successes(16)
-		many := successes(len(handles))
-		require.Greater(s.t, many, few/2)
-	})
 }

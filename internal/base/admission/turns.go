@@ -5,7 +5,7 @@ import "time"
 const (
 	// turnMemory is how long a slow turn counts.
 	turnMemory = time.Second
-	// commitTime is what a caller is taken to need after its turn.
+	// commitTime is what a caller is taken to need after its turn, or a quarter of what it has waited, if that is less.
 	commitTime = 50 * time.Millisecond
 )
 
@@ -17,8 +17,11 @@ type Turns struct{ began, longest, noted time.Duration }
 func (t *Turns) Begin(now time.Duration) { t.began = now }
 
 // End notes that it is over.
-func (t *Turns) End(now time.Duration) {
-	if took := now - t.began; took >= t.longest || now > t.noted+turnMemory {
+func (t *Turns) End(now time.Duration) { t.Took(now-t.began, now) }
+
+// Took notes a whole turn, for a queue whose turns overlap.
+func (t *Turns) Took(took, now time.Duration) {
+	if took >= t.longest || now > t.noted+turnMemory {
 		t.longest, t.noted = took, now
 	}
 }
@@ -26,5 +29,5 @@ func (t *Turns) End(now time.Duration) {
 // TooLate reports whether others should go before a caller, because most of its time is gone and the rest would
 // hardly do. A zero deadline is none.
 func (t *Turns) TooLate(came, deadline, now time.Duration) bool {
-	return deadline != 0 && deadline-now < min(now-came, 2*t.longest+commitTime)
+	return deadline != 0 && deadline-now < min(now-came, 2*t.longest+min(commitTime, (now-came)/4))
 }

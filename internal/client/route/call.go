@@ -152,7 +152,7 @@ func (c *call) heed(h hop, resp *wire.Response) (_ *wire.Response, over bool) {
 		c.failed(h)
 	case resp.Redirect:
 		c.follow(h, resp.Routes)
-	case resp.Error.GetCode() == api.Code_OVERLOADED:
+	case resp.Error.GetCode() == api.Code_OVERLOADED && !resp.TooLate:
 		probeOverloaded.Hit()
 		c.cause, c.informant, c.refused = resp.Error, h.store, true
 		return nil, true

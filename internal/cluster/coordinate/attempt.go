@@ -100,7 +100,9 @@ func (a *attempt) prepare(first bool, since hlc.Timestamp, lead *part) orders {
 		if lead.succeeded() || lead.wantsRoom() {
 			return all
 		}
-		a.others, a.refusedAlone = []*part{lead}, true
+		if a.others, a.refusedAlone = []*part{lead}, true; lead.resp.GetTooLate() {
+			return a.end(&wire.Response{Error: txn.ErrPassedOver, TooLate: true})
+		}
 		return a.voted()
 	}}
 }

@@ -119,7 +119,8 @@ func (t *transaction) awaitTurn(ctx context.Context) bool {
 		return true
 	}
 	lined := make(chan *wire.Response, 1)
-	req := &wire.Request{Key: t.commit.Id.Anchor, Commit: t.commit, Urgent: t.urgent, TimeoutMs: route.TimeoutUntil(t.deadline)}
+	until, _ := ctx.Deadline()
+	req := &wire.Request{Key: t.commit.Id.Anchor, Commit: t.commit, Urgent: t.urgent, TimeoutMs: route.TimeoutUntil(until)}
 	t.store.SubmitBrief(req, func(resp *wire.Response) { lined <- resp })
 	resp := <-lined
 	if t.noteHot(resp); !resp.CrossesRanges {
@@ -186,6 +187,9 @@ func (t *transaction) finish(f *wire.Finish) {
 }
 
 func (t *transaction) answer(resp *wire.Response) {
+	if resp.TooLate && !t.wanted.Before(t.deadline) { // It is the coordinator's time that is up, and not the caller's.
+		resp = wire.Failure(errContended)
+	}
 	done := t.done
 	t.done, resp.HotKey = nil, t.hot
 	done(resp)

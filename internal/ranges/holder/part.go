@@ -163,9 +163,11 @@ func (h *committer) takeTurn(c *Call, plan *txn.Plan, now hlc.Timestamp) (evalua
 	if h.identifyCommit(c, req.Id, plan.Txn, underWay.Priority); req.Alone {
 		underWay = nil
 	}
-	if h.txns.Departed.Has(req.Attempt.Nonce, mono) {
+	if late := req.Alone && h.passesOver(c, plan, nil, now); late || h.txns.Departed.Has(req.Attempt.Nonce, mono) {
 		h.txns.Release(&c.party, plan, mono) // A lock may have come to it while it waited.
-		return evaluation{}, yield()
+		v := yield()
+		v.response.TooLate = late
+		return evaluation{}, v
 	}
 	contested := h.contested(c, req.Id, plan)
 	if contested == nil {
@@ -211,6 +213,7 @@ func (h *committer) resolve(c *Call, _ hlc.Timestamp) verdict {
 			return await(earlier.Changed())
 		}
 		cmd.Timestamp, cmd.Writes = req.Timestamp, in.Writes
+		h.txns.EndTurn(in.Came, h.env.Mono())
 	} else if req.Timestamp != 0 {
 		// A commit is at or above every vote it counted, so this part came from a delayed copy of a
 		// prepare, after the real one was resolved.

@@ -44,6 +44,12 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 		h.txns.Release(&c.party, whole, mono)
 		return e, refuse(errAbandoned)
 	}
+	// An early read has had its turn at the lock, and later runs build on its commit.
+	if crosses && (queued == nil || !queued.Preparing) && whole.EarlyKey() == nil && h.passesOver(c, whole, queued, now) {
+		h.dequeue(req.Id, false)
+		h.txns.Release(&c.party, whole, mono)
+		return e, respond(&wire.Response{Error: txn.ErrPassedOver, TooLate: true})
+	}
 	if queued != nil {
 		if v = h.awaitPlace(c, queued, mono); v.stops() {
 			return e, v
@@ -72,10 +78,17 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 		return e, v
 	}
 	if places, behind := h.txns.Places(&c.party, plan, mono); behind || crosses {
-		e.trial = &txn.Queued{ID: req.Id, Since: min(c.party.Claim.Since, now), Keys: places, Writes: plan.Writes, Crosses: crosses, Blind: blind}
+		e.trial = &txn.Queued{ID: req.Id, Since: min(c.party.Claim.Since, now), Keys: places, Writes: plan.Writes,
+			Spoilable: plan.Txn.MayConflict(), Crosses: crosses, Blind: blind}
 		e.expected = h.txns.Expected(plan, mono)
 	}
 	return e, v
+}
+
+// passesOver goes by the transaction's age, since the call may have been sent back and forth.
+func (h *committer) passesOver(c *Call, plan *txn.Plan, place *txn.Queued, now hlc.Timestamp) bool {
+	mono, since := h.env.Mono(), min(cmp.Or(c.party.Claim.GetSince(), now), now)
+	return h.txns.PassesOver(&c.party, plan, place, max(time.Duration(now-since), mono-c.Began), mono)
 }
 
 // contested returns a key on which a transaction is better off failing now, or nil. That is a guess, and another
@@ -135,6 +148,9 @@ func (h *committer) dequeue(id *wire.TxnID, proposed bool) bool {
 	}
 	if !proposed {
 		chainBroken.Hit()
+	}
+	if proposed && queued.Preparing {
+		h.txns.EndTurn(queued.Prepared, h.env.Mono())
 	}
 	h.txns.Queue.Remove(queued, proposed)
 	return true

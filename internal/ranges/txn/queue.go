@@ -43,6 +43,8 @@ type Queued struct {
 	Writes []*command.Version
 	// Doubtful says that it is expected to fail instead.
 	Doubtful bool
+	// Spoilable says that it has read something, and so can be made to conflict.
+	Spoilable bool
 	// Crosses says that it has parts in other ranges, Blind that those read nothing, and Preparing that
 	// its coordinator has begun.
 	Crosses, Blind, Preparing bool
@@ -51,6 +53,8 @@ type Queued struct {
 	// Leaves, if not zero, is when its call is sent back. It keeps its place until it expires, but since its caller
 	// may have gone, no later commit waits for it meanwhile.
 	Leaves time.Duration
+	// Prepared is when its coordinator began.
+	Prepared time.Duration
 
 	gone Signal
 }
@@ -60,7 +64,7 @@ func (c *Queued) Gone() *Signal { return &c.gone }
 
 // Prepare notes that the commit goes to its coordinator.
 func (c *Queued) Prepare(o Owner, now time.Duration) {
-	c.Preparing, c.Expires, c.Leaves = true, now+max(PrepareTime, o.lockTime()), 0
+	c.Preparing, c.Prepared, c.Expires, c.Leaves = true, now, now+max(PrepareTime, o.lockTime()), 0
 }
 
 func (c *Queued) absent(now time.Duration) bool { return c.Leaves != 0 && c.Leaves <= now }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
@@ -26,6 +27,9 @@ type Scheduler struct {
 	Departed Departed
 	// wants and cuts have the transactions and splits that wait for parts. Each is Due when its call is sent back.
 	wants, cuts Table
+	// turns are those of commits across ranges: from when one is prepared until it has left the range's keys.
+	turns    admission.Turns
+	lastTurn time.Duration
 	// awaited has the hashes of the last few keys on which requests waited for a part.
 	awaited [4]uint64
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
@@ -24,9 +25,13 @@ import (
 // probably out of reach, which must not spread.
 const stuckTime = 3 * time.Second
 
+// ErrPassedOver is for a commit whose time is nearly up. It says nothing of the transaction's other copies.
+var ErrPassedOver = api.Errorf(api.Code_OVERLOADED, "more transactions queue for these keys than can commit within this one's deadline")
+
 var (
 	commitOutranks = probe.New("commit_gave_way_to_lock")
 	commitQueued   = probe.New("commit_queued_for_lock")
+	passedOver     = probe.New("late_commit_passed_over")
 	partHeldBack   = probe.New("part_gave_way_to_waiter")
 )
 
@@ -104,6 +109,30 @@ func (s *Scheduler) Withdraw(a *Party) {
 		s.wants.Delete(a.want)
 	}
 	a.want = nil
+}
+
+// EndTurn notes that a commit across ranges has left keys that it has had since some time. One slow turn, or any
+// that a fault has drawn out, says little of the next.
+func (s *Scheduler) EndTurn(began, now time.Duration) {
+	if took := now - began; took < PrepareTime {
+		s.turns.Took(min(took, s.lastTurn), now)
+		s.lastTurn = took
+	}
+}
+
+// PassesOver reports whether a commit across ranges, or a part that is alone, should leave its turn to others that
+// wait for its keys. As at a lock, that is so if its time is nearly up. The place is its own in the queue, if any.
+func (s *Scheduler) PassesOver(a *Party, p *Plan, place *Queued, age, now time.Duration) bool {
+	if !s.turns.TooLate(now-age, a.Deadline, now) {
+		return false
+	}
+	waits := func(c *Queued) bool { return c != place && !c.Preparing && c.Expires > now && !c.absent(now) }
+	passed := slices.ContainsFunc(p.Writes, func(w *command.Version) bool { return slices.ContainsFunc(s.Queue.byKey.findKey(w.Key), waits) }) ||
+		s.wants.near(p, func(w *Intent) bool { return w != a.want && w.Due > now && w.blocks(p) }) != nil
+	if passed {
+		passedOver.Hit()
+	}
+	return passed
 }
 
 // olderWant returns a call that a part for p would hold up, or nil. Of several it picks the youngest, so that
@@ -205,7 +234,7 @@ func (s *Scheduler) GivesWay(a *Party, p *Plan, alone bool, now time.Duration) (
 		return false, nil
 	}
 	for i, w := range p.Writes {
-		if c := s.Queue.older(w.Key, a.Claim.GetSince(), now); c != nil {
+		if c := s.Queue.older(w.Key, a.Claim.GetSince(), p.Anchor != nil, now); c != nil {
 			return true, s.behind(a, p, alone, c.Gone())
 		}
 		rival, locked := s.Locks.OwnerOf(w.Key, now)
@@ -228,10 +257,11 @@ func (s *Scheduler) behind(a *Party, p *Plan, alone bool, turn *Signal) *Signal 
 	return turn
 }
 
-// older returns the last commit on key that began before since, and is here, or nil.
-func (q *Queue) older(key []byte, since hlc.Timestamp, now time.Duration) *Queued {
+// older returns the last commit on key that began before since, is here, and would lose by a write of the key, or nil.
+// A part would hold any of them up. A decision takes no time, and can only spoil one.
+func (q *Queue) older(key []byte, since hlc.Timestamp, part bool, now time.Duration) *Queued {
 	for _, c := range slices.Backward(q.byKey.findKey(key)) {
-		if c.Since < since && c.Expires > now && !c.absent(now) {
+		if c.Since < since && (part || c.Spoilable) && c.Expires > now && !c.absent(now) {
 			return c
 		}
 	}

@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tallowmere/waybill"
+)
+
+// P10: the queue is longer than the deadline, so the oldest commit would apply just after its caller has left.
+func TestMoreCallersWithDeadlinesKeepTheThroughputAcrossRanges(t *testing.T) {
+	add := func(ctx context.Context, db *waybill.DB, id string, keys ...string) error {
+		txn := waybill.NewTxn()
+		if id != "" {
+			txn.WithID(id)
+		}
+		for _, key := range keys {
+			txn.Add([]byte(key), 1)
+		}
+		_, err := db.Exec(ctx, txn)
+		return err
+	}
+	// The read of a third range keeps each commit's parts from being prepared before the last has ended.
+	update := func(ctx context.Context, db *waybill.DB, locked string) error {
+		_, err := db.Update(ctx, func(tx *waybill.Tx) error {
+			if _, err := tx.GetForUpdate([]byte(locked)); !errors.Is(err, waybill.ErrNotFound) && err != nil {
+				return err
+			}
+			if _, err := tx.Get([]byte("m, unwritten")); !errors.Is(err, waybill.ErrNotFound) {
+				return err
+			}
+			return errors.Join(tx.Put([]byte(locked), number()), tx.Put([]byte("a"), number()), tx.Put([]byte("z"), number()))
+		})
+		return err
+	}
+	shapes := map[string]func(context.Context, *waybill.DB) error{
+		"two counters":      func(ctx context.Context, db *waybill.DB) error { return add(ctx, db, "", "a", "z") },
+		"one under own IDs": func(ctx context.Context, db *waybill.DB) error { return add(ctx, db, string(number()), "a") },
+		"two under own IDs": func(ctx context.Context, db *waybill.DB) error { return add(ctx, db, string(number()), "a", "z") },
+		"one lock":          func(ctx context.Context, db *waybill.DB) error { return update(ctx, db, "a") },
+		"locks of their own": func(ctx context.Context, db *waybill.DB) error {
+			return update(ctx, db, "a"+string(number()))
+		},
+		"different anchors": func(ctx context.Context, db *waybill.DB) error {
+			keys := []string{"a", "m", "z"}
+			first := rand.N(len(keys))
+			return add(ctx, db, "", keys[first], keys[(first+1)%len(keys)])
+		},
+	}
+	onStage(t, 3, func(s stage) {
+		s.spread("a", "m", "z")
+		handles := s.handles(200)
+		for name, call := range shapes {
+			successes := func(n int) int64 {
+				callers := s.crowd(n, func(ctx context.Context, caller int) error {
+					time.Sleep(rand.N(50 * time.Millisecond))
+					ctx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+					defer cancel()
+					return call(ctx, handles[caller])
+				})
+				defer callers.disperse()
+				time.Sleep(time.Second)
+				return callers.during(time.Second)
+			}
+			few, many := successes(12), successes(len(handles))
+			s.t.Log(name, few, many)
+			assert.Greater(s.t, many, few*2/3, name)
+		}
+	})
+}
