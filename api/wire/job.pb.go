@@ -68,7 +68,95 @@ func (x ImportEntry_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportEntry_Outcome.Descriptor instead.
 func (ImportEntry_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_job_proto_rawDescGZIP(), []int{3, 0}
+	return file_api_wire_job_proto_rawDescGZIP(), []int{5, 0}
+}
+
+type RunsJobRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunsJobRequest) Reset() {
+	*x = RunsJobRequest{}
+	mi := &file_api_wire_job_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunsJobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunsJobRequest) ProtoMessage() {}
+
+func (x *RunsJobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_job_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunsJobRequest.ProtoReflect.Descriptor instead.
+func (*RunsJobRequest) Descriptor() ([]byte, []int) {
+	return file_api_wire_job_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *RunsJobRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+type RunsJobResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runs          bool                   `protobuf:"varint,1,opt,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunsJobResponse) Reset() {
+	*x = RunsJobResponse{}
+	mi := &file_api_wire_job_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunsJobResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunsJobResponse) ProtoMessage() {}
+
+func (x *RunsJobResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_job_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunsJobResponse.ProtoReflect.Descriptor instead.
+func (*RunsJobResponse) Descriptor() ([]byte, []int) {
+	return file_api_wire_job_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RunsJobResponse) GetRuns() bool {
+	if x != nil {
+		return x.Runs
+	}
+	return false
 }
 
 // JobRecord is a row of the job table.
@@ -94,7 +182,7 @@ type JobRecord struct {
 
 func (x *JobRecord) Reset() {
 	*x = JobRecord{}
-	mi := &file_api_wire_job_proto_msgTypes[0]
+	mi := &file_api_wire_job_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +194,7 @@ func (x *JobRecord) String() string {
 func (*JobRecord) ProtoMessage() {}
 
 func (x *JobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[0]
+	mi := &file_api_wire_job_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,7 +207,7 @@ func (x *JobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRecord.ProtoReflect.Descriptor instead.
 func (*JobRecord) Descriptor() ([]byte, []int) {
-	return file_api_wire_job_proto_rawDescGZIP(), []int{0}
+	return file_api_wire_job_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *JobRecord) GetVersion() uint32 {
@@ -196,7 +284,7 @@ type JobRoster struct {
 
 func (x *JobRoster) Reset() {
 	*x = JobRoster{}
-	mi := &file_api_wire_job_proto_msgTypes[1]
+	mi := &file_api_wire_job_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -208,7 +296,7 @@ func (x *JobRoster) String() string {
 func (*JobRoster) ProtoMessage() {}
 
 func (x *JobRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[1]
+	mi := &file_api_wire_job_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -221,7 +309,7 @@ func (x *JobRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRoster.ProtoReflect.Descriptor instead.
 func (*JobRoster) Descriptor() ([]byte, []int) {
-	return file_api_wire_job_proto_rawDescGZIP(), []int{1}
+	return file_api_wire_job_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *JobRoster) GetVersion() uint32 {
@@ -250,7 +338,7 @@ type JobOwner struct {
 
 func (x *JobOwner) Reset() {
 	*x = JobOwner{}
-	mi := &file_api_wire_job_proto_msgTypes[2]
+	mi := &file_api_wire_job_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +350,7 @@ func (x *JobOwner) String() string {
 func (*JobOwner) ProtoMessage() {}
 
 func (x *JobOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[2]
+	mi := &file_api_wire_job_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +363,7 @@ func (x *JobOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobOwner.ProtoReflect.Descriptor instead.
 func (*JobOwner) Descriptor() ([]byte, []int) {
-	return file_api_wire_job_proto_rawDescGZIP(), []int{2}
+	return file_api_wire_job_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JobOwner) GetVersion() uint32 {
@@ -328,7 +416,7 @@ type ImportEntry struct {
 
 func (x *ImportEntry) Reset() {
 	*x = ImportEntry{}
-	mi := &file_api_wire_job_proto_msgTypes[3]
+	mi := &file_api_wire_job_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +428,7 @@ func (x *ImportEntry) String() string {
 func (*ImportEntry) ProtoMessage() {}
 
 func (x *ImportEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[3]
+	mi := &file_api_wire_job_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +441,7 @@ func (x *ImportEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportEntry.ProtoReflect.Descriptor instead.
 func (*ImportEntry) Descriptor() ([]byte, []int) {
-	return file_api_wire_job_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_job_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ImportEntry) GetVersion() uint32 {
@@ -458,7 +546,7 @@ type ImportCommits struct {
 
 func (x *ImportCommits) Reset() {
 	*x = ImportCommits{}
-	mi := &file_api_wire_job_proto_msgTypes[4]
+	mi := &file_api_wire_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +558,7 @@ func (x *ImportCommits) String() string {
 func (*ImportCommits) ProtoMessage() {}
 
 func (x *ImportCommits) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[4]
+	mi := &file_api_wire_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +571,7 @@ func (x *ImportCommits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCommits.ProtoReflect.Descriptor instead.
 func (*ImportCommits) Descriptor() ([]byte, []int) {
-	return file_api_wire_job_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_job_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ImportCommits) GetVersion() uint32 {
@@ -519,7 +607,7 @@ type ImportCheckpoint struct {
 
 func (x *ImportCheckpoint) Reset() {
 	*x = ImportCheckpoint{}
-	mi := &file_api_wire_job_proto_msgTypes[5]
+	mi := &file_api_wire_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +619,7 @@ func (x *ImportCheckpoint) String() string {
 func (*ImportCheckpoint) ProtoMessage() {}
 
 func (x *ImportCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[5]
+	mi := &file_api_wire_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +632,7 @@ func (x *ImportCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCheckpoint.ProtoReflect.Descriptor instead.
 func (*ImportCheckpoint) Descriptor() ([]byte, []int) {
-	return file_api_wire_job_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ImportCheckpoint) GetVersion() uint32 {
@@ -601,7 +689,7 @@ type RetiredJobs struct {
 
 func (x *RetiredJobs) Reset() {
 	*x = RetiredJobs{}
-	mi := &file_api_wire_job_proto_msgTypes[6]
+	mi := &file_api_wire_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +701,7 @@ func (x *RetiredJobs) String() string {
 func (*RetiredJobs) ProtoMessage() {}
 
 func (x *RetiredJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[6]
+	mi := &file_api_wire_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +714,7 @@ func (x *RetiredJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredJobs.ProtoReflect.Descriptor instead.
 func (*RetiredJobs) Descriptor() ([]byte, []int) {
-	return file_api_wire_job_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RetiredJobs) GetVersion() uint32 {
@@ -667,7 +755,7 @@ type JobRoster_Claim struct {
 
 func (x *JobRoster_Claim) Reset() {
 	*x = JobRoster_Claim{}
-	mi := &file_api_wire_job_proto_msgTypes[7]
+	mi := &file_api_wire_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +767,7 @@ func (x *JobRoster_Claim) String() string {
 func (*JobRoster_Claim) ProtoMessage() {}
 
 func (x *JobRoster_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[7]
+	mi := &file_api_wire_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +780,7 @@ func (x *JobRoster_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRoster_Claim.ProtoReflect.Descriptor instead.
 func (*JobRoster_Claim) Descriptor() ([]byte, []int) {
-	return file_api_wire_job_proto_rawDescGZIP(), []int{1, 0}
+	return file_api_wire_job_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *JobRoster_Claim) GetJob() uint64 {
@@ -750,7 +838,7 @@ type JobOwner_Running struct {
 
 func (x *JobOwner_Running) Reset() {
 	*x = JobOwner_Running{}
-	mi := &file_api_wire_job_proto_msgTypes[8]
+	mi := &file_api_wire_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +850,7 @@ func (x *JobOwner_Running) String() string {
 func (*JobOwner_Running) ProtoMessage() {}
 
 func (x *JobOwner_Running) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[8]
+	mi := &file_api_wire_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +863,7 @@ func (x *JobOwner_Running) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobOwner_Running.ProtoReflect.Descriptor instead.
 func (*JobOwner_Running) Descriptor() ([]byte, []int) {
-	return file_api_wire_job_proto_rawDescGZIP(), []int{2, 0}
+	return file_api_wire_job_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *JobOwner_Running) GetToken() uint64 {
@@ -803,7 +891,11 @@ var File_api_wire_job_proto protoreflect.FileDescriptor
 
 const file_api_wire_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/wire/job.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\rapi/job.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\x8f\x02\n" +
+	"\x12api/wire/job.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\rapi/job.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"&\n" +
+	"\x0eRunsJobRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\"%\n" +
+	"\x0fRunsJobResponse\x12\x12\n" +
+	"\x04runs\x18\x01 \x01(\bR\x04runs\"\x8f\x02\n" +
 	"\tJobRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
 	"\x03job\x18\x02 \x01(\v2\x0f.waybill.v1.JobR\x03job\x12\x12\n" +
@@ -871,7 +963,9 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\vRetiredJobs\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\x06R\x04lastB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\x04last\x18\x03 \x01(\x06R\x04last2S\n" +
+	"\tJobOwners\x12F\n" +
+	"\aRunsJob\x12\x1c.waybill.wire.RunsJobRequest\x1a\x1d.waybill.wire.RunsJobResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_job_proto_rawDescOnce sync.Once
@@ -886,38 +980,42 @@ func file_api_wire_job_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_job_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_wire_job_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_wire_job_proto_goTypes = []any{
 	(ImportEntry_Outcome)(0),   // 0: waybill.wire.ImportEntry.Outcome
-	(*JobRecord)(nil),          // 1: waybill.wire.JobRecord
-	(*JobRoster)(nil),          // 2: waybill.wire.JobRoster
-	(*JobOwner)(nil),           // 3: waybill.wire.JobOwner
-	(*ImportEntry)(nil),        // 4: waybill.wire.ImportEntry
-	(*ImportCommits)(nil),      // 5: waybill.wire.ImportCommits
-	(*ImportCheckpoint)(nil),   // 6: waybill.wire.ImportCheckpoint
-	(*RetiredJobs)(nil),        // 7: waybill.wire.RetiredJobs
-	(*JobRoster_Claim)(nil),    // 8: waybill.wire.JobRoster.Claim
-	(*JobOwner_Running)(nil),   // 9: waybill.wire.JobOwner.Running
-	(*api.Job)(nil),            // 10: waybill.v1.Job
-	(ImportStep_OnExisting)(0), // 11: waybill.wire.ImportStep.OnExisting
-	(*Span)(nil),               // 12: waybill.wire.Span
-	(*api.ImportResult)(nil),   // 13: waybill.v1.ImportResult
-	(*api.Progress)(nil),       // 14: waybill.v1.Progress
+	(*RunsJobRequest)(nil),     // 1: waybill.wire.RunsJobRequest
+	(*RunsJobResponse)(nil),    // 2: waybill.wire.RunsJobResponse
+	(*JobRecord)(nil),          // 3: waybill.wire.JobRecord
+	(*JobRoster)(nil),          // 4: waybill.wire.JobRoster
+	(*JobOwner)(nil),           // 5: waybill.wire.JobOwner
+	(*ImportEntry)(nil),        // 6: waybill.wire.ImportEntry
+	(*ImportCommits)(nil),      // 7: waybill.wire.ImportCommits
+	(*ImportCheckpoint)(nil),   // 8: waybill.wire.ImportCheckpoint
+	(*RetiredJobs)(nil),        // 9: waybill.wire.RetiredJobs
+	(*JobRoster_Claim)(nil),    // 10: waybill.wire.JobRoster.Claim
+	(*JobOwner_Running)(nil),   // 11: waybill.wire.JobOwner.Running
+	(*api.Job)(nil),            // 12: waybill.v1.Job
+	(ImportStep_OnExisting)(0), // 13: waybill.wire.ImportStep.OnExisting
+	(*Span)(nil),               // 14: waybill.wire.Span
+	(*api.ImportResult)(nil),   // 15: waybill.v1.ImportResult
+	(*api.Progress)(nil),       // 16: waybill.v1.Progress
 }
 var file_api_wire_job_proto_depIdxs = []int32{
-	10, // 0: waybill.wire.JobRecord.job:type_name -> waybill.v1.Job
-	8,  // 1: waybill.wire.JobRoster.claims:type_name -> waybill.wire.JobRoster.Claim
-	9,  // 2: waybill.wire.JobOwner.running:type_name -> waybill.wire.JobOwner.Running
+	12, // 0: waybill.wire.JobRecord.job:type_name -> waybill.v1.Job
+	10, // 1: waybill.wire.JobRoster.claims:type_name -> waybill.wire.JobRoster.Claim
+	11, // 2: waybill.wire.JobOwner.running:type_name -> waybill.wire.JobOwner.Running
 	0,  // 3: waybill.wire.ImportEntry.outcome:type_name -> waybill.wire.ImportEntry.Outcome
-	11, // 4: waybill.wire.ImportEntry.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	12, // 5: waybill.wire.ImportEntry.lost:type_name -> waybill.wire.Span
-	4,  // 6: waybill.wire.ImportCommits.imports:type_name -> waybill.wire.ImportEntry
-	13, // 7: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
-	12, // 8: waybill.wire.ImportCheckpoint.done:type_name -> waybill.wire.Span
-	13, // 9: waybill.wire.ImportCheckpoint.so_far:type_name -> waybill.v1.ImportResult
-	14, // 10: waybill.wire.JobOwner.Running.progress:type_name -> waybill.v1.Progress
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
+	13, // 4: waybill.wire.ImportEntry.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	14, // 5: waybill.wire.ImportEntry.lost:type_name -> waybill.wire.Span
+	6,  // 6: waybill.wire.ImportCommits.imports:type_name -> waybill.wire.ImportEntry
+	15, // 7: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
+	14, // 8: waybill.wire.ImportCheckpoint.done:type_name -> waybill.wire.Span
+	15, // 9: waybill.wire.ImportCheckpoint.so_far:type_name -> waybill.v1.ImportResult
+	16, // 10: waybill.wire.JobOwner.Running.progress:type_name -> waybill.v1.Progress
+	1,  // 11: waybill.wire.JobOwners.RunsJob:input_type -> waybill.wire.RunsJobRequest
+	2,  // 12: waybill.wire.JobOwners.RunsJob:output_type -> waybill.wire.RunsJobResponse
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -930,16 +1028,16 @@ func file_api_wire_job_proto_init() {
 	}
 	file_api_wire_range_proto_init()
 	file_api_wire_request_proto_init()
-	file_api_wire_job_proto_msgTypes[3].OneofWrappers = []any{}
+	file_api_wire_job_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_job_proto_rawDesc), len(file_api_wire_job_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_api_wire_job_proto_goTypes,
 		DependencyIndexes: file_api_wire_job_proto_depIdxs,

@@ -3,7 +3,7 @@
 // Each job has a record in a system table. One further row, the roster, lists the unfinished jobs
 // with their owners' claims, so that finding abandoned work is a few point reads however many jobs have
 // finished. An owner renews its claims every second, in a row of its own that nothing else waits for, and
-// another node adopts a job whose claim has lapsed. Every change to a record checks the claim in the same
+// another node adopts a job whose claim has lapsed, or whose owner does not answer while requests wait for it. Every change to a record checks the claim in the same
 // transaction, which fences the old owner. Time decides only when a job is adopted, and it is that of the
 // rows' holder, which one node's wrong clock cannot move.
 //

@@ -45,9 +45,10 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Manager runs one node's share of the cluster's jobs, and is its api.JobsServer.
+// Manager runs one node's share of the cluster's jobs, and is its api.JobsServer and wire.JobOwnersServer.
 type Manager struct {
 	api.UnimplementedJobsServer
+	wire.UnimplementedJobOwnersServer
 	table    *table
 	node     uint32
 	log      *slog.Logger

@@ -54,6 +54,10 @@ func (s *state) adopt(by owner, from *wire.JobOwner) {
 	if s.claim == nil || s.now < lapsesAt(s.claim, from, by.node) {
 		return
 	}
+	s.inherit(by)
+}
+
+func (s *state) inherit(by owner) {
 	if s.held() {
 		s.fail(api.Errorf(api.Code_ABORTED, "job %d was held for too long without a decision; run it again", s.claim.Job))
 	} else if s.loseOwner(); s.record.Job.Parked {

@@ -30,6 +30,7 @@ func (inc *incarnation) startServices(n *Node) {
 
 	jobs := job.New(job.Config{DB: inc.db, Node: wire.NodeOf(inc.identity.Store), Logger: inc.log})
 	api.RegisterJobsServer(inc.server, jobs)
+	wire.RegisterJobOwnersServer(inc.server, jobs)
 	protocol := ingest.New(inc.db, inc.cfg.Limits.Ingest)
 	protocol.Throttle = pace.NewThrottle(inc.meter.Idle, func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).ImportRate })
 	protocol.ClusterVersion = inc.members.ClusterVersion
@@ -80,6 +81,7 @@ func (inc *incarnation) startServices(n *Node) {
 	protocol.Scatter = inc.admin.Scatter
 	jobs.Start()
 	inc.onClose(jobs.Close)
+	jobs.Press(inc.store.AwaitedImports(), inc.members.ClusterVersion)
 	inc.background(backups.RunSchedules)
 	inc.background((&ingest.Mender{Protocol: protocol, Jobs: jobs, Held: inc.store.HeldStates, Logger: inc.log}).Run)
 	inc.jobs = jobs

@@ -43,6 +43,8 @@ type Env struct {
 	LostUntil func(*wire.Descriptor) hlc.Timestamp
 	// Horizon says before when transactions must have been born for their outcomes to be gone.
 	Horizon *atomic.Uint64
+	// AwaitedImports gets the ID of a promised import whenever a request waits for it, unless the channel is full.
+	AwaitedImports chan uint64
 	// PageBytes and PageScanned bound the work of one scan, export or clear.
 	PageBytes, PageScanned int
 }

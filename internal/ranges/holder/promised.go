@@ -52,15 +52,20 @@ func (h *importer) pass(c *Call, wait Wait, serve func(*Call) Wait) Wait {
 	if c.awaiting = nil; c.Brief {
 		return again
 	}
-	switch meets, err := h.meetsRow(c.Request, state); {
+	met, err := h.meetsRow(c.Request, state)
+	switch {
 	case err != nil:
 		return c.fail(err)
-	case !meets:
+	case met == nil:
 		passedImport.Hit()
 		c.beside = state
 		return serve(c)
 	}
 	metImport.Hit()
+	select {
+	case h.env.AwaitedImports <- met.Id:
+	default:
+	}
 	// An attempt may have parts elsewhere, for which the import waits in turn.
 	if c.Request.Prepare != nil || c.Request.Commit.GetAttempt() != nil {
 		return c.answer(&wire.Response{Yielded: true})
@@ -68,12 +73,13 @@ func (h *importer) pass(c *Call, wait Wait, serve func(*Call) Wait) Wait {
 	return wait
 }
 
-func (h *importer) meetsRow(req *wire.Request, state *command.State) (bool, error) {
+// meetsRow returns a promised import that has one of the request's keys, or nil.
+func (h *importer) meetsRow(req *wire.Request, state *command.State) (*command.Import, error) {
 	spans := []span.Span{req.Span()}
 	if req.Commit != nil || req.Prepare != nil {
 		plan, err := txn.NewPlan(cmp.Or(req.Commit.GetTxn(), req.Prepare.GetTxn()))
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		if spans = touched(plan); req.Commit != nil && isOwn(req.Commit.Id) {
 			spans = append(spans, req.Span())
@@ -86,10 +92,10 @@ func (h *importer) meetsRow(req *wire.Request, state *command.State) (bool, erro
 		for _, covered := range imp.Covered() {
 			for _, s := range spans {
 				if meets, err := h.env.Engine.MayHaveRow(s.Intersect(covered), undecided(imp), h.env.PageScanned); meets || err != nil {
-					return meets, err
+					return imp, err
 				}
 			}
 		}
 	}
-	return false, nil
+	return nil, nil
 }

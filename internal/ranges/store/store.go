@@ -109,7 +109,8 @@ func Open(cfg Config) (*Store, error) {
 	s.index.init(cfg.ID, cfg.Liveness.Want)
 	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, LonelyAudits: rate.NewLimiter(1, 8), CatchUps: replica.NewCatchUps(), Env: holder.Env{
 		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.Heard, DiskFull: cfg.DiskFull, Horizon: &s.horizon.at,
-		LostUntil: cfg.LostUntil, PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
+		AwaitedImports: make(chan uint64, 16),
+		LostUntil:      cfg.LostUntil, PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
 	for range min(max(cores.Available()/4, 1), maxLoops) {
 		s.loops = append(s.loops, newLoop(s))
@@ -150,6 +151,9 @@ func (s *Store) enter() bool {
 }
 
 func (s *Store) leave() { s.callers.Add(-1) }
+
+// AwaitedImports names a promised import again and again, for as long as requests wait for it here.
+func (s *Store) AwaitedImports() <-chan uint64 { return s.env.AwaitedImports }
 
 // Heard reports whether a store has missed at most one heartbeat.
 func (s *Store) Heard(store wire.StoreID) bool {

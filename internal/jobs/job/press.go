@@ -1,0 +1,111 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/client/kv"
+)
+
+const (
+	// pressAfter is how long requests wait for a job before its owner is asked about it, and between two such questions.
+	pressAfter = 400 * time.Millisecond
+	// An owner must answer within answerWithin of the start of that wait, but has at least leastToAnswer.
+	answerWithin, leastToAnswer = 1400 * time.Millisecond, 150 * time.Millisecond
+	// A job that has lost so many owners in a row waits for its claim to lapse. Nodes that are only slow thus
+	// cannot keep taking it from each other, or have it given up.
+	maxOwnersPressed = 2
+)
+
+var (
+	probePressed = probe.New("job_adopted_while_requests_waited")
+	errNotLost   = errors.New("the job is not to be adopted yet")
+)
+
+// Press has the manager adopt the jobs that a channel names as soon as their owners are gone, since requests wait for them.
+// It needs a cluster version at which all nodes answer RunsJob.
+func (m *Manager) Press(awaited <-chan uint64, clusterVersion func() uint32) {
+	var pressing sync.Map
+	m.tasks.Go(func() {
+		for {
+			select {
+			case <-m.ctx.Done():
+				return
+			case id := <-awaited:
+				if clusterVersion() < protocol.Second {
+					continue
+				}
+				if _, already := pressing.LoadOrStore(id, true); !already {
+					m.tasks.Go(func() {
+						defer pressing.Delete(id)
+						if err := m.press(id); err != nil && !errors.Is(err, errNotLost) {
+							m.log.Debug("cannot look after a job that requests wait for", "error", err)
+						}
+					})
+				}
+			}
+		}
+	})
+}
+
+func (m *Manager) press(id uint64) error {
+	due := time.Now().Add(answerWithin)
+	ctx, cancel := context.WithTimeout(m.ctx, batchWithin)
+	defer cancel()
+	if !pace.Sleep(ctx, pressAfter) {
+		return nil
+	}
+	roster, err := m.table.roster(ctx)
+	c := claimOf(roster, id)
+	if c.GetToken() == 0 || m.runners[c.Kind] == nil || m.stillRun(ctx, c, max(time.Until(due), leastToAnswer)) {
+		return err
+	}
+	_, err = m.claim(ctx, id, func(_ *kv.Tx, s *state, by owner) error {
+		if s.claim.GetToken() != c.Token || s.record.OwnersLost >= maxOwnersPressed {
+			return errNotLost
+		}
+		probePressed.Hit()
+		s.inherit(by)
+		return nil
+	})
+	return err
+}
+
+// stillRun reports whether a claim's node says in time that it runs the job.
+func (m *Manager) stillRun(ctx context.Context, c *wire.JobRoster_Claim, within time.Duration) bool {
+	if c.Node == m.node {
+		return m.runs(c.Token)
+	}
+	router := m.table.db.Router()
+	stores := router.Stores()
+	i := slices.IndexFunc(stores, func(store wire.StoreID) bool { return wire.NodeOf(store) == c.Node })
+	if i < 0 {
+		return true // It may be new.
+	}
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	conn, err := router.Conn(ctx, stores[i])
+	if err != nil {
+		return false
+	}
+	resp, err := wire.NewJobOwnersClient(conn).RunsJob(ctx, &wire.RunsJobRequest{Token: c.Token})
+	return err == nil && resp.Runs
+}
+
+// RunsJob implements wire.JobOwnersServer.
+func (m *Manager) RunsJob(_ context.Context, req *wire.RunsJobRequest) (*wire.RunsJobResponse, error) {
+	return &wire.RunsJobResponse{Runs: m.runs(req.Token)}, nil
+}
+
+func (m *Manager) runs(token uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.owned[token] != nil || m.claiming[token]
+}
