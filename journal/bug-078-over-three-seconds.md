@@ -16,11 +16,25 @@ A holder also remembers an abort that found no part, and turns that prepare away
 Found by the review of `replication` before this round. Both survivors waited equally long for the dead holder to lead a new range, and then split the vote.
 The leader that applies the split now campaigns at once, and the others wait by rank. `TestRangesThatWereSplittingServeWithinThreeSeconds`.
 
+## An import's keys waited up to 5 s when its node was lost in its commit
+
+Found by the review of `recovery` before this round, and again by an independent tester of the promises.
+
+**Cause.** Nobody went on with the commit until the job's claim had lapsed, which takes 3 s and a second look.
+
+**Fix.** A holder tells its node when a request waits for an import. After 0.4 s that node asks the job's owner whether it still runs the job, and adopts it if no yes has come
+by 1.4 s. The commit's steps are unchanged, and so is the fence on the old owner: only the time of the adoption is new, and no rule rests on that.
+
+Having each holder drive the commit itself was considered and dropped. Every node would ask every range, and a failed commit would have no job to report it.
+
+**Cost.** An owner that is merely silent for a second loses the job, and its heir repeats the commit's steps. A job that has lost two owners in a row waits for its claim again, so slow nodes
+cannot keep taking it from each other. During an upgrade the wait is as long as before.
+
+**Test.** `TestImportsKeysServeWithinThreeSecondsOfItsNodesLoss` kills, cuts off and restarts the node.
+
 ## Open
 
 Found by the review of `recovery`. No fix was tried for these.
 
-- The keys of an import whose node is lost in its commit wait until the job's claim has lapsed: up to 4.0 s on simulated time, and 4.9 s on real processes.
-  `TestImportsKeysServeWithinThreeSecondsOfItsNodesLoss` is expected to fail.
 - A lost zone's 12,000 leases took up to 3.8 s to move on eight cores, since the elections take the CPU.
 - Transactions that queued for a hot key during a failover still take their turns one by one. See [failover](failover.md).
