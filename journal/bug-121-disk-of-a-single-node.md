@@ -14,11 +14,12 @@ what it remembers of this disk, [on the stream that asks](bug-129-store-left-beh
 | A member | Start it, or `node abandon`. One that was abandoned, or named as lost in a recovery, is not waited for |
 | A listed address that no known member has | Start that node, or start this one without it in the list |
 
+After `recover` no listed address is waited for. At first only those of lost nodes were excused, and the runbook's drill hung on one that a lost node had left earlier.
 An operator's word that is kept on the disk was weighed, such as that of `init --assume-new`. It would be copied with the disk, and be false by the time that the copy is used.
 
 **What remains, and why.** A node decides by its disk, its flags and what it hears. Take a disk that knows no other member, flags that name none, and silence. In one history
 that is a cluster of one that restarts, which must serve unattended. In the other the cluster has grown, and the disk was put back while the rest is off or cut off. Nothing differs.
-So it is if the list names only nodes that the disk has as lost, and for a copy of a cluster of one that cannot reach its original, which is in every bit a store that has moved.
+So it is for a copy of the only survivor of a recovery, and for a copy of a cluster of one that cannot reach its original, which is in every bit a store that has moved.
 Only the flags lie outside the disk. Refusing to grow until the first node is restarted with a list would break the documented way to add a node, and could not keep the list there.
 
 The check goes by positions, as for learners. If the copy was made within 250 ms of a crash of all the other nodes, and a range gained its second voter in that time, they may not remember.

@@ -76,7 +76,8 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 		stale: make(chan struct{}), registered: make(chan struct{}), admission: admission.NewController(n.cfg.Limits.Admission),
 	}
 	inc.markStale, inc.faults.stopped = sync.OnceFunc(func() { close(inc.stale) }), make(chan error, 1)
-	inc.inquiry.inc, inc.asides.inc, inc.asides.dir = inc, inc, n.dir
+	inc.inquiry.inc, inc.inquiry.recovered = inc, n.dir.Exists(n.dir.Store().Loss)
+	inc.asides.inc, inc.asides.dir = inc, n.dir
 	inc.faults.patience, inc.faults.endPatience = context.WithCancel(n.ctx)
 	saved, err := member.Load(n.cfg.FS, n.dir.Store().Members)
 	if err != nil {

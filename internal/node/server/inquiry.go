@@ -26,6 +26,8 @@ const (
 // names must check the disk (R4). The inquiry lasts for listenTime at least, in which members that nothing names may call.
 type inquiry struct {
 	inc *incarnation
+	// recovered says that an operator has named all survivors, so that no listed address is waited for: a lost node may have had it.
+	recovered bool
 	// open is what the last round of questions left.
 	open atomic.Pointer[unanswered]
 
@@ -52,7 +54,7 @@ func (q *inquiry) run(ctx context.Context) {
 				inc.twin <- err
 				return
 			}
-			open := q.unanswered(ctx)
+			open := q.unanswered()
 			q.open.Store(open)
 			switch {
 			case time.Since(began) < listenTime:
@@ -131,7 +133,7 @@ func (q *inquiry) learnMembers(ctx context.Context, address string) error {
 	return err
 }
 
-func (q *inquiry) unanswered(ctx context.Context) *unanswered {
+func (q *inquiry) unanswered() *unanswered {
 	inc, open, known := q.inc, &unanswered{}, map[string]bool{}
 	for _, m := range inc.members.Everyone() {
 		known[m.Address] = true
@@ -141,11 +143,8 @@ func (q *inquiry) unanswered(ctx context.Context) *unanswered {
 			open.members = append(open.members, m.Store)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
-	defer cancel()
 	for _, address := range inc.cfg.Join {
-		if !q.answered[address] && !known[address] &&
-			!slices.ContainsFunc(inc.cfg.rpcOptions().Aliases(ctx, address), func(alias string) bool { return known[alias] }) {
+		if !q.answered[address] && !known[address] && !q.recovered {
 			open.listed = append(open.listed, address)
 		}
 	}
