@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -22,6 +23,7 @@ import (
 
 const (
 	// maxDrafts is how often a job starts, if other backups take its link's place or history goes meanwhile.
+	// It gets one more for each rival.
 	maxDrafts = 8
 	// tidyWithin bounds what a failed job spends on a blob server that may be the cause of its failure.
 	tidyWithin = 5 * time.Second
@@ -44,6 +46,9 @@ type run struct {
 	published *wire.Protection
 	checked   *wire.CheckCursor
 	catchUps  int
+	// rivals is the most other backups of the URL that have run at once, and racingSince is as in wire.Witness.
+	rivals      int
+	racingSince hlc.Timestamp
 }
 
 func (r runner) open(ctx context.Context, h *job.Handle) (*run, error) {
@@ -106,7 +111,7 @@ func (r *run) claimAndAddLink(ctx context.Context, catalog chain.Catalog) (link 
 	})
 	group.Go(func() (err error) {
 		link, err = r.addLink(ctx, catalog, claimed)
-		for drafts := 1; drafts < maxDrafts && r.startsOver(err); drafts++ {
+		for drafts := 1; drafts < maxDrafts+r.rivals && r.startsOver(err); drafts++ {
 			if catalog, err = r.load(ctx); err != nil {
 				return err
 			}
@@ -141,6 +146,9 @@ func (r *run) startsOver(err error) bool {
 
 func (r *run) load(ctx context.Context) (catalog chain.Catalog, err error) {
 	r.handle.Report("reading the chain", 0, 0, "")
+	if err := r.noteRivals(ctx); err != nil {
+		return nil, err
+	}
 	if r.published, err = readProtection(ctx, r.DB, r.location); err != nil {
 		return nil, err
 	}

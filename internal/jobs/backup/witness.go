@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
 // observeAtOnce is how many ranges are asked something together.
@@ -107,8 +108,15 @@ func (r *run) oldest(ctx context.Context, scope span.Set) (oldest hlc.Timestamp,
 // lastWitnessed returns the end and scope of the URL's newest link, even a lost one, or zero if no range
 // has been asked to witness it.
 func (r *run) lastWitnessed(catalog chain.Catalog) (end hlc.Timestamp, scope span.Set) {
+	// The cluster also records a link of the first release, if its job ended after the upgrade.
+	var unwitnessed uint32
+	for _, c := range catalog {
+		if !mayBeWitnessed(c) {
+			unwitnessed = c.Number
+		}
+	}
 	for _, t := range tipsOf(r.published) {
-		if t.End > end {
+		if t.End > end && t.Chain > unwitnessed {
 			end, scope = t.End, chainpb.Set(t.Scope)
 		}
 	}
@@ -152,7 +160,7 @@ func (r *run) witnessStatuses(ctx context.Context, catalog chain.Catalog, link *
 func (r *run) witness(ctx context.Context, link *wire.Witness, scope, parentScope span.Set) (diverged bool, err error) {
 	url := fnv.New64a()
 	url.Write([]byte(identity(r.location)))
-	link.Url = url.Sum64()
+	link.Url, link.RacingSince = url.Sum64(), r.racingSince
 	if link.UnneededBefore, err = r.unneededBefore(ctx, link.End); err != nil {
 		return false, err
 	}
@@ -169,6 +177,21 @@ func (r *run) witness(ctx context.Context, link *wire.Witness, scope, parentScop
 		}
 	}
 	return diverged, nil
+}
+
+// noteRivals looks at the URL's running backups, before the chain is read. Any link that this job does not find
+// there is thus by one of these or a later one, and ends after the oldest of them began.
+func (r *run) noteRivals(ctx context.Context) error {
+	running, err := job.Active(ctx, r.DB, kind)
+	running = slices.DeleteFunc(running, func(record *wire.JobRecord) bool {
+		location, ok := locationOf(record)
+		return !ok || identity(location) != identity(r.location)
+	})
+	r.rivals, r.racingSince = max(r.rivals, len(running)-1), hlc.Max
+	for _, record := range running {
+		r.racingSince = min(r.racingSince, record.Job.Created)
+	}
+	return err
 }
 
 // unneededBefore returns a time before which only links of released URLs end. A first backup that is still

@@ -9,10 +9,12 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-// A range that forgets a link too soon costs a full backup, and never a wrong one.
+// A range that forgets a link too soon costs a new chain with a gap before it, and never a wrong one.
 const (
 	// maxAttempts bounds the links that may turn out to be one chain's last: failed backups leave some.
 	maxAttempts = 8
+	// maxRacing bounds those of backups that may still be running. No more jobs than that run at once.
+	maxRacing = 256
 	// maxReleased bounds the links of the URLs that the cluster no longer backs up to.
 	maxReleased = 64
 )
@@ -44,7 +46,8 @@ func (s *State) WithWitnessed(link *wire.Witness, keys span.Span) *State {
 			return false
 		case w.Url == link.Url && w.Chain == link.Chain:
 			attempts++
-			return continues && w.End < link.Parent || attempts > maxAttempts
+			racing := link.RacingSince != 0 && w.End >= link.RacingSince && attempts <= maxRacing
+			return continues && w.End < link.Parent || attempts > maxAttempts && !racing
 		case w.Url == link.Url:
 			// The chain before this one goes on while this one's full backup is made.
 			return w.Chain+1 < link.Chain && w.End < link.Parent
