@@ -2432,8 +2432,10 @@ type Witness struct {
 	Chain uint32 `protobuf:"varint,4,opt,name=chain,proto3" json:"chain,omitempty"`
 	// No URL that the cluster still backs up to needs a record that ends before this.
 	UnneededBefore uint64 `protobuf:"fixed64,5,opt,name=unneeded_before,json=unneededBefore,proto3" json:"unneeded_before,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not zero, a link of this URL that ends at or after this may yet be published, or have been since the parent was chosen.
+	RacingSince   uint64 `protobuf:"fixed64,6,opt,name=racing_since,json=racingSince,proto3" json:"racing_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Witness) Reset() {
@@ -2497,6 +2499,13 @@ func (x *Witness) GetChain() uint32 {
 func (x *Witness) GetUnneededBefore() uint64 {
 	if x != nil {
 		return x.UnneededBefore
+	}
+	return 0
+}
+
+func (x *Witness) GetRacingSince() uint64 {
+	if x != nil {
+		return x.RacingSince
 	}
 	return 0
 }
@@ -3272,13 +3281,14 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\vmax_scanned\x18\x06 \x01(\rR\n" +
 	"maxScanned\x12!\n" +
 	"\fchanges_only\x18\x14 \x01(\bR\vchangesOnly\x12\x1c\n" +
-	"\twitnessed\x18\x0f \x01(\bR\twitnessed\"\x84\x01\n" +
+	"\twitnessed\x18\x0f \x01(\bR\twitnessed\"\xa7\x01\n" +
 	"\aWitness\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x06R\x03end\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x12\x14\n" +
 	"\x05chain\x18\x04 \x01(\rR\x05chain\x12'\n" +
-	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\"\x96\x04\n" +
+	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
+	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\"\x96\x04\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +

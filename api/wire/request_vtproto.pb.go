@@ -642,6 +642,7 @@ func (m *Witness) CloneVT() *Witness {
 	r.Url = m.Url
 	r.Chain = m.Chain
 	r.UnneededBefore = m.UnneededBefore
+	r.RacingSince = m.RacingSince
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2845,6 +2846,12 @@ func (m *Witness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RacingSince != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RacingSince))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.UnneededBefore != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnneededBefore))
@@ -4102,6 +4109,9 @@ func (m *Witness) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Chain))
 	}
 	if m.UnneededBefore != 0 {
+		n += 9
+	}
+	if m.RacingSince != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -8927,6 +8937,16 @@ func (m *Witness) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UnneededBefore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RacingSince", wireType)
+			}
+			m.RacingSince = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RacingSince = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -14517,6 +14537,16 @@ func (m *Witness) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UnneededBefore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RacingSince", wireType)
+			}
+			m.RacingSince = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RacingSince = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

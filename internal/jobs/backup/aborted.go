@@ -17,7 +17,7 @@ import (
 const witnessWithin = 10 * time.Second
 
 // listsAborted reports whether a URL that the cluster backs up to has an import as aborted. After all disks were put
-// back, nothing else remembers that (I8). A URL that cannot be read is no witness.
+// back, nothing else remembers that (I9). A URL that cannot be read is no witness.
 func (c Config) listsAborted(ctx context.Context, id uint64) bool {
 	chains, err := Protections(ctx, c.DB)
 	if err != nil {

@@ -164,7 +164,7 @@ func (m *Mender) mend(ctx context.Context, id uint64, doubted bool) error {
 		_, err = m.Jobs.Release(ctx, id) // The order was given, and lost.
 		return err
 	case held && (f.fenced || f.promised):
-		// The order to commit was lost, and so may a later one to abort be (I8). Or else it has only just come.
+		// The order to commit was lost, and so may a later one to abort be (I9). Or else it has only just come.
 		if record, err = job.Record(ctx, p.statuses.db, id); err == nil && record.Job.State == api.Job_HELD {
 			_, err = m.Jobs.Cancel(ctx, id)
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // Resume is called before an owner goes on with a job. It fails if the job may have been cancelled in history that
-// the cluster has lost, and no range shows its rows (I8).
+// the cluster has lost, and no range shows its rows (I9).
 func (p *Protocol) Resume(ctx context.Context, h *job.Handle) error {
 	if !h.Inherited() || h.Irrevocable() {
 		return nil

@@ -32,7 +32,7 @@ func (c *cluster) cancel(id waybill.JobID) {
 	c.awaitState(id, waybill.JobCancelled)
 }
 
-// I8, here and below.
+// I9, here and below.
 func TestJobWhoseCancelWasLostDoesNotCommit(t *testing.T) {
 	for name, test := range map[string]struct {
 		nodes     int
