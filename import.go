@@ -86,6 +86,8 @@ func (o ImportOptions) spec(inputs ...*api.ImportSpec_Input) *api.ImportSpec {
 // ImportRows imports rows, in any order and of any total size, as one transaction. It uses their keys
 // and values, which it copies. Reads and writes of the same keys go on meanwhile, and
 // [ImportOptions.OnExisting] goes by the rows that are live when it commits.
+//
+// The iterator runs on another goroutine. If it stops early for any reason but the end of ctx, it must yield an error.
 func (db *DB) ImportRows(ctx context.Context, rows iter.Seq2[Row, error], opts ImportOptions) (ImportResult, error) {
 	const name = "rows"
 	spec := opts.spec(&api.ImportSpec_Input{Name: name, Streamed: true})

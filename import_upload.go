@@ -25,6 +25,9 @@ func (db *DB) runImport(ctx context.Context, spec *api.ImportSpec, opts ImportOp
 	// Each node of a rolling restart may take the input with it in turn.
 	const maxJobs = 10
 	repeatable := func() bool { return produce != nil }
+	if produce != nil {
+		produce = toItsEnd(ctx, produce)
+	}
 	if produce != nil && !opts.Repeatable {
 		kept := newSpool(ctx, produce)
 		defer kept.close()
@@ -45,6 +48,23 @@ func (db *DB) runImport(ctx context.Context, spec *api.ImportSpec, opts ImportOp
 			continue
 		}
 		return importResult(j)
+	}
+}
+
+// toItsEnd fails an input that may have stopped early with no error: one that panics or exits its goroutine, or that
+// ends once its call's context has. The contexts that are derived from that one end only later.
+func toItsEnd(call context.Context, produce produceRows) produceRows {
+	return func(ctx context.Context, emit emitRows) error {
+		ended := make(chan error, 1)
+		go func() {
+			var err error = api.Errorf(api.Code_INVALID, "the input stopped without returning, and nothing was imported")
+			defer func() { ended <- err }()
+			err = produce(ctx, emit)
+		}()
+		if err := <-ended; err != nil || call.Err() == nil {
+			return err
+		}
+		return api.Errorf(api.Code_UNAVAILABLE, "the import was given up before its input was sent, and nothing was imported: %v", context.Cause(call))
 	}
 }
 
