@@ -204,6 +204,8 @@ type Node struct {
 	DisagreeingNodes []uint32 `protobuf:"varint,42,rep,packed,name=disagreeing_nodes,json=disagreeingNodes,proto3" json:"disagreeing_nodes,omitempty"`
 	// If not zero, the clocks once agreed on this time, which is still to come. Ranges may wait for it.
 	WaitsForTime uint64 `protobuf:"fixed64,43,opt,name=waits_for_time,json=waitsForTime,proto3" json:"waits_for_time,omitempty"`
+	// Too few other clocks have agreed that it is as late as this one says.
+	ClockUnconfirmed bool `protobuf:"varint,45,opt,name=clock_unconfirmed,json=clockUnconfirmed,proto3" json:"clock_unconfirmed,omitempty"`
 	// What is wrong with the node's disk, if it is damaged or cannot be written. disk_slow is then set too.
 	DiskFault string `protobuf:"bytes,50,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
 	// Its store is damaged, and it may be about to give that up. No other node does so meanwhile.
@@ -419,6 +421,13 @@ func (x *Node) GetWaitsForTime() uint64 {
 		return x.WaitsForTime
 	}
 	return 0
+}
+
+func (x *Node) GetClockUnconfirmed() bool {
+	if x != nil {
+		return x.ClockUnconfirmed
+	}
+	return false
 }
 
 func (x *Node) GetDiskFault() string {
@@ -1611,7 +1620,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\x93\b\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\xc0\b\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1639,7 +1648,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tunvouched\x18) \x01(\bR\tunvouched\x12\x18\n" +
 	"\avoucher\x18, \x01(\rR\avoucher\x12+\n" +
 	"\x11disagreeing_nodes\x18* \x03(\rR\x10disagreeingNodes\x12$\n" +
-	"\x0ewaits_for_time\x18+ \x01(\x06R\fwaitsForTime\x12\x1d\n" +
+	"\x0ewaits_for_time\x18+ \x01(\x06R\fwaitsForTime\x12+\n" +
+	"\x11clock_unconfirmed\x18- \x01(\bR\x10clockUnconfirmed\x12\x1d\n" +
 	"\n" +
 	"disk_fault\x182 \x01(\tR\tdiskFault\x12\x1b\n" +
 	"\tgiving_up\x183 \x01(\bR\bgivingUp\x12+\n" +

@@ -100,6 +100,7 @@ func (m *Node) CloneVT() *Node {
 	r.Unvouched = m.Unvouched
 	r.Voucher = m.Voucher
 	r.WaitsForTime = m.WaitsForTime
+	r.ClockUnconfirmed = m.ClockUnconfirmed
 	r.DiskFault = m.DiskFault
 	r.GivingUp = m.GivingUp
 	if rhs := m.Certificates; rhs != nil {
@@ -810,6 +811,18 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.ClockUnconfirmed {
+		i--
+		if m.ClockUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Voucher != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Voucher))
@@ -2199,6 +2212,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.Voucher != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Voucher))
+	}
+	if m.ClockUnconfirmed {
+		n += 3
 	}
 	l = len(m.DiskFault)
 	if l > 0 {
@@ -3615,6 +3631,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClockUnconfirmed = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskFault", wireType)
@@ -6935,6 +6971,26 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClockUnconfirmed = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskFault", wireType)

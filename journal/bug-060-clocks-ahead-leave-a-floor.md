@@ -11,11 +11,11 @@ could never carry the bound over its downtime.
 A clock observes nothing beyond it. A store trusts itself only as some range's sole voter, and after a restart only once it has had time to hear the peers that it knew.
 
 A majority of the peers that are *heard* was not enough: two wrong clocks that are cut off together are such a majority. A majority of *all* alone would stop healthy ranges
-whenever half of a store's peers are down. So the heard ones are believed after a restart, or once their leap has lasted as long as it is large.
+whenever half of a store's peers are down. So the heard ones are believed once their leap has lasted as long as it is large.
 
 **Cost.** When most clocks leap ahead by over 10 s, nothing is served for 10 s.
 
-**What cannot be fixed.** A lasting jump of most clocks looks like real time, and so does a start with most of the clocks that are heard ahead, or with the only one. Reads are then served at that time, so
+**What cannot be fixed.** A lasting jump of most clocks looks like real time, and so does a start with most clocks ahead, or with the only one. Reads are then served at that time, so
 no later write may go beneath it. `status` names the time.
 
 **Tests.** `test/sim/wrong_clock_test.go`, `TestClockFollowsNoTimeThatIsNotAgreed`.

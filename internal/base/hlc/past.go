@@ -95,11 +95,23 @@ func (c *Clock) Steady(age time.Duration) Timestamp {
 // Trusted is Now, or the agreed time while this clock is far from that. It is what a node tells its clients, and
 // dates its own transactions by.
 func (c *Clock) Trusted() Timestamp {
-	now, agreed := c.Now(), Timestamp(max(c.past.agreed.Load()+int64(time.Since(c.past.began)), 0))
+	now, agreed := c.Now(), c.agreed()
 	if now < Add(agreed, -farOff) || now > Add(agreed, farOff) && c.past.fresh.Load() {
 		return agreed
 	}
 	return now
+}
+
+// Confirmed reports whether other clocks have agreed that it is as late as this one says.
+func (c *Clock) Confirmed() bool {
+	p := &c.past
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.lows) == 0 || p.fresh.Load() && c.Wall() <= Add(c.agreed(), MaxOffset)
+}
+
+func (c *Clock) agreed() Timestamp {
+	return Timestamp(max(c.past.agreed.Load()+int64(time.Since(c.past.began)), 0))
 }
 
 // noteStepBack reads both clocks, and raises the peak if the wall clock has fallen behind. The caller holds past.mu.

@@ -19,6 +19,10 @@ func (f findings) judgeClocks(r report) {
 		if n.ClockBad {
 			continue
 		}
+		if n.ClockUnconfirmed && len(n.UnheardNodes) > 0 {
+			r.problem("Node %d's clock is not confirmed, since half of its peers are away. It serves once they are back or given up, "+
+				"or once it has waited for as long as it was down, or as its clock has jumped.", n.Id)
+		}
 		promised = max(promised, n.WaitsForTime)
 		if i := slices.IndexFunc(n.DisagreeingNodes, passes); i >= 0 && !named {
 			r.problem("The clocks of nodes %d and %d are more than %v apart. Check the time on all nodes.", n.Id, n.DisagreeingNodes[i], hlc.MaxOffset)

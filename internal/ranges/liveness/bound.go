@@ -28,9 +28,8 @@ type bound struct {
 	// agreed is the ceiling that the clocks allowed at agreedAt. It moves on with the monotonic clock.
 	agreed   hlc.Timestamp
 	agreedAt time.Duration
-	// informed says that other clocks have had their say since the start, and bridged that they were a majority of all, or
-	// agreed with this store's, so that agreed has been carried over the time for which the store was down.
-	informed, bridged bool
+	// bridged says that other clocks have carried agreed over the time for which the store was down.
+	bridged bool
 	// peak is a ceiling in the future that half of the peers which are heard have granted, or zero.
 	peak hlc.Timestamp
 	// ofAll follows the majority of all the clocks, and ofHeard that of those which are heard.
@@ -56,7 +55,7 @@ func (l *leap) lasted(shown bool, now time.Duration) time.Duration {
 func (b *bound) at(mono time.Duration) hlc.Timestamp { return hlc.Add(b.agreed, mono-b.agreedAt) }
 
 func (b *bound) agreement(mono time.Duration) hlc.Agreement {
-	return hlc.Agreement{Time: hlc.Add(b.at(mono), -Period), Limit: b.at(mono), Peak: b.peak, Stale: !b.informed}
+	return hlc.Agreement{Time: hlc.Add(b.at(mono), -Period), Limit: b.at(mono), Peak: b.peak, Stale: !b.bridged}
 }
 
 // readings returns, in order, the ceilings that this store's clock and those of the peers that it hears allow now. It
@@ -66,7 +65,7 @@ func (m *machine) readings(now instant) (heard []hlc.Timestamp, all int) {
 	for _, p := range m.peers {
 		if s := &p.session; s.open && now.mono-s.receivedAt < Period {
 			heard = append(heard, hlc.Add(s.request.Ceiling, now.mono-s.receivedAt))
-		} else if p.wanted {
+		} else if p.wanted && !p.lost {
 			all++
 		}
 	}
@@ -76,8 +75,8 @@ func (m *machine) readings(now instant) (heard []hlc.Timestamp, all int) {
 
 // agreedCeiling returns the highest ceiling that both this store's clock and the others allow now.
 //
-// Ranges must serve while half of a store's peers are away. The rest are then believed if they bridge a restart, or
-// once their leap has lasted as long as it is large, so that it can do no more harm than it has done.
+// Ranges must serve while half of a store's peers are away. The rest are then believed once their leap has lasted as
+// long as it is large, so that it can do no more harm than it has done. The time for which the store was down is such a leap.
 func (m *machine) agreedCeiling(now instant) hlc.Timestamp {
 	b, own := &m.bound, hlc.Add(now.clock, Period)
 	agreed := b.at(now.mono)
@@ -95,11 +94,10 @@ func (m *machine) agreedCeiling(now instant) hlc.Timestamp {
 	if far := beyond(ofAll) > majorityLeap; b.ofAll.lasted(far, now.mono) >= majorityLeap || !far || !b.bridged {
 		agreed = max(agreed, ofAll)
 	}
-	if size := beyond(ofHeard); b.ofHeard.lasted(size > 0, now.mono) >= size || !b.bridged {
+	if size := beyond(ofHeard); b.ofHeard.lasted(size > 0, now.mono) >= size {
 		agreed = max(agreed, ofHeard)
 	}
 	b.agreed, b.agreedAt, b.peak = agreed, now.mono, m.grantedAbove(hlc.Add(own, slack+hlc.MaxOffset))
-	b.informed = b.informed || max(ofAll, ofHeard) != 0
 	b.bridged = b.bridged || ofAll != 0 || ofHeard != 0 && own < hlc.Add(agreed, Period)
 	return min(own, agreed)
 }

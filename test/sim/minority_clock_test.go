@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+)
+
+// A feed that followed from such a time would skip what commits before it.
+func TestCutOffNodeGivesNoTimeFromAWrongClock(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		m := s.node(1)
+		defer s.network.block(s.pathsOf(m))()
+		time.Sleep(3 * time.Second)
+		m.skew.Store(int64(25 * time.Second))
+		for _, restarts := range []bool{false, true} {
+			if restarts {
+				m.crash()
+				m.start(0)
+			}
+			time.Sleep(3 * time.Second)
+			now, err := m.process.node.KV().Router().Now(s.within(5 * time.Second))
+			require.Error(t, err, "it restarts: %v; it says that it is %s", restarts, hlc.Format(now))
+		}
+	})
+}
+
+// The three have all replicas of a range, and are the first to be back after a power cut.
+func TestThreeClocksAheadOfSevenThatStartFirstLeaveNothingBehind(t *testing.T) {
+	onStage(t, 7, func(s stage) {
+		s.spreadRanges()
+		first := s.rangeOf("k").Replicas
+		for _, m := range s.machines {
+			m.crash()
+		}
+		for _, n := range first {
+			s.node(n).skew.Store(int64(2 * time.Hour))
+			s.node(n).start(0)
+		}
+		time.Sleep(time.Minute)
+		for i, m := range s.machines {
+			if !slices.Contains(first, i+1) {
+				m.start(0)
+			}
+		}
+		s.jump(2*time.Hour, 3*time.Second, first...)
+		s.requireServed("k")
+		s.powerCut()
+		s.requireServed("k")
+	})
+}
+
+// spreadRanges has every node share a range with every other, and leaves the key k in a range of its own.
+func (s stage) spreadRanges() {
+	for i := range byte(60) {
+		require.NoError(s.t, s.db.Split(s.within(patience), []byte{'A' + i}))
+	}
+	time.Sleep(2 * time.Minute)
+	require.NoError(s.t, s.awaitHealth())
+}
+
+// They cannot tell their downtime from a jump of their clocks.
+func TestNodesThatRestartBesideAnAbsentMajorityWaitForAsLongAsTheyWereDown(t *testing.T) {
+	onStage(t, 7, func(s stage) {
+		s.spreadRanges()
+		first := s.rangeOf("k").Replicas
+		for _, m := range s.machines {
+			m.crash()
+		}
+		time.Sleep(2 * time.Minute)
+		for _, n := range first {
+			s.node(n).start(0)
+		}
+		time.Sleep(20 * time.Second)
+		s.requireProblem("clock is not confirmed")
+		time.Sleep(2 * time.Minute)
+		_, err := s.node(first[0]).process.node.KV().Put(s.within(patience), keys.User([]byte("k")), nil)
+		require.NoError(t, err)
+	})
+}
