@@ -4,6 +4,7 @@ package guards
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -143,4 +144,24 @@ func TestUnreadGRPCAnswersGiveTheirRoomBack(t *testing.T) {
 		_, err = api.NewKVClient(c.dial(0)).Get(within(t, 20*time.Second), &api.GetRequest{Key: []byte("k")})
 		require.NoError(t, err, "the caller exits: %v", exits)
 	}
+}
+
+// gRPC takes a message of any size at once, and keeps it until the caller has read it.
+func TestUnreadGRPCScansOfALargeValueStayWithinTheCap(t *testing.T) {
+	c := startCluster(t, 1)
+	c.putLarge("k")
+	stub := api.NewKVClient(c.dial(0, grpc.WithStaticStreamWindowSize(64<<10)))
+	ctx, leave := context.WithCancel(t.Context())
+	defer leave()
+	for range 1500 {
+		_, err := stub.Scan(ctx, &api.ScanRequest{Limit: 1})
+		require.NoError(t, err)
+	}
+	time.Sleep(4 * time.Second)
+	leave()
+	scan, err := stub.Scan(within(t, time.Minute), &api.ScanRequest{})
+	require.NoError(t, err)
+	resp, err := scan.Recv()
+	require.NoError(t, err)
+	require.Len(t, resp.Rows[0].Value, api.MaxValueBytes)
 }

@@ -25,7 +25,7 @@ const (
 var errManyFeeds = api.Errorf(api.Code_OVERLOADED, "the node is giving changes to %d callers, which is the limit; ask another node, or use the Go client", maxFeeds)
 
 func (s *service) Changes(req *api.ChangesRequest, stream grpc.ServerStreamingServer[api.ChangesResponse]) error {
-	return s.changes(stream.Context(), req, stream.Send, nil)
+	return streaming(stream, func(send func(*api.ChangesResponse) error) error { return s.changes(stream.Context(), req, send, nil) })
 }
 
 func (s *service) changes(ctx context.Context, req *api.ChangesRequest, send func(*api.ChangesResponse) error, abort func()) error {

@@ -84,7 +84,7 @@ func (s *service) get(ctx context.Context, req *api.GetRequest) (*api.GetRespons
 }
 
 func (s *service) Scan(req *api.ScanRequest, stream grpc.ServerStreamingServer[api.ScanResponse]) error {
-	return s.scan(stream.Context(), req, stream.Send, nil)
+	return streaming(stream, func(send func(*api.ScanResponse) error) error { return s.scan(stream.Context(), req, send, nil) })
 }
 
 func (s *service) Txn(ctx context.Context, req *api.TxnRequest) (resp *api.TxnResponse, err error) {

@@ -3,10 +3,15 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 var errStalled = api.Errorf(api.Code_OVERLOADED, "the stream was not read for %v, and the node needs its memory; go on from a scan's last key, as of the same time, or from the last resolved time", stallLimit)
@@ -22,6 +27,32 @@ func startSending(bytes int, send func() error) *sending {
 	message := &sending{bytes: bytes, sent: make(chan error, 1)}
 	go func() { message.sent <- send() }()
 	return message
+}
+
+// streaming serves a gRPC stream with a send that returns once its message has been written. gRPC's own only queues it,
+// whatever its size, and lets go of a message that its caller does not take only with the whole connection.
+func streaming[M proto.Message](stream grpc.ServerStream, serve func(send func(M) error) error) error {
+	ctx := stream.Context()
+	conn := rpc.ConnOf(ctx)
+	var queued atomic.Int64
+	err := serve(func(message M) error {
+		written := make(chan struct{})
+		queued.Store(int64(proto.Size(message)))
+		defer queued.Store(0)
+		if err := stream.SendMsg(rpc.Watched{Message: message, Conn: conn, Freed: func() { close(written) }}); err != nil {
+			return err
+		}
+		select {
+		case <-written:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	if ctx.Err() == nil && queued.Load() > 2*messageBytes {
+		conn.HangUp()
+	}
+	return err
 }
 
 func (s *service) othersWait() bool {
