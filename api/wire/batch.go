@@ -107,7 +107,12 @@ func AppendInFlight(batch []byte, calls int) []byte {
 // It leaves out, undecoded, the requests that take says it has taken. That may be nil.
 func (b *RequestBatch) Split(frame []byte, take func(request []byte, forwarded bool) bool) error {
 	const requests, forwarded = 1, 2
-	for len(frame) > 0 {
+	// A request has an ID, a key and an operation. An empty one would take a hundred times its bytes.
+	const leastRequestBytes, spare = 8, 64
+	for most := len(frame)/leastRequestBytes + spare; len(frame) > 0; {
+		if len(b.Requests)+len(b.Forwarded) > most {
+			return ErrGarbled
+		}
 		if frame[0] == getsTag {
 			get, n := protowire.ConsumeBytes(frame[1:])
 			if len(get) < getHeader {

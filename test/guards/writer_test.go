@@ -29,7 +29,7 @@ func TestCommitThatRepeatsAWideReadStaysWithinTheCap(t *testing.T) {
 	anchor := keys.User([]byte("a"))
 	txn := &wire.Txn{ReadTimestamp: uint64(now), Reads: slices.Repeat([]*wire.Span{wire.NewSpan(keys.Users)}, 100_000)}
 	commit := &wire.Commit{Id: &wire.TxnID{Anchor: anchor, Born: uint64(now), Nonce: 1}, Txn: txn}
-	stream, got := c.stream(within(t, 30*time.Second), 0, nil), &wire.ResponseBatch{}
+	stream, got := c.stream(within(t, 30*time.Second), nil), &wire.ResponseBatch{}
 	for err = stream.Send(&wire.RequestBatch{Requests: []*wire.Request{{Id: 1, Key: anchor, Commit: commit}}}); err == nil && len(got.Responses) == 0; {
 		err = stream.Recv(got)
 	}

@@ -76,6 +76,13 @@ func (c *Controller) CheckRows(rows int) error {
 	return nil
 }
 
+// Calls returns how many are admitted or wait to be.
+func (c *Controller) Calls() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.budget.total.Calls + c.budget.queuedCalls
+}
+
 // HasRoom reports whether work would be admitted now.
 func (c *Controller) HasRoom(class Class, cost Cost) bool {
 	c.mu.Lock()

@@ -66,6 +66,8 @@ type budget struct {
 	loaded bool
 	used   [Classes]Cost
 	total  Cost
+	// queuedCalls counts those of all tickets that wait.
+	queuedCalls int64
 	// A class has a queue for work of just calls, so that a few large ones hold up no small ones, one for work with
 	// bytes, and one for work with rows, which may hold the bytes that the others wait for.
 	queues [Classes][3]list.List
@@ -114,7 +116,10 @@ func (b *budget) allows(class Class, cost Cost) bool {
 	return (class != Bulk || !b.loaded) && b.total.hasRoom(cost, b.limit.sixteenths(share.ceiling))
 }
 
-func (b *budget) enqueue(t *Ticket) { t.place = b.queue(t.class, t.cost).PushBack(t) }
+func (b *budget) enqueue(t *Ticket) {
+	t.place = b.queue(t.class, t.cost).PushBack(t)
+	b.queuedCalls += t.cost.Calls
+}
 
 // leave reports whether the ticket was still waiting.
 func (b *budget) leave(t *Ticket) bool {
@@ -123,6 +128,7 @@ func (b *budget) leave(t *Ticket) bool {
 	}
 	b.queue(t.class, t.cost).Remove(t.place)
 	t.place = nil
+	b.queuedCalls -= t.cost.Calls
 	return true
 }
 

@@ -7,6 +7,7 @@ import (
 
 // NextSize waits for the next frame, and returns its size without reading it.
 func (s *Stream) NextSize() (int, error) {
+	s.releaseLarge()
 	header, err := s.in.Peek(headerBytes)
 	if err != nil {
 		return 0, s.fail(err)

@@ -152,11 +152,15 @@ func (s *Stream) RecvFrame() ([]byte, error) {
 	return nil, failure
 }
 
-func (s *Stream) read(size int) ([]byte, error) {
+func (s *Stream) releaseLarge() {
 	if s.large != nil {
 		s.large.Release()
 		s.large = nil
 	}
+}
+
+func (s *Stream) read(size int) ([]byte, error) {
+	s.releaseLarge()
 	if size > MaxMessageBytes {
 		return nil, tooLarge(size)
 	}

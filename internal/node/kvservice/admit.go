@@ -22,7 +22,9 @@ const (
 	// A router whose frame is slow to arrive, or waits for room, hears from the node this often.
 	reassureEvery = 100 * time.Millisecond
 	// A stream is not read while it has more requests unanswered than any credit allows.
+	// Once the node has that many in all, a client's stream that brings it more than fewOwed is ended.
 	maxOwed = 8 * int64(admission.MaxCredit/admission.OneCall)
+	fewOwed = 256
 
 	// A router ends a frame at 256 KiB, so only its last request is large, and only by its transaction.
 	maxClientFrame = 4 * api.MaxTxnBytes
@@ -139,6 +141,13 @@ func (st *stream) await(wanted share) (share, error) {
 		}
 	}
 	return wanted, nil
+}
+
+// floods reports whether a client's batch is more than the node can hold. Credit keeps routers from that, and one that
+// meets it anyway sends its requests again on a new stream, which starts with little.
+func (st *stream) floods(in *wire.RequestBatch) bool {
+	s, owed := st.server, st.out.owed.Load()+int64(len(in.Gets)+len(in.Requests)+len(in.Forwarded))
+	return st.fromClient && owed > fewOwed && s.admission.Calls()+s.unbudgeted.Load() > maxOwed
 }
 
 // reassure tells the router that the node is there, whose pings are stuck behind a large frame.

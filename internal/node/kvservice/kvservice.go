@@ -16,6 +16,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -108,6 +109,8 @@ type Server struct {
 	workers, bulk workers
 	offers        offers
 	turns         turns
+	// unbudgeted counts, as calls, what clients' requests hold outside the budget.
+	unbudgeted atomic.Int64
 }
 
 // Start starts a server and attaches it to the router.

@@ -1,7 +1,19 @@
 package kvservice
 
 import (
+	"context"
+	"time"
+
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
+)
+
+const (
+	// A forwarded request's goroutine takes the memory of so many calls.
+	goroutineCalls = 16
+	// A node has a place for a forwarded read for each placeBytes of its budget, which the read keeps for placeTime at most.
+	placeBytes = 4 << 20
+	placeTime  = 100 * time.Millisecond
 )
 
 // passedOn reports whether a get has gone on to its holder. It takes none of this node's budget, since it waits for the holder's credit.
@@ -26,4 +38,54 @@ func (st *stream) Passed(id uint64, answer wire.Answer) {
 		resp = &wire.Response{Redirect: true}
 	}
 	st.respond(id, true, share{}, resp)
+}
+
+// relay passes on a request whose holder the stream's router cannot reach.
+func (st *stream) relay(req *wire.Request) {
+	if err := st.check(req); err != nil {
+		st.respond(req.Id, false, share{}, wire.Failure(err))
+		return
+	}
+	held := st.shareOf(req)
+	held.new, held.finishing = 0, 1 // it waits for the holder's credit instead
+	st.server.admission.Charge(admission.Finishing, held.finishingCost())
+	st.passOn(req, st.withinRoom(req, st.passOn, func(resp *wire.Response) { st.respond(req.Id, isRead(req), held, resp) }))
+}
+
+func (st *stream) passOn(req *wire.Request, done func(*wire.Response)) {
+	s := st.server
+	s.unbudgeted.Add(goroutineCalls)
+	if !s.tasks.Go(func(context.Context) {
+		defer s.unbudgeted.Add(-goroutineCalls)
+		if isRead(req) {
+			giveBack, ok := s.takeReadPlace(st.conn.Context())
+			if ok {
+				defer giveBack()
+			}
+			if !ok || st.out.congested() {
+				done(&wire.Response{Redirect: true}) // as if the holder had not answered
+				return
+			}
+		}
+		done(s.router.Relay(st.conn.Context(), req))
+	}) {
+		done(wire.Failure(errNotServing))
+	}
+}
+
+// takeReadPlace keeps forwarded reads from being answered faster than their outboxes can take or refuse the answers.
+// One that is slow holds no answer yet, and must not hold up the others, so its place comes free by itself.
+func (s *Server) takeReadPlace(ctx context.Context) (giveBack func(), ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, 2*placeTime)
+	defer cancel()
+	if s.turns.forwardedReads.Acquire(ctx, 1) != nil {
+		return nil, false
+	}
+	free := func() { s.turns.forwardedReads.Release(1) }
+	lapse := time.AfterFunc(placeTime, free)
+	return func() {
+		if lapse.Stop() {
+			free()
+		}
+	}, true
 }

@@ -67,6 +67,7 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	st.send()
 	st.writing <- struct{}{} // for good
 	st.out.close()
+	st.takeDeferred()
 	return nil
 }
 
@@ -76,7 +77,7 @@ func (st *stream) receive() {
 	for in := new(wire.RequestBatch); st.awaitRoom(); {
 		*in = wire.RequestBatch{Gets: gets[:0]}
 		held, err := st.read(in)
-		if err != nil {
+		if err != nil || st.floods(in) {
 			held.release(st.server.admission)
 			st.conn.Close()
 			return
@@ -201,9 +202,21 @@ func isRead(req *wire.Request) bool {
 func (st *stream) putOff(req *wire.Request) {
 	probeDeferred.Hit()
 	st.deferredMu.Lock()
-	st.deferred = append(st.deferred, req)
+	if st.conn.Context().Err() == nil {
+		st.deferred = append(st.deferred, req)
+		st.server.unbudgeted.Add(1)
+	}
 	st.deferredMu.Unlock()
 	st.out.hurry() // in case the sender has just caught up
+}
+
+func (st *stream) takeDeferred() (requests []*wire.Request) {
+	st.deferredMu.Lock()
+	defer st.deferredMu.Unlock()
+	if requests, st.deferred = st.deferred, nil; len(requests) > 0 {
+		st.server.unbudgeted.Add(-int64(len(requests)))
+	}
+	return requests
 }
 
 func (st *stream) deferring() bool {
@@ -213,30 +226,8 @@ func (st *stream) deferring() bool {
 }
 
 func (st *stream) resume() {
-	st.deferredMu.Lock()
-	requests := st.deferred
-	st.deferred = nil
-	st.deferredMu.Unlock()
-	if j := st.admit(requests); j != nil {
+	if j := st.admit(st.takeDeferred()); j != nil {
 		j.start()
-	}
-}
-
-// relay passes on a request whose holder the stream's router cannot reach.
-func (st *stream) relay(req *wire.Request) {
-	if err := st.check(req); err != nil {
-		st.respond(req.Id, false, share{}, wire.Failure(err))
-		return
-	}
-	held := st.shareOf(req)
-	held.new, held.finishing = 0, 1 // it waits for the holder's credit instead
-	st.server.admission.Charge(admission.Finishing, held.finishingCost())
-	st.passOn(req, st.withinRoom(req, st.passOn, func(resp *wire.Response) { st.respond(req.Id, isRead(req), held, resp) }))
-}
-
-func (st *stream) passOn(req *wire.Request, done func(*wire.Response)) {
-	if !st.server.tasks.Go(func(context.Context) { done(st.server.router.Relay(st.conn.Context(), req)) }) {
-		done(wire.Failure(errNotServing))
 	}
 }
 

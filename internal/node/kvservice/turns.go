@@ -33,10 +33,13 @@ type turns struct {
 	waiting *semaphore.Weighted
 	stages  [wire.Stages]*semaphore.Weighted
 	results [wire.Stages]*semaphore.Weighted
+
+	forwardedReads *semaphore.Weighted
 }
 
 func (t *turns) init(budget *admission.Controller) {
 	t.waiting = semaphore.NewWeighted(budget.Limit().Bytes / waitingShare)
+	t.forwardedReads = semaphore.NewWeighted(max(budget.Limit().Bytes/placeBytes, 1))
 	for stage := range t.stages {
 		t.stages[stage] = semaphore.NewWeighted(budget.Limit().Rows)
 		t.results[stage] = semaphore.NewWeighted(budget.Limit().Bytes / resultsShare)
