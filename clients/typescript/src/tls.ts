@@ -2,12 +2,24 @@ import { readFileSync } from "node:fs";
 import { Agent, request } from "node:https";
 import { join } from "node:path";
 import { Readable } from "node:stream";
-import { type ConnectionOptions, connect, type PeerCertificate } from "node:tls";
+import { type ConnectionOptions, connect, createSecureContext, type PeerCertificate, type SecureContext } from "node:tls";
 import { invalid } from "./error.js";
 
-function readCerts(dir: string): ConnectionOptions {
-  const [ca, cert, key] = ["ca.crt", "client.crt", "client.key"].map((name) => readFileSync(join(dir, name)));
-  return { ca, cert, key };
+/** What the client's own fetch takes besides. */
+export interface ConnectingInit extends RequestInit {
+  /** Is called once the request has a connection whose handshake is over. */
+  onConnect?: () => void;
+}
+
+/** Returns a function that reads the certificates in a directory. It parses them, which is slow, only if they have changed. */
+function certsIn(dir: string): () => SecureContext {
+  let last: { files: string; context: SecureContext } | undefined;
+  return () => {
+    const [ca, cert, key] = ["ca.crt", "client.crt", "client.key"].map((name) => readFileSync(join(dir, name), "utf8"));
+    const files = [ca, cert, key].join();
+    if (last?.files !== files) last = { files, context: createSecureContext({ ca, cert, key }) };
+    return last.context;
+  };
 }
 
 /** As in the Go client, any node may stand in for another, so a server is known by its role and not by its name. */
@@ -17,16 +29,17 @@ function checkServerIdentity(_host: string, server: PeerCertificate): Error | un
 
 /** Returns as much of `fetch` as the client uses, with the certificates in a directory. The global one cannot present any. */
 export function fetchWithCerts(dir: string): typeof fetch {
+  const certs = certsIn(dir);
   try {
-    readCerts(dir);
+    certs();
   } catch (error) {
     throw invalid(`cannot use the certificates in ${dir}: ${(error as Error).message}; make them with 'waybill cert create'`);
   }
   // Reading the files for each connection lets them be replaced while the program runs.
   const agent = Object.assign(new Agent({ keepAlive: true, timeout: 60_000 }), {
-    createConnection: (options: ConnectionOptions) => connect({ ...options, ...readCerts(dir), checkServerIdentity }),
+    createConnection: (options: ConnectionOptions) => connect({ ...options, secureContext: certs(), checkServerIdentity }),
   });
-  return (url, init) =>
+  return (url, init?: ConnectingInit) =>
     new Promise((resolve, reject) => {
       const options = { agent, method: init?.method, headers: init?.headers as Record<string, string> };
       const call = request(url as URL, options, (reply) => {
@@ -39,6 +52,8 @@ export function fetchWithCerts(dir: string): typeof fetch {
       });
       // After a whole answer this does nothing, so the connection is kept.
       init?.signal?.addEventListener("abort", () => call.destroy(init.signal?.reason), { once: true });
+      const connected = () => init?.onConnect?.();
+      call.once("socket", (socket) => (call.reusedSocket ? connected() : socket.once("secureConnect", connected)));
       call.on("error", reject).end(init?.body);
     });
 }

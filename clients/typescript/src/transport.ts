@@ -2,7 +2,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { clusterHeader, findCluster } from "./cluster.js";
 import { checkFields, type Json } from "./data.js";
 import { type ErrorFields, hasCode, invalid, isCode, WaybillError } from "./error.js";
-import { fetchWithCerts } from "./tls.js";
+import { type ConnectingInit, fetchWithCerts } from "./tls.js";
+import { Turns } from "./turns.js";
+
+/** Each handshake takes the program's one thread for a while, so a wave of them would outlast any node's time to answer. */
+const handshakesAtOnce = 32;
 
 export interface ClientOptions {
   /** The ID of the only cluster to use, as `waybill status` shows it. By default, the one that the endpoints agree on. */
@@ -56,6 +60,7 @@ export class Deadline {
 export class Transport {
   private readonly urls: URL[];
   private readonly fetch?: typeof fetch;
+  private readonly handshakes?: Turns;
   private current = 0;
   /** Once known, every request names it, so that no node of another cluster acts on one. */
   private cluster: string | undefined;
@@ -75,6 +80,7 @@ export class Transport {
       throw invalid("certsDir goes with neither http:// addresses nor a fetch of your own");
     }
     this.fetch = certsDir === undefined ? options.fetch : fetchWithCerts(certsDir);
+    this.handshakes = certsDir === undefined ? undefined : new Turns(handshakesAtOnce);
     this.cluster = options.cluster?.toLowerCase() || undefined;
   }
 
@@ -112,6 +118,9 @@ export class Transport {
       const found = await this.finding;
       this.cluster ??= found;
     }
+    const began = performance.now();
+    const onConnect = this.handshakes && (await this.handshakes.take(patienceMs, signal));
+    const waitedMs = performance.now() - began;
     const expected = this.cluster;
     const node = this.current;
     const url = new URL(path, this.urls[node]);
@@ -119,16 +128,18 @@ export class Transport {
     const cancel = () => stop.abort(new Error("the call was cancelled"));
     signal?.addEventListener("abort", cancel);
     if (signal?.aborted) cancel();
-    const within = <T>(step: Promise<T>) => unlessStopped(step, stop, Math.min(this.options.nodeTimeoutMs ?? 5000, patienceMs));
+    const within = <T>(step: Promise<T>, spentMs = 0) => unlessStopped(step, stop, Math.min(this.options.nodeTimeoutMs ?? 5000, patienceMs - spentMs));
     let reader: ReadableStreamDefaultReader<string> | undefined;
     try {
-      const response = await within((this.fetch ?? fetch)(url, {
+      const init: ConnectingInit = {
         method: "POST",
         headers: { "Content-Type": "application/json", ...(expected && { [clusterHeader]: expected }) },
         body: JSON.stringify(body),
         redirect: "manual",
         signal: stop.signal,
-      }));
+        ...(onConnect && { onConnect }),
+      };
+      const response = await within((this.fetch ?? fetch)(url, init), waitedMs);
       reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
       this.checkCluster(node, expected, response);
       let unfinished = "";
@@ -144,6 +155,7 @@ export class Transport {
       if (passes(error)) this.current = (node + 1) % this.urls.length;
       throw error;
     } finally {
+      onConnect?.();
       signal?.removeEventListener("abort", cancel);
       reader?.cancel().catch(() => {});
       stop.abort();

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
-import { subscribe } from "node:diagnostics_channel";
+import { subscribe, unsubscribe } from "node:diagnostics_channel";
 import { mkdtempSync, rmSync } from "node:fs";
+import type { ClientRequest } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
@@ -49,4 +50,20 @@ test("a cluster under another authority is not trusted", async () => {
   await assert.rejects(new Client(cluster.endpoints, { certsDir, timeoutMs: 1000 }).get("a"), { code: "unavailable", message: /certificate/ });
   assert.throws(() => new Client(cluster.endpoints, { certsDir: join(dir, "none") }), { code: "invalid" });
   assert.throws(() => new Client([`http://${cluster.endpoints[0]}`], { certsDir }), { code: "invalid" });
+});
+
+test("a burst of calls makes few handshakes at a time", async () => {
+  const db = clientWithRole("write");
+  await db.put("burst", "");
+  let [open, most] = [0, 0];
+  const count = (message: unknown) => {
+    const { request } = message as { request: ClientRequest };
+    if (request.reusedSocket) return;
+    most = Math.max(most, ++open);
+    request.socket!.once("secureConnect", () => open--);
+  };
+  subscribe("http.client.request.start", count);
+  await Promise.all(Array.from({ length: 1000 }, (_, i) => db.put(`burst/${i}`, "")));
+  unsubscribe("http.client.request.start", count);
+  assert.ok(most >= 1 && most <= 32, `${most} handshakes at once`);
 });
