@@ -29,6 +29,11 @@ type Sample struct {
 // stay small. A range is born on its parent's stores, so it then scatters the new ones that are empty.
 // The samples are in key order.
 func (p *Protocol) Presplit(ctx context.Context, samples []Sample) error {
+	return p.PresplitPart(ctx, samples, 0)
+}
+
+// PresplitPart is Presplit for a part of a job, which has so many bytes still to bring.
+func (p *Protocol) PresplitPart(ctx context.Context, samples []Sample, toCome uint64) error {
 	var total uint64
 	for _, s := range samples {
 		total += s.Bytes
@@ -62,7 +67,7 @@ func (p *Protocol) Presplit(ctx context.Context, samples []Sample) error {
 		return err
 	}
 	if p.Scatter != nil {
-		p.Scatter(ctx, empty)
+		p.Scatter(ctx, empty, max(total, toCome))
 	}
 	return nil
 }

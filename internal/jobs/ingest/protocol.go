@@ -59,8 +59,8 @@ type Limits struct {
 
 // Protocol runs imports' steps from one node. It is safe for concurrent use.
 type Protocol struct {
-	// Scatter, if it is set before use, moves the ranges at some keys to stores all over the cluster.
-	Scatter func(ctx context.Context, starts [][]byte)
+	// Scatter, if it is set before use, moves the ranges at some keys to stores all over the cluster, for a job of so many bytes.
+	Scatter func(ctx context.Context, starts [][]byte, bytes uint64)
 	// Throttle, if it is set before use, paces whatever no request waits for.
 	Throttle *pace.Throttle
 	// ClusterVersion, if it is set before use, keeps the steps to those that all nodes know.

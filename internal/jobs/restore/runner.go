@@ -150,7 +150,7 @@ func (r *run) reserve(ctx context.Context, plan *chainpb.Plan, sections []archiv
 	if r.req.DryRun {
 		return nil
 	}
-	if err := r.presplit(ctx, sections); err != nil {
+	if err := r.presplit(ctx, sections, 0); err != nil {
 		return err
 	}
 	asOf := plan.AsOf
@@ -160,7 +160,7 @@ func (r *run) reserve(ctx context.Context, plan *chainpb.Plan, sections []archiv
 	return r.Protocol.Reserve(ctx, r.handle.ID(), into, asOf)
 }
 
-func (r *run) presplit(ctx context.Context, units []archive.Unit) error {
+func (r *run) presplit(ctx context.Context, units []archive.Unit, toCome uint64) error {
 	if r.req.DryRun || len(units) < 2 {
 		return nil
 	}
@@ -170,5 +170,5 @@ func (r *run) presplit(ctx context.Context, units []archive.Unit) error {
 			samples = append(samples, ingest.Sample{Key: start, Bytes: unit.Weight})
 		}
 	}
-	return r.Protocol.Presplit(ctx, samples)
+	return r.Protocol.PresplitPart(ctx, samples, toCome)
 }

@@ -55,7 +55,7 @@ func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan
 			if cutting.Release(1); err != nil {
 				return err
 			}
-			if err := r.presplit(ctx, units); err != nil {
+			if err := r.presplit(ctx, units, p.total-min(p.merged.Load(), p.total)); err != nil {
 				return err
 			}
 			if err := merging.Acquire(ctx, 1); err != nil {

@@ -33,11 +33,11 @@ func (s *Service) SplitRanges(ctx context.Context, req *api.SplitRangesRequest) 
 	return &api.SplitRangesResponse{}, splitmerge.Split(ctx, s.router, s.cfg.Places(), slices.CompactFunc(tagged, bytes.Equal), true)
 }
 
-// Scatter deals out the empty ranges at some keys, for a job that is about to fill them.
-func (s *Service) Scatter(ctx context.Context, starts [][]byte) {
+// Scatter deals out the empty ranges at some keys, for a job that is about to fill them, and brings so many bytes in all.
+func (s *Service) Scatter(ctx context.Context, starts [][]byte, bytes uint64) {
 	if len(starts) > 0 {
 		s.awaitGossip(ctx)
-		splitmerge.Scatter(ctx, s.router, s.cfg.Places(), starts)
+		splitmerge.Scatter(ctx, s.router, s.cfg.Places(), starts, bytes)
 	}
 }
 

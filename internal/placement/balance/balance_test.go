@@ -186,7 +186,7 @@ func TestCellsHoldEveryZoneWhateverTheOrderOfJoining(t *testing.T) {
 func TestDealtRangesNeedNoReplicaMoves(t *testing.T) {
 	for _, c := range []struct{ nodes, zones int }{{4, 1}, {6, 3}, {13, 1}, {30, 3}} {
 		s := settled(t, c.nodes, c.zones, 1)
-		for _, home := range s.views[0].Deal(2 * c.nodes) {
+		for _, home := range s.views[0].Deal(2*c.nodes, 0) {
 			d := &wire.Descriptor{NextSerial: Replicas}
 			for serial, store := range home {
 				d.Replicas = append(d.Replicas, &wire.Replica{Store: store, Serial: uint32(serial)})

@@ -48,6 +48,8 @@ type Store struct {
 	Replicas, Leases int
 	// Load is the requests a second that it serves, and Bytes the size of its replicas.
 	Load, Bytes float64
+	// Room is the bytes that its disk can take before it is Full, or zero if that is not known.
+	Room float64
 	// Writes is the entries a second that its replicas apply, and Proposals those of them that it proposes.
 	Writes, Proposals float64
 }
@@ -76,6 +78,14 @@ type store struct {
 func (s *store) usable() bool        { return s.Live && !s.Gone && !s.Draining }
 func (s *store) takesLeases() bool   { return s.usable() && !s.Slow }
 func (s *store) takesReplicas() bool { return s.takesLeases() && !s.Full }
+
+// mayTakeReplicas is true of a slow store too, for replicas that have nowhere better to go.
+func (s *store) mayTakeReplicas() bool { return s.usable() && !s.Full }
+
+// crampedBeside reports whether a store's disk is so much tighter than a giver's that balance is no reason to fill it.
+func (s *store) crampedBeside(giver *store) bool {
+	return s.Room != 0 && s.Room < min(giver.Room/2, giver.Bytes)
+}
 
 // cell is stores that share ranges with each other.
 type cell struct {

@@ -65,7 +65,7 @@ func (r *planning) giveReplicas() {
 			continue
 		}
 		if to := draw(r.rand, peers, func(s *store) float64 {
-			if slices.Contains(c.voters, s) || !r.cluster.bytes.fits(c.Bytes, r.bytesOn(s)) || !r.cluster.writes.fits(c.Writes, r.writesOn(s)) {
+			if slices.Contains(c.voters, s) || s.crampedBeside(r.self) || !r.cluster.bytes.fits(c.Bytes, r.bytesOn(s)) || !r.cluster.writes.fits(c.Writes, r.writesOn(s)) {
 				return 0
 			}
 			return l.lack(r.replicasOn(s), r.replicas)

@@ -76,7 +76,7 @@ func (r *planning) outlets(s scale, weight func(*store) float64) []*store {
 	if s.over(total/float64(max(len(own), 1)), true) {
 		own = filter(r.cluster.all.stores, (*store).takesReplicas)
 	}
-	return filter(own, func(to *store) bool { return weight(to) < s.mean })
+	return filter(own, func(to *store) bool { return weight(to) < s.mean && !to.crampedBeside(r.self) })
 }
 
 // shedWork moves busy leases off this store, once it has been too busy for longer than gossip takes to

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/placement/balance"
 	"github.com/tallowmere/waybill/internal/placement/splitmerge"
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
 // silence has the time at which each silent store was first seen to be so.
@@ -44,6 +45,9 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 			Leaving: order.GetKind() >= wire.Order_DECOMMISSION, VacantAfter: order.GetLastNode(),
 			Replicas: int(m.Replicas), Leases: int(m.Leases), Load: float64(m.RequestsPerS), Bytes: float64(m.Bytes),
 			Writes: float64(m.WritesPerS), Proposals: float64(m.ProposalsPerS), Slow: m.DiskSlow,
+		}
+		if m.DiskTotalBytes > 0 {
+			s.Room = max(float64(m.DiskTotalBytes)*float64(diskspace.NewData)/100-float64(m.DiskUsedBytes), 1)
 		}
 		switch since, known := k.silence.since[s.ID]; {
 		case order.GetKind() == wire.Order_REMOVED:

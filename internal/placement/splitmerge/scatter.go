@@ -17,11 +17,11 @@ const (
 	placeTime = 500 * time.Millisecond
 )
 
-// Scatter deals out the ranges at some keys, which are empty and about to be filled, over all stores.
-func Scatter(ctx context.Context, router Router, places Places, starts [][]byte) {
+// Scatter deals out the ranges at some keys, which are empty and about to be filled, over all stores. Their job brings so many bytes in all.
+func Scatter(ctx context.Context, router Router, places Places, starts [][]byte, bytes uint64) {
 	// Each deal begins with the same stores, so a few ranges take their homes at random from a whole round.
 	stores := max(places.Open(), 1)
-	homes := places.Deal((len(starts) + stores - 1) / stores * stores)
+	homes := places.Deal((len(starts)+stores-1)/stores*stores, bytes)
 	if len(homes) == 0 {
 		// Every store has every range.
 		place(ctx, router, starts, func(i int, d *wire.Descriptor) wire.StoreID { return d.Replicas[i%len(d.Replicas)].Store })

@@ -37,8 +37,8 @@ const (
 type Places interface {
 	// Open is how many stores take replicas.
 	Open() int
-	// Deal returns the stores of each of n ranges, holder first, so that all get about as many.
-	Deal(n int) [][]wire.StoreID
+	// Deal returns the stores of each of n ranges, holder first, so that all get about as many if they have room for the bytes to come.
+	Deal(n int, bytes uint64) [][]wire.StoreID
 }
 
 // Split starts a range at each key, which must be sorted and distinct. It splits at the middle key, then
@@ -49,7 +49,7 @@ type Places interface {
 // for each range.
 func Split(ctx context.Context, router Router, places Places, sorted [][]byte, pinned bool) error {
 	stores := max(places.Open(), 1)
-	homes := places.Deal(stores * min(len(sorted)/(1+leastOffspring)/stores, seedsPerStore, max(mostSeeds/stores, leastSeedsPerStore)))
+	homes := places.Deal(stores*min(len(sorted)/(1+leastOffspring)/stores, seedsPerStore, max(mostSeeds/stores, leastSeedsPerStore)), 0)
 	if len(homes) == 0 {
 		return bisect(ctx, router, [][][]byte{sorted}, pinned, stores)
 	}

@@ -24,7 +24,7 @@ type fleet struct {
 
 func (f *fleet) Open() int { return f.stores }
 
-func (f *fleet) Deal(n int) (homes [][]wire.StoreID) {
+func (f *fleet) Deal(n int, _ uint64) (homes [][]wire.StoreID) {
 	for i := range n {
 		homes = append(homes, []wire.StoreID{wire.StoreID(1 + i%f.stores), wire.StoreID(1 + (i+1)%f.stores), wire.StoreID(1 + (i+2)%f.stores)})
 	}
@@ -70,7 +70,7 @@ func TestALargeSplitIsDealtEvenlyAndNotAllFromOneStore(t *testing.T) {
 	const stores, each = 300, 40
 	f := &fleet{stores: stores, sent: map[wire.StoreID]int{}}
 	first := &wire.Route{Holder: 1, Range: &wire.Descriptor{End: []byte("z")}}
-	for _, store := range f.Deal(1)[0] {
+	for _, store := range f.Deal(1, 0)[0] {
 		first.Range.Replicas = append(first.Range.Replicas, &wire.Replica{Store: store, Role: wire.Replica_VOTER})
 	}
 	f.ranges.Set("", first)
