@@ -12,5 +12,6 @@ so a sound position is not refused after its servers were replaced. If some stor
 **Cost.** That wait also meets a sound position, until the silent nodes are started or replaced. A position that is rounded down to a millisecond is not checked.
 
 **Limit.** With two of the stores of that time wiped or removed, or with no store that says "down", the witnesses are too few, and the position passes.
+That is a known issue: `TestFeedIsToldThatAllDisksWerePutBackThoughTwoWereWipedSince` is expected to fail.
 
 **Test.** `TestAPositionIsJudgedByTheStoresThatMayHaveServed`.

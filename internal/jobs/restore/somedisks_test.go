@@ -105,3 +105,25 @@ func TestFeedIsToldOfAWriteThatWasLostMomentsAfterTheCopy(t *testing.T) {
 	_, err := c.resume(lost)
 	require.ErrorIs(t, err, waybill.ErrNotCovered)
 }
+
+func TestFeedIsToldThatAllDisksWerePutBackThoughTwoWereWipedSince(t *testing.T) {
+	if known.Issue(t, "A feed cannot tell that all disks were put back once two are replaced") {
+		return
+	}
+	c := start(t, 3, blobtest.NewMemory().Faulty)
+	saved := c.coldCopy()
+	c.write(state{"m": "lost"})
+	time.Sleep(time.Second) // The outage begins at the copies' bound.
+	lost := c.now("").at | 1
+	c.putBack(saved)
+	for i := range 2 {
+		c.eventually("health", func() bool {
+			status, err := c.db.Status(t.Context())
+			return err == nil && status.Healthy
+		})
+		c.Wipe(i)
+		c.Restart(i)
+	}
+	_, err := c.resume(lost)
+	require.ErrorIs(t, err, waybill.ErrNotCovered)
+}
