@@ -43,12 +43,28 @@ func (p *Plan) findDoubts(pieces []Change) {
 			}
 		}
 	}
+	p.qualifyWhole(pieces, admitted)
 	p.Imports = slices.Compact(slices.Sorted(slices.Values(p.Imports)))
 	order := func(a, b Part) int {
 		return cmp.Or(bytes.Compare(a.Writes[0], b.Writes[0]), cmp.Compare(a.Vote, b.Vote))
 	}
 	slices.SortFunc(p.Doubts, order)
 	p.Doubts = slices.CompactFunc(p.Doubts, func(a, b Part) bool { return order(a, b) == 0 })
+}
+
+// qualifyWhole notes what keeps a revert to that time from making all transactions whole.
+func (p *Plan) qualifyWhole(pieces, admitted []Change) {
+	for _, piece := range pieces {
+		startedEmpty := slices.ContainsFunc(admitted, func(c Change) bool { return c.From == nil && c.Span.Covers(piece.Span) })
+		if p.Whole == 0 || !keys.Users.Covers(piece.Span) || startedEmpty {
+			continue
+		}
+		p.Aged = p.Aged || piece.From.Oldest > p.Whole
+		// The plans that this one completes have recovered ranges too, after the time that they named.
+		if at := piece.From.Recovered; at <= p.Whole || len(p.earlier.Generations) == 0 {
+			p.Earlier = max(p.Earlier, at)
+		}
+	}
 }
 
 func (p *Plan) lowerWhole(to hlc.Timestamp) { p.Whole = min(cmp.Or(p.Whole, to), to) }

@@ -20,6 +20,7 @@ const lossVersion = 1
 type Loss struct {
 	Changes []Change
 	Whole   hlc.Timestamp `json:",string"`
+	Earlier hlc.Timestamp `json:",string"`
 	Doubts  []Part
 	Imports []uint64
 	// Stores are the lost ones, and Generations those that the rescued ranges start with.
@@ -40,7 +41,7 @@ func loadLoss(disk vfs.FS, path string) (loss Loss, _ error) {
 
 func (p *Plan) saveLoss(disk vfs.FS, path string) error {
 	loss := Loss{
-		Changes: p.Admitted(), Whole: p.Whole, Doubts: p.Doubts, Imports: p.Imports,
+		Changes: p.Admitted(), Whole: p.Whole, Earlier: p.Earlier, Doubts: p.Doubts, Imports: p.Imports,
 		Stores: slices.Clone(p.earlier.Stores), Generations: append(slices.Clone(p.earlier.Generations), p.generation),
 	}
 	for d := range p.descriptors {
@@ -85,6 +86,7 @@ func (p *Plan) inherit() {
 			if loss.Whole != 0 {
 				p.lowerWhole(loss.Whole)
 			}
+			p.Earlier = max(p.Earlier, loss.Earlier)
 			p.Doubts, p.Imports = append(p.Doubts, loss.Doubts...), append(p.Imports, loss.Imports...)
 			p.earlier.Changes = append(p.earlier.Changes, loss.Changes...)
 			p.earlier.Stores = append(p.earlier.Stores, loss.Stores...)

@@ -25,6 +25,7 @@ func TestALaterPlanAdmitsTheSameLossUntilTheClusterIsOverIt(t *testing.T) {
 		c.Crash(0)
 		again := plan()
 		require.Equal(t, first.Whole, again.Whole)
+		require.Zero(t, again.Earlier)
 		require.Empty(t, again.Changes)
 		require.Len(t, again.Admitted(), len(first.Changes))
 		require.NoError(t, again.Apply(c.ctx, c.Disk(0), servertest.Dir))
@@ -40,5 +41,9 @@ func TestALaterPlanAdmitsTheSameLossUntilTheClusterIsOverIt(t *testing.T) {
 	for i := range 3 {
 		c.Stop(i)
 	}
-	require.Greater(t, plan().Whole, first.Whole)
+	second := plan()
+	require.Greater(t, second.Whole, first.Whole)
+	require.Greater(t, second.Earlier, first.Whole, "what the first loss left in part is still so at the second's time")
+	require.NoError(t, second.Apply(c.ctx, c.Disk(0), servertest.Dir))
+	require.Equal(t, second.Earlier, plan().Earlier)
 }

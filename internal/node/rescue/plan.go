@@ -25,6 +25,10 @@ type Plan struct {
 	// Whole is a time as of which every transaction shows in full or not at all, outside the ranges that start empty.
 	// It is zero if no users' keys are in doubt.
 	Whole hlc.Timestamp
+	// Aged says that some of the keys that are kept no longer have the history of that time.
+	Aged bool
+	// Earlier, unless zero, is when an earlier recovery lost history that Whole does not allow for.
+	Earlier hlc.Timestamp
 	// Doubts are the unfinished writes in other ranges whose decision a changed range may have lost, in key order.
 	Doubts []Part
 	// Imports have committed after Whole. The cluster checks them by itself, unless it has lost their jobs.

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob/s3test"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/node/rescue"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
@@ -173,16 +174,21 @@ func TestARangeWithNoReplicaLeftComesBackEmptyForARestore(t *testing.T) {
 	c.awaitHealth()
 
 	plan := c.loseARange()
-	var empty int
+	var emptied span.Set
 	for _, change := range plan.Changes {
 		if s := waybill.Between(keys.Bare(change.Span.Start), keys.Bare(change.Span.End)); change.From == nil {
-			empty++
+			emptied = append(emptied, change.Span)
 			_, err := c.db.AsOf(link.End).Fingerprint(c.ctx, s)
 			require.ErrorIs(t, err, waybill.ErrNotCovered)
 			must(c.db.Restore(c.ctx, url, waybill.RestoreOptions{AsOf: link.End, Span: &s}))
 		}
 	}
-	require.NotZero(t, empty)
+	require.NotEmpty(t, emptied)
+	_, err := c.db.Revert(c.ctx, waybill.Span{}, link.End)
+	require.ErrorIs(t, err, waybill.ErrNotCovered)
+	for _, s := range emptied.Gaps(keys.Users) {
+		must(c.db.Revert(c.ctx, waybill.Between(keys.Bare(s.Start), keys.Bare(s.End)), link.End))
+	}
 	require.Equal(t, before, c.sum())
 	must(c.db.Backup(c.ctx, url, waybill.BackupOptions{Full: true}))
 	require.Equal(t, before, must(must(waybill.OpenArchive(c.ctx, url)).Fingerprint(c.ctx, waybill.Latest, nil)))

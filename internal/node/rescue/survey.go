@@ -66,6 +66,8 @@ type Replica struct {
 	Written hlc.Timestamp `json:",string"`
 	// Floor is below every write that it may have missed, but for those of its parts.
 	Floor hlc.Timestamp `json:",string"`
+	// Oldest is the earliest time at which it can be read, and Recovered is when it last lost history, or zero.
+	Oldest, Recovered hlc.Timestamp `json:",string"`
 	// Frozen says that it waits to be merged into the range on its left.
 	Frozen bool
 	// Imports are those whose outcome it does not know.
@@ -152,7 +154,7 @@ func (s *Survey) add(store *server.Stopped, m command.Machine, parent uint64) er
 		return s.add(store, command.NewMachine(c.Right, c.Timestamp), r.Range().Id)
 	})
 	r.Term, r.Index, r.Written, r.Floor = m.Progress.Term, m.Progress.Index, m.Progress.Written, m.Progress.Floor
-	r.Frozen = m.State.FrozenFor != 0
+	r.Frozen, r.Oldest, r.Recovered = m.State.FrozenFor != 0, m.State.Oldest, m.State.Recovered()
 	for _, imp := range m.State.Imports {
 		if imp.Undecided() {
 			r.Imports = append(r.Imports, imp.Id)

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/network/auth"
@@ -147,9 +148,8 @@ func (a *app) printPlan(plan *rescue.Plan) error {
 	if plan.Upgrades() {
 		a.logf("this also ends the upgrade: start every node with this program, since an older one is refused")
 	}
-	if plan.Whole != 0 {
-		a.logf("later transactions may show in part, in any range, but all are whole as of %s: 'waybill revert --to %d' can go back to then",
-			showTime(waybill.Timestamp(plan.Whole)), plan.Whole)
+	for _, line := range plan.Advice(func(at hlc.Timestamp) string { return showTime(waybill.Timestamp(at)) }) {
+		a.logf("%s", line)
 	}
 	return nil
 }

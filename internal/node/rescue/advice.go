@@ -1,0 +1,33 @@
+package rescue
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+// Advice says, a sentence at a time, which transactions may show in part and how to make them whole.
+func (p *Plan) Advice(show func(hlc.Timestamp) string) (lines []string) {
+	const around = "'waybill revert --from FROM --to TO --to T' for the keys on each side of them"
+	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
+	empty := slices.ContainsFunc(p.Admitted(), func(c Change) bool { return c.From == nil })
+	if p.Whole == 0 {
+		if empty {
+			say("transactions after the time T to which you restore the empty ranges may show in part: to go back to then, run %s", around)
+		}
+		return lines
+	}
+	switch whole := "later transactions may show in part, in any range, but all are whole as of " + show(p.Whole); {
+	case p.Aged:
+		say("%s: the cluster's history no longer reaches back to then, so only a backup can give a state that is certain to be whole", whole)
+	case empty:
+		say("%s once the empty ranges are restored: to go back, restore them as of a time T up to %d, and run %s", whole, p.Whole, around)
+	default:
+		say("%s: 'waybill revert --to %d' can go back to then", whole, p.Whole)
+	}
+	if p.Earlier != 0 {
+		say("that leaves out what was lost before %s, in an earlier recovery: unless that was reverted, its transactions still show in part", show(p.Earlier))
+	}
+	return lines
+}
