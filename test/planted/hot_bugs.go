@@ -1,6 +1,8 @@
 package main
 
-const clientTests = "./internal/client/kv"
+const clientTests, simTests = "./internal/client/kv", "./test/sim"
+
+var summaryLacksEarlyVotes = []edit{{"internal/ranges/holder/events.go", "return c.summary()", "return c.highWater.Summary()"}}
 
 var hotBugs = []bug{
 	{
@@ -90,9 +92,10 @@ var hotBugs = []bug{
 	},
 	{
 		"X11", "a holder that steps down leaves its early votes out of its summary",
-		[]edit{{"internal/ranges/holder/events.go", "return c.summary()", "return c.highWater.Summary()"}},
+		summaryLacksEarlyVotes,
 		"./internal/ranges/holder", "TestEarlyVote",
 	},
+	{"X11", "a summary lacks the early votes, as the record shows", summaryLacksEarlyVotes, simTests, "TestRecordOfEarlyVotes"},
 	{
 		"X11", "the anchor commits above an early vote",
 		[]edit{{"internal/ranges/holder/commit.go", "req.MaxTimestamp != 0 && ts", "false && ts"}},

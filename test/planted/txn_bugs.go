@@ -1,5 +1,7 @@
 package main
 
+var scanPassesBelowAPart = []edit{{"internal/ranges/holder/track.go", "c.Request.Scan != nil && in.Part == nil", "c.Request.Scan != nil && in.Commit == 0"}}
+
 var txnBugs = []bug{
 	{
 		"X1", "a commit does not validate its reads",
@@ -73,9 +75,10 @@ var txnBugs = []bug{
 	},
 	{
 		"X5", "a current scan passes below a part, and so misses a commit that it has waited for",
-		[]edit{{"internal/ranges/holder/track.go", "c.Request.Scan != nil && in.Part == nil", "c.Request.Scan != nil && in.Commit == 0"}},
+		scanPassesBelowAPart,
 		storeTests, "TestScanDoesNotPassBelowAPart",
 	},
+	{"X5", "a current scan passes below a part, as the record shows", scanPassesBelowAPart, simTests, "TestRecordOfScansBetweenParts"},
 	{
 		"X5", "a read at a fixed timestamp passes a write in flight",
 		[]edit{{"internal/ranges/holder/track.go", "h.txns.Intents.Writer(r.span.Start, r.span.End, r.at)", "h.txns.Intents.Writer(r.span.Start, r.span.End, 0)"}},
