@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -137,11 +138,12 @@ func (p *process) failed(err error) {
 	}
 }
 
-// mayExit allows for a store that cannot be written while it starts or stops, and for an I/O error as the log is written.
+// mayExit allows for a disk that cannot be written while the node starts or stops. In between, only an I/O error may
+// end it: in writing the log, or on the way from one store to the next.
 func (p *process) mayExit(err error) bool {
 	says := func(text string) bool { return strings.Contains(err.Error(), text) }
-	starting := !p.started.Load() || says("creating a store") || says("opening the store") || says("opening the log")
-	return p.refused.Load() && (starting || p.stopping.Load() || says("writing the log") && errors.Is(err, syscall.EIO))
+	delicate := slices.ContainsFunc([]string{"writing the log", "identity", "creating a store", "opening the store", "opening the log"}, says)
+	return p.refused.Load() && (!p.started.Load() || p.stopping.Load() || delicate && says(syscall.EIO.Error()))
 }
 
 // serves reports whether the process has a running store.

@@ -2,8 +2,12 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/pace"
@@ -63,6 +67,21 @@ func (inc *incarnation) healDamage(ctx context.Context) {
 			return
 		} else if ctx.Err() == nil {
 			inc.log.Warn("the damaged store is still needed", "reason", err)
+		}
+	}
+}
+
+// withRoom repeats a step from one store to the next for as long as the disk is full and the node is not closed.
+func (n *Node) withRoom(step func() error) error {
+	complain := rate.Sometimes{Interval: complainEvery}
+	for {
+		err := step()
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) && !api.HasCode(err, api.Code_DISK_FULL) {
+			return err
+		}
+		complain.Do(func() { n.cfg.Logger.Error("the disk is full, and the node waits until space is freed", "error", err) })
+		if !pace.Sleep(n.ctx, time.Second) {
+			return err
 		}
 	}
 }

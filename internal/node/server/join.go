@@ -98,13 +98,20 @@ func (n *Node) others(addresses []string) []string {
 
 // adopt makes an empty store under an identity that is now this node's, and starts it.
 func (n *Node) adopt(identity *wire.Identity, table *wire.Gossip) error {
-	aside, err := n.dir.Replace(identity, func(paths datadir.Paths) error { return n.createStore(paths, identity, table) })
-	if err != nil {
+	run, aside := n.withRoom, ""
+	if identity.Store == enrol.Founder {
+		run = func(step func() error) error { return step() } // The caller of Init is waiting to be told.
+	}
+	if err := run(func() error {
+		moved, err := n.dir.Replace(identity, func(paths datadir.Paths) error { return n.createStore(paths, identity, table) })
+		aside = cmp.Or(aside, moved)
+		return err
+	}); err != nil {
 		return fmt.Errorf("creating a store in %s: %w", n.cfg.Dir, err)
 	}
 	if aside != "" {
 		n.cfg.Logger.Warn("set the old store aside; remove it once 'waybill status' is healthy", "path", aside)
 	}
 	n.diskCurrent = true
-	return n.beginIncarnation(identity)
+	return run(func() error { return n.beginIncarnation(identity) })
 }

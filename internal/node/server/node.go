@@ -204,10 +204,14 @@ func (n *Node) serve(inc *incarnation) error {
 func (n *Node) retire(inc *incarnation) error {
 	probeRetired.Hit()
 	// The store's log has grown since it started, so after a restart its peers might accept it.
-	err := n.dir.Retire(inc.identity)
+	mark := func() error { return n.dir.Retire(inc.identity) }
+	err := mark()
 	n.beginJoining(inc.identity, errRetired)
 	if err := inc.close(); err != nil {
 		inc.log.Warn("closing the retired store", "error", err)
+	}
+	if err != nil {
+		err = n.withRoom(mark)
 	}
 	return err
 }
@@ -220,7 +224,7 @@ func (n *Node) reopen(inc *incarnation, cause error) error {
 	if !pace.Sleep(n.ctx, time.Second) {
 		return nil
 	}
-	return n.unlessDamaged(n.beginIncarnation(inc.identity))
+	return n.unlessDamaged(n.withRoom(func() error { return n.beginIncarnation(inc.identity) }))
 }
 
 func (n *Node) shutDown(cause error) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
@@ -58,6 +59,34 @@ func TestStoreWithABadSectorInAnyFileRejoins(t *testing.T) {
 			s := startSectors(t)
 			s.Stop(0)
 			s.requireRebirth(func(op errorfs.Op) bool { return strings.HasSuffix(op.Path, suffix) })
+		})
+	}
+}
+
+// The disk is full just as the node marks its old store, or makes the new one.
+func TestNodeThatGivesUpItsStoreWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	for _, path := range []string{"data/identity", "data.new/members", "data.new/engine", "data.new/identity"} {
+		t.Run(path, func(t *testing.T) {
+			var refusals atomic.Int32
+			c := start(t, 3, func(cfg *server.Config) {
+				cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, path) && refusals.Add(-1) >= 0 {
+						return syscall.ENOSPC
+					}
+					return nil
+				}))
+			})
+			old := c.CopyDisk(0)
+			c.put("v")
+			c.Restart(0)
+			c.awaitHealthy()
+			c.SetDisk(0, old)
+			refusals.Store(2)
+			c.Launch(0)
+			c.awaitLife(0, 1)
+			require.Negative(t, refusals.Load())
+			c.requireServedBy(0, "v")
 		})
 	}
 }

@@ -87,9 +87,6 @@ func (g *Group) reconcile(log *raftlog.Log) error {
 		write.State = &state
 		log.Append([]raftlog.Write{write}, nil)
 	}
-	if log.Group(g.id).State() != state {
-		return api.Errorf(api.Code_UNAVAILABLE, "range %d cannot start, since the log has stopped", g.id.Range)
-	}
 	return nil
 }
 

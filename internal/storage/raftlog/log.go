@@ -143,7 +143,9 @@ func (l *Log) Close() error {
 	if first {
 		close(l.closing)
 	}
-	<-l.stopped
+	if <-l.stopped; first {
+		l.releaseSegments(len(l.segments))
+	}
 	l.sideWriters.Wait()
 	return l.err
 }

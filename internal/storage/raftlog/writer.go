@@ -6,16 +6,15 @@ import (
 	"time"
 )
 
-// run is the log's goroutine. It alone writes frames.
+// run is the log's goroutine. It alone writes frames. After a failure the log still takes writes and can be read, as
+// on a disk that hangs, so that Raft meets nothing that it would panic at while the node stops.
 func (l *Log) run() {
 	if err := l.writeUntilClosed(); err != nil {
 		l.err = fmt.Errorf("writing the log in %s: %w", l.opts.Dir, err)
 	}
 	l.mu.Lock()
 	closed := l.closed
-	l.closed = true
 	l.mu.Unlock()
-	l.releaseSegments(len(l.segments))
 	close(l.stopped)
 	if !closed {
 		l.opts.Fatal(l.err)
