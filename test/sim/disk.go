@@ -23,7 +23,8 @@ type ailments struct {
 	engineBroken, broken atomic.Int32
 	tablesHung           atomic.Int32
 	noRoom, noFiles      atomic.Int32
-	// badRead fails the next read of a table by a running store.
+	noReads              atomic.Int32
+	// badRead spoils the next read of a table by a running store.
 	badRead atomic.Bool
 
 	mu sync.Mutex
@@ -50,6 +51,8 @@ func (a *ailments) spoil(path string, read []byte, offset int64) error {
 	bad, rotten := a.rot[path]
 	sector, end := bad.offset/sectorBytes*sectorBytes, offset+int64(len(read))
 	switch {
+	case a.noReads.Load() > 0:
+		return failure("read", path, syscall.EIO)
 	case !rotten || len(read) == 0:
 	case bad.flip == 0 && offset < sector+sectorBytes && sector < end:
 		return failure("read", path, syscall.EIO)
@@ -178,10 +181,10 @@ func (f *ailingFile) Read(into []byte) (int, error) {
 
 func (f *ailingFile) ReadAt(into []byte, offset int64) (int, error) {
 	p := f.disk.p
-	if p.ails.badRead.Load() && isTable(f.path) && p.serves() && p.ails.badRead.Swap(false) {
-		return 0, failure("read", f.path, syscall.EIO)
-	}
 	n, err := f.File.ReadAt(into, offset)
+	if p.ails.badRead.Load() && n > 0 && isTable(f.path) && p.serves() && p.ails.badRead.Swap(false) {
+		into[0] ^= 1
+	}
 	if bad := p.ails.spoil(f.path, into[:n], offset); bad != nil {
 		return 0, bad
 	}

@@ -16,7 +16,7 @@ import (
 // These disks fail under a running node. That may cost the node, but no answer, and needs no operator (R12).
 
 func failingDisks() []func(fault) {
-	return []func(fault){fault.failFlushes, fault.hangFlushes, fault.failDisk, fault.fillDisk, fault.useUpFiles, fault.rot, fault.misread}
+	return []func(fault){fault.failFlushes, fault.hangFlushes, fault.failDisk, fault.fillDisk, fault.useUpFiles, fault.rot, fault.misread, fault.hiccup}
 }
 
 // failDisks injects faults, these among them, and waits until the cluster has got over them.
@@ -80,6 +80,22 @@ func (f fault) misread() {
 	}
 }
 
+// hiccup fails all reads on any number of nodes, as shared storage may. One of them may be rebuilt for that.
+func (f fault) hiccup() {
+	if f.oldDisks.Swap(nil) == nil {
+		return
+	}
+	var names []address
+	for _, i := range f.dice.Perm(len(f.machines))[:1+f.dice.IntN(len(f.machines))] {
+		m := f.machines[i]
+		names = append(names, m.address)
+		m.damaged.Store(true)
+		m.ails.noReads.Add(1)
+		defer m.ails.noReads.Add(-1)
+	}
+	f.last("all reads fail on %v", names)
+}
+
 // usedBytes leaves out the zeros with which a segment may end.
 func usedBytes(disk vfs.FS, path string) int64 {
 	file, err := disk.Open(path)
@@ -112,7 +128,7 @@ func (w *world) outlastRot() {
 		for !m.busy.CompareAndSwap(false, true) {
 			time.Sleep(time.Millisecond)
 		}
-		m.mayRejoin, m.emptied = m.mayRejoin || m.damaged.Load(), m.emptied || m.damaged.Load()
+		m.mayRejoin = m.mayRejoin || m.damaged.Load()
 		m.busy.Store(false)
 	}
 	if err := w.awaitHealth(); err != nil {

@@ -190,10 +190,11 @@ func (w *world) keepAway(d dice, m *machine, after, lasting time.Duration) {
 }
 
 // abandonIfAsked is the operator. Only if the status asks for it, it goes on without a node whose disk it knows to be gone.
+// In a harsh run, that includes one which has set its store aside.
 func (w *world) abandonIfAsked(ctx context.Context, problems []string) {
 	for i, m := range w.machines {
 		asked := strings.Contains(strings.Join(problems, "\n"), fmt.Sprintf("'waybill node abandon %d'", i+1))
-		if asked && m.emptied && m.node.Load().Store() == 0 {
+		if asked && (m.emptied || w.harsh && m.mayRejoin) && m.node.Load().Store() == 0 {
 			w.logf("abandoning node %d: %v", i+1, w.clients[0].Abandon(ctx, i+1))
 		}
 	}

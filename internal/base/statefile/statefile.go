@@ -54,10 +54,16 @@ func Unreadable(err error) bool {
 // ReadError describes a failed read of a file. Its code is DAMAGED if the file is Unreadable.
 func ReadError(path string, err error) error {
 	if Unreadable(err) {
-		return api.Errorf(api.Code_DAMAGED, "reading %s: %v", path, err)
+		return unreadError{api.Errorf(api.Code_DAMAGED, "reading %s: %v", path, err), err}
 	}
 	return fmt.Errorf("reading %s: %w", path, err)
 }
+
+// unreadError has a code, and is still Unreadable.
+type unreadError struct{ coded, cause error }
+
+func (e unreadError) Error() string   { return e.coded.Error() }
+func (e unreadError) Unwrap() []error { return []error{e.coded, e.cause} }
 
 func decode(path string, oldest, newest byte, data []byte) (content []byte, version byte, err error) {
 	if len(data) <= checksumBytes || binary.BigEndian.Uint32(data) != checksum(data[checksumBytes:]) {

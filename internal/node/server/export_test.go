@@ -1,6 +1,18 @@
 package server
 
-import "context"
+import (
+	"context"
+	"math"
+
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
+)
 
 // ClearToGiveUp asks as a node with a damaged store does, but then does not go.
 func (n *Node) ClearToGiveUp(ctx context.Context) error { return n.current().admin.ClearToGiveUp(ctx) }
+
+// ReadAllRows reads the running store's own copy of the users' rows.
+func (n *Node) ReadAllRows() error {
+	_, err := n.current().storage.engine.Export(keys.Users, mvcc.ExportOptions{End: math.MaxInt64, MaxBytes: 1 << 20, MaxScanned: 1 << 20})
+	return err
+}

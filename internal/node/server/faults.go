@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -52,34 +53,50 @@ func (inc *incarnation) diskFault() string {
 }
 
 func (inc *incarnation) healDamage(ctx context.Context) {
-	for inc.storage.damage() == nil {
-		if !pace.Sleep(ctx, faultPoll) {
-			return
-		}
-	}
-	inc.log.Error("the store is damaged, and hands its leases on", "error", inc.storage.damage())
-	inc.publish()
-	for failures := 1; askToGiveUp.Wait(ctx, failures); failures++ {
-		err := inc.admin.ClearToGiveUp(ctx)
-		if err == nil {
-			probeGivenUp.Hit()
-			inc.markStale()
-			return
-		} else if ctx.Err() == nil {
-			inc.log.Warn("the damaged store is still needed", "reason", err)
+	for pace.Sleep(ctx, faultPoll) {
+		if damage := inc.storage.damage(); damage != nil {
+			inc.log.Error("the store is damaged, and hands its leases on", "error", damage)
+			if inc.publish(); !inc.outlastDamage(ctx) {
+				return
+			}
+			inc.log.Warn("the disk can be read again, so the store is kept")
+			inc.publish()
 		}
 	}
 }
 
-// withRoom repeats a step from one store to the next for as long as the disk is full and the node is not closed.
-func (n *Node) withRoom(step func() error) error {
+// outlastDamage reports whether the damage has passed before the store could be given up.
+func (inc *incarnation) outlastDamage(ctx context.Context) bool {
+	for failures := 1; askToGiveUp.Wait(ctx, failures); failures++ {
+		if inc.storage.sectors.readable() {
+			inc.storage.engine.ForgetFailedReads()
+			if inc.storage.raft.ForgetFailedReads(); inc.storage.damage() == nil {
+				return true
+			}
+		}
+		err := inc.admin.ClearToGiveUp(ctx)
+		if err == nil {
+			probeGivenUp.Hit()
+			inc.markStale()
+			break
+		} else if ctx.Err() == nil {
+			inc.log.Warn("the damaged store is still needed", "reason", err)
+		}
+	}
+	return false
+}
+
+// withRoom repeats a step from one store to the next for as long as the node is not closed, and the disk is full or the error
+// has one of those codes.
+func (n *Node) withRoom(step func() error, codes ...api.Code) error {
 	complain := rate.Sometimes{Interval: complainEvery}
 	for {
 		err := step()
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) && !api.HasCode(err, api.Code_DISK_FULL) {
+		full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || api.HasCode(err, api.Code_DISK_FULL)
+		if err == nil || !full && !slices.Contains(codes, api.AsError(err).Code) {
 			return err
 		}
-		complain.Do(func() { n.cfg.Logger.Error("the disk is full, and the node waits until space is freed", "error", err) })
+		complain.Do(func() { n.cfg.Logger.Error("the node waits for its disk", "error", err) })
 		if !pace.Sleep(n.ctx, time.Second) {
 			return err
 		}
@@ -88,10 +105,11 @@ func (n *Node) withRoom(step func() error) error {
 
 // fatal is told of a failure after which the store does nothing more.
 func (inc *incarnation) fatal(err error) {
+	_, inLog := errors.AsType[*raftlog.Damage](err)
 	switch {
 	case inc.faults.patience.Err() != nil:
 		inc.log.Warn("a write was cut short as the store closed", "error", err)
-	case inc.storage.damage() != nil && api.HasCode(err, api.Code_DAMAGED):
+	case inLog || inc.storage.engine.MetDamage(err):
 		select {
 		case inc.faults.stopped <- err:
 		default:

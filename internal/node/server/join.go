@@ -16,6 +16,7 @@ import (
 
 const (
 	joinEvery     = 100 * time.Millisecond
+	rereadEvery   = 2 * time.Second
 	complainEvery = 10 * time.Second
 )
 
@@ -44,7 +45,8 @@ func (n *Node) joinOrFound() error {
 		Cluster: cmp.Or(s.identity.GetCluster(), n.cfg.Cluster), Previous: s.identity.GetStore(),
 		Address: n.cfg.Advertise, Nonce: s.nonce, Protocol: n.cfg.Protocol.Newest,
 	}
-	var complained time.Time
+	var complained, reread time.Time
+	unread := s.unusable != nil && s.unusable != errRetired && len(n.sectors.suspects()) > 0 //nolint:errorlint // Is goes by the code alone.
 	for n.current() == nil {
 		granted, err := enrol.Dial(n.cfg.dial).Join(n.ctx, addresses, n.cfg.rpcOptions().Aliases, req)
 		switch {
@@ -68,6 +70,14 @@ func (n *Node) joinOrFound() error {
 			complained = time.Now()
 		}
 		n.update(func(s *standing) { s.cannotJoin = err })
+		if unread && time.Since(reread) > rereadEvery {
+			if reread = time.Now(); n.sectors.readable() {
+				n.cfg.Logger.Warn("the disk can be read again, so the store is tried once more")
+				identity, err := n.dir.Identity()
+				n.beginJoining(identity, nil)
+				return n.withRoom(func() error { return n.startStore(identity, err) })
+			}
+		}
 		select {
 		case <-n.ctx.Done():
 			return nil
@@ -98,7 +108,8 @@ func (n *Node) others(addresses []string) []string {
 
 // adopt makes an empty store under an identity that is now this node's, and starts it.
 func (n *Node) adopt(identity *wire.Identity, table *wire.Gossip) error {
-	run, aside := n.withRoom, ""
+	// A new store that reads as damaged is on a disk that fails. Another life would not help.
+	run, aside := func(step func() error) error { return n.withRoom(step, api.Code_DAMAGED) }, ""
 	if identity.Store == enrol.Founder {
 		run = func(step func() error) error { return step() } // The caller of Init is waiting to be told.
 	}

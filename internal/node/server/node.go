@@ -41,10 +41,11 @@ const (
 
 // Node is a running node.
 type Node struct {
-	cfg    Config
-	clock  *hlc.Clock
-	dir    *datadir.Dir
-	shared *sharedListener
+	cfg     Config
+	clock   *hlc.Clock
+	dir     *datadir.Dir
+	sectors *sectors
+	shared  *sharedListener
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -81,7 +82,8 @@ func Start(cfg Config) (*Node, error) {
 	n.clock.SteadyTime = cmp.Or(cfg.Limits.SteadyTime, n.clock.SteadyTime)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	files := newDescriptors(cfg.Logger)
-	n.cfg.FS, n.cfg.Listener = patientFS{cfg.FS, files, n.ctx}, boundedListener{cfg.Listener, files}
+	n.sectors = &sectors{FS: patientFS{cfg.FS, files, n.ctx}}
+	n.cfg.FS, n.cfg.Listener = n.sectors, boundedListener{cfg.Listener, files}
 	if cfg.HTTP != nil {
 		n.cfg.HTTP = boundedListener{cfg.HTTP, files}
 	}
@@ -104,6 +106,11 @@ func (n *Node) begin() (err error) {
 	n.shared = newSharedListener(n.cfg.Listener, n.cfg.Logger)
 	n.beginJoining(identity, nil)
 	n.serveHTTP()
+	return n.startStore(identity, err)
+}
+
+// startStore runs the store whose identity has been read, with that result, if there is one and it may.
+func (n *Node) startStore(identity *wire.Identity, err error) error {
 	switch {
 	case identity == nil:
 	case n.cfg.Cluster != 0 && identity.Cluster != n.cfg.Cluster:

@@ -33,9 +33,10 @@ func (e foreignError) Unwrap() error { return e.error }
 
 // storage is the two halves of a store.
 type storage struct {
-	engine *mvcc.Engine
-	raft   *raftlog.Log
-	disk   *diskspace.Disk
+	engine  *mvcc.Engine
+	raft    *raftlog.Log
+	disk    *diskspace.Disk
+	sectors *sectors
 }
 
 func (s storage) close() error { return errors.Join(s.raft.Close(), s.engine.Close()) }
@@ -56,7 +57,7 @@ func (n *Node) openHalves(paths datadir.Paths, id *wire.Identity, log *slog.Logg
 	if err != nil {
 		return storage{}, errors.Join(err, engine.Close())
 	}
-	return storage{engine, raft, disk}, nil
+	return storage{engine, raft, disk, n.sectors}, nil
 }
 
 // openStorage opens the current store. It fails with DAMAGED unless both halves are that store's.

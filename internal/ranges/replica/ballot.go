@@ -62,6 +62,7 @@ func (r *Replica) countVote(store wire.StoreID, m *wire.RangeMessage) {
 		i := slices.IndexFunc(b.votes, func(v vote) bool { return v.store == store && alike(v) })
 		return lease.WeightOf(r.peer(store), i >= 0, i >= 0 && b.votes[i].message.Doubtful)
 	})
+	r.trust.heldUp.Store(held && !decisive && r.hint.Holder == 0)
 	for i, v := range b.votes {
 		if decisive && v.held && alike(v) {
 			electedInDoubt.Hit()

@@ -188,7 +188,9 @@ func (r *Replica) setHint(hint lease.ID) {
 	if hint.Holder != 0 && hint.Holder != r.env.Store && hint.Term == r.election.ledTerm+1 && r.election.ledTerm != 0 {
 		r.env.Host.Moved(&wire.Move{Range: r.id.Range, Start: r.desc().Start, Holder: hint.Holder, Term: hint.Term})
 	}
-	r.hint = hint
+	if r.hint = hint; hint.Holder != 0 {
+		r.trust.heldUp.Store(false)
+	}
 	r.publish()
 }
 

@@ -201,13 +201,16 @@ func (r *Replica) retire(done chan<- struct{}) {
 }
 
 // offload runs work that writes the range's data off the loop, and then calls done on it. Work that meets damage
-// leaves the replica busy until its store is given up.
+// leaves the replica busy until its store is given up. If the damage passes first, the store must start again to finish it.
 func (r *Replica) offload(work func(context.Context) error, done func()) {
 	r.busy = true
 	r.env.Host.Go(func(ctx context.Context) {
-		if err := work(ctx); r.env.Engine.MetDamage(err) {
-			return
-		} else if err != nil {
+		if err := work(ctx); err != nil {
+			for r.env.Engine.MetDamage(err) && r.env.Engine.Damage() != nil {
+				if !pace.Sleep(ctx, damagePause) {
+					return
+				}
+			}
 			r.env.Host.Fatal(fmt.Errorf("writing range %d: %w", r.id.Range, err))
 			return
 		}

@@ -23,6 +23,8 @@ var (
 // trust is what a replica knows of its own past.
 type trust struct {
 	vouched atomic.Bool
+	// heldUp says that no leader has been known since a vote in doubt fell short of electing this replica.
+	heldUp atomic.Bool
 	// since is the end of the holder's log when it vouched. An earlier run may have known the ranges that split off up to there.
 	since uint64
 	// term is one that the replica may follow or lead though it is in doubt.
@@ -150,10 +152,10 @@ func (b *Births) recent(d *wire.Descriptor) bool {
 	})
 }
 
-// Awaited returns the absent stores that keep a replica in doubt from electing a leader, although the others are a majority.
-// It may be called on any goroutine.
+// Awaited returns the absent stores that keep a range with a replica in doubt from electing a leader, although the others are a majority.
+// The one in doubt may be another, which is too far behind to know of them. It may be called on any goroutine.
 func (r *Replica) Awaited() (absent []wire.StoreID) {
-	if r.Vouched() {
+	if r.Vouched() && !r.trust.heldUp.Load() {
 		return nil
 	}
 	d := r.Route().Range

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 const (
@@ -83,11 +83,8 @@ func (d *driver) step(l *loop, limit int, last bool) (more bool) {
 
 // stopAtDamage stops the store if its log cannot give Raft an entry, which Raft can say only by a panic. Any other panic goes on.
 func (d *driver) stopAtDamage(l *loop) {
-	if d.store.cfg.Log.Damage() == nil {
-		return
-	}
 	cause := recover()
-	if err, ok := cause.(error); ok && api.HasCode(err, api.Code_DAMAGED) {
+	if err, ok := cause.(*raftlog.Damage); ok {
 		l.failed = true
 		d.store.fatal(err)
 	} else if cause != nil {

@@ -70,7 +70,7 @@ func (h host) Resume(c *holder.Call) {
 
 // HandOn lets a call fail only if no sound replica has taken the lease in time.
 func (h host) HandOn(c *holder.Call, err error) bool {
-	if !h.cfg.Engine.MetDamage(err) || time.Since(h.cfg.Engine.Damage().Found) > handOnTime {
+	if !h.cfg.Engine.MetDamage(err) || time.Since(h.cfg.Engine.LatestDamage().Found) > handOnTime {
 		return false
 	}
 	if r := h.index.find(routingKey(c.Request)); r != nil && !r.Shared() {

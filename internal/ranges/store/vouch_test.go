@@ -108,6 +108,26 @@ func TestCrashBesideADeadStoreWaitsUntilThatIsAbandoned(t *testing.T) {
 	})
 }
 
+// Store 3 is the one in doubt, but has never heard that store 4 has a replica.
+func TestDeadStoreIsAwaitedThoughTheReplicaInDoubtMissedItsJoining(t *testing.T) {
+	Run(t, 4, func(c *Cluster) {
+		c.Crash(3)
+		c.Transfer("k", 2)
+		c.ChangeReplicas("k", 4, 1)
+		c.Transfer("k", 4)
+		c.Must(Put("k", "acknowledged"))
+		c.Crash(4)
+		c.Restart(3)
+		time.Sleep(10 * time.Second)
+		awaited, _ := c.Store(2).Absent()
+		require.Equal(t, []wire.StoreID{4}, awaited)
+		c.Abandon(4)
+		require.Equal(t, "acknowledged", Value(c.Must(Get("k", 0))))
+		awaited, _ = c.Store(2).Absent()
+		require.Empty(t, awaited)
+	})
+}
+
 // R6: the leader that all three elected dies before it has passed on the write that store 2 has lost.
 func TestReplicasStayInDoubtUntilTheirLeaderServes(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {

@@ -50,8 +50,14 @@ func (db *DB) wakeWriters() {
 	db.roomy.Broadcast()
 }
 
-// Damage returns the first that a read or a compaction has met since Open, or nil.
+// Damage returns what reads or compactions have met since Open, or nil.
 func (db *DB) Damage() *table.Damage { return db.cache.Damage() }
+
+// LatestDamage is Damage, even if that has been forgotten.
+func (db *DB) LatestDamage() *table.Damage { return db.cache.LatestDamage() }
+
+// ForgetFailedReads is the cache's.
+func (db *DB) ForgetFailedReads() { db.cache.ForgetFailedReads() }
 
 // FlushTrouble says why nothing can be made durable at present, or is nil.
 func (db *DB) FlushTrouble() error {

@@ -117,6 +117,12 @@ func (e *Engine) Flush() error { return diskError("flushing the store", e.db.Flu
 // Damage is the tree's.
 func (e *Engine) Damage() *table.Damage { return e.db.Damage() }
 
+// LatestDamage is the tree's.
+func (e *Engine) LatestDamage() *table.Damage { return e.db.LatestDamage() }
+
+// ForgetFailedReads is the tree's.
+func (e *Engine) ForgetFailedReads() { e.db.ForgetFailedReads() }
+
 // FlushTrouble is the tree's.
 func (e *Engine) FlushTrouble() error { return e.db.FlushTrouble() }
 
@@ -128,7 +134,7 @@ func (e *Engine) Persevere(ctx context.Context) { e.db.Persevere(ctx) }
 
 // MetDamage reports whether an error comes of a damaged table. Other errors with that code may be the same on every replica.
 func (e *Engine) MetDamage(err error) bool {
-	return e.Damage() != nil && api.HasCode(err, api.Code_DAMAGED)
+	return e.LatestDamage() != nil && api.HasCode(err, api.Code_DAMAGED)
 }
 
 // Metrics measures the tree.

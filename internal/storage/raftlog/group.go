@@ -137,8 +137,10 @@ func (g *Group) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 		err = cmp.Or(err, f.load())
 	}
 	if api.HasCode(err, api.Code_DAMAGED) || statefile.Unreadable(err) {
-		err = api.Errorf(api.Code_DAMAGED, "the log is damaged: %v", err)
-		g.log.damage.CompareAndSwap(nil, new(err))
+		d := &Damage{api.Errorf(api.Code_DAMAGED, "the log is damaged: %v", err), statefile.Unreadable(err)}
+		if err = d; !g.log.damage.CompareAndSwap(nil, d) && !d.unread {
+			g.log.damage.Store(d)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -146,10 +148,26 @@ func (g *Group) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	return entries, nil
 }
 
-// Damage returns the first that a read of entries has met since Open, or nil.
+// Damage is the error of a read that found entries missing, changed or unreadable. Its code is DAMAGED.
+type Damage struct {
+	error
+	// unread says that the disk failed the read, so the bytes may be sound.
+	unread bool
+}
+
+func (d *Damage) Unwrap() error { return d.error }
+
+// ForgetFailedReads ends the damage, if that was only reads which the disk failed.
+func (l *Log) ForgetFailedReads() {
+	if d := l.damage.Load(); d != nil && d.unread {
+		l.damage.CompareAndSwap(d, nil)
+	}
+}
+
+// Damage returns what reads of entries have met since Open, or nil.
 func (l *Log) Damage() error {
 	if damage := l.damage.Load(); damage != nil {
-		return *damage
+		return damage
 	}
 	return nil
 }

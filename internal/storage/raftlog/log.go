@@ -82,7 +82,7 @@ type Log struct {
 	opts   Options
 	disk   *disk
 	synced atomic.Uint64
-	damage atomic.Pointer[error]
+	damage atomic.Pointer[Damage]
 
 	wake        chan struct{}
 	cutting     chan struct{} // held by the one Cut that may run

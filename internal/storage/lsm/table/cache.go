@@ -9,11 +9,33 @@ import (
 // It also hears of their damage.
 type Cache struct {
 	pages, files clock
-	damage       atomic.Pointer[Damage]
+	// latest is what damage last was, unless that has always been nil.
+	damage, latest atomic.Pointer[Damage]
 }
 
-// Damage returns the first that a read of any of the tables has met, or nil.
+// note keeps the first damage, unless that may pass and this one cannot.
+func (c *Cache) note(d *Damage) {
+	c.latest.CompareAndSwap(nil, d)
+	for old := c.damage.Load(); old == nil || old.unread && !d.unread; old = c.damage.Load() {
+		if c.damage.CompareAndSwap(old, d) {
+			c.latest.Store(d)
+			return
+		}
+	}
+}
+
+// Damage returns what reads of the tables have met, or nil.
 func (c *Cache) Damage() *Damage { return c.damage.Load() }
+
+// LatestDamage is Damage, but is not forgotten.
+func (c *Cache) LatestDamage() *Damage { return c.latest.Load() }
+
+// ForgetFailedReads ends the damage, if that was only reads which the disk failed.
+func (c *Cache) ForgetFailedReads() {
+	if d := c.damage.Load(); d != nil && d.unread {
+		c.damage.CompareAndSwap(d, nil)
+	}
+}
 
 // NewCache returns a cache with those bounds.
 func NewCache(bytes int64, openFiles int) *Cache {

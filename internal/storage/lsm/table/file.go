@@ -41,6 +41,8 @@ type Damage struct {
 	Path   string
 	Offset int64
 	Found  time.Time
+	// unread says that the disk failed the read, so the bytes may be sound.
+	unread bool
 }
 
 func (d *Damage) Error() string {
@@ -48,10 +50,12 @@ func (d *Damage) Error() string {
 }
 func (d *Damage) Unwrap() error { return ErrDamaged }
 
-func (t *Table) damaged(offset int64) error {
-	d := &Damage{t.path, offset, time.Now()}
+func (t *Table) damaged(offset int64) error { return t.found(&Damage{Offset: offset}) }
+
+func (t *Table) found(d *Damage) error {
+	d.Path, d.Found = t.path, time.Now()
 	t.broken.Store(true)
-	t.cache.damage.CompareAndSwap(nil, d)
+	t.cache.note(d)
 	return d
 }
 
@@ -86,7 +90,7 @@ func (t *Table) readAt(into []byte, offset int64, brief bool) (err error) {
 		err = t.openAndRead(into, offset)
 	}
 	if err != nil && (errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || statefile.Unreadable(err)) {
-		return t.damaged(offset)
+		return t.found(&Damage{Offset: offset, unread: statefile.Unreadable(err)})
 	}
 	return err
 }
