@@ -40,11 +40,10 @@ func (db *DB) handOff(ctx context.Context, key []byte, node int) (done bool, err
 		return false, nil
 	}
 	key = keys.User(key)
-	described, err := db.router.Do(ctx, &wire.Request{Key: key, Describe: &wire.Describe{}})
-	if err != nil || len(described.Routes) == 0 {
+	r, err := db.describe(ctx, key)
+	if r == nil {
 		return false, err
 	}
-	r := described.Routes[0]
 	targets := slices.DeleteFunc(slices.Clone(r.Range.Replicas), func(to *wire.Replica) bool {
 		return to.Store == r.Holder || node != 0 && int(wire.NodeOf(to.Store)) != node
 	})
@@ -52,5 +51,19 @@ func (db *DB) handOff(ctx context.Context, key []byte, node int) (done bool, err
 		return false, nil
 	}
 	_, err = db.router.Do(ctx, &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: targets[rand.IntN(len(targets))].Store}})
-	return !api.HasCode(err, api.Code_REFUSED), err
+	if !api.HasCode(err, api.Code_REFUSED) || node != 0 {
+		return !api.HasCode(err, api.Code_REFUSED), err
+	}
+	// The refusal may be another replica's, which was asked during the handoff. A second move could bring the lease back.
+	now, _ := db.describe(ctx, key)
+	return now != nil && now.Holder != r.Holder, nil
+}
+
+// describe returns the route that the holder of key's range gives, or nil.
+func (db *DB) describe(ctx context.Context, key []byte) (*wire.Route, error) {
+	described, err := db.router.Do(ctx, &wire.Request{Key: key, Describe: &wire.Describe{}})
+	if err != nil || len(described.Routes) == 0 {
+		return nil, err
+	}
+	return described.Routes[0], nil
 }
