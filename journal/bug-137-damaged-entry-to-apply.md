@@ -7,6 +7,8 @@
 **Fix.** The store's loop takes that one panic as it takes damage in the engine that it cannot get around: the store stops, applies nothing more, and starts again in the same process.
 That start reads the whole log, finds the damage and asks for a new life. Any other panic still ends the process.
 
+Whether an entry is still to apply goes by what Raft has been told. Going by the range's own state, which can be ahead, made a campaign panic in seed 1,002,137.
+
 **What would not have worked.** Giving Raft no entries and no error. It then polls without end, and panics all the same when it campaigns.
 
 **Test.** `TestDamagedLogEntryThatIsStillToApplyStopsNoNode`.

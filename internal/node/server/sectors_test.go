@@ -63,12 +63,12 @@ func TestStoreWithABadSectorInAnyFileRejoins(t *testing.T) {
 	}
 }
 
-// startHiccups starts a cluster whose disks all fail their reads while failing is set.
-func startHiccups(t *testing.T) (r *rotten, failing *atomic.Bool) {
+// startHiccups starts a cluster whose disks all fail the reads of files with that suffix while failing is set.
+func startHiccups(t *testing.T, suffix string) (r *rotten, failing *atomic.Bool) {
 	failing = new(atomic.Bool)
 	return startRotten(t, 3, func(cfg *server.Config) {
 		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if failing.Load() && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) {
+			if failing.Load() && strings.HasSuffix(op.Path, suffix) && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) {
 				return syscall.EIO
 			}
 			return nil
@@ -78,7 +78,7 @@ func startHiccups(t *testing.T) (r *rotten, failing *atomic.Bool) {
 
 // Each node reads its own tables, so that all know of damage before any asks to give up its store.
 func TestReadErrorsThatPassLeaveNoNodeDamaged(t *testing.T) {
-	r, failing := startHiccups(t)
+	r, failing := startHiccups(t, "")
 	failing.Store(true)
 	for node := range 3 {
 		require.Error(t, r.Node(node).ReadAllRows())
@@ -90,18 +90,23 @@ func TestReadErrorsThatPassLeaveNoNodeDamaged(t *testing.T) {
 }
 
 func TestStoresThatCouldNotBeReadAtTheirStartRunOnceTheyCan(t *testing.T) {
-	r, failing := startHiccups(t)
-	for node := range 3 {
-		r.Stop(node)
+	t.Parallel()
+	for name, suffix := range map[string]string{"all files": "", "tables": ".table"} {
+		t.Run(name, func(t *testing.T) {
+			r, failing := startHiccups(t, suffix)
+			for node := range 3 {
+				r.Stop(node)
+			}
+			failing.Store(true)
+			for node := range 3 {
+				r.Launch(node)
+				require.Zero(t, r.Node(node).Store())
+			}
+			failing.Store(false)
+			r.awaitHealthy()
+			r.requireWhole()
+		})
 	}
-	failing.Store(true)
-	for node := range 3 {
-		r.Launch(node)
-		require.Zero(t, r.Node(node).Store())
-	}
-	failing.Store(false)
-	r.awaitHealthy()
-	r.requireWhole()
 }
 
 // The disk is full just as the node marks its old store, or makes the new one.

@@ -24,7 +24,7 @@ var (
 func (g *Group) startNode(state raftlog.HardState) (err error) {
 	g.node, err = raft.NewRawNode(&raft.Config{
 		ID:                          uint64(g.id.Serial),
-		Storage:                     storage{g.log, g.machine, state},
+		Storage:                     storage{g.log, g.machine, &g.applied, state},
 		Applied:                     g.handed,
 		HeartbeatTick:               1,
 		ElectionTick:                math.MaxInt32,

@@ -15,6 +15,8 @@ import (
 type storage struct {
 	*raftlog.Group
 	machine *command.Machine
+	// applied is what Raft has been told, which the machine may be ahead of.
+	applied *uint64
 	initial raftlog.HardState
 }
 
@@ -33,7 +35,7 @@ func (s storage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if !api.HasCode(err, api.Code_DAMAGED) {
 		return entries, err
 	}
-	if lo > s.machine.Progress.Index {
+	if lo > *s.applied {
 		panic(err)
 	}
 	return nil, raft.ErrCompacted

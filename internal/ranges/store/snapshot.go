@@ -92,7 +92,11 @@ func (s *Store) ReceiveSnapshot(ctx context.Context, _ wire.StoreID, h *wire.Sna
 		}
 		return api.Errorf(api.Code_REFUSED, "another replica here still holds keys of range %d", id.Range)
 	}
-	defer release()
+	defer func() {
+		if s.stopping.Err() == nil { // Otherwise the copy may still be going in.
+			release()
+		}
+	}()
 	if err := s.horizon.raise(s.cfg.Engine, h.Horizon); err != nil {
 		return err
 	}
@@ -118,7 +122,7 @@ func (s *Store) replace(r *replica.Replica, m command.Machine, body io.Reader) e
 	case err = <-installed:
 		staged.Discard()
 		return err
-	case <-s.ctx.Done():
+	case <-s.stopping.Done():
 		// The files may be in use. The engine removes them when it next opens.
 		return errClosed
 	}

@@ -84,6 +84,10 @@ type Store struct {
 	// lost sums the nanoseconds by which the loops' ticks were late.
 	lost atomic.Int64
 
+	// stopping ends at the start of Stop, or with ctx.
+	stopping  context.Context
+	beginStop context.CancelFunc
+
 	ctx    context.Context
 	cancel context.CancelFunc
 	// callers counts the calls from outside that may use the engine.
@@ -104,6 +108,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s := &Store{cfg: cfg}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.stopping, s.beginStop = context.WithCancel(s.ctx)
 	s.beat.due = make(chan struct{}, 1)
 	s.news.signal = make(chan struct{}, 1)
 	s.index.init(cfg.ID, cfg.Liveness.Want)

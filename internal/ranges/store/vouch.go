@@ -11,6 +11,7 @@ import (
 // It calls detach first, once it needs the network no more.
 func (s *Store) Stop(detach func()) {
 	voucher := s.cfg.Liveness.ChooseVoucher()
+	s.beginStop()
 	detach()
 	s.Close()
 	if voucher != 0 && !slices.ContainsFunc(s.index.all(), func(r *replica.Replica) bool { return !r.Current() }) {
