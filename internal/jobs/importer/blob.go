@@ -41,7 +41,8 @@ func (s *Service) SortBlob(req *wire.SortBlobRequest, stream wire.ImportWorker_S
 				return err
 			}
 			sum := crc32.NewIEEE()
-			err = format.Read(source.Input{Index: req.Input, Name: req.Url, Emit: emit}, io.TeeReader(object, io.MultiWriter(sum, payer{ctx, s.cfg.Protocol.Throttle})))
+			err = format.ReadIn(ctx, s.room, source.Input{Index: req.Input, Name: req.Url, Emit: emit},
+				io.TeeReader(object, io.MultiWriter(sum, payer{ctx, s.cfg.Protocol.Throttle})))
 			input.Checksum = sum.Sum32()
 			return err
 		},

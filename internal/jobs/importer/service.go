@@ -35,6 +35,12 @@ import (
 // sortsAtOnce and partitionsAtOnce bound the memory that a node gives to imports. Further ones wait.
 const sortsAtOnce = 4
 
+// These shares of the heap go to sorts' buffers, to decompressing and to parsing.
+const (
+	sortShare, decodeShare, parseShare = 3, 4, 8
+	ampleHeap                          = 8 << 30
+)
+
 func partitionsAtOnce() int { return min(max(cores.Available()/2, 2), 6) }
 
 // blobsAtOnce is how many files one import has each node read. One keeps about four cores busy.
@@ -51,6 +57,8 @@ type Config struct {
 	Blobs blob.Opener
 	Sort  extsort.Limits
 	Disk  *diskspace.Disk
+	// HeapBytes is the limit of the node's heap, and PieceBytes that of one allocation. Zero means that they are ample.
+	HeapBytes, PieceBytes int64
 	// Fetch reaches any node's [Service.SendSorted].
 	Fetch wire.Fetcher
 	// IdleLimit is how long a stream may be silent. Zero means a minute.
@@ -64,6 +72,7 @@ type Service struct {
 	cfg                      Config
 	scratch                  *extsort.Scratch
 	runSets                  runSets
+	room                     *source.Room
 	sorts, partitions, small *semaphore.Weighted
 	// uploads maps a job's ID to its *upload, until the job takes it.
 	uploads sync.Map
@@ -81,11 +90,15 @@ type upload struct {
 // New returns the service, and registers the runner of its jobs.
 func New(cfg Config) *Service {
 	cfg.IdleLimit = cmp.Or(cfg.IdleLimit, time.Minute)
+	cfg.Sort.RunBytes = cmp.Or(cfg.Sort.RunBytes, int(cfg.PieceBytes))
 	scratch := extsort.NewScratch(cfg.FS, cfg.Dir, cfg.Sort)
+	heap := cmp.Or(cfg.HeapBytes, ampleHeap)
+	// Each sort fills one buffer, and the other buffers are with workers.
+	scratch.LimitWorkers(max(heap/sortShare/int64(scratch.RunBytes)-sortsAtOnce, 2))
 	scratch.Disk, scratch.Throttle = cfg.Disk, cfg.Protocol.Throttle
 	s := &Service{
 		cfg: cfg, scratch: scratch, runSets: runSets{scratch: scratch, byJob: map[uint64]*runSet{}},
-		small: semaphore.NewWeighted(smallAtOnce),
+		small: semaphore.NewWeighted(smallAtOnce), room: source.NewRoom(heap/parseShare, heap/decodeShare, cfg.PieceBytes),
 		sorts: semaphore.NewWeighted(sortsAtOnce), partitions: semaphore.NewWeighted(int64(partitionsAtOnce())),
 	}
 	cfg.Jobs.Register(api.KindImport, runner{s})

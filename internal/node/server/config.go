@@ -88,6 +88,8 @@ type Limits struct {
 	DirectPeers int
 	// Admission is the calls and bytes of all work that the node holds at once.
 	Admission admission.Cost
+	// HeapBytes is the limit of the heap, of which imports take a share, and PieceBytes that of each of their buffers.
+	HeapBytes, PieceBytes int64
 
 	Transport transport.Limits
 	Ingest    ingest.Limits

@@ -37,7 +37,7 @@ func (inc *incarnation) startServices(n *Node) {
 	imports := importer.New(importer.Config{
 		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs,
 		FS: inc.cfg.FS, Dir: inc.cfg.FS.PathJoin(inc.cfg.Dir, "sort"), Sort: inc.cfg.Limits.Sort,
-		Disk: inc.disk, Fetch: inc.network.Fetch,
+		Disk: inc.disk, Fetch: inc.network.Fetch, HeapBytes: inc.cfg.Limits.HeapBytes, PieceBytes: inc.cfg.Limits.PieceBytes,
 	})
 	inc.network.ServeRows(protocol.OfferBlocks(), imports.SendSorted)
 	api.RegisterImportsServer(inc.server, imports)

@@ -50,6 +50,17 @@ func capWithin(data, stack uint64, cores int) uint64 {
 	return min(data/4*3, data/8*7-stacks)
 }
 
+// pieceBytes bounds single allocations under a low `ulimit -d`, or is zero. One that fits no hole in the heap maps more memory, which
+// counts against that limit for good, however little is in use.
+func pieceBytes() int64 {
+	const ample, piece = 2 << 30, 16 << 20
+	var data syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_DATA, &data) != nil || data.Cur >= ample {
+		return 0
+	}
+	return piece
+}
+
 func defaultCacheBytes() uint64 { return uint64(min(server.DefaultCacheBytes, memoryCap()/cacheShare)) }
 
 // limitHeap has the collector keep the process under its cap, unless GOMEMLIMIT sets a limit, and returns a

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"syscall"
 	"time"
@@ -67,6 +68,7 @@ func (f *startFlags) run(ctx context.Context, a *app) error {
 		return err
 	}
 	cfg.Limits.Admission = limitHeap(cfg.Limits.CacheBytes)
+	cfg.Limits.HeapBytes, cfg.Limits.PieceBytes = debug.SetMemoryLimit(-1), pieceBytes()
 	tuning, stopTuning := context.WithCancel(ctx)
 	defer stopTuning()
 	if os.Getenv("GOMAXPROCS") == "" {

@@ -11,11 +11,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/base/pace"
@@ -55,6 +57,8 @@ type Scratch struct {
 	dir      string
 	files    atomic.Uint64
 	buffers  sync.Pool
+	// working has a place for each full buffer, of any sorter.
+	working *semaphore.Weighted
 }
 
 // NewScratch empties dir, which it creates when it is needed.
@@ -65,9 +69,13 @@ func NewScratch(fs vfs.FS, dir string, limits Limits) *Scratch {
 		Workers:  cmp.Or(limits.Workers, min(cores.Available(), 4)),
 		FanIn:    cmp.Or(limits.FanIn, 256),
 	}}
+	s.LimitWorkers(math.MaxInt64)
 	s.buffers.New = func() any { return &buffer{limit: s.RunBytes} }
 	return s
 }
+
+// LimitWorkers bounds the full buffers of all sorters together. It must be called before use.
+func (s *Scratch) LimitWorkers(inAll int64) { s.working = semaphore.NewWeighted(inAll) }
 
 func (s *Scratch) newRun() *run {
 	const framesInBuffer = 1024
@@ -127,25 +135,31 @@ func (s *Sorter) makeRoom() error {
 	if err := context.Cause(s.failed); err != nil {
 		return err
 	}
-	s.startRun()
-	return nil
+	return s.startRun()
 }
 
-func (s *Sorter) startRun() {
+func (s *Sorter) startRun() error {
+	if err := s.scratch.working.Acquire(s.ctx, 1); err != nil {
+		return err
+	}
 	full, out := s.filling, s.scratch.newRun()
 	s.runs = append(s.runs, out)
 	s.workers.Go(func() error {
+		defer s.scratch.working.Release(1)
 		defer s.scratch.recycle(full)
 		full.sort(s.scratch.breaks())
 		return out.write(s.ctx, full.cursor(), s.scratch.breaks())
 	})
 	s.filling = s.scratch.buffers.Get().(*buffer)
+	return nil
 }
 
 // Spill ends the input, and puts all of it in files, for [RunSet.Take].
 func (s *Sorter) Spill() error {
 	if len(s.filling.slots) > 0 {
-		s.startRun()
+		if err := s.startRun(); err != nil {
+			return err
+		}
 	}
 	return s.workers.Wait()
 }

@@ -11,7 +11,13 @@ import (
 	"github.com/tallowmere/waybill/internal/base/cores"
 )
 
-const maxParsers = 6
+const (
+	maxParsers = 6
+	// A parser holds about so many copies of its longest record.
+	textCopies = 8
+	// maxFieldBytes bounds what it keeps for the fields of one. That admits the largest value, though it be all delimiters.
+	maxFieldBytes = 96 << 20
+)
 
 // chunker cuts text into chunks of whole records, so that they can be parsed in parallel.
 type chunker struct {
@@ -19,6 +25,8 @@ type chunker struct {
 	text io.Reader
 	// cut returns where the last whole record in some text ends, or zero.
 	cut func([]byte) int
+	// fieldBytes returns the most that a parser keeps for the fields of any record in some text.
+	fieldBytes func([]byte) int
 	// line is the number of the line that the next chunk starts on.
 	line uint64
 
@@ -38,9 +46,16 @@ func (c *chunker) parseAll(parse func(chunk []byte, line uint64) error) error {
 		if readErr = c.in.checkConverted(chunk, c.line); readErr != nil {
 			break
 		}
+		var release func()
+		if release, readErr = c.makeRoom(chunk); readErr != nil {
+			break
+		}
 		line, done := c.line, make(chan error, 1)
 		c.line += uint64(bytes.Count(chunk, []byte("\n")))
-		go func() { done <- parse(chunk, line) }()
+		go func() {
+			defer release()
+			done <- parse(chunk, line)
+		}()
 		if parsing = append(parsing, done); len(parsing) > min(cores.Available(), maxParsers) {
 			parseErr, parsing = <-parsing[0], parsing[1:]
 		}
@@ -49,6 +64,15 @@ func (c *chunker) parseAll(parse func(chunk []byte, line uint64) error) error {
 		parseErr = cmp.Or(parseErr, <-done)
 	}
 	return cmp.Or(parseErr, readErr)
+}
+
+// makeRoom waits until a chunk may be parsed. Only its first record can be longer than a batch, and so too wide.
+func (c *chunker) makeRoom(chunk []byte) (release func(), err error) {
+	fields := c.fieldBytes(chunk)
+	if fields > maxFieldBytes {
+		return nil, c.in.errorAt(c.line, errTooWide)
+	}
+	return c.in.room.toParse(c.in.ctx, int64(textCopies*len(chunk)+fields))
 }
 
 func (c *chunker) next() ([]byte, error) {

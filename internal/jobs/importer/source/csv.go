@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"sync"
 	"unicode/utf8"
+
+	"github.com/tallowmere/waybill/api"
 )
 
 // csvParser turns some of the records below a header into rows.
@@ -36,6 +39,7 @@ var totalsLabels = []string{"total", "totals", "grand total"}
 // readCSV reads the text that follows a header.
 func readCSV(in Input, text io.Reader, h header, m mapping) error {
 	c := chunker{in: in, text: text, line: h.nextLine, cut: h.lastRecordEnd}
+	c.fieldBytes = h.cellBytes
 	var mu sync.Mutex
 	var last lastRecord
 	var numbers []rowNumbers
@@ -58,6 +62,18 @@ func readCSV(in Input, text io.Reader, h header, m mapping) error {
 		return err
 	}
 	return checkRowNumbers(in, numbers)
+}
+
+// cellBytes is a chunker's fieldBytes. A record's cells are kept in one piece, so far fewer are allowed than would fit.
+func (h *header) cellBytes(text []byte) int {
+	// No header has more columns than bytes, and the records after the first are a batch at most.
+	const mostCells, perCell = headBytes + batchBytes, 48
+	cells := bytes.Count(text, []byte(string(h.delimiter)))
+	if cells > mostCells && h.countUnquoted(text, string(h.delimiter)) > mostCells {
+		return math.MaxInt
+	}
+	// Those in quotes count too, since the library may not agree on where a malformed record's quotes end.
+	return perCell * cells
 }
 
 func (f *csvParser) parse(chunk []byte, firstLine uint64) error {
@@ -95,11 +111,22 @@ func (f *csvParser) addCells(cells []string, line uint64) error {
 		}
 	}
 	if f.templated() {
+		// Escapes could make it several times as large before it is measured.
+		if size := textBytes(cells[:len(f.header.names)]); size > 2*api.MaxValueBytes {
+			return f.in.errorAt(line, fmt.Errorf("the cells have %d bytes, and the limit of the value that they make is %d", size, api.MaxValueBytes))
+		}
 		label := strings.TrimSuffix(cells[0], ":")
 		f.last = lastRecord{line, slices.ContainsFunc(totalsLabels, func(totals string) bool { return sameName(label, totals) })}
 		f.object = appendObject(f.object[:0], f.header.names, cells)
 	}
 	return f.addRecord(line, f.object)
+}
+
+func textBytes(cells []string) (size int) {
+	for _, cell := range cells {
+		size += len(cell)
+	}
+	return size
 }
 
 func (f *csvParser) checkCells(cells []string, line uint64) error {

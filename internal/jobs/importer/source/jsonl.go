@@ -23,6 +23,10 @@ func (n *memberName) UnmarshalText(text []byte) error {
 
 func readJSONLines(in Input, text io.Reader, m mapping) error {
 	c := chunker{in: in, text: text, line: 1, cut: func(text []byte) int { return bytes.LastIndexByte(text, '\n') + 1 }}
+	c.fieldBytes = func(text []byte) int {
+		const perMember = 160
+		return perMember * min(bytes.Count(text, []byte(",")), bytes.Count(text, []byte(":")), bytes.Count(text, quote)/2)
+	}
 	return c.parseAll(func(chunk []byte, line uint64) error { return parseJSONLines(newRowMaker(in, m), chunk, line) })
 }
 

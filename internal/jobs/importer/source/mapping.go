@@ -116,7 +116,7 @@ func (r *rowMaker) addRecord(line uint64, object []byte) error {
 		return r.in.errorAt(line, err)
 	}
 	if r.value, err = r.textOrBase64(r.value[:0], 2); err != nil {
-		return r.in.errorAt(line, fmt.Errorf("key %q: %w", r.key, err))
+		return r.in.errorAt(line, fmt.Errorf("key %q: %w", r.key[:min(len(r.key), api.MaxKeyBytes)], err))
 	}
 	return r.Add(r.key, r.value, line)
 }
@@ -126,6 +126,10 @@ func (r *rowMaker) fillTemplate() error {
 	for i, f := range r.fields {
 		if f.text == "" {
 			return fmt.Errorf("the field %q is empty, and the key template needs it", r.names[i])
+		}
+		// A template may name a field any number of times.
+		if len(r.key) > api.MaxValueBytes {
+			return fmt.Errorf("the key that starts %.40q is over the limit of %d bytes", r.key, api.MaxKeyBytes)
 		}
 		r.key = append(append(r.key, r.literals[i]...), f.text...)
 	}

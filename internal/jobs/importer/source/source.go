@@ -9,6 +9,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -45,6 +46,9 @@ type Input struct {
 
 	// converted says that the file is not in UTF-8.
 	converted bool
+	// The reader waits for its room until ctx ends.
+	room *Room
+	ctx  context.Context
 }
 
 // Place names a line of an input in a message.
@@ -116,9 +120,17 @@ func NewFormat(spec *api.ImportFormat) (*Format, error) {
 	return f, err
 }
 
-// Read emits every row of a file.
+// Read emits every row of a file, within room of its own.
 func (f *Format) Read(in Input, file io.Reader) error {
-	plain, err := decompress(in.Name, &arriving{file, in, time.Now()})
+	room := NewRoom(maxFieldBytes, 0, 0)
+	defer room.dropIdle()
+	return f.ReadIn(context.Background(), room, in, file)
+}
+
+// ReadIn is Read within room that other files share. Their Emit must not wait for this file.
+func (f *Format) ReadIn(ctx context.Context, room *Room, in Input, file io.Reader) error {
+	in.ctx, in.room = ctx, room
+	plain, err := decompress(in, &arriving{file, in, time.Now()})
 	if err != nil {
 		return in.readError(err)
 	}
@@ -189,6 +201,7 @@ var (
 	errNotUTF8       = errors.New("the text is not UTF-8; name its encoding, as in --encoding windows-1252, or give binary data as key_base64 or value_base64")
 	errNotDecoded    = errors.New("the text is not valid in its encoding, or has U+FFFD; check --encoding, or convert the file to UTF-8")
 	errMixedLineEnds = errors.New("some lines end with a bare carriage return and some do not; save the file with one kind of line end")
+	errTooWide       = errors.New("the record has too many cells or fields to parse; remove those that are not needed")
 	errTooLong       = fmt.Errorf("the record is longer than %d MiB; is a quote or a line end missing?", maxRecordBytes>>20)
 )
 

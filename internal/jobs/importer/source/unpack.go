@@ -13,9 +13,6 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// maxZstdWindow is what the zstd command accepts by default.
-const maxZstdWindow = 128 << 20
-
 var bzip2Start = regexp.MustCompile(`^BZh[1-9](1AY&SY|\x17rE8P)`)
 
 // peek returns up to n bytes without taking them.
@@ -37,12 +34,12 @@ func skippableBytes(magic []byte) int {
 }
 
 // decompress goes by the file's content. Its name only tells that a file of no bytes is cut off.
-func decompress(name string, file io.Reader) (io.ReadCloser, error) {
+func decompress(in Input, file io.Reader) (io.ReadCloser, error) {
 	buffered := bufio.NewReaderSize(file, headBytes)
 	switch magic, err := peek(buffered, 10); {
 	case err != nil:
 		return nil, err
-	case len(magic) == 0 && isCompressed(name):
+	case len(magic) == 0 && isCompressed(in.Name):
 		return nil, io.ErrUnexpectedEOF
 	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
 		member, err := gzip.NewReader(buffered)
@@ -58,11 +55,7 @@ func decompress(name string, file io.Reader) (io.ReadCloser, error) {
 		if _, err := buffered.Peek(skippableBytes(magic) + 1); errors.Is(err, io.EOF) {
 			return nil, io.ErrUnexpectedEOF
 		}
-		decoder, err := zstd.NewReader(buffered, zstd.WithDecoderMaxWindow(maxZstdWindow))
-		if err != nil {
-			return nil, err
-		}
-		return decoder.IOReadCloser(), nil
+		return in.room.unzstd(in.ctx, buffered)
 	}
 	return io.NopCloser(buffered), nil
 }
