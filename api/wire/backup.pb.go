@@ -535,8 +535,10 @@ type ScheduleRow struct {
 	Earlier []uint64 `protobuf:"fixed64,7,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`
 	// When all the URL's chains were last found to have nothing to expire.
 	NothingToExpire uint64 `protobuf:"fixed64,8,opt,name=nothing_to_expire,json=nothingToExpire,proto3" json:"nothing_to_expire,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The keep that the schedule had until the cluster's own tables lost history, where it may have been raised.
+	DoubtedKeep   int64 `protobuf:"varint,9,opt,name=doubted_keep,json=doubtedKeep,proto3" json:"doubted_keep,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScheduleRow) Reset() {
@@ -621,6 +623,13 @@ func (x *ScheduleRow) GetEarlier() []uint64 {
 func (x *ScheduleRow) GetNothingToExpire() uint64 {
 	if x != nil {
 		return x.NothingToExpire
+	}
+	return 0
+}
+
+func (x *ScheduleRow) GetDoubtedKeep() int64 {
+	if x != nil {
+		return x.DoubtedKeep
 	}
 	return 0
 }
@@ -1254,7 +1263,7 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"tookEffect\x1a9\n" +
 	"\vStagedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb4\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd7\x02\n" +
 	"\vScheduleRow\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
 	"\bschedule\x18\x02 \x01(\v2\x1a.waybill.v1.BackupScheduleR\bschedule\x12\x14\n" +
@@ -1263,7 +1272,8 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\ainterim\x18\x05 \x01(\v2\x0f.waybill.v1.JobR\ainterim\x12'\n" +
 	"\x06upkeep\x18\x06 \x01(\v2\x0f.waybill.v1.JobR\x06upkeep\x12\x18\n" +
 	"\aearlier\x18\a \x03(\x06R\aearlier\x12*\n" +
-	"\x11nothing_to_expire\x18\b \x01(\x06R\x0fnothingToExpire\"\xad\x01\n" +
+	"\x11nothing_to_expire\x18\b \x01(\x06R\x0fnothingToExpire\x12!\n" +
+	"\fdoubted_keep\x18\t \x01(\x03R\vdoubtedKeep\"\xad\x01\n" +
 	"\rExportReceipt\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x123\n" +
 	"\n" +

@@ -230,6 +230,7 @@ func (m *ScheduleRow) CloneVT() *ScheduleRow {
 	r.Since = m.Since
 	r.InterimChain = m.InterimChain
 	r.NothingToExpire = m.NothingToExpire
+	r.DoubtedKeep = m.DoubtedKeep
 	if rhs := m.Schedule; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.BackupSchedule }); ok {
 			r.Schedule = vtpb.CloneVT()
@@ -1088,6 +1089,11 @@ func (m *ScheduleRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DoubtedKeep != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtedKeep))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.NothingToExpire != 0 {
 		i -= 8
@@ -2075,6 +2081,9 @@ func (m *ScheduleRow) SizeVT() (n int) {
 	}
 	if m.NothingToExpire != 0 {
 		n += 9
+	}
+	if m.DoubtedKeep != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DoubtedKeep))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3919,6 +3928,25 @@ func (m *ScheduleRow) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NothingToExpire = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtedKeep", wireType)
+			}
+			m.DoubtedKeep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtedKeep |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6968,6 +6996,25 @@ func (m *ScheduleRow) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NothingToExpire = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtedKeep", wireType)
+			}
+			m.DoubtedKeep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtedKeep |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,6 +35,13 @@ func (e expirer) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err := req.UnmarshalVT(h.Spec()); err != nil {
 		return nil, err
 	}
+	if h.Inherited() {
+		if doubted, err := e.Protocol.RanIntoLoss(ctx, h.ID()); err != nil {
+			return nil, err
+		} else if doubted {
+			return nil, api.Errorf(api.Code_ABORTED, "job %d may have been cancelled in lost history, as after a recovery: run it again if it is wanted", h.ID())
+		}
+	}
 	m, err := e.openMerger(ctx, h, req.Url)
 	if err != nil {
 		return nil, err

@@ -39,12 +39,14 @@ type Health struct {
 	Earlier error
 	// Schedule may be nil.
 	Schedule *api.BackupSchedule
+	// DoubtedKeep is the time for which the schedule kept backups, if lost history has made it keep all.
+	DoubtedKeep time.Duration
 }
 
 // Health returns, in order, the state of each URL that has a hold on history or a schedule. It asks the
 // storage whether the last links of the newest chains are still there.
 func (s *Service) Health(ctx context.Context) ([]*Health, error) {
-	schedules, err := s.ListSchedules(ctx, nil)
+	schedules, err := s.judgedSchedules(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -72,8 +74,8 @@ func (s *Service) Health(ctx context.Context) ([]*Health, error) {
 			asking.Go(func() { h.Unchecked = s.findLastLinks(ctx, p, h) })
 		}
 	}
-	for _, schedule := range schedules.Schedules {
-		location, err := blob.ParseURL(schedule.Url)
+	for _, row := range schedules {
+		location, err := blob.ParseURL(row.Schedule.Url)
 		if err != nil {
 			return nil, err
 		}
@@ -81,7 +83,7 @@ func (s *Service) Health(ctx context.Context) ([]*Health, error) {
 		if byURL[place] == nil {
 			byURL[place] = &Health{URL: location.Servers()[0].String()}
 		}
-		byURL[place].Schedule = schedule
+		byURL[place].Schedule, byURL[place].DoubtedKeep = row.Schedule, time.Duration(row.DoubtedKeep)
 	}
 	var all []*Health
 	for _, url := range slices.Sorted(maps.Keys(byURL)) {

@@ -50,7 +50,7 @@ func (s *Service) SetSchedule(ctx context.Context, req *api.BackupSchedule) (*ap
 			changes = row == nil || !sameOrders(row.Schedule, set)
 			row = cmp.Or(row, &wire.ScheduleRow{Version: scheduleVersion})
 			set.Next, set.Last, set.Failure = now, row.Schedule.GetLast(), row.Schedule.GetFailure()
-			row.Schedule, row.Since, row.NothingToExpire = set, now, 0
+			row.Schedule, row.Since, row.NothingToExpire, row.DoubtedKeep = set, now, 0, 0
 			return row, nil
 		})
 		return changes, err
@@ -112,11 +112,20 @@ func (s *Service) RemoveSchedule(ctx context.Context, req *api.RemoveScheduleReq
 
 // ListSchedules implements api.BackupsServer.
 func (s *Service) ListSchedules(ctx context.Context, _ *api.ListSchedulesRequest) (*api.ListSchedulesResponse, error) {
+	rows, err := s.judgedSchedules(ctx)
+	resp := &api.ListSchedulesResponse{}
+	for _, row := range rows {
+		resp.Schedules = append(resp.Schedules, row.Schedule)
+	}
+	return resp, err
+}
+
+// judgedSchedules is schedules with how far each has come.
+func (s *Service) judgedSchedules(ctx context.Context) ([]*wire.ScheduleRow, error) {
 	rows, now, err := s.schedules(ctx)
 	if err != nil {
 		return nil, err
 	}
-	resp := &api.ListSchedulesResponse{}
 	for _, row := range rows {
 		location, err := blob.ParseURL(row.Schedule.Url)
 		if err != nil {
@@ -130,9 +139,8 @@ func (s *Service) ListSchedules(ctx context.Context, _ *api.ListSchedulesRequest
 		schedule.Covered, schedule.Damage = covered(p), p.GetDamage()
 		every := time.Duration(schedule.Every)
 		schedule.Overdue = now > hlc.Add(max(schedule.Covered, row.Since), every+max(every/2, minLateness))
-		resp.Schedules = append(resp.Schedules, schedule)
 	}
-	return resp, nil
+	return rows, nil
 }
 
 // schedules returns the rows with their jobs as they are now, and the time.

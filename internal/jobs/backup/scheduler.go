@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -59,9 +60,29 @@ func (s *Service) startDue(ctx context.Context) (due time.Duration, err error) {
 		if next := row.Schedule.Next; next > now {
 			due = min(due, time.Duration(next-now))
 		}
-		err = errors.Join(err, s.startUpkeep(ctx, row, now), s.advance(ctx, row, now))
+		err = errors.Join(err, s.tend(ctx, row, now), s.advance(ctx, row, now))
 	}
 	return due, err
+}
+
+// tend starts a schedule's upkeep. But one that was set before the table lost history may since have been told to keep
+// more, or been removed, so it keeps all until it is set again (B9).
+func (s *Service) tend(ctx context.Context, seen *wire.ScheduleRow, now hlc.Timestamp) error {
+	if seen.Schedule.Keep == 0 {
+		return s.startUpkeep(ctx, seen, now)
+	}
+	lost, err := s.cfg.Protocol.LostUntil(ctx, keys.Table(scheduleTable))
+	if err != nil {
+		return err
+	} else if lost <= seen.Since {
+		return s.startUpkeep(ctx, seen, now)
+	}
+	_, err = s.cfg.decide(ctx, seen, func(row *wire.ScheduleRow, _ hlc.Timestamp) {
+		if row.Since < lost && row.Schedule.Keep != 0 {
+			row.DoubtedKeep, row.Schedule.Keep = row.Schedule.Keep, 0
+		}
+	})
+	return err
 }
 
 // advance starts a schedule's next backup if that is due.

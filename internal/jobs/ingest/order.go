@@ -24,23 +24,34 @@ func (p *Protocol) Resume(ctx context.Context, h *job.Handle) error {
 
 // checkOrder gives up a job that was running when the cluster's own tables last lost history.
 func (p *Protocol) checkOrder(ctx context.Context, id uint64) error {
-	if !p.canInquire() {
-		return nil
-	}
-	var lost hlc.Timestamp
-	err := p.router.Each(ctx, span.Key(job.RecordKey(id)), 1, func(s span.Span) *wire.Request {
-		return &wire.Request{Key: s.Start, End: s.End, ImportStep: &wire.ImportStep{Import: id, Step: wire.ImportStep_INQUIRE}}
-	}, func(_ span.Span, resp *wire.Response) error {
-		lost = resp.Recovered
-		return nil
-	})
-	if err != nil || lost == 0 {
-		return err
-	}
-	if ran, err := job.RanAt(ctx, p.statuses.db, id, lost); err != nil || !ran {
+	if doubted, err := p.RanIntoLoss(ctx, id); err != nil || !doubted {
 		return err
 	}
 	return p.giveUp(ctx, id, "it may have been cancelled there")
+}
+
+// RanIntoLoss reports whether a job of any kind was running when its record last lost history.
+func (p *Protocol) RanIntoLoss(ctx context.Context, id uint64) (bool, error) {
+	lost, err := p.LostUntil(ctx, span.Key(job.RecordKey(id)))
+	if err != nil || lost == 0 {
+		return false, err
+	}
+	return job.RanAt(ctx, p.statuses.db, id, lost)
+}
+
+// LostUntil returns when some of the cluster's own rows last lost history, or zero. Their ranges tell that for an hour.
+func (p *Protocol) LostUntil(ctx context.Context, s span.Span) (lost hlc.Timestamp, err error) {
+	if !p.canInquire() {
+		return 0, nil
+	}
+	anyImport := &wire.ImportStep{Import: 1, Step: wire.ImportStep_INQUIRE}
+	err = p.router.Each(ctx, s, 1, func(s span.Span) *wire.Request {
+		return &wire.Request{Key: s.Start, End: s.End, ImportStep: anyImport}
+	}, func(_ span.Span, resp *wire.Response) error {
+		lost = max(lost, resp.Recovered)
+		return nil
+	})
+	return lost, err
 }
 
 // giveUp fails unless the import has committed. It waits for all its ranges, since any one may show that.

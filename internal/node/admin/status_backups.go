@@ -56,6 +56,9 @@ func judgeSchedule(r report, b *backup.Health, age time.Duration) {
 	case s.GetOverdue():
 		r.problem("The backup at %s is overdue: it is %v old, and is scheduled every %v. See 'waybill backup schedule list'.", b.URL, age, time.Duration(s.Every))
 	}
+	if b.DoubtedKeep != 0 {
+		r.note("The schedule for %s expires nothing, since a change to it may have been lost, as in a recovery. It had --keep %v: set it again.", b.URL, b.DoubtedKeep)
+	}
 	if failure := b.Schedule.GetUpkeepFailure(); failure != nil {
 		r.problem("The schedule for %s cannot compact or expire its chains: %s.", b.URL, failure.Message)
 	}
