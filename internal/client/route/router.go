@@ -51,6 +51,7 @@ type Router struct {
 	started     time.Time
 	clockOffset atomic.Int64 // the cluster's time when the router started
 	manyRanges  atomic.Bool  // too many for Now to ask each
+	observers   pace.Places
 
 	links   atomic.Pointer[map[wire.StoreID]*link] // replaced, never changed
 	linksMu sync.Mutex
@@ -106,15 +107,16 @@ var (
 
 func newRouter(options rpc.Options, node *NodeConfig) *Router {
 	r := &Router{
-		node:     node,
-		rpc:      options,
-		table:    table.New(),
-		lookups:  lookups{misses: make(chan struct{}, maxLookups), refreshes: make(chan struct{}, maxRefreshes), pageDue: make(chan struct{}, 1)},
-		used:     make(chan struct{}, 1),
-		started:  time.Now(),
-		batcher:  batcher{pacer: pace.New(narrowHold)},
-		searches: holderSearches{searches: map[uint64]*search{}},
-		tasks:    NewTasks(),
+		observers: pace.NewPlaces(observersAtOnce, longestSettling),
+		node:      node,
+		rpc:       options,
+		table:     table.New(),
+		lookups:   lookups{misses: make(chan struct{}, maxLookups), refreshes: make(chan struct{}, maxRefreshes), pageDue: make(chan struct{}, 1)},
+		used:      make(chan struct{}, 1),
+		started:   time.Now(),
+		batcher:   batcher{pacer: pace.New(narrowHold)},
+		searches:  holderSearches{searches: map[uint64]*search{}},
+		tasks:     NewTasks(),
 	}
 	r.waiters.New = func() any { return &waiter{replies: make(chan reply, 1)} }
 	r.relays.seed, r.batcher.relays = maphash.MakeSeed(), &r.relays

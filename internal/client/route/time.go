@@ -18,6 +18,7 @@ const (
 	// as well if that takes longer than observeAlone.
 	maxObserved     = 4096
 	observeParallel = 128
+	observersAtOnce = 16
 	observeAlone    = 50 * time.Millisecond
 	// Waiting out the clocks takes longer than longestSettling only if they have been set back.
 	longestSettling = 3 * time.Second
@@ -99,6 +100,11 @@ func (r *Router) settledOrObserved(ctx context.Context) (hlc.Timestamp, error) {
 
 // observe asks every range that can decide a user's transaction, if those are few enough. It returns zero if it fails.
 func (r *Router) observe(ctx context.Context, most int) hlc.Timestamp {
+	leave, err := r.observers.Take(ctx)
+	if err != nil {
+		return 0
+	}
+	defer leave()
 	var count int
 	lowest, highest := hlc.Max, hlc.Timestamp(0)
 	t := walk{router: r, mutex: make(chan struct{}, 1)}

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/cluster/member"
@@ -52,10 +53,14 @@ type Service struct {
 	router   *route.Router
 	caughtUp atomic.Bool
 	givingUp atomic.Bool
+	// visits are for callers' calls that ask many ranges.
+	visits pace.Places
 }
 
 // New returns a node's service.
-func New(cfg Config) *Service { return &Service{cfg: cfg, router: cfg.DB.Router()} }
+func New(cfg Config) *Service {
+	return &Service{cfg: cfg, router: cfg.DB.Router(), visits: pace.NewPlaces(visitsAtOnce, visitTime)}
+}
 
 // userKey checks and tags a key that an operator named.
 func userKey(key []byte) ([]byte, error) {

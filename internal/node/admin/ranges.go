@@ -23,6 +23,9 @@ const (
 	// visitRanges asks rangesAtOnce ranges at a time, and goes on asking up to rangesAhead past one that is slow.
 	rangesAtOnce = 2048
 	rangesAhead  = 32 << 10
+	// Callers have so many such visits under way, apart from those that have taken over visitTime.
+	visitsAtOnce = 4
+	visitTime    = 5 * time.Second
 )
 
 // describe asks the holder of key's range for its route.
@@ -146,6 +149,11 @@ func (s *Service) hints(ctx context.Context, in span.Span) (hints []*wire.Descri
 
 // ListRanges implements api.Admin.
 func (s *Service) ListRanges(req *api.ListRangesRequest, stream grpc.ServerStreamingServer[api.Range]) error {
+	leave, err := s.visits.Take(stream.Context())
+	if err != nil {
+		return err
+	}
+	defer leave()
 	return s.visitRanges(stream.Context(), keys.UserSpan(req.From, req.To), func(r *wire.Route) error {
 		if req.OnlyUnavailable && r.Holder != 0 {
 			return nil

@@ -33,6 +33,11 @@ type findings struct {
 
 // Status implements api.Admin.
 func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	leave, err := s.visits.Take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	f := findings{now: s.router.Time(), settings: s.cfg.Defaults.With(s.cfg.Members.Policy())}
 	var wg sync.WaitGroup
 	wg.Go(func() { f.nodes = s.nodes(ctx) })

@@ -58,11 +58,13 @@ func (st *stream) passOn(req *wire.Request, done func(*wire.Response)) {
 	if !s.tasks.Go(func(context.Context) {
 		defer s.unbudgeted.Add(-goroutineCalls)
 		if isRead(req) {
-			giveBack, ok := s.takeReadPlace(st.conn.Context())
-			if ok {
-				defer giveBack()
+			// Without places, reads could be answered faster than their outboxes can take or refuse the answers.
+			ctx, cancel := context.WithTimeout(st.conn.Context(), 2*placeTime)
+			leave, err := s.turns.forwardedReads.Take(ctx)
+			if cancel(); err == nil {
+				defer leave()
 			}
-			if !ok || st.out.congested() {
+			if err != nil || st.out.congested() {
 				done(&wire.Response{Redirect: true}) // as if the holder had not answered
 				return
 			}
@@ -71,21 +73,4 @@ func (st *stream) passOn(req *wire.Request, done func(*wire.Response)) {
 	}) {
 		done(wire.Failure(errNotServing))
 	}
-}
-
-// takeReadPlace keeps forwarded reads from being answered faster than their outboxes can take or refuse the answers.
-// One that is slow holds no answer yet, and must not hold up the others, so its place comes free by itself.
-func (s *Server) takeReadPlace(ctx context.Context) (giveBack func(), ok bool) {
-	ctx, cancel := context.WithTimeout(ctx, 2*placeTime)
-	defer cancel()
-	if s.turns.forwardedReads.Acquire(ctx, 1) != nil {
-		return nil, false
-	}
-	free := func() { s.turns.forwardedReads.Release(1) }
-	lapse := time.AfterFunc(placeTime, free)
-	return func() {
-		if lapse.Stop() {
-			free()
-		}
-	}, true
 }

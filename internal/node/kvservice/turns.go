@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
 // A large transaction from another node cannot wait for the budget, which may all be held by work that waits for that
@@ -34,12 +35,12 @@ type turns struct {
 	stages  [wire.Stages]*semaphore.Weighted
 	results [wire.Stages]*semaphore.Weighted
 
-	forwardedReads *semaphore.Weighted
+	forwardedReads pace.Places
 }
 
 func (t *turns) init(budget *admission.Controller) {
 	t.waiting = semaphore.NewWeighted(budget.Limit().Bytes / waitingShare)
-	t.forwardedReads = semaphore.NewWeighted(max(budget.Limit().Bytes/placeBytes, 1))
+	t.forwardedReads = pace.NewPlaces(max(int(budget.Limit().Bytes/placeBytes), 1), placeTime)
 	for stage := range t.stages {
 		t.stages[stage] = semaphore.NewWeighted(budget.Limit().Rows)
 		t.results[stage] = semaphore.NewWeighted(budget.Limit().Bytes / resultsShare)
