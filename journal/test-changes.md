@@ -200,4 +200,10 @@ no second reader. The reviews' failing tests were compared with the ones that we
 | The manual: terms that became narrower | The oldest transaction is passed over when its deadline is near. `now` may wait after all clocks are set back. A job fails after five owners in a row end, for whatever reason. A feed's chosen start must be a whole millisecond. A proxy for the TypeScript client must pass on a header |
 
 After that review, two more tests that forge an import's vote with no job behind it were given a mender that stays away, as those of the protocol were. One had
-failed once on a busy machine, and hangs if the mender runs every 20 ms. No assertion changed. That, and the pause after a failed call in the simulator's crowds, have had no second reader.
+failed once on a busy machine, and hangs if the mender runs every 20 ms. No assertion changed. A model that wrote none of these three changes has since read them.
+
+| Change | Verdict |
+|---|---|
+| Two tests that forge votes keep the mender away (3578ae8) | As strict. Both are older than the mender, and their steps and assertions are unchanged. All that it could do there is to end the import before the step that is under test. With a mender every 20 ms the backup's test timed out, and the import's passed three times of three, so for that one the change is only a precaution |
+| A simulated crowd pauses for 1 ms after a failed call (109b479) | As strict. The pause counts toward the longest call and adds no success, so both of the crowd's measures can only get worse. A caller that is shed comes back at most 1,000 times a second, where it would have stopped the clock |
+| `TestRecoveredRangeLearnsWhatBecameOfAnImport` has no mender until the recovery (43ea211) | Right, and needed. Its case "promised" could fail whenever a round fell between the forged steps and the commit: with a mender every 20 ms, that cancelled the import in four runs of four. The mender that is under test, after the recovery, runs as before |
