@@ -718,7 +718,9 @@ type IdentifyResponse struct {
 	// Why the node, though it has no store, must not be part of a new cluster.
 	Objection string `protobuf:"bytes,6,opt,name=objection,proto3" json:"objection,omitempty"`
 	// The node has only just started, so a cluster that it belonged to may not have found it yet.
-	Listening     bool `protobuf:"varint,7,opt,name=listening,proto3" json:"listening,omitempty"`
+	Listening bool `protobuf:"varint,7,opt,name=listening,proto3" json:"listening,omitempty"`
+	// The node's wall clock. A node of protocol 3 gives none.
+	Wall          uint64 `protobuf:"fixed64,8,opt,name=wall,proto3" json:"wall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +802,13 @@ func (x *IdentifyResponse) GetListening() bool {
 		return x.Listening
 	}
 	return false
+}
+
+func (x *IdentifyResponse) GetWall() uint64 {
+	if x != nil {
+		return x.Wall
+	}
+	return 0
 }
 
 type JoinRequest struct {
@@ -1166,7 +1175,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\asession\x18\x04 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12,\n" +
 	"\x06policy\x18\x06 \x01(\v2\x14.waybill.wire.PolicyR\x06policyJ\x04\b\x03\x10\x04\"\x11\n" +
-	"\x0fIdentifyRequest\"\xce\x01\n" +
+	"\x0fIdentifyRequest\"\xe2\x01\n" +
 	"\x10IdentifyResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x14\n" +
@@ -1174,7 +1183,8 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\bfounding\x18\x04 \x01(\bR\bfounding\x12\x1c\n" +
 	"\taddresses\x18\x05 \x03(\tR\taddresses\x12\x1c\n" +
 	"\tobjection\x18\x06 \x01(\tR\tobjection\x12\x1c\n" +
-	"\tlistening\x18\a \x01(\bR\tlistening\"\x95\x01\n" +
+	"\tlistening\x18\a \x01(\bR\tlistening\x12\x12\n" +
+	"\x04wall\x18\b \x01(\x06R\x04wall\"\x95\x01\n" +
 	"\vJoinRequest\x12\x1a\n" +
 	"\bprotocol\x18\x06 \x01(\rR\bprotocol\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x1a\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/network/rpc"
@@ -67,6 +69,7 @@ func (n *Node) identify() *wire.IdentifyResponse {
 	s := n.standing.Load()
 	answer := &wire.IdentifyResponse{
 		Cluster: s.identity.GetCluster(), Nonce: s.nonce, Founding: s.founding, Addresses: n.cfg.Join, Listening: time.Since(s.since) < listenTime,
+		Wall: n.clock.Wall(),
 	}
 	switch call := n.lastCall.Load(); {
 	case s.incarnation != nil:
@@ -104,7 +107,7 @@ func (n *Node) found(call initRequest) (err error) {
 // mayFound refuses a second cluster (U5), and otherwise counts the nodes that are expected to form this one.
 func (n *Node) mayFound(call initRequest) (listed int, err error) {
 	for {
-		sightings := n.identifyListed(call.ctx)
+		asked, sightings := n.clock.Wall(), n.identifyListed(call.ctx)
 		own := n.identify()
 		if own.Objection != "" {
 			return 0, api.Errorf(api.Code_REFUSED, "this node %s", own.Objection)
@@ -131,6 +134,9 @@ func (n *Node) mayFound(call initRequest) (listed int, err error) {
 				nonces[s.GetNonce()], listed = true, listed+1
 			}
 		}
+		if err := checkNotAhead(asked, sightings, own.Nonce); err != nil {
+			return 0, err
+		}
 		switch {
 		case len(silent) > 0 && !call.assumeNew:
 			return 0, api.Errorf(api.Code_UNAVAILABLE, "no node answers at %s, where one may have a cluster already: start every node of the "+
@@ -141,6 +147,24 @@ func (n *Node) mayFound(call initRequest) (listed int, err error) {
 		}
 		listed = 0
 	}
+}
+
+// checkNotAhead refuses a founder whose clock, read before the others were asked, is ahead of most of theirs. The first ranges
+// have its clock alone to go by, and would wait for the time that it showed even once it is set right (T3).
+func checkNotAhead(asked hlc.Timestamp, sightings []enrol.Sighting, ownNonce uint64) error {
+	leads := map[uint64]time.Duration{}
+	for _, s := range sightings {
+		if s.GetWall() != 0 && s.Nonce != ownNonce {
+			leads[s.Nonce] = time.Duration(asked) - time.Duration(s.Wall)
+		}
+	}
+	if sorted := slices.Sorted(maps.Values(leads)); len(sorted) > 0 {
+		if lead := sorted[(len(sorted)-1)/2]; lead > hlc.MaxOffset {
+			return api.Errorf(api.Code_REFUSED, "this node's clock is %v ahead of most others in its join list: bring them within %v of "+
+				"each other, and run init again", lead.Round(10*time.Millisecond), hlc.MaxOffset)
+		}
+	}
+	return nil
 }
 
 // onLoopback reports whether no other machine can have known a node by an address.
