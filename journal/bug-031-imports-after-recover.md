@@ -13,7 +13,7 @@ Found by the reviews of `backups` and `operator` before this round.
 **Cause.** Only a running job told a range an outcome, and it took the status table and all ranges to have one history.
 
 **Fix.** Rule I8. A new step, `INQUIRE`, asks a range how far an import has come. Commits, the undoing of inherited jobs, and a mender in each node use it.
-The mender reads nothing unless a held range has an undecided import or was recovered. All of it waits for cluster version 4.
+The mender reads nothing unless a held range has an undecided import or was recovered. All but the count waits for cluster version 4, which a recovery brings (bug 139).
 
 A range that had the rows but not the promise drops them. Since the commit timestamp it may have served reads and writes of those keys, and the rule
 for existing keys was never applied.
