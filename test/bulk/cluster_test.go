@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -33,7 +34,7 @@ import (
 
 var (
 	large     = flag.Bool("large", false, "run at full size")
-	firstPort = flag.Int("port", 16000+100*rand.IntN(40), "the first port to listen on")
+	firstPort = flag.Int("port", 0, "the first port to listen on; by default free ones are picked")
 )
 
 // patience is far more than any test needs on a slow machine.
@@ -82,13 +83,12 @@ type cluster struct {
 	endpoints []string
 }
 
-// listen takes the next free port. They lie below those of outgoing connections, so a node that restarts finds its own free.
-func listen(t *testing.T) (l net.Listener) {
-	require.Eventually(t, func() bool {
-		*firstPort++
-		l, _ = net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(*firstPort))
-		return l != nil
-	}, patience, time.Millisecond)
+var spare dev.SparePorts
+
+func listen(t *testing.T) net.Listener {
+	spare.Next = cmp.Or(spare.Next, *firstPort)
+	l, err := spare.Listen()
+	require.NoError(t, err)
 	return l
 }
 

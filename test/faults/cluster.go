@@ -1,11 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -33,12 +31,11 @@ type cluster struct {
 	backupURL string
 	// operator's connections suffer no faults of their own.
 	operator *waybill.DB
-	nextPort int
+	spare    dev.SparePorts
 }
 
 func (c *cluster) start(ctx context.Context, o options) error {
-	// Systems give higher ports to outgoing connections, and one might take that of a killed process.
-	c.network, c.nextPort = proxy.NewNetwork(), cmp.Or(o.port, 10000+100*rand.IntN(60))
+	c.network, c.spare.Next = proxy.NewNetwork(), o.port
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -68,28 +65,17 @@ func (c *cluster) start(ctx context.Context, o options) error {
 	return c.awaitHealth(ctx)
 }
 
-// listen takes the next port that is free.
-func (c *cluster) listen() (l net.Listener, err error) {
-	for range 100 {
-		c.nextPort++
-		if l, err = net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(c.nextPort-1)); err == nil {
-			break
-		}
-	}
-	return l, err
-}
-
 // ports returns a listener for a proxy, and n free addresses for the process behind it.
 func (c *cluster) ports(n int) (front net.Listener, free []string, err error) {
 	for range n {
-		l, err := c.listen()
+		l, err := c.spare.Listen()
 		if err != nil {
 			return nil, nil, err
 		}
 		defer l.Close()
 		free = append(free, l.Addr().String())
 	}
-	front, err = c.listen()
+	front, err = c.spare.Listen()
 	return front, free, err
 }
 
@@ -150,6 +136,7 @@ func (c *cluster) close() {
 		c.blobFront.Close()
 	}
 	c.network.Close()
+	c.spare.Release()
 }
 
 // crashed returns an error if a process has ended by itself.

@@ -57,12 +57,14 @@ const (
 	blobBlock
 )
 
-// freePorts looks below the ports that systems hand to outgoing connections, one of which could
+// anyHundred looks below the ports that systems hand to outgoing connections, one of which could
 // otherwise take the port of a node while it is down.
+func anyHundred() int { return 10_000 + 100*rand.IntN(100) }
+
 func freePorts(nodes int) (ports, error) {
 	var err error
 	for range 100 {
-		p := ports{first: 10_000 + 100*rand.IntN(100), nodes: nodes}
+		p := ports{first: anyHundred(), nodes: nodes}
 		err = errors.Join(p.claim(), checkFree(p.address(blobBlock, 0)))
 		for i := range blobBlock * nodes {
 			err = errors.Join(err, checkFree(p.address(i/nodes, i%nodes)))

@@ -47,3 +47,17 @@ func TestAFailedStartSaysWhyAndLeavesNoDescription(t *testing.T) {
 	_, err = Start(t.Context(), Config{Binary: broken, Dir: dir, Nodes: 1})
 	require.ErrorContains(t, err, "more than 1 nodes")
 }
+
+func TestClustersShareNoPortThatIsFreeForNow(t *testing.T) {
+	planned, err := freePorts(3)
+	require.NoError(t, err)
+	defer planned.release()
+	spare := SparePorts{Next: planned.first}
+	defer spare.Release()
+	listener, err := spare.Listen()
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	port := listener.Addr().(*net.TCPAddr).Port
+	require.GreaterOrEqual(t, port, planned.first+100)
+	require.Error(t, (&ports{first: port / 100 * 100}).claim())
+}
