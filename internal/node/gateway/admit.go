@@ -81,6 +81,11 @@ func (h *holding) takeRows(ctx context.Context, rows int) error {
 
 func (h *holding) take(ctx context.Context, class admission.Class, cost admission.Cost) error {
 	if !h.budget.TryAcquire(class, cost) {
+		// The start of a request that waits is in memory, so only so many may.
+		defer h.unread.Add(-rpc.UnreadBytes)
+		if h.unread.Add(rpc.UnreadBytes) > max(h.budget.Limit().Bytes/2, rpc.UnreadBytes) {
+			return errOverloaded
+		}
 		ctx, cancel := withDeadline(ctx)
 		defer cancel()
 		if h.budget.Acquire(ctx, class, cost) != nil {
@@ -164,11 +169,7 @@ func (h *holding) read(ctx context.Context) ([]byte, error) {
 	if request.Size <= smallBytes {
 		return request.ReadSmall()
 	}
-	// The start of a request that waits is in memory, so only so many may.
-	if err = errOverloaded; h.unread.Add(rpc.UnreadBytes) <= h.budget.Limit().Bytes/2 {
-		err = h.takeBytes(ctx, copies*int64(request.Size))
-	}
-	if h.unread.Add(-rpc.UnreadBytes); err != nil {
+	if err := h.takeBytes(ctx, copies*int64(request.Size)); err != nil {
 		return nil, err
 	}
 	ctx, giveWay := context.WithCancelCause(ctx)

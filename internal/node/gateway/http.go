@@ -169,7 +169,7 @@ func endStream(w http.ResponseWriter, err error) {
 func (s *service) httpTxn(w http.ResponseWriter, r *http.Request) error {
 	h := holding{service: s}
 	defer h.release()
-	req, err := apijson.ReadAdmittedTxn(r.Body, func(rows int) error { return h.takeRows(r.Context(), rows) })
+	req, err := h.readTxn(r)
 	if err != nil {
 		return err
 	}

@@ -19,13 +19,16 @@ import (
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
+// A scrape has several goroutines, which wait in system calls. Further ones are answered 503.
+const maxScrapes = 16
+
 // httpRoutes lists everything that the HTTP listener serves. Nothing is mounted anywhere else.
 func (n *Node) httpRoutes() map[string]http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(metrics{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return map[string]http.Handler{
 		"GET /ready":               guard(auth.Nobody, n.serveReady),
-		"GET /metrics":             guard(auth.Read, n.notForPages(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP)),
+		"GET /metrics":             guard(auth.Read, n.notForPages(promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}).ServeHTTP)),
 		"/v1/get":                  guard(auth.Read, n.serveAPI),
 		"/v1/scan":                 guard(auth.Read, n.serveAPI),
 		"/v1/changes":              guard(auth.Read, n.serveAPI),
