@@ -1,11 +1,14 @@
 package apijson_test
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"os"
 	"strconv"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -194,5 +197,15 @@ func TestOversizedRequestsAreNotReadToTheirEnd(t *testing.T) {
 		_, err := apijson.ReadTxn(r)
 		require.ErrorContains(t, err, "limit")
 		require.Greater(t, r.Len(), 10<<20)
+	}
+}
+
+func TestRequestThatTakesTooLongIsNotCalledInvalid(t *testing.T) {
+	for _, gets := range []int{0, 100_000} {
+		for _, cause := range []error{context.DeadlineExceeded, context.Canceled, os.ErrDeadlineExceeded} {
+			head := strings.NewReader(`{"get":[` + strings.Repeat(`{"key":"k"},`, gets))
+			_, err := apijson.ReadTxn(io.MultiReader(head, iotest.ErrReader(cause)))
+			require.True(t, api.HasCode(err, api.Code_UNAVAILABLE), "%v", err)
+		}
 	}
 }

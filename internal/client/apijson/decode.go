@@ -2,9 +2,11 @@ package apijson
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
+	"os"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -30,6 +32,9 @@ func notValid(err error) error {
 	if api.HasCode(err, api.Code_INVALID) {
 		return err
 	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
+		return api.Errorf(api.Code_UNAVAILABLE, "the request did not come in time: %v", err)
+	}
 	return invalid("the request is not valid: %s", strings.TrimPrefix(err.Error(), "json: "))
 }
 
@@ -44,7 +49,7 @@ func decode(r io.Reader, into any) error {
 	text = bytes.TrimSpace(bytes.TrimPrefix(text, byteOrderMark))
 	switch {
 	case err != nil:
-		return invalid("reading the request: %v", err)
+		return notValid(err)
 	case size > maxPieceBytes:
 		return errLongPiece
 	case !utf8.Valid(text):

@@ -16,7 +16,7 @@ const pieceBytes = 64 << 10
 func inPieces(r io.Reader, lists []string, each func(io.Reader) error) error {
 	head, err := io.ReadAll(io.LimitReader(r, pieceBytes))
 	if err != nil {
-		return invalid("reading the request: %v", err)
+		return notValid(err)
 	}
 	if len(head) < pieceBytes {
 		return each(bytes.NewReader(head))
