@@ -723,6 +723,7 @@ type Response struct {
 	// Commit and Prepare: a key for which others contend. It would be the best anchor for the next transaction.
 	HotKey []byte `protobuf:"bytes,36,opt,name=hot_key,json=hotKey,proto3" json:"hot_key,omitempty"`
 	// Get with a lock: how many microseconds the holder kept the request before it read.
+	// Commit across ranges: how many it spent at the node before its last attempt had its turn.
 	QueuedUs uint32 `protobuf:"varint,37,opt,name=queued_us,json=queuedUs,proto3" json:"queued_us,omitempty"`
 	// Prepare: if not zero, the part is not durable yet, and the vote holds only for a commit at or below this.
 	VoteUntil uint64 `protobuf:"fixed64,38,opt,name=vote_until,json=voteUntil,proto3" json:"vote_until,omitempty"`

@@ -12,50 +12,54 @@ import (
 	"github.com/tallowmere/waybill"
 )
 
+func addToAll(ctx context.Context, db *waybill.DB, id string, keys ...string) error {
+	txn := waybill.NewTxn()
+	if id != "" {
+		txn.WithID(id)
+	}
+	for _, key := range keys {
+		txn.Add([]byte(key), 1)
+	}
+	_, err := db.Exec(ctx, txn)
+	return err
+}
+
+// updateThreeRanges reads a third range, so that its parts are not prepared before the last commit has ended.
+func updateThreeRanges(ctx context.Context, db *waybill.DB, locked string) error {
+	_, err := db.Update(ctx, func(tx *waybill.Tx) error {
+		if _, err := tx.GetForUpdate([]byte(locked)); !errors.Is(err, waybill.ErrNotFound) && err != nil {
+			return err
+		}
+		if _, err := tx.Get([]byte("m, unwritten")); !errors.Is(err, waybill.ErrNotFound) {
+			return err
+		}
+		return errors.Join(tx.Put([]byte(locked), number()), tx.Put([]byte("a"), number()), tx.Put([]byte("z"), number()))
+	})
+	return err
+}
+
+// hotShapes are commits across ranges that all want the same keys.
+var hotShapes = map[string]func(context.Context, *waybill.DB) error{
+	"two counters":      func(ctx context.Context, db *waybill.DB) error { return addToAll(ctx, db, "", "a", "z") },
+	"one under own IDs": func(ctx context.Context, db *waybill.DB) error { return addToAll(ctx, db, string(number()), "a") },
+	"two under own IDs": func(ctx context.Context, db *waybill.DB) error { return addToAll(ctx, db, string(number()), "a", "z") },
+	"one lock":          func(ctx context.Context, db *waybill.DB) error { return updateThreeRanges(ctx, db, "a") },
+	"locks of their own": func(ctx context.Context, db *waybill.DB) error {
+		return updateThreeRanges(ctx, db, "a"+string(number()))
+	},
+	"different anchors": func(ctx context.Context, db *waybill.DB) error {
+		keys := []string{"a", "m", "z"}
+		first := rand.N(len(keys))
+		return addToAll(ctx, db, "", keys[first], keys[(first+1)%len(keys)])
+	},
+}
+
 // P10: the queue is longer than the deadline, so the oldest commit would apply just after its caller has left.
 func TestMoreCallersWithDeadlinesKeepTheThroughputAcrossRanges(t *testing.T) {
-	add := func(ctx context.Context, db *waybill.DB, id string, keys ...string) error {
-		txn := waybill.NewTxn()
-		if id != "" {
-			txn.WithID(id)
-		}
-		for _, key := range keys {
-			txn.Add([]byte(key), 1)
-		}
-		_, err := db.Exec(ctx, txn)
-		return err
-	}
-	// The read of a third range keeps each commit's parts from being prepared before the last has ended.
-	update := func(ctx context.Context, db *waybill.DB, locked string) error {
-		_, err := db.Update(ctx, func(tx *waybill.Tx) error {
-			if _, err := tx.GetForUpdate([]byte(locked)); !errors.Is(err, waybill.ErrNotFound) && err != nil {
-				return err
-			}
-			if _, err := tx.Get([]byte("m, unwritten")); !errors.Is(err, waybill.ErrNotFound) {
-				return err
-			}
-			return errors.Join(tx.Put([]byte(locked), number()), tx.Put([]byte("a"), number()), tx.Put([]byte("z"), number()))
-		})
-		return err
-	}
-	shapes := map[string]func(context.Context, *waybill.DB) error{
-		"two counters":      func(ctx context.Context, db *waybill.DB) error { return add(ctx, db, "", "a", "z") },
-		"one under own IDs": func(ctx context.Context, db *waybill.DB) error { return add(ctx, db, string(number()), "a") },
-		"two under own IDs": func(ctx context.Context, db *waybill.DB) error { return add(ctx, db, string(number()), "a", "z") },
-		"one lock":          func(ctx context.Context, db *waybill.DB) error { return update(ctx, db, "a") },
-		"locks of their own": func(ctx context.Context, db *waybill.DB) error {
-			return update(ctx, db, "a"+string(number()))
-		},
-		"different anchors": func(ctx context.Context, db *waybill.DB) error {
-			keys := []string{"a", "m", "z"}
-			first := rand.N(len(keys))
-			return add(ctx, db, "", keys[first], keys[(first+1)%len(keys)])
-		},
-	}
 	onStage(t, 3, func(s stage) {
 		s.spread("a", "m", "z")
 		handles := s.handles(200)
-		for name, call := range shapes {
+		for name, call := range hotShapes {
 			successes := func(n int) int64 {
 				callers := s.crowd(n, func(ctx context.Context, caller int) error {
 					time.Sleep(rand.N(50 * time.Millisecond))

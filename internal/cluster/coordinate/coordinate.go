@@ -86,12 +86,13 @@ func (c *Coordinator) Commit(req *wire.Request, waited time.Duration, eldest hlc
 	t := &transaction{Coordinator: c, done: done, since: min(cmp.Or(commit.Txn.Claim.GetSince(), sent), now), eldest: eldest, small: commit.Txn.Small()}
 	t.commit, t.urgent, t.early = commit, req.Urgent, commit.Txn.Early() != nil
 	age := min(time.Duration(now-sent), maxExtra)
-	t.young, t.deadline = age < patience, time.Now().Add(patience+age)
+	t.came = time.Now().Add(-waited)
+	t.young, t.deadline = age < patience, t.came.Add(waited+patience+age)
 	if !t.small {
 		t.deadline = t.deadline.Add(patiencePerMiB * time.Duration(commit.SizeVT()>>20))
 	}
 	if t.wanted = t.deadline; req.TimeoutMs != 0 {
-		t.wanted = time.Now().Add(time.Duration(req.TimeoutMs)*time.Millisecond - waited)
+		t.wanted = t.came.Add(time.Duration(req.TimeoutMs) * time.Millisecond)
 	}
 	t.start()
 }

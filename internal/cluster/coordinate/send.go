@@ -2,6 +2,7 @@ package coordinate
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -73,7 +74,9 @@ func (t *transaction) persist(all []*exchange) {
 		ctx, cancel := t.context(ctx)
 		release := func() {}
 		if all[0].req.Prepare.GetAlone() {
-			ctx, release = t.whileWanted(ctx)
+			var end context.CancelFunc
+			ctx, end = t.whileWanted(ctx)
+			release = func() { end(); t.turn = time.Now() }
 		}
 		t.sendAll(ctx, all)
 		release()

@@ -41,9 +41,11 @@ type transaction struct {
 	// deadline is when it is handed back, unless it is stranded before.
 	deadline time.Time
 	// wanted is until when its caller waits.
-	wanted   time.Time
-	stranded atomic.Bool
-	failures int
+	wanted time.Time
+	// came is when it reached the node, and turn when it last stopped waiting for other transactions' keys.
+	came, turn time.Time
+	stranded   atomic.Bool
+	failures   int
 
 	// open counts the exchanges that must end before then is called. resolving says that the attempt has its result.
 	open      atomic.Int32
@@ -139,7 +141,7 @@ func (t *transaction) begin(parts cutting) {
 			lead = parts.others[i]
 		}
 	}
-	t.eldest = 0
+	t.eldest, t.turn = 0, time.Now()
 	t.attempt = attempt{cutting: parts, commit: t.commit, id: id, hot: t.hot, needs: t.needs}
 	t.carryOut(t.prepare(t.failures == 0, t.since, lead))
 }
@@ -191,7 +193,7 @@ func (t *transaction) answer(resp *wire.Response) {
 		resp = wire.Failure(errContended)
 	}
 	done := t.done
-	t.done, resp.HotKey = nil, t.hot
+	t.done, resp.HotKey, resp.QueuedUs = nil, t.hot, uint32(max(t.turn.Sub(t.came), 0).Microseconds())
 	done(resp)
 }
 

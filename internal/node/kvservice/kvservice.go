@@ -109,6 +109,7 @@ type Server struct {
 	workers, bulk workers
 	offers        offers
 	turns         turns
+	commits       atomic.Int64 // those that have not been answered
 	// unbudgeted counts, as calls, what clients' requests hold outside the budget.
 	unbudgeted atomic.Int64
 }
@@ -201,11 +202,20 @@ func (s *Server) dispatch(req *wire.Request, waited time.Duration, to submitter,
 	}
 }
 
+// A commit's wait for a busy key is not the node's load: less credit would hold up the calls for all other keys, and leave
+// that one idle. Only once the node has fewCommits does it count, which bounds those queues.
+const fewCommits = 1024
+
 func (s *Server) commit(req *wire.Request, waited time.Duration, to submitter, done func(*wire.Response)) {
 	began := s.mono()
 	entry := s.admission.Enter(admission.Commits)
+	s.commits.Add(1)
 	finish := func(resp *wire.Response) {
-		s.admission.Leave(entry, s.mono()-began, resp.Error == nil && !resp.Redirect)
+		took := s.mono() - began
+		if s.commits.Add(-1) < fewCommits {
+			took = min(took, waited+took-time.Duration(resp.QueuedUs)*time.Microsecond)
+		}
+		s.admission.Leave(entry, took, resp.Error == nil && !resp.Redirect)
 		done(resp)
 	}
 	to(req, func(resp *wire.Response) {
