@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 // Order is how a sender treats the new calls that find no credit.
 type Order uint8
@@ -24,13 +27,15 @@ type Flow struct {
 	Sent int
 	// Waiting calls are there now. Begun of them are of work that has begun.
 	Waiting, Begun int
+	// Left counts the calls whose callers gave up while they were the oldest.
+	Left int
 	// HeldBack says that calls had credit, but not the leave of the sender's own process.
 	HeldBack bool
 }
 
 // Plus adds up two windows.
 func (f Flow) Plus(g Flow) Flow {
-	return Flow{f.Added + g.Added, f.Taken + g.Taken, f.Sent + g.Sent, f.Waiting + g.Waiting, f.Begun + g.Begun, f.HeldBack || g.HeldBack}
+	return Flow{f.Added + g.Added, f.Taken + g.Taken, f.Sent + g.Sent, f.Waiting + g.Waiting, f.Begun + g.Begun, f.Left + g.Left, f.HeldBack || g.HeldBack}
 }
 
 func (f Flow) growth() int { return f.Added - f.Taken }
@@ -51,6 +56,8 @@ const (
 	// Signs that go on for longestGrace count no more, or one lost range would leave the sender defenceless.
 	graceSteps   = 20
 	longestGrace = 60
+	// Nor do they once the process is behind with so many calls for each core. Their goroutines slow it too much to catch up.
+	crowdPerCore = 64 << 10
 )
 
 // Backlog picks a sender's Order from how its waiting calls come and go. Their number alone says nothing: ten
@@ -99,7 +106,7 @@ func (b *Backlog) Tick(now time.Duration, flow Flow) {
 }
 
 func (b *Backlog) step(latest Flow) {
-	excused := b.excused()
+	excused := b.excused() && !(latest.HeldBack && latest.Waiting > crowdPerCore*runtime.GOMAXPROCS(0))
 	if b.order == Shedding {
 		if b.shedding++; b.shedding < sheddingSteps && (latest.growth() > latest.Sent/steadyShare || latest.Begun > smallBacklog) {
 			return
@@ -120,6 +127,9 @@ func (b *Backlog) step(latest Flow) {
 	}
 	switch growth := total.growth(); {
 	case growing && !excused && (growth > smallBacklog+2*total.Sent/steadyShare || latest.Waiting > largeBacklog):
+		b.order = Shedding
+	case latest.HeldBack && latest.Left > max(largeBacklog, latest.Sent/steadyShare):
+		// The process cannot work its backlog off in time. Calls that run out take the cores from new ones, which then wait and run out too.
 		b.order = Shedding
 	case max(growth, -growth) > steady:
 		b.order, b.steadied = NewestFirst, 0

@@ -83,3 +83,65 @@ func TestSenderThatIsTooFarBehindToSendOrTickShedsInTime(t *testing.T) {
 	assert.Equal(t, Shedding, order(Flow{Added: 50, HeldBack: true}))
 	assert.Equal(t, NewestFirst, order(Flow{Added: 50}), "its node is away")
 }
+
+func TestProcessThatShedsParksOnlyAFewCalls(t *testing.T) {
+	var now time.Duration
+	w, behind := NewWindow[numberedCall](MaxCredit, func() time.Duration { return now }), new(Process)
+	behind.behind.Store(true)
+	w.Within(behind)
+	burst := func() int {
+		for range 10_000 {
+			w.Offer(0, 1, Fresh)
+		}
+		return w.Waiting()
+	}
+	assert.Equal(t, 10_000, burst(), "a burst alone fails no call")
+	now += standingAfter
+	w.Tick(Shedding)
+	assert.Equal(t, maxWhileShedding, burst())
+}
+
+type leavingCall struct{ gone *bool }
+
+func (c leavingCall) Gone() bool { return *c.gone }
+
+// The backlog neither grows nor shrinks, but only because the oldest calls run out as fast as new ones come.
+func TestProcessDropsABacklogWhoseCallsRunOut(t *testing.T) {
+	order := func(left bool, credit Credit) Order {
+		var b Backlog
+		w, behind := NewWindow[leavingCall](credit, func() time.Duration { return 0 }), new(Process)
+		behind.behind.Store(true)
+		w.Within(behind)
+		w.Try(1, Urgent)
+		gone := new(bool)
+		for range 2 * largeBacklog {
+			w.Offer(leavingCall{gone}, 1, Fresh)
+		}
+		w.Offer(leavingCall{new(bool)}, 1, Fresh)
+		*gone = left
+		w.Next()
+		_, flow := w.Tick(b.Order())
+		assert.True(t, w.Ask())
+		_, more := w.Tick(b.Order())
+		b.Tick(stepTime, flow.Plus(more))
+		return b.Order()
+	}
+	assert.Equal(t, Shedding, order(true, MaxCredit))
+	assert.Equal(t, NewestFirst, order(false, MaxCredit))
+	assert.Equal(t, NewestFirst, order(true, OneCall), "it is the node that they wait for")
+}
+
+func TestFailoverExcusesNoBacklogThatSwampsItsProcess(t *testing.T) {
+	crowd := crowdPerCore * runtime.GOMAXPROCS(0)
+	order := func(waiting int, heldBack bool) Order {
+		var b Backlog
+		b.NoteFailover()
+		for now := time.Duration(0); now <= steps*stepTime; now += stepTime {
+			b.Tick(now, Flow{Added: 10_000, Sent: 100, Waiting: waiting, HeldBack: heldBack})
+		}
+		return b.Order()
+	}
+	assert.Equal(t, Shedding, order(crowd+1, true))
+	assert.Equal(t, NewestFirst, order(crowd, true))
+	assert.Equal(t, NewestFirst, order(crowd+1, false), "the process keeps up")
+}

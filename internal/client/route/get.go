@@ -26,6 +26,9 @@ func (r *Router) Get(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Fo
 	w := r.newGet(key, at, timeoutOf(ctx), hint)
 	s.enqueue(w)
 	got := r.await(ctx, s, w)
+	if got.shed || got.left {
+		return wire.Found{}, errShed
+	}
 	if !got.answer.IsFound {
 		return r.getByMessage(ctx, key, at, hint, hopTo(s, hint), &got)
 	}

@@ -23,6 +23,8 @@ type reply struct {
 	sent   bool
 	silent bool
 	shed   bool
+	// left says that its caller gave up while it waited for credit.
+	left bool
 	// outdated says that the lease moved while the copy waited for credit.
 	outdated bool
 }
@@ -105,7 +107,7 @@ func (w *waiter) renew(weight, size int, stage admission.Stage) {
 func (w *waiter) leave(unanswered error) reply {
 	sent := w.claimed.Swap(true)
 	if !sent && w.short.Load() {
-		return reply{err: errShed}
+		return reply{err: errShed, left: true}
 	}
 	return reply{sent: sent, err: unanswered}
 }
