@@ -106,7 +106,8 @@ func (b *Backlog) Tick(now time.Duration, flow Flow) {
 }
 
 func (b *Backlog) step(latest Flow) {
-	excused := b.excused() && !(latest.HeldBack && latest.Waiting > crowdPerCore*runtime.GOMAXPROCS(0))
+	swamped := latest.HeldBack && latest.Waiting > crowdPerCore*runtime.GOMAXPROCS(0)
+	excused := b.excused() && !swamped
 	if b.order == Shedding {
 		if b.shedding++; b.shedding < sheddingSteps && (latest.growth() > latest.Sent/steadyShare || latest.Begun > smallBacklog) {
 			return
