@@ -32,9 +32,20 @@ cannot keep taking it from each other. During an upgrade the wait is as long as 
 
 **Test.** `TestImportsKeysServeWithinThreeSecondsOfItsNodesLoss` kills, cuts off and restarts the node.
 
+## A hot key's backlog waited for up to 4.5 s
+
+Found in [the study of failovers](failover.md), which blamed the turns themselves. But a backlog that is served oldest first, at the usual speed, waits no longer than the failover took.
+A test with six shapes at two thirds of a key's rate showed that locks now meet that, and that commits across ranges did not.
+
+**Cause.** Commits that had queued for two seconds counted as the node's load. Credit fell to a call a second for all its keys, the hot key stood idle for 0.7 s, and the clients then sent their newest calls first.
+
+**Fix.** The wait for a key is no longer counted, until the node has 1,024 commits unanswered. From there credit bounds the queues as before. The longest wait in 20 runs of all shapes was 2.5 s, on simulated time.
+The runs at 120,000 requests a second were not repeated.
+
+**Test.** `TestHotKeysBacklogWaitsNoLongerThanTheFailover`.
+
 ## Open
 
 Found by the review of `recovery`. No fix was tried for these.
 
 - A lost zone's 12,000 leases took up to 3.8 s to move on eight cores, since the elections take the CPU.
-- Transactions that queued for a hot key during a failover still take their turns one by one. See [failover](failover.md).

@@ -14,8 +14,8 @@ A commit that read early is never passed over, since it was judged at its lock a
 - With two anchors for the same keys, every decision gave way to an older commit at the back of a long queue, for up to 270 ms. A decision now gives way only to a commit that it could make conflict.
 - A commit that lined up at its anchor again did so until its coordinator's deadline, and not its caller's.
 
-**Result.** On real processes and a busy machine, one run of 15 s each: 800 callers made 309 successes a second and 16 made 470. Under own IDs, 600 made 230.
-In each run one second had under 40, probably while the clients began to shed.
+**Result.** On real processes and a busy machine, one run of 8 s each: 800 callers made about 180 successes a second, and 16 made 320. Under own IDs, 600 made 110 and 16 made 150. Under ten outcomes were unknown in each.
+With 1,600 callers and 3 s, [credit is cut](bug-078-over-three-seconds.md) and calls wait in the clients too: they made about 150, and 1,210 outcomes were unknown.
 
 **Cost.** A commit may now fail a little before its deadline. Clients of the last release send it again.
 
