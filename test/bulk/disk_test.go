@@ -1,9 +1,12 @@
 package bulk
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -70,4 +73,31 @@ func TestRestoreThatDoesNotFitIsRefused(t *testing.T) {
 	}
 	c.requireRecovery(err, prefix)
 	c.requireRows("rows/", bytes/rowBytes)
+}
+
+// fillDisk takes the last byte of a node's disk.
+func (c *cluster) fillDisk(i int) {
+	n := c.nodes[i]
+	store := n.Command[slices.Index(n.Command, "--store")+1]
+	ballast, err := os.OpenFile(fmt.Sprintf("/proc/%d/root%s/ballast", n.PID(), store), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	require.NoError(c.t, err)
+	defer ballast.Close()
+	for zeros := make([]byte, 1<<20); err == nil; {
+		_, err = ballast.Write(zeros)
+	}
+	require.ErrorIs(c.t, err, syscall.ENOSPC)
+}
+
+// P10
+func TestImportIsAbortedOnDisksWithoutAFreeByte(t *testing.T) {
+	c := startOnSmallDisks(t, 300, 300, 300)
+	held, err := c.ImportRows(c.ctx, randomRows("rows/", 10_000_000), waybill.ImportOptions{Hold: true})
+	require.NoError(t, err)
+	for i := range c.nodes {
+		c.fillDisk(i)
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
+	defer cancel()
+	require.NoError(t, c.AbortImport(ctx, held.Job))
+	c.requireRows("rows/", 0)
 }

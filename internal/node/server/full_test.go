@@ -6,9 +6,12 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
@@ -31,4 +34,29 @@ func TestDiskThatFillsAsAStoreIsMadeDoesNotStopTheNode(t *testing.T) {
 	})
 	require.True(t, refused.Load())
 	require.NoError(t, c.Node(0).Ready())
+}
+
+// smallDisk has 1 GiB, of which so many MiB are free.
+type smallDisk struct {
+	vfs.FS
+	free *atomic.Uint64
+}
+
+func (d smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	free := d.free.Load() << 20
+	return vfs.DiskUsage{TotalBytes: 1 << 30, UsedBytes: 1<<30 - free, AvailBytes: free}, nil
+}
+
+// Its last 5% is less than compactions must leave.
+func TestSmallDiskRefusesWritesWhileCompactionsStillHaveRoom(t *testing.T) {
+	t.Parallel()
+	var free atomic.Uint64
+	free.Store(200)
+	c := connect(t, servertest.Start(t, 1, func(cfg *server.Config) { cfg.FS = smallDisk{cfg.FS, &free} }))
+	c.put("v")
+	free.Store(190)
+	eventually(t, func(t *assert.CollectT) {
+		_, err := c.db.Put(c.ctx, []byte("other"), nil)
+		require.ErrorIs(t, err, waybill.ErrDiskFull)
+	})
 }

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
 const (
-	publishEvery    = time.Second
-	diskFullPercent = 95
+	publishEvery = time.Second
 	// fastestFill is the most bytes a second that a node is expected to write.
 	fastestFill = 2 << 30
 )
@@ -39,7 +39,7 @@ func (inc *incarnation) condition() *wire.Member {
 	// A file system that cannot say is never full. Blocks that are reserved for root do not count.
 	if disk, err := inc.cfg.FS.GetDiskUsage(inc.cfg.Dir); err == nil {
 		m.DiskUsedBytes, m.DiskTotalBytes = disk.UsedBytes, disk.UsedBytes+disk.AvailBytes
-		m.DiskFull = m.DiskTotalBytes > 0 && 100*m.DiskUsedBytes >= diskFullPercent*m.DiskTotalBytes
+		m.DiskFull = m.DiskTotalBytes > 0 && m.DiskUsedBytes >= diskspace.NewData.Of(m.DiskTotalBytes)
 	}
 	return m
 }
@@ -114,7 +114,7 @@ func (inc *incarnation) keepPublishing(ctx context.Context) {
 func (inc *incarnation) untilNextLook() time.Duration {
 	wait := publishEvery
 	for _, m := range inc.members.Everyone() {
-		if limit := m.DiskTotalBytes / 100 * diskFullPercent; m.DiskUsedBytes < limit && inc.members.Live(m.Store) {
+		if limit := diskspace.NewData.Of(m.DiskTotalBytes); m.DiskUsedBytes < limit && inc.members.Live(m.Store) {
 			wait = min(wait, time.Duration(min(limit-m.DiskUsedBytes, fastestFill))*time.Second/fastestFill)
 		}
 	}

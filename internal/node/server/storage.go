@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
@@ -44,7 +46,8 @@ func (s storage) close() error { return errors.Join(s.raft.Close(), s.engine.Clo
 func (n *Node) openHalves(paths datadir.Paths, id *wire.Identity, log *slog.Logger) (storage, error) {
 	limits, disk := n.cfg.Limits, diskspace.New(n.cfg.FS, n.cfg.Dir, wire.NodeOf(id.Store))
 	engine, err := mvcc.Open(mvcc.Options{
-		FS: disk.Reserving(lsm.CompactionWrites, diskspace.Compacted), Dir: paths.Engine, Logger: log,
+		FS:  disk.Reserving(map[vfs.DiskWriteCategory]diskspace.Limit{lsm.CompactionWrites: diskspace.Compacted, lsm.ReclaimWrites: diskspace.Reclaimed}),
+		Dir: paths.Engine, Disk: disk, Logger: log,
 		CacheBytes: limits.CacheBytes, MemTableBytes: limits.MemTableBytes, BulkBytes: limits.BulkBytes,
 	})
 	if err != nil {

@@ -47,7 +47,7 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 			Writes: float64(m.WritesPerS), Proposals: float64(m.ProposalsPerS), Slow: m.DiskSlow,
 		}
 		if m.DiskTotalBytes > 0 {
-			s.Room = max(float64(m.DiskTotalBytes)*float64(diskspace.NewData)/100-float64(m.DiskUsedBytes), 1)
+			s.Room = max(float64(diskspace.NewData.Of(m.DiskTotalBytes))-float64(m.DiskUsedBytes), 1)
 		}
 		switch since, known := k.silence.since[s.ID]; {
 		case order.GetKind() == wire.Order_REMOVED:

@@ -30,6 +30,7 @@ var errTooLarge = errors.New("a key, value or batch is too large to store")
 type Batch struct {
 	entries []byte
 	err     error
+	erases  bool
 	// owed is how long its writer has yet to be held back.
 	owed time.Duration
 }
@@ -44,7 +45,7 @@ func (b *Batch) Set(key []byte, ts uint64, value ...[]byte) {
 // Erase removes the entry with that key and timestamp, if there is one.
 func (b *Batch) Erase(key []byte, ts uint64) {
 	before := len(b.entries)
-	b.entries = entry.AppendErasure(b.entries, key, ts)
+	b.entries, b.erases = entry.AppendErasure(b.entries, key, ts), true
 	b.check(key, before)
 }
 
@@ -66,7 +67,7 @@ func (b *Batch) All() iter.Seq[entry.Entry] { return entry.All(b.entries) }
 
 // Reset empties the batch.
 func (b *Batch) Reset() {
-	if b.entries, b.err = b.entries[:0], nil; cap(b.entries) > keptBatchBytes {
+	if b.entries, b.err, b.erases = b.entries[:0], nil, false; cap(b.entries) > keptBatchBytes {
 		b.entries = nil
 	}
 }
@@ -93,7 +94,15 @@ func (db *DB) Commit(b *Batch) error {
 	if active.Add(b.entries); wasSmall && active.Bytes() >= db.idleBytes() {
 		db.wakeFlusher.send()
 	}
+	db.noteErasures(b)
 	return nil
+}
+
+// noteErasures follows the commit of a batch, so that the survey that it brings on sees it.
+func (db *DB) noteErasures(b *Batch) {
+	if b.erases {
+		db.erasing.Add(1)
+	}
 }
 
 // Note is Commit for a small and rare batch, whose writer must not wait even for a full disk.
@@ -119,6 +128,7 @@ func (db *DB) CommitApart(b *Batch) error {
 		}
 	}
 	db.freeze(own)
+	db.noteErasures(b)
 	db.wakeFlusher.send()
 	return nil
 }

@@ -18,8 +18,12 @@ const (
 	bytesPerSync = 1 << 20
 )
 
-// CompactionWrites is the category with which compactions create their tables. A disk may refuse them before others.
-const CompactionWrites vfs.DiskWriteCategory = "compaction"
+// These are the categories with which compactions create their tables. A disk may refuse them before others.
+const (
+	CompactionWrites vfs.DiskWriteCategory = "compaction"
+	// ReclaimWrites is for those that rewrite one table or slice only to free space.
+	ReclaimWrites vfs.DiskWriteCategory = "reclaim"
+)
 
 // Builder writes entries to new tables, which are no part of the tree until Replace takes them.
 type Builder struct {

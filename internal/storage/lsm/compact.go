@@ -3,14 +3,17 @@ package lsm
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
 var probeOvertaken = probe.New("compaction_overtaken_by_a_replacement")
@@ -22,6 +25,8 @@ type job struct {
 	merged        span.Span
 	// emptied is where the upper runs have nothing afterwards. Outside merged, they had nothing there before.
 	emptied span.Span
+	// sifts has it leave out what the runs above first cancel.
+	sifts bool
 }
 
 // compaction is jobs that do not touch each other's entries, and how many may run at once.
@@ -29,28 +34,64 @@ type compaction struct {
 	jobs    []job
 	workers int
 	urgent  bool
+	// frees says that it is done for the space, so that it may use the disk's last. It then writes about so many bytes.
+	frees  bool
+	writes int64
 }
 
 func (db *DB) keepCompacting() {
-	complain := rate.Sometimes{Interval: 5 * time.Second}
+	look := time.NewTicker(idleTime)
+	defer look.Stop()
+	db.spare.Keep()
 	for failures := 0; db.closing.Err() == nil; {
+		select {
+		case <-look.C:
+			db.spare.Keep()
+		default:
+		}
 		worked, err := db.compact(db.plan)
 		if errors.Is(err, ErrDamaged) {
 			_, _ = db.compact(db.planAboveDamage) // its failure is no news
 		}
-		switch {
-		case err != nil && db.closing.Err() == nil:
-			complain.Do(func() { db.opts.Logger.Error("a compaction failed, and will be tried again", "error", err) })
-			failures++
-			_ = afterFailure.Wait(db.closing, failures) // the loop looks at db.closing
-		case worked:
-			failures = 0
-			db.sweep() // the next may need the space
-		default:
-			select {
-			case <-db.wakeCompactor:
-			case <-db.closing.Done():
+		if err != nil {
+			db.complainOfCompaction(err)
+			if failures++; isFull(err) && db.makeRoom() {
+				failures = 1
 			}
+			_ = afterFailure.Wait(db.closing, failures) // the loop looks at db.closing
+			continue
+		}
+		if failures = 0; worked {
+			continue
+		}
+		if freed, more := db.reclaim(); freed || more {
+			continue
+		}
+		select {
+		case <-db.wakeCompactor:
+		case <-look.C:
+			db.spare.Keep()
+		case <-db.closing.Done():
+		}
+	}
+}
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+func (db *DB) complainOfCompaction(err error) {
+	if db.closing.Err() == nil {
+		db.complaints.Do(func() { db.opts.Logger.Error("a compaction failed, and will be tried again", "error", err) })
+	}
+}
+
+// makeRoom reports whether it has freed some of the space that a compaction lacked.
+func (db *DB) makeRoom() bool {
+	if worked, err := db.compact(func(t *tree) (compaction, error) { return db.shedWaste(t), nil }); worked && err == nil {
+		return true
+	}
+	for {
+		if freed, more := db.reclaim(); freed || !more || !db.opts.Disk.Full() || db.closing.Err() != nil {
+			return freed
 		}
 	}
 }
@@ -61,7 +102,7 @@ func (db *DB) Compact() error {
 		return err
 	}
 	_, err := db.compact(func(t *tree) (compaction, error) {
-		return compaction{[]job{{target: len(t.runs) - 1, merged: Everything, emptied: Everything}}, 1, true}, nil
+		return compaction{jobs: []job{{target: len(t.runs) - 1, merged: Everything, emptied: Everything}}, workers: 1, urgent: true}, nil
 	})
 	return err
 }
@@ -74,8 +115,12 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 	db.replaced = new([]span.Span)
 	v := db.Pin()
 	db.editing.Unlock()
+	giveBack := func() {}
 	defer func() {
-		v.Close()
+		if v.Close(); worked {
+			db.sweep() // the next may need the space
+		}
+		giveBack()
 		db.editing.Lock()
 		defer db.editing.Unlock()
 		db.replaced = nil
@@ -84,28 +129,31 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 	if err != nil || len(c.jobs) == 0 {
 		return false, err
 	}
+	category := CompactionWrites
+	if c.frees {
+		category, giveBack = ReclaimWrites, db.spare.Lend(false)
+		if !db.opts.Disk.FitsWithin(uint64(c.writes), diskspace.Reclaimed) {
+			return false, fmt.Errorf("freeing space takes %d bytes first: %w", c.writes, syscall.ENOSPC)
+		}
+	}
 	var jobs errgroup.Group
 	jobs.SetLimit(c.workers)
 	for _, j := range c.jobs {
 		jobs.Go(func() error {
-			return db.runJob(v.state.tree, j, func() bool { return c.urgent || db.backlog(db.state.Load().tree) >= urgentBacklog })
+			return db.runJob(v.state.tree, j, category, func() bool { return c.urgent || db.backlog(db.state.Load().tree) >= urgentBacklog })
 		})
 	}
 	// The jobs that did succeed free their inputs' space, which may be what the others lacked.
 	return true, cmp.Or(jobs.Wait(), db.save())
 }
 
-func (db *DB) runJob(t *tree, j job, hurried func() bool) error {
+func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, hurried func() bool) error {
 	runs := t.runs[j.first : j.target+1]
-	out := &Builder{db: db, tableBytes: db.tableBytes(&t.runs[j.target]), category: CompactionWrites}
+	out := &Builder{db: db, tableBytes: db.tableBytes(&t.runs[j.target]), category: category}
 	defer out.Discard()
 	result, moves := movable(runs, j.merged)
 	if !moves {
-		it := newIterator(nil, 0, nil, runs, j.merged, 0)
-		for _, over := range it.runs[:it.usedRuns] {
-			over.Once = true
-		}
-		if err := db.merge(out, it, t.runs[j.target+1:], hurried); err != nil {
+		if err := db.mergeJob(out, t, j, hurried); err != nil {
 			return err
 		}
 		result = out.take()
@@ -137,6 +185,19 @@ func (db *DB) runJob(t *tree, j job, hurried func() bool) error {
 		}
 	})
 	return nil
+}
+
+func (db *DB) mergeJob(out *Builder, t *tree, j job, hurried func() bool) (err error) {
+	var above *cover
+	if j.sifts {
+		above = coverOf(newIterator(nil, 0, nil, t.runs[:j.first], j.merged, 0))
+		defer func() { err = cmp.Or(err, above.Close()) }()
+	}
+	it := newIterator(nil, 0, nil, t.runs[j.first:j.target+1], j.merged, 0)
+	for _, over := range it.runs[:it.usedRuns] {
+		over.Once = true
+	}
+	return db.merge(out, it, above, t.runs[j.target+1:], hurried)
 }
 
 // movable returns the slices in a span if they can go to the last run as they are: they are all of one upper

@@ -11,13 +11,17 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 	"github.com/tallowmere/waybill/internal/storage/lsm/buffer"
 	"github.com/tallowmere/waybill/internal/storage/lsm/table"
 )
@@ -31,7 +35,7 @@ var ErrWouldWait = table.ErrWouldWait
 // Everything holds all keys.
 var Everything = span.Span{Start: []byte{}, End: []byte{0xff}}
 
-// Options configures a DB. All are needed.
+// Options configures a DB. All but Disk are needed.
 type Options struct {
 	FS vfs.FS
 	// Dir is created if missing. Nothing else may use its tables or manifest meanwhile.
@@ -42,9 +46,14 @@ type Options struct {
 	// buffer gives little data the shape of much.
 	BufferBytes int64
 	Logger      *slog.Logger
+	// Disk says when space is worth more than work, and has the room with which to free it.
+	Disk *diskspace.Disk
 }
 
 const maxBufferBytes = 512 << 20
+
+// spareName is the file that holds room for a flush.
+const spareName = "RESERVE"
 
 // OpenFiles returns the process's limit on open files, and how many of those may be tables: half at most.
 func OpenFiles() (limit, tables int) {
@@ -87,6 +96,11 @@ type DB struct {
 	resume     [levels][]byte
 	// lowered is how far the young runs have been merged into a level, while that is under way.
 	lowered []byte
+	// survey and complaints are the compactor's own. erasing counts the batches that have had erasures.
+	survey     survey
+	complaints rate.Sometimes
+	erasing    atomic.Uint64
+	spare      *diskspace.Spare
 
 	trouble trouble
 
@@ -115,12 +129,14 @@ func Open(o Options) (*DB, error) {
 		opts: o, cache: table.NewCache(o.CacheBytes, tables),
 		wakeFlusher: make(signal, 1), wakeCompactor: make(signal, 1), wakeSweep: make(signal, 1),
 	}
-	db.roomy.L = &db.mu
+	db.roomy.L, db.complaints.Interval = &db.mu, 5*time.Second
+	db.spare = o.Disk.Spare(db.path(spareName), uint64(o.BufferBytes))
 	t, err := db.recover()
 	if err != nil {
 		return nil, err
 	}
 	db.state.Store(&state{active: buffer.New(o.BufferBytes), tree: t})
+	db.survey = survey{ended: time.Now(), due: slices.ContainsFunc(t.runs, func(r run) bool { return r.erasures > 0 })}
 	db.closing, db.stop = context.WithCancel(context.Background())
 	db.workers.Go(db.keepFlushing)
 	db.workers.Go(db.keepCompacting)

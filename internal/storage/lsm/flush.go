@@ -57,6 +57,16 @@ func (db *DB) Replace(spans []span.Span, tables *Builder, b *Batch) error {
 	})
 }
 
+// flushSoon brings on a flush of the active buffer, unless one is under way.
+func (db *DB) flushSoon() {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	if len(db.state.Load().frozen) == 0 {
+		db.freeze(nil)
+		db.wakeFlusher.send()
+	}
+}
+
 func (db *DB) keepFlushing() {
 	complain := rate.Sometimes{Interval: 5 * time.Second}
 	var alarm <-chan time.Time
@@ -93,6 +103,7 @@ func (db *DB) flushRequested(idle, failedBefore bool) (err error) {
 	db.requests = nil
 	db.mu.Unlock()
 	db.trouble.progress()
+	giveBack := db.spare.Lend(failedBefore && isFull(*db.trouble.failure.Load()))
 	if failedBefore {
 		// While the disk stays full, each attempt must not leave another frozen buffer for reads to search.
 		err = db.flushFrozen(nil)
@@ -105,6 +116,7 @@ func (db *DB) flushRequested(idle, failedBefore bool) (err error) {
 		}
 		err = db.flushFrozen(requests)
 	}
+	giveBack()
 	db.flushEnded(err)
 	for _, request := range requests {
 		request.done <- err
@@ -134,7 +146,7 @@ func (db *DB) flushFrozen(requests []*flushRequest) error {
 	}
 	out := db.NewBuilder()
 	defer out.Discard()
-	if err := db.merge(out, newIterator(last, last.End(), frozen, nil, Everything, 0), v.state.runs, hurried); err != nil {
+	if err := db.merge(out, newIterator(last, last.End(), frozen, nil, Everything, 0), nil, v.state.runs, hurried); err != nil {
 		return err
 	}
 	db.edit(len(frozen), func(e *edit) {

@@ -11,14 +11,19 @@ import (
 var probeCopied = probe.New("compaction_copied_a_block")
 
 // merge writes all that an iterator has, but for erasures of what the runs below cannot hold. It closes the iterator.
-// It takes breaks for the sake of requests, unless it is hurried.
-func (db *DB) merge(out *Builder, it *Iterator, below []run, hurried func() bool) (err error) {
+// Unless above is nil, it leaves out what that cancels. It takes breaks for the sake of requests, unless it is hurried.
+func (db *DB) merge(out *Builder, it *Iterator, above *cover, below []run, hurried func() bool) (err error) {
 	const entriesPerBlock = 8 // copying one costs about as much as merging so many
 	breaks := pace.Breaks{Hurried: hurried}
-	keep := func(e entry.Entry) bool { return !e.Erasure() || mayHold(below, e) }
+	keep := func(e entry.Entry) bool {
+		return (!e.Erasure() || mayHold(below, e)) && (above == nil || !above.cancels(e.Key(), e.Timestamp()))
+	}
 	for ok := it.SeekGE(it.bounds.Start); ok && err == nil; ok = it.Next() {
 		var copied bool
-		if copied, err = copyBlock(out, it, keep); copied {
+		if above == nil {
+			copied, err = copyBlock(out, it, keep)
+		}
+		if copied {
 			if breaks.Did(entriesPerBlock) {
 				err = cmp.Or(err, db.closing.Err())
 			}

@@ -24,7 +24,8 @@ const (
 	// A compaction into a level has at most mostWorkers jobs, since its inputs take space until the last has ended.
 	mostWorkers = 4
 	// wasteRatio is how many times larger the tables' data is than the part of it that may be in no slice.
-	wasteRatio = 16
+	// shortWasteRatio is that on a disk that is short of room.
+	wasteRatio, shortWasteRatio = 16, 128
 )
 
 // tableBytes returns the size for a run's tables. It grows with the run, to keep their number down.
@@ -105,7 +106,9 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 	}
 	switch {
 	case urgency < 1:
-		c.jobs = db.tidy(t)
+		if c = db.shedWaste(t); len(c.jobs) == 0 {
+			c = compaction{jobs: db.joinSmall(t), workers: 1}
+		}
 	case from >= 0:
 		c.jobs, err = db.divide(t, young+from, young+from+1, &db.resume[from+1], c.workers)
 	case worthwhile:
@@ -200,23 +203,28 @@ func (t *tree) stretch(first, target int, key []byte) (end []byte) {
 	return end
 }
 
-// tidy returns jobs that rewrite slices where they are, if tables are mostly unused or too many.
-func (db *DB) tidy(t *tree) (jobs []job) {
-	waste := t.dataBytes
+// shedWaste rewrites the emptiest table's slices where they are, if too much of the tables is unused.
+func (db *DB) shedWaste(t *tree) compaction {
+	c, waste := compaction{workers: 1, frees: true}, t.dataBytes
 	for i := range t.runs {
 		waste -= t.runs[i].bytes
 	}
-	if waste >= max(t.dataBytes/wasteRatio, db.idleBytes()) {
-		emptiest := t.emptiestFile()
-		for i, r := range t.runs {
-			for _, s := range r.slices {
-				if s.file == emptiest {
-					jobs = append(jobs, job{first: i, target: i, merged: s.Span})
-				}
+	if waste < max(t.dataBytes/shortWasteRatio, db.idleBytes()) || waste < t.dataBytes/wasteRatio && !db.opts.Disk.Full() {
+		return c
+	}
+	emptiest := t.emptiestFile()
+	for i, r := range t.runs {
+		for _, s := range r.slices {
+			if s.file == emptiest {
+				c.jobs, c.writes = append(c.jobs, job{first: i, target: i, merged: s.Span}), c.writes+s.bytes
 			}
 		}
-		return jobs
 	}
+	return c
+}
+
+// joinSmall returns a job that rewrites slices where they are, if they are too many.
+func (db *DB) joinSmall(t *tree) []job {
 	for i := range t.runs {
 		if r := &t.runs[i]; len(r.slices) > db.manySlices() {
 			if small := smallNeighbours(r.slices, db.tableBytes(r)); !small.Empty() {

@@ -38,6 +38,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 	"github.com/tallowmere/waybill/internal/storage/lsm"
 	"github.com/tallowmere/waybill/internal/storage/lsm/table"
 	"github.com/tallowmere/waybill/internal/storage/storev2"
@@ -59,6 +60,8 @@ type Options struct {
 	// staged in tables. It is also the size of a snapshot's frames. The default is 256 KiB.
 	BulkBytes int
 	Logger    *slog.Logger
+	// Disk is the tree's, and may be nil.
+	Disk *diskspace.Disk
 }
 
 func (o Options) withDefaults() Options {
@@ -73,7 +76,10 @@ func (o Options) withDefaults() Options {
 const newestShare = 2
 
 func (o Options) tree() lsm.Options {
-	return lsm.Options{FS: o.FS, Dir: o.Dir, CacheBytes: o.CacheBytes - o.CacheBytes/newestShare, BufferBytes: o.MemTableBytes, Logger: o.Logger}
+	return lsm.Options{
+		FS: o.FS, Dir: o.Dir, Disk: o.Disk, Logger: o.Logger,
+		CacheBytes: o.CacheBytes - o.CacheBytes/newestShare, BufferBytes: o.MemTableBytes,
+	}
 }
 
 // Engine is one store's data.

@@ -12,17 +12,19 @@ import (
 	"github.com/tallowmere/waybill/api"
 )
 
-// Limit is how full, in percent, a reservation may leave the disk.
-type Limit uint64
+// Limit is how full a reservation may leave the disk.
+type Limit int
 
 const (
 	// NewData is the limit for whatever can still be refused.
-	NewData Limit = 95
+	NewData Limit = iota
 	// Replicated is that for what a range has accepted already. Its replicas must take it to get to the
 	// deletes and aborts that come after it. The rest is left for flushes and the log.
-	Replicated Limit = 99
+	Replicated
 	// Compacted is that for compactions, which may be what frees space.
-	Compacted Limit = 100
+	Compacted
+	// Reclaimed is that for small rewrites that are sure to.
+	Reclaimed
 )
 
 // leastSlack is what new data leaves of a small disk, unless that is over a third of it. The log's next segment and
@@ -31,6 +33,23 @@ const leastSlack = 192 << 20
 
 // logSlack is what compactions leave for the log, unless that is over a sixteenth of the disk.
 const logSlack = 64 << 20
+
+// lastSlack is what even they leave that are sure to free space, unless that is over a 512th of the disk.
+const lastSlack = 8 << 20
+
+// Of returns how many of a disk's bytes may be used.
+func (l Limit) Of(total uint64) uint64 {
+	switch l {
+	case NewData:
+		return min(total*95/100, total-min(leastSlack, total/3))
+	case Replicated:
+		return total * 99 / 100
+	case Compacted:
+		return total - min(logSlack, total/16)
+	default:
+		return total - min(lastSlack, total/512)
+	}
+}
 
 // Disk is one node's reservations. It is safe for concurrent use. A nil Disk always has room.
 type Disk struct {
@@ -88,7 +107,10 @@ func (d *Disk) release(bytes uint64) {
 func (d *Disk) Full() bool { return d != nil && d.room(NewData) == 0 }
 
 // Fits reports whether the disk has room for that much new data.
-func (d *Disk) Fits(bytes uint64) bool { return d == nil || d.room(NewData) > bytes }
+func (d *Disk) Fits(bytes uint64) bool { return d.FitsWithin(bytes, NewData) }
+
+// FitsWithin is Fits for any limit.
+func (d *Disk) FitsWithin(bytes uint64, limit Limit) bool { return d == nil || d.room(limit) > bytes }
 
 // room is unbounded if the file system cannot say. Blocks that are kept for root do not count.
 func (d *Disk) room(limit Limit) uint64 {
@@ -97,13 +119,6 @@ func (d *Disk) room(limit Limit) uint64 {
 	if err != nil || total == 0 {
 		return math.MaxUint64
 	}
-	most := total * uint64(limit) / 100
-	switch limit {
-	case NewData:
-		most = min(most, total-min(leastSlack, total/3))
-	case Compacted:
-		most -= min(logSlack, total/16)
-	default:
-	}
+	most := limit.Of(total)
 	return most - min(usage.UsedBytes, most)
 }

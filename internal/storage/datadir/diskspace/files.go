@@ -11,30 +11,31 @@ import (
 // stepBytes is how much a file reserves at a time.
 const stepBytes = 1 << 20
 
-// Reserving returns the disk's file system, on which the files of a category reserve space as they grow. It is for
+// Reserving returns the disk's file system, on which the files of some categories reserve space as they grow. It is for
 // writers that cannot tell how much they will need, and lose nothing by failing halfway.
-func (d *Disk) Reserving(category vfs.DiskWriteCategory, limit Limit) vfs.FS {
-	return reservingFS{d.fs, d, category, limit}
+func (d *Disk) Reserving(limits map[vfs.DiskWriteCategory]Limit) vfs.FS {
+	return reservingFS{d.fs, d, limits}
 }
 
 type reservingFS struct {
 	vfs.FS
-	disk     *Disk
-	category vfs.DiskWriteCategory
-	limit    Limit
+	disk   *Disk
+	limits map[vfs.DiskWriteCategory]Limit
 }
 
 func (fs reservingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err != nil || category != fs.category {
+	limit, limited := fs.limits[category]
+	if err != nil || !limited {
 		return file, err
 	}
-	return &reservingFile{File: file, fs: fs, release: func() {}}, nil
+	return &reservingFile{File: file, disk: fs.disk, limit: limit, release: func() {}}, nil
 }
 
 type reservingFile struct {
 	vfs.File
-	fs      reservingFS
+	disk    *Disk
+	limit   Limit
 	left    int
 	release func()
 }
@@ -55,7 +56,7 @@ func (f *reservingFile) reserve(bytes int) error {
 	f.left, f.release = 0, func() {}
 	now, cancel := context.WithCancel(context.Background())
 	cancel()
-	release, err := f.fs.disk.Reserve(now, uint64(bytes), f.fs.limit)
+	release, err := f.disk.Reserve(now, uint64(bytes), f.limit)
 	if err != nil {
 		return fmt.Errorf("the rest of the disk is reserved: %w", syscall.ENOSPC)
 	}

@@ -23,7 +23,7 @@ func (fs oneFile) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func TestGrowingFileSparesTheLogAndWhatOthersHaveReserved(t *testing.T) {
 	d := New(oneFile{vfs.NewMem()}, "", 7)
 	fitting := func(category vfs.DiskWriteCategory, reserved uint64) (mib int) {
-		file, err := d.Reserving("compaction", Compacted).Create("file", category)
+		file, err := d.Reserving(map[vfs.DiskWriteCategory]Limit{"compaction": Compacted}).Create("file", category)
 		require.NoError(t, err)
 		defer file.Close()
 		release, err := d.Reserve(t.Context(), reserved, Replicated)
