@@ -207,3 +207,18 @@ failed once on a busy machine, and hangs if the mender runs every 20 ms. No asse
 | Two tests that forge votes keep the mender away (3578ae8) | As strict. Both are older than the mender, and their steps and assertions are unchanged. All that it could do there is to end the import before the step that is under test. With a mender every 20 ms the backup's test timed out, and the import's passed three times of three, so for that one the change is only a precaution |
 | A simulated crowd pauses for 1 ms after a failed call (109b479) | As strict. The pause counts toward the longest call and adds no success, so both of the crowd's measures can only get worse. A caller that is shed comes back at most 1,000 times a second, where it would have stopped the clock |
 | `TestRecoveredRangeLearnsWhatBecameOfAnImport` has no mender until the recovery (43ea211) | Right, and needed. Its case "promised" could fail whenever a round fell between the forged steps and the commit: with a mender every 20 ms, that cancelled the import in four runs of four. The mender that is under test, after the recovery, runs as before |
+
+## The last fixes
+
+A model that wrote none of these changes read them from their diffs. It ran only the one that it restored.
+
+| Change | Verdict |
+|---|---|
+| `TestLossOfSomeRangesDisksIsTold` lost its mark (1b2ff12) | Stricter for answers: it resumes from a position that a feed really gave, requires the job's error, looks again after a restart, and requires that honest positions work. Looser in time, a minute for 5 s. The 5 s only made an expected failure quick, and no promise bounds it, so that stays |
+| `TestFeedIsToldThatAllDisksWerePutBack` shares its helper; `Deal` has a new argument; two tests of `recover` (1b2ff12, d5c07d9, 22fd897) | As strict or stricter: no assertion was lost |
+| `TestDealGivesFewerRangesToAStoreThatHoldsMuch` goes by free room, not by bytes held (d5c07d9) | Right. The old test gave no disk a size, and bytes alone do not tell what fits. The cramped store may get 5 replicas, where it could get 22. **Narrower** in one way: a store that holds much and has ample room now gets an even share |
+| A copy's node is added after the restart; a store that a move left behind must exit (9bcb9c6) | As strict, and stricter: the second allowed two outcomes |
+| `TestDamagedNodeHealsOnADiskThatIsHalfFull` lost its mark (9bcb9c6) | Stricter for answers: the old store must be gone, and the rows whole. Looser in time, a minute for 15 s, which stays for the same reason as above |
+| `TestOriginalStopsOnceItsCopyHasTakenOver` lost its mark; the simulator lets an outdone process exit (9bcb9c6) | Stricter: 10 s for 30, and a healthy cluster afterwards. Any exit of such a process is excused, but both tests that mark one require its reason |
+| `TestCopyFromBeforeTheClusterGrewServesNothingOld` lost its mark (9bcb9c6) | Stricter with 21 copies for one, but **looser, and restored**: it asked after 5 s, not 10, so a node that gave up waiting in between would have passed |
+| The test of callers with deadlines across ranges lost its mark (481ed9b) | Stricter: six shapes for one, and two thirds of the rate for half. The few callers are 12, not 16, but pause half as long |

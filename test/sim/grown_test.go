@@ -45,7 +45,7 @@ func (s stage) requireNoRead(copied *crashfs.FS) {
 	first.crash()
 	first.disk, first.mayRejoin = copied, true
 	first.start(0)
-	time.Sleep(5 * time.Second)
+	time.Sleep(10 * time.Second)
 	row, err := first.process.node.KV().Get(s.within(5*time.Second), keys.User([]byte("k")), 0)
 	require.Error(s.t, err, "it read %q", row.GetValue())
 }
