@@ -35,7 +35,7 @@ func (all roster) keeps(r *wire.Route, damaged wire.StoreID) string {
 	switch {
 	case r.Holder == 0 || r.Holder == damaged || all[r.Holder].GetDiskFault() != "":
 		return "is not served by a sound node"
-	case !r.Range.Settled():
+	case r.Range.Joint():
 		return "is changing its replicas"
 	case len(others) < 2:
 		return "has too few other replicas"
