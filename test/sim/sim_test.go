@@ -28,7 +28,7 @@ import (
 
 var (
 	oneSeed = flag.Uint64("seed", 0, "run this seed alone, in this process")
-	seeds   = flag.String("seeds", "1-16", "the first and last seed to run, each in a process of its own")
+	seeds   = flag.String("seeds", "1-16,1000001-1000008", "the first and last seeds to run, each in a process of its own")
 	repeat  = flag.Int("repeat", 1, "how often to run each seed")
 	workers = flag.Int("workers", runtime.GOMAXPROCS(0), "how many seeds to run at once")
 	keep    = flag.String("keep", "", "a directory for the whole output of each seed that fails")
@@ -44,13 +44,19 @@ func TestSeeds(t *testing.T) {
 		runHere(t, *oneSeed)
 		return
 	}
-	var first, last uint64
-	_, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last)
-	require.True(t, err == nil && 0 < first && first <= last, "-seeds takes FIRST-LAST, counted from 1")
+	var chosen []uint64
+	for stretch := range strings.SplitSeq(*seeds, ",") {
+		var first, last uint64
+		_, err := fmt.Sscanf(stretch, "%d-%d", &first, &last)
+		require.True(t, err == nil && 0 < first && first <= last, "-seeds takes FIRST-LAST, counted from 1, or several of those with commas")
+		for seed := first; seed <= last; seed++ {
+			chosen = append(chosen, seed)
+		}
+	}
 	total := tally{hits: map[string]uint64{}, runsWith: map[string]int{}}
 	var group errgroup.Group
 	group.SetLimit(*workers)
-	for seed := first; seed <= last; seed++ {
+	for _, seed := range chosen {
 		for run := range *repeat {
 			group.Go(func() error { return runApart(t, seed, run, &total) })
 		}
