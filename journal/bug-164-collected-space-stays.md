@@ -17,6 +17,9 @@ No format changes.
 **Not taken.** Erasures could carry the size of what they cancel. That needs a new format, knows nothing of compression, and would not help a store that is stuck already.
 Sampling erasures in place of bytes misses a few large ones among many small.
 
+**On the way.** The first fix doubled the flushes and compactions of a small store whose writes were soon collected. A busy store with room now leaves its buffer and its new tables alone.
+In `TestSteadyCollectionAddsLittleWork`, compactions write 14.6 MB with no surveys, wrote 31.4 with the first fix, and write 15.9 now. `TestSpaceComesBackWhileWritesGoOn` guards the other side.
+
 **Cost.** A survey reads 8 to 32 blocks of each slice that has newer keys above it, and looks each entry up. With room it rests a quarter of a second for each such slice, and a rewrite
 frees about as much as it writes, or more. On a full disk it reads 16 times as much, rests 10 s, and may write 31 times what it frees. Its effect on throughput was not measured.
 A disk under 3.75 GiB refuses writes sooner: one of 1 GiB from 81%.

@@ -3,6 +3,7 @@ package lsm
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -82,7 +83,8 @@ func (b *Builder) Finish() error {
 	if err == nil {
 		err = b.file.SyncData()
 	}
-	b.w, b.made = nil, append(b.made, slice{keys, b.db.newFile(b.number, info), info.DataBytes})
+	f := b.db.newFile(b.number, info)
+	f.made, b.w, b.made = time.Now(), nil, append(b.made, slice{keys, f, info.DataBytes})
 	return errors.Join(err, b.file.Close())
 }
 

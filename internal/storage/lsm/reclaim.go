@@ -26,6 +26,8 @@ const (
 	deadSamples = 16
 	// While the disk has room, a survey is followed by restPerSlice for each slice that it tried.
 	restPerSlice = 250 * time.Millisecond
+	// A tree that is being written to leaves its tables to other compactions for so long, while the disk has room.
+	youth = 10 * time.Minute
 	// Other compactions get their turn after so many slices.
 	slicesPerStep = 32
 )
@@ -113,7 +115,7 @@ func (db *DB) planReclaim(t *tree) (compaction, error) {
 }
 
 // worthFreeing returns how much of a slice the runs above cancel, or zero if that is too little to rewrite it for.
-// If it is enough with the buffers, it has them flushed.
+// If it is enough with the buffers, it sees to a flush and another survey.
 func (db *DB) worthFreeing(one *slice, above []run) (int64, error) {
 	s, v := &db.survey, db.Pin()
 	defer v.Close()
@@ -121,7 +123,12 @@ func (db *DB) worthFreeing(one *slice, above []run) (int64, error) {
 	if s.short {
 		ratio, least = shortDeadRatio, int64(db.BlockBytes())
 	}
+	// Such a buffer is flushed anyway, once it is full or idle.
+	busy := !s.short && v.state.active.Bytes() >= db.idleBytes()
 	if one.bytes < least {
+		return 0, nil
+	} else if busy && time.Since(one.file.made) < youth {
+		s.due = true
 		return 0, nil
 	}
 	if found, err := newIterator(v.state.active, v.end, v.state.frozen, above, one.Span, 0).any(); !found || err != nil {
@@ -133,9 +140,11 @@ func (db *DB) worthFreeing(one *slice, above []run) (int64, error) {
 	if enough(byRuns) {
 		return byRuns, err
 	}
-	if enough(byAll) && !s.flushed {
-		s.flushed, s.due = true, true
-		db.flushSoon()
+	if enough(byAll) {
+		if s.due = true; !s.flushed && !busy {
+			s.flushed = true
+			db.flushSoon()
+		}
 	}
 	return 0, err
 }

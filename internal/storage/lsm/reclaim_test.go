@@ -222,3 +222,37 @@ func TestSpansAreRemovedOnADiskWithoutAFreeByte(t *testing.T) {
 		require.Less(c.t, onDisk(c.t, c.disk), int64(100<<10))
 	})
 }
+
+// Each write is collected a little later, so most of the tree is always about to be garbage.
+func TestSteadyCollectionAddsLittleWork(t *testing.T) {
+	const bufferBytes, valueBytes, writes, kept = 256 << 10, 3000, 5000, 300
+	inBubble(t, bufferBytes, nil, func(t *testing.T, db *DB, _ vfs.FS) {
+		noise, value := rand.NewChaCha8([32]byte{}), make([]byte, valueBytes)
+		key := func(i int) []byte { return numbered(i * 7919 % 10_007) }
+		for i := range writes {
+			var b Batch
+			_, _ = noise.Read(value)
+			if b.Set(key(i), 1, value); i >= kept {
+				b.Erase(key(i-kept), 1)
+			}
+			require.NoError(t, db.Commit(&b))
+			time.Sleep(time.Second / 3)
+		}
+		m := db.Metrics()
+		require.Less(t, m.Flushes, int64(writes*valueBytes/bufferBytes*5/4))
+		require.Less(t, m.CompactedBytes, int64(writes*valueBytes*5/4))
+	})
+}
+
+func TestSpaceComesBackWhileWritesGoOn(t *testing.T) {
+	onSharedDisk(t, 100, func(c *crowded) {
+		c.erase(0, 99)
+		for range 15 * 60 {
+			var b Batch
+			b.Set(numbered(1), 1, make([]byte, 8<<10))
+			require.NoError(c.t, c.Commit(&b))
+			time.Sleep(time.Second)
+		}
+		require.Less(c.t, onDisk(c.t, c.disk), int64(3<<20))
+	})
+}

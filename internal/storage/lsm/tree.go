@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
@@ -68,6 +69,8 @@ func (s slice) erasures() int64 {
 type file struct {
 	table.Table
 	number uint64
+	// made is zero for a table that was ingested, or found by Open.
+	made   time.Time
 	slices int
 	// It is in the trees whose generations are in [added, dropped).
 	added, dropped uint64
