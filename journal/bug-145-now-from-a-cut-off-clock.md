@@ -4,8 +4,8 @@
 
 **Cause.** `now` falls back on waiting out one node's clock. That only asked whether most peers disagree, and a node that hears none has nobody against it.
 
-**Fix.** The clock must be confirmed: no more than 250 ms beyond the agreed time (T3), which a node has only once others have bridged its downtime. Otherwise the node answers `unavailable`, and the caller asks another.
+**Fix.** The clock must be confirmed: no more than 250 ms beyond where a majority of all the clocks has got (T3). The first fix went by the agreed time, and a second tester showed that a pair which is cut off together comes to agree on its own. Otherwise the node answers `unavailable`, and the caller asks another.
 
-**Test.** `TestCutOffNodeGivesNoTimeFromAWrongClock`.
+**Test.** `TestCutOffNodeGivesNoTimeFromAWrongClock`, `TestCutOffPairGivesNoTimeFromWrongClocks`.
 
-**Cost.** A node that starts while cut off gives no `now`, even if its clock is right.
+**Cost.** Nodes that have heard no majority since their starts give `now` only while all ranges answer, even if their clocks are right.

@@ -6,6 +6,8 @@
 
 **Fix.** The exception is gone. Downtime is a leap like any other: a majority of all clocks bridges it at once, and fewer once it has lasted as long as it is large. Peers that were given up do not count. `status` names a node that waits.
 
-**Test.** `TestThreeClocksAheadOfSevenThatStartFirstLeaveNothingBehind`, `TestNodesThatRestartBesideAnAbsentMajorityWaitForAsLongAsTheyWereDown`.
+A second tester found that this made a node wait after a clean restart beside a lost zone, with no command to end that, although its one peer had run throughout. A store now takes the word of a peer whose clock a majority has confirmed (a new field of the request for support).
 
-**Cost.** A node that restarts while half of its peers are away waits for them, or for as long as it was down. Before, its ranges that had a majority served after 1.8 s.
+**Test.** `TestThreeClocksAheadOfSevenThatStartFirstLeaveNothingBehind`, `TestNodesThatRestartBesideAnAbsentMajorityWaitForAsLongAsTheyWereDown`, `TestNodeThatRestartsBesideAnAbsentMajorityTakesTheTimeFromOneThatStayedUp`.
+
+**Cost.** Nodes that all restart while half of their peers are away wait for those, or for as long as they were down. Before, their ranges that had a majority served after 1.8 s.

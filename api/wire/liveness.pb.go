@@ -119,9 +119,11 @@ type SupportRequest struct {
 	// The nanoseconds that the requester's last write took.
 	WriteTime int64 `protobuf:"varint,9,opt,name=write_time,json=writeTime,proto3" json:"write_time,omitempty"`
 	// The requester knows RangeMessage.doubtful.
-	WeighsDoubt   bool `protobuf:"varint,10,opt,name=weighs_doubt,json=weighsDoubt,proto3" json:"weighs_doubt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WeighsDoubt bool `protobuf:"varint,10,opt,name=weighs_doubt,json=weighsDoubt,proto3" json:"weighs_doubt,omitempty"`
+	// A majority of clocks has confirmed the requester's, as far as the monotonic clock has run since (T3).
+	ClockConfirmed bool `protobuf:"varint,11,opt,name=clock_confirmed,json=clockConfirmed,proto3" json:"clock_confirmed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SupportRequest) Reset() {
@@ -206,6 +208,13 @@ func (x *SupportRequest) GetWriteTime() int64 {
 func (x *SupportRequest) GetWeighsDoubt() bool {
 	if x != nil {
 		return x.WeighsDoubt
+	}
+	return false
+}
+
+func (x *SupportRequest) GetClockConfirmed() bool {
+	if x != nil {
+		return x.ClockConfirmed
 	}
 	return false
 }
@@ -590,7 +599,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
 	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\x12-\n" +
-	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\x85\x02\n" +
+	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xae\x02\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
@@ -601,7 +610,8 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\n" +
 	"write_time\x18\t \x01(\x03R\twriteTime\x12!\n" +
 	"\fweighs_doubt\x18\n" +
-	" \x01(\bR\vweighsDoubtJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xbb\x01\n" +
+	" \x01(\bR\vweighsDoubt\x12'\n" +
+	"\x0fclock_confirmed\x18\v \x01(\bR\x0eclockConfirmedJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xbb\x01\n" +
 	"\rSupportAnswer\x12\x1c\n" +
 	"\trequester\x18\x01 \x01(\x06R\trequester\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x14\n" +

@@ -83,3 +83,40 @@ func TestNodesThatRestartBesideAnAbsentMajorityWaitForAsLongAsTheyWereDown(t *te
 		require.NoError(t, err)
 	})
 }
+
+// The other node has run throughout, and so knows how late it is.
+func TestNodeThatRestartsBesideAnAbsentMajorityTakesTheTimeFromOneThatStayedUp(t *testing.T) {
+	onStage(t, 5, func(s stage) {
+		s.spreadRanges()
+		staying := s.rangeOf("k").Replicas[:2]
+		for i, m := range s.machines {
+			if !slices.Contains(staying, i+1) {
+				m.crash()
+			}
+		}
+		time.Sleep(10 * time.Second)
+		m := s.node(staying[0])
+		s.terminate(m)
+		time.Sleep(2 * time.Minute)
+		m.start(0)
+		time.Sleep(5 * time.Second)
+		_, err := m.process.node.KV().Put(s.within(10*time.Second), keys.User([]byte("k")), nil)
+		require.NoError(t, err)
+	})
+}
+
+// They follow each other's leap once it has lasted, so that their ranges serve. That does not make it the cluster's time.
+func TestCutOffPairGivesNoTimeFromWrongClocks(t *testing.T) {
+	onStage(t, 5, func(s stage) {
+		s.spreadRanges()
+		pair := []int{1, 2}
+		defer s.cutOffTogether(pair)()
+		time.Sleep(3 * time.Second)
+		for _, n := range pair {
+			s.node(n).skew.Store(int64(25 * time.Second))
+		}
+		time.Sleep(time.Minute)
+		now, err := s.node(1).process.node.KV().Router().Now(s.within(5 * time.Second))
+		require.Error(t, err, "it says that it is %s", hlc.Format(now))
+	})
+}

@@ -96,7 +96,7 @@ func (c *Clock) Await(ctx context.Context, t Timestamp) error {
 // whose clock is within MaxOffset of this one. It takes that long or, if the clocks have been set back, until they are where they were.
 func (c *Clock) Settled(ctx context.Context) (Timestamp, error) {
 	t := max(c.Now(), Add(c.highestWall(), MaxOffset))
-	if !c.Confirmed() {
+	if !c.confirmed() {
 		return 0, api.Errorf(api.Code_UNAVAILABLE, "most other nodes have not confirmed this node's clock")
 	}
 	return t, c.Await(ctx, t)

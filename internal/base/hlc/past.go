@@ -19,6 +19,8 @@ const (
 type Agreement struct {
 	// Limit is the highest timestamp that may be observed.
 	Time, Limit Timestamp
+	// Confirmed is how far a majority of all the clocks has got, or zero. Time may also rest on fewer.
+	Confirmed Timestamp
 	// Peak is a time that other clocks have been set back from, or zero.
 	Peak Timestamp
 	// Stale says that Time leaves out how long the node was down.
@@ -35,7 +37,9 @@ type past struct {
 	mu sync.Mutex
 	// wall is the wall clock's last offset, and peak the highest time that the clocks may have been set back from.
 	wall int64
-	peak Timestamp
+	// confirmed is the offset of the confirmed time.
+	confirmed int64
+	peak      Timestamp
 	// lows rise in offset and in time. Each is the lowest since the end of the one before.
 	lows []low
 }
@@ -54,6 +58,7 @@ func (c *Clock) Agree(a Agreement) {
 	now, wall := c.noteStepBack()
 	p.agreed.Store(int64(a.Time) - int64(now))
 	p.fresh.Store(!a.Stale)
+	p.confirmed = int64(a.Confirmed) - int64(now)
 	if len(p.lows) == 0 {
 		p.peak = a.Limit // of the node's last run
 	} else if a.Time > Add(wall, MaxOffset) {
@@ -102,12 +107,17 @@ func (c *Clock) Trusted() Timestamp {
 	return now
 }
 
-// Confirmed reports whether other clocks have agreed that it is as late as this one says.
-func (c *Clock) Confirmed() bool {
+// Agreed reports whether the node goes by a time as late as this clock says.
+func (c *Clock) Agreed() bool {
+	return c.past.fresh.Load() && c.Wall() <= Add(c.agreed(), MaxOffset)
+}
+
+// confirmed reports whether a majority of the clocks has got as far as this one.
+func (c *Clock) confirmed() bool {
 	p := &c.past
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.lows) == 0 || p.fresh.Load() && c.Wall() <= Add(c.agreed(), MaxOffset)
+	return len(p.lows) == 0 || int64(c.Wall()) <= p.confirmed+int64(time.Since(p.began)+MaxOffset)
 }
 
 func (c *Clock) agreed() Timestamp {

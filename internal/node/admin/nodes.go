@@ -51,7 +51,7 @@ func (s *Service) DescribeNode(context.Context, *api.DescribeNodeRequest) (*api.
 	node.GivingUp = s.givingUp.Load()
 	awaited, needed := s.cfg.Absent()
 	node.AwaitedNodes, node.NeededNodes = nodesOf(awaited), nodesOf(needed)
-	node.ClockUnconfirmed = !s.router.Node().Clock.Confirmed()
+	node.ClockUnconfirmed = !s.router.Node().Clock.Agreed()
 	s.cfg.Describe(node)
 	return node, nil
 }

@@ -20,7 +20,7 @@ func (f findings) judgeClocks(r report) {
 			continue
 		}
 		if n.ClockUnconfirmed && len(n.UnheardNodes) > 0 {
-			r.problem("Node %d's clock is not confirmed, since half of its peers are away. It serves once they are back or given up, "+
+			r.problem("Node %d's clock is not confirmed, since half of its peers are away. It serves once they are back or abandoned, "+
 				"or once it has waited for as long as it was down, or as its clock has jumped.", n.Id)
 		}
 		promised = max(promised, n.WaitsForTime)

@@ -30,6 +30,8 @@ type bound struct {
 	agreedAt time.Duration
 	// bridged says that other clocks have carried agreed over the time for which the store was down.
 	bridged bool
+	// confirmed is the last ceiling that a majority of all the clocks allowed, less the monotonic time of that, or zero.
+	confirmed hlc.Timestamp
 	// peak is a ceiling in the future that half of the peers which are heard have granted, or zero.
 	peak hlc.Timestamp
 	// ofAll follows the majority of all the clocks, and ofHeard that of those which are heard.
@@ -54,8 +56,19 @@ func (l *leap) lasted(shown bool, now time.Duration) time.Duration {
 // at returns the agreed ceiling, carried forward.
 func (b *bound) at(mono time.Duration) hlc.Timestamp { return hlc.Add(b.agreed, mono-b.agreedAt) }
 
+// confirmedAt returns the confirmed ceiling, carried forward, or zero.
+func (b *bound) confirmedAt(mono time.Duration) hlc.Timestamp {
+	if b.confirmed == 0 {
+		return 0
+	}
+	return hlc.Add(b.confirmed, mono)
+}
+
 func (b *bound) agreement(mono time.Duration) hlc.Agreement {
-	return hlc.Agreement{Time: hlc.Add(b.at(mono), -Period), Limit: b.at(mono), Peak: b.peak, Stale: !b.bridged}
+	return hlc.Agreement{
+		Time: hlc.Add(b.at(mono), -Period), Limit: b.at(mono), Peak: b.peak, Stale: !b.bridged,
+		Confirmed: hlc.Add(b.confirmedAt(mono), -Period),
+	}
 }
 
 // readings returns, in order, the ceilings that this store's clock and those of the peers that it hears allow now. It
@@ -73,6 +86,16 @@ func (m *machine) readings(now instant) (heard []hlc.Timestamp, all int) {
 	return heard, all + len(heard)
 }
 
+// confirmedByPeer returns the ceiling that the clock of some peer allows now, if a majority has confirmed that clock.
+func (m *machine) confirmedByPeer(now instant) hlc.Timestamp {
+	for _, p := range m.peers {
+		if s := &p.session; s.open && now.mono-s.receivedAt < Period && s.request.ClockConfirmed {
+			return hlc.Add(s.request.Ceiling, now.mono-s.receivedAt)
+		}
+	}
+	return 0
+}
+
 // agreedCeiling returns the highest ceiling that both this store's clock and the others allow now.
 //
 // Ranges must serve while half of a store's peers are away. The rest are then believed once their leap has lasted as
@@ -86,13 +109,17 @@ func (m *machine) agreedCeiling(now instant) hlc.Timestamp {
 	var ofAll, ofHeard hlc.Timestamp
 	if credible && len(heard) > all/2 {
 		ofAll, agreed = heard[len(heard)-1-all/2], min(agreed, heard[all/2])
+	} else if b.confirmed == 0 {
+		ofAll = m.confirmedByPeer(now)
 	}
 	if credible && m.settled {
 		ofHeard = heard[(len(heard)-1)/2]
 	}
 	beyond := func(t hlc.Timestamp) time.Duration { return time.Duration(t) - time.Duration(max(agreed, b.written)) }
 	if far := beyond(ofAll) > majorityLeap; b.ofAll.lasted(far, now.mono) >= majorityLeap || !far || !b.bridged {
-		agreed = max(agreed, ofAll)
+		if agreed = max(agreed, ofAll); ofAll != 0 {
+			b.confirmed = hlc.Add(ofAll, -now.mono)
+		}
 	}
 	if size := beyond(ofHeard); b.ofHeard.lasted(size > 0, now.mono) >= size {
 		agreed = max(agreed, ofHeard)
