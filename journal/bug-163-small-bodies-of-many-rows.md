@@ -4,7 +4,7 @@
 
 **Cause.** A small body was decoded before it waited for room for its rows, and any number of HTTP requests could wait. Scrapes had no bound either.
 
-**Fix.** A small body has room for a row for each brace before it is decoded. The bound on gRPC requests that wait for room now covers every wait, on both interfaces. Sixteen scrapes run at a time.
+**Fix.** A small body has room for a row for each comma before it is decoded. The first fix counted braces, and a second tester got past it with rows that were `null`. The bound on gRPC requests that wait for room now covers every wait, on both interfaces. Sixteen scrapes run at a time.
 
 **Test.** `TestManySmallBodiesOfManyRowsStayWithinTheCap`. The scrapes have none.
 

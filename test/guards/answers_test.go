@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -164,4 +165,20 @@ func TestUnreadGRPCScansOfALargeValueStayWithinTheCap(t *testing.T) {
 	resp, err := scan.Recv()
 	require.NoError(t, err)
 	require.Len(t, resp.Rows[0].Value, api.MaxValueBytes)
+}
+
+// What gRPC has queued for a scan that has given way would otherwise stay, with no room, for as long as the connection.
+func TestUnreadGRPCScanThatGivesWayLosesItsConnection(t *testing.T) {
+	c := startCluster(t, 1)
+	db := c.open()
+	for i := range 3 {
+		_, err := db.Put(t.Context(), fmt.Append(nil, "k", i), make([]byte, 60_000))
+		require.NoError(t, err)
+	}
+	conn := c.dial(0, grpc.WithStaticStreamWindowSize(64<<10))
+	for range 2500 {
+		_, err := api.NewKVClient(conn).Scan(t.Context(), &api.ScanRequest{})
+		require.NoError(t, err)
+	}
+	require.True(t, conn.WaitForStateChange(within(t, 40*time.Second), connectivity.Ready))
 }

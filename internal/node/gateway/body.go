@@ -35,14 +35,14 @@ func (h *holding) admitBody(w http.ResponseWriter, r *http.Request) error {
 }
 
 // readTxn decodes a transaction once there is room for its rows. A large body has room for one piece by its bytes.
-// A small one has none, so it is taken to have a row for each brace.
+// A small one has none, so it is taken to have a row for each comma.
 func (h *holding) readTxn(r *http.Request) (*api.TxnRequest, error) {
 	head, _ := io.ReadAll(io.LimitReader(r.Body, smallBytes+1)) // an error comes again
 	body := io.MultiReader(bytes.NewReader(head), r.Body)
 	if len(head) > smallBytes {
 		return apijson.ReadAdmittedTxn(body, func(rows int) error { return h.takeRows(r.Context(), rows) })
 	}
-	if err := h.takeRows(r.Context(), bytes.Count(head, []byte("{"))); err != nil {
+	if err := h.takeRows(r.Context(), bytes.Count(head, []byte(","))); err != nil {
 		return nil, err
 	}
 	return apijson.ReadTxn(body)

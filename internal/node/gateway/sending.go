@@ -34,11 +34,11 @@ func startSending(bytes int, send func() error) *sending {
 func streaming[M proto.Message](stream grpc.ServerStream, serve func(send func(M) error) error) error {
 	ctx := stream.Context()
 	conn := rpc.ConnOf(ctx)
-	var queued atomic.Int64
+	var queued atomic.Bool
 	err := serve(func(message M) error {
 		written := make(chan struct{})
-		queued.Store(int64(proto.Size(message)))
-		defer queued.Store(0)
+		queued.Store(true)
+		defer queued.Store(false)
 		if err := stream.SendMsg(rpc.Watched{Message: message, Conn: conn, Freed: func() { close(written) }}); err != nil {
 			return err
 		}
@@ -49,7 +49,7 @@ func streaming[M proto.Message](stream grpc.ServerStream, serve func(send func(M
 			return ctx.Err()
 		}
 	})
-	if ctx.Err() == nil && queued.Load() > 2*messageBytes {
+	if ctx.Err() == nil && queued.Load() {
 		conn.HangUp()
 	}
 	return err
