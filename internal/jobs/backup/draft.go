@@ -103,6 +103,9 @@ func (r *run) nextDraft(ctx context.Context, catalog chain.Catalog, now hlc.Time
 		return nil, err
 	}
 	if c := catalog.Find(r.req.Chain); c != nil {
+		if catalog[len(catalog)-1].Number > c.Number+1 {
+			return catalog.Draft(r.Cluster, want, false) // Other full backups have passed the schedule's, and ranges forget old chains.
+		}
 		return chain.Catalog{*c}.Draft(r.Cluster, want, false)
 	}
 	if len(catalog) > 0 && !r.req.Full {

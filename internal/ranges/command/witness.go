@@ -17,6 +17,9 @@ const (
 	maxRacing = 256
 	// maxReleased bounds the links of the URLs that the cluster no longer backs up to.
 	maxReleased = 64
+	// keptChains is how many chains before a link's own may still be asked for. A chain gets links until the second
+	// after it is published. So its end may lie after that one's start, whose first link may come just as late.
+	keptChains = 4
 )
 
 // HasWitnessed reports whether the range's log holds all that a link with this end has of some keys (B10).
@@ -49,8 +52,7 @@ func (s *State) WithWitnessed(link *wire.Witness, keys span.Span) *State {
 			racing := link.RacingSince != 0 && w.End >= link.RacingSince && attempts <= maxRacing
 			return continues && w.End < link.Parent || attempts > maxAttempts && !racing
 		case w.Url == link.Url:
-			// The chain before this one goes on while this one's full backup is made.
-			return w.Chain+1 < link.Chain && w.End < link.Parent
+			return w.Chain+keptChains < link.Chain && w.End < link.Parent
 		case w.End < link.UnneededBefore:
 			released++
 			return released > maxReleased

@@ -71,3 +71,12 @@ func TestFullBackupKeepsTheRecordOfARivalThatEndsBeforeItsParent(t *testing.T) {
 	}
 	require.True(t, s.HasWitnessed(20, all))
 }
+
+func TestRangeKeepsTheRecordsOfAFewChains(t *testing.T) {
+	all, s := keysFrom("a", "z"), &State{}
+	for number := uint32(1); number <= 100; number++ {
+		s = s.WithWitnessed(&wire.Witness{End: uint64(number), Parent: uint64(number - 1), Chain: number}, all)
+	}
+	require.True(t, s.HasWitnessed(100-keptChains, all))
+	require.Len(t, s.Witnessed, 1+keptChains)
+}
