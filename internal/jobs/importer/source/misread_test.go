@@ -3,9 +3,11 @@ package source
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 
@@ -83,6 +85,28 @@ func TestCompressedFileOfNoBytesIsCutOff(t *testing.T) {
 	}
 	require.ErrorContains(t, format.Read(Input{Name: "rows.jsonl.zst"}, strings.NewReader("\x50\x2a\x4d\x18\x04\x00\x00\x00skip")), "is cut off")
 	require.NoError(t, format.Read(Input{Name: "rows.jsonl.gz"}, strings.NewReader(gzipped(""))))
+}
+
+// pzstd announces each frame, and writes that first. Only a cut between two such pairs leaves a valid file.
+func TestOutputOfPzstdIsCutOffAnywhereWithinAFrameOrItsAnnouncement(t *testing.T) {
+	announced := func(text string) string {
+		frame := zstdOf(text)
+		return "\x50\x2a\x4d\x18\x04\x00\x00\x00" + string([]byte{byte(len(frame)), 0, 0, 0}) + frame
+	}
+	first, second := announced("id\nA\n"), announced("B\n")
+	for cut := 1; cut < len(second); cut++ {
+		for _, file := range []io.Reader{strings.NewReader(first + second[:cut]), iotest.OneByteReader(strings.NewReader(first + second[:cut]))} {
+			_, err := read(file, byID)
+			require.ErrorContains(t, err, "is cut off", "after %d bytes", cut)
+		}
+	}
+	rows, err := read(strings.NewReader(first+second), byID)
+	require.NoError(t, err)
+	require.Len(t, rows, 2)
+	// Other programs end a file with such a frame, to hold a note.
+	rows, err = read(strings.NewReader(zstdOf("id\nA\n")+second[:12]), byID)
+	require.NoError(t, err)
+	require.Len(t, rows, 1)
 }
 
 func TestOutputForSpreadsheetsIsNotImportedWithItsMarks(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"compress/bzip2"
 	"errors"
+	"fmt"
 	"io"
 	"regexp"
 
@@ -55,10 +56,35 @@ func decompress(in Input, file io.Reader) (io.ReadCloser, error) {
 		if _, err := buffered.Peek(skippableBytes(magic) + 1); errors.Is(err, io.EOF) {
 			return nil, io.ErrUnexpectedEOF
 		}
+		if start, _ := buffered.Peek(len(pzstdStart)); string(start) == pzstdStart {
+			return in.room.unzstd(in.ctx, &announcedFrames{file: buffered})
+		}
 		return in.room.unzstd(in.ctx, buffered)
 	}
 	return io.NopCloser(buffered), nil
 }
+
+// pzstd announces each frame with these bytes, and then its size.
+const pzstdStart = "\x50\x2a\x4d\x18\x04\x00\x00\x00"
+
+// announcedFrames reads a file of pzstd. One that ends with an announcement is valid zstd, but has been cut off.
+type announcedFrames struct {
+	file io.Reader
+	last [len(pzstdStart) + 4]byte
+}
+
+func (a *announcedFrames) Read(p []byte) (int, error) {
+	n, err := a.file.Read(p)
+	fresh := min(n, len(a.last))
+	copy(a.last[copy(a.last[:], a.last[fresh:]):], p[n-fresh:n])
+	if errors.Is(err, io.EOF) && string(a.last[:len(pzstdStart)]) == pzstdStart {
+		err = errAnnouncedFrame
+	}
+	return n, err
+}
+
+// errAnnouncedFrame is wrapped, since the decoder takes a bare io.ErrUnexpectedEOF between frames for the end.
+var errAnnouncedFrame = fmt.Errorf("the frame that pzstd announced is missing: %w", io.ErrUnexpectedEOF)
 
 // paddedGzip reads members one after another. Like the gzip command, it ignores zeros after the last.
 type paddedGzip struct {
