@@ -12,6 +12,7 @@ import (
 )
 
 // RegisterService adds a service, whose requests are held to Options.RequestBytes before they are read.
+// What it has answered clients counts until that has been written.
 func (s *Server) RegisterService(desc *grpc.ServiceDesc, impl any) {
 	bounded := *desc
 	bounded.Methods, bounded.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
@@ -25,10 +26,16 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, impl any) {
 				}, next)
 			}
 		}
+		if s.isForClients(desc, method.MethodName) {
+			bounded.Methods[i].Handler = s.countingCall(bounded.Methods[i].Handler)
+		}
 	}
 	for i, stream := range desc.Streams {
 		if limit := s.requestBytes(desc, stream.StreamName); limit > 0 {
 			bounded.Streams[i].Handler = func(server any, in grpc.ServerStream) error { return stream.Handler(server, boundedStream{in, limit}) }
+		}
+		if s.isForClients(desc, stream.StreamName) {
+			bounded.Streams[i].Handler = s.countingStream(bounded.Streams[i].Handler)
 		}
 	}
 	s.Server.RegisterService(&bounded, impl)
@@ -39,6 +46,10 @@ func (s *Server) requestBytes(desc *grpc.ServiceDesc, method string) int {
 		return 0
 	}
 	return s.limitOf("/" + desc.ServiceName + "/" + method)
+}
+
+func (s *Server) isForClients(desc *grpc.ServiceDesc, method string) bool {
+	return s.forClients != nil && s.forClients("/"+desc.ServiceName+"/"+method)
 }
 
 // readInTurn lets one call at a time have a large request, which may take far more memory once it is decoded.

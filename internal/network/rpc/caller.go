@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/peer"
 )
@@ -13,10 +14,13 @@ type CallerConn struct {
 	net.Conn
 	raw net.Conn
 	// unread is its first bytes, which are read a second time.
-	unread  []byte
-	written atomic.Int64
-	open    context.Context
-	close   context.CancelFunc
+	unread []byte
+	// unsent is the size of the answers that wait for it.
+	unsent       atomic.Int64
+	refusedSince atomic.Pointer[time.Time]
+	written      atomic.Int64
+	open         context.Context
+	close        context.CancelFunc
 }
 
 func newCallerConn(conn, raw net.Conn, unread []byte, closed func()) *CallerConn {

@@ -6,9 +6,11 @@ import (
 	"net"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/tallowmere/waybill/api"
@@ -26,6 +28,36 @@ func TestAnswerIsFreedOnceWhenItsConnectionEnds(t *testing.T) {
 		require.Equal(t, 1, freed)
 		buffers.Free()
 		require.Equal(t, 1, freed)
+	})
+}
+
+func TestConnectionWithManyUnsentAnswersIsRefusedUntilItReadsOrLosesThem(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		end, caller := net.Pipe()
+		server, conn := NewServer(Options{}), newCallerConn(end, end, nil, func() {})
+		defer server.Stop()
+		ctx := peer.NewContext(t.Context(), &peer.Peer{LocalAddr: conn.LocalAddr()})
+		answer := func() mem.BufferSlice {
+			require.NoError(t, conn.checkUnsent())
+			buffers, err := codec{}.Marshal(server.countUnsent(ctx, &api.KeyValue{}))
+			require.NoError(t, err)
+			return buffers
+		}
+		for range unsentPerConn/unsentPerCall - 1 {
+			answer()
+		}
+		for range 3 {
+			last := answer()
+			require.True(t, api.HasCode(conn.checkUnsent(), api.Code_OVERLOADED))
+			time.Sleep(keepaliveTimeout)
+			last.Free()
+		}
+		answer()
+		require.Error(t, conn.checkUnsent())
+		require.NoError(t, caller.SetDeadline(time.Time{}), "it is still open")
+		time.Sleep(keepaliveTimeout + time.Second)
+		require.Error(t, conn.checkUnsent())
+		require.ErrorIs(t, caller.SetDeadline(time.Time{}), io.ErrClosedPipe)
 	})
 }
 

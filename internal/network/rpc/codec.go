@@ -7,12 +7,15 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// Watched is a large answer whose server must know when gRPC has let go of it, which can be long after its handler has returned.
+// Watched is an answer whose server must know when gRPC has let go of it, which can be long after its handler has returned.
 type Watched struct {
 	Message proto.Message
 	Conn    *CallerConn
 	Freed   func()
 }
+
+// leastPooled is the capacity from which gRPC gives a buffer back to its pool.
+const leastPooled = 1<<10 + 1
 
 // onFree is a pool that only learns when its one buffer comes back.
 type onFree func()
@@ -21,10 +24,10 @@ func (onFree) Get(size int) *[]byte { return new(make([]byte, size)) }
 func (f onFree) Put(*[]byte)        { f() }
 
 func (w Watched) marshal() (mem.BufferSlice, error) {
-	data, err := proto.Marshal(w.Message)
-	if err != nil || mem.IsBelowBufferPoolingThreshold(cap(data)) {
+	data, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, leastPooled), w.Message)
+	if err != nil {
 		w.Freed()
-		return mem.BufferSlice{mem.SliceBuffer(data)}, err
+		return nil, err
 	}
 	// A connection that ends does not free the buffers that it had yet to write.
 	stop := w.Conn.AfterClose(w.Freed)

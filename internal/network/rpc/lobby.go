@@ -5,29 +5,44 @@ import (
 	"sync"
 )
 
-// Lobby bounds what callers with no role may keep open. When it is full the oldest gives way, since refusing
-// the newest would let a few idle strangers keep out every health check, and every handshake.
+// Lobby bounds what callers may keep open for as long as they like. When it is full the oldest gives way, since refusing
+// the newest would let a few idle callers keep out every health check, and every handshake.
 type Lobby struct {
-	size    int
 	mu      sync.Mutex
+	free    int
 	present list.List
 }
 
-// NewLobby returns a lobby with room for so many.
-func NewLobby(size int) *Lobby { return &Lobby{size: size} }
+type place struct {
+	// size is zero once it has been left.
+	size int
+	end  func()
+}
 
-// Enter adds one, which end must close without waiting. It may leave more than once.
-func (l *Lobby) Enter(end func()) (leave func()) {
+// NewLobby returns a lobby of some size.
+func NewLobby(size int) *Lobby { return &Lobby{free: size} }
+
+// Enter adds one of some size, which end must close without waiting. It may leave more than once.
+func (l *Lobby) Enter(size int, end func()) (leave func()) {
 	l.mu.Lock()
-	place, endOldest := l.present.PushBack(end), func() {}
-	if l.present.Len() > l.size {
-		endOldest = l.present.Remove(l.present.Front()).(func())
+	own := l.present.PushBack(&place{size, end})
+	var ousted []func()
+	for l.free -= size; l.free < 0 && l.present.Front() != own; {
+		ousted = append(ousted, l.remove(l.present.Front()))
 	}
 	l.mu.Unlock()
-	endOldest()
+	for _, end := range ousted {
+		end()
+	}
 	return func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.present.Remove(place)
+		l.remove(own)
 	}
+}
+
+func (l *Lobby) remove(e *list.Element) (end func()) {
+	p := l.present.Remove(e).(*place)
+	l.free, p.size = l.free+p.size, 0
+	return p.end
 }

@@ -53,6 +53,10 @@ type Options struct {
 	Cluster string
 	// RequestBytes tells a server the largest request of a method, or zero to leave that to its service.
 	RequestBytes func(method string) int
+	// ForClients tells a server the methods whose callers it does not trust to read their answers.
+	ForClients func(method string) bool
+	// Handshakes tells a server how many connections may be at their handshake.
+	Handshakes int
 }
 
 func (o Options) credentials() credentials.TransportCredentials {

@@ -24,12 +24,8 @@ const lingerTime = time.Second
 // callWorkers keep their stacks from one gRPC call to the next. Growing a new one costs more than a small call.
 const callWorkers = 8
 
-const (
-	// MaxHeaderBytes bounds a call's metadata.
-	MaxHeaderBytes = 32 << 10
-	// MaxStrangers is how many connections a listener keeps that have not shown a role.
-	MaxStrangers = 512
-)
+// MaxHeaderBytes bounds a call's metadata.
+const MaxHeaderBytes = 32 << 10
 
 // Server serves gRPC and streams on the same listeners, with the same TLS.
 type Server struct {
@@ -39,7 +35,10 @@ type Server struct {
 
 	limitOf   func(method string) int
 	largeCall chan struct{}
-	strangers *Lobby
+	entrance  Entrance
+
+	forClients                func(method string) bool
+	unsent, unsentToStrangers *Lobby
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -55,7 +54,8 @@ type streamService struct {
 // NewServer returns a server with no services.
 func NewServer(o Options, extra ...grpc.ServerOption) *Server {
 	s := &Server{services: map[Kind]streamService{}, versions: o.Protocol.OrOwn()}
-	s.limitOf, s.largeCall, s.strangers = o.RequestBytes, make(chan struct{}, 1), NewLobby(MaxStrangers)
+	s.limitOf, s.largeCall, s.entrance = o.RequestBytes, make(chan struct{}, 1), NewEntrance(o.Handshakes)
+	s.forClients, s.unsent, s.unsentToStrangers = o.ForClients, NewLobby(unsentInAll), NewLobby(MaxStrangers)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.Server = grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(sorter{o.credentials(), s}),
@@ -108,22 +108,21 @@ func (c sorter) Clone() credentials.TransportCredentials {
 func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	s, hangUp := c.server, func() { _ = raw.Close() }
 	defer context.AfterFunc(s.ctx, hangUp)()
-	leave := s.strangers.Enter(hangUp)
-	conn, info, err := c.handshake(raw)
+	arrival := s.entrance.Enter(raw)
+	conn, info, err := c.handshake(arrival)
 	preface := make([]byte, prefaceBytes)
 	if err == nil {
 		_, err = io.ReadFull(conn, preface)
 	}
-	ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: info})
-	if err != nil || auth.RoleOf(ctx) >= auth.Read {
-		leave()
-	}
 	if err != nil {
+		arrival.Leave()
 		return nil, nil, err
 	}
+	ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: info})
+	arrival.Shows(auth.RoleOf(ctx))
 	rest, isStream := bytes.CutPrefix(preface, []byte(streamMagic))
 	if !isStream {
-		return newCallerConn(conn, raw, preface, leave), info, nil
+		return newCallerConn(conn, raw, preface, arrival.Leave), info, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -131,7 +130,7 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 		return nil, nil, err
 	}
 	s.streams.Go(func() {
-		defer leave()
+		defer arrival.Leave()
 		s.serveStream(newStream(ctx, conn, raw), rest[0], Kind(rest[1]))
 	})
 	return nil, nil, credentials.ErrConnDispatched
@@ -139,9 +138,9 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 
 // handshake lets a caller whose certificate is refused hear why. It learns that only by reading, after it has
 // begun to write, and closing a socket that has unread bytes resets it.
-func (c sorter) handshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+func (c sorter) handshake(raw *Arrival) (net.Conn, credentials.AuthInfo, error) {
 	if c.Info().SecurityProtocol != "tls" {
-		return c.TransportCredentials.ServerHandshake(raw)
+		return c.TransportCredentials.ServerHandshake(raw.Conn)
 	}
 	kept := &keptOpen{Conn: raw, keeping: true}
 	conn, info, err := c.TransportCredentials.ServerHandshake(kept)

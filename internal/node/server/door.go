@@ -1,17 +1,18 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/tap"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
@@ -36,7 +37,7 @@ func (d door) admit(ctx context.Context, call *tap.Info) (context.Context, error
 		return ctx, err
 	case role < auth.Read:
 		ctx, end := context.WithCancel(ctx)
-		context.AfterFunc(ctx, d.strangers.Enter(end))
+		context.AfterFunc(ctx, d.strangers.Enter(1, end))
 		return ctx, nil
 	case !d.calls.TryAcquire(1):
 		return ctx, errTooManyCalls
@@ -59,20 +60,41 @@ func requestBytes(method string) int {
 	return rpc.UnreadBytes
 }
 
-// watchStrangers returns a hook for an HTTP server that keeps each connection in a lobby until it has shown a role.
-func watchStrangers() func(net.Conn, http.ConnState) {
-	lobby := rpc.NewLobby(rpc.MaxStrangers)
-	var leaves sync.Map
-	return func(conn net.Conn, state http.ConnState) {
-		secure, ok := conn.(*tls.Conn)
-		switch {
-		case !ok:
-		case state == http.StateNew:
-			leaves.Store(conn, lobby.Enter(func() { _ = secure.NetConn().Close() }))
-		case state == http.StateClosed || auth.RoleOn(new(secure.ConnectionState())) >= auth.Read:
-			if leave, present := leaves.LoadAndDelete(conn); present {
-				leave.(func())()
-			}
+func forClients(method string) bool { return roleFor(method) != auth.Node }
+
+// mostHandshakes is how many a listener has room for. They must leave most memory and descriptors to callers with a role.
+func (n *Node) mostHandshakes() int {
+	const budgetForEach = 128 << 10
+	budget := cmp.Or(n.cfg.Limits.Admission.Bytes, admission.DefaultLimit.Bytes)
+	return min(int(budget/budgetForEach), mostConnections()/3)
+}
+
+// secureListener serves TLS over connections that have come through an entrance.
+type secureListener struct {
+	net.Listener
+	config   *tls.Config
+	entrance rpc.Entrance
+}
+
+func (l secureListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return tls.Server(l.entrance.Enter(conn), l.config), nil
+}
+
+// watchConn is an HTTP server's hook, for a plain listener or a secureListener.
+func watchConn(conn net.Conn, state http.ConnState) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		arrival := secure.NetConn().(*rpc.Arrival)
+		if conn = arrival.Conn; state == http.StateClosed {
+			arrival.Leave()
+		} else if state != http.StateNew {
+			arrival.Shows(auth.RoleOn(new(secure.ConnectionState())))
 		}
+	}
+	if state == http.StateNew {
+		limitUnsent(conn)
 	}
 }

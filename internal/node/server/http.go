@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -62,20 +61,15 @@ func (n *Node) serveHTTP() {
 	for pattern, handler := range n.httpRoutes() {
 		mux.Handle(pattern, handler)
 	}
-	watch := watchStrangers()
 	server := &http.Server{
 		Handler: n.checkCluster(mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: rpc.MaxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
-		ConnState: func(conn net.Conn, state http.ConnState) {
-			if watch(conn, state); state == http.StateNew {
-				limitUnsent(conn)
-			}
-		},
+		ErrorLog:    slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
+		ConnState:   watchConn,
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
 	}
 	listener := n.cfg.HTTP
 	if config := n.cfg.listenerTLS(); config != nil {
-		listener = tls.NewListener(listener, config)
+		listener = secureListener{listener, config, rpc.NewEntrance(n.mostHandshakes())}
 	}
 	n.wg.Go(func() {
 		if err := server.Serve(listener); n.ctx.Err() == nil {

@@ -30,7 +30,9 @@ type setup struct {
 // newServer returns a server that has setup alone.
 func (n *Node) newServer(options ...grpc.ServerOption) *rpc.Server {
 	options = append(n.grpcGuards(), options...)
-	server := rpc.NewServer(rpc.Options{TLS: n.cfg.listenerTLS(), Protocol: n.cfg.Protocol, RequestBytes: requestBytes}, append(options, grpc.ConnectionTimeout(handshakeTimeout))...)
+	server := rpc.NewServer(rpc.Options{
+		TLS: n.cfg.listenerTLS(), Protocol: n.cfg.Protocol, RequestBytes: requestBytes, ForClients: forClients, Handshakes: n.mostHandshakes(),
+	}, append(options, grpc.ConnectionTimeout(handshakeTimeout))...)
 	api.RegisterSetupServer(server, setup{n: n})
 	wire.RegisterEnrolmentServer(server, setup{n: n})
 	n.registerStandardServices(server)
