@@ -21,6 +21,7 @@ const (
 	reasonDiverged = "the cluster has lost writes that the chain before may hold, as when its disks are put back or recovered"
 	reasonUnproven = "the chain before comes from a release that left no proof of the cluster's history"
 	reasonUnknown  = "the chain before lacks a link that the cluster does not know of, and that may hold writes which it has lost"
+	reasonUnlinked = "the newest chain is damaged, and the cluster has no proof that it has the history of those before"
 	reasonGap      = "the cluster no longer had the history since the chain before"
 )
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,19 +51,20 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Catalog, draft *cha
 	}
 	end := max(now, draft.Start+1, parentEnd+1)
 	r.handle.Report("recording the link in its ranges", 0, 0, "")
-	diverged, err := r.witness(ctx, &wire.Witness{End: end, Parent: parentEnd, Chain: draft.Chain}, scope, parentScope)
-	if err == nil && !diverged && draft.Link > 0 {
-		diverged, err = r.askForOthers(ctx, catalog, draft, end)
-	}
+	lacking, err := r.prove(ctx, end, proofs(catalog, draft, proof{draft.Chain, parentEnd, scope, parentScope}))
 	if err != nil {
 		return err
 	}
+	diverged := lacking != 0
 	if diverged {
 		if err := r.whyDiverged(ctx, catalog); draft.Link > 0 || !errors.Is(err, errDiverged) {
 			return err
 		}
 		// Each time has one state, and nobody may take the new chain's history for the sequel of the old one's.
-		draft.Start, draft.Reason = max(draft.Start, parentEnd+1), reasonDiverged
+		draft.Start, draft.Reason = max(draft.Start, lacking+1), reasonDiverged
+		if lacking < parentEnd {
+			draft.Reason = reasonUnlinked // Ranges also drop the records of chains that are long past.
+		}
 	}
 	// The cluster would know of a link that it had made, unless it has lost that history. The link may be put back.
 	if draft.Link == 0 && slices.ContainsFunc(catalog.Endless(), mayBeWitnessed) {
@@ -74,20 +76,43 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Catalog, draft *cha
 	return nil
 }
 
-// askForOthers reports whether a range lacks the record of another chain that ends after an incremental starts.
-// The two will cover the same times, and so must be of one history.
-func (r *run) askForOthers(ctx context.Context, catalog chain.Catalog, draft *chainpb.Manifest, end hlc.Timestamp) (diverged bool, err error) {
+// proof has the ranges of scope record a link under a chain's number, and asks those of parentScope for the record that ends at parent.
+type proof struct {
+	chain              uint32
+	parent             hlc.Timestamp
+	scope, parentScope span.Set
+}
+
+// proofs adds to a draft's own proof one for each chain that the draft will meet or overlap, and with which it must
+// therefore share its history. Older chains come first, since a newer one's link makes the ranges drop their records.
+func proofs(catalog chain.Catalog, draft *chainpb.Manifest, own proof) []proof {
+	all := []proof{own}
 	for _, c := range catalog {
 		last := max(c.Tip().End, c.ReachEnd)
-		if c.Number == draft.Chain || last <= draft.Start {
-			continue
+		shared := chain.Minus(c.Scope, chain.Minus(c.Scope, own.scope))
+		if last == own.parent {
+			shared = chain.Minus(shared, own.parentScope)
 		}
-		shared := chain.Minus(c.Scope, chain.Minus(c.Scope, chainpb.Set(draft.Scope)))
-		if diverged, err = r.witness(ctx, &wire.Witness{End: end, Parent: last, Chain: c.Number}, shared, shared); diverged || err != nil {
-			break
+		if c.Number != draft.Chain && last >= draft.Start && mayBeWitnessed(c) {
+			all = append(all, proof{c.Number, last, shared, shared})
 		}
 	}
-	return diverged, err
+	slices.SortFunc(all, func(a, b proof) int { return cmp.Compare(a.chain, b.chain) })
+	return all
+}
+
+// prove has a link's end witnessed, and returns the latest end whose record some range lacks, or zero.
+func (r *run) prove(ctx context.Context, end hlc.Timestamp, proofs []proof) (lacking hlc.Timestamp, err error) {
+	for _, p := range proofs {
+		diverged, err := r.witness(ctx, &wire.Witness{End: end, Parent: p.parent, Chain: p.chain}, p.scope, p.parentScope)
+		if err != nil {
+			return 0, err
+		}
+		if diverged {
+			lacking = max(lacking, p.parent)
+		}
+	}
+	return lacking, nil
 }
 
 func (r *run) oldest(ctx context.Context, scope span.Set) (oldest hlc.Timestamp, err error) {
