@@ -14,11 +14,11 @@ import (
 )
 
 // importThrough starts imports whose input can be read only once, and interrupts a node that runs some of them
-// when they are half read. It returns the number of jobs that it took.
-func importThrough(t *testing.T, imports int, interrupt func(*dev.Process)) int {
+// when they are half read. If outlast is set, no input ends before the interruption has. It returns the number of jobs that it took.
+func importThrough(t *testing.T, imports int, outlast bool, interrupt func(*dev.Process)) int {
 	c, bytes := startCluster(t, 3), sized(2_000_000, 30_000_000)
 	var group errgroup.Group
-	halfway, goOn := make(chan struct{}), make(chan struct{})
+	halfway, goOn, interrupted := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	reached := sync.OnceFunc(func() { close(halfway) })
 	for i := range imports {
 		var reads int
@@ -37,6 +37,9 @@ func importThrough(t *testing.T, imports int, interrupt func(*dev.Process)) int 
 					return
 				}
 			}
+			if outlast {
+				<-interrupted
+			}
 		}
 		group.Go(func() error {
 			_, err := c.ImportRows(c.ctx, input, waybill.ImportOptions{})
@@ -53,6 +56,7 @@ func importThrough(t *testing.T, imports int, interrupt func(*dev.Process)) int 
 	}
 	close(goOn)
 	interrupt(c.nodes[owner])
+	close(interrupted)
 	require.NoError(t, group.Wait())
 	c.requireRows("rows/", imports*bytes/rowBytes)
 	jobs, err = c.Jobs(c.ctx)
@@ -61,7 +65,7 @@ func importThrough(t *testing.T, imports int, interrupt func(*dev.Process)) int 
 }
 
 func TestPauseOfANodeFailsNoImport(t *testing.T) {
-	importThrough(t, 8, func(node *dev.Process) {
+	importThrough(t, 8, false, func(node *dev.Process) {
 		require.NoError(t, node.Pause())
 		time.Sleep(7 * time.Second)
 		require.NoError(t, node.Resume())
@@ -70,5 +74,5 @@ func TestPauseOfANodeFailsNoImport(t *testing.T) {
 
 func TestNodeThatIsStoppedFailsNoImport(t *testing.T) {
 	const imports = 8
-	require.Greater(t, importThrough(t, imports, func(node *dev.Process) { node.Stop(patience) }), imports, "some had to start over")
+	require.Greater(t, importThrough(t, imports, true, func(node *dev.Process) { node.Stop(patience) }), imports, "some had to start over")
 }
