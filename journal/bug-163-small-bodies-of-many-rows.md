@@ -6,6 +6,10 @@
 
 **Fix.** A small body has room for a row for each comma before it is decoded. The first fix counted braces, and a second tester got past it with rows that were `null`. The bound on gRPC requests that wait for room now covers every wait, on both interfaces. Sixteen scrapes run at a time.
 
-**Test.** `TestManySmallBodiesOfManyRowsStayWithinTheCap`. The scrapes have none.
+That test then ended its node once, on 32 busy cores. On three, with the node starved, we saw no death, but a heap of under 200 MB live that grew from 408 to 604 MB within one collection, past a goal of about 490.
+Decoding leaves 1 KB of garbage for each row, and Go stops holding back those who allocate once its collector has half of the CPU, which we take for the cause. So requests now wait to be read or decoded while
+the heap is past both its limit and its goal. In four such runs each, its peak was 484 to 587 MB before, and 484 to 496 after.
 
-**Cost.** Past 4,096 requests that wait for room, further ones get `overloaded`.
+**Test.** `TestManySmallBodiesOfManyRowsStayWithinTheCap`, `TestWorkWaitsWhileTheCollectorIsBehind`. The scrapes have none.
+
+**Cost.** Past 4,096 requests that wait for room, further ones get `overloaded`. Each HTTP or gRPC call takes one more lock, which was not timed.

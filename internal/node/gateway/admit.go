@@ -93,6 +93,7 @@ func (h *holding) take(ctx context.Context, class admission.Class, cost admissio
 		}
 	}
 	h.held[class] = h.held[class].Plus(cost)
+	h.budget.AwaitCollector(cost)
 	return nil
 }
 
@@ -147,6 +148,7 @@ func (s admittingStream) RecvMsg(into any) error {
 
 // receive reads a gRPC request once there is room for its bytes, and decodes it once there is room for its rows.
 func (h *holding) receive(ctx context.Context, into proto.Message) error {
+	h.budget.AwaitCollector(callCost)
 	data, err := h.read(ctx)
 	if err != nil {
 		return err

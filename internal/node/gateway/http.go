@@ -64,6 +64,7 @@ func (s *service) post(handle func(http.ResponseWriter, *http.Request) error) ht
 func (s *service) serveAdmitted(w http.ResponseWriter, r *http.Request, handle func(http.ResponseWriter, *http.Request) error) error {
 	h := holding{service: s}
 	defer h.release()
+	s.budget.AwaitCollector(callCost)
 	if err := h.admitBody(w, r); err != nil {
 		return err
 	}

@@ -114,6 +114,7 @@ func (st *stream) awaitRows(frame []byte, held share) (share, error) {
 	}
 	rows += otherBytes / otherBytesPerRow
 	room, err := st.await(share{rows: st.server.admission.RowsCost(rows).Rows})
+	st.server.admission.AwaitCollector(held.plus(room).finishingCost())
 	return held.plus(room), err
 }
 

@@ -82,6 +82,7 @@ func (st *stream) serveInTurn(encoded []byte, txn wire.PeekedTxn, waiting share)
 		st.respond(txn.ID, false, waiting, wire.Failure(errNoTurn))
 		return
 	}
+	s.admission.AwaitCollector(admission.Cost{Rows: weight})
 	req := new(wire.Request)
 	if err = req.UnmarshalVT(encoded); err == nil {
 		err = st.check(req)
