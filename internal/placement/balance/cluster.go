@@ -83,9 +83,10 @@ func (s *store) takesReplicas() bool { return s.takesLeases() && !s.Full }
 func (s *store) mayTakeReplicas() bool { return s.usable() && !s.Full }
 
 // crampedBeside reports whether a store's disk is so much tighter than a giver's that balance is no reason to fill it.
-func (s *store) crampedBeside(giver *store) bool {
-	return s.Room != 0 && s.Room < min(giver.Room/2, giver.Bytes)
-}
+func (s *store) crampedBeside(giver *store) bool { return s.cramped(giver.Room, giver.Bytes) }
+
+// cramped reports whether a store has under half of another's room, and too little for a whole store's bytes.
+func (s *store) cramped(room, bytes float64) bool { return s.Room != 0 && s.Room < min(room/2, bytes) }
 
 // cell is stores that share ranges with each other.
 type cell struct {

@@ -2,6 +2,7 @@ package balance
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -68,27 +69,39 @@ func (r *planning) leastNeeded(c *candidate) *store {
 	})
 }
 
-// bestPlace returns a store to join the voters that are kept. Zones count for more than cells.
+// bestPlace returns a store to join the voters that are kept. Room for the range counts for more than zones, and those for
+// more than cells. Sizes are estimates, so a store that seems to lack the room is still better than none.
 func (r *planning) bestPlace(c *candidate, kept []*store) *store {
-	for sharing := range len(kept) + 1 {
-		for _, among := range []*cell{c.home, &r.cluster.all} {
-			if to := r.placeIn(among, c, kept, sharing); to != nil {
-				return to
+	for _, need := range []float64{roomFactor * c.Bytes, math.Inf(-1)} {
+		for sharing := range len(kept) + 1 {
+			for _, among := range []*cell{c.home, &r.cluster.all} {
+				if to := r.placeIn(among, c, kept, sharing, need); to != nil {
+					return to
+				}
 			}
 		}
 	}
 	return nil
 }
 
-// placeIn returns a store of the cell that can take a replica, and shares its zone with no more than
-// that many of the voters that are kept.
-func (r *planning) placeIn(among *cell, c *candidate, kept []*store, sharing int) *store {
+// placeIn returns a store of the cell that can take a replica, has the room that is needed, and shares its zone with no more than
+// that many of the voters that are kept. It passes over cramped disks, and then over slow ones, if there are others.
+func (r *planning) placeIn(among *cell, c *candidate, kept []*store, sharing int, need float64) *store {
 	if among == nil {
 		return nil
 	}
-	return r.drawLight(filter(among.stores, func(s *store) bool {
-		return s.usable() && !s.Full && !slices.Contains(c.voters, s) && inZone(kept, s.Zone) <= sharing
-	}), r.replicasOn)
+	stores := filter(among.stores, func(s *store) bool {
+		return s.mayTakeReplicas() && !slices.Contains(c.voters, s) && inZone(kept, s.Zone) <= sharing && (s.Room == 0 || s.Room-r.gave[s].bytes >= need)
+	})
+	most := 0.0
+	for _, s := range stores {
+		most = max(most, s.Room)
+	}
+	stores = filter(stores, func(s *store) bool { return !s.cramped(most, r.self.Bytes) })
+	if fast := filter(stores, (*store).takesReplicas); len(fast) > 0 {
+		stores = fast
+	}
+	return r.drawLight(stores, r.replicasOn)
 }
 
 // drawLight picks any of the stores, favouring those with low counts.
@@ -116,7 +129,7 @@ func (r *planning) tidy(c *candidate) {
 	}
 	if _, zones := remaining(c.voters); zones < r.cluster.zones {
 		from := r.leastNeeded(c)
-		if to := r.placeIn(c.home, c, c.voters, 0); to != nil {
+		if to := r.placeIn(c.home, c, c.voters, 0, roomFactor*c.Bytes); to != nil {
 			r.start(c, Move{Add: to.ID, Remove: from.ID, Why: "two replicas share a zone"})
 			return
 		}
@@ -138,5 +151,5 @@ func (r *planning) tidy(c *candidate) {
 // replacement returns a store of the cell that can take over from a voter with no loss of zones.
 func (r *planning) replacement(among *cell, c *candidate, from *store) *store {
 	kept := without(c.voters, from)
-	return r.placeIn(among, c, kept, inZone(kept, from.Zone))
+	return r.placeIn(among, c, kept, inZone(kept, from.Zone), roomFactor*c.Bytes)
 }
