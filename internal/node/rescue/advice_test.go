@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 // A revert is refused for keys that cannot be read as of its time.
@@ -26,5 +28,33 @@ func TestPlanAdvisesOnlyARevertThatCanWork(t *testing.T) {
 		plan, err := NewPlan(surveysOf(replicas...), []uint32{3, 4, 5})
 		require.NoError(t, err)
 		require.Regexp(t, want, strings.Join(plan.Advice(func(at hlc.Timestamp) string { return fmt.Sprint(at) }), "\n"))
+	}
+}
+
+// Backups do not hold the cluster's own tables, so no range of those may start empty.
+func TestPlanAdvisesNoRestoreOfASystemRange(t *testing.T) {
+	parts := []span.Span{keys.Vacant, keys.Systems, keys.Txns, keys.Users}
+	for _, hit := range parts[:3] {
+		for _, survives := range []bool{true, false} {
+			surveys := surveysOf()
+			for _, s := range surveys {
+				s.Replicas = nil
+				for i, part := range parts {
+					if !part.Equal(hit) || survives && s.Store == 1 {
+						r := on(s.Store, uint64(i+1), 1, "", "", 1, 2, 3)
+						r.Range().Start, r.Range().End = part.Start, part.End
+						s.Replicas = append(s.Replicas, r)
+					}
+				}
+			}
+			plan, err := NewPlan(surveys, []uint32{3, 4, 5})
+			if !survives {
+				require.ErrorContains(t, err, "restore a backup into a new cluster")
+				continue
+			}
+			require.NoError(t, err)
+			require.Len(t, plan.Changes, 1)
+			require.Empty(t, plan.Advice(hlc.Format))
+		}
 	}
 }
