@@ -363,7 +363,7 @@ func (x *Order) GetLastNode() uint32 {
 	return 0
 }
 
-// Member is what a node says of itself. Only that node changes it, but for went_back.
+// Member is what a node says of itself. Only that node changes it, but for runs and went_back.
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -395,7 +395,8 @@ type Member struct {
 	DiskFault string `protobuf:"bytes,40,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
 	// The newest protocol version that the node's program speaks.
 	Protocol uint32 `protobuf:"varint,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
-	// Where the store's log ended in its last few incarnations and, last, where it was in the present one at runs_at.
+	// Where the store's log ended in each incarnation of its lineage and, last, how far it had come at runs_at in the latest
+	// that a range admitted. A receiver that was sent the lineage gets only the last. Any node may put in runs that go further.
 	Runs   []*LogPosition `protobuf:"bytes,50,rep,name=runs,proto3" json:"runs,omitempty"`
 	RunsAt uint64         `protobuf:"fixed64,51,opt,name=runs_at,json=runsAt,proto3" json:"runs_at,omitempty"`
 	// If not zero, the store's disk was found to have been put back before this time. Any node may raise it.

@@ -15,30 +15,78 @@ import (
 const spreadTime = time.Second
 
 func incarnation(m *wire.Member) uint64 {
-	if len(m.Runs) == 0 {
+	if len(m.GetRuns()) == 0 {
 		return 0
 	}
 	return m.Runs[len(m.Runs)-1].Incarnation
 }
 
-// compareRuns gives two records of one store the same WentBack, which it raises if they are from different histories.
-// It returns the second.
-func (t *Table) compareRuns(known *entry, m *wire.Member) *wire.Member {
-	wentBack := max(known.record.WentBack, m.WentBack)
+// whole returns a copy of the record with all its runs.
+func (e *entry) whole() *wire.Member {
+	m := e.record.CloneVT()
+	m.Runs = slices.Concat(e.lineage, m.Runs)
+	return m
+}
+
+// keepRuns moves all but the last run out of a new entry's record. They do not change within an incarnation,
+// so each peer is sent them once.
+func (e *entry) keepRuns(old *entry) {
+	if m := e.record; len(m.Runs) > 1 {
+		e.record, e.lineage = m.CloneVT(), m.Runs[:len(m.Runs)-1]
+		e.record.Runs = m.Runs[len(e.lineage):]
+	}
+	e.lineageSequence = e.sequence
+	if old.record.GetStore() == e.record.Store && incarnation(old.record) == incarnation(e.record) && len(old.lineage) >= len(e.lineage) {
+		e.lineage, e.lineageSequence = old.lineage, old.lineageSequence
+	}
+}
+
+// SetRuns gives this node's record a result of liveness.Table.Runs, unless that is empty. A new incarnation spreads at once.
+func (t *Table) SetRuns(runs []*wire.LogPosition) {
+	if len(runs) == 0 {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	own := t.nodes[wire.NodeOf(t.self)]
+	next := own.record.CloneVT()
+	next.Runs, next.RunsAt = runs, t.Now()
+	next.WentBack, _ = t.judge(own.whole(), next)
+	if differs(own.record, next) {
+		next.Version++
+		t.put(next, 0)
+	} else {
+		next.Runs = runs[len(runs)-1:]
+		own.record = next
+	}
+}
+
+// judge returns the WentBack for two records of one store, which it raises if they are from different histories.
+func (t *Table) judge(a, b *wire.Member) (wentBack hlc.Timestamp, forked bool) {
+	wentBack, forked = max(a.WentBack, b.WentBack), liveness.Forked(a.Runs, b.Runs)
 	// A record from before the last finding may be from the history that was lost then.
-	if min(known.record.RunsAt, m.RunsAt) > wentBack && liveness.Forked(known.record.Runs, m.Runs) {
+	if forked && min(a.RunsAt, b.RunsAt) > wentBack {
 		wentBack = hlc.Add(t.Now(), spreadTime)
 	}
-	with := func(m *wire.Member) *wire.Member {
-		m = m.CloneVT()
-		m.WentBack = wentBack
-		return m
+	return wentBack, forked
+}
+
+// compareRuns gives two records of one store the same WentBack, and returns the second. If they are from one history, both
+// get the runs that go further, whatever their versions: those are the evidence against a disk that may yet be put back.
+func (t *Table) compareRuns(known *entry, m *wire.Member) *wire.Member {
+	kept, m := known.whole(), m.CloneVT()
+	wentBack, forked := t.judge(kept, m)
+	news := kept.WentBack < wentBack
+	kept.WentBack, m.WentBack = wentBack, wentBack
+	switch {
+	case forked:
+	case liveness.Further(kept.Runs, m.Runs):
+		m.Runs, m.RunsAt = kept.Runs, kept.RunsAt
+	case liveness.Further(m.Runs, kept.Runs) || len(m.Runs) > len(kept.Runs):
+		kept.Runs, kept.RunsAt, news = m.Runs, m.RunsAt, true
 	}
-	if known.record.WentBack < wentBack {
-		t.put(with(known.record), time.Since(known.heard))
-	}
-	if m.WentBack < wentBack {
-		return with(m)
+	if news {
+		t.put(kept, time.Since(known.heard))
 	}
 	return m
 }

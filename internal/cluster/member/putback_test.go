@@ -1,6 +1,7 @@
 package member
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,14 @@ import (
 func runs(each ...[3]uint64) (list []*wire.LogPosition) {
 	for _, run := range each {
 		list = append(list, &wire.LogPosition{Incarnation: run[0]<<32 | run[1], Position: run[2]})
+	}
+	return list
+}
+
+// restarts returns so many runs, from a count of starts on.
+func restarts(from, count uint64) (list []*wire.LogPosition) {
+	for starts := from; starts < from+count; starts++ {
+		list = append(list, runs([3]uint64{starts, 8, 100 + starts})...)
 	}
 	return list
 }
@@ -32,14 +41,17 @@ func TestTwoRecordsShowADiskThatWasPutBackWhicheverComesFirst(t *testing.T) {
 		after   []*wire.LogPosition
 		putBack bool
 	}{
-		"went on":                     {runs(run{1, 7, 10}, run{2, 7, 60}), false},
-		"restarted":                   {runs(run{1, 7, 10}, run{2, 7, 50}, run{3, 8, 51}), false},
-		"restarted too often to tell": {runs(run{5, 7, 70}, run{6, 8, 71}), false},
-		"runs an older release":       {nil, false},
-		"from a running copy":         {runs(run{1, 7, 10}, run{2, 7, 49}, run{3, 8, 90}), true},
-		"from a cold copy":            {runs(run{1, 7, 10}, run{2, 8, 90}), true},
-		"from an older one":           {runs(run{1, 8, 90}), true},
-		"and restarted since":         {runs(run{2, 8, 90}, run{3, 8, 91}, run{4, 8, 92}), true},
+		"went on":                    {runs(run{1, 7, 10}, run{2, 7, 60}), false},
+		"restarted":                  {runs(run{1, 7, 10}, run{2, 7, 50}, run{3, 8, 51}), false},
+		"restarted, in a short list": {runs(run{5, 7, 70}, run{6, 8, 71}), false},
+		"runs an older release":      {nil, false},
+		"from a running copy":        {runs(run{1, 7, 10}, run{2, 7, 49}, run{3, 8, 90}), true},
+		"from a cold copy":           {runs(run{1, 7, 10}, run{2, 8, 90}), true},
+		"from an older one":          {runs(run{1, 8, 90}), true},
+		"restarted many times":       {append(slices.Clone(before), restarts(3, 256)...), false},
+		"restarted beyond all proof": {restarts(3, 257), true},
+		"and restarted many times":   {append(runs(run{1, 7, 10}), restarts(2, 200)...), true},
+		"and restarted since":        {runs(run{2, 8, 90}, run{3, 8, 91}, run{4, 8, 92}), true},
 	} {
 		for _, versions := range [][2]uint64{{1, 2}, {2, 1}} {
 			for first := range 2 {
@@ -55,6 +67,50 @@ func TestTwoRecordsShowADiskThatWasPutBackWhicheverComesFirst(t *testing.T) {
 				require.Equal(t, found, table.Node(1).WentBack, "%s: a finding is neither repeated nor forgotten", name)
 			}
 		}
+	}
+}
+
+func TestWitnessKeepsTheFurthestRunsUntilTheStoreShowsOthers(t *testing.T) {
+	now := hlc.Timestamp(time.Hour)
+	witness := tableAt(&now)
+	for _, m := range []*wire.Member{
+		{Version: 5, Runs: restarts(1, 20), RunsAt: 20},
+		{Version: 6}, // It was put back, and no range has admitted it yet.
+		{Version: 7, Runs: restarts(1, 2), RunsAt: 2}, // A peer that went back too has filled that in.
+	} {
+		m.Store = 1
+		witness.Merge(&wire.Gossip{Members: []*wire.Member{m}})
+		require.Zero(t, witness.Node(1).WentBack)
+	}
+	store := NewTable(1, &wire.Member{Store: 1})
+	store.Merge(witness.Since(0))
+	require.Zero(t, store.Node(1).WentBack)
+	store.SetRuns(append(restarts(1, 2), runs([3]uint64{3, 9, 200})...))
+	require.NotZero(t, store.Node(1).WentBack)
+}
+
+func TestLineageIsSentOnceForEachIncarnation(t *testing.T) {
+	now := hlc.Timestamp(time.Hour)
+	store, relay := NewTable(1, &wire.Member{Store: 1}), tableAt(&now)
+	var given uint64
+	pass := func() (runs int) {
+		store.beat()
+		news := store.Since(given)
+		given = news.Sequence
+		relay.Merge(news)
+		return len(news.Members[0].Runs)
+	}
+	for _, starts := range []int{20, 21} {
+		list := restarts(1, uint64(starts))
+		list[starts-1].Position--
+		store.SetRuns(list)
+		require.Equal(t, starts, pass())
+		store.SetRuns(restarts(1, uint64(starts)))
+		require.Equal(t, 1, pass())
+		relayed := relay.Since(0).Members[0]
+		require.Len(t, relayed.Runs, starts)
+		require.EqualValues(t, 100+starts, relayed.Runs[starts-1].Position)
+		require.Zero(t, relayed.WentBack)
 	}
 }
 

@@ -55,6 +55,9 @@ type entry struct {
 	record   *wire.Member
 	heard    time.Time
 	sequence uint64
+	// lineage is the runs before the record's own, and lineageSequence the change that brought them.
+	lineage         []*wire.LogPosition
+	lineageSequence uint64
 }
 
 // NewTable returns a table that holds only this node's own record.
@@ -210,7 +213,8 @@ func (t *Table) put(m *wire.Member, age time.Duration) {
 		t.nodes[number], t.ordered = e, slices.Insert(t.ordered, at, e)
 	}
 	old := *e
-	*e = entry{m, time.Now().Add(-age), t.sequence}
+	*e = entry{record: m, heard: time.Now().Add(-age), sequence: t.sequence}
+	e.keepRuns(&old)
 	if m.WentBack > old.record.GetWentBack() {
 		t.putBacks.Add(1)
 	}
@@ -286,6 +290,9 @@ func (t *Table) Since(sequence uint64) *wire.Gossip {
 	for _, e := range t.ordered {
 		if e.sequence > sequence {
 			m := e.record.CloneVT()
+			if e.lineageSequence > sequence {
+				m.Runs = slices.Concat(e.lineage, m.Runs)
+			}
 			m.AgeMs = uint32(min(now.Sub(e.heard), never).Milliseconds())
 			news.Members = append(news.Members, m)
 		}

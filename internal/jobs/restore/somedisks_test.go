@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -26,6 +27,16 @@ func (c *cluster) resume(since waybill.Timestamp) (resolved waybill.Timestamp, _
 		}
 	}
 	return resolved, nil
+}
+
+// gossip gives the first node some records, and returns its table.
+func (c *cluster) gossip(news *wire.Gossip) *wire.Gossip {
+	conn, err := rpc.Dial(c.Endpoints()[0], rpc.Options{})
+	require.NoError(c.t, err)
+	defer conn.Close()
+	table, err := wire.NewMembersClient(conn).Exchange(c.t.Context(), news)
+	require.NoError(c.t, err)
+	return table
 }
 
 // ofUsers keeps the copies of the nodes that have users' ranges.
@@ -59,6 +70,44 @@ func TestLossOfSomeRangesDisksIsTold(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestLossIsToldHoweverOftenTheStoresHaveStarted(t *testing.T) {
+	for name, starts := range map[string]struct{ lost, since int }{"in the lost history": {6, 0}, "since they were put back": {0, 6}} {
+		t.Run(name, func(t *testing.T) {
+			c := apart(t)
+			startUsersAlone := func(times int) {
+				for i := range 6 {
+					c.Stop(i)
+				}
+				for i := range 3 * times {
+					c.Launch(3 + i%3)
+					c.Stop(3 + i%3)
+				}
+				c.putBack(c.copyDisks(0, 1, 2, 3, 4, 5))
+			}
+			for i := range 3 {
+				c.Stop(3 + i)
+			}
+			saved := c.copyDisks(3, 4, 5)
+			startUsersAlone(starts.lost)
+			c.write(state{"m": "lost"})
+			lost := c.now("").at
+			first, err := member.Load(c.Disk(0), servertest.Dir+"/data/members")
+			require.NoError(t, err)
+			c.eventually("the first node's word of the present runs", func() bool {
+				return !slices.ContainsFunc(c.gossip(&wire.Gossip{Cluster: first.Cluster}).Members, func(m *wire.Member) bool { return m.RunsAt < uint64(lost) })
+			})
+
+			for i, disk := range saved.disks {
+				c.SetDisk(i, disk)
+			}
+			startUsersAlone(starts.since)
+			require.Empty(t, c.scan(""))
+			_, err = c.resume(lost)
+			require.ErrorIs(t, err, waybill.ErrNotCovered)
+		})
+	}
+}
+
 // The test plays a node that went on, and that comes back only after a follower has resumed.
 func TestFollowerIsToldOnceANodeThatRemembersIsBack(t *testing.T) {
 	t.Parallel()
@@ -68,13 +117,7 @@ func TestFollowerIsToldOnceANodeThatRemembersIsBack(t *testing.T) {
 	require.NoError(t, err)
 	c.putBack(saved)
 
-	witness := sync.OnceFunc(func() {
-		conn, err := rpc.Dial(c.Endpoints()[0], rpc.Options{})
-		require.NoError(t, err)
-		defer conn.Close()
-		_, err = wire.NewMembersClient(conn).Exchange(t.Context(), remembered)
-		require.NoError(t, err)
-	})
+	witness := sync.OnceFunc(func() { c.gossip(remembered) })
 	resumed := false
 	for _, err = range c.db.Follow(c.patience(), waybill.Span{}, 0) {
 		resumed = resumed || err == nil

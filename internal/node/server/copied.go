@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -11,6 +13,12 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
+)
+
+const (
+	// successorTimeout passes while a restarted store waits for its old promises to lapse.
+	successorTimeout   = time.Second
+	successorWitnesses = 6
 )
 
 // checkNoTwin refuses a store that has come to a new address while it still runs at its last. It would take that node's
@@ -39,6 +47,37 @@ func (cfg *Config) checkNotTwin(s enrol.Sighting, identity *wire.Identity, ownNo
 func (cfg *Config) displaced(identity *wire.Identity, evidence string) error {
 	return api.Errorf(api.Code_REFUSED, "the store in %s is an outdated copy of node %d's (%s): use an empty store directory, "+
 		"which fills up from the other nodes", cfg.Dir, wire.NodeOf(identity.Store), evidence)
+}
+
+// heedSuccessor ends a store that has gone on elsewhere, before it has met any peer. One that knew no better, such as
+// another old copy or a node that was off since the move, would accept it, and then take the sound store for the old one.
+func (inc *incarnation) heedSuccessor(n *Node) {
+	ctx, cancel := context.WithTimeout(n.ctx, successorTimeout)
+	defer cancel()
+	var known []string
+	for _, m := range inc.members.Members() {
+		known = append(known, m.Address)
+	}
+	// All the addresses that an old disk knows may have been left too.
+	var asking sync.WaitGroup
+	for _, address := range n.others(slices.Concat(sample(n.others(known)), sample(n.others(n.cfg.Join)))) {
+		asking.Go(func() {
+			table, _ := inc.askTable(ctx, address) // R4 does not rest on an answer.
+			for _, m := range table.GetMembers() {
+				if m.Store == inc.identity.Store && m.Address != n.cfg.Advertise && inc.liveness.Lacks(m.Runs) &&
+					n.cfg.checkNotTwin(enrol.Dial(n.cfg.dial).Identify(n.ctx, []string{m.Address})[0], inc.identity, inc.nonce) != nil {
+					inc.liveness.FoundOld(m.Store)
+					cancel()
+				}
+			}
+		})
+	}
+	asking.Wait()
+}
+
+func sample(addresses []string) []string {
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses[:min(len(addresses), successorWitnesses)]
 }
 
 // settleContests greets one member after another while some other process gossips as this store. The first that has

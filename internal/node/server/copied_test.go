@@ -6,9 +6,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
+	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
 // savedCopy gives a new node a copy of another's disk, once that has the other's own address.
@@ -79,6 +82,42 @@ func TestStoreThatWasLeftBehindByAMoveExits(t *testing.T) {
 	c.Stop(moved)
 	_, err := server.Start(c.Config(2))
 	require.ErrorContains(t, err, "is an outdated copy of node 3's")
+}
+
+// F4. Every node moves, and the machines that they left boot again, first one and then two at once.
+func TestStoresThatWereLeftBehindDoNotMakeTheSoundOnesCountAsPutBack(t *testing.T) {
+	c := start(t, 3)
+	for i := range 3 {
+		c.Stop(i)
+		c.SetDisk(c.Add(), c.CopyDisk(i))
+	}
+	for i := range 3 {
+		c.Launch(3 + i)
+	}
+	c = connect(t, c.Cluster)
+	c.awaitHealthy()
+	position, err := c.db.Put(c.ctx, []byte(key), []byte("v"))
+	require.NoError(t, err)
+
+	for _, twins := range [][]int{{0}, {1, 2}} {
+		for _, i := range twins {
+			c.Launch(i)
+		}
+		for _, i := range twins {
+			require.ErrorContains(t, c.AwaitExit(i), "is an outdated copy")
+		}
+		c.awaitHealthy()
+	}
+	for _, err := range c.db.Changes(c.ctx, waybill.Span{}, position, 0) {
+		require.NoError(t, err)
+	}
+	c.Stop(3)
+	table, err := member.Load(c.Disk(3), servertest.Dir+"/data/members")
+	require.NoError(t, err)
+	for i, m := range table.Members {
+		require.Equal(t, wire.NewStoreID(uint32(i+1), 0), m.Store)
+		require.Zero(t, m.WentBack)
+	}
 }
 
 // The peers' heartbeats all go to the original.

@@ -106,7 +106,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	wire.RegisterMembersServer(inc.server, gossip)
 	inc.publish()
 	inc.background(gossip.Run, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange, inc.healDamage)
-	inc.background(inc.settleContests, inc.inquiry.run, inc.asides.watch)
+	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquiry.run, inc.asides.watch)
 	return inc, nil
 }
 
@@ -129,6 +129,9 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		return err
 	}
 	inc.onClose(inc.liveness.Close)
+	if !n.diskCurrent {
+		inc.heedSuccessor(n)
+	}
 	router := route.NewNode(route.NodeConfig{
 		Cluster: admin.ClusterName(inc.identity.Cluster), Self: self, Clock: n.clock, Members: inc.members, RPC: inc.cfg.rpcOptions(),
 		OtherAddresses: inc.otherAddresses, Cells: func() map[wire.StoreID]uint32 { return inc.keeper.Cells() }, DirectPeers: inc.cfg.Limits.DirectPeers,

@@ -59,6 +59,7 @@ func (q *inquiry) run(ctx context.Context) {
 			switch {
 			case time.Since(began) < listenTime:
 			case len(open.members)+len(open.listed) == 0:
+				inc.members.SetRuns(inc.liveness.Runs()) // A loss must be known before anything is served (F4).
 				inc.liveness.EndInquiry()
 				return
 			case time.Since(complained) > complainEvery:
@@ -119,18 +120,23 @@ func (q *inquiry) heed(ctx context.Context, s enrol.Sighting) error {
 
 // learnMembers does now what gossip would do soon.
 func (q *inquiry) learnMembers(ctx context.Context, address string) error {
-	conn, err := q.inc.cfg.dial(address)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
 	defer cancel()
-	table, err := wire.NewMembersClient(conn).Exchange(ctx, &wire.Gossip{Cluster: q.inc.identity.Cluster})
+	table, err := q.inc.askTable(ctx, address)
 	if err == nil {
 		q.inc.members.Merge(table)
 	}
 	return err
+}
+
+// askTable returns another node's member table, and tells it nothing.
+func (inc *incarnation) askTable(ctx context.Context, address string) (*wire.Gossip, error) {
+	conn, err := inc.cfg.dial(address)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	return wire.NewMembersClient(conn).Exchange(ctx, &wire.Gossip{Cluster: inc.identity.Cluster})
 }
 
 func (q *inquiry) unanswered() *unanswered {

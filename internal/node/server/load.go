@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
@@ -60,13 +62,22 @@ func (inc *incarnation) publish() {
 	if inc.diskFull(inc.identity.Store) != now.DiskFull {
 		inc.log.Warn("the disk crossed its limit", "full", now.DiskFull, "used", now.DiskUsedBytes, "total", now.DiskTotalBytes)
 	}
-	runs := inc.liveness.Runs()
 	inc.members.Update(func(m *wire.Member) {
-		m.Runs, m.RunsAt = runs, inc.members.Now()
 		m.ClockBad, m.DiskSlow, m.DiskFault = now.ClockBad, now.DiskSlow, now.DiskFault
 		m.DiskUsedBytes, m.DiskTotalBytes, m.DiskFull = now.DiskUsedBytes, now.DiskTotalBytes, now.DiskFull
 	})
 	inc.noteFullStores()
+}
+
+// keepShowingRuns tells gossip how far the store's log has come (F4). An old copy that is refused has made no history
+// that could be lost, so it says nothing: the sound store would look like a disk that was put back.
+func (inc *incarnation) keepShowingRuns(ctx context.Context) {
+	admitted := false
+	pace.Every(ctx, liveness.Tick, func() {
+		if admitted = admitted || inc.store.Admitted(); admitted {
+			inc.members.SetRuns(inc.liveness.Runs())
+		}
+	})
 }
 
 func (inc *incarnation) noteFullStores() {

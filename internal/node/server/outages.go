@@ -53,10 +53,27 @@ func openOutages(disk vfs.FS, path string, bound hlc.Timestamp, now func() hlc.T
 		if bound == 0 {
 			outage.State = wire.Outage_NEW
 		}
-		o.list, o.unsaved = append(o.list[max(len(o.list)+1-outagesKept, 0):], outage), true
+		o.list, o.unsaved = append(o.list, outage), true
+	}
+	if len(o.list) > outagesKept {
+		o.dropShortestRun()
 	}
 	o.save()
 	return o
+}
+
+// dropShortestRun makes room by joining two outages, since one that was forgotten might be that of a lost history.
+// The first is left alone: it may be the time before the store was made.
+func (o *outages) dropShortestRun() {
+	runBefore := func(i int) int64 { return int64(o.list[i].Start - o.list[i-1].End) }
+	shortest := 2
+	for i := 3; i < len(o.list); i++ {
+		if runBefore(i) < runBefore(shortest) {
+			shortest = i
+		}
+	}
+	o.list[shortest].Start = min(o.list[shortest].Start, o.list[shortest-1].Start)
+	o.list = slices.Delete(o.list, shortest-1, shortest)
 }
 
 func (o *outages) endBy(t hlc.Timestamp) {

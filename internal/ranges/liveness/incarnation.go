@@ -59,6 +59,8 @@ func (k *seenPosition) echo() *wire.LogPosition {
 func (m *machine) heedEcho(now instant, from *peer, echo *wire.LogPosition) {
 	if !m.stale && m.outrun(now, echo) {
 		m.becomeStale(from)
+	} else if echo.GetIncarnation() == m.incarnation {
+		m.echoed = max(m.echoed, echo.Position)
 	}
 }
 

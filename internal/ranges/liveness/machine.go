@@ -47,6 +47,8 @@ type envelope struct {
 type machine struct {
 	incarnation uint64
 	lineage     *wire.Lineage
+	// echoed is the furthest position of this incarnation that a peer has said it knows.
+	echoed uint64
 	// checked is the count of starts of the last incarnation that all its peers checked.
 	checked   uint64
 	self      *peer

@@ -137,3 +137,20 @@ func TestStoreThatWentBackWithItsMemoryStops(t *testing.T) {
 	w.run(2 * Tick)
 	require.True(t, s.stale)
 }
+
+// F4: a copy was made of a store that was paused or cut off, and has taken over.
+func TestRunsGoNoFurtherThanAPeerKnows(t *testing.T) {
+	w := newWorld(t, 0, 3)
+	s := w.stores[0]
+	w.run(Period)
+	w.isolate(s)
+	copied := s.disk.position
+	w.run(2 * Period)
+	runs := s.m.runs(w.instant(s))
+	require.Greater(t, s.disk.position, copied)
+	require.LessOrEqual(t, runs[len(runs)-1].Position, copied)
+
+	w.restart(s)
+	w.run(Period)
+	require.Empty(t, s.m.runs(w.instant(s)))
+}

@@ -54,6 +54,16 @@ func (r *Replica) Unvouched() bool { return r.trust.inherited && !r.Vouched() }
 // AloneInDoubt reports whether the replica is Unvouched, and its range's only voter. It may be called on any goroutine.
 func (r *Replica) AloneInDoubt() bool { return r.Unvouched() && onlyVoter(r.Route().Range) }
 
+// Admitted reports whether the range could commit with this run of the replica: it is vouched for, or all the other voters
+// have checked its disk. It may be called on any goroutine.
+func (r *Replica) Admitted() bool {
+	d := r.Route().Range
+	if onlyVoter(d) && r.env.Liveness.Inquiring() {
+		return r.Vouched()
+	}
+	return r.Vouched() || !slices.ContainsFunc(d.Replicas, func(other *wire.Replica) bool { return other.Role != wire.Replica_LEARNER && r.unchecked(other) })
+}
+
 // Current reports whether the replica is vouched for, and no earlier run can have known a range that has yet to split off it.
 func (r *Replica) Current() bool { return r.Vouched() && r.machine.Progress.Index >= r.trust.since }
 

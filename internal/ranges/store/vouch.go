@@ -24,6 +24,11 @@ func (s *Store) Unvouched() bool {
 	return slices.ContainsFunc(s.index.all(), (*replica.Replica).Unvouched)
 }
 
+// Admitted reports whether some range could commit with this run of the store.
+func (s *Store) Admitted() bool {
+	return slices.ContainsFunc(s.index.all(), (*replica.Replica).Admitted)
+}
+
 // AloneInDoubt reports whether such a replica is its range's only voter, and so waits while liveness is Inquiring.
 func (s *Store) AloneInDoubt() bool {
 	return slices.ContainsFunc(s.index.all(), (*replica.Replica).AloneInDoubt)
