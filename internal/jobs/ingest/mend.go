@@ -62,7 +62,7 @@ func (m *Mender) round(ctx context.Context) error {
 	shown := map[uint64]bool{}
 	for _, state := range m.Held() {
 		for _, imp := range state.Imports {
-			if state.Committed(imp.Id) > state.Oldest {
+			if state.Committed(imp.Id) > state.Deepest() {
 				shown[imp.Id] = m.recorded[imp.Id]
 			}
 			if imp.Undecided() {
@@ -70,7 +70,7 @@ func (m *Mender) round(ctx context.Context) error {
 			}
 		}
 		// Ranges of own IDs cannot tell a recovery from a restore.
-		if state.KnownFrom >= state.Oldest && state.KnownFrom > m.audited[state.Range.Id] {
+		if state.KnownFrom >= state.Deepest() && state.KnownFrom > m.audited[state.Range.Id] {
 			recovered = append(recovered, state)
 		}
 	}

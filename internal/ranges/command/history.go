@@ -18,6 +18,15 @@ func (s *State) OldestIn(keys span.Span) hlc.Timestamp {
 	return oldest
 }
 
+// Deepest returns the earliest timestamp at which any of the range's keys can be read.
+func (s *State) Deepest() hlc.Timestamp {
+	deepest := s.Oldest
+	for _, d := range s.Deeper {
+		deepest = min(deepest, d.Oldest)
+	}
+	return deepest
+}
+
 // depthsBelow returns, in order, the parts of keys whose history reaches back beyond limit. A merge keeps
 // them, since a backup chain may cover only one of its two ranges (B8).
 func (s *State) depthsBelow(limit hlc.Timestamp, keys span.Span) (depths []*Depth) {

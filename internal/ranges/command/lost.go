@@ -23,9 +23,9 @@ func (s *State) Stage(id uint64) (wire.ImportStep_Stage, hlc.Timestamp) {
 }
 
 // Recovered returns the time up to which a recovery may have cost the range versions, or zero. Among users' keys and
-// the cluster's own tables, nothing else raises KnownFrom within the history that the range keeps.
+// the cluster's own tables, nothing else raises KnownFrom past Oldest.
 func (s *State) Recovered() hlc.Timestamp {
-	if s.KnownFrom < s.Oldest || keys.Txns.Contains(s.Range.Start) {
+	if s.KnownFrom < s.Deepest() || keys.Txns.Contains(s.Range.Start) {
 		return 0
 	}
 	return s.KnownFrom
