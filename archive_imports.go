@@ -23,7 +23,7 @@ const (
 	ImportNotCommitted ImportState = "not_committed"
 	// ImportPartial means that it committed, and that some ranges then lost their part of it, as in a recovery.
 	ImportPartial ImportState = "partial"
-	// ImportLost means that the cluster lost its commit, which is listed too. Its rows appear only in the chain that has that.
+	// ImportLost means that the cluster lost it. If it had committed, that is listed too, and its rows appear only in the chain that has that.
 	ImportLost ImportState = "lost"
 )
 
@@ -48,7 +48,7 @@ func (a *Archive) Imports() ([]ArchivedImport, error) {
 	if err := a.catalog.CutShort(); err != nil {
 		return nil, err
 	}
-	byJob := map[JobID][]ArchivedImport{}
+	byJob, listedUntil := map[JobID][]ArchivedImport{}, map[JobID]Timestamp{}
 	for _, c := range a.catalog {
 		if len(c.Links) == 0 {
 			continue
@@ -57,12 +57,18 @@ func (a *Archive) Imports() ([]ArchivedImport, error) {
 		for job, known := range byJob {
 			// A chain lists every import but those that are retired.
 			_, listed := slices.BinarySearchFunc(statuses, uint64(job), func(o *chainpb.Outcome, id uint64) int { return cmp.Compare(o.Import, id) })
-			if last := known[len(known)-1]; !listed && last.showed() && end.Time().Sub(last.Timestamp.Time()) < api.JobsKeptFor {
+			last := known[len(known)-1]
+			switch alive := cmp.Or(last.Timestamp, listedUntil[job]); {
+			case listed || end.Time().Sub(alive.Time()) >= api.JobsKeptFor:
+			case last.showed():
 				byJob[job] = withOutcome(known, ArchivedImport{Job: job, State: ImportUndecided, Restore: last.Restore}, end)
+			case last.State == ImportUndecided && alive < end:
+				known[len(known)-1].State = ImportLost
 			}
 		}
 		for _, o := range statuses {
 			byJob[JobID(o.Import)] = withOutcome(byJob[JobID(o.Import)], archivedImport(o), end)
+			listedUntil[JobID(o.Import)] = end
 		}
 	}
 	var imports []ArchivedImport
