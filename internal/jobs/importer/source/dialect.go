@@ -57,7 +57,7 @@ func (d dialect) records(text []byte) iter.Seq2[record, error] {
 				return
 			}
 			end := int(reader.InputOffset())
-			r := record{cells: cells, text: trimLineEnd(bytes.TrimLeft(text[start:end], "\r\n")), end: end}
+			r := record{cells: cells, text: trimLineEnd(trimBlankLines(text[start:end])), end: end}
 			if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
 				r.linesBefore, err = uint64(malformed.StartLine-1), quoteError(malformed.Err)
 			} else {
@@ -87,6 +87,17 @@ func (d dialect) unquotedRecords(text []byte) iter.Seq2[record, error] {
 			}
 			r.linesBefore++
 		}
+	}
+}
+
+// trimBlankLines removes the lines that the library skips before a record. A bare carriage return is part of its first cell.
+func trimBlankLines(text []byte) []byte {
+	for {
+		rest, blank := bytes.CutPrefix(bytes.TrimPrefix(text, []byte("\r")), newline)
+		if !blank {
+			return text
+		}
+		text = rest
 	}
 }
 

@@ -144,6 +144,8 @@ func TestBadFilesGetAMessageWithLineAndCause(t *testing.T) {
 		{"id,depot\n1,Leith\nDepot, ID,\nHull,2\n", "{id}", "line 3: this line repeats the header"},
 		{"id,depot\n1,Leith\n\ufeff2,Hull\n", "{id}", "line 3: this line starts with a byte-order mark"},
 		{"key,value,note\nb,2,y\na,1\rc,3\n", "", "line 3: some lines end with a bare carriage return"},
+		{"key,value\n\ra,1\n\rb,2\n\r", "", "line 2: some lines end with a bare carriage return"},
+		{"id,depot\n1,Leith\n\r\n\r2,Hull\n", "{id}", "line 4: some lines end with a bare carriage return"},
 		{"key,value\na,1\nb,2\r\r\n", "", "line 3: some lines end with a bare carriage return"},
 		{gzipped("key,value\n") + "\x00\x00a,1\n", "", "more after its gzip data"},
 		{bzipped[:30], "", "is cut off"},
