@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,11 @@ func (r *run) renew(reason string) {
 // draft saves what the next link will be, unless an earlier owner's draft is still that.
 func (r *run) draft(ctx context.Context, catalog chain.Catalog, now hlc.Timestamp) error {
 	draft, err := r.nextDraft(ctx, catalog, now)
+	for _, c := range catalog {
+		if c.Damage != nil && errors.Is(err, c.Damage) {
+			return cmp.Or(r.noteDamage(ctx, c.Number, c.Damage.Error()), err)
+		}
+	}
 	if err != nil || resumes(r.saved.Draft, draft) {
 		return err
 	}

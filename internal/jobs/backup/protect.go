@@ -198,13 +198,13 @@ func (r *run) protect(ctx context.Context, link chain.Link) error {
 	})
 }
 
-// noteDamage records what the check of a chain has found, and where.
+// noteDamage records what a backup has found wrong with a chain, and where its check stopped.
 func (r *run) noteDamage(ctx context.Context, number uint32, damage string) error {
 	return editProtection(ctx, r.DB, r.location, func(p *wire.Protection) *wire.Protection {
 		if p.GetChain() != number {
 			return nil
 		}
-		p.Damage, p.Checked = damage, r.checked
+		p.Damage, p.Checked = damage, cmp.Or(r.checked, p.Checked)
 		return p
 	})
 }

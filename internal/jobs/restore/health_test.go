@@ -163,6 +163,25 @@ func TestBackupsFindALostOrChangedObjectAndAScheduleReplacesItsChain(t *testing.
 	}
 }
 
+func TestLostEarlierManifestIsAProblemOnceABackupHasMetIt(t *testing.T) {
+	c := seeded(t, 1)
+	for range 3 {
+		c.backUp()
+	}
+	name := chain.ID{Chain: 1, Link: 1}.ManifestName()
+	manifest, err := c.store(chainURL).Get(t.Context(), name)
+	require.NoError(t, err)
+	c.remove(name)
+	_, err = c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{})
+	require.ErrorIs(t, err, waybill.ErrDamaged)
+	problems, _ := c.health()
+	require.Contains(t, problems, "is damaged")
+
+	require.NoError(t, c.store(chainURL).Put(t.Context(), name, manifest))
+	c.backUp()
+	c.awaitProblem("")
+}
+
 func TestFailingScheduleIsAProblemUntilABackupSucceeds(t *testing.T) {
 	c := seeded(t, 1)
 	c.schedule(waybill.BackupSchedule{Every: time.Second, FullEvery: time.Hour})
