@@ -94,7 +94,11 @@ func (db *DB) beginSurvey() bool {
 
 // planReclaim tries the survey's next slices, until one is worth rewriting.
 func (db *DB) planReclaim(t *tree) (compaction, error) {
-	s := &db.survey
+	s, v := &db.survey, db.Pin()
+	defer v.Close()
+	if v.state.tree != t {
+		return compaction{}, nil // What was just flushed is neither in t nor in the view's buffers.
+	}
 	for range min(slicesPerStep, len(s.left)) {
 		at := s.left[0]
 		s.left = s.left[1:]
@@ -104,7 +108,7 @@ func (db *DB) planReclaim(t *tree) (compaction, error) {
 			continue
 		}
 		found := t.runs[i].holding(at.start)
-		if dead, err := db.worthFreeing(found, t.runs[:i]); err != nil {
+		if dead, err := db.worthFreeing(v, found, t.runs[:i]); err != nil {
 			return compaction{}, err
 		} else if dead > 0 {
 			probeReclaimed.Hit()
@@ -116,9 +120,8 @@ func (db *DB) planReclaim(t *tree) (compaction, error) {
 
 // worthFreeing returns how much of a slice the runs above cancel, or zero if that is too little to rewrite it for.
 // If it is enough with the buffers, it sees to a flush and another survey.
-func (db *DB) worthFreeing(one *slice, above []run) (int64, error) {
-	s, v := &db.survey, db.Pin()
-	defer v.Close()
+func (db *DB) worthFreeing(v View, one *slice, above []run) (int64, error) {
+	s := &db.survey
 	ratio, least := int64(deadRatio), db.opts.BufferBytes/256
 	if s.short {
 		ratio, least = shortDeadRatio, int64(db.BlockBytes())
@@ -138,6 +141,7 @@ func (db *DB) worthFreeing(one *slice, above []run) (int64, error) {
 	byRuns, byAll, err := db.sample(v, one, above, ratio*deadSamples)
 	enough := func(dead int64) bool { return dead >= max(one.bytes/ratio, least) }
 	if enough(byRuns) {
+		s.due = s.due || byAll > byRuns // The rewrite leaves what only the buffers cancel.
 		return byRuns, err
 	}
 	if enough(byAll) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -119,6 +120,7 @@ func onSharedDisk(t *testing.T, versions uint64, test func(*crowded)) {
 		})
 		require.NoError(t, c.Flush())
 		time.Sleep(time.Minute)
+		synctest.Wait() // The compactor looks at just this time.
 		test(c)
 	})
 }
@@ -175,6 +177,33 @@ func TestSpaceOfAFewLargeEntriesComesBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A survey finds enough to free in the runs, and the rest of the erasures are still in the buffer.
+func TestSpaceComesBackThoughOnlySomeErasuresWereFlushed(t *testing.T) {
+	onSharedDisk(t, 100, func(c *crowded) {
+		c.erase(0, 1)
+		time.Sleep(idleTime + time.Second) // No survey begins so soon after this one.
+		c.erase(30, 99)
+		require.NoError(t, c.Flush())
+		c.erase(1, 30)
+		c.disk.leave(100 << 20)
+		c.requireLeft(1)
+	})
+}
+
+// A survey's step may take long, and the flush takes the erasures out of the buffer that it looks at.
+func TestSurveyMissesNothingThatIsFlushedBesideIt(t *testing.T) {
+	onSharedDisk(t, 100, func(c *crowded) {
+		c.erase(0, 99)
+		require.True(t, c.beginSurvey())
+		_, err := c.compact(func(before *tree) (compaction, error) {
+			require.NoError(t, c.Flush())
+			return c.planReclaim(before)
+		})
+		require.NoError(t, err)
+		c.requireLeft(1)
+	})
 }
 
 func TestFewErasedEntriesAreWorthARewriteOnlyOnAFullDisk(t *testing.T) {
