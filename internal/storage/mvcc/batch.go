@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"sync"
 
 	"github.com/tallowmere/waybill/api"
@@ -130,6 +131,7 @@ func (b *Batch) Close() {
 // announce tells the caches of the versions in a committed batch.
 func (e *Engine) announce(written *lsm.Batch) error {
 	var group [fetchedAtOnce]rows.Entry
+	var samples [][]byte
 	n := 0
 	for stored := range written.All() {
 		if stored.Erasure() || stored.Key()[0] != versionSpace {
@@ -139,8 +141,8 @@ func (e *Engine) announce(written *lsm.Batch) error {
 		if err := decodeVersion(v, stored); err != nil {
 			return err
 		}
-		if e.dead.wrote(v.Key); v.Deleted && v.Import == 0 {
-			e.noteDeletion(v.Key)
+		if e.dead.wrote(v.Key); v.Deleted && v.Import == 0 && e.deletions.sample() {
+			samples = append(samples, bytes.Clone(v.Key))
 		}
 		if n++; n == len(group) {
 			e.newest.wrote(group[:]...)
@@ -148,5 +150,9 @@ func (e *Engine) announce(written *lsm.Batch) error {
 		}
 	}
 	e.newest.wrote(group[:n]...)
+	// A search that began sooner could find keys that the loop would then take out again.
+	if len(samples) > 0 {
+		e.searchAround(samples...)
+	}
 	return nil
 }

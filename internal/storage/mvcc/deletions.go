@@ -36,11 +36,8 @@ const (
 
 var deadHint = []byte{hintSpace, 'd'}
 
-func (e *Engine) noteDeletion(key []byte) {
-	if e.deletions.count.Add(1)%deletionsPerSample == 0 {
-		e.searchAround(bytes.Clone(key))
-	}
-}
+// sample counts a deletion, and reports whether to search around it.
+func (d *deletions) sample() bool { return d.count.Add(1)%deletionsPerSample == 0 }
 
 // searchAround keeps the keys, and returns at once.
 func (e *Engine) searchAround(keys ...[]byte) {
