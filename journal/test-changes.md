@@ -222,3 +222,10 @@ A model that wrote none of these changes read them from their diffs. It ran only
 | `TestOriginalStopsOnceItsCopyHasTakenOver` lost its mark; the simulator lets an outdone process exit (9bcb9c6) | Stricter: 10 s for 30, and a healthy cluster afterwards. Any exit of such a process is excused, but both tests that mark one require its reason |
 | `TestCopyFromBeforeTheClusterGrewServesNothingOld` lost its mark (9bcb9c6) | Stricter with 21 copies for one, but **looser, and restored**: it asked after 5 s, not 10, so a node that gave up waiting in between would have passed |
 | The test of callers with deadlines across ranges lost its mark (481ed9b) | Stricter: six shapes for one, and two thirds of the rate for half. The few callers are 12, not 16, but pause half as long |
+
+## After the last runs
+
+| Change | Why |
+|---|---|
+| `disks-back` keeps the clients from cancelling jobs while it restores | With `--wide` they cancel any running job, and one took the suite's own restore, which failed the run. A restore that ends as cancelled still fails it |
+| The tests on a shared disk begin once the compactor is idle | They began at the instant of its look, so a survey could fall among their erasures and leave less than half a slice dead, as it may while the disk has room. No bound changed, and two new tests have [the bug that this hid](bug-182-survey-forgets-garbage.md) |

@@ -98,7 +98,7 @@ func (r *rewind) backUp(ctx context.Context) (link waybill.Link, err error) {
 	return link, err
 }
 
-func (r *rewind) continueBackups(ctx context.Context, _ *load.Load) error {
+func (r *rewind) continueBackups(ctx context.Context, l *load.Load) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	db, keys := r.nemesis.operator, r.first.BackedUp()
@@ -117,7 +117,7 @@ func (r *rewind) continueBackups(ctx context.Context, _ *load.Load) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(r.compare(ctx, link.End), r.compare(ctx, written)); err != nil {
+		if err := l.WithoutCancels(func() error { return errors.Join(r.compare(ctx, link.End), r.compare(ctx, written)) }); err != nil {
 			return fmt.Errorf("after link %d of chain %d: %w", link.Link, link.Chain, err)
 		}
 		pace.Sleep(ctx, rewindStage)

@@ -99,6 +99,8 @@ type Load struct {
 	joined atomic.Bool
 	// resolved is how far the change feed has come. One goroutine at a time uses it.
 	resolved uint64
+	// cancels is shared by the clients that cancel jobs.
+	cancels sync.RWMutex
 
 	mu sync.Mutex
 	// doubts are the writes whose outcome is unknown, and times some timestamps worth reading at.

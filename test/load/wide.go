@@ -159,8 +159,17 @@ func (c *client) moveLeaseAnywhere(ctx context.Context) {
 	c.end(op, 0, c.db.MoveLease(ctx, []byte(op.TxnID)))
 }
 
+// WithoutCancels keeps the clients from cancelling jobs while do runs one of its own.
+func (l *Load) WithoutCancels(do func() error) error {
+	l.cancels.Lock()
+	defer l.cancels.Unlock()
+	return do()
+}
+
 // cancelJob cancels any job that is running. Its owner records what it is then told.
 func (c *client) cancelJob(ctx context.Context) {
+	c.cancels.RLock()
+	defer c.cancels.RUnlock()
 	ctx, cancel := c.job(ctx)
 	defer cancel()
 	jobs, _ := c.db.Jobs(ctx) // without them there is nothing to cancel
