@@ -55,7 +55,7 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 		since = db.router.Time()
 	}
 	for tries, early := 1, !readOnly; ; tries++ {
-		if err := db.router.AdmitTransaction(); err != nil {
+		if err := db.router.AdmitTransaction(ctx); err != nil {
 			return 0, err
 		}
 		tx := db.Begin(ctx)

@@ -295,7 +295,7 @@ func (c *call) exchange(ctx context.Context, h hop) reply {
 	if err != nil {
 		return reply{err: err}
 	}
-	w := r.newCopy(ctx, c.req, h.forward, c.stage())
+	w := r.newCopy(ctx, c.req, h.forward, c.stage(ctx))
 	w.patience, w.to = patienceFor(w.request.Size(), c.silences), destination{route: c.route, store: h.store}
 	if h.forward {
 		w.to.store = c.route.Holder

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/retry"
 )
 
 var (
@@ -35,21 +37,21 @@ func (b *backlog) tick(now time.Duration, flow admission.Flow) {
 
 // AdmitTransaction fails with OVERLOADED while the transactions that have begun keep piling up. A transaction
 // asks for credit only where it first reads, which need not be the node that cannot keep up with its commits.
-func (r *Router) AdmitTransaction() error {
-	if r.backlog.stuck.Load() {
+func (r *Router) AdmitTransaction(ctx context.Context) error {
+	if r.backlog.stuck.Load() && !retry.IsLongWork(ctx) {
 		probeShed.Hit()
 		return errShed
 	}
 	return nil
 }
 
-// stage says how a copy of the call's request waits for credit.
-func (c *call) stage() admission.Stage {
+// stage says how a copy of the call's request waits for credit. A job has been admitted as a whole.
+func (c *call) stage(ctx context.Context) admission.Stage {
 	switch {
 	case c.req.Urgent || !c.req.UsesCredit():
 		return admission.Urgent
 	// One that is sent on to a new holder has had its turn.
-	case !c.req.Begins() || c.doubt || c.searcher != nil || c.sentOn:
+	case !c.req.Begins() || c.doubt || c.searcher != nil || c.sentOn || retry.IsLongWork(ctx):
 		return admission.Begun
 	case c.waited:
 		return admission.Retried

@@ -29,7 +29,7 @@ func hopTo(s *session, hint table.Hint) hop {
 
 func (c *call) runDirect(ctx context.Context, s *session, hint table.Hint) (*wire.Response, error) {
 	h := hopTo(s, hint)
-	w := c.router.newCopy(ctx, c.req, h.forward, c.stage())
+	w := c.router.newCopy(ctx, c.req, h.forward, c.stage(ctx))
 	w.to = destination{hint: hint, store: hint.Holder()}
 	return c.afterDirect(ctx, hint, h, c.send(ctx, s, w))
 }

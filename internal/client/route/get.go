@@ -6,6 +6,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/client/route/table"
 )
 
@@ -20,7 +21,7 @@ func (r *Router) Get(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Fo
 	if s == nil {
 		s, hint = r.direct(ctx, key, false, false)
 	}
-	if s == nil {
+	if s == nil || retry.IsLongWork(ctx) {
 		return r.getByMessage(ctx, key, at, hint, hop{}, nil)
 	}
 	w := r.newGet(key, at, timeoutOf(ctx), hint)

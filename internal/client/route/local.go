@@ -85,7 +85,7 @@ func (c *call) exchangeLocally(ctx context.Context) reply {
 	if err != nil {
 		return reply{err: err}
 	}
-	w := r.newWaiter(c.req, c.req.SizeVT(), c.stage())
+	w := r.newWaiter(c.req, c.req.SizeVT(), c.stage(ctx))
 	w.to = destination{route: c.route, store: r.node.Self}
 	if w.overdue == nil {
 		w.overdue = time.NewTimer(overdueTicks * tickEvery)

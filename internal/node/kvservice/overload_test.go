@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
@@ -148,6 +149,38 @@ func TestTwiceTheLoadKeepsGoodputAndBoundsWaitingCalls(t *testing.T) {
 		offer(100*perSecond, 5*time.Millisecond)
 		calls.Wait()
 		assert.Zero(c.t, refusedAtOnce.Load()+failed.Load(), "a burst is absorbed again")
+	})
+}
+
+func TestOverloadFailsNoCallOfAJob(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		c.throttle(1, time.Millisecond)
+		r := c.open(1)
+		c.mustGet(r, "a")
+		job, db := retry.LongWork(c.t.Context()), kv.New(r)
+		var calls sync.WaitGroup
+		var shed, jobsFailed atomic.Int64
+		count := func(n *atomic.Int64, call func() error) {
+			calls.Go(func() {
+				if call() != nil {
+					n.Add(1)
+				}
+			})
+		}
+		for i := range 5000 {
+			for range 3 {
+				count(&shed, func() error { _, err := r.Do(c.t.Context(), get("a")); return err })
+			}
+			if i%100 == 0 {
+				count(&jobsFailed, func() error { _, err := r.Do(job, get("a")); return err })
+				count(&jobsFailed, func() error { _, err := r.Get(job, key("a"), 0); return err })
+				count(&jobsFailed, func() error { _, err := db.View(job, func(*kv.Tx) error { return nil }); return err })
+			}
+			time.Sleep(time.Millisecond)
+		}
+		calls.Wait()
+		require.Positive(c.t, shed.Load())
+		require.Zero(c.t, jobsFailed.Load())
 	})
 }
 
