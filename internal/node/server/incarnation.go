@@ -140,7 +140,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		ID: self, Engine: inc.storage.engine, Log: inc.storage.raft, Clock: n.clock, Liveness: inc.liveness,
 		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal,
 		DiskFull:  func(store wire.StoreID) bool { return inc.diskFull(store) || network.DiskFull(store) },
-		LostUntil: inc.members.LostUntil,
+		LostUntil: inc.members.LostUntil, Directory: router.Cached,
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned,
 	})
 	if err != nil {

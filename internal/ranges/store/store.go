@@ -53,6 +53,8 @@ type Config struct {
 	DiskFull func(wire.StoreID) bool
 	// LostUntil, if set, returns the time before which a range may have lost history with its replicas' disks, or zero.
 	LostUntil func(*wire.Descriptor) hlc.Timestamp
+	// Directory, if set, returns the latest route that the node has heard of for a key, or nil.
+	Directory func(key []byte, reverse bool) *wire.Route
 	Logger    *slog.Logger
 	// Fatal is told of a failure that leaves the store's state in doubt, after which the store does
 	// nothing more. It must not block. The default is to panic.

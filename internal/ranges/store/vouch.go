@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -41,12 +42,29 @@ func (s *Store) Absent() (awaited, needed []wire.StoreID) {
 		awaited = append(awaited, voucher)
 	}
 	for _, r := range s.index.all() {
-		awaited = append(awaited, r.Awaited()...)
-		needed = append(needed, s.needed(r.Route().Range)...)
+		if d := r.Route().Range; !s.leftOver(d) {
+			awaited, needed = append(awaited, r.Awaited()...), append(needed, s.needed(d)...)
+		}
 	}
 	slices.Sort(awaited)
 	slices.Sort(needed)
 	return slices.Compact(awaited), slices.Compact(needed)
+}
+
+// leftOver reports whether all of a replica's keys have since gone to ranges that do without this store.
+// It stays until a holder says so, and there may be none.
+func (s *Store) leftOver(d *wire.Descriptor) bool {
+	if s.cfg.Directory == nil {
+		return false
+	}
+	for key := d.Start; bytes.Compare(key, d.End) < 0; {
+		later := s.cfg.Directory(key, false).GetRange()
+		if later.GetGeneration() <= d.Generation || later.ReplicaOn(s.cfg.ID) != nil {
+			return false
+		}
+		key = later.End
+	}
+	return true
 }
 
 // needed counts the voters of a joint configuration as one set, since it has usually ended without the
