@@ -33,7 +33,6 @@ func (s stage) parts() (parts load.Parts) {
 
 // P5, X5.
 func TestRecordOfScansBetweenParts(t *testing.T) {
-	t.Parallel()
 	onStage(t, 3, func(s stage) {
 		s.putFirstClockAhead()
 		parts := s.parts()
@@ -50,7 +49,6 @@ func TestRecordOfScansBetweenParts(t *testing.T) {
 // P3, X11: a holder whose clock goes wrong steps down at once, and loses the parts that it has kept back. Node 1 then
 // cannot tell its successor of the commits.
 func TestRecordOfEarlyVotesWhileHoldersStepDown(t *testing.T) {
-	t.Parallel()
 	onStage(t, 3, func(s stage) {
 		const delay = 100 * time.Millisecond
 		anchor, holder, successor := s.node(1), s.node(2), s.node(3)
