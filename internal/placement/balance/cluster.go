@@ -82,8 +82,13 @@ func (s *store) takesReplicas() bool { return s.takesLeases() && !s.Full }
 // mayTakeReplicas is true of a slow store too, for replicas that have nowhere better to go.
 func (s *store) mayTakeReplicas() bool { return s.usable() && !s.Full }
 
+// filledBytes is the most that a job puts in a range that it has split off. Gossip does not tell which ranges wait for that.
+const filledBytes = 256 << 20
+
 // crampedBeside reports whether a store's disk is so much tighter than a giver's that balance is no reason to fill it.
-func (s *store) crampedBeside(giver *store) bool { return s.cramped(giver.Room, giver.Bytes) }
+func (s *store) crampedBeside(giver *store) bool {
+	return s.cramped(giver.Room, max(giver.Bytes, float64(giver.Replicas)*filledBytes))
+}
 
 // cramped reports whether a store has under half of another's room, and too little for a whole store's bytes.
 func (s *store) cramped(room, bytes float64) bool { return s.Room != 0 && s.Room < min(room/2, bytes) }

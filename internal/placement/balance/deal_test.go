@@ -63,3 +63,20 @@ func TestBalanceDoesNotFillACrampedDisk(t *testing.T) {
 		require.Equal(t, moves, len(plan) > 0, room)
 	}
 }
+
+// A job's ranges are empty when they are dealt, and stay so for a while.
+func TestBalanceDoesNotUndoADealBeforeItsRangesAreFilled(t *testing.T) {
+	const gib = 1 << 30
+	var ranges []Range
+	for id := range uint64(60) {
+		ranges = append(ranges, Range{Descriptor: &wire.Descriptor{Id: id, Replicas: []*wire.Replica{{Store: 1}, {Store: 2}, {Store: 3}}}})
+	}
+	for room, moves := range map[float64]bool{2 * gib: false, 100 * gib: true} {
+		stores := []Store{{ID: 4, Live: true, Room: room}}
+		for id := range wire.StoreID(3) {
+			stores = append(stores, Store{ID: id + 1, Live: true, Replicas: len(ranges), Room: 1000 * gib})
+		}
+		plan := NewPlanner(1, rand.New(rand.NewPCG(1, 2))).Plan(0, NewCluster(stores, simLimits), ranges, false)
+		require.Equal(t, moves, len(plan) > 0, room)
+	}
+}
