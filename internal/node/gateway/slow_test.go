@@ -1,9 +1,11 @@
 package gateway_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -16,6 +18,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/gateway"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
@@ -105,10 +108,17 @@ func TestLargeBodyIsNotReadUntilThereIsRoom(t *testing.T) {
 func TestUnreadScanLosesItsRoomOnlyToOthersWhoNeedIt(t *testing.T) {
 	budget := admission.NewController(admission.Cost{Bytes: 64 << 10})
 	handler, _, _ := startWithRows(t, 2000, budget)
-	server := httptest.NewServer(handler)
+	// A pipe has no buffer, so a scan that holds a message has stalled for good, and was not merely slow for a moment.
+	listener, server := rpc.NewListener(&net.TCPAddr{}), &http.Server{Handler: handler}
+	go server.Serve(listener) //nolint:errcheck // It ends with Close.
 	defer server.Close()
+	client := &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		listener.Hand(far)
+		return near, nil
+	}}}
 	scan := func() *http.Response {
-		resp, err := server.Client().Post(server.URL+"/v1/scan", "application/json", strings.NewReader("{}"))
+		resp, err := client.Post("http://localhost/v1/scan", "application/json", strings.NewReader("{}"))
 		require.NoError(t, err)
 		require.Equal(t, http.StatusOK, resp.StatusCode)
 		return resp
