@@ -104,6 +104,10 @@ func (t *table) write(batch []*change) (taken int) {
 	})
 	if err != nil {
 		taken = len(batch)
+		if ctx.Err() != nil && !api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
+			// It has the code of the last try, such as a conflict, which would keep the caller from asking again.
+			err = api.Errorf(api.Code_UNAVAILABLE, "the table of jobs could not be changed in time: %v", err)
+		}
 	}
 	for _, c := range batch[:taken] {
 		if err != nil {
