@@ -44,8 +44,32 @@ The runs at 120,000 requests a second were not repeated.
 
 **Test.** `TestHotKeysBacklogWaitsNoLongerThanTheFailover`.
 
+## A lost zone's 12,000 leases took up to 3.8 s to move on eight cores
+
+Found by the review of `recovery`.
+
+**Cause.** All elections began together and shared the cores, so all ended late. Their messages stood in queues for longer than a campaign's timer, so each range campaigned three times. The profile is flat.
+
+**Fix.** A store holds 32 elections at a time, in order. A range that was asked for in the last 3 s needs no turn.
+
+Nine nodes on three cores, with 15,000 ranges; a zone of 5,000 leases is killed. Each figure is one loss, on a busy machine:
+
+| Writes a second, to ranges at random | | Slowest write, s | All leases back, s | Campaigns for each |
+|---|---|---|---|---|
+| 300 | Before | 3.86, 4.96, 4.31 | 4.0, 5.2, 5.5 | 3.1, 3.4 |
+| | With 64 turns | 2.65, 2.92 | 5.6, 5.0 | 1.0, 1.1 |
+| | With 32 | 2.28, 2.11 | 4.7, 4.0 | 1.0, 1.0 |
+| 2,000 | Before | 4.19 | 5.1 | 2.9 |
+| | With 32 | 3.71 | 5.5 | 1.2 |
+
+**Cost.** A range that nobody asks for may be without a holder for longer, most of all where an election takes long: a store then holds as few as 64 a second. Its first request waits for that election.
+
+**Test.** `TestRangesThatRequestsWaitForElectFirst`: 2.5 s, against 8.4 s without the fix.
+
+**What failed.** When the zone returned, writes waited 7.5 to 9 s, with and without the fix. The returning nodes applied the test's splits again on the same three cores, while the others caught 10,000 ranges up.
+Having that catching up take turns too left 8.6 s, so it was dropped. Whether separate machines would show it is not known.
+
 ## Open
 
-Found by the review of `recovery`. No fix was tried for these.
-
-- A lost zone's 12,000 leases took up to 3.8 s to move on eight cores, since the elections take the CPU.
+If requests wait for most of the lost ranges, no order helps: the cores must hold all those elections, and that takes over 3 s from about 1,500 lost leases for each core that is left.
+Only a cheaper election or a shorter lease would change that. `TestAllRangesOfADenseStoreServeWithinThreeSeconds` is expected to fail.

@@ -145,6 +145,7 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 	}
 	r.election.due, r.election.backoff, r.election.auditDue, r.election.backed = 0, 0, 0, leader
 	r.election.successor = 0
+	r.turn.end()
 	r.setHint(id)
 	answer := &wire.RangeMessage{Kind: wire.RangeMessage_BACKING, Term: term, Epoch: epoch, Generation: r.Route().Range.Generation, Doubtful: !r.Vouched()}
 	if prior.Term == 0 {
@@ -222,6 +223,9 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 	if !r.mayVote() || !r.env.Liveness.ClockOK() || !r.couldWin() {
 		// The store wakes all its replicas when any of these changes.
 		e.due, e.backoff = 0, 0
+		return due
+	}
+	if !r.takeTurn(now) {
 		return due
 	}
 	r.campaign(now)

@@ -208,6 +208,7 @@ func (r *Replica) leaseRecord(c *command.Command, accepted bool, m command.Machi
 		return
 	}
 	r.holder, r.holderTerm, r.lead.deadline, r.lead.served = h, r.lead.Term, 0, true
+	r.turn.end()
 	if c.Acquire.PriorTerm == 0 {
 		leaseByHandoff.Hit()
 		r.lead.promptUntil = 0

@@ -40,6 +40,7 @@ type Env struct {
 	LonelyAudits *rate.Limiter
 	CatchUps     *CatchUps
 	Births       Births
+	Turns        Turns
 	// Published counts the routes that replicas have replaced.
 	Published atomic.Uint64
 }
@@ -117,6 +118,7 @@ type Replica struct {
 	// reports wait until the term that they answer is durable.
 	reports  []*wire.RangeMessage
 	election election
+	turn     turn
 	// newborn says that the range began after the store did, so no promise can have been forgotten.
 	newborn bool
 	trust   trust
@@ -228,7 +230,7 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 		if !wait.Unserved {
 			return wait
 		}
-	} else if v.route.Holder != 0 && v.route.Holder != r.env.Store {
+	} else if r.want(v.route.Holder); v.route.Holder != 0 && v.route.Holder != r.env.Store {
 		c.Done(&wire.Response{Redirect: true, Routes: []*wire.Route{v.route}})
 		return holder.Wait{}
 	}

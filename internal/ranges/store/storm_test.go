@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/api/wire"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 func splitInto(c *Cluster, ranges int) {
@@ -50,6 +52,52 @@ func TestStarvedStoresElectWithoutAStorm(t *testing.T) {
 		}
 		t.Logf("%d messages a range", messages.Load()/ranges)
 	})
+}
+
+// slowestAfterDenseLoss writes to one range in so many as their holder is lost, with more elections to hold than the others'
+// cores can in 3 s.
+func slowestAfterDenseLoss(t *testing.T, oneIn int) (slowest time.Duration) {
+	const ranges, messageTime = 600, 500 * time.Microsecond
+	Run(t, 3, func(c *Cluster) {
+		splitInto(c, ranges)
+		c.SetFilter(func(_, _ wire.StoreID, _ *wire.RangeMessage) bool {
+			time.Sleep(messageTime)
+			return true
+		})
+		defer c.SetFilter(nil)
+		lost := time.Now()
+		c.Crash(1)
+		var writes errgroup.Group
+		for i := 0; i < ranges; i += oneIn {
+			writes.Go(func() error {
+				for id := wire.StoreID(2); time.Since(lost) < time.Minute; id = 5 - id {
+					if r := <-c.Start(id, Put(fmt.Sprintf("%04d", i), "v")); !r.Redirect {
+						return r.Err()
+					}
+					time.Sleep(50 * time.Millisecond)
+				}
+				return fmt.Errorf("range %d has no holder", i)
+			})
+		}
+		require.NoError(t, writes.Wait())
+		slowest = time.Since(lost)
+		for ; unheld(c, 2, 3) > 0; time.Sleep(100 * time.Millisecond) {
+			require.Less(t, time.Since(lost), 20*time.Second, "the ranges that nobody asks for")
+		}
+		t.Logf("the writes took %v, and all elections %v", slowest, time.Since(lost))
+	})
+	return slowest
+}
+
+func TestRangesThatRequestsWaitForElectFirst(t *testing.T) {
+	require.Less(t, slowestAfterDenseLoss(t, 30), 3*time.Second)
+}
+
+func TestAllRangesOfADenseStoreServeWithinThreeSeconds(t *testing.T) {
+	if known.Issue(t, "A failover takes over 3 s if requests wait for more ranges than the cores can elect") {
+		return
+	}
+	require.Less(t, slowestAfterDenseLoss(t, 1), 3*time.Second)
 }
 
 // The quick store sees no delay of its own, and must still wait longer for the slow one.
