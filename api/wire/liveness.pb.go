@@ -122,8 +122,10 @@ type SupportRequest struct {
 	WeighsDoubt bool `protobuf:"varint,10,opt,name=weighs_doubt,json=weighsDoubt,proto3" json:"weighs_doubt,omitempty"`
 	// A majority of clocks has confirmed the requester's, as far as the monotonic clock has run since (T3).
 	ClockConfirmed bool `protobuf:"varint,11,opt,name=clock_confirmed,json=clockConfirmed,proto3" json:"clock_confirmed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The requester's bound, if its clock has been set back from that, or else zero. There may be commits up to it (T2).
+	SetBackFrom   uint64 `protobuf:"fixed64,12,opt,name=set_back_from,json=setBackFrom,proto3" json:"set_back_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SupportRequest) Reset() {
@@ -217,6 +219,13 @@ func (x *SupportRequest) GetClockConfirmed() bool {
 		return x.ClockConfirmed
 	}
 	return false
+}
+
+func (x *SupportRequest) GetSetBackFrom() uint64 {
+	if x != nil {
+		return x.SetBackFrom
+	}
+	return 0
 }
 
 // SupportAnswer grants support, or says that the requester's disk is old.
@@ -599,7 +608,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
 	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\x12-\n" +
-	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xae\x02\n" +
+	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xd2\x02\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
@@ -611,7 +620,8 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"write_time\x18\t \x01(\x03R\twriteTime\x12!\n" +
 	"\fweighs_doubt\x18\n" +
 	" \x01(\bR\vweighsDoubt\x12'\n" +
-	"\x0fclock_confirmed\x18\v \x01(\bR\x0eclockConfirmedJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xbb\x01\n" +
+	"\x0fclock_confirmed\x18\v \x01(\bR\x0eclockConfirmed\x12\"\n" +
+	"\rset_back_from\x18\f \x01(\x06R\vsetBackFromJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xbb\x01\n" +
 	"\rSupportAnswer\x12\x1c\n" +
 	"\trequester\x18\x01 \x01(\x06R\trequester\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x14\n" +

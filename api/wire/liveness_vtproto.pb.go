@@ -55,6 +55,7 @@ func (m *SupportRequest) CloneVT() *SupportRequest {
 	r.WriteTime = m.WriteTime
 	r.WeighsDoubt = m.WeighsDoubt
 	r.ClockConfirmed = m.ClockConfirmed
+	r.SetBackFrom = m.SetBackFrom
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -283,6 +284,12 @@ func (m *SupportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SetBackFrom != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SetBackFrom))
+		i--
+		dAtA[i] = 0x61
 	}
 	if m.ClockConfirmed {
 		i--
@@ -736,6 +743,9 @@ func (m *SupportRequest) SizeVT() (n int) {
 	}
 	if m.ClockConfirmed {
 		n += 2
+	}
+	if m.SetBackFrom != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1265,6 +1275,16 @@ func (m *SupportRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ClockConfirmed = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetBackFrom", wireType)
+			}
+			m.SetBackFrom = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SetBackFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2338,6 +2358,16 @@ func (m *SupportRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ClockConfirmed = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetBackFrom", wireType)
+			}
+			m.SetBackFrom = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SetBackFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

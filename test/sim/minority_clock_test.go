@@ -120,3 +120,38 @@ func TestCutOffPairGivesNoTimeFromWrongClocks(t *testing.T) {
 		require.Error(t, err, "it says that it is %s", hlc.Format(now))
 	})
 }
+
+// The pair keeps the time that it had agreed on, though its clocks are right again. The others' clocks never showed that.
+func TestNowCoversCommitsOfAPairThatWasAloneWithWrongClocks(t *testing.T) {
+	onStage(t, 5, func(s stage) {
+		s.spreadRanges()
+		replicas := s.rangeOf("k").Replicas
+		pair, other := replicas[:2], s.node(replicas[2])
+		put := func() hlc.Timestamp {
+			at, _ := s.node(pair[0]).process.node.KV().Put(s.within(time.Second), keys.User([]byte("k")), nil)
+			return at
+		}
+		requireCovered := func(committed hlc.Timestamp) {
+			if now, err := other.process.node.KV().Router().Now(s.within(time.Minute)); err == nil {
+				require.GreaterOrEqual(t, now, committed, "%v below", time.Duration(committed-now))
+			}
+		}
+		heal := s.cutOffTogether(pair)
+		time.Sleep(3 * time.Second)
+		for _, n := range pair {
+			s.node(n).skew.Store(int64(25 * time.Second))
+		}
+		time.Sleep(time.Minute)
+		ahead := put()
+		require.NotZero(t, ahead)
+		for _, n := range pair {
+			s.node(n).skew.Store(0)
+		}
+		requireCovered(put())
+		heal()
+		time.Sleep(3 * time.Second)
+		requireCovered(max(ahead, put()))
+		time.Sleep(30 * time.Second)
+		s.requireServed("k")
+	})
+}

@@ -48,6 +48,7 @@ type Clock struct {
 func NewClock(wall func() time.Time) *Clock {
 	c := &Clock{SteadyTime: DefaultSteadyTime, wall: wall, past: past{began: time.Now()}}
 	c.limit.Store(Max)
+	c.past.reached.Store(Max)
 	return c
 }
 

@@ -33,6 +33,8 @@ type past struct {
 	// agreed is the offset of the last agreement, and fresh says that this was not stale.
 	agreed atomic.Int64
 	fresh  atomic.Bool
+	// reached is the highest time that a majority of all the clocks has shown.
+	reached atomic.Uint64
 
 	mu sync.Mutex
 	// wall is the wall clock's last offset, and peak the highest time that the clocks may have been set back from.
@@ -59,6 +61,9 @@ func (c *Clock) Agree(a Agreement) {
 	p.agreed.Store(int64(a.Time) - int64(now))
 	p.fresh.Store(!a.Stale)
 	p.confirmed = int64(a.Confirmed) - int64(now)
+	if len(p.lows) == 0 || a.Confirmed > p.reached.Load() {
+		p.reached.Store(a.Confirmed)
+	}
 	if len(p.lows) == 0 {
 		p.peak = a.Limit // of the node's last run
 	} else if a.Time > Add(wall, MaxOffset) {
@@ -110,6 +115,12 @@ func (c *Clock) Trusted() Timestamp {
 // Agreed reports whether the node goes by a time as late as this clock says.
 func (c *Clock) Agreed() bool {
 	return c.past.fresh.Load() && c.Wall() <= Add(c.agreed(), MaxOffset)
+}
+
+// Foreseen reports whether other nodes' [Clock.Settled] allows for a commit at t. It does not for a time that only a
+// minority of the clocks showed, once those have been set back.
+func (c *Clock) Foreseen(t Timestamp) bool {
+	return Add(t, -farOff) <= c.past.reached.Load() || t <= Add(c.Wall(), MaxOffset)
 }
 
 // confirmed reports whether a majority of the clocks has got as far as this one.

@@ -55,6 +55,9 @@ func (h *core) admitted(c *Call, run step) verdict {
 		}
 		return waitFor(wait)
 	}
+	if req, next := c.Request, h.highWater.Next(now); (req.Commit != nil || req.Prepare != nil || req.ImportStep != nil) && !h.env.Clock.Foreseen(next) {
+		return waitFor(waitForClock(h.env.Clock.Wall(), next)) // T2
+	}
 	v := run(c, now)
 	if v.wait.Pending() {
 		h.flush() // It may be waiting for a proposal that was kept back.

@@ -32,7 +32,7 @@ type bound struct {
 	bridged bool
 	// confirmed is the last ceiling that a majority of all the clocks allowed, less the monotonic time of that, or zero.
 	confirmed hlc.Timestamp
-	// peak is a ceiling in the future that half of the peers which are heard have granted, or zero.
+	// peak is the highest time that a peer has been set back from, or zero.
 	peak hlc.Timestamp
 	// ofAll follows the majority of all the clocks, and ofHeard that of those which are heard.
 	ofAll, ofHeard leap
@@ -124,29 +124,17 @@ func (m *machine) agreedCeiling(now instant) hlc.Timestamp {
 	if size := beyond(ofHeard); b.ofHeard.lasted(size > 0, now.mono) >= size {
 		agreed = max(agreed, ofHeard)
 	}
-	b.agreed, b.agreedAt, b.peak = agreed, now.mono, m.grantedAbove(hlc.Add(own, slack+hlc.MaxOffset))
+	b.agreed, b.agreedAt, b.peak = agreed, now.mono, m.peakOfPeers()
 	b.bridged = b.bridged || ofAll != 0 || ofHeard != 0 && own < hlc.Add(agreed, Period)
 	return min(own, agreed)
 }
 
-// grantedAbove returns the highest ceiling that half of the supporters have granted, if that is above a time. A peer's
-// ceilings start at its bound, so this tells of clocks that were set back while the store was away.
-func (m *machine) grantedAbove(t hlc.Timestamp) hlc.Timestamp {
-	var high []hlc.Timestamp
-	supporters := 0
+// peakOfPeers tells of clocks that were set back while the store was away or cut off.
+func (m *machine) peakOfPeers() (peak hlc.Timestamp) {
 	for _, p := range m.peers {
-		if !p.granted {
-			continue
-		}
-		if supporters++; p.grant.Ceiling > t {
-			high = append(high, p.grant.Ceiling)
-		}
+		peak = max(peak, p.session.request.GetSetBackFrom())
 	}
-	if half := (supporters + 1) / 2; half > 0 && len(high) >= half {
-		slices.Sort(high)
-		return high[len(high)-half]
-	}
-	return 0
+	return peak
 }
 
 // catchUpBound asks for an early write if the bound has fallen behind, as after a restart.
