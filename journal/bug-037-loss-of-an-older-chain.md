@@ -9,6 +9,10 @@ Found by the review of `backups` before this round.
 **Fix.** Each manifest names the last link of the chain before, in the new field `earlier`. A chain so named must have that link or have expired.
 `verify` thus follows all chains back. The cluster's record has the same, and `status` asks the storage for the last links of the newest chain and of the one before.
 
-**Left.** Chains that the first two releases began name nothing, so the loss of a whole chain before those cannot be seen. That is a known issue: `TestLossOfTheChainBeforeAReleasedOneIsNoticed` is expected to fail.
+Chains of the first two releases name nothing, and that was first taken to be the end of it. But each took the next number, and an expired chain's marker stays.
+So a chain whose predecessor has neither files nor a marker shows the loss. The lost chain counts as having its successor's keys.
 
-**Test.** `TestLossOfAnOlderChainsLinksIsNoticed`.
+**Cost.** Such a chain that was deleted by hand is damage until an expiry gives it up. While its successor has only link 0, `latest` is refused, since the lost chain may have gone on for longer.
+If only its last links are gone, with all files that name them, it is a shorter chain in every bit, and `backup windows` shows the gap.
+
+**Tests.** `TestLossOfAnOlderChainsLinksIsNoticed`, `TestLossOfTheChainBeforeAReleasedOneIsNoticed`.

@@ -103,6 +103,19 @@ func (c Catalog) requireNamed(l Layout) Catalog {
 	return c
 }
 
+// requireNumbered is for chains that name nothing. Each took the next number, and an expired chain's marker stays.
+func (c Catalog) requireNumbered(l Layout) (all Catalog) {
+	for _, later := range c {
+		if before := later.Number - 1; len(later.Links) > 0 && later.Number > max(l.first, 1) && !l.Expired(before) && c.Find(before) == nil {
+			// Its keys are unknown. Were they taken to be all, no chain of fewer could ever let it expire.
+			all = append(all, Chain{Number: before, Scope: later.Scope, Damage: damaged("chain %d follows chain %d, which has not expired, and its "+
+				"manifests (such as %s) are missing", later.Number, before, ID{Chain: before}.ManifestName())})
+		}
+		all = append(all, later)
+	}
+	return all
+}
+
 // Holds reports whether a trusted link has the hash, or has joined one that had it.
 func (c Catalog) Holds(hash []byte) bool {
 	return slices.ContainsFunc(c.Links(), func(l Link) bool { return l.has(hash) })

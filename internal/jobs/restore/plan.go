@@ -35,6 +35,9 @@ func (r *run) pinnedPlan(ctx context.Context, store blob.Store) (plan *chainpb.P
 	if plan, failure = r.plan(catalog); failure != nil {
 		return nil, nil, err
 	}
+	if err := r.markReplacement(ctx, store, catalog, plan); err != nil {
+		return nil, nil, err
+	}
 	stopRenewing, _, err = r.pin(ctx, store, from)
 	return plan, stopRenewing, err
 }
@@ -49,11 +52,17 @@ func (r *run) pinCurrent(ctx context.Context, store blob.Store) (plan *chainpb.P
 		return nil, nil, err
 	}
 	stopRenewing, tooLate, err := r.pin(ctx, store, catalog.Find(plan.Chain).NextBase())
-	if tooLate != nil {
-		stopRenewing()
-		return nil, nil, tooLate
+	if err != nil {
+		return nil, nil, err
 	}
-	return plan, stopRenewing, err
+	if err = tooLate; err == nil {
+		err = r.markReplacement(ctx, store, catalog, plan)
+	}
+	if err != nil {
+		stopRenewing()
+		return nil, nil, err
+	}
+	return plan, stopRenewing, nil
 }
 
 // pin saves the checkpoint, which this cluster's expiries heed, and stores a pin for those of others. The storage may

@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/chain"
-	"github.com/tallowmere/waybill/test/known"
+	"github.com/tallowmere/waybill/internal/node/server"
 )
 
 // asReleased writes the last link again, without the fields that 6de72b7 did not have.
@@ -27,9 +28,7 @@ func (c *cluster) asReleased() {
 }
 
 func TestReleasedLinkBringsBackNoOutcomeThatARestoreHadEnded(t *testing.T) {
-	if known.Issue(t, "Links of earlier releases lack two records") {
-		return
-	}
+	t.Parallel()
 	blobs := blobtest.NewFaulty(blobtest.NewMemory().Open)
 	c, next := start(t, 1, blobs), start(t, 1, blobs)
 	early := c.exec(pay("early")).Timestamp
@@ -41,14 +40,36 @@ func TestReleasedLinkBringsBackNoOutcomeThatARestoreHadEnded(t *testing.T) {
 	c.asReleased()
 
 	next.restore(waybill.RestoreOptions{AsOf: restored.Timestamp})
+	require.Equal(t, waybill.TxnCommitted, next.status("early").State)
 	next.exec(pay("late"))
 	require.Equal(t, state{"paid": "200"}, next.scan(""))
 }
 
-func TestLossOfTheChainBeforeAReleasedOneIsNoticed(t *testing.T) {
-	if known.Issue(t, "Links of earlier releases lack two records") {
-		return
+// A restore of some keys ends no outcome. A released link shows that by an older row, or by an outcome that nothing came to delete.
+func TestReleasedLinkKeepsTheOutcomesThatARestoreHadLeft(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		before   state
+		dropTime time.Duration
+	}{"older row": {state{"paid": "", "other": "v"}, time.Hour}, "lasting outcome": {state{"paid": ""}, time.Nanosecond}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			blobs := blobtest.NewFaulty(blobtest.NewMemory().Open)
+			c, next := start(t, 1, blobs), start(t, 1, blobs, func(cfg *server.Config) { cfg.Limits.Restore.DropTime = test.dropTime })
+			first := c.exec(pay("invoice"))
+			c.backUp()
+			c.write(test.before)
+			c.restore(waybill.RestoreOptions{AsOf: first.Timestamp, Span: new(waybill.Prefix("p"))})
+			c.backUp()
+			c.asReleased()
+
+			next.restore(waybill.RestoreOptions{AsOf: waybill.Latest})
+			require.Equal(t, first, next.exec(pay("invoice")))
+		})
 	}
+}
+
+func TestLossOfTheChainBeforeAReleasedOneIsNoticed(t *testing.T) {
 	c := seeded(t, 1)
 	c.backUp()
 	c.backUpInFull()
@@ -56,4 +77,10 @@ func TestLossOfTheChainBeforeAReleasedOneIsNoticed(t *testing.T) {
 	c.remove(chain.ID{Chain: 1}.ManifestName(), chain.ID{Chain: 1}.HeadName())
 	_, err := archive.Verify(t.Context(), c.store(chainURL))
 	require.ErrorIs(t, err, waybill.ErrDamaged)
+
+	end := c.backUpInFull().End
+	_, err = c.db.ExpireBackup(t.Context(), chainURL, waybill.ExpireOptions{Before: end, Apply: true})
+	require.NoError(t, err)
+	_, err = archive.Verify(t.Context(), c.store(chainURL))
+	require.NoError(t, err, "an expiry gives the lost chain up")
 }

@@ -35,6 +35,8 @@ type Limits struct {
 	SaveEvery time.Duration
 	// Patience is how long a failing unit is tried on other nodes before the job fails.
 	Patience time.Duration
+	// DropTime is the longest that a restore of all keys is taken to need before it deletes an earlier outcome. The default is an hour.
+	DropTime time.Duration
 }
 
 // Config is what a Service needs.
@@ -59,6 +61,7 @@ type Service struct {
 func New(cfg Config) *Service {
 	cfg.Limits.Merges = cmp.Or(cfg.Limits.Merges, 4)
 	cfg.Limits.SaveEvery = cmp.Or(cfg.Limits.SaveEvery, time.Second)
+	cfg.Limits.DropTime = cmp.Or(cfg.Limits.DropTime, time.Hour)
 	cfg.Jobs.Register(kind, runner{cfg})
 	return &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.Merges))}
 }
