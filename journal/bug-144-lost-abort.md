@@ -17,6 +17,7 @@ Found by an independent tester of the tools.
 **Cost.** A recovery of the cluster's own tables fails every running import and restore, and a commit that only lost replicas had learnt is now lost. Each commit asks one more range.
 An adopted job reads the newest chain of each URL, and waits up to 10 s for storage that is down.
 
-**Limit.** After all disks are put back, the job goes on if no backup that can be read has its abort. The cluster cannot tell that from a power cut, which jobs outlive.
+**Limit.** After all disks are put back, the job goes on if no backup has its abort. The cluster cannot tell that from a power cut, which jobs outlive.
+For a backup that cannot be read, see [bug 176](bug-176-lost-abort-with-storage-down.md).
 
 **Tests.** `lostabort_test.go` in `internal/jobs/restore`.

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,33 +13,41 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
 // witnessWithin is how long storage that is down may hold up a job that has nothing to do with it.
 const witnessWithin = 10 * time.Second
 
-// listsAborted reports whether a URL that the cluster backs up to has an import as aborted. After all disks were put
-// back, nothing else remembers that (I9). A URL that cannot be read is no witness.
-func (c Config) listsAborted(ctx context.Context, id uint64) bool {
+// doubtOrder says why an adopted import may have been aborted, or returns "". After all disks were put back, only the URLs that
+// the cluster backs up to remember that (I9). So one that cannot be read counts, unless this node has run since before the job.
+func (c Config) doubtOrder(ctx context.Context, h *job.Handle, started time.Time) (why string, _ error) {
 	chains, err := Protections(ctx, c.DB)
 	if err != nil {
-		return false
+		return "", err
 	}
-	ctx, cancel := context.WithTimeout(ctx, witnessWithin)
+	now, err := systable.Now(ctx, c.DB)
+	if err != nil {
+		return "", err
+	}
+	restarted := hlc.Add(now, -time.Since(started)) > h.Created()
+	within, cancel := context.WithTimeout(ctx, witnessWithin)
 	defer cancel()
-	var found atomic.Bool
+	var found atomic.Pointer[string]
 	var asking sync.WaitGroup
 	for _, p := range chains {
 		asking.Go(func() {
-			if aborted, err := c.abortedAt(ctx, p, id); aborted {
-				found.Store(true)
-			} else if err != nil && c.Logger != nil {
-				c.Logger.Warn("cannot ask a backup whether a job was aborted", "job", id, "error", err)
+			if aborted, err := c.abortedAt(within, p, h.ID()); aborted {
+				found.Store(new("a backup lists it as aborted"))
+			} else if err != nil && restarted {
+				found.CompareAndSwap(nil, new(fmt.Sprintf("the backup at %s, which would tell, cannot be read (%v)", p.Url, err)))
 			}
 		})
 	}
 	asking.Wait()
-	return found.Load()
+	return *cmp.Or(found.Load(), new("")), ctx.Err()
 }
 
 func (c Config) abortedAt(ctx context.Context, p *wire.Protection, id uint64) (bool, error) {

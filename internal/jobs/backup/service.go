@@ -111,7 +111,8 @@ type Service struct {
 func New(cfg Config) *Service {
 	s := &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.exports())), merges: semaphore.NewWeighted(mergesPerNode)}
 	s.exportPace, s.mergePace = pace.NewThrottle(cfg.Idle, cfg.Rate), pace.NewThrottle(cfg.Idle, cfg.Rate)
-	cfg.Protocol.AbortedInBackups = cfg.listsAborted
+	started := time.Now()
+	cfg.Protocol.DoubtOrder = func(ctx context.Context, h *job.Handle) (string, error) { return cfg.doubtOrder(ctx, h, started) }
 	cfg.Jobs.Register(kind, runner{cfg})
 	cfg.Jobs.Register(compactionKind, compactor{cfg})
 	cfg.Jobs.Register(expiryKind, expirer{cfg})

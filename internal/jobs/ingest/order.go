@@ -16,8 +16,12 @@ func (p *Protocol) Resume(ctx context.Context, h *job.Handle) error {
 	if !h.Inherited() || h.Irrevocable() {
 		return nil
 	}
-	if h.Adopted() && p.AbortedInBackups != nil && p.AbortedInBackups(ctx, h.ID()) {
-		return p.giveUp(ctx, h.ID(), "a backup lists it as aborted")
+	if h.Adopted() && p.DoubtOrder != nil {
+		if why, err := p.DoubtOrder(ctx, h); err != nil {
+			return err
+		} else if why != "" {
+			return p.giveUp(ctx, h.ID(), why)
+		}
 	}
 	return p.checkOrder(ctx, h.ID())
 }

@@ -65,8 +65,8 @@ type Protocol struct {
 	Throttle *pace.Throttle
 	// ClusterVersion, if it is set before use, keeps the steps to those that all nodes know.
 	ClusterVersion func() uint32
-	// AbortedInBackups, if it is set before use, reports whether the cluster's backups list an import as aborted.
-	AbortedInBackups func(ctx context.Context, id uint64) bool
+	// DoubtOrder, if it is set before use, says why the cluster's backups leave a doubt that an adopted import is still wanted, or returns "".
+	DoubtOrder func(ctx context.Context, h *job.Handle) (why string, _ error)
 
 	statuses         statusTable
 	router           *route.Router

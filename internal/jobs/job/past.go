@@ -25,3 +25,6 @@ func RanAt(ctx context.Context, db *kv.DB, id uint64, at hlc.Timestamp) (bool, e
 
 // Adopted reports whether this owner took the job over from one that had gone, and not on anybody's order.
 func (h *Handle) Adopted() bool { return h.record.Load().OwnersLost > 0 }
+
+// Created returns when the job began.
+func (h *Handle) Created() hlc.Timestamp { return h.record.Load().Job.Created }

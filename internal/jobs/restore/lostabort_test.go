@@ -1,7 +1,9 @@
 package restore_test
 
 import (
+	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,6 +45,21 @@ func TestJobWhoseCancelWasLostDoesNotCommit(t *testing.T) {
 			saved := c.copyDisks(0)
 			return func() {
 				c.backUp()
+				c.putBack(saved)
+			}
+		}},
+		"with all disks, and that backup cannot be read at first": {1, func(c *cluster) func() {
+			saved := c.copyDisks(0)
+			return func() {
+				c.backUp()
+				c.Stop(0)
+				var asked atomic.Bool
+				c.blobs.SetFault(func(_ context.Context, call blobtest.Call) error {
+					if call.Op == blobtest.OpList && !asked.Swap(true) {
+						return blobtest.Unreachable()
+					}
+					return nil
+				})
 				c.putBack(saved)
 			}
 		}},
