@@ -13,7 +13,7 @@ Found by the reviews of `backups` and `operator` before this round.
 **Cause.** Only a running job told a range an outcome, and it took the status table and all ranges to have one history.
 
 **Fix.** Rule I8. A new step, `INQUIRE`, asks a range how far an import has come. Commits, the undoing of inherited jobs, and a mender in each node use it.
-The mender reads nothing unless a held range has an undecided import or was recovered. All but the count waits for cluster version 4, which a recovery brings (bug 139).
+Past that one reading (below), the mender reads nothing unless a held range has an undecided import or was recovered. All but the count waits for cluster version 4, which a recovery brings (bug 139).
 
 A range that had the rows but not the promise drops them. Since the commit timestamp it may have served reads and writes of those keys, and the rule
 for existing keys was never applied.
@@ -21,6 +21,8 @@ for existing keys was never applied.
 **Cost.** Each commit scans its staged rows once, and asks each range twice more. On one node and four shared cores, the commit of 3 M held rows
 took 250 to 315 ms in three runs, against 43 to 50 ms with `6de72b7`. Staging them took about 3 s. A job that changed owner and fails before it has begun to ingest waits for all ranges.
 
-A range whose disks were put back while other nodes went on counts as recovered too: see [bug 38](bug-038-audits-after-lost-history.md), also for the limit.
+A range whose disks were put back while other nodes went on counts as recovered too: see [bug 38](bug-038-audits-after-lost-history.md).
+If no node remembers that, as moments after a copy, the status table is still a witness. So after each start the mender reads it once, and holds the imports that
+committed since ten minutes before its store's stop against the ranges that it serves.
 
-**Tests.** `recovered_test.go` in `internal/jobs/restore`; `missingRow` and `lostDecision` in `TestProtocol`.
+**Tests.** `recovered_test.go` in `internal/jobs/restore`; `missingRow` and `lostDecision` in `TestProtocol`; `TestImportThatARangeMissedIsToldThoughNobodyRemembersItsDisks`.

@@ -9,9 +9,10 @@ Found by an independent tester of the fix of bug 38.
 **Fix.** Nodes that were added since are left out. A wiped node still counts, as does a gap in the nodes' numbers, since the store that is gone may have served:
 so a sound position is not refused after its servers were replaced. If some store was down and the silent ones would decide, a follower waits and a bounded read fails with `unavailable`.
 
-**Cost.** That wait also meets a sound position, until the silent nodes are started or replaced. A position that is rounded down to a millisecond is not checked.
+That left too few witnesses once two stores of that time were wiped or removed. So each store now copies its outages to the cluster's own tables as it starts, and a feed
+that finds no store which was up asks those. Two that were down then suffice: a range that was put back and not recovered (F2) has restarted a majority of its replicas.
 
-**Limit.** With two of the stores of that time wiped or removed, or with no store that says "down", the witnesses are too few, and the position passes.
-That is a known issue: `TestFeedIsToldThatAllDisksWerePutBackThoughTwoWereWipedSince` is expected to fail.
+**Cost.** The wait also meets a sound position, until the silent nodes are started or replaced. One write for each start. In a cluster of four or more, a sound position is refused
+if two nodes were down at its time and all the others have since been replaced.
 
-**Test.** `TestAPositionIsJudgedByTheStoresThatMayHaveServed`.
+**Tests.** `TestAPositionIsJudgedByTheStoresThatMayHaveServed`, `TestFeedIsToldThatAllDisksWerePutBackThoughAllWereWipedSince`.

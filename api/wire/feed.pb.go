@@ -83,7 +83,9 @@ type IdleRequest struct {
 	Since uint64                 `protobuf:"fixed64,3,opt,name=since,proto3" json:"since,omitempty"`
 	Until uint64                 `protobuf:"fixed64,4,opt,name=until,proto3" json:"until,omitempty"`
 	// If not zero, the store says whether it was running at this time.
-	Position      uint64 `protobuf:"fixed64,5,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"fixed64,5,opt,name=position,proto3" json:"position,omitempty"`
+	// It also says which stores were not, by the cluster's own tables.
+	Recorded      bool `protobuf:"varint,6,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,11 +155,19 @@ func (x *IdleRequest) GetPosition() uint64 {
 	return 0
 }
 
+func (x *IdleRequest) GetRecorded() bool {
+	if x != nil {
+		return x.Recorded
+	}
+	return false
+}
+
 // IdleResponse says how the idle keys differ from those of the stream's last response, at first from none.
 type IdleResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Steps         []*IdleResponse_Step   `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
 	Outage        *Outage                `protobuf:"bytes,2,opt,name=outage,proto3" json:"outage,omitempty"`
+	Recorded      []*Outage              `protobuf:"bytes,3,rep,name=recorded,proto3" json:"recorded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,12 +216,21 @@ func (x *IdleResponse) GetOutage() *Outage {
 	return nil
 }
 
+func (x *IdleResponse) GetRecorded() []*Outage {
+	if x != nil {
+		return x.Recorded
+	}
+	return nil
+}
+
 // Outage is a period, without its ends, in which a store was not running.
 type Outage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         Outage_State           `protobuf:"varint,1,opt,name=state,proto3,enum=waybill.wire.Outage_State" json:"state,omitempty"`
-	Start         uint64                 `protobuf:"fixed64,2,opt,name=start,proto3" json:"start,omitempty"`
-	End           uint64                 `protobuf:"fixed64,3,opt,name=end,proto3" json:"end,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State Outage_State           `protobuf:"varint,1,opt,name=state,proto3,enum=waybill.wire.Outage_State" json:"state,omitempty"`
+	Start uint64                 `protobuf:"fixed64,2,opt,name=start,proto3" json:"start,omitempty"`
+	End   uint64                 `protobuf:"fixed64,3,opt,name=end,proto3" json:"end,omitempty"`
+	// Only in the cluster's own tables.
+	Store         uint32 `protobuf:"varint,4,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,10 +286,19 @@ func (x *Outage) GetEnd() uint64 {
 	return 0
 }
 
-// Outages is the file in which a store keeps its latest.
+func (x *Outage) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+// Outages is the file in which a store keeps its latest, and the row that has a copy of those in which it was down.
 type Outages struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	List          []*Outage              `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	List  []*Outage              `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	// Only in the row.
+	Version       uint32 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +338,13 @@ func (x *Outages) GetList() []*Outage {
 		return x.List
 	}
 	return nil
+}
+
+func (x *Outages) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // Step adds to a count for all keys from its own on. The count is one for idle keys, and zero for others.
@@ -369,30 +404,34 @@ var File_api_wire_feed_proto protoreflect.FileDescriptor
 
 const file_api_wire_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/wire/feed.proto\x12\fwaybill.wire\"y\n" +
+	"\x13api/wire/feed.proto\x12\fwaybill.wire\"\x95\x01\n" +
 	"\vIdleRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x06R\x05since\x12\x14\n" +
 	"\x05until\x18\x04 \x01(\x06R\x05until\x12\x1a\n" +
-	"\bposition\x18\x05 \x01(\x06R\bposition\"\x9f\x01\n" +
+	"\bposition\x18\x05 \x01(\x06R\bposition\x12\x1a\n" +
+	"\brecorded\x18\x06 \x01(\bR\brecorded\"\xd1\x01\n" +
 	"\fIdleResponse\x125\n" +
 	"\x05steps\x18\x01 \x03(\v2\x1f.waybill.wire.IdleResponse.StepR\x05steps\x12,\n" +
-	"\x06outage\x18\x02 \x01(\v2\x14.waybill.wire.OutageR\x06outage\x1a*\n" +
+	"\x06outage\x18\x02 \x01(\v2\x14.waybill.wire.OutageR\x06outage\x120\n" +
+	"\brecorded\x18\x03 \x03(\v2\x14.waybill.wire.OutageR\brecorded\x1a*\n" +
 	"\x04Step\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
-	"\x03add\x18\x02 \x01(\x11R\x03add\"\x94\x01\n" +
+	"\x03add\x18\x02 \x01(\x11R\x03add\"\xaa\x01\n" +
 	"\x06Outage\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.waybill.wire.Outage.StateR\x05state\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x06R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x06R\x03end\"0\n" +
+	"\x03end\x18\x03 \x01(\x06R\x03end\x12\x14\n" +
+	"\x05store\x18\x04 \x01(\rR\x05store\"0\n" +
 	"\x05State\x12\f\n" +
 	"\bUNSTATED\x10\x00\x12\x06\n" +
 	"\x02UP\x10\x01\x12\b\n" +
 	"\x04DOWN\x10\x02\x12\a\n" +
-	"\x03NEW\x10\x03\"3\n" +
+	"\x03NEW\x10\x03\"M\n" +
 	"\aOutages\x12(\n" +
-	"\x04list\x18\x01 \x03(\v2\x14.waybill.wire.OutageR\x04list2I\n" +
+	"\x04list\x18\x01 \x03(\v2\x14.waybill.wire.OutageR\x04list\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion2I\n" +
 	"\x04Feed\x12A\n" +
 	"\x04Idle\x12\x19.waybill.wire.IdleRequest\x1a\x1a.waybill.wire.IdleResponse(\x010\x01B(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
@@ -421,15 +460,16 @@ var file_api_wire_feed_proto_goTypes = []any{
 var file_api_wire_feed_proto_depIdxs = []int32{
 	5, // 0: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
 	3, // 1: waybill.wire.IdleResponse.outage:type_name -> waybill.wire.Outage
-	0, // 2: waybill.wire.Outage.state:type_name -> waybill.wire.Outage.State
-	3, // 3: waybill.wire.Outages.list:type_name -> waybill.wire.Outage
-	1, // 4: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
-	2, // 5: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
-	5, // [5:6] is the sub-list for method output_type
-	4, // [4:5] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 2: waybill.wire.IdleResponse.recorded:type_name -> waybill.wire.Outage
+	0, // 3: waybill.wire.Outage.state:type_name -> waybill.wire.Outage.State
+	3, // 4: waybill.wire.Outages.list:type_name -> waybill.wire.Outage
+	1, // 5: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
+	2, // 6: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
+	6, // [6:7] is the sub-list for method output_type
+	5, // [5:6] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_feed_proto_init() }

@@ -100,7 +100,7 @@ func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {
 		if err != nil {
 			return err
 		}
-		f.Since, f.Until, f.present = f.Until, max(f.Until, now.Timestamp), true
+		f.Since, f.Until, f.present = f.Until, max(f.Until, positionAt(now.Timestamp)), true
 	}
 }
 
@@ -122,7 +122,7 @@ func (f *reader) start(ctx context.Context) error {
 	defer cancel()
 	now, err := f.router.Now(ctx)
 	f.Since = cmp.Or(f.Since, now)
-	f.Until, f.present = max(now, f.Since), now >= f.Since
+	f.Until, f.present = max(positionAt(now), f.Since), now >= f.Since
 	return err
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
 )
 
@@ -60,6 +61,8 @@ type IdleServer struct {
 	Find func(ctx context.Context, s span.Span, since, until hlc.Timestamp) span.Set
 	// Outage, if set, says whether the store was running at a time.
 	Outage func(hlc.Timestamp) *wire.Outage
+	// DB reaches the cluster's own tables.
+	DB *kv.DB
 }
 
 // Idle implements wire.FeedServer.
@@ -79,6 +82,11 @@ func (s IdleServer) Idle(stream grpc.BidiStreamingServer[wire.IdleRequest, wire.
 		resp := &wire.IdleResponse{}
 		if req.Position != 0 && s.Outage != nil {
 			resp.Outage = s.Outage(req.Position)
+		}
+		if req.Recorded {
+			if resp.Recorded, err = recordedAt(stream.Context(), s.DB, req.Position); err != nil {
+				return err
+			}
 		}
 		last.subtract(now)
 		for key, n := range last {

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,14 @@ const (
 // isPosition tells a timestamp that a cluster gave from a time that somebody chose, which may well lie in an outage.
 func isPosition(at hlc.Timestamp) bool { return at%hlc.Timestamp(time.Millisecond) != 0 }
 
+// positionAt returns the first position at or after a time.
+func positionAt(at hlc.Timestamp) hlc.Timestamp {
+	if isPosition(at) {
+		return at
+	}
+	return at + 1
+}
+
 // checkPosition fails if a timestamp is from a history that the cluster has lost.
 func (f *reader) checkPosition(ctx context.Context, at hlc.Timestamp) error {
 	if !isPosition(at) || !keys.Users.Covers(f.Span) {
@@ -39,13 +48,35 @@ func (f *reader) checkPosition(ctx context.Context, at hlc.Timestamp) error {
 		}
 		asking.Wait()
 		// A follower waits out a doubt, as it does any outage.
-		if settled, err := judgeOutage(at, stores, answers); settled || try >= outageTries && (err == nil || !f.Follow) {
+		if settled, err := f.judgeWithRecord(ctx, at, stores, answers); settled || try >= outageTries && (err == nil || !f.Follow) {
 			return err
 		}
 		if !backoff.Wait(ctx, try) {
 			return api.AsError(ctx.Err())
 		}
 	}
+}
+
+// judgeWithRecord is judgeOutage, with the cluster's record in place of the stores that are silent or gone.
+func (f *reader) judgeWithRecord(ctx context.Context, at hlc.Timestamp, stores []wire.StoreID, answers []*wire.Outage) (settled bool, _ error) {
+	settled, err := judgeOutage(at, stores, answers)
+	if settled && err != nil || slices.ContainsFunc(answers, func(o *wire.Outage) bool { return o.GetState() == wire.Outage_UP }) {
+		return true, err
+	}
+	recorded, err := f.askRecord(ctx, at)
+	if err != nil {
+		return false, api.Errorf(api.Code_UNAVAILABLE, "only the cluster's own tables can tell whether %s is from a history that it has lost: %v",
+			hlc.Format(at), err)
+	}
+	stores = slices.Clone(stores)
+	for _, outage := range recorded {
+		if i := slices.IndexFunc(stores, func(id wire.StoreID) bool { return wire.NodeOf(id) == wire.NodeOf(outage.Store) }); i >= 0 {
+			answers[i] = outage
+		} else {
+			stores, answers = append(stores, outage.Store), append(answers, outage)
+		}
+	}
+	return judgeOutage(at, stores, answers)
 }
 
 // judgeOutage takes each store's answer, or nil. Unless it is settled, the error is the one to give if no more stores answer.
@@ -73,7 +104,8 @@ func judgeOutage(at hlc.Timestamp, stores []wire.StoreID, answers []*wire.Outage
 	lost := func(down int) bool { return noneServed(down, len(stores)) || noneServed(down, int(lastNode)-added) }
 	switch {
 	case lost(down):
-	case down > 0 && lost(down+len(silent)):
+	case down > 1 && len(silent) == 0: // Stores that are gone may have served, but a range that was put back leaves no more witnesses than these.
+	case down > 1 || down > 0 && lost(down+len(silent)):
 		return false, api.Errorf(api.Code_UNAVAILABLE, "only the nodes %v can tell whether %s is from a history that the cluster has lost, and they do not "+
 			"answer: start or replace them. To go on unchecked, round it down to a millisecond", silent, hlc.Format(at))
 	default:

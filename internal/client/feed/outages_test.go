@@ -13,9 +13,9 @@ import (
 func TestAPositionIsJudgedByTheStoresThatMayHaveServed(t *testing.T) {
 	states := map[rune]*wire.Outage{'U': {State: wire.Outage_UP}, 'D': {State: wire.Outage_DOWN}, 'A': {State: wire.Outage_NEW}, 'W': {State: wire.Outage_NEW}}
 	for want, clusters := range map[api.Code][]string{
-		api.Code_NOT_COVERED: {"DDD", "DD?", "DDW", "DDDAA", "DA", "DDWAAA", "DD-AA", "--DDD"},
-		api.Code_UNAVAILABLE: {"D?W", "DDD??", "D??AA"},
-		0:                    {"DDU", "D?U", "DWW", "D--AA", "DDDWW", "DDD--AA", "-AA", "-DA", "DWW??", "???"},
+		api.Code_NOT_COVERED: {"DDD", "DD?", "DDW", "DDDAA", "DA", "DDWAAA", "DD-AA", "--DDD", "DDDWW", "DDD--AA", "DD---"},
+		api.Code_UNAVAILABLE: {"D?W", "DDD??", "D??AA", "DDWW?"},
+		0:                    {"DDU", "D?U", "DWW", "D--AA", "-AA", "-DA", "DWW??", "???"},
 	} {
 		for _, nodes := range clusters {
 			var stores []wire.StoreID

@@ -23,6 +23,8 @@ const (
 	// mendWithin bounds one round, so that a range which is down holds up no later find. Clearing goes on where it stopped.
 	mendWithin = 30 * time.Second
 	mendAtOnce = 16
+	// beforeStop is how long before a store seems to have stopped it may have missed an import. It allows for further restarts.
+	beforeStop = 10 * time.Minute
 )
 
 // Mender ends the imports that lost history has left unfinished in a store's ranges, and that no job drives (I8).
@@ -32,7 +34,11 @@ type Mender struct {
 	// Held returns the states of the ranges that the store serves.
 	Held   func() []*command.State
 	Logger *slog.Logger
+	// Stopped is when the store's last run ended, by its disk, or zero if it is new.
+	Stopped hlc.Timestamp
 
+	// meanwhile has the imports that committed about then or since, once it is not nil.
+	meanwhile []*wire.ImportEntry
 	// audited has, by range, the recovery after which its imports were all checked.
 	audited map[uint64]hlc.Timestamp
 	// recorded has the held ranges' committed imports that the status table is known to have too.
@@ -40,7 +46,7 @@ type Mender struct {
 	recorded, pending map[uint64]bool
 }
 
-// Run mends until ctx ends. Unless a range has an undecided import or was recovered, it reads only each new commit's entry.
+// Run mends until ctx ends. Unless a range has an undecided import or was recovered, it reads the status table once, and then each new commit's entry.
 func (m *Mender) Run(ctx context.Context) {
 	m.audited, m.pending = map[uint64]hlc.Timestamp{}, map[uint64]bool{}
 	pace.Every(ctx, m.Protocol.limits.MendEvery, func() {
@@ -60,7 +66,13 @@ func (m *Mender) round(ctx context.Context) error {
 	suspects := map[uint64]bool{}
 	var recovered []*command.State
 	shown := map[uint64]bool{}
+	unread := m.readMeanwhile(ctx)
 	for _, state := range m.Held() {
+		for _, entry := range m.meanwhile {
+			if missed(state, entry) {
+				suspects[entry.Id] = true
+			}
+		}
 		for _, imp := range state.Imports {
 			if state.Committed(imp.Id) > state.Deepest() {
 				shown[imp.Id] = m.recorded[imp.Id]
@@ -83,10 +95,11 @@ func (m *Mender) round(ctx context.Context) error {
 	for id, doubted := range suspects {
 		group.Go(func() error { return m.mend(ctx, id, doubted) })
 	}
-	if err := errors.Join(err, group.Wait()); err != nil {
+	if err := errors.Join(unread, err, group.Wait()); err != nil {
 		return err
 	}
 	clear(m.pending)
+	m.meanwhile = slices.DeleteFunc(m.meanwhile, func(entry *wire.ImportEntry) bool { return suspects[entry.Id] && m.reported(ctx, entry.Id) })
 	for _, state := range recovered {
 		m.audited[state.Range.Id] = state.KnownFrom
 	}
@@ -132,13 +145,43 @@ func (m *Mender) audit(ctx context.Context, recovered []*command.State) (ids []u
 			if keys.Systems.Contains(state.Range.Start) {
 				return entry.Outcome == wire.ImportEntry_UNDECIDED
 			}
-			stage, since := state.Stage(entry.Id)
-			return entry.Outcome == wire.ImportEntry_COMMITTED && spanOf(entry).Overlaps(state.Range.Span()) && lacks(stage, since, entry.Timestamp)
+			return missed(state, entry)
 		}) {
 			ids = append(ids, entry.Id)
 		}
 	}
 	return ids, nil
+}
+
+// missed reports whether a range lacks its part of an import that committed.
+func missed(state *command.State, entry *wire.ImportEntry) bool {
+	stage, since := state.Stage(entry.Id)
+	return entry.Outcome == wire.ImportEntry_COMMITTED && spanOf(entry).Overlaps(state.Range.Span()) && lacks(stage, since, entry.Timestamp)
+}
+
+// readMeanwhile is for a range whose disks were all put back, though no node remembers enough of them to say so (F4).
+func (m *Mender) readMeanwhile(ctx context.Context) error {
+	if m.meanwhile != nil || m.Stopped == 0 {
+		return nil
+	}
+	found := []*wire.ImportEntry{}
+	for row, err := range m.Protocol.statuses.db.Scan(ctx, keys.Table(statusTableName), kv.ScanOptions{}) {
+		entry, err := decodeEntry(row, err)
+		if err != nil {
+			return err
+		}
+		if entry.Timestamp > hlc.Add(m.Stopped, -beforeStop) {
+			found = append(found, entry)
+		}
+	}
+	m.meanwhile = found
+	return nil
+}
+
+// reported says whether an import's job has been overruled.
+func (m *Mender) reported(ctx context.Context, id uint64) bool {
+	record, err := job.Record(ctx, m.Protocol.statuses.db, id)
+	return err == nil && record.Job.State == api.Job_FAILED
 }
 
 // mend leaves a running job alone, since its owner has begun anew after the loss, or else meets that at its next step.

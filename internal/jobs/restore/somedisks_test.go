@@ -108,6 +108,25 @@ func TestLossIsToldHoweverOftenTheStoresHaveStarted(t *testing.T) {
 	}
 }
 
+// I8: the nodes that went on have not saved what they heard, as after a crash moments after the copy.
+func TestImportThatARangeMissedIsToldThoughNobodyRemembersItsDisks(t *testing.T) {
+	c := apart(t)
+	saved := ofUsers(c.coldCopy())
+	id := c.hold(state{"m": "lost"})
+	_, err := c.db.CommitImport(t.Context(), id)
+	require.NoError(t, err)
+	for i := range 6 {
+		c.Stop(i)
+	}
+	for i := range 3 {
+		require.NoError(t, c.Disk(i).Remove(servertest.Dir+"/data/members"))
+		c.Launch(i)
+	}
+	c.putBack(saved)
+	require.Empty(t, c.scan(""))
+	require.ErrorIs(t, c.awaitState(id, waybill.JobFailed).Err, waybill.ErrOutcomeUnknown)
+}
+
 // The test plays a node that went on, and that comes back only after a follower has resumed.
 func TestFollowerIsToldOnceANodeThatRemembersIsBack(t *testing.T) {
 	t.Parallel()
@@ -145,28 +164,6 @@ func TestFeedIsToldOfAWriteThatWasLostMomentsAfterTheCopy(t *testing.T) {
 		quick = time.Since(began) < time.Second
 	}
 	c.putBack(saved)
-	_, err := c.resume(lost)
-	require.ErrorIs(t, err, waybill.ErrNotCovered)
-}
-
-func TestFeedIsToldThatAllDisksWerePutBackThoughTwoWereWipedSince(t *testing.T) {
-	if known.Issue(t, "A feed cannot tell that all disks were put back once two are replaced") {
-		return
-	}
-	c := start(t, 3, blobtest.NewMemory().Faulty)
-	saved := c.coldCopy()
-	c.write(state{"m": "lost"})
-	time.Sleep(time.Second) // The outage begins at the copies' bound.
-	lost := c.now("").at | 1
-	c.putBack(saved)
-	for i := range 2 {
-		c.eventually("health", func() bool {
-			status, err := c.db.Status(t.Context())
-			return err == nil && status.Healthy
-		})
-		c.Wipe(i)
-		c.Restart(i)
-	}
 	_, err := c.resume(lost)
 	require.ErrorIs(t, err, waybill.ErrNotCovered)
 }

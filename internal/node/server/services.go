@@ -24,8 +24,8 @@ import (
 func (inc *incarnation) startServices(n *Node) {
 	gateway.Register(inc.server, inc.db, inc.admission)
 	down := openOutages(inc.cfg.FS, n.dir.Store().Outages, inc.liveness.BoundAtStart(), n.clock.Trusted, inc.log)
-	inc.background(down.keep)
-	wire.RegisterFeedServer(inc.server, feed.IdleServer{Find: inc.store.Idle, Outage: down.at})
+	inc.background(down.keep, func(ctx context.Context) { inc.recordOutages(ctx, down) })
+	wire.RegisterFeedServer(inc.server, feed.IdleServer{Find: inc.store.Idle, Outage: down.at, DB: inc.db})
 	inc.api = gateway.Handler(inc.db, inc.admission)
 
 	jobs := job.New(job.Config{DB: inc.db, Node: wire.NodeOf(inc.identity.Store), Logger: inc.log})
@@ -83,7 +83,7 @@ func (inc *incarnation) startServices(n *Node) {
 	inc.onClose(jobs.Close)
 	jobs.Press(inc.store.AwaitedImports(), inc.members.ClusterVersion)
 	inc.background(backups.RunSchedules)
-	inc.background((&ingest.Mender{Protocol: protocol, Jobs: jobs, Held: inc.store.HeldStates, Logger: inc.log}).Run)
+	inc.background((&ingest.Mender{Protocol: protocol, Jobs: jobs, Held: inc.store.HeldStates, Stopped: inc.liveness.BoundAtStart(), Logger: inc.log}).Run)
 	inc.jobs = jobs
 	inc.startConsole(keeper, backups, archives)
 }

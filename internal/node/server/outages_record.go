@@ -1,0 +1,36 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/client/feed"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
+)
+
+// recordOutages keeps a copy in the cluster's own tables (F3). A disk that no peer has accepted may be old, and its outage none.
+func (inc *incarnation) recordOutages(ctx context.Context, o *outages) {
+	var recorded []*wire.Outage
+	for pause := liveness.Tick; pace.Sleep(ctx, pause); {
+		down := o.downs(inc.identity.Store)
+		if slices.EqualFunc(down, recorded, func(a, b *wire.Outage) bool { return a.Start == b.Start && a.End == b.End }) {
+			pause = 10 * time.Second
+		} else if inc.liveness.Accepted() && feed.RecordOutages(ctx, inc.db, inc.identity.Store, down) == nil {
+			recorded = down
+		}
+	}
+}
+
+func (o *outages) downs(store wire.StoreID) (down []*wire.Outage) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, outage := range o.list {
+		if outage.State == wire.Outage_DOWN {
+			down = append(down, &wire.Outage{State: outage.State, Start: outage.Start, End: outage.End, Store: store})
+		}
+	}
+	return down
+}
