@@ -214,8 +214,12 @@ type Node struct {
 	AwaitedAddresses []string `protobuf:"bytes,60,rep,name=awaited_addresses,json=awaitedAddresses,proto3" json:"awaited_addresses,omitempty"`
 	// The earlier stores that it has set aside, if they take more of its disk than is left.
 	AsidesInTheWay []string `protobuf:"bytes,61,rep,name=asides_in_the_way,json=asidesInTheWay,proto3" json:"asides_in_the_way,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its join list names no other node.
+	Unlisted bool `protobuf:"varint,70,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	// The nodes that it has found, since it started, to have run an old disk under a release that may lose writes to one.
+	OldDisksInUpgrade []uint32 `protobuf:"varint,71,rep,packed,name=old_disks_in_upgrade,json=oldDisksInUpgrade,proto3" json:"old_disks_in_upgrade,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -454,6 +458,20 @@ func (x *Node) GetAwaitedAddresses() []string {
 func (x *Node) GetAsidesInTheWay() []string {
 	if x != nil {
 		return x.AsidesInTheWay
+	}
+	return nil
+}
+
+func (x *Node) GetUnlisted() bool {
+	if x != nil {
+		return x.Unlisted
+	}
+	return false
+}
+
+func (x *Node) GetOldDisksInUpgrade() []uint32 {
+	if x != nil {
+		return x.OldDisksInUpgrade
 	}
 	return nil
 }
@@ -1620,7 +1638,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\xc0\b\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\x8d\t\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1654,7 +1672,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"disk_fault\x182 \x01(\tR\tdiskFault\x12\x1b\n" +
 	"\tgiving_up\x183 \x01(\bR\bgivingUp\x12+\n" +
 	"\x11awaited_addresses\x18< \x03(\tR\x10awaitedAddresses\x12)\n" +
-	"\x11asides_in_the_way\x18= \x03(\tR\x0easidesInTheWay\x1aW\n" +
+	"\x11asides_in_the_way\x18= \x03(\tR\x0easidesInTheWay\x12\x1a\n" +
+	"\bunlisted\x18F \x01(\bR\bunlisted\x12/\n" +
+	"\x14old_disks_in_upgrade\x18G \x03(\rR\x11oldDisksInUpgrade\x1aW\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x06R\aexpires\x12\x16\n" +

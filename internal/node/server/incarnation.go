@@ -65,6 +65,8 @@ type incarnation struct {
 	registered chan struct{}
 	// fullStores lists the live stores whose disks are nearly full.
 	fullStores atomic.Pointer[[]wire.StoreID]
+	// suspects has the stores of protocol 3 that were told that their disk is old.
+	suspects sync.Map
 	// stops undo the steps that started the incarnation, and run in reverse.
 	stops []func()
 }
@@ -122,7 +124,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	inc.network = network
 	inc.onClose(network.Close)
 	inc.liveness, err = liveness.Start(liveness.Config{
-		Self: self, Clock: n.clock, Disk: notes{inc.storage.raft, inc}, Send: network.SendHeartbeat, Stale: markStale, Logger: inc.log,
+		Self: self, Clock: n.clock, Disk: notes{inc.storage.raft, inc}, Send: inc.sendHeartbeat, Stale: markStale, Logger: inc.log,
 		Inquiring: !n.diskCurrent,
 	})
 	if err != nil {

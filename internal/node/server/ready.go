@@ -41,6 +41,8 @@ func (inc *incarnation) describe(node *api.Node) {
 			node.AwaitedNodes = append(node.AwaitedNodes, wire.NodeOf(store))
 		}
 	}
+	node.Unlisted = !slices.ContainsFunc(inc.cfg.Join, func(address string) bool { return address != inc.cfg.Advertise })
+	node.OldDisksInUpgrade = inc.confirmedSuspects()
 	node.Unvouched, node.WaitsForTime = inc.store.Unvouched(), inc.liveness.FutureBound()
 	for _, store := range inc.liveness.Disagreeing() {
 		node.DisagreeingNodes = append(node.DisagreeingNodes, wire.NodeOf(store))
