@@ -15,4 +15,4 @@ Each `bug-NNN-*.md` is one numbered bug: how it showed, its cause, the fix, the 
 | Backups | [Restoring past an aborted import](chain-restore.md), [chain length](chain-length.md), [looking after chains](chain-upkeep.md), [what a backup costs](backup-cost.md), [proving that a link may extend its parent](chain-proof.md), [continuous backup](continuous-backup.md), [the change feed](change-feed.md) |
 | Tools | [The console](console.md), [the TypeScript client](typescript-client.md), [the blob server](blob-server.md), [trying the command line](command-line.md), [the vocabulary](vocabulary.md) |
 | Measuring | [The baseline](baseline.md), [checking every answer](workload-checking.md), [targets that are still missed](missed-targets.md), [from 6 machines to 120](fleet.md), [the target's rate on real machines](fleet-traffic.md), [two terabytes](two-terabytes.md), [long runs](test-runs.md), [what correctness cost](cost-of-correctness.md) |
-| Bugs | [In the store](bugs-found-in-the-store.md), [by simulation](bugs-found-by-simulation.md), [by faults](bugs-found-by-faults.md), [by reading](assumptions.md), [changes to the checks](test-changes.md), [the promises, checked afresh](promises-checked.md) |
+| Bugs | [In the store](bugs-found-in-the-store.md), [by simulation](bugs-found-by-simulation.md), [by faults](bugs-found-by-faults.md), [by reading](assumptions.md), [changes to the checks](test-changes.md), [the promises, checked afresh](promises-checked.md), [the manual's caveats](caveats.md) |

@@ -230,3 +230,11 @@ A model that wrote none of these changes read them from their diffs. It ran only
 | `disks-back` keeps the clients from cancelling jobs while it restores | With `--wide` they cancel any running job, and one took the suite's own restore, which failed the run. A restore that ends as cancelled still fails it |
 | The tests on a shared disk begin once the compactor is idle | They began at the instant of its look, so a survey could fall among their erasures and leave less than half a slice dead, as it may while the disk has room. No bound changed, and two new tests have [the bug that this hid](bug-182-survey-forgets-garbage.md) |
 | `TestUnreadScanLosesItsRoomOnlyToOthersWhoNeedIt` calls over `net.Pipe` | Its premise, that the first scan has stalled, was also met by a moment's slowness, and socket buffers then let both scans finish. Same assertions and limits |
+
+## Known issues that were fixed
+
+| Change | Why |
+|---|---|
+| The two tests of released links lost their marks | Bugs 37 and 112. Each has more assertions, and lost none |
+| `TestFeedIsToldThatAllDisksWerePutBackThoughAllWereWipedSince` replaces the marked test that wiped two | Bug 128. It has the same steps, wipes a third, asks after each, and requires that a sound position passes |
+| `TestAPositionIsJudgedByTheStoresThatMayHaveServed` has `DDDWW` and `DDD--AA` refused, where they passed | A lost history gives just those answers, and safety goes first |
