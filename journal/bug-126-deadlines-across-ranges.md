@@ -17,6 +17,6 @@ A commit that read early is never passed over, since it was judged at its lock a
 **Result.** On real processes and a busy machine, one run of 8 s each: 800 callers made about 180 successes a second, and 16 made 320. Under own IDs, 600 made 110 and 16 made 150. Under ten outcomes were unknown in each.
 With 1,600 callers and 3 s, [credit is cut](bug-078-over-three-seconds.md) and calls wait in the clients too: they made about 150, and 1,210 outcomes were unknown.
 
-**Cost.** A commit may now fail a little before its deadline. Clients of the last release send it again.
+**Cost.** A commit over gRPC or HTTP may now fail a little before its deadline ([bug 193](bug-193-failed-before-its-deadline.md)). Clients of the last release send it again.
 
 **Test.** `TestMoreCallersWithDeadlinesKeepTheThroughputAcrossRanges`, in six shapes.

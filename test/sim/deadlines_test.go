@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,13 +60,19 @@ func TestMoreCallersWithDeadlinesKeepTheThroughputAcrossRanges(t *testing.T) {
 	onStage(t, 3, func(s stage) {
 		s.spread("a", "m", "z")
 		handles := s.handles(200)
+		var early atomic.Int64
+		defer func() { assert.Zero(s.t, early.Load(), "calls failed for overload before their deadlines") }()
 		for name, call := range hotShapes {
 			successes := func(n int) int64 {
 				callers := s.crowd(n, func(ctx context.Context, caller int) error {
 					time.Sleep(rand.N(50 * time.Millisecond))
 					ctx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
 					defer cancel()
-					return call(ctx, handles[caller])
+					err := call(ctx, handles[caller])
+					if deadline, _ := ctx.Deadline(); err != nil && time.Now().Before(deadline) && errors.Is(err, waybill.ErrOverloaded) {
+						early.Add(1)
+					}
+					return err
 				})
 				defer callers.disperse()
 				time.Sleep(time.Second)

@@ -30,7 +30,11 @@ func (r *Router) SendCommit(ctx context.Context, commit *wire.Commit, urgent boo
 	req := &m.Request
 	req.Key, req.Commit, req.Urgent = commit.Id.Anchor, commit, urgent
 	resp, doubt, err := r.Send(ctx, req)
-	switch {
+	switch _, ends := ctx.Deadline(); {
+	case !doubt && resp.GetTooLate() && ends && r.node == nil:
+		// Only its deadline fails a transaction that has begun (P10). A node answers at once, while its caller can still hear.
+		<-ctx.Done()
+		return resp, err
 	case err == nil || !doubt || api.HasCode(err, api.Code_OUTCOME_UNKNOWN):
 		return resp, err
 	case commit.Id.Born != 0:
