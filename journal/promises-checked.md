@@ -291,3 +291,26 @@ Five virtual machines of eight cores had the stores of three clusters, on d5b34c
 | 2 | 5122 | Small and hasty, `--handles 24 --moves 100 --pause 8ms` | 10 min | 856,465 | Passed |
 
 No node exited by itself, logged an error or had to start a new life. No clock was moved.
+
+## Since the second release
+
+Models that wrote none of the code checked each promise with every node as its own process, with recorders and checkers of their own. The IDs split each promise
+of [the guarantees](../docs/guarantees.md) and the manual into parts: P1 to P10, R for recovery and operations, F for feeds, U for upgrades, M for mixing clusters, S for security,
+C for commands and clients, and Z for size. Checks at 05b293d, b5d78bf and 1809ccd found many of bugs 96 to 166; their tables were not kept.
+
+### At 2c72d74
+
+| Part | Runs |
+|---|---|
+| Core | Nine records of about 1.5 million operations: kills, pauses, cuts, power loss, full, dying, damaged and old disks, wrong clocks, floods and rolling upgrades. Also 81 changes of nodes and disks, and 12 recoveries |
+| Clients | 75,000 calls through Go, gRPC and TypeScript under faults and lost answers; 921 steps against a model; 2,100 interrupted commands; 135 files |
+| Tools | Twelve runs of imports, backups, expiries and restores under faults; 37 random recoveries; upgrades from both releases |
+
+No record under random faults showed a lost write or a wrong answer. The longest timed failover took 2.80 s, on a machine with load averages of 45 to 180. Aimed scenes broke these:
+
+| Verdict | Promises |
+|---|---|
+| Broken | One old disk loses no write (P9.2, and by it P1.1, P5.1, P8.1): a leftover replica. `abandon` goes on (P9.4): 175. `now` covers commits (P5.3): 186. Lost history is told (P7.2, P7.6, F1 to F3, R9): 171, 178, 179. Overload (P10.1, P10.3): 184, 193, a client that stayed down. No starving (P2.6, C3): 188. Bad files (P6.6): 170, 180. Exit codes and `status` (P8.3, C1, C4, R8): 181, 194, a node with no replicas |
+| Held | P1.2, P1.3, P2.1 to P2.5, P3, P4, P5.2, P6.1 to P6.5, P7.1, P7.3, P7.4, P8.4, P9.1, P9.3, P10.5, R1 to R5, U1, U3, C2 |
+| Held in the part that was tried | P2.7, P7.5, P7.8, P8.2, P10.2, R6, U2, M1, S2 to S5 |
+| Not judged | P7.7, P10.4, R7, S1, Z1, Z2. The README's known issues were not run again |
