@@ -87,7 +87,7 @@ type StartBackupRequest struct {
 	// If not zero, start a new chain with the old one's scope once its full backup is this many
 	// nanoseconds old, or once it cannot be continued.
 	FullEvery int64 `protobuf:"varint,5,opt,name=full_every,json=fullEvery,proto3" json:"full_every,omitempty"`
-	// If not zero, extend this chain although there is a newer one. Once there are two, extend the newest.
+	// If not zero, extend this chain although there is a newer one, unless that has caught up or there are two.
 	Chain         uint32 `protobuf:"varint,6,opt,name=chain,proto3" json:"chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -157,6 +157,7 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 func (x Expiry) giveUp(ctx context.Context, store blob.Store, catalog chain.Catalog, inUse pins) (givenUp, spared []uint32, err error) {
 	old := catalog.Expirable(x.Before)
 	for _, number := range old {
+		grown := false
 		if !inUse.holdsAny(number) {
 			heirs, _ := catalog.Heirs(*catalog.Find(number), old)
 			for _, heir := range heirs {
@@ -168,8 +169,12 @@ func (x Expiry) giveUp(ctx context.Context, store blob.Store, catalog chain.Cata
 			if inUse, _, err = readPins(ctx, store, x.Now, x.Held); err != nil {
 				return nil, nil, err
 			}
+			// A backup that pins the chain from now on sees its heirs, and adds nothing.
+			if grown, err = hasGrown(ctx, store, *catalog.Find(number)); err != nil {
+				return nil, nil, err
+			}
 		}
-		if inUse.holdsAny(number) {
+		if grown || inUse.holdsAny(number) {
 			spared = append(spared, number)
 			continue
 		}
@@ -186,6 +191,12 @@ func (x Expiry) giveUp(ctx context.Context, store blob.Store, catalog chain.Cata
 		}
 	}
 	return givenUp, spared, nil
+}
+
+// hasGrown reports whether a chain has got a link since it was read.
+func hasGrown(ctx context.Context, store blob.Store, c chain.Chain) (bool, error) {
+	files, err := listFiles(ctx, store, chain.LinksPrefix, chain.HeadsPrefix)
+	return slices.ContainsFunc(files, func(f chain.File) bool { return f.Chain == c.Number && f.Last > c.Reach }), err
 }
 
 // writeExpiredMarker goes without the marker on storage that is full, which servers say in several ways. The chain's

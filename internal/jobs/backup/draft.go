@@ -110,8 +110,9 @@ func (r *run) nextDraft(ctx context.Context, catalog chain.Catalog, now hlc.Time
 		return nil, err
 	}
 	if c := catalog.Find(r.req.Chain); c != nil {
-		if catalog[len(catalog)-1].Number > c.Number+1 {
-			return catalog.Draft(r.Cluster, want, false) // Other full backups have passed the schedule's, and ranges forget old chains.
+		// A chain that others have taken over from may expire at any time, and ranges forget those that are far behind.
+		if _, takenOver := catalog.Heirs(*c, nil); takenOver || catalog[len(catalog)-1].Number > c.Number+1 {
+			return catalog.Draft(r.Cluster, want, false)
 		}
 		return chain.Catalog{*c}.Draft(r.Cluster, want, false)
 	}
@@ -163,6 +164,20 @@ func resumes(saved, next *chainpb.Manifest) bool {
 
 func samePlace(a, b *chainpb.Manifest) bool {
 	return a.Chain == b.Chain && a.Link == b.Link && bytes.Equal(a.Parent, b.Parent)
+}
+
+// checkHeirs follows a pin, and fails with ALREADY_EXISTS if later chains have taken over from the draft's. An expiry
+// finds those heirs and then looks for pins, so one of the two sees the other (B9).
+func (r *run) checkHeirs(ctx context.Context, catalog chain.Catalog) error {
+	own := catalog.Find(r.saved.Draft.Chain)
+	if own == nil {
+		return nil
+	}
+	later, err := archive.LoadFrom(ctx, r.store, own.Number+1)
+	if _, takenOver := later.Heirs(*own, nil); takenOver {
+		return api.Errorf(api.Code_ALREADY_EXISTS, "another backup started a new chain first")
+	}
+	return err
 }
 
 // overtaken fails with ALREADY_EXISTS if a link has come since a catalog was read. The backup that made it

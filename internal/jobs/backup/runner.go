@@ -178,6 +178,7 @@ func (r *run) addLink(ctx context.Context, catalog chain.Catalog, claimed <-chan
 	if err != nil {
 		return chain.Link{}, err
 	}
+	before := r.saved.Draft
 	if err := r.draft(ctx, catalog, now); err != nil {
 		return chain.Link{}, err
 	}
@@ -185,6 +186,15 @@ func (r *run) addLink(ctx context.Context, catalog chain.Catalog, claimed <-chan
 	defer stopRenewing()
 	if err != nil {
 		return chain.Link{}, err
+	}
+	// A place for which a manifest may be on its way has been pinned ever since it passed.
+	if !r.saved.Publishing || !samePlace(before, r.saved.Draft) {
+		if err := r.checkHeirs(ctx, catalog); err != nil {
+			if r.saved.Publishing {
+				r.saved.Draft = before // No manifest was sent for this one, so the job need not keep to it.
+			}
+			return chain.Link{}, err
+		}
 	}
 	manifest, err := r.write(ctx, catalog)
 	if api.HasCode(err, api.Code_NOT_COVERED) {

@@ -240,9 +240,21 @@ func (w *chains) backUp(s *site, full bool, stopAt func(blobtest.Call) bool) {
 	if w.oneIn(3) {
 		o.Span = new(spanOf(false))
 	}
+	w.addLink(s, stopAt, func() (waybill.JobID, error) { return w.db.StartBackup(w.t.Context(), s.url, o) })
+}
+
+// backUpBehind adds a link to one of the latest chains, as a schedule does whose full backup others may have passed.
+func (w *chains) backUpBehind(s *site) {
+	newest := slices.MaxFunc(s.links, func(a, b waybill.Link) int { return int(a.Chain) - int(b.Chain) }).Chain
+	number := uint32(max(int(newest)-w.random.IntN(3), 1))
+	w.addLink(s, w.drawStop(), func() (waybill.JobID, error) { return w.startBackupTo(s.url, number) })
+}
+
+func (w *chains) addLink(s *site, stopAt func(blobtest.Call) bool, begin func() (waybill.JobID, error)) {
 	check := w.excuse(s, stopAt != nil)
-	w.launch(paused{site: s, isLink: true}, stopAt, func() (waybill.JobID, error) { return w.db.StartBackup(w.t.Context(), s.url, o) }, func(id waybill.JobID) {
+	w.launch(paused{site: s, isLink: true}, stopAt, begin, func(id waybill.JobID) {
 		link, err := w.db.WaitBackup(w.t.Context(), id, nil)
+		require.NotContains(w.t, fmt.Sprint(err), "lacks the record")
 		if check(err); err == nil {
 			require.NotContains(w.t, link.Reason, "lost writes")
 			s.links, w.asked = append(s.links, link), append(w.asked, link.End)
@@ -413,6 +425,7 @@ func TestEveryPromisedTimeOutlastsAnyUpkeep(t *testing.T) {
 	var steps []step
 	for _, s := range []step{
 		{"back up", 4, func(w *chains, s *site) { w.backUp(s, w.oneIn(6), w.drawStop()) }},
+		{"back up behind", 2, (*chains).backUpBehind},
 		{"overlap", 2, (*chains).overlap},
 		{"lengthen", 1, (*chains).lengthen},
 		{"compact", 4, (*chains).compact},
