@@ -83,7 +83,7 @@ func exitCode(err error) int {
 	switch api.AsError(err).Code {
 	case api.Code_NOT_FOUND, api.Code_CONDITION_FAILED:
 		return exitNotMet
-	case api.Code_OUTCOME_UNKNOWN:
+	case api.Code_OUTCOME_UNKNOWN, api.Code_TOO_OLD:
 		return exitUnknown
 	default:
 		return exitFailed

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
 	"github.com/tallowmere/waybill/internal/programs/cli"
 )
 
@@ -49,4 +50,11 @@ func TestChangeThatCannotBePrintedIsNotReportedAsFailed(t *testing.T) {
 	} {
 		assert.Equal(t, 1, exit(args), args)
 	}
+}
+
+// P4.3: after too_old, as after outcome_unknown, the transaction may have applied.
+func TestOutcomeThatIsNoLongerKnownIsNotReportedAsFailed(t *testing.T) {
+	id := clusterShell(t).with(`{"then":[{"put":{"key":"a","value":"1"}}]}`).fields("txn")["id"]
+	other := shell{t: t, endpoints: servertest.Start(t, 1).Endpoints()[0]}
+	other.fails(4, "too_old", "txn", "status", id)
 }
