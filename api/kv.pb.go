@@ -124,7 +124,7 @@ func (x TxnStatusResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnStatusResponse_State.Descriptor instead.
 func (TxnStatusResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{12, 0}
+	return file_api_kv_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // KeyValue is a key and what it holds.
@@ -697,6 +697,8 @@ type TxnRequest struct {
 	ReadTimestamp uint64     `protobuf:"fixed64,5,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	ReadKeys      [][]byte   `protobuf:"bytes,6,rep,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
 	ReadSpans     []*KeySpan `protobuf:"bytes,7,rep,name=read_spans,json=readSpans,proto3" json:"read_spans,omitempty"`
+	// Set if the run has locks. A commit gives them up. It is no part of the content that an ID names.
+	LockOwner     *LockOwner `protobuf:"bytes,8,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +782,245 @@ func (x *TxnRequest) GetReadSpans() []*KeySpan {
 	return nil
 }
 
+func (x *TxnRequest) GetLockOwner() *LockOwner {
+	if x != nil {
+		return x.LockOwner
+	}
+	return nil
+}
+
+// LockOwner is one run of a transaction.
+type LockOwner struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, not zero, and new for each run.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The read timestamp of the transaction's first run. The oldest goes first.
+	Since uint64 `protobuf:"fixed64,2,opt,name=since,proto3" json:"since,omitempty"`
+	// How many of its runs have had a conflict. Its locks last longer with each.
+	Conflicts uint32 `protobuf:"varint,3,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// It has other locks already. Then it waits for no younger owner, so none wait in a circle.
+	Several       bool `protobuf:"varint,4,opt,name=several,proto3" json:"several,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockOwner) Reset() {
+	*x = LockOwner{}
+	mi := &file_api_kv_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockOwner) ProtoMessage() {}
+
+func (x *LockOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockOwner.ProtoReflect.Descriptor instead.
+func (*LockOwner) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LockOwner) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LockOwner) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *LockOwner) GetConflicts() uint32 {
+	if x != nil {
+		return x.Conflicts
+	}
+	return 0
+}
+
+func (x *LockOwner) GetSeveral() bool {
+	if x != nil {
+		return x.Several
+	}
+	return false
+}
+
+// LockRequest has one of keys, scan, renew and release.
+type LockRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner *LockOwner             `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Keys  [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Locks what this scan would pass. Its as_of must be zero.
+	Scan *ScanRequest `protobuf:"bytes,3,opt,name=scan,proto3" json:"scan,omitempty"`
+	// The run's read timestamp, if it has one.
+	ReadTimestamp uint64 `protobuf:"fixed64,4,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	// If the answer needs a later timestamp and any of these has changed by then, the call fails with CONFLICT.
+	ReadKeys  [][]byte   `protobuf:"bytes,5,rep,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
+	ReadSpans []*KeySpan `protobuf:"bytes,6,rep,name=read_spans,json=readSpans,proto3" json:"read_spans,omitempty"`
+	// Locks, as LockResponse.held names them, that are to last anew or to end.
+	Renew         [][]byte `protobuf:"bytes,7,rep,name=renew,proto3" json:"renew,omitempty"`
+	Release       [][]byte `protobuf:"bytes,8,rep,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockRequest) Reset() {
+	*x = LockRequest{}
+	mi := &file_api_kv_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockRequest) ProtoMessage() {}
+
+func (x *LockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
+func (*LockRequest) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LockRequest) GetOwner() *LockOwner {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *LockRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *LockRequest) GetScan() *ScanRequest {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
+func (x *LockRequest) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *LockRequest) GetReadKeys() [][]byte {
+	if x != nil {
+		return x.ReadKeys
+	}
+	return nil
+}
+
+func (x *LockRequest) GetReadSpans() []*KeySpan {
+	if x != nil {
+		return x.ReadSpans
+	}
+	return nil
+}
+
+func (x *LockRequest) GetRenew() [][]byte {
+	if x != nil {
+		return x.Renew
+	}
+	return nil
+}
+
+func (x *LockRequest) GetRelease() [][]byte {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+type LockResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A timestamp that shows the newest versions of what was locked: the request's, if that does.
+	ReadTimestamp uint64 `protobuf:"fixed64,1,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	// Names for the locks.
+	Held          [][]byte `protobuf:"bytes,2,rep,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockResponse) Reset() {
+	*x = LockResponse{}
+	mi := &file_api_kv_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockResponse) ProtoMessage() {}
+
+func (x *LockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
+func (*LockResponse) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *LockResponse) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *LockResponse) GetHeld() [][]byte {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
 type TxnResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -794,7 +1035,7 @@ type TxnResponse struct {
 
 func (x *TxnResponse) Reset() {
 	*x = TxnResponse{}
-	mi := &file_api_kv_proto_msgTypes[10]
+	mi := &file_api_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +1047,7 @@ func (x *TxnResponse) String() string {
 func (*TxnResponse) ProtoMessage() {}
 
 func (x *TxnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[10]
+	mi := &file_api_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +1060,7 @@ func (x *TxnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResponse.ProtoReflect.Descriptor instead.
 func (*TxnResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TxnResponse) GetId() string {
@@ -861,7 +1102,7 @@ type TxnStatusRequest struct {
 
 func (x *TxnStatusRequest) Reset() {
 	*x = TxnStatusRequest{}
-	mi := &file_api_kv_proto_msgTypes[11]
+	mi := &file_api_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1114,7 @@ func (x *TxnStatusRequest) String() string {
 func (*TxnStatusRequest) ProtoMessage() {}
 
 func (x *TxnStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[11]
+	mi := &file_api_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1127,7 @@ func (x *TxnStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnStatusRequest.ProtoReflect.Descriptor instead.
 func (*TxnStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TxnStatusRequest) GetId() string {
@@ -909,7 +1150,7 @@ type TxnStatusResponse struct {
 
 func (x *TxnStatusResponse) Reset() {
 	*x = TxnStatusResponse{}
-	mi := &file_api_kv_proto_msgTypes[12]
+	mi := &file_api_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1162,7 @@ func (x *TxnStatusResponse) String() string {
 func (*TxnStatusResponse) ProtoMessage() {}
 
 func (x *TxnStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[12]
+	mi := &file_api_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1175,7 @@ func (x *TxnStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnStatusResponse.ProtoReflect.Descriptor instead.
 func (*TxnStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TxnStatusResponse) GetState() TxnStatusResponse_State {
@@ -966,7 +1207,7 @@ type NowRequest struct {
 
 func (x *NowRequest) Reset() {
 	*x = NowRequest{}
-	mi := &file_api_kv_proto_msgTypes[13]
+	mi := &file_api_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1219,7 @@ func (x *NowRequest) String() string {
 func (*NowRequest) ProtoMessage() {}
 
 func (x *NowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[13]
+	mi := &file_api_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1232,7 @@ func (x *NowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowRequest.ProtoReflect.Descriptor instead.
 func (*NowRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_kv_proto_rawDescGZIP(), []int{16}
 }
 
 type NowResponse struct {
@@ -1003,7 +1244,7 @@ type NowResponse struct {
 
 func (x *NowResponse) Reset() {
 	*x = NowResponse{}
-	mi := &file_api_kv_proto_msgTypes[14]
+	mi := &file_api_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1256,7 @@ func (x *NowResponse) String() string {
 func (*NowResponse) ProtoMessage() {}
 
 func (x *NowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[14]
+	mi := &file_api_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1269,7 @@ func (x *NowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowResponse.ProtoReflect.Descriptor instead.
 func (*NowResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NowResponse) GetTimestamp() uint64 {
@@ -1050,7 +1291,7 @@ type TxnRequest_Condition struct {
 
 func (x *TxnRequest_Condition) Reset() {
 	*x = TxnRequest_Condition{}
-	mi := &file_api_kv_proto_msgTypes[15]
+	mi := &file_api_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1303,7 @@ func (x *TxnRequest_Condition) String() string {
 func (*TxnRequest_Condition) ProtoMessage() {}
 
 func (x *TxnRequest_Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[15]
+	mi := &file_api_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1353,7 @@ type TxnRequest_Write struct {
 
 func (x *TxnRequest_Write) Reset() {
 	*x = TxnRequest_Write{}
-	mi := &file_api_kv_proto_msgTypes[16]
+	mi := &file_api_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1365,7 @@ func (x *TxnRequest_Write) String() string {
 func (*TxnRequest_Write) ProtoMessage() {}
 
 func (x *TxnRequest_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[16]
+	mi := &file_api_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1451,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x16\n" +
-	"\x06import\x18\x05 \x01(\x06R\x06import\"\x92\x04\n" +
+	"\x06import\x18\x05 \x01(\x06R\x06import\"\xc8\x04\n" +
 	"\n" +
 	"TxnRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12@\n" +
@@ -1222,7 +1463,9 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x0eread_timestamp\x18\x05 \x01(\x06R\rreadTimestamp\x12\x1b\n" +
 	"\tread_keys\x18\x06 \x03(\fR\breadKeys\x122\n" +
 	"\n" +
-	"read_spans\x18\a \x03(\v2\x13.waybill.v1.KeySpanR\treadSpans\x1aK\n" +
+	"read_spans\x18\a \x03(\v2\x13.waybill.v1.KeySpanR\treadSpans\x124\n" +
+	"\n" +
+	"lock_owner\x18\b \x01(\v2\x15.waybill.v1.LockOwnerR\tlockOwner\x1aK\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -1236,7 +1479,25 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\a\n" +
-	"\x03ADD\x10\x02\"\x97\x01\n" +
+	"\x03ADD\x10\x02\"i\n" +
+	"\tLockOwner\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x1c\n" +
+	"\tconflicts\x18\x03 \x01(\rR\tconflicts\x12\x18\n" +
+	"\aseveral\x18\x04 \x01(\bR\aseveral\"\xa3\x02\n" +
+	"\vLockRequest\x12+\n" +
+	"\x05owner\x18\x01 \x01(\v2\x15.waybill.v1.LockOwnerR\x05owner\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12+\n" +
+	"\x04scan\x18\x03 \x01(\v2\x17.waybill.v1.ScanRequestR\x04scan\x12%\n" +
+	"\x0eread_timestamp\x18\x04 \x01(\x06R\rreadTimestamp\x12\x1b\n" +
+	"\tread_keys\x18\x05 \x03(\fR\breadKeys\x122\n" +
+	"\n" +
+	"read_spans\x18\x06 \x03(\v2\x13.waybill.v1.KeySpanR\treadSpans\x12\x14\n" +
+	"\x05renew\x18\a \x03(\fR\x05renew\x12\x18\n" +
+	"\arelease\x18\b \x03(\fR\arelease\"I\n" +
+	"\fLockResponse\x12%\n" +
+	"\x0eread_timestamp\x18\x01 \x01(\x06R\rreadTimestamp\x12\x12\n" +
+	"\x04held\x18\x02 \x03(\fR\x04held\"\x97\x01\n" +
 	"\vTxnResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12(\n" +
@@ -1257,12 +1518,13 @@ const file_api_kv_proto_rawDesc = "" +
 	"\n" +
 	"NowRequest\"+\n" +
 	"\vNowResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp2\xf9\x02\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp2\xb4\x03\n" +
 	"\x02KV\x126\n" +
 	"\x03Get\x12\x16.waybill.v1.GetRequest\x1a\x17.waybill.v1.GetResponse\x12;\n" +
 	"\x04Scan\x12\x17.waybill.v1.ScanRequest\x1a\x18.waybill.v1.ScanResponse0\x01\x12D\n" +
 	"\aChanges\x12\x1a.waybill.v1.ChangesRequest\x1a\x1b.waybill.v1.ChangesResponse0\x01\x126\n" +
-	"\x03Txn\x12\x16.waybill.v1.TxnRequest\x1a\x17.waybill.v1.TxnResponse\x12H\n" +
+	"\x03Txn\x12\x16.waybill.v1.TxnRequest\x1a\x17.waybill.v1.TxnResponse\x129\n" +
+	"\x04Lock\x12\x17.waybill.v1.LockRequest\x1a\x18.waybill.v1.LockResponse\x12H\n" +
 	"\tTxnStatus\x12\x1c.waybill.v1.TxnStatusRequest\x1a\x1d.waybill.v1.TxnStatusResponse\x126\n" +
 	"\x03Now\x12\x16.waybill.v1.NowRequest\x1a\x17.waybill.v1.NowResponseB#Z!github.com/tallowmere/waybill/apib\x06proto3"
 
@@ -1279,7 +1541,7 @@ func file_api_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_api_kv_proto_goTypes = []any{
 	(TxnRequest_Write_Kind)(0),   // 0: waybill.v1.TxnRequest.Write.Kind
 	(TxnStatusResponse_State)(0), // 1: waybill.v1.TxnStatusResponse.State
@@ -1293,13 +1555,16 @@ var file_api_kv_proto_goTypes = []any{
 	(*ChangesResponse)(nil),      // 9: waybill.v1.ChangesResponse
 	(*Version)(nil),              // 10: waybill.v1.Version
 	(*TxnRequest)(nil),           // 11: waybill.v1.TxnRequest
-	(*TxnResponse)(nil),          // 12: waybill.v1.TxnResponse
-	(*TxnStatusRequest)(nil),     // 13: waybill.v1.TxnStatusRequest
-	(*TxnStatusResponse)(nil),    // 14: waybill.v1.TxnStatusResponse
-	(*NowRequest)(nil),           // 15: waybill.v1.NowRequest
-	(*NowResponse)(nil),          // 16: waybill.v1.NowResponse
-	(*TxnRequest_Condition)(nil), // 17: waybill.v1.TxnRequest.Condition
-	(*TxnRequest_Write)(nil),     // 18: waybill.v1.TxnRequest.Write
+	(*LockOwner)(nil),            // 12: waybill.v1.LockOwner
+	(*LockRequest)(nil),          // 13: waybill.v1.LockRequest
+	(*LockResponse)(nil),         // 14: waybill.v1.LockResponse
+	(*TxnResponse)(nil),          // 15: waybill.v1.TxnResponse
+	(*TxnStatusRequest)(nil),     // 16: waybill.v1.TxnStatusRequest
+	(*TxnStatusResponse)(nil),    // 17: waybill.v1.TxnStatusResponse
+	(*NowRequest)(nil),           // 18: waybill.v1.NowRequest
+	(*NowResponse)(nil),          // 19: waybill.v1.NowResponse
+	(*TxnRequest_Condition)(nil), // 20: waybill.v1.TxnRequest.Condition
+	(*TxnRequest_Write)(nil),     // 21: waybill.v1.TxnRequest.Write
 }
 var file_api_kv_proto_depIdxs = []int32{
 	2,  // 0: waybill.v1.GetResponse.row:type_name -> waybill.v1.KeyValue
@@ -1307,30 +1572,36 @@ var file_api_kv_proto_depIdxs = []int32{
 	2,  // 2: waybill.v1.ScanResponse.rows:type_name -> waybill.v1.KeyValue
 	3,  // 3: waybill.v1.ChangesRequest.span:type_name -> waybill.v1.KeySpan
 	10, // 4: waybill.v1.ChangesResponse.versions:type_name -> waybill.v1.Version
-	17, // 5: waybill.v1.TxnRequest.conditions:type_name -> waybill.v1.TxnRequest.Condition
-	18, // 6: waybill.v1.TxnRequest.writes:type_name -> waybill.v1.TxnRequest.Write
+	20, // 5: waybill.v1.TxnRequest.conditions:type_name -> waybill.v1.TxnRequest.Condition
+	21, // 6: waybill.v1.TxnRequest.writes:type_name -> waybill.v1.TxnRequest.Write
 	3,  // 7: waybill.v1.TxnRequest.read_spans:type_name -> waybill.v1.KeySpan
-	2,  // 8: waybill.v1.TxnResponse.gets:type_name -> waybill.v1.KeyValue
-	2,  // 9: waybill.v1.TxnResponse.counters:type_name -> waybill.v1.KeyValue
-	1,  // 10: waybill.v1.TxnStatusResponse.state:type_name -> waybill.v1.TxnStatusResponse.State
-	0,  // 11: waybill.v1.TxnRequest.Write.kind:type_name -> waybill.v1.TxnRequest.Write.Kind
-	4,  // 12: waybill.v1.KV.Get:input_type -> waybill.v1.GetRequest
-	6,  // 13: waybill.v1.KV.Scan:input_type -> waybill.v1.ScanRequest
-	8,  // 14: waybill.v1.KV.Changes:input_type -> waybill.v1.ChangesRequest
-	11, // 15: waybill.v1.KV.Txn:input_type -> waybill.v1.TxnRequest
-	13, // 16: waybill.v1.KV.TxnStatus:input_type -> waybill.v1.TxnStatusRequest
-	15, // 17: waybill.v1.KV.Now:input_type -> waybill.v1.NowRequest
-	5,  // 18: waybill.v1.KV.Get:output_type -> waybill.v1.GetResponse
-	7,  // 19: waybill.v1.KV.Scan:output_type -> waybill.v1.ScanResponse
-	9,  // 20: waybill.v1.KV.Changes:output_type -> waybill.v1.ChangesResponse
-	12, // 21: waybill.v1.KV.Txn:output_type -> waybill.v1.TxnResponse
-	14, // 22: waybill.v1.KV.TxnStatus:output_type -> waybill.v1.TxnStatusResponse
-	16, // 23: waybill.v1.KV.Now:output_type -> waybill.v1.NowResponse
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 8: waybill.v1.TxnRequest.lock_owner:type_name -> waybill.v1.LockOwner
+	12, // 9: waybill.v1.LockRequest.owner:type_name -> waybill.v1.LockOwner
+	6,  // 10: waybill.v1.LockRequest.scan:type_name -> waybill.v1.ScanRequest
+	3,  // 11: waybill.v1.LockRequest.read_spans:type_name -> waybill.v1.KeySpan
+	2,  // 12: waybill.v1.TxnResponse.gets:type_name -> waybill.v1.KeyValue
+	2,  // 13: waybill.v1.TxnResponse.counters:type_name -> waybill.v1.KeyValue
+	1,  // 14: waybill.v1.TxnStatusResponse.state:type_name -> waybill.v1.TxnStatusResponse.State
+	0,  // 15: waybill.v1.TxnRequest.Write.kind:type_name -> waybill.v1.TxnRequest.Write.Kind
+	4,  // 16: waybill.v1.KV.Get:input_type -> waybill.v1.GetRequest
+	6,  // 17: waybill.v1.KV.Scan:input_type -> waybill.v1.ScanRequest
+	8,  // 18: waybill.v1.KV.Changes:input_type -> waybill.v1.ChangesRequest
+	11, // 19: waybill.v1.KV.Txn:input_type -> waybill.v1.TxnRequest
+	13, // 20: waybill.v1.KV.Lock:input_type -> waybill.v1.LockRequest
+	16, // 21: waybill.v1.KV.TxnStatus:input_type -> waybill.v1.TxnStatusRequest
+	18, // 22: waybill.v1.KV.Now:input_type -> waybill.v1.NowRequest
+	5,  // 23: waybill.v1.KV.Get:output_type -> waybill.v1.GetResponse
+	7,  // 24: waybill.v1.KV.Scan:output_type -> waybill.v1.ScanResponse
+	9,  // 25: waybill.v1.KV.Changes:output_type -> waybill.v1.ChangesResponse
+	15, // 26: waybill.v1.KV.Txn:output_type -> waybill.v1.TxnResponse
+	14, // 27: waybill.v1.KV.Lock:output_type -> waybill.v1.LockResponse
+	17, // 28: waybill.v1.KV.TxnStatus:output_type -> waybill.v1.TxnStatusResponse
+	19, // 29: waybill.v1.KV.Now:output_type -> waybill.v1.NowResponse
+	23, // [23:30] is the sub-list for method output_type
+	16, // [16:23] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_kv_proto_init() }
@@ -1344,7 +1615,7 @@ func file_api_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_kv_proto_rawDesc), len(file_api_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

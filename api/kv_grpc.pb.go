@@ -23,6 +23,7 @@ const (
 	KV_Scan_FullMethodName      = "/waybill.v1.KV/Scan"
 	KV_Changes_FullMethodName   = "/waybill.v1.KV/Changes"
 	KV_Txn_FullMethodName       = "/waybill.v1.KV/Txn"
+	KV_Lock_FullMethodName      = "/waybill.v1.KV/Lock"
 	KV_TxnStatus_FullMethodName = "/waybill.v1.KV/TxnStatus"
 	KV_Now_FullMethodName       = "/waybill.v1.KV/Now"
 )
@@ -36,7 +37,7 @@ const (
 //
 // To run an interactive transaction, make the first read with no as_of, and all later ones as of its
 // read_timestamp. Then send Txn with that timestamp, what was read, and the writes. On CONFLICT,
-// start again.
+// start again. A transaction that keeps losing gets through with Lock.
 type KVClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Scan streams one snapshot. It sends at least one message.
@@ -46,6 +47,8 @@ type KVClient interface {
 	// Txn commits a transaction, at most once. If the call itself breaks, whatever the status says,
 	// the outcome is unknown; with an id, the request is then safe to send again.
 	Txn(ctx context.Context, in *TxnRequest, opts ...grpc.CallOption) (*TxnResponse, error)
+	// Lock holds up others' writes to what a run of a transaction is about to read. It only saves retries.
+	Lock(ctx context.Context, in *LockRequest, opts ...grpc.CallOption) (*LockResponse, error)
 	TxnStatus(ctx context.Context, in *TxnStatusRequest, opts ...grpc.CallOption) (*TxnStatusResponse, error)
 	// Now returns a timestamp at or above every acknowledged commit.
 	Now(ctx context.Context, in *NowRequest, opts ...grpc.CallOption) (*NowResponse, error)
@@ -117,6 +120,16 @@ func (c *kVClient) Txn(ctx context.Context, in *TxnRequest, opts ...grpc.CallOpt
 	return out, nil
 }
 
+func (c *kVClient) Lock(ctx context.Context, in *LockRequest, opts ...grpc.CallOption) (*LockResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LockResponse)
+	err := c.cc.Invoke(ctx, KV_Lock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *kVClient) TxnStatus(ctx context.Context, in *TxnStatusRequest, opts ...grpc.CallOption) (*TxnStatusResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TxnStatusResponse)
@@ -146,7 +159,7 @@ func (c *kVClient) Now(ctx context.Context, in *NowRequest, opts ...grpc.CallOpt
 //
 // To run an interactive transaction, make the first read with no as_of, and all later ones as of its
 // read_timestamp. Then send Txn with that timestamp, what was read, and the writes. On CONFLICT,
-// start again.
+// start again. A transaction that keeps losing gets through with Lock.
 type KVServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// Scan streams one snapshot. It sends at least one message.
@@ -156,6 +169,8 @@ type KVServer interface {
 	// Txn commits a transaction, at most once. If the call itself breaks, whatever the status says,
 	// the outcome is unknown; with an id, the request is then safe to send again.
 	Txn(context.Context, *TxnRequest) (*TxnResponse, error)
+	// Lock holds up others' writes to what a run of a transaction is about to read. It only saves retries.
+	Lock(context.Context, *LockRequest) (*LockResponse, error)
 	TxnStatus(context.Context, *TxnStatusRequest) (*TxnStatusResponse, error)
 	// Now returns a timestamp at or above every acknowledged commit.
 	Now(context.Context, *NowRequest) (*NowResponse, error)
@@ -180,6 +195,9 @@ func (UnimplementedKVServer) Changes(*ChangesRequest, grpc.ServerStreamingServer
 }
 func (UnimplementedKVServer) Txn(context.Context, *TxnRequest) (*TxnResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Txn not implemented")
+}
+func (UnimplementedKVServer) Lock(context.Context, *LockRequest) (*LockResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Lock not implemented")
 }
 func (UnimplementedKVServer) TxnStatus(context.Context, *TxnStatusRequest) (*TxnStatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TxnStatus not implemented")
@@ -266,6 +284,24 @@ func _KV_Txn_Handler(srv interface{}, ctx context.Context, dec func(interface{})
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KV_Lock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).Lock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_Lock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).Lock(ctx, req.(*LockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _KV_TxnStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TxnStatusRequest)
 	if err := dec(in); err != nil {
@@ -316,6 +352,10 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Txn",
 			Handler:    _KV_Txn_Handler,
+		},
+		{
+			MethodName: "Lock",
+			Handler:    _KV_Lock_Handler,
 		},
 		{
 			MethodName: "TxnStatus",

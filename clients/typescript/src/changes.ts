@@ -41,6 +41,8 @@ export async function* changes(transport: Transport, bounds: Bounds, { since, un
       if (!done) throw new NoAnswer("the changes were cut short");
       if (!given) return;
     } catch (error) {
+      // If a proxy has dropped the header that says what "-5m" meant, going on would leave a gap.
+      if (cut && since?.startsWith("-")) throw error;
       if (!passes(error) || !(await deadline.backOff())) throw error;
     }
   }

@@ -2,6 +2,7 @@ import { randomUUID } from "node:crypto";
 import { type Change, changes, type ChangesOptions } from "./changes.js";
 import { Bounds, type Bytes, checkFields, entryJson, type Json, type Row, rowOf, type ScanOptions, type Span, type Timestamp } from "./data.js";
 import { hasCode, invalid, WaybillError } from "./error.js";
+import { Contention, type Locks } from "./locks.js";
 import { Snapshot } from "./read.js";
 import { Attempt, type Transaction } from "./transaction.js";
 import { type CallOptions, type ClientOptions, type Deadline, NoAnswer, passes, Transport } from "./transport.js";
@@ -96,22 +97,14 @@ export class Client {
    * after a conflict, so it should have no other effects. It never runs again while the outcome is unknown.
    */
   async update<T>(run: (tx: Transaction) => T | Promise<T>, options: CallOptions = {}): Promise<{ value: T; timestamp: Timestamp }> {
-    for (const deadline = this.transport.deadline(options); ; ) {
-      const attempt = new Attempt(new Snapshot(this.transport), deadline);
-      let value: T;
-      try {
-        value = await run(attempt);
-      } catch (error) {
-        if (!(await this.overtaken(attempt, deadline))) throw error;
-        if (await deadline.backOff()) continue;
-        throw new WaybillError({ code: "conflict", message: "the function failed on rows that have changed since, and there is no time to run it again" });
-      }
-      const request = attempt.end();
-      try {
-        return { value, timestamp: request ? (await this.commit(randomUUID(), request, deadline)).timestamp : await this.now(options) };
-      } catch (error) {
-        if (!hasCode(error, "conflict", "aborted", "not_covered") || !(await deadline.backOff())) throw error;
-      }
+    const deadline = this.transport.deadline(options);
+    for (const contention = new Contention(this.transport, deadline); ; ) {
+      const [snapshot, locks] = [new Snapshot(this.transport), contention.begin()];
+      const attempt = new Attempt(snapshot, deadline, locks);
+      const ended = await this.runOnce(run, attempt, locks, deadline).finally(() => locks?.release());
+      if (!(ended instanceof WaybillError)) return ended;
+      contention.lost(snapshot.at, attempt.written);
+      if (!(await deadline.backOff())) throw ended;
     }
   }
 
@@ -125,24 +118,52 @@ export class Client {
     return (await this.transport.ask("/v1/txn/status", { id }, this.transport.deadline(options))) as Outcome;
   }
 
+  /** Runs the function and commits. An error that calls for another run is returned, not thrown. */
+  private async runOnce<T>(run: (tx: Transaction) => T | Promise<T>, attempt: Attempt, locks: Locks | undefined, deadline: Deadline) {
+    let value: T;
+    try {
+      value = await run(attempt);
+    } catch (error) {
+      if (!(await this.overtaken(attempt, deadline, error))) throw error;
+      return new WaybillError({ code: "conflict", message: "the function failed on rows that have changed since, and there is no time to run it again" });
+    }
+    const request = attempt.end();
+    if (!request) return { value, timestamp: await this.now({ signal: deadline.signal }) };
+    try {
+      const { timestamp } = await this.commit(randomUUID(), request, deadline, locks?.ownerForCommit());
+      locks?.committed();
+      return { value, timestamp };
+    } catch (error) {
+      if (!hasCode(error, "conflict", "aborted", "not_covered")) throw error;
+      return error as WaybillError;
+    }
+  }
+
   /** A snapshot may lack an acknowledged commit until its reads are checked, so a function's error may rest on old rows. */
-  private async overtaken(attempt: Attempt, deadline: Deadline): Promise<boolean> {
+  private async overtaken(attempt: Attempt, deadline: Deadline, cause: unknown): Promise<boolean> {
     const { reads, read_timestamp } = attempt.end() ?? {};
-    if (!read_timestamp) return false;
-    return this.transport.ask("/v1/txn", { reads, read_timestamp }, deadline).then(() => false, (error) => {
-      if (!passes(error)) return hasCode(error, "conflict", "not_covered");
-      throw new WaybillError({ code: "unavailable", message: `the function failed, and its reads could not be checked: ${error.message}` });
+    if (!reads) return false;
+    return this.transport.ask("/v1/txn", { reads, read_timestamp }, deadline).then(() => false, (error: WaybillError) => {
+      if (hasCode(error, "conflict", "not_covered")) return true;
+      // The check writes nothing, so it leaves no doubt.
+      const code = passes(error) || error.code === "too_old" ? "unavailable" : error.code;
+      throw Object.assign(new WaybillError({ code, message: `the function failed, and its reads could not be checked: ${error.message}` }), { cause });
     });
   }
 
   /** Sends the same request until it is answered. The ID makes the cluster apply it once. */
-  private async commit(id: string, request: Json, deadline: Deadline): Promise<Result> {
+  private async commit(id: string, request: Json, deadline: Deadline, lock_owner?: Json): Promise<Result> {
     for (let doubt = false; ; ) {
       try {
-        return resultOf(await this.transport.send("/v1/txn", { id, ...request }, deadline));
+        return resultOf(await this.transport.send("/v1/txn", { id, ...request, lock_owner }, deadline));
       } catch (error) {
         // Every other copy of the request gets these answers too, so they end any doubt.
         if (hasCode(error, "conflict", "condition_failed", "id_reused", "aborted")) throw error;
+        // An older node does not know the field, which is no part of what the ID names.
+        if (lock_owner && hasCode(error, "invalid")) {
+          lock_owner = undefined;
+          continue;
+        }
         doubt ||= error instanceof NoAnswer || hasCode(error, "outcome_unknown");
         if (passes(error) && (await deadline.backOff())) continue;
         if (!doubt) throw error;

@@ -17,12 +17,17 @@ export class Snapshot {
   /** If its node fails, a scan goes on at another, after its last row and at the same timestamp. */
   async *scan(rest: Bounds, { limit, reverse, ...call }: ScanOptions & CallOptions): AsyncGenerator<Row> {
     checkLimit(limit);
-    for (let deadline = this.transport.deadline(call); limit !== 0; ) {
+    requests: for (let deadline = this.transport.deadline(call); limit !== 0; ) {
       let last: Uint8Array | undefined;
       try {
         const request = { ...rest.json(), as_of: this.at, limit, reverse };
         for await (const { line, headers } of this.transport.lines("/v1/scan", request, deadline.leftMs, call.signal)) {
           this.at = headers.get("Waybill-Read-Timestamp") ?? this.at;
+          // A proxy has dropped the header. Nothing could be read on in the same snapshot, so start again at a known one.
+          if (!/^\d+$/.test(this.at ?? "")) {
+            await this.fix(deadline);
+            continue requests;
+          }
           if (line.done) return;
           if (limit !== undefined) limit--;
           const row = rowOf(line);
@@ -35,5 +40,11 @@ export class Snapshot {
         if (!passes(error) || !(await deadline.backOff())) throw error;
       }
     }
+  }
+
+  /** Turns the present, or a time such as "-5m", into a timestamp. */
+  private async fix(deadline: Deadline): Promise<void> {
+    if (this.at) await this.get("\0", deadline);
+    else this.at = (await this.transport.ask("/v1/now", {}, deadline)).timestamp as Timestamp;
   }
 }

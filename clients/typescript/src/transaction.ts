@@ -1,5 +1,6 @@
 import { base64, Bounds, type Bytes, checkFields, checkLimit, entryJson, type Json, Row, type ScanOptions, type Span, toBytes } from "./data.js";
 import { invalid } from "./error.js";
+import type { Locks, Wanted } from "./locks.js";
 import type { Snapshot } from "./read.js";
 import type { Deadline } from "./transport.js";
 
@@ -17,20 +18,25 @@ export class Attempt implements Transaction {
   private readonly reads: Json[] = [];
   /** By key in base64. A deletion has no value. */
   private readonly writes = new Map<string, { key: Uint8Array; value?: Uint8Array }>();
-  private firstRead: Promise<unknown> = Promise.resolve();
+  private turn: Promise<unknown> = Promise.resolve();
+  private readonly underWay = new Set<Promise<unknown>>();
   private ended = false;
 
   constructor(
     private readonly snapshot: Snapshot,
     private readonly deadline: Deadline,
+    private readonly locks?: Locks,
   ) {}
 
   async get(given: Bytes): Promise<Row | undefined> {
     const key = toBytes(given);
     const own = this.writes.get(base64(key));
     if (own) return own.value && new Row(key, toBytes(own.value));
-    this.reads.push(entryJson(key));
-    return this.read(() => this.snapshot.get(key, this.deadline));
+    return this.read(this.locks?.forKey(key), async () => {
+      const row = await this.snapshot.get(key, this.deadline);
+      this.reads.push(entryJson(key));
+      return row;
+    });
   }
 
   async scan(span: Span, options: ScanOptions = {}): Promise<Row[]> {
@@ -40,17 +46,17 @@ export class Attempt implements Transaction {
     const bounds = Bounds.of(span);
     const own = new Map([...this.writes].filter(([, w]) => bounds.contains(w.key)));
     const rows = [...own.values()].flatMap((w) => (w.value ? [new Row(toBytes(w.key), toBytes(w.value))] : []));
-    await this.read(async () => {
-      // Each of its own writes may hide a stored row.
-      const stored = { limit: limit && limit + own.size, reverse, signal: this.deadline.signal };
-      for await (const row of this.snapshot.scan(bounds, stored)) {
+    // Each of its own writes may hide a stored row.
+    const stored = { limit: limit && limit + own.size, reverse };
+    return this.read(this.locks?.forScan({ ...bounds.json(), ...stored }), async () => {
+      for await (const row of this.snapshot.scan(bounds, { ...stored, signal: this.deadline.signal })) {
         if (!own.has(base64(row.keyBytes))) rows.push(row);
       }
+      rows.sort((a, b) => Buffer.compare(a.keyBytes, b.keyBytes) * (reverse ? -1 : 1));
+      const last = limit ? rows[limit - 1] : undefined;
+      if (bounds.contains(bounds.from)) this.reads.push((last ? bounds.cut(last.keyBytes, reverse).covered : bounds).json());
+      return rows.slice(0, limit);
     });
-    rows.sort((a, b) => Buffer.compare(a.keyBytes, b.keyBytes) * (reverse ? -1 : 1));
-    const last = limit ? rows[limit - 1] : undefined;
-    if (bounds.contains(bounds.from)) this.reads.push((last ? bounds.cut(last.keyBytes, reverse).covered : bounds).json());
-    return rows.slice(0, limit);
   }
 
   put(key: Bytes, value: Bytes): void {
@@ -65,7 +71,14 @@ export class Attempt implements Transaction {
   end(): Json | undefined {
     this.ended = true;
     const then = [...this.writes.values()].map((w) => ({ [w.value ? "put" : "delete"]: entryJson(w.key, w.value) }));
-    return then.length + this.reads.length === 0 ? undefined : { then, reads: this.reads, read_timestamp: this.snapshot.at };
+    // A copy, since a read that was not awaited may yet end, and every copy of a commit must be the same.
+    if (this.reads.length > 0) return { then, reads: [...this.reads], read_timestamp: this.snapshot.at };
+    return then.length > 0 ? { then } : undefined;
+  }
+
+  /** The keys written, in base64. */
+  get written(): Set<string> {
+    return new Set(this.writes.keys());
   }
 
   private write(key: Bytes, value?: Uint8Array): void {
@@ -73,11 +86,27 @@ export class Attempt implements Transaction {
     this.writes.set(base64(key), { key: toBytes(key), value });
   }
 
-  /** Reads take turns until one of them has fixed the snapshot's timestamp. */
-  private read<T>(read: () => Promise<T>): Promise<T> {
-    if (this.snapshot.at) return read();
-    const turn = this.firstRead.then(() => (this.snapshot.at ? undefined : read().then((result) => ({ result }))));
-    this.firstRead = turn.catch(() => {});
-    return turn.then((first) => (first ? first.result : read()));
+  /** Reads begin in turn. None begins while another fixes the snapshot's timestamp, or a lock may move it. */
+  private async read<T>(lock: (() => Wanted | undefined) | undefined, read: () => Promise<T>): Promise<T> {
+    const begun = this.turn.then(async () => {
+      const wanted = lock?.();
+      if (wanted) await this.lock(wanted);
+      const result = read();
+      const over: Promise<unknown> = result.catch(() => {}).then(() => this.underWay.delete(over));
+      this.underWay.add(over);
+      if (!this.snapshot.at) await over;
+      return { result };
+    });
+    this.turn = begun;
+    return (await begun).result;
+  }
+
+  /** A lock is no use on a stale row, so the snapshot moves up, but only if all that was read still holds there. */
+  private async lock(wanted: Wanted): Promise<void> {
+    let at = await this.locks!.take({ ...wanted, read_timestamp: this.snapshot.at });
+    if (!at || at === this.snapshot.at) return;
+    await Promise.all(this.underWay);
+    if (this.reads.length > 0) at = await this.locks!.take({ ...wanted, read_timestamp: this.snapshot.at, reads: this.reads });
+    this.snapshot.at = at ?? this.snapshot.at;
   }
 }

@@ -37,7 +37,7 @@ type read struct {
 	spanFields
 }
 
-// ReadTxn reads a one-shot transaction: {"id", "if", "then", "get", "read_timestamp", "reads"}.
+// ReadTxn reads a one-shot transaction: {"id", "if", "then", "get", "read_timestamp", "reads", "lock_owner"}.
 // It stops reading at the first mistake, or once the transaction is too large.
 func ReadTxn(r io.Reader) (*api.TxnRequest, error) {
 	return ReadAdmittedTxn(r, func(int) error { return nil })
@@ -45,19 +45,27 @@ func ReadTxn(r io.Reader) (*api.TxnRequest, error) {
 
 // ReadAdmittedTxn is ReadTxn, and asks admit for room before it decodes all the rows.
 func ReadAdmittedTxn(r io.Reader, admit func(rows int) error) (*api.TxnRequest, error) {
+	return readAdmitted(r, []string{"if", "then", "get", "reads"}, readTxnPiece, txnSize, admit)
+}
+
+// readAdmitted reads a request whose lists may be as long as a transaction's.
+func readAdmitted[T proto.Message](
+	r io.Reader, lists []string, readPiece func(io.Reader) (T, error), sizeOf func(T) (rows, bytes int), admit func(rows int) error,
+) (last T, err error) {
 	// Earlier pieces are kept encoded, which is far smaller, since the whole may yet be refused.
-	last, earlier, size, rows := &api.TxnRequest{}, []byte(nil), 0, 0
-	err := inPieces(r, []string{"if", "then", "get", "reads"}, func(text io.Reader) (err error) {
+	earlier, size, rows := []byte(nil), 0, 0
+	last = last.ProtoReflect().New().Interface().(T)
+	err = inPieces(r, lists, func(text io.Reader) (err error) {
 		if earlier, err = (proto.MarshalOptions{}).MarshalAppend(earlier, last); err != nil {
 			return err
 		}
-		if last, err = readTxnPiece(text); err != nil {
+		if last, err = readPiece(text); err != nil {
 			return err
 		}
-		if size += rowBytes(last); size > api.MaxTxnBytes {
+		moreRows, moreBytes := sizeOf(last)
+		if rows, size = rows+moreRows, size+moreBytes; size > api.MaxTxnBytes {
 			return invalid("the transaction is over the limit of %d bytes (16 MiB); split it, or use an import", api.MaxTxnBytes)
 		}
-		rows += len(last.Conditions) + len(last.Writes) + len(last.Gets) + len(last.ReadKeys) + len(last.ReadSpans)
 		return api.CheckTxnRows(rows)
 	})
 	if err == nil {
@@ -66,14 +74,14 @@ func ReadAdmittedTxn(r io.Reader, admit func(rows int) error) (*api.TxnRequest, 
 	if err != nil || len(earlier) == 0 {
 		return last, err
 	}
-	req := &api.TxnRequest{}
+	req := last.ProtoReflect().New().Interface().(T)
 	err = proto.Unmarshal(earlier, req)
 	proto.Merge(req, last)
 	return req, err
 }
 
-// rowBytes counts keys and values.
-func rowBytes(t *api.TxnRequest) (n int) {
+// txnSize counts rows, and the bytes of keys and values.
+func txnSize(t *api.TxnRequest) (rows, n int) {
 	for _, c := range t.Conditions {
 		n += len(c.Key) + len(c.Value)
 	}
@@ -86,7 +94,7 @@ func rowBytes(t *api.TxnRequest) (n int) {
 	for _, s := range t.ReadSpans {
 		n += len(s.From) + len(s.To)
 	}
-	return n
+	return len(t.Conditions) + len(t.Writes) + len(t.Gets) + len(t.ReadKeys) + len(t.ReadSpans), n
 }
 
 func readTxnPiece(r io.Reader) (*api.TxnRequest, error) {
@@ -97,9 +105,10 @@ func readTxnPiece(r io.Reader) (*api.TxnRequest, error) {
 		Get           []keyFields `json:"get"`
 		ReadTimestamp *string     `json:"read_timestamp"`
 		Reads         []read      `json:"reads"`
+		LockOwner     *lockOwner  `json:"lock_owner"`
 	}
 	p := parser{decode(r, &in)}
-	req := &api.TxnRequest{ReadTimestamp: p.time(in.ReadTimestamp)}
+	req := &api.TxnRequest{ReadTimestamp: p.time(in.ReadTimestamp), LockOwner: p.lockOwner(in.LockOwner)}
 	if in.ID != nil {
 		if req.Id = *in.ID; req.Id == "" {
 			p.fail(`"id" cannot be empty; leave it out to have one made`)
@@ -111,21 +120,31 @@ func readTxnPiece(r io.Reader) (*api.TxnRequest, error) {
 	for _, w := range in.Then {
 		req.Writes = append(req.Writes, p.write(w))
 	}
-	for _, key := range in.Get {
-		req.Gets = append(req.Gets, p.key(key))
+	req.Gets = p.keys(in.Get)
+	req.ReadKeys, req.ReadSpans = p.reads(in.Reads)
+	return req, p.err
+}
+
+func (p *parser) keys(fields []keyFields) (keys [][]byte) {
+	for _, key := range fields {
+		keys = append(keys, p.key(key))
 	}
-	for _, read := range in.Reads {
+	return keys
+}
+
+func (p *parser) reads(reads []read) (keys [][]byte, spans []*api.KeySpan) {
+	for _, read := range reads {
 		key, s := p.bytes("key", read.Key, read.KeyBase64), p.span(read.spanFields)
 		switch {
 		case key == nil:
-			req.ReadSpans = append(req.ReadSpans, s)
+			spans = append(spans, s)
 		case s.From != nil || s.To != nil:
 			p.fail(`each of "reads" is a key or a span, not both`)
 		default:
-			req.ReadKeys = append(req.ReadKeys, key)
+			keys = append(keys, key)
 		}
 	}
-	return req, p.err
+	return keys, spans
 }
 
 func (p *parser) condition(c condition) *api.TxnRequest_Condition {

@@ -30,8 +30,9 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) 
 	if err != nil {
 		return nil, err
 	}
+	owner := req.LockOwner
 	for tries := 1; ; tries++ {
-		txn.Room = 0 // It is no part of the content that an ID names.
+		txn.Room, txn.LockOwner, txn.Claim = 0, 0, nil // They are no part of the content that an ID names.
 		c, err := db.identify(req.Id, txn)
 		if err != nil {
 			return nil, err
@@ -39,9 +40,18 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) 
 		if len(txn.Gets) > 0 {
 			txn.Room = room
 		}
+		if owner != nil {
+			txn.LockOwner, txn.Claim = owner.Id, &wire.Claim{}
+			setClaim(txn.Claim, owner)
+		}
 		resp, err := db.commit(ctx, req.Id, c, false)
 		if err == nil {
 			return db.results(ctx, db.shownID(req.Id, c.Id), txn, resp)
+		}
+		if owner != nil && api.HasCode(err, api.Code_CONFLICT) {
+			// With a claim, that may be a guess. The caller takes a conflict as proof that no copy can commit (X4).
+			owner = nil
+			continue
 		}
 		// Stale reads stay stale, and a caller's own ID stays aborted.
 		final := api.HasCode(err, api.Code_CONFLICT) && len(txn.Reads) > 0 || api.HasCode(err, api.Code_ABORTED) && req.Id != ""

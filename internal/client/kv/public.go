@@ -6,6 +6,8 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
+var errUnpairedReads = api.Errorf(api.Code_INVALID, "give a read timestamp and the keys or spans read at it together, or neither")
+
 // PublicRow returns a row as users see it.
 func PublicRow(row *wire.Row) *api.KeyValue {
 	if row.Deleted {
@@ -20,8 +22,16 @@ func taggedTxn(req *api.TxnRequest) (txn *wire.Txn, err error) {
 	if txn.Writes, err = taggedWrites(req.Writes); err != nil {
 		return nil, err
 	}
-	if txn.Reads, err = taggedReads(req); err != nil {
+	if named := len(req.ReadKeys)+len(req.ReadSpans) > 0; named != (req.ReadTimestamp != 0) {
+		return nil, errUnpairedReads
+	}
+	if txn.Reads, err = taggedReads(req.ReadKeys, req.ReadSpans); err != nil {
 		return nil, err
+	}
+	if req.LockOwner != nil {
+		if err := checkOwner(req.LockOwner); err != nil {
+			return nil, err
+		}
 	}
 	for _, c := range req.Conditions {
 		key := keys.User(c.Key)
@@ -67,19 +77,16 @@ func taggedWrites(writes []*api.TxnRequest_Write) ([]*wire.Write, error) {
 	return set.list, nil
 }
 
-func taggedReads(req *api.TxnRequest) ([]*wire.Span, error) {
-	if named := len(req.ReadKeys)+len(req.ReadSpans) > 0; named != (req.ReadTimestamp != 0) {
-		return nil, api.Errorf(api.Code_INVALID, "give a read timestamp and the keys or spans read at it together, or neither")
-	}
+func taggedReads(readKeys [][]byte, readSpans []*api.KeySpan) ([]*wire.Span, error) {
 	var read snapshot
-	for _, bare := range req.ReadKeys {
+	for _, bare := range readKeys {
 		key := keys.User(bare)
 		if err := checkKey(key); err != nil {
 			return nil, err
 		}
 		read.reads = append(read.reads, &wire.Span{Start: key})
 	}
-	for _, bare := range req.ReadSpans {
+	for _, bare := range readSpans {
 		s := keys.UserSpan(bare.From, bare.To)
 		if err := checkSpan(s); err != nil {
 			return nil, err

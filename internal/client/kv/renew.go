@@ -40,15 +40,20 @@ func (db *DB) renew(ctx context.Context, atMost time.Duration) *renewal {
 			case <-ticker.C:
 			}
 			r.mu.Lock()
-			keys, get := r.keys, &wire.Get{Renews: r.owner}
+			owner, keys := r.owner, r.keys
 			r.mu.Unlock()
-			_ = inParallel(ctx, len(keys), fanOut, func(ctx context.Context, i int) error {
-				_, _ = db.router.Do(ctx, &wire.Request{Key: keys[i], Begun: true, Get: get}) // A lost lock costs a run at most.
-				return nil
-			})
+			db.renewLocks(ctx, owner, keys)
 		}
 	}()
 	return r
+}
+
+func (db *DB) renewLocks(ctx context.Context, owner uint64, keys [][]byte) {
+	get := &wire.Get{Renews: owner}
+	_ = inParallel(ctx, len(keys), fanOut, func(ctx context.Context, i int) error {
+		_, _ = db.router.Do(ctx, &wire.Request{Key: keys[i], Begun: true, Get: get}) // A lost lock costs a run at most.
+		return nil
+	})
 }
 
 // add takes a locked key, or one of a locked page.

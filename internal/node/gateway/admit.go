@@ -153,7 +153,7 @@ func (h *holding) receive(ctx context.Context, into proto.Message) error {
 	if err != nil {
 		return err
 	}
-	const otherFields = 2 // a transaction's ID and read timestamp
+	const otherFields = 3 // a transaction's ID, read timestamp and lock owner
 	if err := h.takeRows(ctx, wire.Fields(data)-otherFields); err != nil {
 		return err
 	}

@@ -98,6 +98,19 @@ func (s *service) txn(ctx context.Context, req *api.TxnRequest) (*api.TxnRespons
 	})
 }
 
+func (s *service) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse, error) {
+	return bounded(ctx, s, func(ctx context.Context) (*api.LockResponse, error) {
+		h := holding{service: s}
+		defer h.release()
+		if req.Scan != nil {
+			if err := h.takeBytes(ctx, pagesBytes); err != nil {
+				return nil, err
+			}
+		}
+		return s.db.Lock(ctx, req)
+	})
+}
+
 func (s *service) TxnStatus(ctx context.Context, req *api.TxnStatusRequest) (*api.TxnStatusResponse, error) {
 	return bounded(ctx, s, func(ctx context.Context) (*api.TxnStatusResponse, error) {
 		return s.db.Status(ctx, req.Id)

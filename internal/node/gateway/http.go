@@ -27,12 +27,13 @@ func Handler(db *kv.DB, budget *admission.Controller) http.Handler {
 	mux.Handle("/v1/scan", s.post(s.httpScan))
 	mux.Handle("/v1/changes", s.post(s.httpChanges))
 	mux.Handle("/v1/txn", s.post(s.httpTxn))
+	mux.Handle("/v1/lock", s.post(s.httpLock))
 	mux.Handle("/v1/txn/status", s.post(s.httpTxnStatus))
 	mux.Handle("/v1/now", s.post(s.httpNow))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		// Not not_found, which a client would take for an absent key.
 		reply(w, http.StatusBadRequest, apijson.Error(api.Errorf(api.Code_INVALID,
-			"there is no %.80q; use /v1/get, /v1/scan, /v1/changes, /v1/txn, /v1/txn/status or /v1/now", r.URL.Path)))
+			"there is no %.80q; use /v1/get, /v1/scan, /v1/changes, /v1/txn, /v1/lock, /v1/txn/status or /v1/now", r.URL.Path)))
 	})
 	return mux
 }
@@ -177,6 +178,20 @@ func (s *service) httpTxn(w http.ResponseWriter, r *http.Request) error {
 	resp, release, err := s.txn(r.Context(), req)
 	if err == nil {
 		s.answer(w, http.StatusOK, apijson.TxnResult(resp), release)
+	}
+	return err
+}
+
+func (s *service) httpLock(w http.ResponseWriter, r *http.Request) error {
+	h := holding{service: s}
+	defer h.release()
+	req, err := apijson.ReadLock(r.Body, func(rows int) error { return h.takeRows(r.Context(), rows) })
+	if err != nil {
+		return err
+	}
+	resp, err := s.Lock(r.Context(), req)
+	if err == nil {
+		reply(w, http.StatusOK, apijson.Locked(resp))
 	}
 	return err
 }

@@ -23,6 +23,7 @@ var lesserMethods = map[string]auth.Role{
 	wire.Feed_Idle_FullMethodName:         auth.Read,
 	api.KV_Now_FullMethodName:             auth.Read,
 	api.KV_Txn_FullMethodName:             auth.Write,
+	api.KV_Lock_FullMethodName:            auth.Write,
 	api.KV_TxnStatus_FullMethodName:       auth.Write,
 	api.Admin_Status_FullMethodName:       auth.Read,
 	api.Admin_ListNodes_FullMethodName:    auth.Read,

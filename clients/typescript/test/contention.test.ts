@@ -1,0 +1,106 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, type Transaction } from "../src/index.js";
+import { startCluster } from "./cluster.js";
+
+const cluster = await startCluster();
+after(cluster.stop);
+const db = new Client(cluster.endpoints, { timeoutMs: 60_000 });
+
+async function count(tx: Pick<Transaction, "get">, key: string): Promise<number> {
+  return Number((await tx.get(key))?.value ?? 0);
+}
+
+const add = (key: string) => db.txn({ writes: [{ add: { key, delta: 1 } }] });
+const increment = (key: string) => db.update(async (tx) => tx.put(key, String((await count(tx, key)) + 1)));
+
+/** Runs work beside three callers that write without rest, and returns how often they did. */
+async function beside(write: () => Promise<unknown>, work: () => Promise<unknown>): Promise<number> {
+  let [writes, stop] = [0, false];
+  const writers = Array.from({ length: 3 }, async () => {
+    for (; !stop; writes++) await write();
+  });
+  await work().finally(() => ((stop = true), Promise.all(writers)));
+  return writes;
+}
+
+for (const [name, write] of Object.entries({ add, increment })) {
+  test(`a slow update gets through beside callers that ${name}, and loses none of their writes`, async () => {
+    const writes = await beside(() => write(name), () => db.update(async (tx) => {
+      const before = await count(tx, name);
+      await sleep(150);
+      tx.put(name, String(before + 1));
+    }));
+    assert.equal(await count(db, name), writes + 1);
+  });
+}
+
+test("so does one that only reads the busy keys, late in its run, and it sees one snapshot", async () => {
+  cluster.run("range", "split", "pair/b");
+  const both = () => db.txn({ writes: ["pair/a", "pair/b"].map((key) => ({ add: { key, delta: 1 } })) });
+  const seen: number[][] = [];
+  await beside(both, () => db.update(async (tx) => {
+    await tx.get("quiet");
+    await sleep(50);
+    const a = count(tx, "pair/a");
+    await sleep(1);
+    seen.push(await Promise.all([a, count(tx, "pair/b")]));
+    await sleep(50);
+  }));
+  assert.deepEqual(seen.filter(([a, b]) => a !== b), []);
+});
+
+test("so do two that scan a busy span and write into it", async () => {
+  let rows = 0;
+  const census = (reverse: boolean) => db.update(async (tx) => {
+    const found = await tx.scan({ prefix: "span/" }, { reverse });
+    await sleep(100);
+    tx.put(`span/census-${reverse}`, String(found.length));
+  }).then(async ({ timestamp }) => {
+    let found = 0;
+    for await (const _ of db.scan({ prefix: "span/" }, { asOf: timestamp })) found++;
+    assert.equal(await count(db, `span/census-${reverse}`), found - 1);
+  });
+  await beside(() => db.put(`span/${rows++}`, ""), () => Promise.all([census(false), census(true)]));
+});
+
+test("a snapshot stays where it is if a lock would move it past a change to what was read", async () => {
+  const set = (value: string) => db.txn({ writes: ["left", "right"].map((key) => ({ put: { key, value } })) });
+  await set("0");
+  const seen: number[][] = [];
+  await db.update(async (tx) => {
+    const left = await count(tx, "left");
+    if (seen.length < 2) await set(String(left + 1));
+    seen.push([left, await count(tx, "right")]);
+    tx.put("right", "done");
+  });
+  assert.deepEqual(seen, [[0, 0], [1, 1], [2, 2]]);
+});
+
+test("so does one that takes longer than any lock lasts", async () => {
+  let runs = 0;
+  const writes = await beside(() => add("long"), () => db.update(async (tx) => {
+    const before = await count(tx, "long");
+    await sleep(++runs < 3 ? 300 : 3400);
+    tx.put("long", String(before + 1));
+  }));
+  assert.equal(await count(db, "long"), writes + 1);
+});
+
+test("nodes that know no locks cost an update nothing", async () => {
+  for (const knowsLocks of [false, true]) {
+    const key = `older/${knowsLocks}`;
+    // The second time, only the commit comes to such a node.
+    const older = new Client(cluster.endpoints, {
+      fetch: async (url, init) => (String(init?.body).includes(knowsLocks ? '"lock_owner"' : 'owner"') ? fetch(url, { ...init, body: '{"unknown":1}' }) : fetch(url, init)),
+    });
+    let runs = 0;
+    await older.update(async (tx) => {
+      const before = await count(tx, key);
+      if (++runs < 3) await add(key);
+      tx.put(key, String(before + 1));
+    });
+    assert.deepEqual([runs, await count(db, key)], [3, 3]);
+  }
+});

@@ -1,0 +1,126 @@
+package kv
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// Lock takes, renews or releases locks for a run whose caller keeps the transaction itself (X10).
+func (db *DB) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse, error) {
+	if err := checkLock(req); err != nil {
+		return nil, err
+	}
+	named := slices.Concat(req.Keys, req.Renew, req.Release)
+	for i, bare := range named {
+		named[i] = keys.User(bare)
+		if err := checkKey(named[i]); err != nil {
+			return nil, err
+		}
+	}
+	reads, err := taggedReads(req.ReadKeys, req.ReadSpans)
+	if err != nil {
+		return nil, err
+	}
+	tx := db.Begin(ctx)
+	tx.lockOwner, tx.contested = req.Owner.Id, &contested{all: true}
+	setClaim(&tx.claim, req.Owner)
+	tx.snapshot.at, tx.snapshot.reads = req.ReadTimestamp, reads
+	switch {
+	case len(req.Renew) > 0:
+		db.renewLocks(ctx, tx.lockOwner, named)
+		return &api.LockResponse{}, nil
+	case len(req.Release) > 0:
+		tx.locked = named
+		tx.Rollback()
+		return &api.LockResponse{}, nil
+	case req.Scan != nil:
+		err = tx.lockScan(req.Scan)
+	default:
+		err = tx.lockKeys(named)
+	}
+	if err != nil {
+		tx.Rollback()
+		return nil, err
+	}
+	resp := &api.LockResponse{ReadTimestamp: tx.snapshot.at}
+	for _, key := range slices.Concat(tx.locked, tx.scanned) {
+		resp.Held = append(resp.Held, keys.Bare(key))
+	}
+	return resp, nil
+}
+
+// lockKeys is GetManyForUpdate without the values, for which the node may have no room.
+func (tx *Tx) lockKeys(wanted [][]byte) error {
+	spans := make([]span.Span, len(wanted))
+	for i, key := range wanted {
+		tx.willLock(key)
+		spans[i] = span.Span{Start: key, End: span.Next(key)}
+	}
+	var changed atomic.Bool
+	err := inParallel(tx.ctx, len(wanted), fanOut, func(ctx context.Context, i int) error {
+		req := tx.getRequest(wanted[i], tx.snapshot.at, hlc.Max, true)
+		req.Get.Room = 1
+		resp, err := tx.db.router.Do(ctx, req)
+		if errors.As(err, new(wire.WantsRoom)) {
+			return nil
+		}
+		if resp.GetUncertain() {
+			changed.Store(true)
+		}
+		return err
+	})
+	if err != nil || tx.snapshot.at != 0 && !changed.Load() {
+		return err
+	}
+	at, err := tx.db.observe(tx.ctx, spans...)
+	if err != nil {
+		return err
+	}
+	return tx.moveUp(max(at, tx.snapshot.at))
+}
+
+func (tx *Tx) lockScan(req *api.ScanRequest) error {
+	for _, err := range tx.Scan(keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), ScanOptions{Limit: int(req.Limit), Reverse: req.Reverse}) {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func setClaim(claim *wire.Claim, owner *api.LockOwner) {
+	claim.Since, claim.Conflicts, claim.Several = owner.Since, owner.Conflicts, owner.Several
+}
+
+func checkOwner(owner *api.LockOwner) error {
+	if owner.GetId() == 0 || owner.GetSince() == 0 {
+		return api.Errorf(api.Code_INVALID, "a lock's owner needs an id and a since, neither of them zero")
+	}
+	return nil
+}
+
+func checkLock(req *api.LockRequest) error {
+	asked := 0
+	for _, given := range []bool{len(req.Keys) > 0, req.Scan != nil, len(req.Renew) > 0, len(req.Release) > 0} {
+		if given {
+			asked++
+		}
+	}
+	switch {
+	case asked != 1:
+		return api.Errorf(api.Code_INVALID, "give exactly one of keys, scan, renew and release")
+	case req.Scan.GetAsOf() != 0:
+		return api.Errorf(api.Code_INVALID, "a scan that is locked takes no as_of; give read_timestamp")
+	case req.ReadTimestamp == 0 && len(req.ReadKeys)+len(req.ReadSpans) > 0:
+		return errUnpairedReads
+	}
+	return checkOwner(req.Owner)
+}
