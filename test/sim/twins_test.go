@@ -57,3 +57,25 @@ func TestOriginalWithNoReplicasStopsOnceItsCopyHasTakenOver(t *testing.T) {
 		s.requireExit(original, "node 4 is still running at "+string(twin.address))
 	})
 }
+
+// The machine that node 3 has left boots before node 2 has met the new one, and reaches node 2 first.
+func TestStoreThatWasLeftBehindIsNotAcceptedByANodeThatMissedTheMove(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		left, moved := s.node(3), s.addMachine()
+		one, two := s.node(1).address, s.node(2).address
+		left.crash()
+		moved.disk = left.copyDisk(s.dice)
+		open := s.network.block([]path{{two, moved.address}, {moved.address, two}, {one, left.address}, {left.address, one}})
+		moved.start(0)
+		time.Sleep(10 * time.Second)
+		left.start(0)
+		left.process.outdone.Store(true)
+		time.Sleep(time.Second)
+		open()
+		s.requireExit(left, "node 3 is still running at "+string(moved.address))
+		time.Sleep(5 * time.Second)
+		status := s.status()
+		require.Empty(t, status.Problems)
+		require.Zero(t, status.Nodes[2].Life)
+	})
+}
