@@ -107,13 +107,23 @@ func (g Granter) grant(ctx context.Context, r registry, req *wire.JoinRequest) (
 }
 
 // checkGone refuses, with ALREADY_EXISTS, to end a life that is running elsewhere, because it moved or its disk was copied.
+// Silence there proves little: either node may have stalled, so it asks twice, and then waits for gossip to miss the store too.
 func (g Granter) checkGone(ctx context.Context, known *wire.Registration, asker string) error {
 	gossiped, _ := g.Members.Address(known.Store)
-	elsewhere := slices.DeleteFunc([]string{known.Address, gossiped}, func(a string) bool { return a == "" || a == asker })
-	for _, s := range g.Dial.Identify(ctx, elsewhere) {
-		if s.GetCluster() == g.Members.Cluster() && s.GetStore() == known.Store {
-			return api.Errorf(api.Code_ALREADY_EXISTS, "node %d is still running at %s", wire.NodeOf(known.Store), s.Address)
+	silent := slices.DeleteFunc(slices.Compact([]string{known.Address, gossiped}), func(a string) bool { return a == "" || a == asker })
+	for range 2 {
+		sightings := g.Dial.Identify(ctx, silent)
+		silent = nil
+		for _, s := range sightings {
+			if s.GetCluster() == g.Members.Cluster() && s.GetStore() == known.Store {
+				return api.Errorf(api.Code_ALREADY_EXISTS, "node %d is still running at %s", wire.NodeOf(known.Store), s.Address)
+			} else if s.Err != nil {
+				silent = append(silent, s.Address)
+			}
 		}
+	}
+	if len(silent) > 0 && g.Members.Live(known.Store) {
+		return api.Errorf(api.Code_UNAVAILABLE, "node %d was heard from moments ago, and may still be running at %s", wire.NodeOf(known.Store), silent[0])
 	}
 	return nil
 }

@@ -140,3 +140,16 @@ func TestRangeHasLostHistoryOnlyIfNoVoterWentOn(t *testing.T) {
 		require.Equal(t, test.want, table.LostUntil(d), test.wentBack)
 	}
 }
+
+// The one that its peers refuse learns of that only by greeting them, which a contest makes it do.
+func TestTwinThatHearsLateStillMakesItselfHeard(t *testing.T) {
+	original, twin := NewTable(1, &wire.Member{Store: 1, Address: "a", Version: 9}), NewTable(1, &wire.Member{Store: 1, Address: "b"})
+	peer := NewTable(1, &wire.Member{Store: 2})
+	peer.Merge(original.Since(0))
+	twin.Merge(peer.Since(0))
+	original.beat()
+	peer.Merge(original.Since(0))
+	peer.Merge(twin.Since(0))
+	original.Merge(peer.Since(0))
+	require.Len(t, original.Contested(), 1)
+}

@@ -25,6 +25,9 @@ import (
 
 var probeOutbid = probe.New("member_outbid_own_older_record")
 
+// outbidMargin is more beats than gossip takes to spread. With less, a twin that goes on beating might never hear that it is outbid.
+const outbidMargin = 64
+
 // never is the age of a record that was read from disk.
 const never = math.MaxUint32 * time.Millisecond
 
@@ -256,7 +259,7 @@ func (t *Table) Merge(news *wire.Gossip) {
 		case m.Store == t.self:
 			// This record dates from before a restart, or is that of a copy of this store.
 			probeOutbid.Hit()
-			t.outbid(m.Version)
+			t.outbid(m.Version + outbidMargin)
 			t.announce()
 		case wire.NodeOf(m.Store) == wire.NodeOf(t.self):
 			t.retire()
