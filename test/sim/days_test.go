@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -10,11 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/chain"
 )
 
 const (
-	day     = 24 * time.Hour
-	daysURL = "s3://backups/days"
+	day = 24 * time.Hour
 	// Each shift is a lasting jump of all wall clocks.
 	shift, shiftsADay = 12 * time.Hour, 2
 )
@@ -41,7 +43,36 @@ func (s stage) requireMoment(snapshot waybill.Snapshot, prefix string, want mome
 	return true
 }
 
-// work writes the hot key, and commits or aborts an import beside it.
+func addToHotKey() *waybill.Txn { return waybill.NewTxn().Add([]byte("d/hot"), 1) }
+
+func shiftID(number int) string { return fmt.Sprint("shift ", number) }
+
+// requireOutcome fails unless a shift's last write has its first outcome, or that is said to be gone. It reports which.
+func (s stage) requireOutcome(number int, want moment) (kept bool) {
+	outcome, err := s.db.TxnStatus(s.within(patience), shiftID(number))
+	require.NoError(s.t, err)
+	if outcome.State != waybill.TxnCommitted {
+		require.GreaterOrEqual(s.t, outcome.KnownSince, want.at, "shift %d: %+v", number, outcome)
+		return false
+	}
+	require.Equal(s.t, want.at, outcome.Timestamp)
+	return true
+}
+
+// requireChanges fails unless a feed has each write of the hot key between two moments, once and in order.
+func (s stage) requireChanges(from, to moment) {
+	count := from.count
+	for event, err := range s.db.Changes(s.within(patience), waybill.Prefix("d/hot"), from.at, to.at) {
+		require.NoError(s.t, err)
+		if event.Resolved == 0 {
+			count++
+			require.Equal(s.t, strconv.Itoa(count), string(event.Value))
+		}
+	}
+	require.Equal(s.t, to.count, count)
+}
+
+// work writes the hot key, the last time under an ID of its own, and commits or aborts an import beside it.
 func (s stage) work(number int, last moment) moment {
 	row := func(yield func(waybill.Row, error) bool) {
 		yield(waybill.Row{Key: fmt.Append(nil, "d/load/", number)}, nil)
@@ -55,28 +86,42 @@ func (s stage) work(number int, last moment) moment {
 		last.loaded++
 	}
 	require.NoError(s.t, err)
-	for range 30 {
-		result, err := s.db.Exec(s.within(patience), waybill.NewTxn().Add([]byte("d/hot"), 1))
+	for i := range 30 {
+		txn := addToHotKey()
+		if i == 29 {
+			txn = txn.WithID(shiftID(number))
+		}
+		result, err := s.db.Exec(s.within(patience), txn)
 		require.NoError(s.t, err)
 		last.at, last.count = result.Timestamp, last.count+1
 	}
 	return last
 }
 
-// A hot key, imports and a schedule go on while nodes restart and single clocks are wrong. Collection and expiry must keep
-// up, and take nothing that is too young.
+// A hot key, imports and two schedules go on while nodes restart and single clocks are wrong. Collection, joins and expiries
+// must keep up, and take nothing that is too young.
 func TestNineDaysKeepWhatIsYoungAndDropWhatIsOld(t *testing.T) {
 	onStage(t, 3, func(s stage) {
-		s.limits.SteadyTime, s.limits.PageScanned = 10*time.Second, 20
+		s.limits.SteadyTime, s.limits.OutcomeTime, s.limits.PageScanned = 10*time.Second, time.Minute, 20
+		s.limits.Backup.MaxLinks, s.limits.Backup.PageScanned = 10, 20
 		s.powerCut()
 		require.NoError(t, s.awaitHealth())
-		_, err := s.db.SetBackupSchedule(s.within(patience), waybill.BackupSchedule{URL: daysURL, Every: time.Hour, FullEvery: 2 * day, Keep: 3 * day})
-		require.NoError(t, err)
+		schedules := []waybill.BackupSchedule{
+			{URL: "s3://backups/days", Every: time.Hour, FullEvery: 2 * day, Keep: 3 * day},
+			{URL: "s3://backups/continuous", Every: 5 * time.Second, FullEvery: 30 * day, Keep: 3 * day, Span: new(waybill.Prefix("d/"))},
+		}
+		for _, schedule := range schedules {
+			_, err := s.db.SetBackupSchedule(s.within(patience), schedule)
+			require.NoError(t, err)
+		}
 		var moments []moment
 		var last moment
+		joined := false
 		for number := range 9 * shiftsADay {
 			last = s.work(number, last)
-			moments = append(moments, last)
+			if moments = append(moments, last); number > 0 {
+				s.requireChanges(moments[number-1], last)
+			}
 			switch m := s.machines[number%3]; number % 4 {
 			case 0:
 				m.crash()
@@ -95,25 +140,47 @@ func TestNineDaysKeepWhatIsYoungAndDropWhatIsOld(t *testing.T) {
 			for i, old := range moments {
 				covered := s.requireMoment(s.db.AsOf(old.at), "d/", old)
 				require.True(t, covered || len(moments)-i > shiftsADay, "shift %d is collected after shift %d", i, number)
+				require.True(t, s.requireOutcome(i, old) || len(moments)-i >= shiftsADay, "the outcome of shift %d is gone after shift %d", i, number)
 			}
+			again, err := s.db.Exec(s.within(patience), addToHotKey().WithID(shiftID(number)))
+			require.NoError(t, err)
+			require.Equal(t, last.at, again.Timestamp)
+			joined = joined || slices.ContainsFunc(s.links(schedules[1].URL), chain.Link.IsJoined)
 		}
 		// A collector rests for a minute between its cycles, which is about two shifts.
 		time.Sleep(2 * time.Minute)
 		require.False(t, s.requireMoment(s.db.AsOf(moments[7*shiftsADay].at), "d/", moments[7*shiftsADay]), "nothing collects")
+		require.False(t, s.requireOutcome(7*shiftsADay, moments[7*shiftsADay]), "no outcome expires")
 
-		restored := 0
-		for i, old := range moments {
-			prefix, span := fmt.Sprintf("r%02d/", i), waybill.Prefix("d/")
-			_, err := s.db.Restore(s.within(patience), daysURL, waybill.RestoreOptions{AsOf: old.at, Span: &span, IntoPrefix: []byte(prefix)})
-			if errors.Is(err, waybill.ErrNotCovered) && len(moments)-i >= 3*shiftsADay {
-				continue
-			}
-			require.NoError(t, err, "shift %d", i)
-			now, err := s.db.Now(s.within(patience))
-			require.NoError(t, err)
-			require.True(t, s.requireMoment(s.db.AsOf(now), prefix+"d/", old))
-			restored++
+		for i, schedule := range schedules {
+			s.requireBackedUp(schedule, fmt.Sprint("r", i), moments)
 		}
-		require.Less(t, restored, 7*shiftsADay, "nothing expires")
+		require.True(t, joined, "no links are joined")
 	})
+}
+
+// requireBackedUp restores each moment that a schedule has kept. Only old ones may have gone, and some must.
+func (s stage) requireBackedUp(schedule waybill.BackupSchedule, into string, moments []moment) {
+	restored, kept := 0, int(schedule.Keep/shift)
+	for i, old := range moments {
+		prefix, span := fmt.Sprintf("%s/%02d/", into, i), waybill.Prefix("d/")
+		_, err := s.db.Restore(s.within(patience), schedule.URL, waybill.RestoreOptions{AsOf: old.at, Span: &span, IntoPrefix: []byte(prefix)})
+		if errors.Is(err, waybill.ErrNotCovered) && len(moments)-i >= kept {
+			continue
+		}
+		require.NoError(s.t, err, "shift %d from %s", i, schedule.URL)
+		now, err := s.db.Now(s.within(patience))
+		require.NoError(s.t, err)
+		require.True(s.t, s.requireMoment(s.db.AsOf(now), prefix+"d/", old))
+		restored++
+	}
+	require.Less(s.t, restored, 7*shiftsADay, "nothing expires from %s", schedule.URL)
+}
+
+func (s stage) links(url string) []chain.Link {
+	store, err := archive.Opener(s.blobs.Open, archive.KeyFile)(s.within(patience), url)
+	require.NoError(s.t, err)
+	catalog, err := archive.Load(s.within(patience), store)
+	require.NoError(s.t, err)
+	return catalog.Links()
 }

@@ -82,8 +82,8 @@ type Limits struct {
 	// SplitBytes and DeadAfter replace the defaults of the settings range_size and dead_after.
 	SplitBytes uint64
 	DeadAfter  time.Duration
-	// SteadyTime goes to the clock.
-	SteadyTime time.Duration
+	// SteadyTime goes to the clock, and OutcomeTime to the store.
+	SteadyTime, OutcomeTime time.Duration
 	// DirectPeers goes to the router.
 	DirectPeers int
 	// Admission is the calls and bytes of all work that the node holds at once.
