@@ -54,6 +54,7 @@ func (a *Archive) Imports() ([]ArchivedImport, error) {
 			continue
 		}
 		statuses, end := chain.StatusesOf(c.Links), Timestamp(c.Last().End)
+		read := max(end, Timestamp(c.Last().LedgerAsOf))
 		for job, known := range byJob {
 			// A chain lists every import but those that are retired.
 			_, listed := slices.BinarySearchFunc(statuses, uint64(job), func(o *chainpb.Outcome, id uint64) int { return cmp.Compare(o.Import, id) })
@@ -62,13 +63,13 @@ func (a *Archive) Imports() ([]ArchivedImport, error) {
 			case listed || end.Time().Sub(alive.Time()) >= api.JobsKeptFor:
 			case last.showed():
 				byJob[job] = withOutcome(known, ArchivedImport{Job: job, State: ImportUndecided, Restore: last.Restore}, end)
-			case last.State == ImportUndecided && alive < end:
+			case last.State == ImportUndecided && alive < read:
 				known[len(known)-1].State = ImportLost
 			}
 		}
 		for _, o := range statuses {
 			byJob[JobID(o.Import)] = withOutcome(byJob[JobID(o.Import)], archivedImport(o), end)
-			listedUntil[JobID(o.Import)] = end
+			listedUntil[JobID(o.Import)] = read
 		}
 	}
 	var imports []ArchivedImport
