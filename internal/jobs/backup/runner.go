@@ -257,7 +257,8 @@ func (r runner) Undo(lasting context.Context, h *job.Handle) error {
 		if err := protectInCase(lasting, r.DB, run.location, run.saved.Draft); err != nil {
 			return err
 		}
-		if err == nil && h.Failure().Code != api.Code_UNAVAILABLE {
+		// Unless the server refused the manifest, it may still be on its way.
+		if code := h.Failure().Code; err == nil && code != api.Code_UNAVAILABLE && code != api.Code_ABORTED {
 			return nil
 		}
 		return job.Partial(fmt.Sprintf("%s; `waybill backup list` shows whether %v exists", h.Failure().Message, chain.Link{Manifest: run.saved.Draft}.ID()))

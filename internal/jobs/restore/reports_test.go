@@ -90,3 +90,16 @@ func TestStatusGivesNoAgeForABackupThatHasNoLink(t *testing.T) {
 	require.NotRegexp(t, `The backup at \S+ is \S+ old`, notes)
 	require.Contains(t, notes, "is known to have been made")
 }
+
+// The server may still carry the request out.
+func TestBackupThatIsCancelledWhileItsManifestIsOnItsWayHasAnUnknownOutcome(t *testing.T) {
+	c := seeded(t, 1)
+	gate := c.gate(1, calls(blobtest.OpPutIfAbsent, chain.LinksPrefix, false))
+	id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
+	require.NoError(t, err)
+	gate.await(t)
+	_, err = c.db.CancelJob(t.Context(), id)
+	require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
+	_, err = c.db.WaitBackup(t.Context(), id, nil)
+	require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
+}
