@@ -57,10 +57,10 @@ func (c Catalog) tipsBefore(number uint32) (tips []*chainpb.Tip) {
 }
 
 // Expect returns the catalog as it is to a cluster that knows how far some chains have come. If a link's files are
-// all gone, nothing else would tell its chain from a shorter one. A chain that others have outlasted may have expired.
+// all gone, nothing else would tell its chain from a shorter one. A chain that later ones have outlasted may have expired.
 func (c Catalog) Expect(tips ...*chainpb.Tip) Catalog {
 	for _, t := range tips {
-		if c.Find(t.Chain) != nil || c.End() < t.End {
+		if c.Find(t.Chain) != nil || c.End() < t.End || !slices.ContainsFunc(c, func(later Chain) bool { return later.Number > t.Chain }) {
 			c = c.require(t, "the cluster published")
 		}
 	}
