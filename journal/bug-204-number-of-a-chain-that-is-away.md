@@ -8,3 +8,6 @@ A full backup took the missing chain's number. When the files came back, their b
 **Fix.** Only a later chain takes over from one, so the highest that the cluster knows of is always missed. It is then damage, and the next full backup takes the number after it.
 
 **Test.** `TestFullBackupNeverTakesTheNumberOfAChainThatIsAway`.
+
+**A sibling,** found by the same model. A chain that was away, and known only from the number of the next, was taken to have that one's keys, so a narrow chain let a wide one expire.
+It now also has the keys that the next chain names for it. Chains of the two releases name none. `TestNarrowChainDoesNotLetAWideOneExpireThatIsAway`.

@@ -107,8 +107,14 @@ func (c Catalog) requireNamed(l Layout) Catalog {
 func (c Catalog) requireNumbered(l Layout) (all Catalog) {
 	for _, later := range c {
 		if before := later.Number - 1; len(later.Links) > 0 && later.Number > max(l.first, 1) && !l.Expired(before) && c.Find(before) == nil {
-			// Its keys are unknown. Were they taken to be all, no chain of fewer could ever let it expire.
-			all = append(all, Chain{Number: before, Scope: later.Scope, Damage: damaged("chain %d follows chain %d, which has not expired, and its "+
+			// Earlier releases did not record its keys. Were they taken to be all, no chain of fewer could ever let it expire.
+			scope := later.Scope
+			for _, t := range namedBy(later.Links) {
+				if t.Chain == before {
+					scope = Union(scope, chainpb.Set(t.Scope))
+				}
+			}
+			all = append(all, Chain{Number: before, Scope: scope, Damage: damaged("chain %d follows chain %d, which has not expired, and its "+
 				"manifests (such as %s) are missing", later.Number, before, ID{Chain: before}.ManifestName())})
 		}
 		all = append(all, later)
