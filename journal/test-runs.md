@@ -38,6 +38,30 @@ The run reached 101 of the 115 counted branches.
 Most of the others need overload, a slow reader, damage or an hour's wait.
 [The journal](bugs-found-by-simulation.md) has the bugs that earlier runs found.
 
+## With failing disks, and after the last fixes of chains
+
+These runs shared six cores of the 32-core machine with each other.
+
+| Run | Commit | Result |
+|---|---|---|
+| `test/sim`, seeds 1,100,001–1,105,000 | `2c72d74` | One failed, at 3.2 s of CPU a seed. Seed 1,102,954 met [bug 175](bug-175-leftover-replicas-block-abandon.md), and did so again in 3 of 12 repeats. With its fix, 30 repeats passed |
+| `test/faults --seed 11001 --duration 10m --harsh` | `2c72d74` | Passed: 0.5 M operations, 229 faults, and 2.33 s for the slowest of 8 failovers |
+| `--seed 11002 --duration 6m --harsh --wide --continuous` | `ea42f2a` | Failed after its first round, because [the load cancelled the suite's own restore](test-changes.md#after-the-last-runs). With only that changed it passed: 0.2 M operations and 129 faults |
+| The model of chains, seeds 1,000–1,039 | `8984861` | All passed |
+| The same with links added to older chains, seeds 0–149 | `3309c4f` | All passed. On the way, seed 87 found [bug 195](bug-195-expiry-takes-a-new-link.md), and seeds 129 and 4 [bug 204](bug-204-number-of-a-chain-that-is-away.md) |
+| `TestRecoveryUnderLoadLosesOnlyWhatItAdmits` | `2c72d74`, `8984861` | Passed 10 and 20 times |
+| The nine days, stage seeds 1–6 | Just before `d4e7f80` | All passed |
+
+The heavy cases of long histories ran at their full size at `ea42f2a`.
+
+| Bug | Case | Result |
+|---|---|---|
+| 56 | `-heavy`: 36 million versions, and settling large rows | Passed. The longest step took 1.1 s |
+| 57 | 129 GiB of one key, into a sparse file | Passed |
+| 63 | Writes while 56 million versions are collected | None took 3 s. The case needs a short `SteadyTime` now, since a node collects nothing in its first hour |
+| 64 | Aborts and a `skip` import beside 56 million versions | Each took under 0.2 s |
+| 65 | `backup changes` of 4 million versions | Passed, with its bound of three readings |
+
 ## Commits
 
 The manual names no commits. These are the ones that its figures were measured at, if not at the version that it describes.
