@@ -8,21 +8,19 @@ import (
 // Places lets a few do something costly at a time. One who is slow is taken to be waiting, and must not hold up
 // the others, so its place comes free by itself.
 type Places struct {
-	taken chan struct{}
+	queue *Queue
 	keep  time.Duration
 }
 
 // NewPlaces returns so many places, each of which is kept for a time at most.
-func NewPlaces(count int, keep time.Duration) Places { return Places{make(chan struct{}, count), keep} }
+func NewPlaces(count int, keep time.Duration) Places { return Places{NewQueue(count), keep} }
 
-// Take waits for a place, in order, or returns ctx's error.
+// Take waits for a place, in the order of a Queue, or returns ctx's error.
 func (p Places) Take(ctx context.Context) (leave func(), err error) {
-	select {
-	case p.taken <- struct{}{}:
-	case <-ctx.Done():
+	if !p.queue.Enter(ctx, nil) {
 		return nil, ctx.Err()
 	}
-	free := func() { <-p.taken }
+	free := func() { p.queue.Leave(ctx.Err() != nil) }
 	lapse := time.AfterFunc(p.keep, free)
 	return func() {
 		if lapse.Stop() {

@@ -24,15 +24,17 @@ type Budget struct {
 	balance atomic.Int64
 	full    int64
 	trickle time.Duration
-	front   chan struct{} // held by the first of the callers that queue
 	earned  chan struct{}
+	front   *pace.Queue
+	// due is when the trickle lets the caller at the front go on, and is that caller's. One who gives up leaves it to the next.
+	due time.Time
 }
 
 // NewBudget returns a full budget of burst retries, which allows perSecond of them while it is empty.
 func NewBudget(burst, perSecond int) *Budget {
 	b := &Budget{
 		full: int64(burst) * retryPrice, trickle: time.Second / time.Duration(perSecond),
-		front: make(chan struct{}, 1), earned: make(chan struct{}, 1),
+		front: pace.NewQueue(1), earned: make(chan struct{}, 1),
 	}
 	b.balance.Store(b.full)
 	return b
@@ -60,13 +62,23 @@ func (b *Budget) Spend(ctx context.Context) bool {
 	if b.TrySpend() {
 		return ctx.Err() == nil
 	}
-	select {
-	case b.front <- struct{}{}:
-		defer func() { <-b.front }()
-	case <-ctx.Done():
+	if !b.front.Enter(ctx, nil) {
 		return false
 	}
-	for trickle := time.After(b.trickle); !b.take(); {
+	if b.due.IsZero() {
+		b.due = time.Now().Add(b.trickle)
+	}
+	spent := b.await(ctx)
+	if spent {
+		b.due = time.Time{}
+	}
+	b.front.Leave(!spent)
+	return spent
+}
+
+// await is for the caller at the front.
+func (b *Budget) await(ctx context.Context) bool {
+	for trickle := time.After(time.Until(b.due)); !b.take(); {
 		select {
 		case <-b.earned:
 		case <-trickle:

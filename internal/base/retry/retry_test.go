@@ -82,3 +82,24 @@ func TestCallersThatGaveUpLeaveNoDebt(t *testing.T) {
 		require.LessOrEqual(t, time.Since(began), 100*time.Millisecond)
 	})
 }
+
+func TestTrickleGoesOnThoughNoCallerStaysForAWholeStep(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const perSecond, patience = 10, 30 * time.Millisecond
+		b := NewBudget(0, perSecond)
+		var spent atomic.Int64
+		var calls sync.WaitGroup
+		for range 1050 {
+			calls.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				defer cancel()
+				if b.Spend(ctx) {
+					spent.Add(1)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		calls.Wait()
+		require.EqualValues(t, perSecond, spent.Load())
+	})
+}

@@ -34,7 +34,7 @@ const (
 
 // lookups is how a client fills its table. A node's is kept whole by package directory.
 type lookups struct {
-	misses    chan struct{} // one slot for each lookup that calls wait for
+	misses    *pace.Queue   // one turn for each lookup that calls wait for
 	refreshes chan struct{} // one slot for each lookup in the background
 	count     atomic.Int64
 	pageDue   chan struct{}
@@ -96,12 +96,10 @@ func (r *Router) locateOnce(ctx context.Context, key []byte, reverse bool, tries
 }
 
 func (r *Router) miss(ctx context.Context, key []byte, reverse bool, tries int) error {
-	select {
-	case r.lookups.misses <- struct{}{}:
-		defer func() { <-r.lookups.misses }()
-	case <-ctx.Done():
+	if !r.lookups.misses.Enter(ctx, nil) {
 		return api.Errorf(api.Code_UNAVAILABLE, "no node has said which range holds the key")
 	}
+	defer func() { r.lookups.misses.Leave(ctx.Err() != nil) }()
 	if r.table.Find(key, reverse) != nil {
 		return nil
 	}

@@ -74,12 +74,16 @@ func (c *call) pause(ctx context.Context) bool {
 		if time.Since(c.searcher.began) > failoverTime {
 			policy = r.retries.lost
 		}
-		return c.awaitRetry(ctx, policy, int(c.searcher.passes.Add(1)))
+		if !c.awaitRetry(ctx, r.searches.pause(c.searcher, policy), policy.Budget) {
+			return false
+		}
+		r.searches.beginPass(c.searcher)
+		return true
 	case c.refused:
 		defer r.retries.refusedCalls.Add(-1)
 		return r.retries.refusedCalls.Add(1) <= maxRefused && r.retries.refused.Wait(ctx, c.pass)
 	}
-	return c.awaitRetry(ctx, r.retries.unserved, c.pass)
+	return c.awaitRetry(ctx, r.retries.unserved.Delay(c.pass), r.retries.unserved.Budget)
 }
 
 // noteFailover excuses the router's backlog if the holder is out of reach. It opens no link to find out, since in a
@@ -90,18 +94,18 @@ func (c *call) noteFailover() {
 	}
 }
 
-// awaitRetry waits for a policy's pause and budget, or until the router has heard of a new holder.
-func (c *call) awaitRetry(ctx context.Context, policy retry.Policy, failures int) bool {
-	if !pace.Sleep(ctx, policy.Delay(failures)) {
+// awaitRetry waits for a pause and then for a budget, or until the router has heard of a new holder.
+func (c *call) awaitRetry(ctx context.Context, pause time.Duration, budget *retry.Budget) bool {
+	if !pace.Sleep(ctx, pause) {
 		return false
 	}
-	if policy.Budget.TrySpend() {
+	if budget.TrySpend() {
 		return true
 	}
 	turn, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go c.router.watchHolder(turn, c.route, bytes.Clone(c.key()), c.req.Reverse(), cancel)
-	policy.Budget.Spend(turn)
+	budget.Spend(turn)
 	return ctx.Err() == nil
 }
 

@@ -111,7 +111,7 @@ func newRouter(options rpc.Options, node *NodeConfig) *Router {
 		node:      node,
 		rpc:       options,
 		table:     table.New(),
-		lookups:   lookups{misses: make(chan struct{}, maxLookups), refreshes: make(chan struct{}, maxRefreshes), pageDue: make(chan struct{}, 1)},
+		lookups:   lookups{misses: pace.NewQueue(maxLookups), refreshes: make(chan struct{}, maxRefreshes), pageDue: make(chan struct{}, 1)},
 		used:      make(chan struct{}, 1),
 		started:   time.Now(),
 		batcher:   batcher{pacer: pace.New(narrowHold)},

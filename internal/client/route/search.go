@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/retry"
 )
 
 // searchTime is how long one call searches before another takes over, since its own request may be what fails.
@@ -27,11 +29,13 @@ type holderSearches struct {
 type search struct {
 	rangeID uint64
 	began   time.Time
-	missed  wire.StoreID  // the holder that the range last had
-	token   chan struct{} // whoever takes it is the searcher
+	missed  wire.StoreID // the holder that the range last had
+	queue   *pace.Queue  // whoever has the turn is the searcher
 	ended   chan struct{}
-	passes  atomic.Int64
 	members int
+	passes  int
+	// due is when the pause before the next pass ends, once that has begun.
+	due time.Time
 }
 
 // searcher is one call's time at the head of a search.
@@ -58,28 +62,43 @@ func (s *holderSearches) join(ctx context.Context, route *wire.Route) *searcher 
 	s.mu.Lock()
 	found := s.searches[route.Range.Id]
 	if found == nil {
-		found = &search{rangeID: route.Range.Id, began: time.Now(), missed: route.Holder, token: make(chan struct{}, 1), ended: make(chan struct{})}
-		found.token <- struct{}{}
+		found = &search{rangeID: route.Range.Id, began: time.Now(), missed: route.Holder, queue: pace.NewQueue(1), ended: make(chan struct{})}
 		s.searches[found.rangeID] = found
 		s.active.Add(1)
 	}
 	found.members++
 	s.mu.Unlock()
-	select {
-	case <-found.token:
-		own := &searcher{search: found}
-		own.timer = time.AfterFunc(searchTime, own.handOver)
-		return own
-	case <-found.ended:
-	case <-ctx.Done():
+	if !found.queue.Enter(ctx, found.ended) {
+		s.drop(found, false)
+		return nil
 	}
-	s.drop(found, false)
-	return nil
+	own := &searcher{search: found}
+	own.timer = time.AfterFunc(searchTime, func() { own.handOver(false) })
+	return own
 }
 
-func (s *searcher) handOver() {
+// pause returns how long a searcher waits before the next pass. One that takes over waits only for the rest, since each
+// call may have less time than a whole pause takes.
+func (s *holderSearches) pause(own *searcher, policy retry.Policy) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if own.due.IsZero() {
+		own.passes++
+		own.due = time.Now().Add(policy.Delay(own.passes))
+	}
+	return time.Until(own.due)
+}
+
+// beginPass ends the pause.
+func (s *holderSearches) beginPass(own *searcher) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	own.due = time.Time{}
+}
+
+func (s *searcher) handOver(gaveUp bool) {
 	if !s.over.Swap(true) {
-		s.token <- struct{}{}
+		s.queue.Leave(gaveUp)
 	}
 }
 
@@ -87,7 +106,7 @@ func (s *searcher) handOver() {
 func (s *holderSearches) leave(own *searcher, news bool) {
 	own.timer.Stop()
 	s.drop(own.search, news)
-	own.handOver()
+	own.handOver(!news)
 }
 
 func (s *holderSearches) drop(found *search, end bool) {

@@ -60,8 +60,9 @@ func (st *stream) passOn(req *wire.Request, done func(*wire.Response)) {
 		if isRead(req) {
 			// Without places, reads could be answered faster than their outboxes can take or refuse the answers.
 			ctx, cancel := context.WithTimeout(st.conn.Context(), 2*placeTime)
+			defer cancel()
 			leave, err := s.turns.forwardedReads.Take(ctx)
-			if cancel(); err == nil {
+			if err == nil {
 				defer leave()
 			}
 			if err != nil || st.out.congested() {
