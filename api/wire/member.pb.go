@@ -363,7 +363,7 @@ func (x *Order) GetLastNode() uint32 {
 	return 0
 }
 
-// Member is what a node says of itself. Only that node changes it, but for runs and went_back.
+// Member is what a node says of itself. Only that node changes it, but for runs, went_back and lost_knowing.
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -400,7 +400,9 @@ type Member struct {
 	Runs   []*LogPosition `protobuf:"bytes,50,rep,name=runs,proto3" json:"runs,omitempty"`
 	RunsAt uint64         `protobuf:"fixed64,51,opt,name=runs_at,json=runsAt,proto3" json:"runs_at,omitempty"`
 	// If not zero, the store's disk was found to have been put back before this time. Any node may raise it.
-	WentBack      uint64 `protobuf:"fixed64,52,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
+	WentBack uint64 `protobuf:"fixed64,52,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
+	// The node's earlier lives were given up in the knowledge of every went_back up to this one. Any node may raise it.
+	LostKnowing   uint64 `protobuf:"fixed64,53,opt,name=lost_knowing,json=lostKnowing,proto3" json:"lost_knowing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,6 +587,13 @@ func (x *Member) GetRunsAt() uint64 {
 func (x *Member) GetWentBack() uint64 {
 	if x != nil {
 		return x.WentBack
+	}
+	return 0
+}
+
+func (x *Member) GetLostKnowing() uint64 {
+	if x != nil {
+		return x.LostKnowing
 	}
 	return 0
 }
@@ -1139,7 +1148,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\x10\n" +
 	"\fDECOMMISSION\x10\x02\x12\v\n" +
-	"\aREMOVED\x10\x03\"\xd5\x05\n" +
+	"\aREMOVED\x10\x03\"\xf8\x05\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x15\n" +
@@ -1165,7 +1174,8 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\bprotocol\x18\x1e \x01(\rR\bprotocol\x12-\n" +
 	"\x04runs\x182 \x03(\v2\x19.waybill.wire.LogPositionR\x04runs\x12\x17\n" +
 	"\aruns_at\x183 \x01(\x06R\x06runsAt\x12\x1b\n" +
-	"\twent_back\x184 \x01(\x06R\bwentBack\"!\n" +
+	"\twent_back\x184 \x01(\x06R\bwentBack\x12!\n" +
+	"\flost_knowing\x185 \x01(\x06R\vlostKnowing\"!\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +

@@ -134,6 +134,7 @@ func (m *Member) CloneVT() *Member {
 	r.Protocol = m.Protocol
 	r.RunsAt = m.RunsAt
 	r.WentBack = m.WentBack
+	r.LostKnowing = m.LostKnowing
 	if rhs := m.Runs; rhs != nil {
 		tmpContainer := make([]*LogPosition, len(rhs))
 		for k, v := range rhs {
@@ -547,6 +548,14 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostKnowing != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LostKnowing))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa9
 	}
 	if m.WentBack != 0 {
 		i -= 8
@@ -1309,6 +1318,9 @@ func (m *Member) SizeVT() (n int) {
 		n += 10
 	}
 	if m.WentBack != 0 {
+		n += 10
+	}
+	if m.LostKnowing != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -2511,6 +2523,16 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.WentBack = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 53:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostKnowing", wireType)
+			}
+			m.LostKnowing = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostKnowing = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -4547,6 +4569,16 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.WentBack = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 53:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostKnowing", wireType)
+			}
+			m.LostKnowing = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostKnowing = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -57,7 +57,9 @@ func (g Granter) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRes
 	// Ranges that went on because the store was abandoned may lack writes that it has.
 	spare = spare && !g.Members.Superseded(req.Previous)
 	// The record ends the previous life everywhere. It stays silent until the node speaks for itself.
-	g.Members.Merge(&wire.Gossip{Members: []*wire.Member{{Store: store, Address: req.Address, Protocol: req.Protocol, AgeMs: math.MaxUint32}}})
+	g.Members.Merge(&wire.Gossip{Members: []*wire.Member{{
+		Store: store, Address: req.Address, Protocol: req.Protocol, AgeMs: math.MaxUint32, LostKnowing: member.LastPutBack(g.Members.Everyone()),
+	}}})
 	return &wire.JoinResponse{Store: store, Table: g.Members.Since(0), PreviousSpare: spare}, nil
 }
 

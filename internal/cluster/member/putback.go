@@ -71,13 +71,15 @@ func (t *Table) judge(a, b *wire.Member) (wentBack hlc.Timestamp, forked bool) {
 	return wentBack, forked
 }
 
-// compareRuns gives two records of one store the same WentBack, and returns the second. If they are from one history, both
+// compareRuns gives two records of one store the same WentBack and LostKnowing, and returns the second. If they are from one history, both
 // get the runs that go further, whatever their versions: those are the evidence against a disk that may yet be put back.
 func (t *Table) compareRuns(known *entry, m *wire.Member) *wire.Member {
 	kept, m := known.whole(), m.CloneVT()
 	wentBack, forked := t.judge(kept, m)
-	news := kept.WentBack < wentBack
+	news := kept.WentBack < wentBack || kept.LostKnowing < m.LostKnowing
 	kept.WentBack, m.WentBack = wentBack, wentBack
+	m.LostKnowing = max(m.LostKnowing, kept.LostKnowing)
+	kept.LostKnowing = m.LostKnowing
 	switch {
 	case forked:
 	case liveness.Further(kept.Runs, m.Runs):
@@ -89,6 +91,42 @@ func (t *Table) compareRuns(known *entry, m *wire.Member) *wire.Member {
 		t.put(kept, time.Since(known.heard))
 	}
 	return m
+}
+
+// Past returns what the table knows of a store's history.
+func (t *Table) Past(store wire.StoreID) (past liveness.Past) {
+	m := t.Node(wire.NodeOf(store))
+	if m.GetStore() != store {
+		return liveness.Past{LostKnowing: m.GetLostKnowing()}
+	}
+	if past.WentBack = m.WentBack; len(m.Runs) > 0 {
+		past.Reached = m.Runs[len(m.Runs)-1]
+	}
+	return past
+}
+
+// LastPutBack returns the latest WentBack of some records. The record that ends a life has that as its LostKnowing (R6).
+func LastPutBack(members []*wire.Member) (last hlc.Timestamp) {
+	for _, m := range members {
+		last = max(last, m.WentBack)
+	}
+	return last
+}
+
+// GiveUpAgain lets the loss of a node's earlier lives excuse the disks that have since been found to be put back.
+// It reports whether there were any.
+func (t *Table) GiveUpAgain(node uint32) bool {
+	last := LastPutBack(t.Everyone())
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	e := t.nodes[node]
+	if e == nil || wire.LifeOf(e.record.Store) == 0 || e.record.LostKnowing >= last {
+		return false
+	}
+	m := e.record.CloneVT()
+	m.LostKnowing = last
+	t.put(m, time.Since(e.heard))
+	return true
 }
 
 // PutBacks rises whenever the table learns that a disk was put back.

@@ -27,8 +27,11 @@ func (s *Service) AbandonNode(ctx context.Context, req *api.AbandonNodeRequest) 
 		}
 	}
 	nodes := s.nodes(ctx)
-	// A life that has never spoken is what an earlier call leaves.
-	if m.Version != 0 || wire.LifeOf(m.Store) == 0 {
+	switch {
+	case m.Version == 0 && wire.LifeOf(m.Store) > 0: // A life that has never spoken is what an earlier call leaves.
+	case runs(nodes, req.Node) && slices.Contains(awaitedBy(nodes), req.Node) && s.cfg.Members.GiveUpAgain(req.Node):
+		// It is an earlier life that ranges wait for, and the present one goes on.
+	default:
 		if err := checkAbandon(nodes, req.Node); err != nil {
 			return nil, err
 		}
@@ -38,10 +41,18 @@ func (s *Service) AbandonNode(ctx context.Context, req *api.AbandonNodeRequest) 
 		next := wire.NewStoreID(req.Node, wire.LifeOf(m.Store)+1)
 		s.cfg.Members.Merge(&wire.Gossip{Members: []*wire.Member{{Store: next, Address: m.Address, Zone: m.Zone, AgeMs: math.MaxUint32}}})
 	}
-	for slices.Contains(awaitedBy(nodes), req.Node) && pace.Sleep(ctx, pollTime) {
+	for slices.Contains(awaitedBy(nodes), req.Node) {
+		// A disk that was put back may only come to light now.
+		if s.cfg.Members.GiveUpAgain(req.Node); !pace.Sleep(ctx, pollTime) {
+			break
+		}
 		nodes = s.nodes(ctx)
 	}
 	return &api.AbandonNodeResponse{}, ctx.Err()
+}
+
+func runs(nodes []*api.Node, node uint32) bool {
+	return slices.ContainsFunc(nodes, func(n *api.Node) bool { return n.Id == node && n.Live })
 }
 
 func checkAbandon(nodes []*api.Node, node uint32) error {
@@ -95,7 +106,7 @@ func (f findings) judgeAwaited(r report) {
 			r.problem("Node %d has restarted, and its disk may date from before the cluster grew. It waits to hear from %s of its --join list. "+
 				"Start those nodes or, if they never were members, start node %[1]d again without them in the list.", n.Id, strings.Join(n.AwaitedAddresses, ", "))
 		}
-		if n.Voucher != 0 && !slices.ContainsFunc(f.nodes, func(voucher *api.Node) bool { return voucher.Id == n.Voucher && voucher.Live }) {
+		if n.Voucher != 0 && !runs(f.nodes, n.Voucher) {
 			r.problem("Node %d takes part in no range until node %d has confirmed that its disk is up to date. Start node %[2]d again or, "+
 				"if that cannot be done, go on without it: 'waybill node abandon %[2]d'.", n.Id, n.Voucher)
 		}
@@ -105,6 +116,12 @@ func (f findings) judgeAwaited(r report) {
 	}
 	awaited := awaitedBy(f.nodes)
 	for _, node := range awaited[:min(len(awaited), maxExamples)] {
+		if slices.ContainsFunc(f.nodes, func(n *api.Node) bool { return n.Id == node && n.Live && n.Life > 0 }) {
+			r.problem("Ranges wait for node %d, which is running. Unless it has just started or is cut off, they wait for its earlier disk, because "+
+				"another of their disks was put back to an older copy. Nodes that are down may have later writes: start them or, if that cannot "+
+				"be done, go on without those writes: 'waybill node abandon %[1]d'.", node)
+			continue
+		}
 		r.problem("Ranges wait for node %d, because another of their nodes has restarted and only it can confirm that this disk is "+
 			"up to date. Start it again or, if that cannot be done, go on without it: 'waybill node abandon %[1]d'.", node)
 	}

@@ -90,12 +90,13 @@ func (s share) shutOutLost(disk vfs.FS) error {
 	if err != nil {
 		return err
 	}
+	putBack := member.LastPutBack(known.Members)
 	for _, node := range s.lost {
 		next := wire.NewStoreID(node, wire.LifeOf(s.latest[node])+1)
 		if i := slices.IndexFunc(known.Members, func(m *wire.Member) bool { return wire.NodeOf(m.Store) == node }); i >= 0 {
-			known.Members[i] = &wire.Member{Store: next, Address: known.Members[i].Address, Zone: known.Members[i].Zone}
+			known.Members[i] = &wire.Member{Store: next, Address: known.Members[i].Address, Zone: known.Members[i].Zone, LostKnowing: putBack}
 		} else {
-			known.Members = append(known.Members, &wire.Member{Store: next})
+			known.Members = append(known.Members, &wire.Member{Store: next, LostKnowing: putBack})
 		}
 	}
 	known.Policy = member.WithVersion(known.Policy, protocol.Newest)

@@ -69,7 +69,7 @@ func (inc *incarnation) startServices(n *Node) {
 	wire.RegisterMaintenanceServer(inc.server, keeper)
 	inc.background(keeper.Run)
 
-	inc.liveness.Excuse(inc.gone)
+	inc.liveness.Excuse(inc.gone, inc.members.Past)
 	inc.admin = admin.New(admin.Config{
 		DB: inc.db, Defaults: inc.cfg.Limits.settings(), Members: inc.members, Places: keeper.Places, Certs: inc.cfg.Certs,
 		Measure: inc.measure, Held: inc.held, Absent: inc.store.Absent, Unfinished: jobs.Unfinished,

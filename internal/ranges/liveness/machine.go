@@ -84,6 +84,8 @@ type peer struct {
 	grant   Grant
 	granted bool // the grant had not run out when last looked at
 	lost    bool
+	// These are as in Past.
+	wentBack, lostKnowing hlc.Timestamp
 
 	wanted      bool
 	wantedUntil time.Duration // the peer wants this store until then
@@ -99,6 +101,7 @@ type session struct {
 	stored   bool // and that is durable
 	answered bool // the peer has stored this store's incarnation
 
+	lineage    *wire.Lineage        // nil until a request has had it
 	request    *wire.SupportRequest // the latest
 	receivedAt time.Duration
 	// lastAnswered is when the latest request that the peer has answered was sent.

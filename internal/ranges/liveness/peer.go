@@ -31,6 +31,8 @@ type view struct {
 	admitted bool
 	lost     bool
 	old      bool
+
+	wentBack, lostKnowing hlc.Timestamp
 }
 
 func (p *Peer) publish(from *peer) {
@@ -38,6 +40,7 @@ func (p *Peer) publish(from *peer) {
 	p.view.Store(&view{
 		grant: from.grant, support: from.support, seen: from.seen, admitted: from.checked(),
 		lost: from.lost, old: request != nil && !request.WeighsDoubt,
+		wentBack: from.wentBack, lostKnowing: from.lostKnowing,
 	})
 }
 

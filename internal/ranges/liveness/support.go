@@ -59,6 +59,10 @@ func (m *machine) onRequest(now instant, p *peer, h *wire.Heartbeat) {
 	}
 	if known || m.meet(now, p, h) {
 		s.request, s.receivedAt = r, now.mono
+		if !known || s.lineage == nil && r.Lineage != nil {
+			s.lineage = r.Lineage
+			m.weighPast(p)
+		}
 		if r.Probe {
 			m.send(now, p, &wire.Heartbeat{})
 		} else if s.stored {

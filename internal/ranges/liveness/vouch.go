@@ -24,6 +24,7 @@ type vouching struct {
 	// sealed says that the last run named the voucher, and resumed that the voucher has since passed this one.
 	sealed, resumed bool
 	fate            func(wire.StoreID) Fate
+	past            func(wire.StoreID) Past
 }
 
 // Fate is what the cluster has decided about a store.
@@ -60,8 +61,20 @@ func (m *machine) learnFates() {
 	if v.fate == nil {
 		return
 	}
+	// What came with the news of a loss must be published before it: it is read later, and a change holds the fates back for a tick.
+	fates := make([]Fate, len(m.peers))
+	for i, p := range m.peers {
+		fates[i] = v.fate(p.id)
+	}
+	changed := m.weighPast(m.self)
 	for _, p := range m.peers {
-		fate := v.fate(p.id)
+		changed = m.weighPast(p) || changed
+	}
+	if changed {
+		return
+	}
+	for i, p := range m.peers {
+		fate := fates[i]
 		if fate == Lost && !p.lost {
 			p.lost = true
 			m.touch(p, true)
@@ -153,7 +166,7 @@ func (t *Table) EndInquiry() {
 	})
 }
 
-// Excuse keeps replicas from waiting for stores that can never return, now or later. fate must not call the table.
-func (t *Table) Excuse(fate func(wire.StoreID) Fate) {
-	t.step(func(instant) { t.machine.vouching.fate = fate })
+// Excuse keeps replicas from waiting for stores that can never return, now or later. past may be nil. Neither may call the table.
+func (t *Table) Excuse(fate func(wire.StoreID) Fate, past func(wire.StoreID) Past) {
+	t.step(func(instant) { t.machine.vouching.fate, t.machine.vouching.past = fate, past })
 }

@@ -57,10 +57,10 @@ func (r *Replica) countVote(store wire.StoreID, m *wire.RangeMessage) {
 	alike := func(v vote) bool { return v.message.Type == m.Type && v.message.Term == m.Term }
 	decisive := lease.Decisive(r.desc(), func(store wire.StoreID) lease.Weight {
 		if store == r.env.Store {
-			return lease.WeightOf(r.peer(store), true, !r.Vouched())
+			return r.weigh(store, true, !r.Vouched())
 		}
 		i := slices.IndexFunc(b.votes, func(v vote) bool { return v.store == store && alike(v) })
-		return lease.WeightOf(r.peer(store), i >= 0, i >= 0 && b.votes[i].message.Doubtful)
+		return r.weigh(store, i >= 0, i >= 0 && b.votes[i].message.Doubtful)
 	})
 	r.trust.heldUp.Store(held && !decisive && r.hint.Holder == 0)
 	for i, v := range b.votes {
@@ -72,6 +72,24 @@ func (r *Replica) countVote(store wire.StoreID, m *wire.RangeMessage) {
 	}
 }
 
+// weigh returns what a voter adds to an election.
+func (r *Replica) weigh(store wire.StoreID, heard, doubtful bool) lease.Weight {
+	weight := lease.WeightOf(r.peer(store), heard, doubtful)
+	if weight == lease.Lost && !r.excused(r.desc(), store) {
+		return lease.Silent
+	}
+	return weight
+}
+
+// excused reports whether a store is lost, and the range's other voters may be taken at their word for that. It may be called on any goroutine.
+func (r *Replica) excused(d *wire.Descriptor, store wire.StoreID) bool {
+	lost := r.env.Liveness.Peer(store)
+	return lost.Lost() && !slices.ContainsFunc(d.Replicas, func(other *wire.Replica) bool {
+		peer := r.env.Liveness.Peer(other.Store)
+		return other.Role != wire.Replica_LEARNER && !peer.Lost() && !lost.Excuses(peer)
+	})
+}
+
 // couldWin reports whether the votes of the stores that are in touch might be decisive.
 func (r *Replica) couldWin() bool {
 	d, doubtful := r.desc(), !r.sure()
@@ -80,7 +98,7 @@ func (r *Replica) couldWin() bool {
 		return false
 	}
 	return lease.Decisive(d, func(store wire.StoreID) lease.Weight {
-		return lease.WeightOf(r.peer(store), r.inTouch(store), doubtful && store == r.env.Store)
+		return r.weigh(store, r.inTouch(store), doubtful && store == r.env.Store)
 	})
 }
 

@@ -173,7 +173,9 @@ func (r *Replica) Awaited() (absent []wire.StoreID) {
 		return nil
 	}
 	for _, other := range d.Replicas {
-		if (other.Role != wire.Replica_LEARNER || onlyVoter(d)) && !r.inTouch(other.Store) && other.Store != r.env.Store && !r.peer(other.Store).Lost() {
+		switch {
+		case r.present(other.Store):
+		case other.Role != wire.Replica_LEARNER && !r.excused(d, other.Store), onlyVoter(d) && !r.peer(other.Store).Lost():
 			absent = append(absent, other.Store)
 		}
 	}

@@ -130,7 +130,7 @@ func (c *Cluster) tryStart(n *node, bootstrap bool) error {
 			return liveness.Lost
 		}
 		return liveness.Member
-	})
+	}, nil)
 	n.running.Store(p)
 	c.tasks.Go(func() {
 		for {
