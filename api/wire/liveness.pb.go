@@ -21,6 +21,127 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReadClockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Store         uint32                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadClockRequest) Reset() {
+	*x = ReadClockRequest{}
+	mi := &file_api_wire_liveness_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadClockRequest) ProtoMessage() {}
+
+func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_liveness_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
+func (*ReadClockRequest) Descriptor() ([]byte, []int) {
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ReadClockRequest) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *ReadClockRequest) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+// ClockReading is what heartbeats would say of a store's clock. The fields are those of SupportRequest and SupportAnswer.
+type ClockReading struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Wall           uint64                 `protobuf:"fixed64,1,opt,name=wall,proto3" json:"wall,omitempty"`
+	Ceiling        uint64                 `protobuf:"fixed64,2,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	ClockConfirmed bool                   `protobuf:"varint,3,opt,name=clock_confirmed,json=clockConfirmed,proto3" json:"clock_confirmed,omitempty"`
+	SetBackFrom    uint64                 `protobuf:"fixed64,4,opt,name=set_back_from,json=setBackFrom,proto3" json:"set_back_from,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ClockReading) Reset() {
+	*x = ClockReading{}
+	mi := &file_api_wire_liveness_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReading) ProtoMessage() {}
+
+func (x *ClockReading) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_liveness_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
+func (*ClockReading) Descriptor() ([]byte, []int) {
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockReading) GetWall() uint64 {
+	if x != nil {
+		return x.Wall
+	}
+	return 0
+}
+
+func (x *ClockReading) GetCeiling() uint64 {
+	if x != nil {
+		return x.Ceiling
+	}
+	return 0
+}
+
+func (x *ClockReading) GetClockConfirmed() bool {
+	if x != nil {
+		return x.ClockConfirmed
+	}
+	return false
+}
+
+func (x *ClockReading) GetSetBackFrom() uint64 {
+	if x != nil {
+		return x.SetBackFrom
+	}
+	return 0
+}
+
 // Heartbeat passes between stores that share ranges. It may be lost, late or repeated.
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -38,7 +159,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_api_wire_liveness_proto_msgTypes[0]
+	mi := &file_api_wire_liveness_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -50,7 +171,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_liveness_proto_msgTypes[0]
+	mi := &file_api_wire_liveness_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -63,7 +184,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{0}
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Heartbeat) GetIncarnation() uint64 {
@@ -130,7 +251,7 @@ type SupportRequest struct {
 
 func (x *SupportRequest) Reset() {
 	*x = SupportRequest{}
-	mi := &file_api_wire_liveness_proto_msgTypes[1]
+	mi := &file_api_wire_liveness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +263,7 @@ func (x *SupportRequest) String() string {
 func (*SupportRequest) ProtoMessage() {}
 
 func (x *SupportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_liveness_proto_msgTypes[1]
+	mi := &file_api_wire_liveness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +276,7 @@ func (x *SupportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupportRequest.ProtoReflect.Descriptor instead.
 func (*SupportRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{1}
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SupportRequest) GetSent() int64 {
@@ -248,7 +369,7 @@ type SupportAnswer struct {
 
 func (x *SupportAnswer) Reset() {
 	*x = SupportAnswer{}
-	mi := &file_api_wire_liveness_proto_msgTypes[2]
+	mi := &file_api_wire_liveness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +381,7 @@ func (x *SupportAnswer) String() string {
 func (*SupportAnswer) ProtoMessage() {}
 
 func (x *SupportAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_liveness_proto_msgTypes[2]
+	mi := &file_api_wire_liveness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +394,7 @@ func (x *SupportAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupportAnswer.ProtoReflect.Descriptor instead.
 func (*SupportAnswer) Descriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{2}
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SupportAnswer) GetRequester() uint64 {
@@ -335,7 +456,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_api_wire_liveness_proto_msgTypes[3]
+	mi := &file_api_wire_liveness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +468,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_liveness_proto_msgTypes[3]
+	mi := &file_api_wire_liveness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +481,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lineage) GetEnds() []*LogPosition {
@@ -381,7 +502,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_api_wire_liveness_proto_msgTypes[4]
+	mi := &file_api_wire_liveness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +514,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_liveness_proto_msgTypes[4]
+	mi := &file_api_wire_liveness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +527,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogPosition) GetIncarnation() uint64 {
@@ -439,14 +560,16 @@ type LivenessNote struct {
 	// The store that must check the disk before any replica on it takes part in its range.
 	Voucher uint32 `protobuf:"varint,10,opt,name=voucher,proto3" json:"voucher,omitempty"`
 	// The incarnation that named the voucher, as its last act.
-	Stopped       uint64 `protobuf:"fixed64,11,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped uint64 `protobuf:"fixed64,11,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// The witnesses that have been silent for so long that their clocks do not count.
+	Absent        []uint32 `protobuf:"varint,12,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LivenessNote) Reset() {
 	*x = LivenessNote{}
-	mi := &file_api_wire_liveness_proto_msgTypes[5]
+	mi := &file_api_wire_liveness_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +581,7 @@ func (x *LivenessNote) String() string {
 func (*LivenessNote) ProtoMessage() {}
 
 func (x *LivenessNote) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_liveness_proto_msgTypes[5]
+	mi := &file_api_wire_liveness_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +594,7 @@ func (x *LivenessNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessNote.ProtoReflect.Descriptor instead.
 func (*LivenessNote) Descriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LivenessNote) GetVersion() uint32 {
@@ -537,6 +660,13 @@ func (x *LivenessNote) GetStopped() uint64 {
 	return 0
 }
 
+func (x *LivenessNote) GetAbsent() []uint32 {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
 // PeerPosition is the furthest that a peer's log is known to have reached.
 type PeerPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -549,7 +679,7 @@ type PeerPosition struct {
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_api_wire_liveness_proto_msgTypes[6]
+	mi := &file_api_wire_liveness_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +691,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_liveness_proto_msgTypes[6]
+	mi := &file_api_wire_liveness_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +704,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerPosition) GetStore() uint32 {
@@ -602,7 +732,15 @@ var File_api_wire_liveness_proto protoreflect.FileDescriptor
 
 const file_api_wire_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/wire/liveness.proto\x12\fwaybill.wire\"\xe5\x01\n" +
+	"\x17api/wire/liveness.proto\x12\fwaybill.wire\"B\n" +
+	"\x10ReadClockRequest\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
+	"\x05store\x18\x02 \x01(\rR\x05store\"\x89\x01\n" +
+	"\fClockReading\x12\x12\n" +
+	"\x04wall\x18\x01 \x01(\x06R\x04wall\x12\x18\n" +
+	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12'\n" +
+	"\x0fclock_confirmed\x18\x03 \x01(\bR\x0eclockConfirmed\x12\"\n" +
+	"\rset_back_from\x18\x04 \x01(\x06R\vsetBackFrom\"\xe5\x01\n" +
 	"\tHeartbeat\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
@@ -635,7 +773,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\x04ends\x18\x01 \x03(\v2\x19.waybill.wire.LogPositionR\x04endsJ\x04\b\x02\x10\x03\"K\n" +
 	"\vLogPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xbf\x02\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xd7\x02\n" +
 	"\fLivenessNote\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12/\n" +
@@ -646,11 +784,14 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\achecked\x18\t \x01(\x04R\achecked\x12\x18\n" +
 	"\avoucher\x18\n" +
 	" \x01(\rR\avoucher\x12\x18\n" +
-	"\astopped\x18\v \x01(\x06R\astoppedJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"b\n" +
+	"\astopped\x18\v \x01(\x06R\astopped\x12\x16\n" +
+	"\x06absent\x18\f \x03(\rR\x06absentJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"b\n" +
 	"\fPeerPosition\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bpositionB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\bposition\x18\x03 \x01(\x04R\bposition2L\n" +
+	"\x06Clocks\x12B\n" +
+	"\x04Read\x12\x1e.waybill.wire.ReadClockRequest\x1a\x1a.waybill.wire.ClockReadingB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_liveness_proto_rawDescOnce sync.Once
@@ -664,26 +805,30 @@ func file_api_wire_liveness_proto_rawDescGZIP() []byte {
 	return file_api_wire_liveness_proto_rawDescData
 }
 
-var file_api_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_wire_liveness_proto_goTypes = []any{
-	(*Heartbeat)(nil),      // 0: waybill.wire.Heartbeat
-	(*SupportRequest)(nil), // 1: waybill.wire.SupportRequest
-	(*SupportAnswer)(nil),  // 2: waybill.wire.SupportAnswer
-	(*Lineage)(nil),        // 3: waybill.wire.Lineage
-	(*LogPosition)(nil),    // 4: waybill.wire.LogPosition
-	(*LivenessNote)(nil),   // 5: waybill.wire.LivenessNote
-	(*PeerPosition)(nil),   // 6: waybill.wire.PeerPosition
+	(*ReadClockRequest)(nil), // 0: waybill.wire.ReadClockRequest
+	(*ClockReading)(nil),     // 1: waybill.wire.ClockReading
+	(*Heartbeat)(nil),        // 2: waybill.wire.Heartbeat
+	(*SupportRequest)(nil),   // 3: waybill.wire.SupportRequest
+	(*SupportAnswer)(nil),    // 4: waybill.wire.SupportAnswer
+	(*Lineage)(nil),          // 5: waybill.wire.Lineage
+	(*LogPosition)(nil),      // 6: waybill.wire.LogPosition
+	(*LivenessNote)(nil),     // 7: waybill.wire.LivenessNote
+	(*PeerPosition)(nil),     // 8: waybill.wire.PeerPosition
 }
 var file_api_wire_liveness_proto_depIdxs = []int32{
-	1, // 0: waybill.wire.Heartbeat.request:type_name -> waybill.wire.SupportRequest
-	2, // 1: waybill.wire.Heartbeat.answer:type_name -> waybill.wire.SupportAnswer
-	4, // 2: waybill.wire.Heartbeat.echo:type_name -> waybill.wire.LogPosition
-	3, // 3: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
-	4, // 4: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
-	3, // 5: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
-	6, // 6: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
+	3, // 0: waybill.wire.Heartbeat.request:type_name -> waybill.wire.SupportRequest
+	4, // 1: waybill.wire.Heartbeat.answer:type_name -> waybill.wire.SupportAnswer
+	6, // 2: waybill.wire.Heartbeat.echo:type_name -> waybill.wire.LogPosition
+	5, // 3: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
+	6, // 4: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
+	5, // 5: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
+	8, // 6: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
+	0, // 7: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
+	1, // 8: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
+	8, // [8:9] is the sub-list for method output_type
+	7, // [7:8] is the sub-list for method input_type
 	7, // [7:7] is the sub-list for extension type_name
 	7, // [7:7] is the sub-list for extension extendee
 	0, // [0:7] is the sub-list for field type_name
@@ -700,9 +845,9 @@ func file_api_wire_liveness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_liveness_proto_rawDesc), len(file_api_wire_liveness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_api_wire_liveness_proto_goTypes,
 		DependencyIndexes: file_api_wire_liveness_proto_depIdxs,

@@ -65,7 +65,7 @@ func checkAbandon(nodes []*api.Node, node uint32) error {
 				"their nodes or, if their disks are gone for good, see 'waybill recover --help'", node)
 		}
 	}
-	if !slices.Contains(awaitedBy(nodes), node) {
+	if !slices.Contains(awaitedBy(nodes), node) && !slices.ContainsFunc(nodes, waitsForClocks) {
 		return api.Errorf(api.Code_REFUSED, "no range waits for node %d; to remove it, run 'waybill node decommission %[1]d'", node)
 	}
 	return nil

@@ -13,15 +13,16 @@ func (f findings) judgeClocks(r report) {
 	passes := func(id uint32) bool {
 		return slices.ContainsFunc(f.nodes, func(n *api.Node) bool { return n.Id == id && n.Live && !n.ClockBad })
 	}
+	someAway := slices.ContainsFunc(f.nodes, func(n *api.Node) bool { return !n.Live })
 	var promised hlc.Timestamp
 	named := false
 	for _, n := range f.nodes {
 		if n.ClockBad {
 			continue
 		}
-		if n.ClockUnconfirmed && len(n.UnheardNodes) > 0 {
-			r.problem("Node %d's clock is not confirmed, since half of its peers are away. It serves once they are back or abandoned, "+
-				"or once it has waited for as long as it was down, or as its clock has jumped.", n.Id)
+		if waitsForClocks(n) && someAway || n.ClockUnconfirmed && len(n.UnheardNodes) > 0 {
+			r.problem("Node %d's clock is not confirmed, since half of the nodes that it compares with are away. It serves once they are back or "+
+				"abandoned, or once it has waited for as long as it was down, or as its clock has jumped.", n.Id)
 		}
 		promised = max(promised, n.WaitsForTime)
 		if i := slices.IndexFunc(n.DisagreeingNodes, passes); i >= 0 && !named {
@@ -33,4 +34,9 @@ func (f findings) judgeClocks(r report) {
 		r.problem("The nodes' clocks once agreed on %s, and have been set back. Ranges may not be served until then, since reads up to that time "+
 			"must keep their answers. If that is too long, restore a backup into a new cluster.", hlc.Format(promised))
 	}
+}
+
+// waitsForClocks reports whether a node's ranges wait for more clocks to confirm its own. Any absent member's may be one of those.
+func waitsForClocks(n *api.Node) bool {
+	return n.Live && n.ClockUnconfirmed && !n.ClockBad && n.Replicas > 0
 }

@@ -106,9 +106,10 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 		Table: inc.members, Seeds: n.others(n.cfg.Join), Dial: n.cfg.dial, FS: n.cfg.FS, Path: n.dir.Store().Members, Logger: inc.log,
 	})
 	wire.RegisterMembersServer(inc.server, gossip)
+	wire.RegisterClocksServer(inc.server, clockServer{inc: inc})
 	inc.publish()
 	inc.background(gossip.Run, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange, inc.healDamage)
-	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquiry.run, inc.asides.watch)
+	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquiry.run, inc.asides.watch, inc.keepReadingClocks)
 	return inc, nil
 }
 
@@ -158,6 +159,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		},
 	})
 	requests.Register(inc.server)
+	inc.chooseWitnesses() // before any peer is heard, or the peers would pass for a majority
 	network.Start(inc.server, inc.liveness, inc.store, inc.admission.Loaded)
 	inc.db = kv.New(router)
 	inc.onClose(func() {

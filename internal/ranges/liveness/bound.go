@@ -36,6 +36,7 @@ type bound struct {
 	peak hlc.Timestamp
 	// ofAll follows the majority of all the clocks, and ofHeard that of those which are heard.
 	ofAll, ofHeard leap
+	witnesses      witnesses
 }
 
 // A leap is a time beyond the agreed one, which some clocks have shown since a moment.
@@ -71,14 +72,14 @@ func (b *bound) agreement(mono time.Duration) hlc.Agreement {
 	}
 }
 
-// readings returns, in order, the ceilings that this store's clock and those of the peers that it hears allow now. It
+// readings returns, in order, the ceilings that this store's clock and the others that it hears allow now. It
 // also counts the stores that should be heard.
 func (m *machine) readings(now instant) (heard []hlc.Timestamp, all int) {
-	heard = append(make([]hlc.Timestamp, 0, len(m.peers)+1), hlc.Add(now.clock, Period))
-	for _, p := range m.peers {
-		if s := &p.session; s.open && now.mono-s.receivedAt < Period {
-			heard = append(heard, hlc.Add(s.request.Ceiling, now.mono-s.receivedAt))
-		} else if p.wanted && !p.lost {
+	heard = append(make([]hlc.Timestamp, 0, len(m.peers)+len(m.bound.witnesses.chosen)+1), hlc.Add(now.clock, Period))
+	for c := range m.otherClocks(now) {
+		if c.ceiling != 0 {
+			heard = append(heard, c.ceiling)
+		} else if c.expected {
 			all++
 		}
 	}
@@ -86,14 +87,25 @@ func (m *machine) readings(now instant) (heard []hlc.Timestamp, all int) {
 	return heard, all + len(heard)
 }
 
-// confirmedByPeer returns the ceiling that the clock of some peer allows now, if a majority has confirmed that clock.
+// confirmedByPeer returns the ceiling that some other clock allows now, if a majority has confirmed that clock.
 func (m *machine) confirmedByPeer(now instant) hlc.Timestamp {
-	for _, p := range m.peers {
-		if s := &p.session; s.open && now.mono-s.receivedAt < Period && s.request.ClockConfirmed {
-			return hlc.Add(s.request.Ceiling, now.mono-s.receivedAt)
+	for c := range m.otherClocks(now) {
+		if c.confirmed {
+			return c.ceiling
 		}
 	}
 	return 0
+}
+
+// ownReading is what this store tells others of its clock.
+func (m *machine) ownReading(now instant) (ceiling hlc.Timestamp, confirmed bool, setBackFrom hlc.Timestamp) {
+	if bound := m.bound.written; bound > hlc.Add(now.wall, Period+slack+2*hlc.MaxOffset) {
+		setBackFrom = bound
+	}
+	ceiling = hlc.Add(now.clock, Period)
+	// A store that took its time from a clock far behind would have to wait out the leap to the right one.
+	ahead := time.Duration(ceiling) - time.Duration(m.bound.confirmedAt(now.mono))
+	return ceiling, -majorityLeap < ahead && ahead <= hlc.MaxOffset, setBackFrom
 }
 
 // agreedCeiling returns the highest ceiling that both this store's clock and the others allow now.
@@ -133,6 +145,9 @@ func (m *machine) agreedCeiling(now instant) hlc.Timestamp {
 func (m *machine) peakOfPeers() (peak hlc.Timestamp) {
 	for _, p := range m.peers {
 		peak = max(peak, p.session.request.GetSetBackFrom())
+	}
+	for _, w := range m.bound.witnesses.chosen {
+		peak = max(peak, w.reading.GetSetBackFrom())
 	}
 	return peak
 }

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"iter"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -27,6 +28,51 @@ func (c clockSample) disagrees(now instant) bool {
 	return c.recent(now) && (least > hlc.MaxOffset || most < -hlc.MaxOffset)
 }
 
+// An otherClock is what a store knows of the clock of a peer or a witness.
+type otherClock struct {
+	store  wire.StoreID
+	sample clockSample
+	// ceiling is what the clock allows now, or zero if it has not been heard lately. confirmed says that a majority agrees.
+	ceiling   hlc.Timestamp
+	confirmed bool
+	// expected says that the clock counts even while it is not heard.
+	expected bool
+}
+
+// otherClocks yields each store that has a say about the time, once. Heartbeats go before a witness's reading.
+func (m *machine) otherClocks(now instant) iter.Seq[otherClock] {
+	return func(yield func(otherClock) bool) {
+		for _, p := range m.peers {
+			if c, counts := p.clock(now); counts && !yield(c) {
+				return
+			}
+		}
+		for _, w := range m.bound.witnesses.chosen {
+			if p := m.byID[w.id]; p != nil {
+				if _, counted := p.clock(now); counted {
+					continue
+				}
+			}
+			c := otherClock{store: w.id, sample: w.sample, expected: !m.bound.witnesses.absent[w.id]}
+			if w.sample.recent(now) {
+				c.ceiling, c.confirmed = hlc.Add(w.reading.Ceiling, now.mono-w.sample.received), w.reading.ClockConfirmed
+			}
+			if !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+func (p *peer) clock(now instant) (c otherClock, counts bool) {
+	s := &p.session
+	c = otherClock{store: p.id, sample: s.clock, expected: p.wanted && !p.lost}
+	if s.open && now.mono-s.receivedAt < Period {
+		c.ceiling, c.confirmed = hlc.Add(s.request.Ceiling, now.mono-s.receivedAt), s.request.ClockConfirmed
+	}
+	return c, c.expected || c.ceiling != 0 || c.sample.recent(now)
+}
+
 func (m *machine) sampleClock(now instant, p *peer, sent time.Duration, wall hlc.Timestamp) {
 	c := &p.session.clock
 	if c.wall != 0 && sent <= c.sent {
@@ -41,11 +87,11 @@ func (m *machine) sampleClock(now instant, p *peer, sent time.Duration, wall hlc
 // judgeClock applies T1.
 func (m *machine) judgeClock(now instant) {
 	group, against := 1, 0
-	for _, p := range m.peers {
-		if p.session.clock.recent(now) {
+	for c := range m.otherClocks(now) {
+		if c.sample.recent(now) {
 			group++
 		}
-		if p.session.clock.disagrees(now) {
+		if c.sample.disagrees(now) {
 			against++
 		}
 	}
@@ -56,10 +102,10 @@ func (m *machine) judgeClock(now instant) {
 
 func (m *machine) offsets(now instant) map[wire.StoreID]time.Duration {
 	offsets := map[wire.StoreID]time.Duration{}
-	for _, p := range m.peers {
-		if c := p.session.clock; c.recent(now) {
-			least, most := c.offset(now)
-			offsets[p.id] = least + (most-least)/2
+	for c := range m.otherClocks(now) {
+		if c.sample.recent(now) {
+			least, most := c.sample.offset(now)
+			offsets[c.store] = least + (most-least)/2
 		}
 	}
 	return offsets

@@ -1,6 +1,8 @@
 package liveness
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -70,7 +72,7 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 		clockOK:     true,
 		bound: bound{
 			atStart: promises.Bound, durable: promises.Bound, written: promises.Bound,
-			agreed: hlc.Add(promises.Bound, -slack),
+			agreed: hlc.Add(promises.Bound, -slack), witnesses: witnesses{absent: map[wire.StoreID]bool{}},
 		},
 	}
 	if identity.Incarnation != 0 {
@@ -84,6 +86,9 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 	m.self.session = session{stored: true, answered: true}
 	for _, k := range promises.Peers {
 		m.peer(k.Store).seen = newSeenPosition(k.Incarnation, k.Position)
+	}
+	for _, id := range promises.Absent {
+		m.bound.witnesses.absent[id] = true
 	}
 	if promises.Voucher != 0 {
 		m.vouching = vouching{voucher: m.peer(promises.Voucher), sealed: promises.Stopped == identity.Incarnation}
@@ -111,6 +116,7 @@ func (m *machine) flush(now instant) {
 
 func (m *machine) promises() *wire.LivenessNote {
 	n := &wire.LivenessNote{Bound: m.bound.written, Checked: m.checked, Voucher: m.vouching.voucherID()}
+	n.Absent = slices.Sorted(maps.Keys(m.bound.witnesses.absent))
 	for _, p := range m.peers {
 		if p.seen != nil {
 			n.Peers = append(n.Peers, &wire.PeerPosition{Store: p.id, Incarnation: p.seen.incarnation, Position: p.seen.position.Load()})

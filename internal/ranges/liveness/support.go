@@ -30,12 +30,9 @@ func (m *machine) ask(now instant, p *peer) {
 
 func (m *machine) request(now instant, p *peer) {
 	p.lastAsked, p.askDue = max(now.mono, p.lastAsked+1), false
-	r := &wire.SupportRequest{Sent: int64(p.lastAsked), Ceiling: hlc.Add(now.clock, Period), Wanted: p.wanted}
+	r := &wire.SupportRequest{Sent: int64(p.lastAsked), Wanted: p.wanted}
 	r.WeighsDoubt, r.WriteTime = true, int64(m.disk.writeTime)
-	r.ClockConfirmed = r.Ceiling <= hlc.Add(m.bound.confirmedAt(now.mono), hlc.MaxOffset)
-	if bound := m.bound.written; bound > hlc.Add(now.wall, Period+slack+2*hlc.MaxOffset) {
-		r.SetBackFrom = bound
-	}
+	r.Ceiling, r.ClockConfirmed, r.SetBackFrom = m.ownReading(now)
 	// A store that cannot hear its supporters would otherwise keep them bound to leases that it cannot use (L10).
 	p.unanswered = cmp.Or(p.unanswered, now.mono)
 	p.probed = p.grant.Epoch != 0 && now.mono-p.unanswered > silenceTime

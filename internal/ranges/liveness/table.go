@@ -6,6 +6,7 @@
 // carries a timestamp ceiling that the supporter will still know after a crash (L4). The same
 // heartbeats catch a store that returns with an old disk (R4) and one whose wall clock is wrong (T1).
 // They also let one peer vouch for a store that was stopped cleanly (R6), and tell any store whether its disk is slow.
+// A store with few peers also reads the clocks of witnesses, which are other members.
 //
 // All decisions are made by machine, which does no I/O. Table drives it, and publishes its results
 // for lock-free reading. All methods are safe for concurrent use.
@@ -291,7 +292,7 @@ func (t *Table) Mono() time.Duration { return time.Since(t.start) }
 func (t *Table) Settled() bool { return t.settled.Load() }
 
 // ClockOK is false while the wall clock surely differs by more than hlc.MaxOffset from a majority
-// of the group made of this store and the peers it has heard lately (T1).
+// of the group made of this store and the peers and witnesses that it has heard lately (T1).
 func (t *Table) ClockOK() bool { return t.clockOK.Load() }
 
 // DiskSlow reports whether this store's disk is, or lately was, much slower than those of most of its peers.
@@ -300,21 +301,21 @@ func (t *Table) DiskSlow() bool { return t.diskSlow.Load() }
 // DiskChanged is signalled when DiskSlow changes. It is meant for one receiver.
 func (t *Table) DiskChanged() <-chan struct{} { return t.diskChanged }
 
-// Offsets estimates how far ahead of this store's wall clock each lately heard peer's is.
+// Offsets estimates how far ahead of this store's wall clock each lately heard peer's or witness's is.
 func (t *Table) Offsets() map[wire.StoreID]time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.machine.offsets(t.now())
 }
 
-// Disagreeing returns the lately heard peers whose wall clocks surely differ from this store's by more than hlc.MaxOffset.
+// Disagreeing returns the lately heard stores whose wall clocks surely differ from this store's by more than hlc.MaxOffset.
 func (t *Table) Disagreeing() (stores []wire.StoreID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := t.now()
-	for _, p := range t.machine.peers {
-		if p.session.clock.disagrees(now) {
-			stores = append(stores, p.id)
+	for c := range t.machine.otherClocks(now) {
+		if c.sample.disagrees(now) {
+			stores = append(stores, c.store)
 		}
 	}
 	return stores

@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+)
+
+func (s stage) putAtFirst() (hlc.Timestamp, error) {
+	return s.node(1).process.node.KV().Put(s.within(10*time.Second), keys.User([]byte("k")), nil)
+}
+
+// The three are a minority of the cluster, but all of the nodes that they share ranges with.
+func TestThreeClocksAheadOfSevenThatShareRangesWithNoOtherLeaveNothingBehind(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		others := s.addBareNodes(4)
+		for _, n := range others {
+			s.node(n).crash()
+		}
+		for _, m := range s.machines[:3] {
+			m.crash()
+			m.skew.Store(int64(2 * time.Hour))
+		}
+		for _, m := range s.machines[:3] {
+			m.start(0)
+		}
+		time.Sleep(70 * time.Second)
+		now, err := s.node(1).process.node.KV().Router().Now(s.within(2 * time.Second))
+		require.Error(t, err, "it says that it is %s", hlc.Format(now))
+		for _, n := range others {
+			s.node(n).start(0)
+		}
+		s.jump(2*time.Hour, 15*time.Second, 1, 2, 3)
+		for _, n := range others {
+			require.NoError(t, s.db.Undrain(s.within(patience), n))
+		}
+		s.requireServed("k")
+		s.powerCut()
+		s.requireServed("k")
+		at, err := s.putAtFirst()
+		require.NoError(t, err)
+		require.WithinDuration(t, time.Now(), hlc.Time(at), time.Second)
+	})
+}
+
+// addBareNodes adds members that get no replicas, since they are drained.
+func (s stage) addBareNodes(n int) (added []int) {
+	for range n {
+		m := s.addMachine()
+		m.start(0)
+		added = append(added, len(s.machines))
+		for m.process.node.Store() == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		open := s.network.block(s.pathsOf(m))
+		_ = s.db.Drain(s.within(5*time.Second), len(s.machines)) // The order stands, though the node cannot confirm it.
+		open()
+	}
+	time.Sleep(5 * time.Second)
+	for _, node := range added {
+		require.Zero(s.t, s.status().Nodes[node-1].Replicas)
+	}
+	return added
+}
+
+func TestWrongClockOfANodeWithNoReplicasIsNoticed(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		bare := s.addBareNodes(1)[0]
+		for _, skew := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+			s.node(bare).skew.Store(int64(skew))
+			time.Sleep(3 * time.Second)
+			s.requireProblem("Node 4's clock is too far")
+			require.WithinDuration(t, time.Now(), hlc.Time(s.node(bare).process.node.KV().Router().Time()), time.Second)
+			s.jump(0, 0, bare)
+			require.False(t, s.status().Nodes[bare-1].ClockBad)
+		}
+	})
+}
+
+// restartAfter keeps the first three nodes off for a while.
+func (s stage) restartAfter(downtime time.Duration) {
+	for _, m := range s.machines[:3] {
+		m.crash()
+	}
+	time.Sleep(downtime)
+	for _, m := range s.machines[:3] {
+		m.start(0)
+	}
+}
+
+// Half of the members die, some at a time, and nobody removes them.
+func TestRestartWaitsForNoWitnessThatIsLongDead(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		for dying := range slices.Chunk(s.addBareNodes(3), 2) {
+			for _, n := range dying {
+				s.node(n).crash()
+			}
+			time.Sleep(65 * time.Second)
+		}
+		s.restartAfter(time.Hour)
+		_, err := s.putAtFirst()
+		require.NoError(t, err)
+	})
+}
+
+func TestRestartBesideAbsentWitnessesIsNamedAndEndsWithAnAbandonment(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		for _, n := range s.addBareNodes(3) {
+			s.node(n).crash()
+		}
+		s.restartAfter(time.Hour)
+		time.Sleep(10 * time.Second)
+		s.requireProblem("clock is not confirmed")
+		require.NoError(t, s.db.Abandon(s.within(patience), 6))
+		_, err := s.putAtFirst()
+		require.NoError(t, err)
+	})
+}
+
+// The node with no replicas never saw the time that the others have been set back from.
+func TestNowCoversCommitsAtANodeWithNoReplicasThatMissedTheStepBack(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		bare := s.node(s.addBareNodes(1)[0])
+		s.terminate(bare)
+		for _, m := range s.machines[:3] {
+			m.skew.Store(int64(time.Minute))
+		}
+		time.Sleep(15 * time.Second)
+		committed, err := s.putAtFirst()
+		require.NoError(t, err)
+		for _, m := range s.machines[:3] {
+			m.skew.Store(0)
+		}
+		s.restartAfter(0)
+		bare.start(0)
+		time.Sleep(5 * time.Second)
+		now, err := bare.process.node.KV().Router().Now(s.within(2 * patience))
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, now, committed)
+	})
+}
