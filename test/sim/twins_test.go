@@ -79,3 +79,28 @@ func TestStoreThatWasLeftBehindIsNotAcceptedByANodeThatMissedTheMove(t *testing.
 		require.Zero(t, status.Nodes[2].Life)
 	})
 }
+
+// No peer has met either, so none can say which is the old one.
+func TestOneOfTwoTwinsWithNoReplicasStops(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		original := s.addMachine()
+		original.start(0)
+		for original.process.node.Store() == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		twin := s.addMachine()
+		open := s.network.block(s.pathsOf(original))
+		require.NoError(t, s.db.Drain(s.within(patience), 4))
+		twin.disk = original.copyDisk(s.dice)
+		twin.start(0)
+		original.process.outdone.Store(true)
+		twin.process.outdone.Store(true)
+		time.Sleep(10 * time.Second)
+		open()
+		time.Sleep(20 * time.Second)
+		require.NotEqual(t, original.process.alive(), twin.process.alive(), "just one runs")
+		require.NoError(t, s.db.Undrain(s.within(patience), 4))
+		require.NoError(t, await(func() error { return s.db.TransferLease(s.within(patience), []byte("k"), 4) }))
+		require.Zero(t, s.status().Nodes[3].Life)
+	})
+}

@@ -19,7 +19,6 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
 
@@ -41,7 +40,7 @@ type Table struct {
 	self       wire.StoreID
 	session    uint64
 	superseded chan struct{}
-	contested  chan struct{}
+	contested  chan string
 	// putBacks counts the times that a record's WentBack has risen.
 	putBacks atomic.Uint64
 
@@ -71,7 +70,7 @@ func NewTable(cluster uint64, self *wire.Member) *Table {
 		self:       self.Store,
 		session:    rand.Uint64() | 1,
 		superseded: make(chan struct{}),
-		contested:  make(chan struct{}, 1),
+		contested:  make(chan string, 1),
 		nodes:      map[uint32]*entry{},
 		changed:    make(chan struct{}),
 	}
@@ -138,8 +137,8 @@ func (t *Table) Superseded(store wire.StoreID) bool {
 // Retired is closed once gossip shows that this node's own store is superseded.
 func (t *Table) Retired() <-chan struct{} { return t.superseded }
 
-// Contested is signalled when gossip brings a record of this store that this run did not write. It is meant for one receiver.
-func (t *Table) Contested() <-chan struct{} { return t.contested }
+// Contested gives the address in a record of this store that gossip has brought, and this run did not write. It is meant for one receiver.
+func (t *Table) Contested() <-chan string { return t.contested }
 
 // Live reports whether the store gave a sign of life lately: within 3 s in a cluster of three, 10 s
 // at 120 nodes and 21 s at 1,000.
@@ -253,7 +252,10 @@ func (t *Table) Merge(news *wire.Gossip) {
 			m = t.compareRuns(known, m)
 		}
 		if m.Store == t.self && (newer(m, known.record) || m.Address != known.record.Address) {
-			pace.Signal(t.contested)
+			select {
+			case t.contested <- m.Address:
+			default:
+			}
 		}
 		switch {
 		case known != nil && !newer(m, known.record):

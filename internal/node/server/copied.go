@@ -1,7 +1,10 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -19,6 +22,8 @@ const (
 	// successorTimeout passes while a restarted store waits for its old promises to lapse.
 	successorTimeout   = time.Second
 	successorWitnesses = 6
+	// contestTime lets the peers refuse one of two twins, if they can.
+	contestTime = 5 * time.Second
 )
 
 // checkNoTwin refuses a store that has come to a new address while it still runs at its last. It would take that node's
@@ -83,14 +88,35 @@ func sample(addresses []string) []string {
 // settleContests greets one member after another while some other process gossips as this store. The first that has
 // accepted the other one says so (R4). Heartbeats would do that, but a store that has no replicas sends none.
 func (inc *incarnation) settleContests(ctx context.Context) {
+	firstSeen := map[uint64]time.Time{}
 	for pace.Sleep(ctx, liveness.Tick) {
 		select {
 		case <-ctx.Done():
-		case <-inc.members.Contested():
+		case address := <-inc.members.Contested():
 			others := slices.DeleteFunc(inc.members.Stores(), func(s wire.StoreID) bool { return s == inc.identity.Store || !inc.members.Live(s) })
 			if len(others) > 0 {
 				_ = inc.network.Greet(ctx, others[rand.N(len(others))]) // A contest that lasts is signalled again.
 			}
+			if err := inc.yield(ctx, address, firstSeen); err != nil {
+				inc.twin <- errors.Join(err, inc.asides.dir.Displace(inc.identity))
+				return
+			}
 		}
 	}
+}
+
+// yield decides a contest that no peer does, since none has met either process. A store with no replicas has nothing to lose,
+// so it gives way to a twin with a higher nonce. firstSeen has the time for each such nonce.
+func (inc *incarnation) yield(ctx context.Context, address string, firstSeen map[uint64]time.Time) error {
+	if address == inc.cfg.Advertise || len(inc.store.Ranges()) > 0 {
+		return nil
+	}
+	s := enrol.Dial(inc.cfg.dial).Identify(ctx, []string{address})[0]
+	if inc.cfg.checkNotTwin(s, inc.identity, inc.nonce) == nil || s.Nonce < inc.nonce {
+		return nil
+	}
+	if firstSeen[s.Nonce] = cmp.Or(firstSeen[s.Nonce], time.Now()); time.Since(firstSeen[s.Nonce]) < contestTime {
+		return nil
+	}
+	return inc.cfg.displaced(inc.identity, fmt.Sprintf("node %d is still running at %s", wire.NodeOf(s.Store), address))
 }
