@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -50,6 +51,7 @@ func (c Config) doubtOrder(ctx context.Context, h *job.Handle, started time.Time
 	return *cmp.Or(found.Load(), new("")), ctx.Err()
 }
 
+// abortedAt also fails for damage, which may hide the link that has the abort.
 func (c Config) abortedAt(ctx context.Context, p *wire.Protection, id uint64) (bool, error) {
 	if p.Url == "" {
 		return false, nil
@@ -59,7 +61,10 @@ func (c Config) abortedAt(ctx context.Context, p *wire.Protection, id uint64) (b
 		return false, err
 	}
 	catalog, err := archive.LoadFrom(ctx, store, p.Chain)
+	if tips := tipsOf(p); err == nil && len(tips) > 0 {
+		catalog = catalog.Expect(tips[0])
+	}
 	return slices.ContainsFunc(catalog, func(c chain.Chain) bool {
 		return slices.ContainsFunc(chain.StatusesOf(c.Links), func(o *chainpb.Outcome) bool { return o.Import == id && o.GetAborted() != 0 })
-	}), err
+	}), cmp.Or(err, errors.Join(catalog.Damage()...))
 }

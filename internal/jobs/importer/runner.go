@@ -47,8 +47,12 @@ type task struct {
 func (r runner) Retire(tx *kv.Tx, id uint64) (bool, error) { return r.cfg.Protocol.Retire(tx, id) }
 
 func (r runner) Undo(ctx context.Context, h *job.Handle) error {
-	// The checkpoint is saved before the import begins, and the save is fenced.
-	return r.cfg.Protocol.Undo(ctx, h, h.Checkpoint() != nil)
+	// The checkpoint is saved before the import begins, and the save is fenced. Even before then, backups must list the end
+	// of an import that could succeed if lost history brought it back (I9).
+	var spec api.ImportSpec
+	dry := spec.UnmarshalVT(h.Spec()) == nil && spec.DryRun
+	badInput := slices.Contains([]api.Code{api.Code_INVALID, api.Code_NOT_FOUND, api.Code_ALREADY_EXISTS}, h.Failure().GetCode())
+	return r.cfg.Protocol.Undo(ctx, h, h.Checkpoint() != nil || !dry && !badInput)
 }
 
 func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {

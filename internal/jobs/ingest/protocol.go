@@ -205,9 +205,9 @@ func (p *Protocol) abort(ctx context.Context, id uint64) (*wire.ImportEntry, err
 	return p.finish(ctx, entry)
 }
 
-// Undo is Abort as a job.Runner needs it. A job that has not begun to ingest, by its own record, is left out of the status table.
-func (p *Protocol) Undo(ctx context.Context, h *job.Handle, begun bool) error {
-	return p.undo(ctx, h, begun, false)
+// Undo is Abort as a job.Runner needs it. Unless it is to be listed, a job that no range knows is left out of the status table.
+func (p *Protocol) Undo(ctx context.Context, h *job.Handle, listed bool) error {
+	return p.undo(ctx, h, listed, false)
 }
 
 // UndoRestore is Undo for a job that begins with RESERVE. Its entry says so, even if it had not got that far.

@@ -3,6 +3,7 @@ package restore_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/backups/chain"
 )
 
 // stalledRestore starts a restore into m/ that has reserved its keys, and waits at a gate.
@@ -79,6 +81,40 @@ func TestJobWhoseCancelWasLostDoesNotCommit(t *testing.T) {
 			require.Empty(t, c.scan("m/"))
 			_, err = c.db.Restore(c.patience(), chainURL, waybill.RestoreOptions{AsOf: waybill.Latest, Span: new(waybill.Prefix([]byte("k/"))), IntoPrefix: []byte("m/")})
 			require.NoError(t, err)
+		})
+	}
+}
+
+// The import is still reading its input, so no range knows of it.
+func TestImportCancelledBeforeItStagedARowStaysCancelled(t *testing.T) {
+	for name, lostLinks := range map[string][]uint32{"sound backup": nil, "damaged backup": {0}, "empty storage": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			c := seeded(t, 1)
+			c.backUp()
+			require.NoError(t, c.store("s3://drop").Put(t.Context(), "rows.jsonl", []byte(`{"key":"m/1","value":"v"}`)))
+			reading := c.gate(1, func(call blobtest.Call) bool {
+				return call.Op != blobtest.OpList && strings.HasSuffix(call.Name, "rows.jsonl")
+			})
+			started, err := c.db.ImportFiles(t.Context(), []string{"s3://drop/rows.jsonl"}, waybill.ImportOptions{Detach: true})
+			require.NoError(t, err)
+			reading.await(t)
+			saved := c.copyDisks(0)
+			c.cancel(started.Job)
+			c.blobs.SetFault(nil)
+			reading.open()
+			c.backUp()
+			for _, link := range lostLinks {
+				c.remove(chain.ID{Chain: 1, Link: link}.ManifestName(), chain.ID{Chain: 1, Link: link}.HeadName())
+			}
+
+			c.putBack(saved)
+			var ended waybill.Job
+			c.eventually("the job's end", func() bool {
+				ended, err = c.db.Job(t.Context(), started.Job)
+				return err == nil && ended.State != waybill.JobRunning
+			})
+			require.ErrorContains(t, ended.Err, "lost history")
+			require.Empty(t, c.scan("m/"))
 		})
 	}
 }
