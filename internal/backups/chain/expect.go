@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 // Tip returns how far a chain has come whose last link is l.
@@ -107,8 +108,8 @@ func (c Catalog) requireNamed(l Layout) Catalog {
 func (c Catalog) requireNumbered(l Layout) (all Catalog) {
 	for _, later := range c {
 		if before := later.Number - 1; len(later.Links) > 0 && later.Number > max(l.first, 1) && !l.Expired(before) && c.Find(before) == nil {
-			// Earlier releases did not record its keys. Were they taken to be all, no chain of fewer could ever let it expire.
-			scope := later.Scope
+			// Earlier releases did not record its keys, which may then be any.
+			var scope span.Set
 			for _, t := range namedBy(later.Links) {
 				if t.Chain == before {
 					scope = Union(scope, chainpb.Set(t.Scope))

@@ -84,3 +84,19 @@ func TestLossOfTheChainBeforeAReleasedOneIsNoticed(t *testing.T) {
 	_, err = archive.Verify(t.Context(), c.store(chainURL))
 	require.NoError(t, err, "an expiry gives the lost chain up")
 }
+
+// Nothing says which keys a missing chain of an earlier release had, and it may come back.
+func TestNarrowReleasedChainLetsNoMissingOneExpire(t *testing.T) {
+	c := seeded(t, 1)
+	narrow := waybill.BackupOptions{Full: true, Span: new(waybill.Prefix("k/"))}
+	c.backUp()
+	for i := range 3 {
+		_, err := c.db.Backup(t.Context(), chainURL, narrow)
+		require.NoError(t, err)
+		if i == 0 {
+			c.asReleased()
+		}
+	}
+	c.remove(chain.ID{Chain: 1}.ManifestName(), chain.ID{Chain: 1}.HeadName())
+	require.NotContains(t, c.catalog().Expirable(uint64(c.now("").at)), uint32(1))
+}
