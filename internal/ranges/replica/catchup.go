@@ -18,6 +18,8 @@ const (
 	catchUpRate = 50_000
 	// A range counts as at least leastCatchUp entries, and at most mostCatchUp, beyond which Raft's window or a snapshot paces it.
 	leastCatchUp, mostCatchUp = 16, 2048
+	// Ranges ask only at a tick, so the limiter has room for what accrues between two, which it would otherwise drop.
+	catchUpBurst = mostCatchUp + catchUpRate/40
 	// After so many vain probes of the other followers, the one that is set aside is needed at once.
 	probesUntilNeeded = 3
 	// settleTime is how long a store takes to apply the last of what it was sent.
@@ -34,7 +36,7 @@ type CatchUps struct {
 }
 
 // NewCatchUps returns a store's CatchUps.
-func NewCatchUps() *CatchUps { return &CatchUps{limiter: rate.NewLimiter(catchUpRate, mostCatchUp)} }
+func NewCatchUps() *CatchUps { return &CatchUps{limiter: rate.NewLimiter(catchUpRate, catchUpBurst)} }
 
 func (c *CatchUps) allow(store wire.StoreID, entries uint64, now time.Duration) bool {
 	allowed := c.limiter.AllowN(time.Now(), int(min(leastCatchUp+entries, mostCatchUp)))
