@@ -48,7 +48,7 @@ func (c *conn) send(data []byte) {
 		return
 	}
 	n := c.network
-	delay := n.latency/2 + time.Duration(n.dice.Int64N(int64(n.latency+n.delays[c.path])))
+	delay := n.distances[c.path] + n.latency/2 + time.Duration(n.dice.Int64N(int64(n.latency+n.delays[c.path])))
 	c.peer.incoming = append(c.peer.incoming, packet{data, time.Now().Add(delay)})
 	if len(c.peer.incoming) == 1 {
 		c.peer.wake()

@@ -33,12 +33,15 @@ type network struct {
 	// Faults overlap, so each path counts those that block it and sums their delays.
 	blocks map[path]int
 	delays map[path]time.Duration
+	// distances are delays that do not vary.
+	distances map[path]time.Duration
 }
 
 func newNetwork(d dice) *network {
 	return &network{
 		dice: d, latency: between(d, 50*time.Microsecond, 5*time.Millisecond),
 		listeners: map[address]*rpc.Listener{}, blocks: map[path]int{}, delays: map[path]time.Duration{},
+		distances: map[path]time.Duration{},
 	}
 }
 

@@ -47,6 +47,8 @@ type session struct {
 	unused      int // ticks since the last call
 	quiet       int // ticks since a ping that is still unanswered
 	idle        int // ticks with nothing to wait for
+	// lag is the round trip in whole ticks. A late ping raises it, and any quicker answer lowers it again.
+	lag int
 }
 
 func newSession(l *link, conn *lazyConn, stream *rpc.Stream, granted admission.Credit) *session {
@@ -268,7 +270,7 @@ func (s *session) claim(answers []wire.Answer, granted admission.Credit, waiters
 	for _, a := range answers {
 		w := s.sent.take(a.ID)
 		if waiters = append(waiters, w); w != nil {
-			weight += w.weight
+			weight, s.lag = weight+w.weight, min(s.lag, s.ticks-w.sentAt)
 		}
 	}
 	s.release(weight, granted)

@@ -16,6 +16,8 @@ const (
 	tickEvery = 100 * time.Millisecond
 	// After silentTicks without an answer to a ping, a node gets no new calls and loses those it has.
 	silentTicks = 4
+	// A node that is far away gets up to mostLag more. That is less than the loss of its leases takes anyway.
+	mostLag = 12
 	// After deadTicks, its connection is replaced.
 	deadTicks = 60
 	// A link with no calls is pinged every idleTicks, and more rarely once it has had none for unusedTicks.
@@ -107,10 +109,14 @@ func (s *session) tick(passed int) (waiting, dead bool) {
 	}
 	switch {
 	case s.heard.Swap(false):
+		// Only after a long silence is what comes first sure to answer the ping.
+		if s.quiet > 0 && s.idle >= idleTicks || s.overdue() >= silentTicks {
+			s.lag = min(s.quiet-1, mostLag)
+		}
 		s.quiet, s.idle = 0, 0
 		s.silent.Store(false)
 	case s.quiet > 0:
-		if s.quiet++; s.quiet >= silentTicks {
+		if s.quiet++; s.overdue() >= silentTicks {
 			s.giveUp()
 		}
 	case calls || s.idle >= s.pingEvery():
@@ -122,6 +128,9 @@ func (s *session) tick(passed int) (waiting, dead bool) {
 	}
 	return calls || s.quiet > 0, s.quiet >= deadTicks && s.sent.count() == 0
 }
+
+// overdue is for how many ticks the answer to a ping has been due.
+func (s *session) overdue() int { return s.quiet - s.lag }
 
 func (s *session) pingEvery() int {
 	if s.unused > unusedTicks {
@@ -170,7 +179,7 @@ func (s *session) giveUp() {
 	}
 	err := s.link.errorf("does not answer")
 	s.failQueue(err)
-	s.failSent(reply{err: err, sent: true, silent: true}, func(w *waiter) bool { return s.quiet >= w.patience })
+	s.failSent(reply{err: err, sent: true, silent: true}, func(w *waiter) bool { return s.overdue() >= w.patience })
 	for _, cancel := range s.watchers {
 		cancel()
 	}
