@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -135,5 +136,34 @@ func TestMoreCallersWithDeadlinesKeepAKeysThroughput(t *testing.T) {
 			s.t.Log(clients, done)
 			assert.Greater(s.t, done, int64(90), "%d clients", clients)
 		}
+	})
+}
+
+// X10: it scans more often in one range than that has room for locks.
+func TestUpdateWithManyScansIsNotStarved(t *testing.T) {
+	const scans = 400
+	onStage(t, 3, func(s stage) {
+		_, err := s.db.SetSetting(s.within(patience), "split_load", "1000000")
+		require.NoError(s.t, err)
+		defer s.crowd(1, func(ctx context.Context, _ int) error {
+			time.Sleep(20 * time.Millisecond)
+			_, err := s.db.Put(ctx, []byte("row/000/a"), number())
+			return err
+		}).disperse()
+		runs := 0
+		_, err = s.db.Update(s.within(time.Minute), func(tx *waybill.Tx) error {
+			if runs++; runs > 6 {
+				return errors.New("starved")
+			}
+			for i := range scans {
+				for _, err := range tx.Scan(waybill.Prefix(fmt.Sprintf("row/%03d/", i))) {
+					if err != nil {
+						return err
+					}
+				}
+			}
+			return tx.Put([]byte("total"), nil)
+		})
+		require.NoError(s.t, err)
 	})
 }

@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,13 +21,15 @@ type SpanLocks struct{ locks []*SpanLock }
 // SpanLock is a lock on the keys of one page.
 type SpanLock struct {
 	// Keys may be narrowed once the page has been read.
-	Keys    span.Span
+	Keys span.Span
+	// joined is set if it stands for several pages, and the keys between them.
+	joined  bool
 	owner   Owner
 	expires time.Duration
 	gone    Signal
 }
 
-// Acquire locks keys. If there are too many locks, the youngest owner loses one, which may be this one.
+// Acquire locks keys. If there are too many locks, the lock that it returns may have been replaced or dropped.
 func (l *SpanLocks) Acquire(keys span.Span, o Owner, now time.Duration) *SpanLock {
 	var lock *SpanLock
 	for _, other := range l.locks {
@@ -33,7 +37,7 @@ func (l *SpanLocks) Acquire(keys span.Span, o Owner, now time.Duration) *SpanLoc
 			continue
 		}
 		// A long scan keeps its first pages.
-		if other.expires = o.Until(now, o.lockTime()); other.Keys.Equal(keys) {
+		if other.expires = o.Until(now, o.lockTime()); !other.joined && other.Keys.Equal(keys) {
 			lock = other
 		}
 	}
@@ -42,10 +46,32 @@ func (l *SpanLocks) Acquire(keys span.Span, o Owner, now time.Duration) *SpanLoc
 		l.locks = append(l.locks, lock)
 	}
 	if len(l.locks) > maxSpanLocks {
-		youngest := slices.MaxFunc(l.locks, func(a, b *SpanLock) int { return a.owner.compare(b.owner) })
-		l.remove(func(k *SpanLock) bool { return k == youngest })
+		l.makeRoom()
 	}
 	return lock
+}
+
+// makeRoom joins the locks of the owner that has most. Only if each has just one does the youngest lose that.
+func (l *SpanLocks) makeRoom() {
+	counts := map[uint64]int{}
+	for _, k := range l.locks {
+		counts[k.owner.ID]++
+	}
+	chosen := slices.MaxFunc(l.locks, func(a, b *SpanLock) int {
+		return cmp.Or(cmp.Compare(counts[a.owner.ID], counts[b.owner.ID]), a.owner.compare(b.owner))
+	})
+	all := &SpanLock{Keys: chosen.Keys, joined: true, owner: chosen.owner, expires: chosen.expires}
+	l.remove(func(k *SpanLock) bool {
+		if k.owner.ID != all.owner.ID {
+			return false
+		}
+		all.Keys.Start = slices.MinFunc([][]byte{all.Keys.Start, k.Keys.Start}, bytes.Compare)
+		all.Keys.End = slices.MaxFunc([][]byte{all.Keys.End, k.Keys.End}, bytes.Compare)
+		return true
+	})
+	if counts[all.owner.ID] > 1 {
+		l.locks = append(l.locks, all)
+	}
 }
 
 // Against returns what a transaction must wait for before it makes the writes, or nil.
