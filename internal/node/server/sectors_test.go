@@ -1,13 +1,17 @@
 package server_test
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/internal/node/server"
@@ -83,7 +87,17 @@ func TestReadErrorsThatPassLeaveNoNodeDamaged(t *testing.T) {
 	for node := range 3 {
 		require.Error(t, r.Node(node).ReadAllRows())
 	}
-	r.awaitProblem("a table is damaged")
+	// A store that needs a table to apply an entry stops, and there may then be nobody to give a status.
+	eventually(t, func(t *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(r.ctx, time.Second)
+		defer cancel()
+		if status, err := r.db.Status(ctx); err == nil {
+			require.False(t, status.Healthy)
+			require.Contains(t, strings.Join(status.Problems, "\n"), "a table is damaged")
+		} else {
+			require.ErrorContains(t, errors.Join(r.Node(0).Ready(), r.Node(1).Ready(), r.Node(2).Ready()), syscall.EIO.Error())
+		}
+	})
 	failing.Store(false)
 	r.awaitHealthy()
 	r.requireWhole()
